@@ -1,0 +1,122 @@
+// Package model defines the identifiers, records and error classes that every layer shares.
+// It performs no I/O and imports no other package of this module.
+package model
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+)
+
+type (
+	// ClusterID is drawn at random when a cluster is created. Zero means unknown.
+	ClusterID uint64
+	// Lineage increases each time the index is restored from a backup. Log indexes, epochs and
+	// generations are comparable only within one lineage.
+	Lineage uint64
+	// LogIndex is a position in the Raft log.
+	LogIndex uint64
+	// Epoch is the version of the placement map. Every change to the map increments it.
+	Epoch uint64
+	// NodeID identifies a data node in the placement map. It is never zero and never reused.
+	NodeID uint32
+	// DiskID is drawn at random when a data directory is formatted.
+	DiskID uint64
+	// Incarnation counts the starts of a data node. The first start is 1.
+	Incarnation uint32
+	// Generation counts the leader's monotonic ticks (invariant I4).
+	Generation uint32
+	// PartitionID is the index of one of the ring's equal partitions.
+	PartitionID uint32
+)
+
+const (
+	// MaxBlobSize is the largest blob in bytes. An ordinary photo is one blob.
+	MaxBlobSize = 8 << 20
+	// MaxPartitionCount is the number of ring positions. A partition count is a power of two
+	// that does not exceed it.
+	MaxPartitionCount = 1 << 16
+	// GenerationsPerGrace is the distance between the current generation and the floor.
+	GenerationsPerGrace = 8
+)
+
+// BlobID names an immutable blob for all time: a 4-byte big-endian write generation followed by
+// 12 uniformly random bytes, of which the first two are the ring position. Byte order therefore
+// sorts the blobs of one partition by generation.
+type BlobID [16]byte
+
+// NewBlobID returns an ID in the given generation and partition. The remaining bits come from
+// entropy, which must be uniformly random.
+func NewBlobID(generation Generation, partition PartitionID, partitionCount int, entropy [12]byte) BlobID {
+	id := FirstBlobID(generation)
+	copy(id[4:], entropy[:])
+	width := uint32(MaxPartitionCount / partitionCount)
+	position := uint32(partition)*width + uint32(binary.BigEndian.Uint16(id[4:]))%width
+	binary.BigEndian.PutUint16(id[4:], uint16(position))
+	return id
+}
+
+// FirstBlobID returns the lower bound of the IDs in a generation.
+func FirstBlobID(generation Generation) BlobID {
+	var id BlobID
+	binary.BigEndian.PutUint32(id[:], uint32(generation))
+	return id
+}
+
+// Generation returns the write generation in which the ID was drawn.
+func (id BlobID) Generation() Generation { return Generation(binary.BigEndian.Uint32(id[:])) }
+
+// Partition returns the partition that contains the ID's ring position.
+func (id BlobID) Partition(partitionCount int) PartitionID {
+	return PartitionID(int(binary.BigEndian.Uint16(id[4:])) * partitionCount / MaxPartitionCount)
+}
+
+// Compare orders IDs by their bytes.
+func (id BlobID) Compare(other BlobID) int { return bytes.Compare(id[:], other[:]) }
+
+func (id BlobID) String() string { return hex.EncodeToString(id[:]) }
+
+// BlobRef names a blob and describes its content.
+type BlobRef struct {
+	_    struct{} `cbor:",toarray"`
+	ID   BlobID
+	Size uint32
+	// CRC is the CRC-32C of the whole blob.
+	CRC uint32
+}
+
+// ComputeCRC returns the CRC-32C of data.
+func ComputeCRC(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Digest summarizes a set of blobs. Equal sets have equal digests in any order of insertion.
+type Digest struct {
+	_     struct{} `cbor:",toarray"`
+	Count int64
+	Bytes int64
+	// Hash is the exclusive or of the last 8 bytes of every ID, which are uniformly random.
+	Hash uint64
+}
+
+// Add inserts a blob into the set.
+func (d *Digest) Add(id BlobID, size uint32) {
+	d.Count++
+	d.Bytes += int64(size)
+	d.Hash ^= binary.BigEndian.Uint64(id[8:])
+}
+
+// Remove takes a blob out of the set.
+func (d *Digest) Remove(id BlobID, size uint32) {
+	d.Count--
+	d.Bytes -= int64(size)
+	d.Hash ^= binary.BigEndian.Uint64(id[8:])
+}
+
+// Ack states that one incarnation of a data node has made a blob durable.
+type Ack struct {
+	_           struct{} `cbor:",toarray"`
+	Node        NodeID
+	Incarnation Incarnation
+}
