@@ -1,0 +1,58 @@
+package model
+
+// BucketID identifies one creation of a bucket. It is never zero and never reused.
+type BucketID uint64
+
+// Versioning is the versioning state of a bucket. The values are stored.
+type Versioning uint8
+
+// The versioning states. A bucket never returns to VersioningOff.
+const (
+	VersioningOff Versioning = iota
+	VersioningEnabled
+	VersioningSuspended
+)
+
+// DocumentKind names a bucket setting that only the S3 layer interprets. The values are stored.
+type DocumentKind string
+
+// The kinds of documents.
+const (
+	DocumentPolicy DocumentKind = "policy"
+	DocumentCORS   DocumentKind = "cors"
+	DocumentACL    DocumentKind = "acl"
+	DocumentTags   DocumentKind = "tags"
+)
+
+// Bucket is a bucket and its settings. A Bucket that came from the index is immutable.
+type Bucket struct {
+	// ID and CreatedAt, in milliseconds since the Unix epoch, are assigned at commit.
+	ID        BucketID `cbor:"1,keyasint,omitempty"`
+	Name      string   `cbor:"2,keyasint"`
+	CreatedAt int64    `cbor:"3,keyasint,omitempty"`
+	// Creator is the ID of the access key that created the bucket.
+	Creator    string                  `cbor:"4,keyasint,omitempty"`
+	Versioning Versioning              `cbor:"5,keyasint,omitempty"`
+	Lifecycle  []LifecycleRule         `cbor:"6,keyasint,omitempty"`
+	Documents  map[DocumentKind][]byte `cbor:"7,keyasint,omitempty"`
+}
+
+// LifecycleRule expires the objects, old versions and uploads that match its filter.
+// A zero field selects nothing or everything, as in S3.
+type LifecycleRule struct {
+	ID        string `cbor:"1,keyasint,omitempty"`
+	IsEnabled bool   `cbor:"2,keyasint,omitempty"`
+
+	Prefix          string `cbor:"3,keyasint,omitempty"`
+	Tags            []Pair `cbor:"4,keyasint,omitempty"`
+	SizeGreaterThan *int64 `cbor:"5,keyasint,omitempty"`
+	SizeLessThan    *int64 `cbor:"6,keyasint,omitempty"`
+
+	ExpirationDays int `cbor:"7,keyasint,omitempty"`
+	// ExpirationDate is in milliseconds since the Unix epoch.
+	ExpirationDate          int64 `cbor:"8,keyasint,omitempty"`
+	ExpiresDeleteMarkers    bool  `cbor:"9,keyasint,omitempty"`
+	NoncurrentDays          int   `cbor:"10,keyasint,omitempty"`
+	NewerNoncurrentVersions int   `cbor:"11,keyasint,omitempty"`
+	AbortUploadDays         int   `cbor:"12,keyasint,omitempty"`
+}

@@ -1,0 +1,135 @@
+package model
+
+import (
+	"encoding/hex"
+	"strconv"
+)
+
+type (
+	// VersionID orders the versions of a key by commit. It is never zero and never reused.
+	VersionID uint64
+	// UploadID orders the uploads of a key by commit. It is never zero and never reused.
+	UploadID uint64
+)
+
+const (
+	// LatestVersion selects the newest version of a key.
+	LatestVersion VersionID = 0
+	// NullVersion selects the version that S3 calls "null", which was written while versioning
+	// was not enabled. That version also has an ordinary VersionID, which orders it.
+	NullVersion VersionID = 1<<64 - 1
+)
+
+const (
+	// MaxKeySize is the longest object key in bytes.
+	MaxKeySize = 1024
+	// MaxBlobsPerObject bounds a manifest, and with it an object, to 512 GiB.
+	MaxBlobsPerObject = 1 << 16
+	// MaxListCount is the largest number of entries in one page of a listing.
+	MaxListCount = 1000
+)
+
+// Object is the manifest of one version of a key, or a delete marker.
+type Object struct {
+	Key string `cbor:"1,keyasint,omitempty"`
+	// Version, IsNullVersion and ModifiedAt are assigned at commit.
+	Version       VersionID `cbor:"2,keyasint,omitempty"`
+	IsNullVersion bool      `cbor:"3,keyasint,omitempty"`
+	// ModifiedAt is in milliseconds since the Unix epoch.
+	ModifiedAt     int64 `cbor:"4,keyasint,omitempty"`
+	IsDeleteMarker bool  `cbor:"5,keyasint,omitempty"`
+	Size           int64 `cbor:"6,keyasint,omitempty"`
+	// MD5 is the digest of the body or, for a multipart object, of its parts' digests.
+	MD5 [16]byte `cbor:"7,keyasint"`
+	// PartCount is zero unless the object is a completed multipart upload.
+	PartCount  int        `cbor:"8,keyasint,omitempty"`
+	Checksum   Checksum   `cbor:"9,keyasint,omitzero"`
+	Attributes Attributes `cbor:"10,keyasint,omitzero"`
+	// Blobs hold the body in order. An empty object has none.
+	Blobs []BlobRef `cbor:"11,keyasint,omitempty"`
+	// Parts has PartCount entries, except in a listing.
+	Parts []PartSummary `cbor:"12,keyasint,omitempty"`
+}
+
+// FormatETag returns the object's entity tag without quotes.
+func (o *Object) FormatETag() string {
+	tag := hex.EncodeToString(o.MD5[:])
+	if o.PartCount > 0 {
+		tag += "-" + strconv.Itoa(o.PartCount)
+	}
+	return tag
+}
+
+// Attributes are the properties that a client attaches to an object.
+type Attributes struct {
+	// Headers are the content headers and the user metadata, with lower-case names.
+	Headers []Pair `cbor:"1,keyasint,omitempty"`
+	Tags    []Pair `cbor:"2,keyasint,omitempty"`
+	// IsPublic is set by the canned ACL public-read.
+	IsPublic bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Pair is a header or a tag.
+type Pair struct {
+	_     struct{} `cbor:",toarray"`
+	Name  string
+	Value string
+}
+
+// ChecksumAlgorithm identifies an S3 checksum algorithm. The values are stored.
+type ChecksumAlgorithm uint8
+
+// The checksum algorithms.
+const (
+	ChecksumNone ChecksumAlgorithm = iota
+	ChecksumCRC32
+	ChecksumCRC32C
+	ChecksumCRC64NVME
+	ChecksumSHA1
+	ChecksumSHA256
+)
+
+// Checksum is the S3 checksum that a client sent or asked for.
+type Checksum struct {
+	Algorithm ChecksumAlgorithm `cbor:"1,keyasint,omitempty"`
+	// IsComposite means that Value is computed over the parts' checksums and not over the body.
+	IsComposite bool   `cbor:"2,keyasint,omitempty"`
+	Value       []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// PartSummary describes one part of a completed multipart object.
+type PartSummary struct {
+	_        struct{} `cbor:",toarray"`
+	Number   int
+	Size     int64
+	Checksum []byte
+}
+
+// Upload is a multipart upload, or the staging area of a PUT of several blobs.
+type Upload struct {
+	Key string `cbor:"1,keyasint"`
+	// ID and CreatedAt, in milliseconds since the Unix epoch, are assigned at commit.
+	ID        UploadID `cbor:"2,keyasint,omitempty"`
+	CreatedAt int64    `cbor:"3,keyasint,omitempty"`
+	// IsInternal marks the staging area of a PUT. It is never listed, and it expires when it has
+	// been idle for the collection grace period.
+	IsInternal bool `cbor:"4,keyasint,omitempty"`
+	// Checksum has no value. It names the algorithm and type that the client chose.
+	Checksum   Checksum   `cbor:"5,keyasint,omitzero"`
+	Attributes Attributes `cbor:"6,keyasint,omitzero"`
+	// Completed is the resulting object, without blobs, once the upload is complete. The record
+	// stays for a while, so that a repeated Complete gets the same answer and has no effect.
+	Completed *Object `cbor:"7,keyasint,omitempty"`
+}
+
+// Part is one uploaded part of a multipart upload.
+type Part struct {
+	Number int `cbor:"1,keyasint"`
+	// Revision and ModifiedAt are assigned at commit. Revision changes when the part is replaced.
+	Revision   uint64    `cbor:"2,keyasint,omitempty"`
+	ModifiedAt int64     `cbor:"3,keyasint,omitempty"`
+	Size       int64     `cbor:"4,keyasint,omitempty"`
+	MD5        [16]byte  `cbor:"5,keyasint"`
+	Checksum   Checksum  `cbor:"6,keyasint,omitzero"`
+	Blobs      []BlobRef `cbor:"7,keyasint,omitempty"`
+}

@@ -1,0 +1,25 @@
+package model
+
+import "time"
+
+// DefaultUploadExpiry is how long a multipart upload may stay idle unless Settings says otherwise.
+const DefaultUploadExpiry = 7 * 24 * time.Hour
+
+// Settings are the cluster-wide parameters that the index stores.
+type Settings struct {
+	// RepairDelay is how long a data node stays down before it is replaced.
+	RepairDelay time.Duration `cbor:"1,keyasint,omitempty"`
+	// GCGrace is how far the floor trails the write generation, and how long the blobs of a
+	// deleted object stay readable.
+	GCGrace time.Duration `cbor:"2,keyasint,omitempty"`
+	// UploadExpiry is how long a multipart upload may stay idle before it is aborted.
+	UploadExpiry time.Duration `cbor:"3,keyasint,omitempty"`
+	// BackgroundBytesPerSecond caps each data node's background traffic. Zero means no cap.
+	BackgroundBytesPerSecond int64 `cbor:"4,keyasint,omitempty"`
+	BackgroundPaused         bool  `cbor:"5,keyasint,omitempty"`
+	// CollectionEnabled permits data nodes to delete blobs. A restore clears it (invariant I10).
+	CollectionEnabled bool `cbor:"6,keyasint,omitempty"`
+	// IndexFull is set by the leader while a metadata disk is nearly full. The index then refuses
+	// new objects, parts and uploads, and still takes deletes.
+	IndexFull bool `cbor:"7,keyasint,omitempty"`
+}
