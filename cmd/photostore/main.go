@@ -1,0 +1,32 @@
+// Command photostore runs and administers a photostore cluster.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commandLine is the grammar of the program. Each command has a method
+// Run(ctx context.Context) error; SIGINT and SIGTERM cancel ctx.
+type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// Restore the default handlers, so that a second signal ends a slow drain.
+	context.AfterFunc(ctx, stop)
+
+	command := kong.Parse(&commandLine{},
+		kong.Name("photostore"),
+		kong.Description("An S3-compatible distributed object store."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"version": formatVersion()},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}
