@@ -21,4 +21,6 @@ type State struct {
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`
 	Members []string `cbor:"9,keyasint,omitempty"`
+	// Witness is a log position that is known to be committed (invariant I8).
+	Witness model.Witness `cbor:"10,keyasint,omitzero"`
 }
