@@ -1,0 +1,108 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"strings"
+	"time"
+)
+
+const (
+	// protocolName is negotiated in the TLS handshake and carries the version of the frame format.
+	protocolName    = "photostore/1"
+	certificateName = "cluster.photostore.invalid"
+	// minSecretLength guards against a short password, which could be guessed offline from the
+	// public key that every handshake shows.
+	minSecretLength = 24
+)
+
+// Credentials authenticate both ends of a connection as holders of the cluster secret.
+type Credentials struct {
+	config *tls.Config
+}
+
+// GenerateSecret returns a random cluster secret.
+func GenerateSecret() string { return rand.Text() + rand.Text() }
+
+// LoadCredentials reads a cluster secret file. See NewCredentials for its format.
+func LoadCredentials(path string) (*Credentials, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster secret: %w", err)
+	}
+	credentials, err := NewCredentials(string(content))
+	if err != nil {
+		return nil, fmt.Errorf("cluster secret file %s: %w", path, err)
+	}
+	return credentials, nil
+}
+
+// NewCredentials derives credentials from secrets, which has one secret on each line. The first
+// identifies this process and all are trusted, so a secret can be rotated by rolling restarts.
+func NewCredentials(secrets string) (*Credentials, error) {
+	trusted := x509.NewCertPool()
+	var certificates []tls.Certificate
+	for line := range strings.Lines(secrets) {
+		secret := strings.TrimSpace(line)
+		if secret == "" {
+			continue
+		}
+		if len(secret) < minSecretLength {
+			return nil, fmt.Errorf("a secret has %d characters, and the minimum is %d", len(secret), minSecretLength)
+		}
+		certificate, err := deriveCertificate(secret)
+		if err != nil {
+			return nil, fmt.Errorf("derive a certificate: %w", err)
+		}
+		certificates = append(certificates, certificate)
+		trusted.AddCert(certificate.Leaf)
+	}
+	if len(certificates) == 0 {
+		return nil, errors.New("the secret is empty")
+	}
+	return &Credentials{config: &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocolName},
+		Certificates:                certificates[:1],
+		ServerName:                  certificateName,
+		RootCAs:                     trusted,
+		ClientCAs:                   trusted,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}}, nil
+}
+
+// deriveCertificate returns the same self-signed certificate in every process that has secret.
+// It is valid at all times, so that a wrong clock cannot isolate a node.
+func deriveCertificate(secret string) (tls.Certificate, error) {
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "photostore transport key 1", ed25519.SeedSize)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: certificateName},
+		DNSNames:     []string{certificateName},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	leaf, err := x509.ParseCertificate(encoded)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, err
+}
