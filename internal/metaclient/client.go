@@ -1,0 +1,130 @@
+// Package metaclient is the client of the metadata group. It batches lookups and commits, follows
+// the leader and the membership, and caches the placement map, buckets and access keys.
+package metaclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/model"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+const (
+	// requestTimeout bounds every call, so that a gateway without a metadata majority answers
+	// within 5 s (promise P4). It spans several elections.
+	requestTimeout = 4 * time.Second
+
+	maxLookupsPerBatch = 512
+	maxBatchesInFlight = 16
+	// lookupOverlapDelay and commitOverlapDelay are how long a batch is awaited before the next
+	// one is sent beside it. They bound the rate of messages that one client sends to a slow group.
+	lookupOverlapDelay = 2 * time.Millisecond
+	commitOverlapDelay = 4 * time.Millisecond
+	// maxKeyHoldDelay bounds how long the commands for a hot key yield to other gateways.
+	maxKeyHoldDelay = 20 * time.Millisecond
+)
+
+// Config configures a Client.
+type Config struct {
+	// Addresses are some of the metadata nodes. The client learns the others.
+	Addresses   []string
+	Credentials *rpc.Credentials
+	// FollowMap keeps GetMap and GetState current in the background.
+	FollowMap bool
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport *rpc.Client
+	router    *router
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
+
+	// state is replaced under stateMutex.
+	state      atomic.Pointer[wire.State]
+	stateMutex sync.Mutex
+	config     atomic.Pointer[configCache]
+	placement  atomic.Pointer[cachedMap]
+	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
+	mapOutdated chan struct{}
+
+	lookups      batcher[wire.ResolveQuery, *wire.ReadResponse]
+	mapRefreshes batcher[struct{}, *cachedMap]
+
+	session        uint64
+	commits        commitQueue
+	commitPipeline pipeline
+
+	lookupBatchSizes, commitBatchSizes prometheus.Histogram
+	conflicts                          prometheus.Counter
+}
+
+// New returns a client that connects on first use. The caller closes it.
+func New(config Config) *Client {
+	metrics := promauto.With(config.Metrics)
+	newSizeHistogram := func(name, help string) prometheus.Histogram {
+		return metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(1, 4, 6)})
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{
+		transport:        rpc.NewClient(config.Credentials),
+		router:           newRouter(config.Addresses),
+		stop:             stop,
+		mapOutdated:      make(chan struct{}, 1),
+		session:          rand.Uint64() | 1,
+		commits:          commitQueue{blocked: map[wire.ObjectKey][]*proposal{}},
+		commitPipeline:   newPipeline(commitOverlapDelay, maxBatchesInFlight),
+		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size", "Distinct lookups in each batch sent to a metadata node."),
+		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
+		conflicts: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
+		}),
+	}
+	c.state.Store(&wire.State{})
+	c.config.Store(&configCache{})
+	c.placement.Store(&cachedMap{})
+	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
+	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
+	c.mapRefreshes.pipeline = newPipeline(0, 1)
+	c.mapRefreshes.maxItemCount, c.mapRefreshes.send = maxLookupsPerBatch, c.fetchMap
+
+	c.workers.Go(func() { c.lookups.run(ctx) })
+	c.workers.Go(func() { c.mapRefreshes.run(ctx) })
+	c.workers.Go(func() { c.runCommits(ctx) })
+	if config.FollowMap {
+		c.workers.Go(func() { c.followMap(ctx) })
+		c.workers.Go(func() { c.probeMembers(ctx) })
+	}
+	return c
+}
+
+// Close stops the client. No call is in progress or follows.
+func (c *Client) Close() {
+	c.stop()
+	c.transport.Close()
+	c.workers.Wait()
+}
+
+// GetTransport returns the client's connection pool, for calls to particular nodes.
+func (c *Client) GetTransport() *rpc.Client { return c.transport }
+
+// InitializeCluster creates a cluster on the running, empty metadata nodes at addresses.
+func InitializeCluster(ctx context.Context, credentials *rpc.Credentials, addresses []string, command wire.Initialize) error {
+	if len(addresses) == 0 {
+		return model.Errorf(model.CodeInvalidArgument, "no metadata address was given")
+	}
+	transport := rpc.NewClient(credentials)
+	defer transport.Close()
+	_, err := wire.MethodInitialize.Call(ctx, transport, addresses[0], &wire.InitializeRequest{Addresses: addresses, Command: command})
+	return err
+}

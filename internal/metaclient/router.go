@@ -1,0 +1,99 @@
+package metaclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// failurePenalty is the latency that is recorded for a member that refused or failed a read.
+const failurePenalty = time.Second
+
+// router chooses the member for each request. Its knowledge is only a hint: a wrong choice costs
+// time and never correctness.
+type router struct {
+	seeds []string
+
+	mutex sync.Mutex
+	// addresses are the members, followed by the seeds that are not members. The seeds stay,
+	// because a member may be known under two addresses.
+	addresses   []string
+	memberCount int
+	// latencies holds a moving average of each address's read latency.
+	latencies map[string]time.Duration
+	leader    string
+	// leaderCtx ends when another leader becomes known.
+	leaderCtx    context.Context
+	cancelLeader context.CancelFunc
+}
+
+func newRouter(seeds []string) *router {
+	r := &router{seeds: seeds, addresses: slices.Clone(seeds), latencies: map[string]time.Duration{}}
+	// Clients that start together begin with different members.
+	rand.Shuffle(len(seeds), func(i, j int) { r.addresses[i], r.addresses[j] = r.addresses[j], r.addresses[i] })
+	r.leaderCtx, r.cancelLeader = context.WithCancel(context.Background())
+	return r
+}
+
+// updateGroup records the leader and the members that a metadata node reported.
+func (r *router) updateGroup(leader string, members []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if leader != "" && leader != r.leader {
+		r.cancelLeader()
+		r.leader = leader
+		r.leaderCtx, r.cancelLeader = context.WithCancel(context.Background())
+	}
+	if len(members) == 0 || slices.Equal(members, r.addresses[:r.memberCount]) {
+		return
+	}
+	r.addresses, r.memberCount = slices.Clone(members), len(members)
+	for _, seed := range r.seeds {
+		if !slices.Contains(members, seed) {
+			r.addresses = append(r.addresses, seed)
+		}
+	}
+}
+
+// getLeader returns the last known leader, if any, and a context that ends when it is replaced.
+func (r *router) getLeader() (string, context.Context) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leader, r.leaderCtx
+}
+
+// getAddresses returns the members and the seeds. The caller does not modify them.
+func (r *router) getAddresses() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.addresses
+}
+
+// chooseReader returns the address with the lowest latency, apart from those in excluded, and that
+// latency. An idle leader wins, since it needs no forwarded ReadIndex. As it gets busier, clients
+// move to the followers.
+func (r *router) chooseReader(excluded []string) (best string, bestLatency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, address := range r.addresses {
+		if latency := r.latencies[address]; !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
+			best, bestLatency = address, latency
+		}
+	}
+	return best, bestLatency
+}
+
+// recordLatency adds a sample to an address's average.
+func (r *router) recordLatency(address string, sample time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	average, isKnown := r.latencies[address]
+	// An average that is far above the sample stems from an outage that has ended.
+	if !isKnown || average > 16*sample {
+		r.latencies[address] = sample
+		return
+	}
+	r.latencies[address] = average + (sample-average)/8
+}
