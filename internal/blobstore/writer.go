@@ -1,0 +1,148 @@
+package blobstore
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A segment is sealed at 1/segmentsPerStore of the stored bytes, within these limits. Small
+	// segments return space promptly, and large ones keep the file count of a large disk low.
+	defaultMinSegmentBytes = 64 << 20
+	maxSegmentBytes        = 1 << 30
+	segmentsPerStore       = 256
+	// maxSegmentRecords bounds the active segment's entry list and the scan after a crash.
+	maxSegmentRecords = 1 << 18
+)
+
+var (
+	// minDirectBytes is the size from which a batch bypasses the page cache.
+	minDirectBytes = 256 << 10
+	// maxZeroFillBytes bounds the zeros that a small batch writes after its records.
+	maxZeroFillBytes int64 = 1 << 20
+)
+
+// segmentWriter appends to the active segment. A restart never appends to an earlier segment, so a
+// torn tail needs no truncation.
+//
+// A small batch overwrites zeros that an earlier batch wrote, because its fdatasync then changes no
+// file metadata and needs no journal commit. A large batch is page-aligned and uses direct I/O.
+// journal/segment-writes.md has the measurements.
+type segmentWriter struct {
+	// lastNumber is the highest segment number in use.
+	lastNumber segmentNumber
+	// segment is nil while there is no active segment.
+	segment *segment
+	file    vfs.File
+	// directFile is nil if the file system has no direct I/O.
+	directFile vfs.File
+	// offset is the end of the records, and fileSize the end of the zeros after them.
+	offset, fileSize int64
+	sizeLimit        int64
+	entries          []entry
+}
+
+// appendBatch writes and syncs the batch. It returns the records' entries and the bytes by which
+// the segment grew. The caller holds commitMutex.
+func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
+	w := &s.writer
+	if w.offset >= w.sizeLimit || len(w.entries) >= maxSegmentRecords {
+		s.sealActiveSegment()
+	}
+	if w.segment == nil {
+		if err := s.createSegment(); err != nil {
+			return nil, 0, err
+		}
+	}
+	batchBytes := 0
+	for index := range batch {
+		batchBytes += batch[index].getRecordSize()
+	}
+	file, start, recordsEnd, writeEnd := w.planWrite(batchBytes, !s.Usage().Full)
+	buffer := s.buffers.get(int(writeEnd - start))
+	defer s.buffers.put(buffer)
+	entries, position := w.entries, 0
+	for index := range batch {
+		request := &batch[index]
+		address := recordAddress{disk: s.diskID, segment: w.segment.number, offset: uint32(start) + uint32(position)}
+		record := (*buffer)[position:][:request.getRecordSize()]
+		encodeRecord(record, &request.blob, request.table, address)
+		entries = append(entries, newEntry(request.blob.Ref, request.getNameSize(), address))
+		position += len(record)
+	}
+	clear((*buffer)[position:])
+	if _, err := file.WriteAt(*buffer, start); err != nil {
+		return nil, 0, err
+	}
+	if err := syncFile(file); err != nil {
+		return nil, 0, err
+	}
+	added, writtenBytes := entries[len(w.entries):], recordsEnd-w.offset
+	w.entries, w.offset, w.fileSize = entries, recordsEnd, max(w.fileSize, writeEnd)
+	return added, writtenBytes, nil
+}
+
+// planWrite chooses the file and the extent for a batch. The next batch starts at or after
+// recordsEnd, and the bytes from the last record to writeEnd are zeros.
+func (w *segmentWriter) planWrite(batchBytes int, zeroFill bool) (file vfs.File, start, recordsEnd, writeEnd int64) {
+	if batchBytes >= minDirectBytes && w.directFile != nil {
+		start = roundUp(w.offset, pageSize)
+		writeEnd = roundUp(start+int64(batchBytes), pageSize)
+		return w.directFile, start, writeEnd, writeEnd
+	}
+	recordsEnd = w.offset + int64(batchBytes)
+	writeEnd = recordsEnd
+	if zeroFill && recordsEnd > w.fileSize && batchBytes < minDirectBytes {
+		// The zeros never exceed the records, so a nearly empty store stays small.
+		writeEnd = roundUp(recordsEnd+min(w.offset, maxZeroFillBytes), pageSize)
+	}
+	return w.file, w.offset, recordsEnd, writeEnd
+}
+
+func (s *Store) createSegment() error {
+	w := &s.writer
+	number := w.lastNumber + 1
+	name := number.formatFileName(segmentSuffix)
+	file, err := s.directory.openForWriting(name)
+	if err != nil {
+		return err
+	}
+	if err := s.directory.sync(); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	*w = segmentWriter{lastNumber: number, segment: &segment{number: number}, file: file}
+	if directFile, err := s.directory.openForWriting(name); err == nil {
+		if enableDirectIO(directFile) == nil {
+			w.directFile = directFile
+		} else {
+			_ = directFile.Close() // Nothing was written through it.
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.catalog.segments[number] = w.segment
+	w.sizeLimit = min(max(s.catalog.liveBytes/segmentsPerStore, s.options.minSegmentBytes), maxSegmentBytes)
+	return nil
+}
+
+// sealActiveSegment closes the active segment, if there is one. The caller holds commitMutex.
+func (s *Store) sealActiveSegment() {
+	w := &s.writer
+	if w.segment == nil {
+		return
+	}
+	// Every record is already synced, so no data depends on the results of Close.
+	_ = w.file.Close()
+	if w.directFile != nil {
+		_ = w.directFile.Close()
+	}
+	if s.getFailure() == nil {
+		s.writeIndexFile(w.segment.number, w.entries)
+	}
+	s.mutex.Lock()
+	w.segment.sealed = true
+	s.catalog.changedSegments[w.segment.number] = w.segment
+	s.mutex.Unlock()
+	*w = segmentWriter{lastNumber: w.lastNumber}
+}
