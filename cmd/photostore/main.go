@@ -8,12 +8,16 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"photostore/internal/bench"
 )
 
 // commandLine is the grammar of the program. Each command has a method
 // Run(ctx context.Context) error; SIGINT and SIGTERM cancel ctx.
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`
 }
 
 func main() {
@@ -25,7 +29,12 @@ func main() {
 		kong.Name("photostore"),
 		kong.Description("An S3-compatible distributed object store."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"version": formatVersion()},
+		kong.Vars{
+			"version":       formatVersion(),
+			"default_mix":   bench.DefaultMix,
+			"default_keys":  bench.DefaultKeys,
+			"default_sizes": bench.DefaultSizes,
+		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command.FatalIfErrorf(command.Run())

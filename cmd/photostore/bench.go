@@ -1,0 +1,192 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"photostore/internal/bench"
+)
+
+type benchCommand struct {
+	Run   benchRunCommand   `cmd:"" default:"withargs" help:"Preload objects and send load (the default). Without --rate or --concurrency, search for the highest rate within the latency limits."`
+	Merge benchMergeCommand `cmd:"" help:"Combine the JSON output of generators that ran with the same --start-at."`
+}
+
+type benchTargetFlags struct {
+	Endpoints       []string      `required:"" env:"S3_ENDPOINTS,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3 endpoints, comma-separated. Requests go to them in turn."`
+	Bucket          string        `default:"photostore-bench" help:"Bucket to use. It is created if missing."`
+	Region          string        `default:"us-east-1" env:"AWS_REGION" help:"Region to sign for."`
+	AccessKeyID     string        `required:"" env:"AWS_ACCESS_KEY_ID" placeholder:"ID" help:"Access key."`
+	SecretAccessKey string        `required:"" env:"AWS_SECRET_ACCESS_KEY" placeholder:"SECRET" help:"Secret of the access key."`
+	CABundle        string        `name:"ca-bundle" env:"AWS_CA_BUNDLE" type:"existingfile" placeholder:"FILE" help:"PEM certificates that verify HTTPS endpoints."`
+	SignPayload     bool          `help:"Sign the SHA-256 of each upload."`
+	Connections     int           `default:"4096" help:"Most requests in flight in an open loop."`
+	Timeout         time.Duration `default:"10s" help:"Timeout of one attempt."`
+	Retries         int           `default:"0" help:"Retries after a transport error or a 5xx status, each on the next endpoint."`
+}
+
+type benchWorkloadFlags struct {
+	Mix         string  `default:"${default_mix}" help:"Weighted operations: get, range, head, put, delete, list."`
+	Keys        string  `default:"${default_keys}" help:"Weighted key distributions of reads: zipf, newest, uniform, viral."`
+	Sizes       string  `default:"${default_sizes}" help:"Weighted object sizes or ranges of sizes."`
+	Renditions  bool    `help:"Store each photo once for each entry of --sizes. The weights then apply to reads."`
+	Photos      int     `default:"50000" help:"Number of photos to preload."`
+	Skew        float64 `default:"0.99" help:"Exponent of the zipf and newest distributions."`
+	Seed        uint64  `placeholder:"N" help:"Seed of the preloaded keys and bytes. The default is random."`
+	SkipPreload bool    `xor:"preload" help:"Use the objects of an earlier run with the same --seed, --photos, --sizes and --renditions."`
+	PreloadOnly bool    `xor:"preload" help:"Exit after the preload."`
+	ShardIndex  int     `default:"0" help:"Part of the preload that this generator writes, from 0."`
+	ShardCount  int     `default:"1" help:"Number of generators that share the preload."`
+}
+
+type benchLoadFlags struct {
+	Rate         float64       `xor:"loop" placeholder:"N" help:"Run an open loop at N requests per second."`
+	Concurrency  int           `xor:"loop" placeholder:"N" help:"Run a closed loop with N clients."`
+	Duration     time.Duration `default:"10s" help:"Measured duration. In a search, that of the confirming run."`
+	StepDuration time.Duration `default:"3s" help:"Measured duration of a search step."`
+	Warmup       time.Duration `default:"1s" help:"Unmeasured load before each run."`
+	StartAt      int64         `placeholder:"UNIX_SECONDS" help:"Start of the measured part, for generators whose results will be merged."`
+	ReadLimit    time.Duration `default:"50ms" help:"Limit on the p99 of get, range and head."`
+	WriteLimit   time.Duration `default:"250ms" help:"Limit on the p99 of put, delete and list."`
+	ReadBack     bool          `help:"Afterwards, verify every preloaded object and every acknowledged put and delete."`
+	ServerPIDs   []int         `name:"server-pids" placeholder:"PID" help:"Local processes whose CPU time per request to report."`
+}
+
+type benchRunCommand struct {
+	Target   benchTargetFlags   `embed:"" group:"Target"`
+	Workload benchWorkloadFlags `embed:"" group:"Workload"`
+	Load     benchLoadFlags     `embed:"" group:"Load"`
+	benchOutputFlags
+}
+
+func (c *benchRunCommand) isSearch() bool { return c.Load.Rate == 0 && c.Load.Concurrency == 0 }
+
+// Validate is called by kong.
+func (c *benchRunCommand) Validate() error {
+	if c.Workload.Seed == 0 && (c.Workload.SkipPreload || c.Workload.ShardCount > 1) {
+		return errors.New("--skip-preload and --shard-count need a --seed other than 0")
+	}
+	if c.Load.StartAt != 0 && c.isSearch() {
+		return errors.New("--start-at needs --rate or --concurrency")
+	}
+	return nil
+}
+
+func (c *benchRunCommand) Run(ctx context.Context) error {
+	// The heap is small, so the default would collect many times a second and delay requests.
+	debug.SetGCPercent(800)
+	if c.Workload.Seed == 0 {
+		c.Workload.Seed = 1 + rand.Uint64N(1e9)
+	}
+	generator, err := c.createGenerator()
+	if err != nil {
+		return err
+	}
+	defer generator.Close()
+	if c.Workload.SkipPreload {
+		err = generator.CheckPreloaded(ctx)
+	} else {
+		fmt.Fprintf(os.Stderr, "preloading %d photos with --seed %d\n", c.Workload.Photos, c.Workload.Seed)
+		err = generator.Preload(ctx, c.Workload.ShardIndex, c.Workload.ShardCount)
+	}
+	if err != nil || c.Workload.PreloadOnly {
+		return err
+	}
+	result, err := c.sendLoad(ctx, generator)
+	if err != nil {
+		return err
+	}
+	report := benchReport{Summary: result.Summarize(), Result: result}
+	if c.isSearch() {
+		report.HighestRate = new(float64)
+		if report.Summary.Passed {
+			*report.HighestRate = result.OfferedRate
+		}
+	}
+	if c.Load.ReadBack {
+		report.ReadBack = &readBackReport{}
+		if report.ReadBack.KeyCount, err = generator.ReadBack(ctx); err != nil {
+			report.ReadBack.Error = err.Error()
+		}
+	}
+	return c.printReport(report)
+}
+
+func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
+	target := bench.Target{
+		Endpoints: c.Target.Endpoints, Bucket: c.Target.Bucket, Region: c.Target.Region,
+		AccessKeyID: c.Target.AccessKeyID, SecretAccessKey: c.Target.SecretAccessKey,
+		SignPayload: c.Target.SignPayload, Connections: max(c.Target.Connections, c.Load.Concurrency),
+		Timeout: c.Target.Timeout, Retries: c.Target.Retries,
+	}
+	if c.Target.CABundle != "" {
+		certificates, err := os.ReadFile(c.Target.CABundle)
+		if err != nil {
+			return nil, err
+		}
+		target.RootCAs = x509.NewCertPool()
+		if !target.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("--ca-bundle %s holds no PEM certificate", c.Target.CABundle)
+		}
+	}
+	return bench.NewGenerator(target, bench.Workload{
+		Mix: c.Workload.Mix, Keys: c.Workload.Keys, Sizes: c.Workload.Sizes, Renditions: c.Workload.Renditions,
+		Photos: c.Workload.Photos, Skew: c.Workload.Skew, Seed: c.Workload.Seed,
+	})
+}
+
+func (c *benchRunCommand) sendLoad(ctx context.Context, generator *bench.Generator) (*bench.Result, error) {
+	load := bench.Load{
+		Rate: c.Load.Rate, Concurrency: c.Load.Concurrency, Warmup: c.Load.Warmup, Duration: c.Load.Duration,
+		Limits: bench.Limits{Read: c.Load.ReadLimit, Write: c.Load.WriteLimit}, ServerPIDs: c.Load.ServerPIDs,
+	}
+	if c.isSearch() {
+		return generator.Search(ctx, load, c.Load.StepDuration, printSearchStep)
+	}
+	if c.Load.StartAt != 0 {
+		load.Start = time.Unix(c.Load.StartAt, 0)
+	}
+	fmt.Fprintf(os.Stderr, "running %s for %v\n", describeLoad(load.Rate, load.Concurrency), load.Duration)
+	return generator.Run(ctx, load)
+}
+
+type benchMergeCommand struct {
+	Files []string `arg:"" type:"existingfile" help:"Output of bench --json."`
+	benchOutputFlags
+}
+
+func (c *benchMergeCommand) Run() error {
+	var merged benchReport
+	var results []*bench.Result
+	for _, path := range c.Files {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		report := benchReport{Result: &bench.Result{}}
+		if err := json.Unmarshal(content, &report); err != nil || report.Result == nil {
+			return errors.Join(fmt.Errorf("%s is not the output of bench --json", path), err)
+		}
+		results = append(results, report.Result)
+		if report.ReadBack != nil && merged.ReadBack == nil {
+			merged.ReadBack = report.ReadBack
+		} else if report.ReadBack != nil {
+			merged.ReadBack.KeyCount += report.ReadBack.KeyCount
+			merged.ReadBack.Error = cmp.Or(merged.ReadBack.Error, report.ReadBack.Error)
+		}
+	}
+	var err error
+	if merged.Result, err = bench.MergeResults(results); err != nil {
+		return err
+	}
+	merged.Summary = merged.Result.Summarize()
+	return c.printReport(merged)
+}

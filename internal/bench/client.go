@@ -1,0 +1,219 @@
+package bench
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Target describes the store under test and how to reach it.
+type Target struct {
+	// Endpoints are URLs. Requests go to them in turn, with the bucket in the path.
+	Endpoints       []string
+	Bucket          string
+	Region          string
+	AccessKeyID     string
+	SecretAccessKey string
+	// RootCAs verifies HTTPS servers. Nil means the system's roots.
+	RootCAs *x509.CertPool
+	// SignPayload sends each upload's SHA-256 in place of UNSIGNED-PAYLOAD.
+	SignPayload bool
+	// Connections limits the requests in flight.
+	Connections int
+	// Timeout limits one attempt.
+	Timeout time.Duration
+	// Retries is how often a request is repeated after a transport error or a status of 500 or
+	// above. Each retry goes to the next endpoint, and counts toward the request's latency.
+	Retries int
+}
+
+const (
+	transferBufferSize = 256 << 10
+	// maxDocumentSize limits a listing or an error document.
+	maxDocumentSize = 4 << 20
+	retryDelay      = 20 * time.Millisecond
+)
+
+// errWrongAnswer marks an answer that contradicts an acknowledged write.
+var errWrongAnswer = errors.New("wrong answer")
+
+// statusError is a response whose status is not a success.
+type statusError struct {
+	status   int
+	document string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("status %d: %.400q", e.status, e.document) }
+
+func hasStatus(err error, status int) bool {
+	failure, ok := errors.AsType[*statusError](err)
+	return ok && failure.status == status
+}
+
+// request is one S3 call. It addresses the bucket if object is the zero value.
+type request struct {
+	method string
+	object object
+	query  string
+	// A GET of an object expects length bytes from offset.
+	offset, length int64
+	hasRange       bool
+	// checkDocument verifies the body of a successful response to a bucket request.
+	checkDocument func([]byte) error
+}
+
+// workspace is the scratch memory of one request in flight.
+type workspace struct {
+	signer   signer
+	path     []byte
+	buffer   []byte
+	document []byte
+}
+
+// client is a minimal S3 client that verifies what it reads.
+type client struct {
+	target       *Target
+	endpoints    []*endpoint
+	payloads     payloadSource
+	requestCount atomic.Uint64
+	workspaces   sync.Pool
+}
+
+func newClient(target *Target) (*client, error) {
+	if len(target.Endpoints) == 0 || target.Connections < 1 || target.Timeout <= 0 {
+		return nil, fmt.Errorf("the number of endpoints (%d), connections (%d) and timeout (%v) must be positive",
+			len(target.Endpoints), target.Connections, target.Timeout)
+	}
+	if !regexp.MustCompile(`^[a-z0-9.-]{3,63}$`).MatchString(target.Bucket) {
+		return nil, fmt.Errorf("bucket %q must be 3 to 63 lowercase letters, digits, dots and hyphens", target.Bucket)
+	}
+	c := &client{target: target, payloads: newPayloadSource()}
+	c.workspaces.New = func() any {
+		return &workspace{signer: signer{target: target}, buffer: make([]byte, transferBufferSize)}
+	}
+	for _, text := range target.Endpoints {
+		server, err := newEndpoint(text, target)
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, server)
+	}
+	return c, nil
+}
+
+// sendRequest performs the request, with retries.
+func (c *client) sendRequest(call *request) error {
+	scratch := c.workspaces.Get().(*workspace)
+	defer c.workspaces.Put(scratch)
+	sequence := c.requestCount.Add(1)
+	for retry := 0; ; retry++ {
+		err := c.sendToEndpoint(c.endpoints[(sequence+uint64(retry))%uint64(len(c.endpoints))], call, scratch)
+		if err == nil || retry >= c.target.Retries || !isRetryable(err) {
+			return err
+		}
+		time.Sleep(time.Duration(retry) * retryDelay)
+	}
+}
+
+// sendToEndpoint makes one attempt. Like every HTTP client, it repeats the request on a new
+// connection if a reused one turns out to be closed.
+func (c *client) sendToEndpoint(server *endpoint, call *request, scratch *workspace) error {
+	now := time.Now()
+	deadline := now.Add(c.target.Timeout)
+	scratch.signer.setTime(now)
+	for link := server.takeConnection(); ; link = nil {
+		isReused := link != nil
+		if !isReused {
+			var err error
+			if link, err = server.dialConnection(deadline); err != nil {
+				return err
+			}
+		}
+		writeErr := link.SetDeadline(deadline)
+		if writeErr == nil {
+			writeErr = c.writeRequest(link, server.host, call, scratch)
+		}
+		// A server that refuses an upload may answer and close before it has read the body.
+		head, err := readResponseHead(link.reader)
+		if err != nil {
+			link.Close()
+			if isReused && head.status == 0 && !errors.Is(err, os.ErrDeadlineExceeded) {
+				continue
+			}
+			return errors.Join(writeErr, err)
+		}
+		isReusable, err := c.readResponse(link, head, call, scratch)
+		if isReusable && writeErr == nil {
+			server.releaseConnection(link)
+		} else {
+			link.Close()
+		}
+		return err
+	}
+}
+
+func (c *client) writeRequest(link *connection, host string, call *request, scratch *workspace) error {
+	scratch.path = appendStrings(scratch.path[:0], "/", c.target.Bucket)
+	if call.object.set != nil {
+		scratch.path = call.object.appendKey(append(scratch.path, '/'))
+	}
+	isUpload := call.method == http.MethodPut
+	payloadHash := unsignedPayload
+	if isUpload && c.target.SignPayload {
+		digest := sha256.New()
+		_ = c.payloads.writeObject(digest, scratch.buffer[:0], call.object) // A hash never fails.
+		payloadHash = hex.EncodeToString(digest.Sum(nil))
+	}
+	head := scratch.signer.appendHead(scratch.buffer[:0], call.method, host, scratch.path, call.query, payloadHash)
+	if isUpload {
+		head = strconv.AppendInt(append(head, "Content-Type: image/jpeg\r\nContent-Length: "...), call.object.size, 10)
+		return c.payloads.writeObject(link, append(head, "\r\n\r\n"...), call.object)
+	}
+	if call.hasRange {
+		head = fmt.Appendf(head, "Range: bytes=%d-%d\r\n", call.offset, call.offset+call.length-1)
+	}
+	_, err := link.Write(append(head, "\r\n"...))
+	return err
+}
+
+// readResponse reads the body and judges the answer.
+func (c *client) readResponse(link *connection, head responseHead, call *request, scratch *workspace) (isReusable bool, err error) {
+	isSuccess := head.status < http.StatusMultipleChoices
+	isDownload := isSuccess && call.method == http.MethodGet && call.object.set != nil
+	received, isEqual := int64(0), true
+	scratch.document = scratch.document[:0]
+	if call.method != http.MethodHead && head.status != http.StatusNoContent {
+		err = readResponseBody(link.reader, &head, scratch.buffer, func(data []byte) {
+			if isDownload {
+				isEqual = isEqual && c.payloads.matchesBytes(data, call.object.id, call.offset+received)
+				received += int64(len(data))
+			} else if len(scratch.document) < maxDocumentSize {
+				scratch.document = append(scratch.document, data...)
+			}
+		})
+	}
+	isReusable = err == nil && !head.closes
+	switch {
+	case !isEqual:
+		err = fmt.Errorf("%w: the bytes differ from those written", errWrongAnswer)
+	case err != nil:
+	case !isSuccess:
+		err = &statusError{head.status, string(scratch.document)}
+	case isDownload && received != call.length:
+		err = fmt.Errorf("%w: received %d bytes, expected %d", errWrongAnswer, received, call.length)
+	case call.method == http.MethodHead && call.object.set != nil && head.contentLength != call.object.size:
+		err = fmt.Errorf("%w: Content-Length is %d, expected %d", errWrongAnswer, head.contentLength, call.object.size)
+	case call.checkDocument != nil:
+		err = call.checkDocument(scratch.document)
+	}
+	return isReusable, err
+}

@@ -1,0 +1,169 @@
+package bench
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// object identifies a key and its only content. No key is ever written with two contents, so any
+// other answer is wrong whatever the order of requests.
+type object struct {
+	set       *objectSet
+	photo     uint64
+	rendition int
+	id        uint64
+	size      int64
+}
+
+func (o object) appendKey(buffer []byte) []byte {
+	var photo [8]byte
+	binary.BigEndian.PutUint64(photo[:], o.photo)
+	buffer = hex.AppendEncode(append(buffer, o.set.prefix...), photo[:])
+	buffer = strconv.AppendInt(append(buffer, '-'), int64(o.rendition), 10)
+	return append(buffer, ".jpg"...)
+}
+
+func (o object) String() string { return string(o.appendKey(nil)) }
+
+// objectSet is an unbounded sequence of objects under one key prefix.
+type objectSet struct {
+	workload *parsedWorkload
+	seed     uint64
+	prefix   string
+	// renditionCount consecutive objects belong to one photo.
+	renditionCount int
+}
+
+func newObjectSet(workload *parsedWorkload, name string, seed uint64) *objectSet {
+	set := &objectSet{workload: workload, seed: seed, prefix: fmt.Sprintf("%s-%016x/", name, seed), renditionCount: 1}
+	if workload.Renditions {
+		set.renditionCount = len(workload.sizeRanges.values)
+	}
+	return set
+}
+
+func (s *objectSet) getObject(index int) object {
+	result := object{set: s, photo: hashInteger(s.seed + uint64(index/s.renditionCount)), rendition: index % s.renditionCount}
+	result.id = hashInteger(result.photo + uint64(result.rendition))
+	sizes := s.workload.sizeRanges.values[result.rendition]
+	if !s.workload.Renditions {
+		sizes = s.workload.sizeRanges.selectValue(float64(result.id>>11) / (1 << 53))
+	}
+	result.size = sizes.minimum + int64(hashInteger(^result.id)%uint64(sizes.maximum-sizes.minimum+1))
+	return result
+}
+
+// minDeletableCount is how many uploads a mix with deletes sets aside for them.
+const minDeletableCount = 256
+
+// catalog records which objects exist and selects the target of each request. It holds one
+// integer for each acknowledged PUT.
+type catalog struct {
+	workload *parsedWorkload
+	// preloaded is shared by all generators with the same Workload; uploaded belongs to this one.
+	preloaded, uploaded *objectSet
+	preloadedCount      int
+	uploadCount         atomic.Int64
+	getSortedKeys       func() []string
+
+	mutex sync.Mutex
+	// These hold indexes of uploaded, in order of acknowledgement. Reads never select a deletable
+	// object, so no read races with a delete.
+	readable, deletable, deleted []int
+}
+
+func newCatalog(workload *parsedWorkload) *catalog {
+	identity := fnv.New64a()
+	fmt.Fprintln(identity, workload.Seed, workload.Photos, workload.Sizes, workload.Renditions)
+	c := &catalog{
+		workload:  workload,
+		preloaded: newObjectSet(workload, "preloaded", identity.Sum64()),
+		uploaded:  newObjectSet(workload, "uploaded", rand.Uint64()),
+	}
+	c.preloadedCount = workload.Photos * c.preloaded.renditionCount
+	c.getSortedKeys = sync.OnceValue(func() []string {
+		keys := make([]string, c.preloadedCount)
+		for index := range keys {
+			keys[index] = c.preloaded.getObject(index).String()
+		}
+		slices.Sort(keys)
+		return keys
+	})
+	return c
+}
+
+func (c *catalog) selectReadTarget() object {
+	photo := 0
+	switch c.workload.distributions.selectValue(rand.Float64()) {
+	case keysZipf:
+		photo = selectZipfRank(rand.Float64(), c.workload.Photos, c.workload.Skew)
+	case keysUniform:
+		photo = rand.IntN(c.workload.Photos)
+	case keysNewest:
+		c.mutex.Lock()
+		readable := c.readable
+		c.mutex.Unlock()
+		age := selectZipfRank(rand.Float64(), len(readable)+c.workload.Photos, c.workload.Skew)
+		if age < len(readable) {
+			return c.uploaded.getObject(readable[len(readable)-1-age])
+		}
+		photo = c.workload.Photos - 1 - (age - len(readable))
+	case keysViral:
+		return c.preloaded.getObject(0)
+	}
+	index := photo * c.preloaded.renditionCount
+	if c.workload.Renditions {
+		index += c.workload.sizeRanges.selectIndex(rand.Float64())
+	}
+	return c.preloaded.getObject(index)
+}
+
+func (c *catalog) allocateUpload() int { return int(c.uploadCount.Add(1) - 1) }
+
+// recordUpload notes an acknowledged PUT. It becomes deletable if fewer than deletableTarget are.
+func (c *catalog) recordUpload(index, deletableTarget int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.deletable) < deletableTarget {
+		c.deletable = append(c.deletable, index)
+	} else {
+		c.readable = append(c.readable, index)
+	}
+}
+
+func (c *catalog) takeDeletable() (index int, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.deletable) == 0 {
+		return 0, false
+	}
+	index, c.deletable = c.deletable[0], c.deletable[1:]
+	return index, true
+}
+
+func (c *catalog) recordDelete(index int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.deleted = append(c.deleted, index)
+}
+
+func (c *catalog) countDeletable() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.deletable)
+}
+
+// listUploads returns the uploads that must exist and those that must not. An upload whose PUT or
+// DELETE failed is in neither list, since its outcome is unknown.
+func (c *catalog) listUploads() (present, absent []int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Concat(c.readable, c.deletable), slices.Clone(c.deleted)
+}

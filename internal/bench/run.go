@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Load describes one timed run.
+type Load struct {
+	// Rate is the offered requests per second of an open loop with Poisson arrivals.
+	Rate float64
+	// Concurrency is the number of clients of a closed loop. It applies if Rate is zero.
+	Concurrency int
+	// Warmup precedes the measured Duration. Only wrong answers count during it.
+	Warmup, Duration time.Duration
+	// Start is when the measured part begins. The zero value means as soon as possible.
+	Start time.Time
+	// MaxQueueDelay is how long an open-loop request may wait for a connection before it fails
+	// unsent. Zero means Target.Timeout.
+	MaxQueueDelay time.Duration
+	Limits        Limits
+	// ServerPIDs are local processes whose CPU time the result reports.
+	ServerPIDs []int
+}
+
+var errDropped = errors.New("not sent: all connections were busy for too long")
+
+// Run sends the load. Cancelling ctx ends the run early; requests in flight complete, and the
+// result covers what was sent.
+func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
+	if load.Duration <= 0 || load.Warmup < 0 || !(load.Rate > 0 || load.Rate == 0 && load.Concurrency > 0) {
+		return nil, fmt.Errorf("duration (%v) and either rate (%g) or concurrency (%d) must be positive, and warmup (%v) must not be negative",
+			load.Duration, load.Rate, load.Concurrency, load.Warmup)
+	}
+	if err := g.prepareRun(ctx, load); err != nil {
+		return nil, err
+	}
+	if now := time.Now(); load.Start.IsZero() {
+		load.Start = now.Add(load.Warmup)
+	} else if load.Start.Before(now) {
+		return nil, fmt.Errorf("the start time passed %v ago", now.Sub(load.Start).Round(time.Millisecond))
+	} else {
+		// Attach a monotonic clock reading, and shorten the warmup to the time that is left.
+		load.Start = now.Add(load.Start.Sub(now))
+		load.Warmup = min(load.Warmup, load.Start.Sub(now))
+	}
+	sleepUntil(ctx, load.Start.Add(-load.Warmup))
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	samples := newRecorder(g.workload.Workload, load)
+	sendOne := func(intendedStart time.Time) {
+		operation, byteCount, err := g.performOperation()
+		if errors.Is(err, errNothingToDelete) {
+			stop()
+			return
+		}
+		samples.recordRequest(operation, intendedStart, byteCount, err)
+	}
+	generatorCPU, serverCPU := sumCPUSeconds(os.Getpid()), sumCPUSeconds(load.ServerPIDs...)
+	if load.Rate > 0 {
+		g.runOpenLoop(ctx, load, sendOne, samples)
+	} else {
+		runClosedLoop(ctx, load, sendOne)
+	}
+	result := samples.result
+	result.ElapsedSeconds = max(time.Since(load.Start).Seconds(), 0)
+	result.GeneratorCPUSeconds = sumCPUSeconds(os.Getpid()) - generatorCPU
+	result.ServerCPUSeconds = sumCPUSeconds(load.ServerPIDs...) - serverCPU
+	return result, nil
+}
+
+// prepareRun does the work that would otherwise distort the first requests.
+func (g *Generator) prepareRun(ctx context.Context, load Load) error {
+	mix := g.workload.operations
+	if mix.getShare(OperationList) > 0 {
+		g.catalog.getSortedKeys()
+	}
+	netDeleteShare := mix.getShare(OperationDelete) - mix.getShare(OperationPut)
+	if netDeleteShare <= 0 {
+		return nil
+	}
+	count := g.workload.Photos
+	if load.Rate > 0 {
+		const margin = 1.05
+		count = minDeletableCount + int(margin*netDeleteShare*load.Rate*(load.Warmup+load.Duration).Seconds())
+	}
+	return g.prepareDeletes(ctx, count)
+}
+
+// runOpenLoop starts requests on a schedule that does not depend on the answers. The backlog
+// takes no memory: it is the distance between the clock and the next intended start.
+func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(time.Time), samples *recorder) {
+	maxQueueDelay := cmp.Or(load.MaxQueueDelay, g.client.target.Timeout)
+	slots := make(chan struct{}, g.client.target.Connections)
+	for offset := -load.Warmup.Seconds(); ; {
+		if offset += rand.ExpFloat64() / load.Rate; offset >= load.Duration.Seconds() {
+			sleepUntil(ctx, load.Start.Add(load.Duration))
+			break
+		}
+		intendedStart := load.Start.Add(time.Duration(offset * float64(time.Second)))
+		if sleepUntil(ctx, intendedStart); ctx.Err() != nil {
+			break
+		}
+		if time.Since(intendedStart) > maxQueueDelay {
+			samples.recordRequest(g.workload.operations.selectValue(rand.Float64()), intendedStart, 0, errDropped)
+			continue
+		}
+		slots <- struct{}{}
+		go func() {
+			sendOne(intendedStart)
+			<-slots
+		}()
+	}
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+}
+
+func runClosedLoop(ctx context.Context, load Load, sendOne func(time.Time)) {
+	end := load.Start.Add(load.Duration)
+	var clients sync.WaitGroup
+	for range load.Concurrency {
+		clients.Go(func() {
+			for now := time.Now(); now.Before(end) && ctx.Err() == nil; now = time.Now() {
+				sendOne(now)
+			}
+		})
+	}
+	clients.Wait()
+}
+
+// sumCPUSeconds returns the user and system time of those processes that exist.
+func sumCPUSeconds(pids ...int) float64 {
+	total := 0.0
+	for _, pid := range pids {
+		if process, err := procfs.NewProc(pid); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				total += stat.CPUTime()
+			}
+		}
+	}
+	return total
+}

@@ -1,0 +1,99 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"time"
+)
+
+const (
+	// searchPrecision is the ratio of a failed rate to a passed rate at which the search ends.
+	searchPrecision = 1.04
+	// searchBackoff lowers a rate that passed a short step and failed the full duration.
+	searchBackoff = 0.93
+	// searchQueueDelayFactor times the write limit bounds the backlog of an overloaded step.
+	searchQueueDelayFactor = 4
+	// searchPause lets the servers drain their queues after an overloaded step.
+	searchPause   = 500 * time.Millisecond
+	minSearchRate = 2
+)
+
+// Search finds the highest open-loop rate that passes. A closed loop estimates the capacity, steps
+// of stepDuration bracket and bisect the rate, and a run of load.Duration confirms it. Search calls
+// onStep after each run. It returns the last result, which has not passed if no rate does or if
+// any answer was wrong.
+func (g *Generator) Search(ctx context.Context, load Load, stepDuration time.Duration, onStep func(*Result)) (*Result, error) {
+	load.MaxQueueDelay = searchQueueDelayFactor * load.Limits.Write
+	var result *Result
+	var err error
+	runStep := func(step Load) (summary Summary, isFinal bool) {
+		if result, err = g.Run(ctx, step); err == nil {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return summary, true
+		}
+		onStep(result)
+		if summary = result.Summarize(); !summary.Passed {
+			sleepUntil(ctx, time.Now().Add(searchPause))
+		}
+		return summary, summary.Wrong > 0
+	}
+
+	probe := load
+	probe.Concurrency, probe.Duration = g.getUntimedConcurrency(), stepDuration/2
+	capacity, isFinal := runStep(probe)
+	if isFinal || capacity.Succeeded == 0 {
+		return result, err
+	}
+	for search := newRateSearch(capacity.Throughput); ; {
+		step := load
+		if step.Rate = search.rate; !search.isConfirming {
+			step.Duration = stepDuration
+		}
+		if summary, isFinal := runStep(step); isFinal || search.recordOutcome(summary.Passed) {
+			return result, err
+		}
+	}
+}
+
+// rateSearch selects the next rate from the outcomes so far.
+type rateSearch struct {
+	rate float64
+	// passedRate is 0 until a rate passes, and failedRate is infinite until one fails.
+	passedRate, failedRate float64
+	// stride is the factor by which the rate moves until both are known.
+	stride       float64
+	isConfirming bool
+}
+
+func newRateSearch(capacity float64) *rateSearch {
+	return &rateSearch{rate: max(math.Round(0.9*capacity), minSearchRate), failedRate: math.Inf(1), stride: 1.15}
+}
+
+// recordOutcome takes the outcome at s.rate and reports whether the search is over.
+func (s *rateSearch) recordOutcome(passed bool) bool {
+	if s.isConfirming {
+		s.rate = math.Floor(s.rate / s.stride)
+		s.stride = min(s.stride*math.Sqrt(s.stride), 2)
+		return passed || s.rate < minSearchRate
+	}
+	if passed {
+		s.passedRate = s.rate
+	} else {
+		s.failedRate = s.rate
+	}
+	switch {
+	case s.passedRate == 0:
+		s.rate = math.Floor(s.rate / s.stride)
+		s.stride = min(s.stride*s.stride, 2)
+	case math.IsInf(s.failedRate, 1):
+		s.rate = math.Ceil(s.rate * s.stride)
+		s.stride = min(s.stride*s.stride, 2)
+	case s.failedRate <= max(s.passedRate*searchPrecision, s.passedRate+2):
+		s.rate, s.stride, s.isConfirming = s.passedRate, 1/searchBackoff, true
+	default:
+		s.rate = math.Round(math.Sqrt(s.passedRate * s.failedRate))
+	}
+	return s.rate < minSearchRate
+}
