@@ -37,7 +37,9 @@ type Target struct {
 }
 
 const (
-	transferBufferSize = 256 << 10
+	// The transfer buffer holds a request head and the largest object, up to maxTransferSize.
+	maxRequestHeadSize = 4 << 10
+	maxTransferSize    = 256 << 10
 	// maxDocumentSize limits a listing or an error document.
 	maxDocumentSize = 4 << 20
 	retryDelay      = 20 * time.Millisecond
@@ -88,7 +90,7 @@ type client struct {
 	workspaces   sync.Pool
 }
 
-func newClient(target *Target) (*client, error) {
+func newClient(target *Target, largestObjectSize int64) (*client, error) {
 	if len(target.Endpoints) == 0 || target.Connections < 1 || target.Timeout <= 0 {
 		return nil, fmt.Errorf("the number of endpoints (%d), connections (%d) and timeout (%v) must be positive",
 			len(target.Endpoints), target.Connections, target.Timeout)
@@ -98,7 +100,7 @@ func newClient(target *Target) (*client, error) {
 	}
 	c := &client{target: target, payloads: newPayloadSource()}
 	c.workspaces.New = func() any {
-		return &workspace{signer: signer{target: target}, buffer: make([]byte, transferBufferSize)}
+		return &workspace{signer: signer{target: target}, buffer: make([]byte, maxRequestHeadSize+min(largestObjectSize, maxTransferSize))}
 	}
 	for _, text := range target.Endpoints {
 		server, err := newEndpoint(text, target)

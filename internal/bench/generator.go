@@ -34,7 +34,11 @@ func NewGenerator(target Target, workload Workload) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	s3Client, err := newClient(&target)
+	largestObjectSize := int64(0)
+	for _, sizes := range parsed.sizeRanges.values {
+		largestObjectSize = max(largestObjectSize, sizes.maximum)
+	}
+	s3Client, err := newClient(&target, largestObjectSize)
 	if err != nil {
 		return nil, err
 	}

@@ -96,29 +96,59 @@ func (g *Generator) prepareRun(ctx context.Context, load Load) error {
 	return g.prepareDeletes(ctx, count)
 }
 
-// runOpenLoop starts requests on a schedule that does not depend on the answers. The backlog
-// takes no memory: it is the distance between the clock and the next intended start.
+// schedule is a Poisson process of intended starts. A backlog takes no memory: it is the distance
+// between the clock and the next intended start.
+type schedule struct {
+	load  Load
+	mutex sync.Mutex
+	// nextSeconds is relative to load.Start.
+	nextSeconds float64
+}
+
+// takeDue consumes the next intended start if it has passed. Otherwise it returns the time of the
+// next one, or of the end of the run.
+func (s *schedule) takeDue() (next time.Time, isDue bool) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.nextSeconds >= s.load.Duration.Seconds() {
+		return s.load.Start.Add(s.load.Duration), false
+	}
+	next = s.load.Start.Add(time.Duration(s.nextSeconds * float64(time.Second)))
+	if next.After(now) {
+		return next, false
+	}
+	s.nextSeconds += rand.ExpFloat64() / s.load.Rate
+	return next, true
+}
+
+// runOpenLoop starts requests on a schedule that does not depend on the answers. A goroutine that
+// finishes a request takes the next due one itself, so that the dispatcher does not limit the rate.
 func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(time.Time), samples *recorder) {
 	maxQueueDelay := cmp.Or(load.MaxQueueDelay, g.client.target.Timeout)
+	starts := &schedule{load: load, nextSeconds: -load.Warmup.Seconds()}
 	slots := make(chan struct{}, g.client.target.Connections)
-	for offset := -load.Warmup.Seconds(); ; {
-		if offset += rand.ExpFloat64() / load.Rate; offset >= load.Duration.Seconds() {
-			sleepUntil(ctx, load.Start.Add(load.Duration))
-			break
+	sendWhileDue := func(intendedStart time.Time) {
+		for isDue := true; isDue && ctx.Err() == nil; intendedStart, isDue = starts.takeDue() {
+			if time.Since(intendedStart) > maxQueueDelay {
+				samples.recordRequest(g.workload.operations.selectValue(rand.Float64()), intendedStart, 0, errDropped)
+			} else {
+				sendOne(intendedStart)
+			}
 		}
-		intendedStart := load.Start.Add(time.Duration(offset * float64(time.Second)))
-		if sleepUntil(ctx, intendedStart); ctx.Err() != nil {
-			break
-		}
-		if time.Since(intendedStart) > maxQueueDelay {
-			samples.recordRequest(g.workload.operations.selectValue(rand.Float64()), intendedStart, 0, errDropped)
+		<-slots
+	}
+	for end := load.Start.Add(load.Duration); ctx.Err() == nil; {
+		slots <- struct{}{}
+		next, isDue := starts.takeDue()
+		if isDue {
+			go sendWhileDue(next)
 			continue
 		}
-		slots <- struct{}{}
-		go func() {
-			sendOne(intendedStart)
-			<-slots
-		}()
+		<-slots
+		if sleepUntil(ctx, next); next.Equal(end) {
+			break
+		}
 	}
 	for range cap(slots) {
 		slots <- struct{}{}
