@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// NewCollector returns the cluster-wide metrics, which only the leader exports. getRunner returns
+// nil on any other node.
+func NewCollector(getRunner func() *Runner) prometheus.Collector {
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		runner := getRunner()
+		if runner == nil {
+			return
+		}
+		emit := func(name, help string, value float64, labels prometheus.Labels) {
+			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("photostore_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
+		}
+		status := runner.BuildStatus()
+		settled := 0.0
+		if status.IsSettled {
+			settled = 1
+		}
+		emit("settled", "1 if no move or repair is planned or running.", settled, nil)
+		emit("epoch", "Epoch of the placement map.", float64(status.Epoch), nil)
+		emit("replicas", "Configured number of replicas.", float64(status.ReplicaCount), nil)
+		emit("copied_bytes", "Bytes that backfill has copied, as reported to this leader.", float64(status.CopiedBytes), nil)
+		emit("remaining_bytes", "Estimated bytes that planned and running moves have yet to copy.", float64(status.Movement.RemainingBytes), nil)
+		emit("writable_partitions", "Partitions whose owners can all store blobs.", float64(status.Partitions.Writable), nil)
+		emit("max_bytes_ratio", "Bytes on the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)
+		for copyCount, count := range status.Partitions.ByCopyCount {
+			emit("partitions", "Partitions by number of live copies.", float64(count), prometheus.Labels{"copies": strconv.Itoa(copyCount)})
+		}
+		movement := status.Movement
+		for phase, count := range map[string]int{"planned": movement.PlannedVnodes, "running": movement.RunningVnodes, "deferred": movement.DeferredVnodes} {
+			emit("moving_vnodes", "Vnodes that are not yet confirmed by their planned owner.", float64(count), prometheus.Labels{"phase": phase})
+		}
+		nodeCounts := map[string]int{"up": 0, "slow": 0, "full": 0, "down": 0, "dead": 0, "retiring": 0, "retired": 0, "replaced": 0}
+		stalledCount := 0
+		for _, node := range status.DataNodes {
+			nodeCounts[node.State]++
+			if node.IsStalled {
+				stalledCount++
+			}
+		}
+		emit("stalled_data_nodes", "Data nodes whose backfill makes no progress.", float64(stalledCount), nil)
+		for state, count := range nodeCounts {
+			emit("data_nodes", "Data nodes by state.", float64(count), prometheus.Labels{"state": state})
+		}
+	})
+}

@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"slices"
+
+	"photostore/internal/model"
+	"photostore/internal/planner"
+	"photostore/internal/ring"
+)
+
+const (
+	// When fewer than 1/minWritableDivisor of the partitions are writable, substitutes make
+	// 1/restoredWritableDivisor of them writable (promise P6). That is enough to spread the writes
+	// over all live nodes, and leaves the rest of the map untouched by a short outage.
+	minWritableDivisor      = 32
+	restoredWritableDivisor = 8
+)
+
+// ownerSelector chooses owners outside the plan, from the nodes that can store blobs now.
+type ownerSelector struct {
+	placement  *ring.Map
+	candidates []*ring.Node
+	// loads is indexed by node ID, and counts the vnodes that a node has yet to confirm.
+	loads []int
+}
+
+func newOwnerSelector(s *survey) *ownerSelector {
+	selector := &ownerSelector{placement: s.placement, loads: make([]int, len(s.nodes))}
+	for node := range s.placement.Nodes() {
+		if node.CanStore() && (node.State == ring.NodeActive || node.State == ring.NodeRetiring) {
+			selector.candidates = append(selector.candidates, node)
+			selector.loads[node.ID] = s.nodes[node.ID].unconfirmed
+		}
+	}
+	return selector
+}
+
+// selectOwner returns the best node for claims[position], or nil. It prefers an active node, then
+// the fewest failure domains in common with the other claims, then the lowest load for its weight.
+func (o *ownerSelector) selectOwner(claims []ring.Claim, position int) *ring.Node {
+	var best *ring.Node
+	var bestPenalty int
+	var bestLoad float64
+	for _, candidate := range o.candidates {
+		load := float64(o.loads[candidate.ID]+1) / float64(candidate.Weight)
+		if best != nil && bestPenalty == 0 && load >= bestLoad || slices.ContainsFunc(claims, func(claim ring.Claim) bool { return claim.Node == candidate.ID }) {
+			continue
+		}
+		penalty := 0
+		if candidate.State == ring.NodeRetiring {
+			penalty = 2 * ring.MaxReplicaCount
+		}
+		for index, claim := range claims {
+			if index != position {
+				penalty += planner.CountSharedDomains(candidate, o.placement.GetNode(claim.Node))
+			}
+		}
+		if best == nil || penalty < bestPenalty || penalty == bestPenalty && load < bestLoad {
+			best, bestPenalty, bestLoad = candidate, penalty, load
+		}
+	}
+	return best
+}
+
+// replaceOwners returns a move that replaces the owners for which mustReplace holds, as far as
+// there are candidates. The replacement of a member is a substitute, which defers its backfill.
+func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace func(*ring.Node) bool) (move ring.Move, isChanged bool) {
+	move = ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch}
+	for _, owner := range partition.Owners {
+		claim := ring.Claim{Node: owner.Node}
+		if isStillDeferred(o.placement, owner) {
+			claim.SubstituteFor = owner.SubstituteFor
+		}
+		isChanged = isChanged || claim.SubstituteFor != owner.SubstituteFor
+		move.Owners = append(move.Owners, claim)
+	}
+	for position, claim := range move.Owners {
+		node := o.placement.GetNode(claim.Node)
+		if !mustReplace(node) {
+			continue
+		}
+		replacement := o.selectOwner(move.Owners, position)
+		if replacement == nil {
+			break
+		}
+		if claim.SubstituteFor == 0 && node.IsMember() {
+			claim.SubstituteFor = node.ID
+		}
+		claim.Node, isChanged = replacement.ID, true
+		move.Owners[position] = claim
+		o.loads[replacement.ID]++
+	}
+	return move, isChanged
+}
+
+// listSubstitutions returns the moves that keep enough partitions writable, or nil. It changes
+// the partitions that need the fewest substitutes.
+func listSubstitutions(s *survey) []ring.Move {
+	placement := s.placement
+	if s.writableCount*minWritableDivisor >= placement.PartitionCount() {
+		return nil
+	}
+	selector := newOwnerSelector(s)
+	if len(selector.candidates) < placement.ReplicaCount() {
+		return nil
+	}
+	cannotStore := func(node *ring.Node) bool { return !node.CanStore() }
+	byUnavailableCount := make([][]model.PartitionID, placement.ReplicaCount()+1)
+	for partition := range placement.Partitions() {
+		count := 0
+		for _, owner := range partition.Owners {
+			if cannotStore(placement.GetNode(owner.Node)) {
+				count++
+			}
+		}
+		byUnavailableCount[count] = append(byUnavailableCount[count], partition.ID)
+	}
+	unwritable := slices.Concat(byUnavailableCount[1:]...)
+	moveCount := max(1, placement.PartitionCount()/restoredWritableDivisor-s.writableCount)
+	var moves []ring.Move
+	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
+		move, _ := selector.replaceOwners(placement.GetPartition(id), cannotStore)
+		moves = append(moves, move)
+	}
+	return moves
+}
