@@ -62,7 +62,9 @@ func newLayout(placement *ring.Map, domains *topology) *layout {
 	return l
 }
 
-func (l *layout) getFirstSlot(partition model.PartitionID) int { return int(partition) * l.replicaCount }
+func (l *layout) getFirstSlot(partition model.PartitionID) int {
+	return int(partition) * l.replicaCount
+}
 
 func (l *layout) getSurplus(index int32) float64 {
 	return float64(l.vnodeCounts[index]) - l.members[index].target

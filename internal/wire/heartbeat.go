@@ -5,7 +5,11 @@ import (
 
 	"photostore/internal/model"
 	"photostore/internal/ring"
+	"photostore/internal/rpc"
 )
+
+// MethodHeartbeat is answered by the metadata leader.
+var MethodHeartbeat = rpc.Method[HeartbeatRequest, HeartbeatReply]{Name: "cluster.heartbeat", Lane: rpc.LaneControl}
 
 // MaxBlockerCount bounds NodeReport.Blockers.
 const MaxBlockerCount = 4
@@ -46,8 +50,8 @@ type NodeReport struct {
 
 // Blocker says why a data node cannot confirm a partition.
 type Blocker struct {
-	Partition model.PartitionID `cbor:"1,keyasint"`
-	Reason    string            `cbor:"2,keyasint"`
+	Partition model.PartitionID `cbor:"1,keyasint" json:"partition"`
+	Reason    string            `cbor:"2,keyasint" json:"reason"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest. Its view is the leader's and is not linearizable.

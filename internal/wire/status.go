@@ -9,7 +9,7 @@ import (
 // The methods that the controller answers on the metadata leader.
 var (
 	// MethodGetStatus reports the state of the cluster.
-	MethodGetStatus = rpc.Method[struct{}, Status]{Name: "cluster.status"}
+	MethodGetStatus = rpc.Method[rpc.Empty, Status]{Name: "cluster.status"}
 	// MethodPreviewChange reports what a change would move, and changes nothing.
 	MethodPreviewChange = rpc.Method[ring.Change, Preview]{Name: "cluster.preview"}
 )
