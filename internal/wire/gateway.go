@@ -1,0 +1,13 @@
+package wire
+
+import (
+	"time"
+
+	"photostore/internal/rpc"
+)
+
+// GatewayHeartbeatInterval is how often a gateway calls MethodGatewayHeartbeat.
+const GatewayHeartbeatInterval = time.Second
+
+// MethodGatewayHeartbeat reports a gateway to the leader, only so that status can show it.
+var MethodGatewayHeartbeat = rpc.Method[GatewayStatus, rpc.Empty]{Name: "gateway.heartbeat"}
