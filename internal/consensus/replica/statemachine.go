@@ -1,4 +1,4 @@
-package consensus
+package replica
 
 import (
 	"context"

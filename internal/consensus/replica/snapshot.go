@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	offerIntervalTicks = 2
+	fetchRetryTicks    = ticksPerSecond
+	// retentionTicks is how long the leader keeps the entries that a silent member needs. At full
+	// size, an hour of log is much cheaper than a snapshot.
+	retentionTicks = 3600 * ticksPerSecond
+)
+
+// snapshotState is the receiver's side of a snapshot. The leader keeps no state for a transfer:
+// it repeats an offer without data until the follower's log connects to its own. The follower pulls
+// a checkpoint outside Raft, and passes the next offer to Raft as if it had carried that checkpoint.
+// A crash, a lost message or a new leader therefore needs no handling of its own.
+type snapshotState struct {
+	isFetching, isInstalling bool
+	retryAt                  int
+	// staged describes the complete checkpoint in the staged directory.
+	staged *Record
+	// installCount is the number of snapshots that were installed since the start.
+	installCount int
+}
+
+func (c *Core) repeatSnapshotOffers() {
+	if c.now%offerIntervalTicks != 0 {
+		return
+	}
+	for _, member := range c.record.Members {
+		// Raft ignores the report unless it is waiting for a snapshot of that member.
+		c.node.ReportSnapshot(member.ID, raft.SnapshotFailure)
+	}
+}
+
+func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
+	snapshot := &c.snapshot
+	offeredIndex := message.GetSnapshot().GetMetadata().GetIndex()
+	if message.GetTerm() < c.state.Term || snapshot.isInstalling {
+		return false
+	}
+	if offeredIndex <= c.state.Commit {
+		// Raft declines the offer and tells the leader its commit index.
+		return true
+	}
+	if snapshot.staged == nil {
+		if !snapshot.isFetching && c.now >= snapshot.retryAt {
+			snapshot.isFetching = true
+			c.output.FetchAddress = c.getAddress(message.GetFrom())
+		}
+		return false
+	}
+	// The offer proves that this leader has committed the staged entry. No apply may be pending,
+	// because it would run against the new state.
+	staged := *snapshot.staged
+	if offeredIndex < staged.Applied.Index || c.appends.count > 0 || c.applies.count > 0 {
+		return false
+	}
+	message.Snapshot = staged.buildSnapshot()
+	if findMemberByID(staged.Members, c.state.ID) < 0 {
+		// A resumed transfer is older than this member's ID. The log will add it as a learner.
+		confState := message.GetSnapshot().GetMetadata().GetConfState()
+		confState.Learners = append(confState.Learners, c.state.ID)
+	}
+	// Step fails only for responses.
+	_ = c.node.Step(message)
+	c.collectReady()
+	snapshot.staged = nil
+	return false
+}
+
+// CompleteFetch takes the outcome of the copy that Output.FetchAddress asked for.
+func (c *Core) CompleteFetch(staged Record, err error) {
+	c.snapshot.isFetching = false
+	if err != nil {
+		c.config.Logger.Warn("the snapshot transfer failed and will be resumed", "error", err)
+		c.snapshot.retryAt = c.now + fetchRetryTicks
+		return
+	}
+	c.snapshot.staged = &staged
+}
+
+// beginInstall runs when Raft has accepted the staged checkpoint.
+func (c *Core) beginInstall() *Record {
+	c.snapshot.isInstalling = true
+	c.lastEntry = c.snapshot.staged.Applied
+	return c.snapshot.staged
+}
+
+func (c *Core) completeInstall(record Record) {
+	c.config.Logger.Info("installed a snapshot", "index", record.Applied.Index)
+	c.snapshot.isInstalling = false
+	c.snapshot.installCount++
+	c.setRecord(record)
+}
+
+// GetRetainedIndex returns the index after which other members may still need this member's log.
+func (c *Core) GetRetainedIndex() uint64 {
+	retainedIndex := uint64(math.MaxUint64)
+	if c.role != raft.StateLeader {
+		return retainedIndex
+	}
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != c.state.ID && c.now-max(c.getPeer(id).heardAt, c.election.leaderSince) < retentionTicks {
+			retainedIndex = min(retainedIndex, progress.Match)
+		}
+	})
+	return retainedIndex
+}
+
+// IsUsingStagedDirectory reports whether a checkpoint is being fetched, held or installed.
+func (c *Core) IsUsingStagedDirectory() bool {
+	return c.snapshot.isFetching || c.snapshot.staged != nil || c.snapshot.isInstalling || c.recovery.isBootstrapping
+}

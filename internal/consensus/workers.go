@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"photostore/internal/consensus/checkpoint"
+	"photostore/internal/consensus/replica"
+	"photostore/internal/model"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+const probeTimeout = time.Second
+
+// workQueue holds the tasks of one worker, under Node.mutex. The core bounds their number.
+type workQueue[Task any] struct {
+	tasks   []Task
+	wakeups chan struct{}
+}
+
+func newWorkQueue[Task any]() *workQueue[Task] {
+	return &workQueue[Task]{wakeups: make(chan struct{}, 1)}
+}
+
+func (q *workQueue[Task]) push(tasks []Task) {
+	if len(tasks) == 0 {
+		return
+	}
+	q.tasks = append(q.tasks, tasks...)
+	select {
+	case q.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// runQueue passes all waiting tasks to one call of execute. A storage error is never retried
+// (invariant I9): it stops the node.
+func runQueue[Task any](n *Node, queue *workQueue[Task], execute func([]Task) error) {
+	for n.ctx.Err() == nil {
+		n.mutex.Lock()
+		tasks := queue.tasks
+		queue.tasks = nil
+		n.mutex.Unlock()
+		if len(tasks) == 0 {
+			select {
+			case <-queue.wakeups:
+			case <-n.ctx.Done():
+			}
+		} else if err := execute(tasks); err != nil {
+			n.stop(err)
+		}
+	}
+}
+
+func (n *Node) executeAppends(tasks []replica.AppendTask) error {
+	for _, task := range tasks {
+		if task.Install != nil {
+			n.cancelChecksum()
+		}
+	}
+	start := time.Now()
+	if err := n.storage.Append(tasks); err != nil {
+		return err
+	}
+	n.metrics.appendSeconds.Observe(time.Since(start).Seconds())
+	return n.updateCore(func(core *replica.Core) { core.CompleteAppend(tasks) })
+}
+
+func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
+	start := time.Now()
+	result, err := n.storage.Apply(tasks)
+	for _, task := range result.Checksums {
+		n.startChecksum(task)
+	}
+	if err != nil {
+		return err
+	}
+	n.metrics.applySeconds.Observe(time.Since(start).Seconds())
+	return n.updateCore(func(core *replica.Core) { core.CompleteApply(result) })
+}
+
+// startChecksum replaces the checksum in progress, so that at most one pins an old state.
+func (n *Node) startChecksum(task replica.ChecksumTask) {
+	n.cancelChecksum()
+	ctx, cancel := context.WithCancel(n.ctx)
+	finished := make(chan struct{})
+	n.mutex.Lock()
+	n.stopChecksum = func() {
+		cancel()
+		<-finished
+	}
+	n.mutex.Unlock()
+	n.workers.Go(func() {
+		defer close(finished)
+		value, err := task.Compute(ctx)
+		if err == nil {
+			err = n.updateCore(func(core *replica.Core) { core.CompleteChecksum(wire.StateChecksum{Index: task.Index, Value: value}) })
+		}
+		if err != nil && ctx.Err() == nil {
+			n.config.Logger.Error("the state checksum failed", "index", task.Index, "error", err)
+		}
+	})
+}
+
+func (n *Node) cancelChecksum() {
+	n.mutex.Lock()
+	stopChecksum := n.stopChecksum
+	n.mutex.Unlock()
+	stopChecksum()
+}
+
+func (n *Node) runTicker() {
+	ticks := time.Tick(replica.TickInterval)
+	for n.updateCore((*replica.Core).Tick) == nil {
+		select {
+		case <-ticks:
+		case <-n.ctx.Done():
+		}
+	}
+}
+
+// sendMessage keeps entries out of the lane of the heartbeats, votes and read rounds.
+func (n *Node) sendMessage(envelope replica.Envelope) {
+	method := wire.MethodRaftStep
+	if envelope.Message.GetType() == raftpb.MsgApp {
+		method = method.WithLane(rpc.LaneSmall)
+	}
+	// Raft repeats what is lost.
+	_ = method.Send(n.client, envelope.Address, &wire.RaftMessage{SenderAddress: n.config.Address, Message: envelope.Message}, nil)
+}
+
+func (n *Node) probeMember(member model.Member, report *wire.MemberReport) {
+	ctx, cancel := context.WithTimeout(n.ctx, probeTimeout)
+	defer cancel()
+	reply, err := wire.MethodRaftProbe.Call(ctx, n.client, member.Address, report)
+	// A stopped node needs no reply.
+	_ = n.updateCore(func(core *replica.Core) {
+		if err == nil {
+			core.HandleProbeReply(member, *reply)
+		} else if ctx.Err() == nil {
+			core.HandleProbeRefusal(member)
+		}
+	})
+}
+
+func (n *Node) fetchSnapshot(address string) {
+	n.config.Logger.Info("fetching a snapshot", "source", address)
+	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, BytesPerSecond: n.config.SnapshotBytesPerSecond}
+	n.stagedMutex.Lock()
+	defer n.stagedMutex.Unlock()
+	var record replica.Record
+	fetched, err := receiver.Fetch(n.ctx, address, n.storage.GetStagedDirectory())
+	if err == nil {
+		record, err = replica.DecodeRecord(fetched.Position)
+	}
+	// A stopped node resumes the transfer after its restart.
+	_ = n.updateCore(func(core *replica.Core) { core.CompleteFetch(record, err) })
+}
+
+// runAsWorker runs work, which uses the storage, unless the node has stopped. Close waits for it.
+func (n *Node) runAsWorker(ctx context.Context, work func(context.Context) error) error {
+	if err := n.updateCore(func(*replica.Core) { n.workers.Add(1) }); err != nil {
+		return err
+	}
+	defer n.workers.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	return work(ctx)
+}
