@@ -57,15 +57,7 @@ func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) 
 		return nil, model.Errorf(model.CodeWrongCluster, "the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
 			request.Registration.Name, request.Cluster, view.State.Cluster)
 	}
-	result, err := c.monitor.recordHeartbeat(view, request)
-	if err != nil {
-		return nil, err
-	}
-	reply := &wire.HeartbeatReply{State: view.State, Settings: view.Settings, Interval: result.interval}
-	if result.staleNode != nil {
-		reply.Assignment = result.placement.BuildAssignment(result.staleNode)
-	}
-	return reply, nil
+	return c.monitor.recordHeartbeat(view, request)
 }
 
 // Step returns the next change to propose, or nil. The caller calls it again when the proposal has

@@ -55,14 +55,17 @@ type monitor struct {
 	interval    time.Duration
 	// assignmentEpochs holds the epoch at which each node's assignment last changed, or a later one.
 	assignmentEpochs map[model.NodeID]model.Epoch
-	observations     map[model.NodeID]observation
-	registrations    map[model.DiskID]ring.Registration
+	// heldPartitions saves a scan of the whole map for each assignment.
+	heldPartitions map[model.NodeID]map[model.PartitionID]bool
+	observations   map[model.NodeID]observation
+	registrations  map[model.DiskID]ring.Registration
 }
 
 func newMonitor() *monitor {
 	return &monitor{
 		nodesByDisk:      map[model.DiskID]*ring.Node{},
 		assignmentEpochs: map[model.NodeID]model.Epoch{},
+		heldPartitions:   map[model.NodeID]map[model.PartitionID]bool{},
 		observations:     map[model.NodeID]observation{},
 		registrations:    map[model.DiskID]ring.Registration{},
 	}
@@ -81,55 +84,77 @@ func (m *monitor) followMap(next *ring.Map) {
 		}
 		delete(m.observations, node.ID)
 		delete(m.assignmentEpochs, node.ID)
+		delete(m.heldPartitions, node.ID)
 		return true
 	})
 	for node := range next.Nodes() {
 		if previous == nil || node.Version > previous.Epoch() {
-			if known := m.nodesByDisk[node.Disk]; known == nil || known.Incarnation != node.Incarnation {
-				seen := m.observations[node.ID]
-				seen.receivedAt = m.clock + leaderDiscoveryTime
-				m.observations[node.ID] = seen
-			}
-			m.nodesByDisk[node.Disk], m.assignmentEpochs[node.ID] = node, next.Epoch()
+			m.followNode(node)
 		}
 	}
 	m.interval = max(baseHeartbeatInterval, baseHeartbeatInterval*time.Duration(len(m.nodesByDisk))/nodesPerBaseInterval)
 	if previous == nil {
+		for partition := range next.Partitions() {
+			for _, id := range partition.ListHolders() {
+				m.heldPartitions[id][partition.ID] = true
+			}
+		}
 		return
 	}
 	for partition := range next.PartitionsChangedSince(previous.Epoch()) {
 		before := previous.GetPartition(partition.ID)
 		for _, id := range append(before.ListHolders(), partition.ListHolders()...) {
-			if next.GetNode(id) != nil && previous.GetAssignedPartition(before, id) != next.GetAssignedPartition(partition, id) {
-				m.assignmentEpochs[id] = next.Epoch()
+			if next.GetNode(id) == nil || previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) {
+				continue
+			}
+			m.assignmentEpochs[id] = next.Epoch()
+			if partition.IsHolder(id) {
+				m.heldPartitions[id][partition.ID] = true
+			} else {
+				delete(m.heldPartitions[id], partition.ID)
 			}
 		}
 	}
 }
 
-// receipt is the outcome of a heartbeat. staleNode, unless nil, needs its assignment in placement.
-type receipt struct {
-	placement *ring.Map
-	staleNode *ring.Node
-	interval  time.Duration
+// followNode adopts a changed record. A new incarnation gets a full detection window.
+func (m *monitor) followNode(node *ring.Node) {
+	known := m.nodesByDisk[node.Disk]
+	if known == nil {
+		m.heldPartitions[node.ID] = map[model.PartitionID]bool{}
+	}
+	if known == nil || known.Incarnation != node.Incarnation {
+		seen := m.observations[node.ID]
+		seen.receivedAt = m.clock + leaderDiscoveryTime
+		m.observations[node.ID] = seen
+	}
+	m.nodesByDisk[node.Disk], m.assignmentEpochs[node.ID] = node, m.placement.Epoch()
 }
 
-func (m *monitor) recordHeartbeat(view View, request *wire.HeartbeatRequest) (receipt, error) {
+func (m *monitor) buildAssignment(node *ring.Node) *ring.Assignment {
+	var partitions []*ring.Partition
+	for _, id := range slices.Sorted(maps.Keys(m.heldPartitions[node.ID])) {
+		partitions = append(partitions, m.placement.GetPartition(id))
+	}
+	return m.placement.BuildAssignment(node, slices.Values(partitions))
+}
+
+func (m *monitor) recordHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.followMap(view.Map)
-	result := receipt{placement: m.placement, interval: m.interval}
+	reply := &wire.HeartbeatReply{State: view.State, Settings: view.Settings, Interval: m.interval}
 	registration := request.Registration
 	node := m.nodesByDisk[registration.Disk]
 	if node == nil || node.StartID != registration.StartID || node.State == ring.NodeReplaced {
 		if err := m.placement.CheckRegistration(&registration); err != nil {
-			return receipt{}, err
+			return nil, err
 		}
 		if request.Report.DiskError == "" && len(m.registrations) < maxRegistrationCount {
 			m.registrations[registration.Disk] = registration
 		}
-		result.interval = min(m.interval, StepInterval)
-		return result, nil
+		reply.Interval = m.interval / 2
+		return reply, nil
 	}
 
 	previous := m.observations[node.ID]
@@ -143,9 +168,9 @@ func (m *monitor) recordHeartbeat(view View, request *wire.HeartbeatRequest) (re
 	}
 	m.observations[node.ID] = current
 	if current.assignmentEpoch < m.assignmentEpochs[node.ID] {
-		result.staleNode = node
+		reply.Assignment = m.buildAssignment(node)
 	}
-	return result, nil
+	return reply, nil
 }
 
 // detectChange advances the clock, and returns the registrations or else the health changes that

@@ -34,13 +34,47 @@ func Summarize(status *wire.Status) {
 		status.Safety = wire.SafetySafe
 	}
 	status.Advice = []wire.Advice{}
-	adviseOnMetadata(status)
+	adviseOnCluster(status)
 	adviseOnDataNodes(status)
-	adviseOnSettings(status)
 }
 
-func addAdvice(status *wire.Status, remedy, problemFormat string, arguments ...any) {
-	status.Advice = append(status.Advice, wire.Advice{Problem: fmt.Sprintf(problemFormat, arguments...), Remedy: remedy})
+func adviseOnCluster(status *wire.Status) {
+	addAdvice := func(isNeeded bool, advice wire.Advice) {
+		if isNeeded {
+			status.Advice = append(status.Advice, advice)
+		}
+	}
+	for _, node := range status.MetaNodes {
+		addAdvice(!node.IsUp, wire.Advice{Problem: "metadata node " + node.Name + " is down", Remedy: "start it again"})
+	}
+	addAdvice(status.Settings.IndexFull, wire.Advice{Problem: "a metadata disk is nearly full, so new objects are refused", Remedy: "free or add space on the metadata disks"})
+	addAdvice(status.Spread.FailureDomain == "", wire.Advice{
+		Problem: fmt.Sprintf("fewer than %d data nodes can hold replicas", status.ReplicaCount), Remedy: "start more: photostore data --help", DelaysMoves: true,
+	})
+	addAdvice(status.Settings.BackgroundPaused, wire.Advice{Problem: "background work is paused", Remedy: "photostore background resume", DelaysMoves: true})
+	addAdvice(!status.Settings.CollectionEnabled, wire.Advice{Problem: "garbage collection is off, so no space is reclaimed", Remedy: "photostore collection on"})
+}
+
+// adviseOnDataNodes gives one piece of advice for each condition. It names the affected nodes, and
+// takes its details from the first of them.
+func adviseOnDataNodes(status *wire.Status) {
+	var conditions []string
+	adviceByCondition, namesByCondition := map[string]wire.Advice{}, map[string][]string{}
+	for _, node := range status.DataNodes {
+		condition, advice := diagnoseDataNode(node)
+		if condition == "" {
+			continue
+		}
+		if !slices.Contains(conditions, condition) {
+			conditions, adviceByCondition[condition] = append(conditions, condition), advice
+		}
+		namesByCondition[condition] = append(namesByCondition[condition], node.Name)
+	}
+	for _, condition := range conditions {
+		advice := adviceByCondition[condition]
+		advice.Problem = formatNames(namesByCondition[condition]) + ": " + advice.Problem
+		status.Advice = append(status.Advice, advice)
+	}
 }
 
 func formatNames(names []string) string {
@@ -50,73 +84,34 @@ func formatNames(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-func adviseOnMetadata(status *wire.Status) {
-	for _, node := range status.MetaNodes {
-		if !node.IsUp {
-			addAdvice(status, "start it again; on an empty disk it rejoins by itself", "metadata node %s is down", node.Name)
+// diagnoseDataNode returns the node's most serious condition, or an empty one.
+func diagnoseDataNode(node wire.DataNodeStatus) (condition string, advice wire.Advice) {
+	retireCommand := "photostore node retire " + node.Name + " --wait"
+	switch {
+	case node.State == "retired":
+		return node.State, wire.Advice{Problem: "retired and safe to switch off", Remedy: "stop it, then: photostore node forget " + node.Name}
+	case node.DiskError != "":
+		return "failed", wire.Advice{Problem: "the disk has failed: " + node.DiskError, Remedy: "replace the disk and start the node on the empty directory"}
+	case node.State == "down":
+		return node.State, wire.Advice{
+			Problem: fmt.Sprintf("down; repair starts in %s", time.Duration(node.RepairInSeconds)*time.Second),
+			Remedy:  "start it again, or repair now: " + retireCommand, DelaysMoves: !node.IsRetiring,
 		}
-	}
-	if status.Settings.IndexFull {
-		addAdvice(status, "free or add space on the metadata disks", "a metadata disk is nearly full, so new objects are refused")
-	}
-}
-
-func adviseOnDataNodes(status *wire.Status) {
-	// report adds one piece of advice for all matching nodes. describe receives the first of them.
-	report := func(matches func(wire.DataNodeStatus) bool, describe func(wire.DataNodeStatus) (problem, remedy string)) {
-		var names []string
-		for _, node := range status.DataNodes {
-			if matches(node) {
-				names = append(names, node.Name)
-			}
+	case node.State == "dead" && node.VnodeCount+node.RetainedVnodes > 0:
+		return "repairing", wire.Advice{Problem: "dead; its copies are not all restored yet", Remedy: "keep its disk until the repair has ended, or start it again", DelaysMoves: !node.IsRetiring}
+	case node.State == "dead":
+		return node.State, wire.Advice{Problem: "dead; all its copies are restored", Remedy: "start it again, or remove it: photostore node forget " + node.Name}
+	case node.State == "full":
+		return node.State, wire.Advice{Problem: "the disk is full and takes no writes or moves", Remedy: "add data nodes, or lower its weight: photostore node weight --help", DelaysMoves: true}
+	case len(node.Blockers) > 0:
+		return "blocked", wire.Advice{
+			Problem: fmt.Sprintf("cannot confirm partition %d: %s", node.Blockers[0].Partition, node.Blockers[0].Reason),
+			Remedy:  "start the nodes that are down, then list the affected objects: photostore fsck", DelaysMoves: true,
 		}
-		if first := slices.IndexFunc(status.DataNodes, matches); first >= 0 {
-			problem, remedy := describe(status.DataNodes[first])
-			addAdvice(status, remedy, "%s: %s", formatNames(names), problem)
-		}
+	case node.IsStalled:
+		return "stalled", wire.Advice{Problem: fmt.Sprintf("backfill has made no progress for %s", stallTimeout), Remedy: "read the node's log, and check its disk and network", DelaysMoves: true}
+	case node.State == "slow":
+		return node.State, wire.Advice{Problem: "the disk is slow, so writes avoid it", Remedy: "check the disk; to remove it: " + retireCommand}
 	}
-	hasState := func(state string) func(wire.DataNodeStatus) bool {
-		return func(node wire.DataNodeStatus) bool { return node.State == state && node.DiskError == "" }
-	}
-	if status.Spread.FailureDomain == "" {
-		addAdvice(status, "start more: photostore data --help", "fewer than %d data nodes can hold replicas", status.ReplicaCount)
-	}
-	report(func(node wire.DataNodeStatus) bool { return node.DiskError != "" }, func(node wire.DataNodeStatus) (string, string) {
-		return "the disk has failed: " + node.DiskError, "replace the disk and start the node on the empty directory"
-	})
-	report(hasState("down"), func(node wire.DataNodeStatus) (string, string) {
-		return fmt.Sprintf("down; repair starts in %s", time.Duration(node.RepairInSeconds)*time.Second),
-			"start it again, or repair now: photostore node retire " + node.Name + " --wait"
-	})
-	report(hasState("dead"), func(node wire.DataNodeStatus) (string, string) {
-		if node.VnodeCount+node.RetainedVnodes > 0 {
-			return "dead; its copies are not all restored yet", "keep its disk until the repair has ended, or start it again"
-		}
-		return "dead; all its copies are restored", "start it again, or remove it: photostore node forget " + node.Name
-	})
-	report(hasState("full"), func(wire.DataNodeStatus) (string, string) {
-		return "the disk is full and takes no writes or moves", "add data nodes, or lower the weight: photostore node weight --help"
-	})
-	report(hasState("slow"), func(node wire.DataNodeStatus) (string, string) {
-		return "the disk is slow, so writes avoid it", "check the disk; to remove it: photostore node retire " + node.Name + " --wait"
-	})
-	report(func(node wire.DataNodeStatus) bool { return len(node.Blockers) > 0 }, func(node wire.DataNodeStatus) (string, string) {
-		return fmt.Sprintf("cannot confirm partition %d: %s", node.Blockers[0].Partition, node.Blockers[0].Reason),
-			"start the nodes that are down, then list the affected objects: photostore fsck"
-	})
-	report(func(node wire.DataNodeStatus) bool { return node.IsStalled && len(node.Blockers) == 0 }, func(wire.DataNodeStatus) (string, string) {
-		return fmt.Sprintf("backfill has made no progress for %s", stallTimeout), "read the node's log, and check its disk and network"
-	})
-	report(hasState("retired"), func(node wire.DataNodeStatus) (string, string) {
-		return "retired and safe to switch off", "stop it, then: photostore node forget " + node.Name
-	})
-}
-
-func adviseOnSettings(status *wire.Status) {
-	if status.Settings.BackgroundPaused {
-		addAdvice(status, "photostore background resume", "background work is paused")
-	}
-	if !status.Settings.CollectionEnabled {
-		addAdvice(status, "photostore collection on", "garbage collection is off, so no space is reclaimed")
-	}
+	return "", wire.Advice{}
 }

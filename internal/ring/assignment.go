@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"iter"
 	"slices"
 
 	"photostore/internal/model"
@@ -43,10 +44,11 @@ type Assignment struct {
 	Partitions []AssignedPartition `cbor:"3,keyasint,omitempty"`
 }
 
-// BuildAssignment returns the assignment of a node of this map. It scans the whole map.
-func (m *Map) BuildAssignment(node *Node) *Assignment {
+// BuildAssignment returns the assignment of a node of this map. candidates is m.Partitions(), or a
+// subsequence of it that includes every partition that the node holds.
+func (m *Map) BuildAssignment(node *Node, candidates iter.Seq[*Partition]) *Assignment {
 	assignment := &Assignment{Header: m.header, Node: *node}
-	for partition := range m.Partitions() {
+	for partition := range candidates {
 		if partition.IsHolder(node.ID) {
 			assignment.Partitions = append(assignment.Partitions, m.GetAssignedPartition(partition, node.ID))
 		}

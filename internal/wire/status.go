@@ -65,6 +65,8 @@ type FailuresTolerated struct {
 type Advice struct {
 	Problem string `json:"problem"`
 	Remedy  string `json:"remedy"`
+	// DelaysMoves means that the problem can hold up a retirement or a rebalance.
+	DelaysMoves bool `json:"delays_moves"`
 }
 
 // PartitionCounts classifies the partitions.

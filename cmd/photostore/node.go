@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"photostore/internal/metaclient"
+	"photostore/internal/model"
+	"photostore/internal/ring"
+	"photostore/internal/wire"
+)
+
+const (
+	retirementPollInterval = 250 * time.Millisecond
+	progressInterval       = 2 * time.Second
+)
+
+type nodeCommand struct {
+	List   nodeListCommand   `cmd:"" help:"List the data nodes."`
+	Retire nodeRetireCommand `cmd:"" help:"Move all data off data nodes, so that they can be switched off."`
+	Keep   nodeKeepCommand   `cmd:"" help:"Cancel the retirement of data nodes."`
+	Weight nodeWeightCommand `cmd:"" help:"Change a data node's share of the data."`
+	Forget nodeForgetCommand `cmd:"" help:"Remove stopped data nodes that hold no data from the cluster."`
+}
+
+type nodeListCommand struct{ adminFlags }
+
+func (c *nodeListCommand) Run(ctx context.Context) error {
+	status, err := c.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printNodes(status.DataNodes)
+}
+
+func (c *outputFlags) printNodes(nodes []wire.DataNodeStatus) error {
+	if c.JSON {
+		return printJSON(nodes)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	writeNodeRows(table, nodes)
+	return table.Flush()
+}
+
+// nodeChangeFlags are embedded in the commands that change data nodes.
+type nodeChangeFlags struct {
+	adminFlags
+	DryRun bool `help:"Show what would move, and change nothing."`
+}
+
+// nodeChange describes a command that changes the named nodes.
+type nodeChange struct {
+	names       []string
+	buildChange func(ids []model.NodeID) ring.Change
+	// wait, unless nil, runs after the commit.
+	wait func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error
+	// message is the output on success without --json.
+	message string
+}
+
+// changeNodes previews or commits the change. With --json it prints the nodes that still exist.
+func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	placement, err := client.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	var ids []model.NodeID
+	for _, name := range command.names {
+		node := placement.FindNodeByName(name)
+		if node == nil {
+			return fmt.Errorf("no data node is named %q; `photostore node list` shows the names", name)
+		}
+		ids = append(ids, node.ID)
+	}
+	change := command.buildChange(ids)
+	if c.DryRun {
+		return c.previewChange(ctx, client, &change)
+	}
+	if _, err := client.Commit(ctx, wire.Command{MapChange: &change}); err != nil {
+		return err
+	}
+	if command.wait != nil {
+		if err := command.wait(ctx, client, ids); err != nil {
+			return err
+		}
+	}
+	if !c.JSON {
+		fmt.Printf("%s: %s\n", strings.Join(command.names, ", "), command.message)
+		return nil
+	}
+	status, err := requestStatus(ctx, client)
+	if err != nil {
+		return err
+	}
+	return printJSON(selectNodes(status, ids))
+}
+
+func selectNodes(status *wire.Status, ids []model.NodeID) []wire.DataNodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.DataNodes), func(node wire.DataNodeStatus) bool { return !slices.Contains(ids, node.ID) })
+}
+
+func (c *nodeChangeFlags) previewChange(ctx context.Context, client *metaclient.Client, change *ring.Change) error {
+	preview, err := metaclient.CallLeader(ctx, client, wire.MethodPreviewChange, change)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(preview)
+	}
+	fmt.Printf("Dry run: %d of %d vnodes (%.2f%%, about %s) would move. Nothing was changed.\n",
+		preview.MovedVnodes, preview.TotalVnodes, 100*float64(preview.MovedVnodes)/float64(preview.TotalVnodes), formatBytes(preview.MovedBytes))
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nNAME\tVNODES NOW\tVNODES AFTER\tSTORED AFTER\tCAPACITY")
+	for _, node := range preview.Nodes {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s%s\n", node.Name, node.VnodesBefore, node.VnodesAfter, formatBytes(node.BytesAfter),
+			formatBytes(node.CapacityBytes), selectText(node.CapacityBytes > 0 && node.BytesAfter > node.CapacityBytes, " (exceeded)", ""))
+	}
+	return table.Flush()
+}
+
+type nodeRetireCommand struct {
+	nodeChangeFlags
+	Names []string `arg:"" name:"name" help:"Names of the data nodes. Nodes that retire together move the least data."`
+	Wait  bool     `help:"Show progress, and return when the nodes are safe to switch off."`
+}
+
+func (c *nodeRetireCommand) Run(ctx context.Context) error {
+	command := nodeChange{
+		names:       c.Names,
+		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Retire: ids} },
+		message:     "retiring; do not switch off yet. To follow the progress, repeat this command with --wait",
+	}
+	if c.Wait {
+		command.wait, command.message = waitForRetirement, "retired and safe to switch off"
+	}
+	return c.changeNodes(ctx, command)
+}
+
+// waitForRetirement reports progress on standard error until the map shows the nodes as retired,
+// which it does only when other nodes have confirmed all their partitions. It outlasts elections.
+func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
+	ticker := time.NewTicker(retirementPollInterval)
+	defer ticker.Stop()
+	var reportedAt time.Time
+	for {
+		status, err := requestStatus(ctx, client)
+		progress := fmt.Sprint("retrying: ", err)
+		if err == nil {
+			var isDone bool
+			if progress, isDone, err = describeRetirement(status, ids); isDone || err != nil {
+				return err
+			}
+		}
+		if time.Since(reportedAt) >= progressInterval && ctx.Err() == nil {
+			fmt.Fprintln(os.Stderr, progress)
+			reportedAt = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting; the retirement continues: %w", ctx.Err())
+		case <-ticker.C:
+		}
+	}
+}
+
+// describeRetirement counts a node that has left the map as done: only one that holds nothing can.
+func describeRetirement(status *wire.Status, ids []model.NodeID) (progress string, isDone bool, err error) {
+	isDone = true
+	heldCount := 0
+	for _, node := range selectNodes(status, ids) {
+		if node.State == "retired" {
+			continue
+		}
+		if !node.IsRetiring && node.State != "replaced" {
+			return "", false, fmt.Errorf("the retirement of %s was cancelled", node.Name)
+		}
+		isDone, heldCount = false, heldCount+node.VnodeCount+node.RetainedVnodes
+	}
+	progress = fmt.Sprintf("%d partitions left to hand over; cluster: %s", heldCount, formatMovement(status))
+	for _, advice := range status.Advice {
+		if advice.DelaysMoves {
+			progress += fmt.Sprintf("\n  may be blocked by %s (%s)", advice.Problem, advice.Remedy)
+		}
+	}
+	return progress, isDone, nil
+}
+
+type nodeKeepCommand struct {
+	nodeChangeFlags
+	Names []string `arg:"" name:"name" help:"Names of retiring or retired data nodes."`
+}
+
+func (c *nodeKeepCommand) Run(ctx context.Context) error {
+	return c.changeNodes(ctx, nodeChange{
+		names:       c.Names,
+		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{CancelRetirement: ids} },
+		message:     "active",
+	})
+}
+
+type nodeWeightCommand struct {
+	nodeChangeFlags
+	Name   string `arg:"" help:"Name of the data node."`
+	Weight uint32 `arg:"" help:"Relative share of the data. A node starts with its capacity in GiB, unless it was given a weight."`
+}
+
+func (c *nodeWeightCommand) Run(ctx context.Context) error {
+	return c.changeNodes(ctx, nodeChange{
+		names: []string{c.Name},
+		buildChange: func(ids []model.NodeID) ring.Change {
+			return ring.Change{SetWeight: &ring.SetWeight{Node: ids[0], Weight: c.Weight}}
+		},
+		message: fmt.Sprint("weight ", c.Weight),
+	})
+}
+
+type nodeForgetCommand struct {
+	nodeChangeFlags
+	Names []string `arg:"" name:"name" help:"Names of stopped data nodes that are retired, or dead and repaired."`
+}
+
+func (c *nodeForgetCommand) Run(ctx context.Context) error {
+	return c.changeNodes(ctx, nodeChange{
+		names:       c.Names,
+		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Forget: ids} },
+		message:     "removed from the cluster",
+	})
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"photostore/internal/wire"
+)
+
+// updateSettings commits the update, unless it is nil, and prints the resulting settings.
+func (c *adminFlags) updateSettings(ctx context.Context, update *wire.UpdateSettings) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if update != nil {
+		if _, err := client.Commit(ctx, wire.Command{UpdateSettings: update}); err != nil {
+			return err
+		}
+	}
+	status, err := requestStatus(ctx, client)
+	if err != nil {
+		return err
+	}
+	settings := status.Settings
+	if c.JSON {
+		return printJSON(settings)
+	}
+	fmt.Printf("Background work: %s, %s\n", selectText(settings.BackgroundPaused, "paused", "running"),
+		selectText(settings.BackgroundBytesPerSecond == 0, "no cap", "at most "+formatBytes(settings.BackgroundBytesPerSecond)+"/s per data node"))
+	fmt.Printf("Repair delay:    %s\n", time.Duration(settings.RepairDelaySeconds*float64(time.Second)))
+	fmt.Printf("Collection:      %s, after %s\n", selectText(settings.CollectionEnabled, "on", "off"), time.Duration(settings.GCGraceSeconds*float64(time.Second)))
+	return nil
+}
+
+type backgroundCommand struct {
+	Show        backgroundShowCommand   `cmd:"" default:"withargs" help:"Show the settings."`
+	Cap         backgroundCapCommand    `cmd:"" help:"Limit each data node's background traffic."`
+	Pause       backgroundPauseCommand  `cmd:"" help:"Pause background work."`
+	Resume      backgroundResumeCommand `cmd:"" help:"Resume background work."`
+	RepairDelay repairDelayCommand      `cmd:"" help:"Set how long a data node stays down before it is replaced."`
+}
+
+type backgroundShowCommand struct{ adminFlags }
+
+func (c *backgroundShowCommand) Run(ctx context.Context) error { return c.updateSettings(ctx, nil) }
+
+type backgroundCapCommand struct {
+	adminFlags
+	Rate string `arg:"" help:"Bytes per second, such as 50MiB. 0 removes the cap."`
+}
+
+func (c *backgroundCapCommand) Run(ctx context.Context) error {
+	rate, err := humanize.ParseBytes(c.Rate)
+	if err != nil || rate > math.MaxInt64 {
+		return fmt.Errorf("rate %q is not a number of bytes per second, such as 50MiB", c.Rate)
+	}
+	return c.updateSettings(ctx, &wire.UpdateSettings{BackgroundBytesPerSecond: new(int64(rate))})
+}
+
+type backgroundPauseCommand struct{ adminFlags }
+
+func (c *backgroundPauseCommand) Run(ctx context.Context) error {
+	return c.updateSettings(ctx, &wire.UpdateSettings{BackgroundPaused: new(true)})
+}
+
+type backgroundResumeCommand struct{ adminFlags }
+
+func (c *backgroundResumeCommand) Run(ctx context.Context) error {
+	return c.updateSettings(ctx, &wire.UpdateSettings{BackgroundPaused: new(false)})
+}
+
+type repairDelayCommand struct {
+	adminFlags
+	Delay time.Duration `arg:"" help:"A duration, such as 10m or 2h."`
+}
+
+func (c *repairDelayCommand) Run(ctx context.Context) error {
+	return c.updateSettings(ctx, &wire.UpdateSettings{RepairDelay: &c.Delay})
+}
+
+type collectionCommand struct {
+	adminFlags
+	State string `arg:"" enum:"on,off" help:"on lets data nodes delete blobs that the index does not list; off keeps them."`
+}
+
+func (c *collectionCommand) Run(ctx context.Context) error {
+	return c.updateSettings(ctx, &wire.UpdateSettings{CollectionEnabled: new(c.State == "on")})
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"photostore/internal/metaclient"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+// maxStatusNodeCount is the largest number of data nodes that `status` lists one by one.
+const maxStatusNodeCount = 12
+
+type statusCommand struct{ adminFlags }
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	status, err := c.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(status)
+	}
+	return writeStatus(os.Stdout, status)
+}
+
+// fetchStatus connects for one status report.
+func (c *clusterFlags) fetchStatus(ctx context.Context) (*wire.Status, error) {
+	client, err := c.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return requestStatus(ctx, client)
+}
+
+func requestStatus(ctx context.Context, client *metaclient.Client) (*wire.Status, error) {
+	status, err := metaclient.CallLeader(ctx, client, wire.MethodGetStatus, &rpc.Empty{})
+	if err != nil {
+		return nil, fmt.Errorf("get the cluster status: %w (check that a majority of the metadata nodes is running)", err)
+	}
+	return status, nil
+}
+
+func writeStatus(output io.Writer, status *wire.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Safety\t%s\n", formatSafety(status))
+	fmt.Fprintf(table, "Tolerates\t%d more data node failures, %d more metadata node failures\n", status.FailuresTolerated.DataNodes, status.FailuresTolerated.MetaNodes)
+	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
+	fmt.Fprintf(table, "Movement\t%s\n", formatMovement(status))
+	fmt.Fprintf(table, "Data nodes\t%s\n", formatDataNodes(status.DataNodes))
+	var metaNodes, gateways []string
+	for _, node := range status.MetaNodes {
+		metaNodes = append(metaNodes, node.Name+" "+selectText(node.IsUp, node.Role, "down"))
+	}
+	for _, gateway := range status.Gateways {
+		gateways = append(gateways, selectText(gateway.IsUp, "up", "down"))
+	}
+	fmt.Fprintf(table, "Metadata\t%s; map epoch %d\n", strings.Join(metaNodes, ", "), status.Epoch)
+	fmt.Fprintf(table, "Gateways\t%s\n", formatStateCounts(gateways))
+	if count := len(status.DataNodes); count > 0 && count <= maxStatusNodeCount {
+		fmt.Fprintln(table)
+		writeNodeRows(table, status.DataNodes)
+	}
+	for _, advice := range status.Advice {
+		fmt.Fprintf(table, "\n! %s\n  Next: %s\n", advice.Problem, advice.Remedy)
+	}
+	return table.Flush()
+}
+
+func selectText(condition bool, ifTrue, ifFalse string) string {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(count)) }
+
+func formatSafety(status *wire.Status) string {
+	partitions := status.Partitions
+	var details []string
+	for copyCount, count := range partitions.ByCopyCount[:status.ReplicaCount] {
+		if count > 0 {
+			details = append(details, fmt.Sprintf("%d of %d partitions have %d of %d live copies", count, partitions.Total, copyCount, status.ReplicaCount))
+		}
+	}
+	if len(details) == 0 {
+		details = append(details, fmt.Sprintf("every object has %d live copies", status.ReplicaCount))
+	}
+	if partitions.Writable < partitions.Total {
+		details = append(details, fmt.Sprintf("%d partitions take writes", partitions.Writable))
+	}
+	return strings.ToUpper(string(status.Safety)) + ": " + strings.Join(details, "; ")
+}
+
+func formatSpread(status *wire.Status) string {
+	spread := status.Spread
+	if spread.FailureDomain == "" {
+		return "too few data nodes"
+	}
+	text := fmt.Sprintf("over %d %ss", spread.FailureDomainCount, spread.FailureDomain)
+	if spread.FullestNode != "" {
+		text += fmt.Sprintf("; the fullest node, %s, has %.3f times its share of the bytes", spread.FullestNode, spread.MaxBytesRatio)
+	}
+	return text
+}
+
+func formatMovement(status *wire.Status) string {
+	movement := status.Movement
+	var text string
+	switch {
+	case status.IsSettled:
+		text = "settled"
+	case movement.PlannedVnodes+movement.RunningVnodes == 0:
+		text = "nothing is being copied"
+	default:
+		text = fmt.Sprintf("%d vnodes running, %d planned, %d of them repairs; about %s left",
+			movement.RunningVnodes, movement.PlannedVnodes, movement.RepairVnodes, formatBytes(movement.RemainingBytes))
+	}
+	if movement.RemainingSeconds > 0 {
+		text += fmt.Sprintf(" at %s/s, ends in about %s", formatBytes(movement.BytesPerSecond), time.Duration(movement.RemainingSeconds)*time.Second)
+	}
+	if movement.DeferredVnodes > 0 {
+		text += fmt.Sprintf("; %d vnodes have substitutes", movement.DeferredVnodes)
+	}
+	if status.Settings.BackgroundPaused {
+		text += "; paused"
+	}
+	return text
+}
+
+func formatDataNodes(nodes []wire.DataNodeStatus) string {
+	var states []string
+	var storedBytes int64
+	for _, node := range nodes {
+		states, storedBytes = append(states, node.State), storedBytes+node.BlobBytes
+	}
+	return fmt.Sprintf("%s; %s in replicas", formatStateCounts(states), formatBytes(storedBytes))
+}
+
+// formatStateCounts returns, for example, "5 up, 1 down".
+func formatStateCounts(states []string) string {
+	counts := map[string]int{}
+	for _, state := range states {
+		counts[state]++
+	}
+	slices.SortFunc(states, func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	var parts []string
+	for _, state := range slices.Compact(states) {
+		parts = append(parts, fmt.Sprint(counts[state], " ", state))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "none")
+}
+
+func writeNodeRows(table io.Writer, nodes []wire.DataNodeStatus) {
+	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE")
+	for _, node := range nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%d\t%d\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"), cmp.Or(node.Host, "-"),
+			node.Weight, node.VnodeCount, node.TargetVnodes, node.UnconfirmedVnodes, node.BlobCount, formatBytes(node.BlobBytes), formatBytes(node.FreeBytes))
+	}
+}
