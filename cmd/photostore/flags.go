@@ -3,12 +3,33 @@ package main
 import (
 	"encoding/json"
 	"os"
+
+	"photostore/internal/metaclient"
+	"photostore/internal/rpc"
 )
+
+// secretFlags authenticate to a cluster.
+type secretFlags struct {
+	SecretFile string `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret."`
+}
+
+func (f *secretFlags) loadCredentials() (*rpc.Credentials, error) {
+	return rpc.LoadCredentials(f.SecretFile)
+}
 
 // clusterFlags locate a cluster and authenticate to it.
 type clusterFlags struct {
-	Meta       []string `required:"" env:"PHOTOSTORE_META" placeholder:"HOST:PORT" help:"Addresses of the metadata nodes, comma-separated."`
-	SecretFile string   `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret."`
+	Meta []string `required:"" env:"PHOTOSTORE_META" placeholder:"HOST:PORT" help:"Addresses of the metadata nodes, comma-separated."`
+	secretFlags
+}
+
+// connect returns a client of the metadata nodes, which the caller closes.
+func (f *clusterFlags) connect() (*metaclient.Client, error) {
+	credentials, err := f.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials}), nil
 }
 
 // outputFlags select the output format of a command.

@@ -18,6 +18,11 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`
+
+	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
+	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes."`
+	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
+	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
 }
 
 func main() {
