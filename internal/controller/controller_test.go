@@ -165,6 +165,32 @@ func TestRepairPrecedesRebalancing(t *testing.T) {
 	f.requireBalanced()
 }
 
+func TestShortOutageDoesNotDelayRebalancing(t *testing.T) {
+	measureJoin := func(stopped ...int) time.Duration {
+		f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+		f.view.Settings.RepairDelay = 24 * time.Hour
+		f.stopNodes(stopped...)
+		f.addNodes(ringtest.NewRegistrations(7, 8))
+		f.getNode(8).isStuck = true
+		start := f.now
+		f.runUntil(settleTimeout, func() bool { return len(f.getNode(7).copies) >= partitionCount/4 })
+		return f.now.Sub(start)
+	}
+	require.Less(t, measureJoin(1), 2*measureJoin())
+}
+
+func TestRetiringADownNodeRepairsItAtOnce(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	f.view.Settings.RepairDelay = 24 * time.Hour
+	f.stopNodes(1)
+	f.runFor(2 * time.Second)
+	f.applyChange(ring.Change{Retire: []model.NodeID{1}})
+	f.runStep()
+	require.Equal(t, vnodeCount/6, f.getStatus().Movement.RepairVnodes)
+	f.requireBalanced()
+	require.Equal(t, "retired", f.getStatus().DataNodes[0].State)
+}
+
 func TestStalledMoveIsNamedAndFreesItsWindow(t *testing.T) {
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.addNodes(ringtest.NewRegistrations(7, 7))

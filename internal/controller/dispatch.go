@@ -73,13 +73,13 @@ func newDispatcher(s *survey, fleet fleetReport, nodeProgress []progress) *dispa
 	}
 	for node := range s.placement.Nodes() {
 		counts := &d.inFlight[node.ID]
-		for _, assigned := range s.nodes[node.ID].backfills {
+		for _, running := range s.nodes[node.ID].backfills {
 			counts.total++
-			if assigned.Since <= nodeProgress[node.ID].stalledThrough {
+			if running.since <= nodeProgress[node.ID].stalledThrough {
 				continue
 			}
 			counts.active++
-			if assigned.IsRepair {
+			if running.isReplacement {
 				counts.repairs++
 				d.isRepairing = d.isRepairing || node.CanStore()
 			}
@@ -122,7 +122,7 @@ func (d *dispatcher) buildMove(pending pendingMove) (move ring.Move, isPossible 
 	if pending.kind != moveRepair {
 		return ring.Move{}, false
 	}
-	return d.selector.replaceOwners(partition, func(node *ring.Node) bool { return node.Health.IsDead })
+	return d.selector.replaceOwners(partition, needsRepair)
 }
 
 // reserveWindows reports whether every node that the move gives work has room for it, and if so

@@ -153,7 +153,6 @@ func (m *monitor) recordHeartbeat(view View, request *wire.HeartbeatRequest) (*w
 		if request.Report.DiskError == "" && len(m.registrations) < maxRegistrationCount {
 			m.registrations[registration.Disk] = registration
 		}
-		reply.Interval = m.interval / 2
 		return reply, nil
 	}
 

@@ -13,7 +13,7 @@ import (
 type moveKind uint8
 
 const (
-	// moveRepair replaces a dead owner, or starts the backfill of a substitute for one.
+	// moveRepair replaces an owner for which needsRepair holds, or starts the backfill of a substitute for one.
 	moveRepair moveKind = iota
 	// moveRestore gives a partition its first owners, or returns it from a substitute. It copies
 	// only what was written in between, and is not throttled.
@@ -29,11 +29,20 @@ type pendingMove struct {
 	copyCount int
 }
 
+// backfill is an unconfirmed vnode that is not deferred.
+type backfill struct {
+	since model.Epoch
+	// isReplacement means that it replaces a node for which needsRepair holds.
+	isReplacement bool
+}
+
+// needsRepair reports whether the node is down and not expected back.
+func needsRepair(node *ring.Node) bool { return node.Health.IsDown && !node.IsMember() }
+
 // nodeCounts are one node's vnodes.
 type nodeCounts struct {
 	owned, retained, unconfirmed int
-	// backfills are the unconfirmed vnodes that are not deferred.
-	backfills []ring.AssignedPartition
+	backfills                    []backfill
 }
 
 // survey is the result of one pass over a map and its plan.
@@ -88,8 +97,10 @@ func countLiveCopies(placement *ring.Map, partition *ring.Partition) int {
 }
 
 func (s *survey) countHolders(partition *ring.Partition) {
+	isReplacement := false
 	for _, id := range partition.FormerOwners {
 		s.nodes[id].retained++
+		isReplacement = isReplacement || needsRepair(s.placement.GetNode(id))
 	}
 	for _, owner := range partition.Owners {
 		counts := &s.nodes[owner.Node]
@@ -98,14 +109,13 @@ func (s *survey) countHolders(partition *ring.Partition) {
 			continue
 		}
 		counts.unconfirmed++
-		assigned := s.placement.GetAssignedPartition(partition, owner.Node)
-		if assigned.Duty == ring.DutyDeferred {
+		if owner.SubstituteFor != 0 {
 			s.deferredVnodes++
 			continue
 		}
-		counts.backfills = append(counts.backfills, assigned)
+		counts.backfills = append(counts.backfills, backfill{since: owner.Since, isReplacement: isReplacement})
 		s.runningVnodes++
-		if assigned.IsRepair {
+		if isReplacement || len(partition.FormerOwners) == 0 {
 			s.repairVnodes++
 		}
 		if len(partition.FormerOwners) > 0 {
@@ -136,7 +146,7 @@ func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
 			s.plannedVnodes++
 		}
 		switch node := s.placement.GetNode(owner.Node); {
-		case node.Health.IsDead || owner.SubstituteFor != 0 && !isStillDeferred(s.placement, owner):
+		case needsRepair(node) || owner.SubstituteFor != 0 && !isStillDeferred(s.placement, owner):
 			move.kind = moveRepair
 			s.repairVnodes++
 		case owner.SubstituteFor != 0:
