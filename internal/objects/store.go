@@ -33,6 +33,7 @@ const (
 type Index interface {
 	Commit(ctx context.Context, command wire.Command) (wire.CommandResult, error)
 	RefreshMap(ctx context.Context) (*ring.Map, error)
+	GetState() wire.State
 }
 
 // Blobs stores and reads blobs. *dataclient.Client implements it and documents the methods.

@@ -29,6 +29,8 @@ type transfer struct {
 	payload Payload
 	// uploadID is zero until a PUT needs its internal upload.
 	uploadID model.UploadID
+	// renewedGeneration is the generation in which the upload's expiry was last postponed.
+	renewedGeneration model.Generation
 
 	memory   reservation
 	digester *digester
@@ -67,7 +69,7 @@ func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuild
 
 	for {
 		blob := &pendingBlob{}
-		isLast, err := t.receiveBlob(blob)
+		isLast, err := t.receiveBlob(ctx, blob)
 		if err == nil && isLast {
 			defer blob.releaseBuffer()
 			return t.commitLastBlob(ctx, blob.data, buildCommand)
@@ -105,7 +107,7 @@ func (t *transfer) getSizeLimit() int64 {
 
 // receiveBlob fills blob.data, which is empty only if the payload is. isLast means that the
 // payload's reader has returned io.EOF.
-func (t *transfer) receiveBlob(blob *pendingBlob) (isLast bool, err error) {
+func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast bool, err error) {
 	remainingSize := t.getSizeLimit() - t.digester.size
 	blob.data = buffer.Get(int(min(remainingSize, model.MaxBlobSize)))
 	data := blob.data.Bytes
@@ -116,6 +118,9 @@ func (t *transfer) receiveBlob(blob *pendingBlob) (isLast bool, err error) {
 		if filledSize += count; filledSize-hashedSize >= hashSliceSize {
 			t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
 			hashedSize = filledSize
+		}
+		if err == nil && len(t.staged)+len(t.staging) > 0 {
+			err = t.renewUpload(ctx)
 		}
 	}
 	t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
@@ -163,6 +168,18 @@ func (t *transfer) ensureUpload(ctx context.Context) error {
 	return err
 }
 
+// renewUpload postpones the upload's expiry once in each generation, so that a client may take
+// longer than the grace period to send one blob.
+func (t *transfer) renewUpload(ctx context.Context) error {
+	generation := t.store.index.GetState().Generation
+	if generation == t.renewedGeneration {
+		return nil
+	}
+	t.renewedGeneration = generation
+	_, err := t.store.index.Commit(ctx, wire.Command{StageBlob: &wire.StageBlob{Upload: t.getUploadRef()}})
+	return err
+}
+
 // abandonInternalUpload frees the staged blobs of a failed PUT early, and returns the error for
 // the client. The index orders the abort with a commit of unknown outcome: whichever comes second
 // finds no upload. If the abort is lost, the upload expires.
@@ -179,7 +196,7 @@ func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error
 // startStaging takes ownership of blob.
 func (t *transfer) startStaging(ctx context.Context, blob *pendingBlob) {
 	outcome := make(chan stageOutcome, 1)
-	t.staging = append(t.staging, outcome)
+	t.staging, t.renewedGeneration = append(t.staging, outcome), t.store.index.GetState().Generation
 	go func() {
 		var staged model.BlobRef
 		_, err := t.writeAndCommit(ctx, blob.data, func(stored dataclient.StoredBlob) (wire.Command, error) {

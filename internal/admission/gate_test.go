@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/model"
+)
+
+const (
+	slotCount   = 10
+	serviceTime = 10 * time.Millisecond
+	// peakRate is the number of requests a second that slotCount slots can serve.
+	peakRate    = slotCount * int(time.Second/serviceTime)
+	targetDelay = 100 * time.Millisecond
+)
+
+type requestRecord struct {
+	arrival, latency time.Duration
+	isRefused        bool
+}
+
+// offerLoad sends rate requests a second for 10 s of simulated time. The service completes
+// nothing for the duration of stall, from the first second on.
+func offerLoad(rate int, stall time.Duration) []requestRecord {
+	gate := NewGate("slots", slotCount, targetDelay)
+	records := make([]requestRecord, 10*rate)
+	start := time.Now()
+	var requests sync.WaitGroup
+	for index := range records {
+		requests.Go(func() {
+			record := &records[index]
+			record.arrival = time.Since(start)
+			if record.isRefused = gate.Acquire(context.Background(), 1) != nil; !record.isRefused {
+				time.Sleep(serviceTime)
+				if time.Since(start) > time.Second {
+					time.Sleep(time.Until(start.Add(time.Second + stall)))
+				}
+				gate.Release(1)
+			}
+			record.latency = time.Since(start) - record.arrival
+		})
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+	requests.Wait()
+	return records
+}
+
+func TestQueuesThroughAFailoverWithoutRefusing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, record := range offerLoad(peakRate*7/10, 1200*time.Millisecond) {
+			require.False(t, record.isRefused, "%+v", record)
+		}
+	})
+}
+
+func TestShedsSustainedOverloadAtOnceAndKeepsGoodput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servedCount := 0
+		for _, record := range offerLoad(2*peakRate, 0) {
+			if !record.isRefused {
+				servedCount++
+			}
+			if record.arrival > time.Second {
+				require.LessOrEqual(t, record.latency, serviceTime, "%+v", record)
+			}
+		}
+		assert.Greater(t, servedCount, 9*peakRate)
+	})
+}
+
+func TestRefusesDuringALongStallAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, record := range offerLoad(peakRate/2, 6*time.Second) {
+			if record.isRefused {
+				require.LessOrEqual(t, record.latency, maxWait)
+			}
+			if record.arrival > 1100*time.Millisecond {
+				require.True(t, record.isRefused == (record.arrival < 7*time.Second) || record.arrival == 7*time.Second, "%+v", record)
+			}
+		}
+	})
+}
+
+func TestCancelledWaiterUnblocksLighterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate("bytes", 10, targetDelay)
+		require.True(t, gate.TryAcquire(6))
+		ctx, cancel := context.WithCancel(t.Context())
+		heavy, light := make(chan error, 1), make(chan error, 1)
+		go func() { heavy <- gate.Acquire(ctx, 8) }()
+		synctest.Wait()
+		go func() { light <- gate.Acquire(t.Context(), 4) }()
+		synctest.Wait()
+		require.Empty(t, light, "the queue is first in, first out")
+		cancel()
+		assert.Equal(t, model.CodeOverloaded, model.CodeOf(<-heavy))
+		assert.NoError(t, <-light)
+		assert.InDelta(t, 1, gate.GetUtilization(), 0)
+	})
+}
