@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"photostore/internal/model"
+	"photostore/internal/planner"
 	"photostore/internal/ring"
 )
 
@@ -95,41 +96,66 @@ func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 		if len(moves) == maxMovesPerChange || pending.kind > lastKind || pending.kind >= moveRetire && d.isRepairing {
 			break
 		}
-		move, isPossible := d.buildMove(pending)
-		if isPossible && d.reserveWindows(pending, move) {
-			moves = append(moves, move)
+		if claims := d.selectClaims(pending); claims != nil {
+			moves = append(moves, newMove(pending.partition, claims))
 			d.isRepairing = d.isRepairing || pending.kind == moveRepair
 		}
 	}
 	return moves
 }
 
-// buildMove returns the move to the planned owners. If one of the new ones cannot store blobs now,
-// a repair goes to another node, and any other move waits.
-func (d *dispatcher) buildMove(pending pendingMove) (move ring.Move, isPossible bool) {
+// selectClaims returns the partition's next owners and reserves their windows, or returns nil.
+// It prefers the planned owners. While one of those is busy or cannot store blobs, it takes a
+// single step toward them, and a repair may go to a node outside the plan.
+func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	partition := pending.partition
-	planned := d.plan.GetOwners(partition.ID)
-	isUnavailable := func(id model.NodeID) bool {
-		return partition.FindOwner(id) == nil && !d.placement.GetNode(id).CanStore()
+	plannedIDs := d.plan.GetOwners(partition.ID)
+	planned := make([]ring.Claim, len(plannedIDs))
+	isAvailable := true
+	for position, id := range plannedIDs {
+		planned[position].Node = id
+		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placement.GetNode(id).CanStore())
 	}
-	if !slices.ContainsFunc(planned, isUnavailable) {
-		move = ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: make([]ring.Claim, len(planned))}
-		for position, id := range planned {
-			move.Owners[position].Node = id
+	if isAvailable && d.reserveWindows(pending, planned) {
+		return planned
+	}
+	for position, owner := range partition.Owners {
+		incoming := d.placement.GetNode(plannedIDs[position])
+		isUrgent := pending.kind != moveRepair || needsRepair(d.placement.GetNode(owner.Node))
+		if !isUrgent || slices.Contains(plannedIDs, owner.Node) || partition.FindOwner(incoming.ID) != nil || !incoming.CanStore() {
+			continue
 		}
-		return move, true
+		claims := listCurrentClaims(d.placement, partition)
+		overlapLimit := max(d.countOverlaps(claims), d.countOverlaps(planned))
+		if claims[position] = planned[position]; d.countOverlaps(claims) <= overlapLimit && d.reserveWindows(pending, claims) {
+			return claims
+		}
 	}
-	if pending.kind != moveRepair {
-		return ring.Move{}, false
+	if pending.kind == moveRepair && !isAvailable {
+		if claims := d.selector.replaceOwners(partition, needsRepair); d.reserveWindows(pending, claims) {
+			d.isOffPlan = true
+			return claims
+		}
 	}
-	return d.selector.replaceOwners(partition, needsRepair)
+	return nil
 }
 
-// reserveWindows reports whether every node that the move gives work has room for it, and if so
-// counts the work. A repair competes only with other repairs.
-func (d *dispatcher) reserveWindows(pending pendingMove, move ring.Move) bool {
+// countOverlaps returns the number of failure domains that pairs of the claims have in common.
+func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
+	count := 0
+	for position, claim := range claims {
+		for _, other := range claims[:position] {
+			count += planner.CountSharedDomains(d.placement.GetNode(claim.Node), d.placement.GetNode(other.Node))
+		}
+	}
+	return count
+}
+
+// reserveWindows reports whether the claims change something and every node that they give work
+// has room for it, and if so counts the work. A repair competes only with other repairs.
+func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bool {
 	var receivers []*inFlight
-	for _, claim := range move.Owners {
+	for _, claim := range claims {
 		if owner := pending.partition.FindOwner(claim.Node); owner != nil && owner.SubstituteFor == claim.SubstituteFor {
 			continue
 		}
@@ -150,7 +176,5 @@ func (d *dispatcher) reserveWindows(pending pendingMove, move ring.Move) bool {
 			counts.repairs++
 		}
 	}
-	planned := d.plan.GetOwners(move.Partition)
-	d.isOffPlan = d.isOffPlan || slices.ContainsFunc(move.Owners, func(claim ring.Claim) bool { return !slices.Contains(planned, claim.Node) })
-	return true
+	return len(receivers) > 0
 }

@@ -62,35 +62,43 @@ func (o *ownerSelector) selectOwner(claims []ring.Claim, position int) *ring.Nod
 	return best
 }
 
-// replaceOwners returns a move that replaces the owners for which mustReplace holds, as far as
-// there are candidates. The replacement of a member is a substitute, which defers its backfill.
-func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace func(*ring.Node) bool) (move ring.Move, isChanged bool) {
-	move = ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch}
-	for _, owner := range partition.Owners {
-		claim := ring.Claim{Node: owner.Node}
-		if isStillDeferred(o.placement, owner) {
-			claim.SubstituteFor = owner.SubstituteFor
+func newMove(partition *ring.Partition, claims []ring.Claim) ring.Move {
+	return ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: claims}
+}
+
+// listCurrentClaims returns the partition's owners. A substitute for a node that is no longer
+// expected back becomes an ordinary owner.
+func listCurrentClaims(placement *ring.Map, partition *ring.Partition) []ring.Claim {
+	claims := make([]ring.Claim, len(partition.Owners))
+	for position, owner := range partition.Owners {
+		claims[position].Node = owner.Node
+		if isStillDeferred(placement, owner) {
+			claims[position].SubstituteFor = owner.SubstituteFor
 		}
-		isChanged = isChanged || claim.SubstituteFor != owner.SubstituteFor
-		move.Owners = append(move.Owners, claim)
 	}
-	for position, claim := range move.Owners {
+	return claims
+}
+
+// replaceOwners returns the partition's claims without the owners for which mustReplace holds, as
+// far as there are candidates. The replacement of a member is a substitute.
+func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace func(*ring.Node) bool) []ring.Claim {
+	claims := listCurrentClaims(o.placement, partition)
+	for position, claim := range claims {
 		node := o.placement.GetNode(claim.Node)
 		if !mustReplace(node) {
 			continue
 		}
-		replacement := o.selectOwner(move.Owners, position)
+		replacement := o.selectOwner(claims, position)
 		if replacement == nil {
 			break
 		}
 		if claim.SubstituteFor == 0 && node.IsMember() {
-			claim.SubstituteFor = node.ID
+			claims[position].SubstituteFor = node.ID
 		}
-		claim.Node, isChanged = replacement.ID, true
-		move.Owners[position] = claim
+		claims[position].Node = replacement.ID
 		o.loads[replacement.ID]++
 	}
-	return move, isChanged
+	return claims
 }
 
 // listSubstitutions returns the moves that keep enough partitions writable, or nil. It changes
@@ -119,8 +127,8 @@ func listSubstitutions(s *survey) []ring.Move {
 	moveCount := max(1, placement.PartitionCount()/restoredWritableDivisor-s.writableCount)
 	var moves []ring.Move
 	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
-		move, _ := selector.replaceOwners(placement.GetPartition(id), cannotStore)
-		moves = append(moves, move)
+		partition := placement.GetPartition(id)
+		moves = append(moves, newMove(partition, selector.replaceOwners(partition, cannotStore)))
 	}
 	return moves
 }
