@@ -22,6 +22,8 @@ const (
 	DocumentCORS   DocumentKind = "cors"
 	DocumentACL    DocumentKind = "acl"
 	DocumentTags   DocumentKind = "tags"
+	// DocumentLifecycle is Bucket.Lifecycle in the form in which the client wrote it.
+	DocumentLifecycle DocumentKind = "lifecycle"
 )
 
 // Bucket is a bucket and its settings. A Bucket that came from the index is immutable.

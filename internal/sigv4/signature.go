@@ -73,7 +73,7 @@ type Signature struct {
 // ParseRequest returns the signature in the Authorization header or the query string of request,
 // or nil if the request is anonymous.
 func ParseRequest(request *http.Request) (*Signature, error) {
-	query, err := parseQuery(request.URL.RawQuery)
+	query, err := ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, err
 	}
@@ -236,8 +236,8 @@ func (s *Signature) checkTime(now time.Time) error {
 	return nil
 }
 
-// parseQuery decodes every parameter. url.ParseQuery would drop those that contain a semicolon.
-func parseQuery(rawQuery string) ([]model.Pair, error) {
+// ParseQuery decodes every parameter. url.ParseQuery would drop those that contain a semicolon.
+func ParseQuery(rawQuery string) ([]model.Pair, error) {
 	var query []model.Pair
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
 		if parameter == "" {

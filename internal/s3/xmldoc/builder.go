@@ -1,0 +1,108 @@
+// Package xmldoc writes and parses the XML documents of the S3 API.
+package xmldoc
+
+import (
+	"encoding/xml"
+	"strconv"
+	"time"
+	"unicode/utf8"
+)
+
+// Namespace is the XML namespace of the S3 API.
+const Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+
+// Builder appends elements to a document.
+//
+// Responses do not use encoding/xml, because it replaces a control character in a key with U+FFFD,
+// which names another key, and because its reflection would dominate the cost of a listing.
+type Builder struct {
+	root string
+	data []byte
+}
+
+// NewBuilder starts a document in the S3 namespace, with room for capacity bytes of content.
+func NewBuilder(root string, capacity int) *Builder {
+	b := &Builder{root: root, data: make([]byte, 0, 512+capacity)}
+	b.data = append(b.data, xml.Header+"<"...)
+	b.data = append(b.data, root...)
+	b.data = append(b.data, ` xmlns="`+Namespace+`">`...)
+	return b
+}
+
+// NewUnqualifiedBuilder starts a document without a namespace, such as an error.
+func NewUnqualifiedBuilder(root string) *Builder {
+	b := &Builder{root: root, data: append(make([]byte, 0, 512), xml.Header...)}
+	b.Open(root)
+	return b
+}
+
+// Finish closes the root element and returns the document.
+func (b *Builder) Finish() []byte {
+	b.Close(b.root)
+	return b.data
+}
+
+// Open appends a start tag. The tag is not escaped and may include attributes.
+func (b *Builder) Open(tag string) {
+	b.data = append(append(append(b.data, '<'), tag...), '>')
+}
+
+// Close appends an end tag.
+func (b *Builder) Close(name string) {
+	b.data = append(append(append(b.data, '<', '/'), name...), '>')
+}
+
+// AddMarkup appends constant markup without escaping it.
+func (b *Builder) AddMarkup(markup string) { b.data = append(b.data, markup...) }
+
+// AddText appends an element that contains text.
+func (b *Builder) AddText(name, text string) {
+	b.Open(name)
+	b.AddCharacters(text)
+	b.Close(name)
+}
+
+// AddOptionalText appends an element unless text is empty.
+func (b *Builder) AddOptionalText(name, text string) {
+	if text != "" {
+		b.AddText(name, text)
+	}
+}
+
+// AddCharacters appends escaped text. A control character becomes a character reference, as in S3.
+func (b *Builder) AddCharacters(text string) {
+	for _, character := range text {
+		switch {
+		case character == '&':
+			b.data = append(b.data, "&amp;"...)
+		case character == '<':
+			b.data = append(b.data, "&lt;"...)
+		case character == '>':
+			b.data = append(b.data, "&gt;"...)
+		case character < ' ':
+			b.data = append(strconv.AppendInt(append(b.data, "&#x"...), int64(character), 16), ';')
+		default:
+			b.data = utf8.AppendRune(b.data, character)
+		}
+	}
+}
+
+// AddInteger appends an element that contains a decimal number.
+func (b *Builder) AddInteger(name string, value int64) {
+	b.Open(name)
+	b.data = strconv.AppendInt(b.data, value, 10)
+	b.Close(name)
+}
+
+// AddBool appends an element that contains true or false.
+func (b *Builder) AddBool(name string, value bool) { b.AddText(name, strconv.FormatBool(value)) }
+
+// AddTime appends an element that contains an ISO 8601 timestamp with milliseconds.
+func (b *Builder) AddTime(name string, unixMilliseconds int64) {
+	b.Open(name)
+	// RFC3339 is the only layout for which package time has a fast path.
+	b.data = time.UnixMilli(unixMilliseconds).UTC().AppendFormat(b.data, time.RFC3339)
+	fraction := unixMilliseconds % 1000
+	b.data = append(b.data[:len(b.data)-1], '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z')
+	b.Close(name)
+}
