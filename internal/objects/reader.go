@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"photostore/internal/dataclient"
@@ -139,7 +140,7 @@ func (r *Reader) WriteTo(writer io.Writer) (writtenSize int64, err error) {
 			return writtenSize, err
 		}
 	}
-	if r.err == io.EOF {
+	if errors.Is(r.err, io.EOF) {
 		return writtenSize, nil
 	}
 	return writtenSize, r.err

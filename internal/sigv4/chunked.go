@@ -60,7 +60,7 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 	if r.hash != nil {
 		r.hash.Write(buffer[:count])
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err
@@ -119,7 +119,7 @@ func (r *chunkReader) readTrailer() error {
 	var trailerSignature string
 	for range maxTrailerLineCount {
 		line, err := r.readLine()
-		if err != nil && err != io.EOF {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		name, value, _ := strings.Cut(line, ":")
@@ -132,7 +132,7 @@ func (r *chunkReader) readTrailer() error {
 		default:
 			return model.Errorf(CodeMalformedTrailer, "The trailer %.64q is repeated or is not announced in x-amz-trailer.", name)
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return r.verifyTrailer(trailerSignature)
 		}
 	}
@@ -168,7 +168,7 @@ func (r *chunkReader) readLine() (string, error) {
 
 func (r *chunkReader) readRequiredLine() (string, error) {
 	line, err := r.readLine()
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return line, err
