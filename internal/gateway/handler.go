@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+
+	"photostore/internal/metaclient"
+)
+
+const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
+	`<Error><Code>SlowDown</Code><Message>The gateway is overloaded. Reduce the request rate.</Message></Error>`
+
+type connectionKey struct{}
+
+// attachConnection makes the socket available to ServeHTTP.
+func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
+	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
+		accepted = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, accepted)
+}
+
+// ServeHTTP admits a request and passes it to the S3 handler.
+func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	ctx := request.Context()
+	startedAt := s.clock.getUptime()
+	isMutation := request.Method != http.MethodGet && request.Method != http.MethodHead
+	current := &exchange{ResponseWriter: writer, connection: ctx.Value(connectionKey{}).(*connection), gate: s.readGate}
+	if isMutation {
+		current.gate = s.writeGate
+	}
+	current.connection.beginRequest()
+	defer func() {
+		now := s.clock.getUptime()
+		current.releaseSlot()
+		current.connection.beginIdle(now)
+		s.metrics.recordExchange(request.Method, current, now-startedAt)
+	}()
+
+	if s.isDraining.Load() {
+		writer.Header().Set("Connection", "close")
+	}
+	hasBody := request.Body != http.NoBody
+	if hasBody {
+		// The deadline also covers net/http, which discards a body that the handler does not read.
+		current.body = requestBody{ReadCloser: request.Body, exchange: current}
+		current.body.extendDeadline(startedAt)
+	}
+	if current.gate.Acquire(ctx, 1) != nil {
+		writeSlowDown(current)
+		return
+	}
+	current.holdsSlot = true
+
+	if isMutation {
+		client := current.connection
+		ctx = metaclient.WithClientCheck(ctx, func() error { return s.checkClient(client, startedAt) })
+	}
+	if isMutation || hasBody {
+		// net/http inspects the body of the original request, so the wrapper goes into a copy.
+		request = request.WithContext(ctx)
+	}
+	if hasBody {
+		request.Body = &current.body
+	}
+	s.handler.ServeHTTP(current, request)
+}
+
+// checkClient returns an error if the client of a mutation may have given up (invariant I6).
+func (s *server) checkClient(client *connection, startedAt uptime) error {
+	err := client.checkConnected()
+	if err == nil {
+		err = s.pauses.checkRequest(startedAt, s.clock.getUptime())
+	}
+	if err != nil {
+		s.metrics.droppedMutations.Inc()
+	}
+	return err
+}
+
+func writeSlowDown(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "application/xml")
+	writer.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = io.WriteString(writer, slowDownResponse) // A failed write means that the client has left.
+}

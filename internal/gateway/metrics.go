@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const otherMethod = "other"
+
+type serverMetrics struct {
+	requests *prometheus.CounterVec
+	// methods resolves the labels of the common cases in advance. It is never modified.
+	methods                  map[string]*methodMetrics
+	receivedBytes, sentBytes prometheus.Counter
+	evictions                prometheus.Counter
+	droppedMutations         prometheus.Counter
+}
+
+type methodMetrics struct {
+	label     string
+	durations prometheus.Observer
+	successes prometheus.Counter
+}
+
+func newServerMetrics(registerer prometheus.Registerer, table *connectionTable) *serverMetrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	metrics := &serverMetrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "photostore_gateway_requests_total", Help: "S3 requests by HTTP method and status.",
+		}, []string{"method", "status"}),
+		methods:          map[string]*methodMetrics{},
+		receivedBytes:    newCounter("photostore_gateway_received_bytes_total", "Bytes of request bodies."),
+		sentBytes:        newCounter("photostore_gateway_sent_bytes_total", "Bytes of response bodies."),
+		evictions:        newCounter("photostore_gateway_evicted_connections_total", "Connections closed because their client was slow or idle."),
+		droppedMutations: newCounter("photostore_gateway_dropped_mutations_total", "Mutations dropped because the client had left or the gateway was paused."),
+	}
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "photostore_gateway_request_duration_seconds", Help: "Time from the request header to the end of the response.",
+		Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 30},
+	}, []string{"method"})
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete, otherMethod} {
+		metrics.methods[method] = &methodMetrics{method, durations.WithLabelValues(method), metrics.requests.WithLabelValues(method, "200")}
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_connections", Help: "Open client connections."},
+		func() float64 { return float64(table.countConnections()) })
+	return metrics
+}
+
+func (m *serverMetrics) recordExchange(method string, finished *exchange, duration time.Duration) {
+	byMethod := cmp.Or(m.methods[method], m.methods[otherMethod])
+	byMethod.durations.Observe(duration.Seconds())
+	if finished.status == 0 || finished.status == http.StatusOK {
+		byMethod.successes.Inc()
+	} else {
+		m.requests.WithLabelValues(byMethod.label, strconv.Itoa(finished.status)).Inc()
+	}
+	m.sentBytes.Add(float64(finished.sentSize))
+	if finished.body.receivedSize > 0 {
+		m.receivedBytes.Add(float64(finished.body.receivedSize))
+	}
+}

@@ -1,0 +1,239 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	waitTimeout  = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+type testServer struct {
+	*server
+	address        string
+	isMemoryScarce atomic.Bool
+	// drain stops the server and returns when it has finished.
+	drain func() error
+}
+
+func startServer(t *testing.T, config Config, handler http.HandlerFunc) *testServer {
+	if config.TLSListenAddress == "" {
+		config.ListenAddress = "127.0.0.1:0"
+	}
+	config.Logger = slog.New(slog.DiscardHandler)
+	require.NoError(t, config.applyDefaults())
+	started := &testServer{}
+	var err error
+	started.server, err = openServer(config, handler, func() float64 {
+		if started.isMemoryScarce.Load() {
+			return 1
+		}
+		return 0
+	})
+	require.NoError(t, err)
+	started.address = started.listeners[0].Addr().String()
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- started.serveUntilDrained(ctx) }()
+	started.drain = sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})
+	t.Cleanup(func() { assert.NoError(t, started.drain()) })
+	return started
+}
+
+// sendText opens a connection, which stays open until the end of the test, and writes text to it.
+func (s *testServer) sendText(t *testing.T, text string) net.Conn {
+	client, err := net.Dial("tcp", s.address)
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	require.NoError(t, client.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = io.WriteString(client, text)
+	require.NoError(t, err)
+	return client
+}
+
+func formatRequest(method, path string, contentLength int) string {
+	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n", method, path, contentLength)
+}
+
+func readResponse(t *testing.T, client net.Conn) (status int, body string) {
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(data)
+}
+
+// serveTransfer reads the request's body, and answers /endless with a body that never ends.
+func serveTransfer(writer http.ResponseWriter, request *http.Request) {
+	_, err := io.Copy(io.Discard, request.Body)
+	for err == nil && request.URL.Path == "/endless" {
+		_, err = writer.Write(make([]byte, 1<<20))
+	}
+}
+
+func TestRefusesRequestsBeyondTheLimitWithSlowDown(t *testing.T) {
+	entered, release := make(chan struct{}, 2), make(chan struct{})
+	gateway := startServer(t, Config{MaxRequests: 1}, func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			entered <- struct{}{}
+			<-release
+		}
+	})
+	admitted := gateway.sendText(t, formatRequest("GET", "/", 0))
+	<-entered
+	status, body := readResponse(t, gateway.sendText(t, formatRequest("GET", "/", 0)))
+	assert.Equal(t, http.StatusServiceUnavailable, status)
+	assert.Contains(t, body, "<Code>SlowDown</Code>")
+	status, _ = readResponse(t, gateway.sendText(t, formatRequest("DELETE", "/", 0)))
+	assert.Equal(t, http.StatusOK, status, "writes have their own limit")
+	close(release)
+	status, _ = readResponse(t, admitted)
+	assert.Equal(t, http.StatusOK, status)
+}
+
+func TestSlowTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsScarce(t *testing.T) {
+	var activeCount atomic.Int32
+	gateway := startServer(t, Config{MaxRequests: 1}, func(writer http.ResponseWriter, request *http.Request) {
+		activeCount.Add(1)
+		defer activeCount.Add(-1)
+		serveTransfer(writer, request)
+	})
+	idle := gateway.sendText(t, "")
+	for range 3 {
+		gateway.sendText(t, formatRequest("PUT", "/", 100)+"partial")
+		gateway.sendText(t, formatRequest("GET", "/endless", 0))
+	}
+	require.Eventually(t, func() bool { return activeCount.Load() == 6 }, waitTimeout, pollInterval)
+	assert.Never(t, func() bool { return activeCount.Load() < 6 }, minEvictableWait+slowScanInterval, pollInterval)
+
+	gateway.isMemoryScarce.Store(true)
+	require.Eventually(t, func() bool { return activeCount.Load() == 0 }, waitTimeout, pollInterval)
+	_, err := io.WriteString(idle, formatRequest("PUT", "/", 2)+"ok")
+	require.NoError(t, err)
+	status, _ := readResponse(t, idle)
+	assert.Equal(t, http.StatusOK, status, "an idle connection holds no transfer memory")
+}
+
+func TestIdleConnectionsCannotLockOutANewClient(t *testing.T) {
+	const maxConnections = 20
+	gateway := startServer(t, Config{MaxConnections: maxConnections}, serveTransfer)
+	for range maxConnections {
+		client := gateway.sendText(t, formatRequest("GET", "/", 0))
+		readResponse(t, client)
+	}
+	status, _ := readResponse(t, gateway.sendText(t, formatRequest("GET", "/", 0)))
+	assert.Equal(t, http.StatusOK, status)
+	assert.LessOrEqual(t, gateway.connections.countConnections(), maxConnections)
+}
+
+func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
+	connections, release := make(chan *connection), make(chan struct{})
+	defer close(release)
+	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
+		connections <- request.Context().Value(connectionKey{}).(*connection)
+		<-release
+	})
+	// net/http does not watch a connection whose request body is unread.
+	client := gateway.sendText(t, formatRequest("PUT", "/", 8192)+strings.Repeat("a", 8192))
+	accepted := <-connections
+	require.NoError(t, accepted.checkConnected())
+	require.NoError(t, client.Close())
+	require.Eventually(t, func() bool { return accepted.checkConnected() != nil }, waitTimeout, pollInterval)
+}
+
+func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
+	var detector pauseDetector
+	const pausedAt, resumedAt = time.Second, time.Second + minPause
+	detector.recordTick(pausedAt)
+	assert.NoError(t, detector.checkRequest(0, pausedAt+monitorInterval))
+	assert.Error(t, detector.checkRequest(resumedAt, resumedAt), "before the monitor has run")
+	detector.recordTick(resumedAt)
+	now := resumedAt + backlogWindow
+	assert.Error(t, detector.checkRequest(0, now), "started before the pause")
+	assert.Error(t, detector.checkRequest(resumedAt+time.Millisecond, now), "read from a socket buffer")
+	assert.NoError(t, detector.checkRequest(now, now))
+}
+
+func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
+	entered := make(chan struct{}, 2)
+	gateway := startServer(t, Config{DrainDelay: 3 * time.Second}, func(writer http.ResponseWriter, request *http.Request) {
+		entered <- struct{}{}
+		serveTransfer(writer, request)
+	})
+	uploading := gateway.sendText(t, formatRequest("PUT", "/", 2)+"o")
+	<-entered
+	go gateway.drain() //nolint:errcheck // The cleanup checks the result.
+	require.Eventually(t, gateway.isDraining.Load, waitTimeout, pollInterval)
+
+	answer, err := io.ReadAll(gateway.sendText(t, formatRequest("GET", "/", 0)))
+	require.NoError(t, err)
+	assert.Contains(t, string(answer), "200 OK\r\nConnection: close\r\n")
+
+	time.Sleep(gateway.config.DrainDelay + 2*idleDrainDelay)
+	_, err = io.WriteString(uploading, "k")
+	require.NoError(t, err)
+	status, _ := readResponse(t, uploading)
+	assert.Equal(t, http.StatusOK, status)
+}
+
+// writeCertificate writes a self-signed certificate for the loopback address and adds it to roots.
+func writeCertificate(t *testing.T, config Config, serialNumber int64, roots *x509.CertPool) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
+	require.NoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	require.NoError(t, err)
+	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	require.True(t, roots.AppendCertsFromPEM(certificatePEM))
+	require.NoError(t, os.WriteFile(config.TLSCertificateFile, certificatePEM, 0o600))
+	require.NoError(t, os.WriteFile(config.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+}
+
+func TestReloadsTheCertificateAndKeepsItWhenTheFileIsInvalid(t *testing.T) {
+	directory, roots := t.TempDir(), x509.NewCertPool()
+	config := Config{TLSListenAddress: "127.0.0.1:0", TLSCertificateFile: filepath.Join(directory, "certificate"), TLSKeyFile: filepath.Join(directory, "key")}
+	writeCertificate(t, config, 1, roots)
+	gateway := startServer(t, config, serveTransfer)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	servesSerialNumber := func(expected int64) bool {
+		response, err := client.Get("https://" + gateway.address)
+		if !assert.NoError(t, err) {
+			return false
+		}
+		defer response.Body.Close()
+		return response.TLS.PeerCertificates[0].SerialNumber.Int64() == expected
+	}
+	require.NoError(t, os.WriteFile(config.TLSKeyFile, []byte("truncated"), 0o600))
+	time.Sleep(2 * slowScanInterval)
+	require.True(t, servesSerialNumber(1))
+	writeCertificate(t, config, 2, roots)
+	require.Eventually(t, func() bool { return servesSerialNumber(2) }, waitTimeout, monitorInterval)
+}
