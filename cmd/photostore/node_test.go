@@ -1,0 +1,61 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/controller"
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+// newDegradedStatus describes a cluster in which data-1 is retiring and data-2 is down.
+func newDegradedStatus() *wire.Status {
+	status := &wire.Status{
+		ReplicaCount: 3,
+		Partitions:   wire.PartitionCounts{Total: 16, Writable: 8, ByCopyCount: []int{0, 0, 8, 8}},
+		Spread:       wire.Spread{FailureDomain: "rack", FailureDomainCount: 3, FullestNode: "data-1", MaxBytesRatio: 1.02},
+		Movement:     wire.Movement{PlannedVnodes: 3, RunningVnodes: 2, RemainingBytes: 90 << 20, BytesPerSecond: 1 << 20, RemainingSeconds: 90},
+		Settings:     wire.SettingsStatus{CollectionEnabled: true},
+		DataNodes: []wire.DataNodeStatus{
+			{ID: 1, Name: "data-1", State: "retiring", IsRetiring: true, VnodeCount: 3, RetainedVnodes: 2},
+			{ID: 2, Name: "data-2", State: "down", RepairInSeconds: 300},
+		},
+		MetaNodes: []wire.MetaNodeStatus{{Name: "meta-1", Role: "leader", IsUp: true}, {Name: "meta-2", Role: "follower", IsUp: true}, {Name: "meta-3", Role: "follower"}},
+	}
+	controller.Summarize(status)
+	return status
+}
+
+func TestStatusNamesTheRiskAndTheNextCommand(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, writeStatus(&output, newDegradedStatus()))
+	for _, expected := range []string{
+		"DEGRADED: 8 of 16 partitions have 2 of 3 live copies",
+		"1 more data node failures, 0 more metadata node failures",
+		"over 3 racks", "ends in about 1m30s", "meta-3 down",
+		"data-2: down; repair starts in 5m0s", "photostore node retire data-2 --wait",
+	} {
+		require.Contains(t, output.String(), expected)
+	}
+}
+
+func TestRetirementIsDoneOnlyWhenTheNodeIsRetired(t *testing.T) {
+	status, ids := newDegradedStatus(), []model.NodeID{1}
+	progress, isDone, err := describeRetirement(status, ids)
+	require.NoError(t, err)
+	require.False(t, isDone)
+	require.Contains(t, progress, "5 partitions left")
+	require.Contains(t, progress, "blocked by data-2: down")
+
+	status.DataNodes[0] = wire.DataNodeStatus{ID: 1, Name: "data-1", State: "up"}
+	_, _, err = describeRetirement(status, ids)
+	require.ErrorContains(t, err, "cancelled")
+
+	status.DataNodes[0].State = "retired"
+	_, isDone, err = describeRetirement(status, ids)
+	require.NoError(t, err)
+	require.True(t, isDone)
+}
