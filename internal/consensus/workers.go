@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -97,10 +98,10 @@ func (n *Node) startChecksum(task replica.ChecksumTask) {
 		defer close(finished)
 		value, err := task.Compute(ctx)
 		if err == nil {
-			err = n.updateCore(func(core *replica.Core) { core.CompleteChecksum(wire.StateChecksum{Index: task.Index, Value: value}) })
-		}
-		if err != nil && ctx.Err() == nil {
-			n.config.Logger.Error("the state checksum failed", "index", task.Index, "error", err)
+			// A stopped node reports no checksum.
+			_ = n.updateCore(func(core *replica.Core) { core.CompleteChecksum(wire.StateChecksum{Index: task.Index, Value: value}) })
+		} else if ctx.Err() == nil {
+			n.stop(fmt.Errorf("read the index for its checksum at log entry %d: %w", task.Index, err))
 		}
 	})
 }

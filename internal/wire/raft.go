@@ -90,6 +90,8 @@ type MemberReport struct {
 	IsStalled bool          `cbor:"14,keyasint,omitempty"`
 	IsDiskLow bool          `cbor:"15,keyasint,omitempty"`
 	Checksum  StateChecksum `cbor:"16,keyasint"`
+	// IsComputingChecksum is set while a newer checksum than Checksum is in progress.
+	IsComputingChecksum bool `cbor:"17,keyasint,omitempty"`
 }
 
 // StateChecksum is the checksum of a member's state after the log entry at Index.
@@ -108,9 +110,10 @@ type MemberStatus struct {
 	// HasDiverged is set if the member's checksum differs from the leader's at the same index.
 	HasDiverged bool `cbor:"14,keyasint,omitempty" json:"diverged"`
 	// LagEntries is the number of committed entries that the member has not stored.
-	LagEntries   uint64        `cbor:"15,keyasint,omitempty" json:"lag_entries"`
-	AppliedIndex uint64        `cbor:"16,keyasint,omitempty" json:"applied_index"`
-	Checksum     StateChecksum `cbor:"17,keyasint" json:"checksum"`
+	LagEntries          uint64        `cbor:"15,keyasint,omitempty" json:"lag_entries"`
+	AppliedIndex        uint64        `cbor:"16,keyasint,omitempty" json:"applied_index"`
+	Checksum            StateChecksum `cbor:"17,keyasint" json:"checksum"`
+	IsComputingChecksum bool          `cbor:"18,keyasint,omitempty" json:"computing_checksum"`
 }
 
 // GetRole returns "leader", "follower" or "learner".

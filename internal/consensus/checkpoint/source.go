@@ -83,8 +83,9 @@ func (s *Source) Read(request *wire.ReadCheckpointRequest) (*buffer.Buffer, erro
 		return nil, model.Errorf(model.CodeNotFound, "checkpoint %d has expired, or its member was restarted", request.ID)
 	}
 	isListed := slices.ContainsFunc(checkpoint.Files, func(file wire.CheckpointFile) bool { return file.Name == request.Name })
-	if !isListed || request.Length <= 0 || request.Length > chunkBytes {
-		return nil, model.Errorf(model.CodeInvalidArgument, "cannot read %d bytes of %q in checkpoint %d", request.Length, request.Name, request.ID)
+	if !isListed || request.Offset < 0 || request.Length <= 0 || request.Length > chunkBytes {
+		return nil, model.Errorf(model.CodeInvalidArgument, "cannot read %d bytes at offset %d of %q in checkpoint %d",
+			request.Length, request.Offset, request.Name, request.ID)
 	}
 	return newLocalReader(s.fileSystem, s.getDirectory(request.ID))(context.Background(), request.Name, request.Offset, request.Length)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -26,13 +27,15 @@ const (
 
 // member is one simulated process. Its name is also its address. core is nil while it is stopped.
 type member struct {
-	name    string
-	disk    *vfs.MemFS
-	machine *replicatest.Machine
-	storage *replica.Storage
-	core    *replica.Core
-	appends []replica.AppendTask
-	applies []replica.ApplyTask
+	name string
+	disk *vfs.MemFS
+	// injector, unless nil, sees every disk operation until the next crash.
+	injector errorfs.Injector
+	machine  *replicatest.Machine
+	storage  *replica.Storage
+	core     *replica.Core
+	appends  []replica.AppendTask
+	applies  []replica.ApplyTask
 
 	// isPaused stops the process, isIsolated its network, and isDiskStalled its log writes.
 	isPaused, isIsolated, isDiskStalled bool
@@ -98,10 +101,14 @@ func (c *cluster) addEmptyNode() *member {
 func (c *cluster) start(members ...*member) {
 	for _, m := range members {
 		logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
+		var fileSystem vfs.FS = m.disk
+		if m.injector != nil {
+			fileSystem = errorfs.Wrap(m.disk, m.injector)
+		}
 		var err error
-		m.machine, err = replicatest.Open(m.disk)
+		m.machine, err = replicatest.Open(fileSystem, ".")
 		require.NoError(c.t, err)
-		m.storage, err = replica.OpenStorage(m.disk, "raft", m.machine, logger)
+		m.storage, err = replica.OpenStorage(fileSystem, "raft", m.machine, logger)
 		require.NoError(c.t, err)
 		m.core = replica.NewCore(replica.Config{Name: m.name, Address: m.name, Random: c.random, Logger: logger}, m.storage)
 		c.dispatchOutput(m)
@@ -206,11 +213,8 @@ func (c *cluster) runRound() {
 		}
 	}
 	for _, m := range c.listRunning() {
-		if tasks := m.appends; len(tasks) > 0 && !m.isDiskStalled && !c.drawFault() {
-			m.appends = nil
-			require.NoError(c.t, m.storage.Append(tasks))
-			m.core.CompleteAppend(tasks)
-			c.dispatchOutput(m)
+		if !m.isDiskStalled && !c.drawFault() {
+			c.executeAppends(m)
 		}
 		if tasks := m.applies; len(tasks) > 0 && !c.drawFault() {
 			m.applies = nil
@@ -224,6 +228,15 @@ func (c *cluster) runRound() {
 			m.core.CompleteApply(result)
 			c.dispatchOutput(m)
 		}
+	}
+}
+
+func (c *cluster) executeAppends(m *member) {
+	if tasks := m.appends; len(tasks) > 0 {
+		m.appends = nil
+		require.NoError(c.t, m.storage.Append(tasks))
+		m.core.CompleteAppend(tasks)
+		c.dispatchOutput(m)
 	}
 }
 

@@ -319,6 +319,9 @@ func (c *Core) CompleteApply(result ApplyResult) {
 		c.reconfigureRaft(previous.Members)
 	}
 	c.completeProposals(result.results)
+	for _, task := range result.Checksums {
+		c.health.startedChecksumIndex = task.Index
+	}
 	for _, task := range result.tasks {
 		c.deliverResponses(task.message.GetResponses())
 	}

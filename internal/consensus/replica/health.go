@@ -20,6 +20,8 @@ const (
 type healthState struct {
 	isDiskLow bool
 	checksum  wire.StateChecksum
+	// startedChecksumIndex is the index of the last ChecksumTask.
+	startedChecksumIndex uint64
 	// divergedIndex is the index of the last checksum that a peer contradicted.
 	divergedIndex uint64
 }

@@ -211,15 +211,16 @@ func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
 			report = c.getPeer(member.ID).report
 		}
 		statuses[index] = wire.MemberStatus{
-			Member:       member,
-			IsLeader:     member.ID == c.state.ID,
-			IsReachable:  c.isReachable(member.ID),
-			IsStalled:    report.IsStalled,
-			IsDiskLow:    report.IsDiskLow,
-			HasDiverged:  c.hasDiverged(report.Checksum),
-			LagEntries:   c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
-			AppliedIndex: report.AppliedIndex,
-			Checksum:     report.Checksum,
+			Member:              member,
+			IsLeader:            member.ID == c.state.ID,
+			IsReachable:         c.isReachable(member.ID),
+			IsStalled:           report.IsStalled,
+			IsDiskLow:           report.IsDiskLow,
+			HasDiverged:         c.hasDiverged(report.Checksum),
+			LagEntries:          c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
+			AppliedIndex:        report.AppliedIndex,
+			Checksum:            report.Checksum,
+			IsComputingChecksum: report.IsComputingChecksum,
 		}
 	}
 	return statuses, nil

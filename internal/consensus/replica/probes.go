@@ -62,21 +62,22 @@ func (c *Core) sendProbes() {
 // GetReport describes this member.
 func (c *Core) GetReport() wire.MemberReport {
 	report := wire.MemberReport{
-		Group:           c.record.Group,
-		ID:              c.state.ID,
-		IsNewID:         c.recovery.isNewID && !c.recovery.isBootstrapping,
-		Name:            c.config.Name,
-		Address:         c.config.Address,
-		Term:            c.state.Term,
-		LastEntry:       c.lastEntry,
-		Floor:           c.recovery.floor,
-		AppliedIndex:    c.record.Applied.Index,
-		IsLeader:        c.isEstablishedLeader(),
-		MembershipIndex: c.record.MembershipIndex,
-		Members:         c.record.Members,
-		IsStalled:       c.isStalled(),
-		IsDiskLow:       c.health.isDiskLow,
-		Checksum:        c.health.checksum,
+		Group:               c.record.Group,
+		ID:                  c.state.ID,
+		IsNewID:             c.recovery.isNewID && !c.recovery.isBootstrapping,
+		Name:                c.config.Name,
+		Address:             c.config.Address,
+		Term:                c.state.Term,
+		LastEntry:           c.lastEntry,
+		Floor:               c.recovery.floor,
+		AppliedIndex:        c.record.Applied.Index,
+		IsLeader:            c.isEstablishedLeader(),
+		MembershipIndex:     c.record.MembershipIndex,
+		Members:             c.record.Members,
+		IsStalled:           c.isStalled(),
+		IsDiskLow:           c.health.isDiskLow,
+		Checksum:            c.health.checksum,
+		IsComputingChecksum: c.health.startedChecksumIndex > c.health.checksum.Index,
 	}
 	for _, member := range c.record.Members {
 		report.Acknowledged = append(report.Acknowledged, c.state.Acknowledged[member.ID])

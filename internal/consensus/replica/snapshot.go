@@ -97,6 +97,7 @@ func (c *Core) completeInstall(record Record) {
 	c.config.Logger.Info("installed a snapshot", "index", record.Applied.Index)
 	c.snapshot.isInstalling = false
 	c.snapshot.installCount++
+	c.health.startedChecksumIndex = 0
 	c.setRecord(record)
 }
 

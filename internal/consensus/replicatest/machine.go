@@ -28,15 +28,16 @@ type state struct {
 // is the length of the list in decimal. Only Sync, Install and StartLineage write to the disk.
 type Machine struct {
 	fileSystem vfs.FS
+	directory  string
 
 	mutex sync.Mutex
 	state state
 }
 
-// Open loads the machine from the root directory of fileSystem.
-func Open(fileSystem vfs.FS) (*Machine, error) {
-	machine := &Machine{fileSystem: fileSystem}
-	if err := machine.load(stateName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// Open loads the machine from directory, which exists.
+func Open(fileSystem vfs.FS, directory string) (*Machine, error) {
+	machine := &Machine{fileSystem: fileSystem, directory: directory}
+	if err := machine.load(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return machine, nil
@@ -65,7 +66,7 @@ func (m *Machine) Apply(proposals []model.Proposal, position model.AppliedPositi
 }
 
 // Sync implements replica.StateMachine.
-func (m *Machine) Sync() error { return m.store(".", m.getState()) }
+func (m *Machine) Sync() error { return m.store(m.directory, m.getState()) }
 
 // Checkpoint implements replica.StateMachine.
 func (m *Machine) Checkpoint(directory string) (model.AppliedPosition, error) {
@@ -78,7 +79,7 @@ func (m *Machine) Checkpoint(directory string) (model.AppliedPosition, error) {
 
 // Install implements replica.StateMachine.
 func (m *Machine) Install(directory string) error {
-	if err := m.load(m.fileSystem.PathJoin(directory, stateName)); err != nil {
+	if err := m.load(directory); err != nil {
 		return err
 	}
 	return errors.Join(m.Sync(), m.fileSystem.RemoveAll(directory))
@@ -107,8 +108,8 @@ func (m *Machine) getState() state {
 	return current
 }
 
-func (m *Machine) load(path string) error {
-	file, err := m.fileSystem.Open(path)
+func (m *Machine) load(directory string) error {
+	file, err := m.fileSystem.Open(m.fileSystem.PathJoin(directory, stateName))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/consensus/checkpoint"
+	"photostore/internal/model"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+type backupCommand struct {
+	adminFlags
+	Directory  string `arg:"" type:"path" help:"Empty or new directory for the backup. It will hold the secret access keys."`
+	AllowStale bool   `help:"Copy the first --meta node that answers, even without a majority. The newest writes may be missing."`
+}
+
+type backupSummary struct {
+	Directory string         `json:"directory"`
+	CreatedAt time.Time      `json:"created_at"`
+	LogIndex  model.LogIndex `json:"log_index"`
+	Bytes     int64          `json:"bytes"`
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	addresses := c.Meta
+	if !c.AllowStale {
+		state, err := client.RefreshState(ctx)
+		if err != nil {
+			return fmt.Errorf("%w; --allow-stale copies one member without a majority", err)
+		}
+		addresses = state.Members
+	}
+	receiver := checkpoint.Receiver{FS: vfs.Default, Client: client.GetTransport(), BytesPerSecond: checkpoint.DefaultBytesPerSecond}
+	backup, err := receiver.WriteBackup(ctx, addresses, c.Directory, !c.AllowStale)
+	if err != nil {
+		return err
+	}
+	summary := backupSummary{Directory: c.Directory, CreatedAt: backup.CreatedAt, LogIndex: backup.Index}
+	for _, file := range backup.Files {
+		summary.Bytes += file.Size
+	}
+	if c.JSON {
+		return printJSON(summary)
+	}
+	fmt.Printf("Wrote the index at log entry %d (%s) to %s.\n", summary.LogIndex, formatBytes(summary.Bytes), summary.Directory)
+	return nil
+}
+
+type restoreCommand struct {
+	adminFlags
+	Directory string `arg:"" type:"path" help:"The backup, on the host of the first --meta node. All --meta nodes must be running and empty."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	credentials, err := c.loadCredentials()
+	if err != nil {
+		return err
+	}
+	transport := rpc.NewClient(credentials)
+	defer transport.Close()
+	if _, err := wire.MethodRestore.Call(ctx, transport, c.Meta[0], &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}); err != nil {
+		return err
+	}
+	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
+		return err
+	}
+	fmt.Println("\nThe index is restored, and garbage collection is off. `photostore fsck` lists the blobs that are")
+	fmt.Println("newer than the backup. `photostore collection on` lets the data nodes delete them.")
+	return nil
+}

@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"photostore/internal/metaclient"
+	"photostore/internal/model"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+const memberPollInterval = 100 * time.Millisecond
+
+type memberCommand struct {
+	List     memberListCommand     `cmd:"" help:"List the members of the metadata group."`
+	Add      memberAddCommand      `cmd:"" help:"Add a running, empty metadata node, and wait until it votes."`
+	Remove   memberRemoveCommand   `cmd:"" help:"Remove a member, running or dead."`
+	Transfer memberTransferCommand `cmd:"" help:"Make a member the leader."`
+	Verify   memberVerifyCommand   `cmd:"" help:"Compare the members' copies of the index. Exit status 1 if they differ."`
+}
+
+// memberAction does the work of a member command. members is the list before it.
+type memberAction func(client *metaclient.Client, members []wire.MemberStatus) error
+
+// runMemberAction runs action, prints the resulting member list and returns it.
+func (c *adminFlags) runMemberAction(ctx context.Context, action memberAction) ([]wire.MemberStatus, error) {
+	client, err := c.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	members, err := requestMembers(ctx, client)
+	if err == nil && action != nil {
+		if err = action(client, members); err == nil {
+			members, err = requestMembers(ctx, client)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if c.JSON {
+		return members, printJSON(members)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tADDRESS\tROLE\tSTATE\tLAG\tRAFT ID")
+	for _, member := range members {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\n", member.Name, member.Address, member.GetRole(), formatMemberState(member), member.LagEntries, member.ID)
+	}
+	return members, table.Flush()
+}
+
+func requestMembers(ctx context.Context, client *metaclient.Client) ([]wire.MemberStatus, error) {
+	members, err := metaclient.CallLeader(ctx, client, wire.MethodListMembers, &rpc.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return *members, nil
+}
+
+func formatMemberState(member wire.MemberStatus) string {
+	return selectText(member.IsReachable, "up", "down") + selectText(member.IsStalled, ", disk stalled", "") +
+		selectText(member.IsDiskLow, ", disk nearly full", "") + selectText(member.HasDiverged, ", DIFFERS from the leader", "")
+}
+
+// waitForMembers polls, across elections, until listPending returns no names. It reports progress
+// on standard error.
+func waitForMembers(ctx context.Context, client *metaclient.Client, activity string, listPending func([]wire.MemberStatus) ([]string, error)) error {
+	polls, reportedAt := time.Tick(memberPollInterval), time.Now()
+	for {
+		members, err := requestMembers(ctx, client)
+		progress := fmt.Sprint("retrying: ", err)
+		if err == nil {
+			pending, err := listPending(members)
+			if len(pending) == 0 || err != nil {
+				return err
+			}
+			progress = strings.Join(pending, ", ") + ": " + activity
+		}
+		if time.Since(reportedAt) >= progressInterval && ctx.Err() == nil {
+			fmt.Fprintln(os.Stderr, progress)
+			reportedAt = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting; the work continues: %w", ctx.Err())
+		case <-polls:
+		}
+	}
+}
+
+func findMember(members []wire.MemberStatus, name string) (wire.MemberStatus, error) {
+	index := slices.IndexFunc(members, func(member wire.MemberStatus) bool { return member.Name == name })
+	if index < 0 {
+		return wire.MemberStatus{}, fmt.Errorf("no member is named %q; `photostore member list` shows the names", name)
+	}
+	return members[index], nil
+}
+
+type memberListCommand struct{ adminFlags }
+
+func (c *memberListCommand) Run(ctx context.Context) error {
+	_, err := c.runMemberAction(ctx, nil)
+	return err
+}
+
+type memberAddCommand struct {
+	adminFlags
+	Address string `arg:"" help:"HOST:PORT of the new metadata node."`
+}
+
+func (c *memberAddCommand) Run(ctx context.Context) error {
+	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) error {
+		added, err := metaclient.CallLeader(ctx, client, wire.MethodAddMember, &c.Address)
+		if err != nil {
+			return err
+		}
+		return waitForMembers(ctx, client, "catching up", func(members []wire.MemberStatus) ([]string, error) {
+			member, err := findMember(members, added.Name)
+			if !member.IsLearner {
+				return nil, err
+			}
+			return []string{member.Name + selectText(member.IsReachable, "", " (down)")}, nil
+		})
+	})
+	return err
+}
+
+type memberRemoveCommand struct {
+	adminFlags
+	Name string `arg:"" help:"Name of the member."`
+}
+
+func (c *memberRemoveCommand) Run(ctx context.Context) error {
+	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, members []wire.MemberStatus) error {
+		if _, err := findMember(members, c.Name); err != nil {
+			return err
+		}
+		// The member existed, so NotFound is the answer to a repetition of this request.
+		if _, err := metaclient.CallLeader(ctx, client, wire.MethodRemoveMember, &c.Name); model.CodeOf(err) != model.CodeNotFound {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
+type memberTransferCommand struct {
+	adminFlags
+	Name string `arg:"" help:"Name of the member that becomes the leader."`
+}
+
+func (c *memberTransferCommand) Run(ctx context.Context) error {
+	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, members []wire.MemberStatus) error {
+		if _, err := findMember(members, c.Name); err != nil {
+			return err
+		}
+		_, err := metaclient.CallLeader(ctx, client, wire.MethodTransferLeadership, &c.Name)
+		return err
+	})
+	return err
+}
+
+type memberVerifyCommand struct{ adminFlags }
+
+func (c *memberVerifyCommand) Run(ctx context.Context) error {
+	var index *model.LogIndex
+	members, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) (err error) {
+		if index, err = metaclient.CallLeader(ctx, client, wire.MethodRequestChecksum, &rpc.Empty{}); err != nil {
+			return err
+		}
+		return waitForMembers(ctx, client, "reading the index", func(members []wire.MemberStatus) (pending []string, _ error) {
+			for _, member := range members {
+				// A member that was restarted, or that received a snapshot, never reports this checksum.
+				isSkipped := member.AppliedIndex >= uint64(*index) && !member.IsComputingChecksum
+				if member.IsReachable && !member.IsLearner && !isSkipped {
+					pending = append(pending, member.Name)
+				}
+			}
+			return pending, nil
+		})
+	})
+	for _, member := range members {
+		if member.HasDiverged {
+			err = errors.Join(err, fmt.Errorf("the index of %s differs from the leader's", member.Name))
+		} else if member.Checksum.Index != uint64(*index) {
+			err = errors.Join(err, fmt.Errorf("%s was not compared: it is down, catching up or was restarted", member.Name))
+		}
+	}
+	if err == nil && !c.JSON {
+		fmt.Printf("All %d members have the same index at log entry %d.\n", len(members), *index)
+	}
+	return err
+}
