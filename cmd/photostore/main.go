@@ -23,6 +23,7 @@ type commandLine struct {
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
+	Key        keyCommand        `cmd:"" help:"Create, list and revoke S3 access keys."`
 
 	Member  memberCommand  `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
 	Backup  backupCommand  `cmd:"" help:"Write a consistent copy of the index to a directory."`

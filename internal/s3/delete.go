@@ -33,6 +33,13 @@ func (h *Handler) deleteObject(r *request) error {
 	return r.writeStatus(http.StatusNoContent)
 }
 
+// deleteList is the body of DeleteObjects.
+type deleteList struct {
+	XMLName xml.Name      `xml:"Delete"`
+	Entries []deleteEntry `xml:"Object"`
+	Quiet   bool
+}
+
 type deleteEntry struct {
 	Key       string
 	VersionID string `xml:"VersionId"`
@@ -57,11 +64,7 @@ func (e *deleteEntry) buildCommand(bucket model.BucketID) (command *wire.DeleteO
 }
 
 func (h *Handler) deleteObjects(r *request) error {
-	var list struct {
-		XMLName xml.Name      `xml:"Delete"`
-		Entries []deleteEntry `xml:"Object"`
-		Quiet   bool
-	}
+	var list deleteList
 	if err := h.readXML(r, maxListDocumentSize, &list); err != nil {
 		return err
 	}

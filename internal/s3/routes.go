@@ -132,6 +132,9 @@ func (t operationTable) findOperation(r *request) (*operation, error) {
 			return nil, apierror.Unsupported("%.16s with the query parameter %.64q", r.Method, name)
 		}
 	}
+	if found == nil && selected.level == serviceLevel && r.Method == http.MethodPost {
+		return nil, apierror.Unsupported("the IAM or STS API")
+	}
 	if found == nil {
 		return nil, model.Errorf(model.CodeMethodNotAllowed, "the method %.16s is not allowed on this resource", r.Method)
 	}

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 
 	"photostore/internal/model"
 	"photostore/internal/s3/apierror"
 )
 
-// maxDepth exceeds the nesting of every S3 request. It bounds the decoder's stack of open elements.
-const maxDepth = 16
+// These limits exceed the needs of every S3 request, and bound the memory that decoding allocates.
+const (
+	maxDepth        = 16
+	maxElementCount = 100_000
+)
 
 // Unsupported is the type of a struct field with the tag `xml:",any"`. Parsing fails on an element
 // that no other field takes, so that no setting is ignored.
@@ -24,7 +28,7 @@ func (*Unsupported) UnmarshalXML(_ *xml.Decoder, start xml.StartElement) error {
 
 // Parse decodes a request body into document, a pointer to a struct with an XMLName field.
 func Parse(data []byte, document any) error {
-	err := xml.NewTokenDecoder(&depthLimiter{source: xml.NewDecoder(bytes.NewReader(data))}).Decode(document)
+	err := xml.NewTokenDecoder(&elementLimiter{source: xml.NewDecoder(bytes.NewReader(data))}).Decode(document)
 	switch {
 	case err == nil || model.CodeOf(err) == apierror.NotImplemented:
 		return err
@@ -35,17 +39,17 @@ func Parse(data []byte, document any) error {
 	}
 }
 
-type depthLimiter struct {
-	source *xml.Decoder
-	depth  int
+type elementLimiter struct {
+	source       *xml.Decoder
+	depth, count int
 }
 
-func (l *depthLimiter) Token() (xml.Token, error) {
+func (l *elementLimiter) Token() (xml.Token, error) {
 	token, err := l.source.RawToken()
 	switch token.(type) {
 	case xml.StartElement:
-		if l.depth++; l.depth > maxDepth {
-			return nil, errors.New("elements are nested too deeply")
+		if l.depth, l.count = l.depth+1, l.count+1; l.depth > maxDepth || l.count > maxElementCount {
+			return nil, fmt.Errorf("it has more than %d levels or %d elements", maxDepth, maxElementCount)
 		}
 	case xml.EndElement:
 		l.depth--
