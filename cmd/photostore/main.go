@@ -17,6 +17,7 @@ import (
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
+	Fsck  fsckCommand  `cmd:"" help:"Compare the index with what the disks hold, online."`
 	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`
 
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`

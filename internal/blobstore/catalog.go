@@ -89,8 +89,6 @@ func (p *partition) resize() {
 // segment accounts for one segment file.
 type segment struct {
 	number segmentNumber
-	// sealed is set once the segment takes no more records.
-	sealed bool
 	// allocatedBytes is the length of the file's records, less the holes.
 	allocatedBytes int64
 	// liveBytes, liveCount and corruptCount describe the records that the index refers to.
@@ -112,6 +110,8 @@ type catalog struct {
 	// partitions holds only the partitions that have entries.
 	partitions map[model.PartitionID]*partition
 	segments   map[segmentNumber]*segment
+	// activeSegment takes the new records, and may be nil. All others are sealed.
+	activeSegment *segment
 	// total covers all entries, and the byte counts all segments.
 	total                     model.Digest
 	corruptCount              int

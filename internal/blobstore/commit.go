@@ -3,6 +3,7 @@ package blobstore
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"photostore/internal/model"
 )
@@ -13,6 +14,9 @@ const (
 	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync, except that a batch holds at least one record.
 	maxBatchBytes = 8<<20 - 2*pageSize
+	// commitInterval spaces the fsyncs of concurrent small writes. An fsync costs far more CPU than a
+	// small record; journal/segment-writes.md has the measurements.
+	commitInterval = time.Millisecond
 )
 
 // writeRequest is a queued record.
@@ -60,10 +64,10 @@ func (q *commitQueue) push(request writeRequest) error {
 }
 
 // popBatch removes and returns the oldest requests, up to maxBatchBytes.
-func (q *commitQueue) popBatch() []writeRequest {
+func (q *commitQueue) popBatch() (batch []writeRequest, batchBytes int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count, batchBytes := 0, 0
+	count := 0
 	for ; count < len(q.requests); count++ {
 		size := q.requests[count].getRecordSize()
 		if count > 0 && batchBytes+size > maxBatchBytes {
@@ -71,10 +75,18 @@ func (q *commitQueue) popBatch() []writeRequest {
 		}
 		batchBytes += size
 	}
-	batch := slices.Clone(q.requests[:count])
+	batch = slices.Clone(q.requests[:count])
 	q.requests = slices.Delete(q.requests, 0, count)
 	q.queuedBytes -= batchBytes
-	return batch
+	return batch, batchBytes
+}
+
+type queueSize struct{ count, bytes int }
+
+func (q *commitQueue) getSize() queueSize {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return queueSize{count: len(q.requests), bytes: q.queuedBytes}
 }
 
 // close refuses further writes and waits for the commit goroutine. It reports whether the queue was open.
@@ -150,27 +162,46 @@ func (s *Store) queueWrite(request writeRequest) error {
 	return s.queue.push(request)
 }
 
+// runCommitLoop commits a write to an idle store at once. While small writes overlap, it starts at
+// most one commit in each commitInterval.
 func (s *Store) runCommitLoop() {
 	for range s.queue.wakeup {
-		s.commitQueuedWrites()
+		for {
+			startTime := time.Now()
+			batch, backlog := s.commitNextBatch()
+			if batch.count == 0 {
+				break
+			}
+			if batch.count+backlog.count > 1 && batch.bytes+backlog.bytes < minDirectBytes {
+				time.Sleep(commitInterval - time.Since(startTime))
+			}
+		}
 	}
 }
 
 // commitQueuedWrites commits batches until the queue is empty.
 func (s *Store) commitQueuedWrites() {
 	for {
-		s.commitMutex.Lock()
-		batch := s.queue.popBatch()
-		if len(batch) == 0 {
-			s.commitMutex.Unlock()
+		if _, backlog := s.commitNextBatch(); backlog.count == 0 {
 			return
 		}
-		err := s.commitBatch(batch)
-		s.commitMutex.Unlock()
-		for index := range batch {
-			batch[index].done(err)
-		}
 	}
+}
+
+// commitNextBatch returns the size of the batch, and of the queue before the batch was acknowledged.
+func (s *Store) commitNextBatch() (committed, backlog queueSize) {
+	s.commitMutex.Lock()
+	batch, batchBytes := s.queue.popBatch()
+	var err error
+	if len(batch) > 0 {
+		err = s.commitBatch(batch)
+	}
+	s.commitMutex.Unlock()
+	backlog = s.queue.getSize()
+	for index := range batch {
+		batch[index].done(err)
+	}
+	return queueSize{count: len(batch), bytes: batchBytes}, backlog
 }
 
 // commitBatch makes the batch durable and then visible. The caller holds commitMutex.

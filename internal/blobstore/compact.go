@@ -179,11 +179,10 @@ func (s *Store) punchPendingHoles(seg *segment) error {
 // punchHoles deallocates the whole pages inside extents whose deletion is durable. On a file system
 // without holes the extents stay garbage, which copying reclaims.
 func (s *Store) punchHoles(seg *segment, holes ...extent) error {
-	name := seg.number.formatFileName(segmentSuffix)
-	if _, err := s.directory.fs.Stat(s.directory.getPath(name)); isNotExist(err) {
+	if _, err := s.directory.statSegment(seg.number); isNotExist(err) {
 		return nil
 	}
-	file, err := s.directory.openForWriting(name)
+	file, err := s.directory.openForWriting(seg.number.formatFileName(segmentSuffix))
 	if err != nil {
 		return err
 	}

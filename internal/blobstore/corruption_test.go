@@ -157,3 +157,31 @@ func FuzzScanSegment(f *testing.F) {
 		require.Subset(t, entries, applyDeletions(slices.Clone(entries), patch))
 	})
 }
+
+func TestAuditorChecksFilesAndNotOnlyTheIndex(t *testing.T) {
+	store := openStore(t, Options{Directory: t.TempDir()})
+	blobs := putBlobs(t, store, newBlobGenerator(9), 3, 5000)
+	requireStored(t, store, blobs...)
+	flipRecordByte(t, store, blobs[1].Ref.ID, headerSize)
+	require.NoError(t, os.Truncate(store.directory.getPath(segmentNumber(1).formatFileName(segmentSuffix)), 12_000))
+
+	auditor := store.NewAuditor()
+	require.NoError(t, auditor.CheckBlob(blobs[0].Ref, true))
+	require.NoError(t, auditor.CheckBlob(blobs[1].Ref, false))
+	requireCode(t, model.CodeBlobCorrupt, auditor.CheckBlob(blobs[1].Ref, true))
+	requireCode(t, model.CodeBlobMissing, auditor.CheckBlob(blobs[2].Ref, false))
+	blobs[0].Ref.CRC++
+	requireCode(t, model.CodeBlobCorrupt, auditor.CheckBlob(blobs[0].Ref, false))
+}
+
+func TestRemovedActiveSegmentIsReportedAndTakesNoMoreWrites(t *testing.T) {
+	options, generator := Options{Directory: t.TempDir()}, newBlobGenerator(10)
+	store := openStore(t, options)
+	putBlobs(t, store, generator, 3, 100)
+	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
+	require.NoError(t, store.CheckDisk())
+	require.EqualValues(t, 3, store.Usage().CorruptBlobs)
+	blobs := putBlobs(t, store, generator, 3, 100)
+	require.NoError(t, store.Close())
+	requireStored(t, openStore(t, options), blobs...)
+}

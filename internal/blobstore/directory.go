@@ -97,6 +97,10 @@ func (d *directory) openForWriting(name string) (vfs.File, error) {
 	return d.fs.OpenReadWrite(d.getPath(name), vfs.WriteCategoryUnspecified)
 }
 
+func (d *directory) statSegment(number segmentNumber) (vfs.FileInfo, error) {
+	return d.fs.Stat(d.getPath(number.formatFileName(segmentSuffix)))
+}
+
 // removeFile removes the named file if it exists.
 func (d *directory) removeFile(name string) error {
 	if err := d.fs.Remove(d.getPath(name)); err != nil && !isNotExist(err) {

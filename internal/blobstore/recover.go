@@ -154,7 +154,7 @@ type segmentLoader struct {
 // the next call.
 func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, error) {
 	d := l.store.directory
-	info, err := d.fs.Stat(d.getPath(number.formatFileName(segmentSuffix)))
+	info, err := d.statSegment(number)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -168,7 +168,7 @@ func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, er
 	for len(entries) > 0 && entries[len(entries)-1].getEndOffset() > info.Size() {
 		entries = entries[:len(entries)-1]
 	}
-	seg := &segment{number: number, sealed: true}
+	seg := &segment{number: number}
 	if len(entries) > 0 {
 		seg.allocatedBytes = min(getAllocatedBytes(info), entries[len(entries)-1].getEndOffset())
 	}

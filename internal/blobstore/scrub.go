@@ -28,13 +28,9 @@ func (s *Store) ScrubStep() (Progress, error) {
 	cursor := &s.scrubCursor
 	page := s.listEntries(cursor.Partition, cursor.From, maxScrubStepBlobs+1)
 	var progress Progress
-	count := 0
+	auditor, count := s.NewAuditor(), 0
 	for ; count < min(len(page), maxScrubStepBlobs) && progress.Bytes < stepBytes; count++ {
-		if count == 0 || page[count].segment != page[count-1].segment {
-			// A cached descriptor would hide that the segment's file was removed.
-			s.evictRemovedSegment(page[count].segment)
-		}
-		if err := s.Verify(page[count].id); model.CodeOf(err) == model.CodeUnavailable {
+		if err := auditor.CheckBlob(page[count].getRef(), true); model.CodeOf(err) == model.CodeUnavailable {
 			return progress, err
 		}
 		progress.Bytes += int64(page[count].getRecordSize())
@@ -65,13 +61,6 @@ func (s *Store) findNextPartition(previous model.PartitionID) (next model.Partit
 		}
 	}
 	return 0, true
-}
-
-// evictRemovedSegment drops the cached descriptor of a segment whose file no longer exists.
-func (s *Store) evictRemovedSegment(number segmentNumber) {
-	if _, err := s.directory.fs.Stat(s.directory.getPath(number.formatFileName(segmentSuffix))); isNotExist(err) {
-		s.readers.evict(number)
-	}
 }
 
 // loadScrubCursor restores the position. Without a valid file, the scrub starts from the beginning.

@@ -84,6 +84,7 @@ func (s *Store) CheckDisk() error {
 	if _, err := s.directory.fs.Stat(s.directory.getPath(identityFileName)); err != nil {
 		return s.classifyWriteError(err)
 	}
+	s.checkActiveSegment()
 	totalBytes, freeBytes := int64(unlimitedBytes), int64(unlimitedBytes)
 	if usage, err := s.directory.fs.GetDiskUsage(s.directory.path); err == nil {
 		totalBytes, freeBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)

@@ -14,21 +14,18 @@ const (
 	segmentsPerStore       = 256
 	// maxSegmentRecords bounds the active segment's entry list and the scan after a crash.
 	maxSegmentRecords = 1 << 18
-)
-
-var (
-	// minDirectBytes is the size from which a batch bypasses the page cache.
+	// minDirectBytes is the record size from which a batch bypasses the page cache.
 	minDirectBytes = 256 << 10
 	// maxZeroFillBytes bounds the zeros that a small batch writes after its records.
-	maxZeroFillBytes int64 = 1 << 20
+	maxZeroFillBytes = 1 << 20
 )
 
 // segmentWriter appends to the active segment. A restart never appends to an earlier segment, so a
 // torn tail needs no truncation.
 //
 // A small batch overwrites zeros that an earlier batch wrote, because its fdatasync then changes no
-// file metadata and needs no journal commit. A large batch is page-aligned and uses direct I/O.
-// journal/segment-writes.md has the measurements.
+// file metadata and needs no journal commit. A batch with a large record is page-aligned and uses
+// direct I/O. journal/segment-writes.md has the measurements.
 type segmentWriter struct {
 	// lastNumber is the highest segment number in use.
 	lastNumber segmentNumber
@@ -55,11 +52,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 			return nil, 0, err
 		}
 	}
-	batchBytes := 0
-	for index := range batch {
-		batchBytes += batch[index].getRecordSize()
-	}
-	file, start, recordsEnd, writeEnd := w.planWrite(batchBytes, !s.Usage().Full)
+	file, start, recordsEnd, writeEnd := w.planWrite(batch, !s.Usage().Full)
 	buffer := s.buffers.get(int(writeEnd - start))
 	defer s.buffers.put(buffer)
 	entries, position := w.entries, 0
@@ -85,8 +78,13 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 
 // planWrite chooses the file and the extent for a batch. The next batch starts at or after
 // recordsEnd, and the bytes from the last record to writeEnd are zeros.
-func (w *segmentWriter) planWrite(batchBytes int, zeroFill bool) (file vfs.File, start, recordsEnd, writeEnd int64) {
-	if batchBytes >= minDirectBytes && w.directFile != nil {
+func (w *segmentWriter) planWrite(batch []writeRequest, zeroFill bool) (file vfs.File, start, recordsEnd, writeEnd int64) {
+	batchBytes, largestRecordBytes := 0, 0
+	for index := range batch {
+		size := batch[index].getRecordSize()
+		batchBytes, largestRecordBytes = batchBytes+size, max(largestRecordBytes, size)
+	}
+	if largestRecordBytes >= minDirectBytes && w.directFile != nil {
 		start = roundUp(w.offset, pageSize)
 		writeEnd = roundUp(start+int64(batchBytes), pageSize)
 		return w.directFile, start, writeEnd, writeEnd
@@ -121,7 +119,7 @@ func (s *Store) createSegment() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.catalog.segments[number] = w.segment
+	s.catalog.segments[number], s.catalog.activeSegment = w.segment, w.segment
 	w.sizeLimit = min(max(s.catalog.liveBytes/segmentsPerStore, s.options.minSegmentBytes), maxSegmentBytes)
 	return nil
 }
@@ -141,7 +139,7 @@ func (s *Store) sealActiveSegment() {
 		s.writeIndexFile(w.segment.number, w.entries)
 	}
 	s.mutex.Lock()
-	w.segment.sealed = true
+	s.catalog.activeSegment = nil
 	s.catalog.changedSegments[w.segment.number] = w.segment
 	s.mutex.Unlock()
 	*w = segmentWriter{lastNumber: w.lastNumber}

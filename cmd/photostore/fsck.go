@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/fsck"
+)
+
+// fsckProgressInterval is the time between two progress lines on standard error.
+const fsckProgressInterval = 10 * time.Second
+
+type fsckCommand struct {
+	adminFlags
+	Deep              bool          `help:"Read and verify every byte of every copy."`
+	MaxFindings       uint32        `default:"100" help:"Number of findings to list for each kind of fault. The counts are always complete."`
+	CollectionTimeout time.Duration `default:"10s" help:"How long to wait for the deletion of a copy that is due for collection before counting it as an orphan."`
+}
+
+func (c *fsckCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	progressLimiter := rate.NewLimiter(rate.Every(fsckProgressInterval), 1)
+	progressLimiter.Allow() // A short audit prints no progress.
+	report, err := fsck.Run(ctx, client, fsck.Options{
+		Deep: c.Deep, MaxFindings: int(c.MaxFindings), CollectionTimeout: c.CollectionTimeout,
+		OnProgress: func(objects, copies int64) {
+			if !c.JSON && progressLimiter.Allow() {
+				fmt.Fprintf(os.Stderr, "checked %d objects, listed %d copies\n", objects, copies)
+			}
+		},
+	})
+	if err != nil {
+		return incompleteAuditError{err}
+	}
+	if c.JSON {
+		err = printJSON(report)
+	} else {
+		err = writeFsckReport(os.Stdout, report)
+	}
+	if err == nil && !report.IsClean() {
+		return errors.New("the audit found faults")
+	}
+	return err
+}
+
+// incompleteAuditError has an exit status of its own, because status 1 means that faults were found.
+type incompleteAuditError struct{ error }
+
+// ExitCode implements kong.ExitCoder.
+func (incompleteAuditError) ExitCode() int { return 2 }
+
+func writeFsckReport(output io.Writer, report *fsck.Report) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, finding := range report.Findings {
+		fmt.Fprintf(table, "%s\t%q\tblob %s\t%s\n", finding.Kind, finding.Bucket+"/"+finding.Key, finding.Blob, strings.Join(finding.Nodes, ","))
+	}
+	if report.IsTruncated {
+		fmt.Fprintln(table, "More findings exist. Raise --max-findings to list them.")
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.UnreachableNodes)) {
+		fmt.Fprintf(table, "Node %q did not answer, so its copies do not count: %s\n", name, report.UnreachableNodes[name])
+	}
+	if !report.CollectionEnabled {
+		fmt.Fprintln(table, "Collection is off. After a restore, the orphans include the objects that are newer than the backup.")
+	}
+	if !report.IsClean() {
+		fmt.Fprintln(table)
+	}
+	for _, row := range []struct {
+		name        string
+		count       int64
+		description string
+	}{
+		{"objects", report.Objects, "versions in the index"},
+		{"copies", report.Copies, "blobs on all disks"},
+		{"pending", report.Pending, "copies of unfinished uploads and recent deletes; not a fault"},
+		{"dangling", report.Dangling, "objects with a blob that has no valid copy"},
+		{"under_replicated", report.UnderReplicated, "objects with a blob that has too few valid copies"},
+		{"orphans", report.Orphans, "copies that should have been collected"},
+		{"corrupt", report.Corrupt, "copies that fail their checksum"},
+	} {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", row.name, row.count, row.description)
+	}
+	return table.Flush()
+}
