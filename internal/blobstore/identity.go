@@ -22,6 +22,14 @@ type Identity struct {
 	HighestIndex model.LogIndex `cbor:"4,keyasint"`
 	// PartitionCount must be set before the first Put, and never changes afterwards.
 	PartitionCount int `cbor:"5,keyasint"`
+	// Witness is the newest committed log position that the node has recorded (invariant I8).
+	Witness model.Witness `cbor:"6,keyasint,omitzero"`
+	// The orphans of the generations below SweptFloor are deleted, and so are the blobs that left
+	// the index in the generations below DeletionCursor.
+	SweptFloor     model.Generation `cbor:"7,keyasint,omitempty"`
+	DeletionCursor model.Generation `cbor:"8,keyasint,omitempty"`
+	// CopiedBytes is what backfill has copied to this disk in total.
+	CopiedBytes int64 `cbor:"9,keyasint,omitempty"`
 }
 
 type identityFile struct {

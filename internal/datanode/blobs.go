@@ -1,0 +1,133 @@
+package datanode
+
+import (
+	"time"
+
+	"photostore/internal/blobstore"
+	"photostore/internal/buffer"
+	"photostore/internal/model"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+const (
+	// readerCount is the disk's queue depth for reads. It also bounds their buffers.
+	readerCount = 32
+	// maxQueuedReads is about a second of work for a disk that has fallen behind (I9).
+	maxQueuedReads = 4096
+)
+
+type readRequest struct {
+	*wire.GetBlobRequest
+	responder  rpc.Responder[rpc.Empty]
+	receivedAt time.Time
+}
+
+// checkDiskID refuses a request that was meant for another disk at this address.
+func (n *node) checkDiskID(expected model.DiskID) error {
+	if expected != n.registration.Disk {
+		return model.Errorf(model.CodeWrongCluster, "data node %s has disk %016x, not %016x", n.registration.Name, n.registration.Disk, expected)
+	}
+	return nil
+}
+
+// checkGeneration enforces invariant I4.
+func (n *node) checkGeneration(id model.BlobID) error {
+	current := n.membership.Load()
+	if current == nil {
+		return n.newUnregisteredError()
+	}
+	if id.Generation() < current.floor {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, below the floor %d", id, id.Generation(), current.floor)
+	}
+	return nil
+}
+
+func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
+	receivedAt := time.Now()
+	respond := func(err error) {
+		var response *wire.PutBlobResponse
+		if err == nil {
+			response = &wire.PutBlobResponse{Ack: n.membership.Load().ack}
+		}
+		responder.Respond(response, nil, err)
+		n.metrics.writes.record(time.Since(receivedAt), payload.Len(), err)
+		payload.Release()
+	}
+	err := n.checkDiskID(request.DiskID)
+	if err == nil {
+		err = n.checkGeneration(request.ID)
+	}
+	if err != nil {
+		respond(err)
+		return
+	}
+	blob := blobstore.Blob{Ref: model.BlobRef{ID: request.ID, Size: uint32(payload.Len()), CRC: request.CRC}, Bucket: request.Bucket, Key: request.Key}
+	if payload != nil {
+		blob.Data = payload.Bytes
+	}
+	n.monitor.writes.begin()
+	n.store.PutAsync(blob, func(err error) {
+		n.monitor.writes.end(time.Since(receivedAt))
+		if err == nil {
+			if err = n.checkGeneration(request.ID); err != nil {
+				n.reconciler.ReportLateWrite(request.ID)
+			}
+		}
+		respond(err)
+	})
+}
+
+func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+	payload.Release()
+	read := readRequest{GetBlobRequest: request, responder: responder, receivedAt: time.Now()}
+	n.monitor.reads.begin()
+	select {
+	case n.reads <- read:
+	default:
+		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads", n.registration.Name, maxQueuedReads))
+	}
+}
+
+func (n *node) serveReads() {
+	for read := range n.reads {
+		data, err := n.readRange(read.GetBlobRequest)
+		n.finishRead(read, data, err)
+	}
+}
+
+func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
+	read.responder.Respond(nil, data, err)
+	latency := time.Since(read.receivedAt)
+	n.monitor.reads.end(latency)
+	n.metrics.reads.record(latency, data.Len(), err)
+	data.Release()
+}
+
+func (n *node) readRange(request *wire.GetBlobRequest) (*buffer.Buffer, error) {
+	if err := n.checkDiskID(request.DiskID); err != nil {
+		return nil, err
+	}
+	stored, err := n.findBlob(request.ID, request.CRC)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(request.Offset)+uint64(request.Length) > uint64(stored.Size) {
+		return nil, model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s", request.Offset, request.Length, stored.Size, request.ID)
+	}
+	data := buffer.Get(int(request.Length))
+	if err := n.store.Get(request.ID, int(request.Offset), data.Bytes); err != nil {
+		data.Release()
+		return nil, err
+	}
+	return data, nil
+}
+
+// findBlob returns the stored blob, provided that it has the checksum that the index expects (I7).
+func (n *node) findBlob(id model.BlobID, expectedCRC uint32) (model.BlobRef, error) {
+	stored, err := n.store.Stat(id)
+	if err == nil && stored.CRC != expectedCRC {
+		err = model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x", id, stored.CRC, expectedCRC)
+	}
+	return stored, err
+}
