@@ -77,14 +77,14 @@ type MemberReport struct {
 	Term      uint64        `cbor:"6,keyasint,omitempty"`
 	LastEntry model.EntryID `cbor:"7,keyasint"`
 	// Floor is the newest entry that the node knows to be committed.
-	Floor        model.EntryID `cbor:"8,keyasint"`
-	AppliedIndex uint64        `cbor:"9,keyasint,omitempty"`
+	Floor   model.EntryID `cbor:"8,keyasint"`
+	Applied model.EntryID `cbor:"9,keyasint"`
 	// IsLeader is set if the node leads and has applied every entry of earlier terms.
 	IsLeader bool `cbor:"10,keyasint,omitempty"`
 
 	MembershipIndex uint64         `cbor:"11,keyasint,omitempty"`
 	Members         []model.Member `cbor:"12,keyasint,omitempty"`
-	// Acknowledged holds, for each of Members, the newest acknowledgement received from it.
+	// Acknowledged holds, for each of Members, the newest entry that it is known to have synced.
 	Acknowledged []model.EntryID `cbor:"13,keyasint,omitempty"`
 
 	IsStalled bool          `cbor:"14,keyasint,omitempty"`

@@ -32,8 +32,8 @@ type State struct {
 	Term   uint64 `cbor:"2,keyasint,omitempty"`
 	Vote   uint64 `cbor:"3,keyasint,omitempty"`
 	Commit uint64 `cbor:"4,keyasint,omitempty"`
-	// Acknowledged holds, by member ID, the newest acknowledgement that this member received as
-	// leader: the follower's term and the index that it had synced. It proves a later rollback.
+	// Acknowledged holds, by member ID, the newest term and log index that each peer is known to
+	// have synced. It proves a later rollback of that peer.
 	Acknowledged map[uint64]model.EntryID `cbor:"5,keyasint,omitempty"`
 }
 

@@ -72,6 +72,13 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
+	c := bootstrapCluster(t, seed, size)
+	c.waitUntilSettled()
+	return c
+}
+
+// bootstrapCluster returns a group whose first member is still the sole voter.
+func bootstrapCluster(t *testing.T, seed uint64, size int) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), isWitnessSent: true,
 		leadersByTerm: map[uint64]string{}, acknowledged: map[int]string{}, messageCounts: map[raftpb.MessageType]int{},
@@ -87,7 +94,6 @@ func newCluster(t *testing.T, seed uint64, size int) *cluster {
 	_, err = first.storage.CreateGroup(record, []byte("first"))
 	require.NoError(t, err)
 	first.core.CompleteBootstrap(record)
-	c.waitUntilSettled()
 	return c
 }
 
@@ -303,7 +309,7 @@ func (c *cluster) waitUntilSettled() {
 	c.t.Helper()
 	c.waitUntil("all members vote and have the same state", func() bool {
 		leader := c.findLeader()
-		if leader == nil || leader.core.GetReport().LastEntry.Index != leader.core.GetReport().AppliedIndex {
+		if leader == nil || leader.core.GetReport().LastEntry.Index != leader.core.GetReport().Applied.Index {
 			return false
 		}
 		return !slices.ContainsFunc(leader.core.GetMembers(), func(listed model.Member) bool {

@@ -189,7 +189,9 @@ func (c *Core) filterMessage(message *raftpb.Message) bool {
 	case raftpb.MsgApp:
 		return c.appends.count < maxPendingAppends && !c.snapshot.isInstalling
 	case raftpb.MsgAppResp:
-		c.noteAcknowledgement(message)
+		if !message.GetReject() {
+			c.noteAcknowledgement(message.GetFrom(), model.EntryID{Term: message.GetTerm(), Index: message.GetIndex()})
+		}
 	case raftpb.MsgSnap:
 		return c.filterSnapshotOffer(message)
 	case raftpb.MsgReadIndex:

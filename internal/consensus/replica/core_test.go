@@ -125,7 +125,9 @@ func TestStalledLeaderTransfersLeadership(t *testing.T) {
 	ticks := c.waitUntil("another member leads", func() bool { return c.findLeader() != nil && c.findLeader() != stalled })
 	require.Less(t, ticks, 2*ticksPerSecond)
 	c.commit(1)
-	require.Equal(t, model.CodeUnavailable, model.CodeOf(c.startRead(stalled).err))
+	read := c.startRead(stalled)
+	c.runTicks(1)
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(read.err))
 	stalled.isDiskStalled = false
 	c.requireConverged()
 }
@@ -138,6 +140,7 @@ func TestLeaderStaysWhenAllDisksStall(t *testing.T) {
 	}
 	proposal := c.startProposal(leader)
 	c.runTicks(5 * ticksPerSecond)
+	require.NoError(t, c.waitForOutcome(c.startRead(c.listFollowers()[0])))
 	for _, m := range c.members {
 		m.isDiskStalled = false
 	}

@@ -75,8 +75,6 @@ func (c *Core) checkServing() error {
 		reason = "has just started and is comparing its log with the other members"
 	case !isVoter(c.record.Members, c.state.ID) || c.snapshot.isFetching:
 		reason = "is catching up, or was removed from the metadata group"
-	case c.isStalled():
-		reason = "has a stalled disk"
 	default:
 		return nil
 	}

@@ -33,7 +33,7 @@ func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Re
 	members[0].IsLearner = false
 	c.node, c.recovery.isBootstrapping = nil, true
 	applied := model.EntryID{Term: base.Term + 1, Index: base.Index + 1}
-	return Record{Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members}, nil
+	return Record{Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members, IsForming: len(members) > 1}, nil
 }
 
 // CompleteBootstrap resumes the core after Storage has stored record.
@@ -218,7 +218,7 @@ func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
 			IsDiskLow:           report.IsDiskLow,
 			HasDiverged:         c.hasDiverged(report.Checksum),
 			LagEntries:          c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
-			AppliedIndex:        report.AppliedIndex,
+			AppliedIndex:        report.Applied.Index,
 			Checksum:            report.Checksum,
 			IsComputingChecksum: report.IsComputingChecksum,
 		}

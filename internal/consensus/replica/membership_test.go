@@ -65,3 +65,13 @@ func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
 	require.NoError(t, c.addMember(c.members[3].core.GetReport()))
 	c.requireConverged()
 }
+
+func TestNewGroupTakesNoProposalUntilAllMembersVote(t *testing.T) {
+	c := bootstrapCluster(t, 1, 3)
+	c.members[2].isIsolated = true
+	c.runTicks(2 * ticksPerSecond)
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(c.waitForOutcome(c.startProposal(c.waitForLeader()))))
+	c.members[2].isIsolated = false
+	c.waitUntilSettled()
+	c.commit(1)
+}

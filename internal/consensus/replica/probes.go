@@ -70,7 +70,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		Term:                c.state.Term,
 		LastEntry:           c.lastEntry,
 		Floor:               c.recovery.floor,
-		AppliedIndex:        c.record.Applied.Index,
+		Applied:             c.record.Applied,
 		IsLeader:            c.isEstablishedLeader(),
 		MembershipIndex:     c.record.MembershipIndex,
 		Members:             c.record.Members,
@@ -117,6 +117,8 @@ func (c *Core) learnFromReport(report wire.MemberReport) {
 	}
 	peer := c.getPeer(report.ID)
 	peer.report, peer.reportedAt = report, c.now
+	// A member applies only what it has synced. This is the sole evidence about a leader.
+	c.noteAcknowledgement(report.ID, report.Applied)
 	c.notePeerLog(report.ID, report.LastEntry, report.IsStalled)
 	c.compareChecksum(report)
 }

@@ -51,6 +51,8 @@ func (c *Core) queueEntry(data []byte, done ProposalCallback) {
 		err = model.Errorf(model.CodeInvalidRequest, "the proposal has %d bytes, and the limit is %d", len(data)-1, MaxProposalBytes)
 	case c.role != raft.StateLeader:
 		err = c.newNotLeaderError()
+	case c.record.IsForming:
+		err = model.Errorf(model.CodeUnavailable, "the first members of the metadata group are still receiving the index")
 	case queue.totalBytes+len(data) > maxPendingProposalBytes || len(queue.waiting)+len(queue.appended) >= maxPendingProposals:
 		err = model.Errorf(model.CodeOverloaded, "the metadata leader has %d bytes of uncommitted proposals", queue.totalBytes)
 	default:

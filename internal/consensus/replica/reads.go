@@ -14,7 +14,8 @@ const (
 	// roundRetryTicks is the wait for a lost round. Raft drops read requests without notice.
 	roundRetryTicks = 2
 	maxPendingReads = 1 << 16
-	// maxReadLagEntries is the apply lag beyond which a read is sent to another member at once.
+	// maxReadLagEntries is the apply lag beyond which a read is refused at once, as it is behind a
+	// stalled disk, so that the client asks another member.
 	maxReadLagEntries = 1 << 14
 )
 
@@ -115,7 +116,7 @@ func (c *Core) confirmReads(state raft.ReadState) {
 		queue.isRoundInFlight = false
 	}
 	reads := takeReads(&queue.unconfirmed, func(read pendingRead) bool { return read.round <= round })
-	if state.Index > c.record.Applied.Index+maxReadLagEntries {
+	if state.Index > c.record.Applied.Index+maxReadLagEntries || state.Index > c.record.Applied.Index && c.isStalled() {
 		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, state.Index-c.record.Applied.Index))
 		return
 	}

@@ -29,6 +29,9 @@ type Record struct {
 	// MembershipIndex is the index of the entry that set Members.
 	MembershipIndex uint64         `cbor:"4,keyasint"`
 	Members         []model.Member `cbor:"5,keyasint"`
+	// IsForming is set until all first members vote. Until then the group takes no proposal, because
+	// fewer than a majority of them would store it (promise P1).
+	IsForming bool `cbor:"6,keyasint,omitempty"`
 }
 
 // DecodeRecord returns the record in position. An empty state has the zero record.

@@ -99,10 +99,8 @@ func (c *Core) renewID() {
 func (c *Core) drawID() uint64 { return 1 + c.config.Random.Uint64N(math.MaxInt64) }
 
 // noteAcknowledgement records the evidence for rule 2.
-func (c *Core) noteAcknowledgement(message *raftpb.Message) {
-	acknowledged := model.EntryID{Term: message.GetTerm(), Index: message.GetIndex()}
-	sender := message.GetFrom()
-	if message.GetReject() || !c.state.Acknowledged[sender].IsBefore(acknowledged) || findMemberByID(c.record.Members, sender) < 0 {
+func (c *Core) noteAcknowledgement(sender uint64, acknowledged model.EntryID) {
+	if !c.state.Acknowledged[sender].IsBefore(acknowledged) || findMemberByID(c.record.Members, sender) < 0 {
 		return
 	}
 	if c.state.Acknowledged == nil {

@@ -2,10 +2,14 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"photostore/internal/wire"
 )
 
 // A and B commit X while C is cut off. A stops, B loses X, and C returns (invariant I8).
@@ -25,24 +29,14 @@ func TestNoAmnesia(t *testing.T) {
 					}
 					c.runTicks(1)
 				}
-				cutOff.isIsolated, cutOff.isPaused = true, true
-				oldDisks := map[*member]*vfs.MemFS{}
-				for _, m := range c.members {
-					oldDisks[m] = m.copyDisk()
-				}
-				c.commit(3)
-				intact := c.waitForLeader()
-				amnesic := c.listFollowers()[0]
-				if amnesic == cutOff {
-					amnesic = c.listFollowers()[1]
-				}
+				intact, amnesic, oldDisk := c.commitWithout(cutOff)
 				oldID := amnesic.core.GetReport().ID
 
 				c.crash(intact)
 				if isWiped {
-					oldDisks[amnesic] = vfs.NewCrashableMem()
+					oldDisk = vfs.NewCrashableMem()
 				}
-				c.restartOnDisk(amnesic, oldDisks[amnesic])
+				c.restartOnDisk(amnesic, oldDisk)
 				c.runTicks(5 * ticksPerSecond)
 				cutOff.isIsolated, cutOff.isPaused = false, false
 				c.requireRefusal()
@@ -58,21 +52,16 @@ func TestNoAmnesia(t *testing.T) {
 
 // No survivor knows that X was committed, and no client is left. The intact member's log decides.
 func TestRollbackDuringPowerCutLosesNothing(t *testing.T) {
-	for seed := range uint64(3) {
-		c := newCluster(t, seed, 3)
+	for cutOffIndex := range 2 {
+		c := newCluster(t, 1, 3)
 		c.isWitnessSent = false
-		c.crash(c.waitForLeader())
-		intact := c.waitForLeader()
-		c.start(c.members[0])
-		c.requireConverged()
-		followers := c.listFollowers()
-		cutOff, amnesic := followers[seed%2], followers[1-seed%2]
-		oldDisk := amnesic.copyDisk()
-		cutOff.isIsolated = true
-		c.commit(1)
+		// The intact member is the last one to campaign.
+		require.NoError(t, c.waitForLeader().core.TransferLeadership(c.members[2].name))
+		c.waitUntil("the last member leads", func() bool { return c.findLeader() == c.members[2] })
+		_, amnesic, oldDisk := c.commitWithout(c.members[cutOffIndex])
 		c.crash(c.members...)
-		cutOff.isIsolated, amnesic.disk = false, oldDisk
-		c.start(cutOff, amnesic, intact)
+		c.members[cutOffIndex].isIsolated, amnesic.disk = false, oldDisk
+		c.start(c.members...)
 		c.requireConverged()
 	}
 }
@@ -122,4 +111,78 @@ func TestEmptyMajorityCreatesNoCluster(t *testing.T) {
 		c.restartOnDisk(m, vfs.NewCrashableMem())
 	}
 	c.requireRefusal()
+}
+
+// commitWithout commits an entry that cutOff does not get, and returns the leader that committed it,
+// the follower that acknowledged it, and that follower's disk from before.
+func (c *cluster) commitWithout(cutOff *member) (leader, follower *member, oldDisk *vfs.MemFS) {
+	cutOff.isIsolated, cutOff.isPaused = true, true
+	oldDisks := map[*member]*vfs.MemFS{}
+	for _, m := range c.members {
+		oldDisks[m] = m.copyDisk()
+	}
+	c.commit(3)
+	followers := slices.DeleteFunc(c.listFollowers(), func(m *member) bool { return m == cutOff })
+	return c.waitForLeader(), followers[0], oldDisks[followers[0]]
+}
+
+func TestRestartedMemberWaitsForWitnesses(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	cutOff := c.listFollowers()[0]
+	intact, amnesic, oldDisk := c.commitWithout(cutOff)
+	c.isWitnessSent = false
+	c.crash(intact)
+	c.restartOnDisk(amnesic, oldDisk)
+	cutOff.isIsolated, cutOff.isPaused = false, false
+	c.runTicks(5 * ticksPerSecond / 2)
+	c.isWitnessSent = true
+	c.requireRefusal()
+}
+
+func TestLateWitnessEndsSupportForOldLeader(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	oldLeader := c.waitForLeader()
+	intact, amnesic, oldDisk := c.commitWithout(oldLeader)
+	c.isWitnessSent = false
+	c.crash(intact)
+	c.restartOnDisk(amnesic, oldDisk)
+	c.runTicks(5 * ticksPerSecond)
+	amnesic.core.ObserveWitness(c.witness)
+	oldLeader.isIsolated, oldLeader.isPaused = false, false
+	c.requireRefusal()
+}
+
+func TestRestartedMemberCastsNoVoteInKnownTerm(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	followers := c.listFollowers()
+	restarted, candidate := followers[0], followers[1].core.GetReport()
+	// The member may have voted in the newer term, and lost that vote with its disk.
+	c.crash(restarted)
+	c.start(restarted)
+	candidate.Term++
+	for _, report := range []wire.MemberReport{candidate, c.waitForLeader().core.GetReport()} {
+		restarted.core.HandleProbe(report)
+	}
+	c.dispatchOutput(restarted)
+	restarted.core.Step(candidate.Address, &raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: new(candidate.ID), To: new(restarted.core.GetReport().ID),
+		Term: new(candidate.Term), LogTerm: new(candidate.LastEntry.Term), Index: new(candidate.LastEntry.Index),
+	})
+	tasks := slices.Concat(restarted.appends, restarted.core.TakeOutput().Appends)
+	require.NoError(t, restarted.storage.Append(tasks))
+	restarted.core.CompleteAppend(tasks)
+	messages := restarted.core.TakeOutput().Messages
+	require.Len(t, messages, 1)
+	require.True(t, messages[0].Message.GetReject())
+}
+
+func TestRolledBackLeaderTakesNewID(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	oldDisk, oldID := leader.copyDisk(), leader.core.GetReport().ID
+	c.commit(3)
+	c.runTicks(ticksPerSecond + 1)
+	c.restartOnDisk(leader, oldDisk)
+	c.requireConverged()
+	require.NotEqual(t, oldID, leader.core.GetReport().ID)
 }

@@ -168,6 +168,7 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 			case entry.GetType() == raftpb.EntryConfChangeV2:
 				result.record.MembershipIndex = index
 				result.record.Members, err = decodeMembership(entry)
+				result.record.IsForming = result.record.IsForming && countVoters(result.record.Members) < len(result.record.Members)
 			case len(data) == 0:
 			case data[0] == entryKindProposal:
 				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
