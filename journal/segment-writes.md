@@ -1,0 +1,62 @@
+# Segment writes: zero fill, direct I/O and commit spacing
+
+## Problem
+
+A PUT waits for an fdatasync on three nodes. On one machine, six nodes and the Raft logs share a disk, so
+the number and the CPU cost of the fsyncs limit small PUTs, and the disk's bandwidth limits photos.
+
+All figures come from `BenchmarkPut` or a variant of it: six stores in one process on one ext4 virtual disk.
+The 32-core machine was shared with other work. Variants ran alternately, three times each. CPU is the
+process's user and system time, without kernel worker threads.
+
+## Small records: overwrite zeros
+
+An append changes the file's size, so its fdatasync waits for a journal commit. An overwrite does not.
+
+| 4 KiB puts | writers a store | puts/s | CPU µs a put |
+|---|--:|---|---|
+| append | 1 | 6,374; 5,685; 4,625 | 302; 326; 387 |
+| overwrite zeros | 1 | 10,976; 11,344; 12,564 | 164; 160; 158 |
+| append | 8 | 17,170; 21,720; 20,686 | 126; 105; 116 |
+| overwrite zeros | 8 | 42,328; 42,833; 32,699 | 60; 60; 77 |
+
+Chosen: the batch that passes the end of the file also writes up to 1 MiB of zeros. This needs no background
+thread. The zeros never exceed the segment's length, so a nearly empty node takes a few pages of disk.
+Small records are written twice as a result. `fallocate` was not measured: the first write to an unwritten
+extent still changes metadata.
+
+## Large records: direct I/O
+
+| 2 MiB puts, 8 writers a store | MB/s | CPU ms a put |
+|---|---|---|
+| through the page cache | 1,073; 999; 1,105 | 9.0; 8.7; 8.8 |
+| direct | 1,291; 1,211; 1,607 | 1.6; 1.6; 1.5 |
+
+The gain in CPU, 5.6 times, is larger than the gain in bandwidth. The cost: the first read of a new photo
+on each node comes from the disk. One copy into an aligned buffer remains, about 0.1 ms by estimate.
+
+The first version used direct I/O for every batch of 256 KiB or more. A burst of small blobs would then have
+bypassed the page cache as well, so the rule now looks at the largest record.
+
+## Commit spacing
+
+With one writer a store, a put costs about 160 µs of CPU, nearly all of it the write and its fsync. A free-running
+commit loop issues as many fsyncs as the disk allows. Open loop, 24,000 puts of 4 KiB a second over six
+stores (the customer's peak at N=3), without the generator's CPU:
+
+| least time between commits | CPU µs a put | median ms | p99 ms |
+|---|---|---|---|
+| none | 68; 72; 69 | 0.8; 0.8; 0.6 | 5.4; 5.5; 4.5 |
+| 1 ms | 55; 53; 48 | 1.3; 1.3; 1.3 | 5.3; 5.0; 4.5 |
+| 2 ms | 45; 45; 46 | 2.1; 2.0; 2.1 | 5.7; 5.7; 6.4 |
+| 4 ms | 36; 36; 30 | 3.4; 3.4; 3.2 | 7.7; 7.7; 7.1 |
+
+A closed loop pays for it: at 2 ms, 8 writers a store fell from 48,663 to 17,572 puts/s, while 64 writers
+(125,151 and 122,530) were unaffected (one run each). Chosen: 1 ms, and only while small writes overlap, so a
+single writer never waits. A node whose CPU is the limit would gain another 7 µs a put at 2 ms.
+
+## Reads
+
+The index entry holds the blob's checksum, so a whole blob is one `pread` into the caller's buffer and one
+CRC pass: 2.9 µs for 4 KiB and 0.40 ms for 2 MiB from the page cache, with no allocation (one run).
+The block table stores running checksums, so a write computes the block checksums and the blob's in one pass.

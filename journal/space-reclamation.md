@@ -1,0 +1,46 @@
+# Deletions and the return of space
+
+## Problem
+
+Deleted blobs must free their space, also on a full disk, and no crash may lose a live blob.
+
+## Where a deletion is recorded
+
+- A tombstone in the active segment is one cheap append, but it must outlive the record that it deletes, so
+  compaction has to copy tombstones and know when to stop. Rejected without building it.
+- A flag overwritten in the record's header is a random write into pages that hold acknowledged data. Rejected.
+- Chosen: a deletion file beside each segment, which is removed with it. A sync costs one fsync for each
+  affected segment, in the background. A lost deletion only leaves an orphan.
+
+## Holes or copying
+
+`BenchmarkReclaim` deletes every second blob of 512 MiB. Seconds until the space is back, on ext4 on a shared
+machine, two alternating runs:
+
+| blob size | punch holes | copy the live half (256 MiB read and written) |
+|--:|---|---|
+| 64 KiB | 0.99; 1.03 | 0.71; 0.57 |
+| 256 KiB | 0.24; 0.20 | 0.96; 0.65 |
+| 2 MiB | 0.08; 0.09 | 0.86; 0.85 |
+
+A hole costs 0.2 to 0.7 ms and writes no data. Records of 256 KiB or more become holes, so photos are
+normally not copied. Smaller ones are copied once 30% of a segment is garbage, or 5% on a full disk.
+A file system without holes falls back on copying, since the deleted records stay garbage.
+
+## A full disk
+
+Writes stop at 5% of the file system or 2 GiB free, whichever is less. That does not help when another
+program takes the rest, so a reserve file holds 1/32 of the stored bytes, up to 32 MiB. A reserve of a whole
+segment would cost 64 GiB for 1,000 nodes on one machine. Instead, compaction on a full disk copies 64 KiB at a
+time and punches out the prefix that it has copied.
+
+Checked by hand on a 100 MiB tmpfs and a 128 MiB ext4 image, with 4 KiB and 1 MiB blobs: another file took every
+free block, a Put failed with a real ENOSPC, and the store restarted and served every blob. After two
+thirds were deleted, its segments shrank from 42 or 43 MB to under 15 MB and it took writes again.
+
+## Corrupt copies
+
+Dropping a corrupt record from the index would let compaction destroy what may be the only copy, after an
+error that may be transient. The record is kept and flagged, and its segment is not removed. It counts in the
+partition's digest with an altered hash. Leaving it out would hide a corrupt orphan, and counting it
+normally would hide the need for repair.
