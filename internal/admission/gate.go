@@ -39,9 +39,12 @@ type Gate struct {
 	// progressAt is the time of the last release, or at which the queue became non-empty.
 	progressAt time.Time
 	// delayedSince is zero unless the oldest waiter has been above targetDelay since that time.
-	delayedSince    time.Time
-	drainingUntil   time.Time
+	delayedSince  time.Time
+	drainingUntil time.Time
+	// overloadedUntil is zero unless the gate is overloaded. The queue is then empty, and limit
+	// replaces the capacity.
 	overloadedUntil time.Time
+	limit           overloadLimit
 }
 
 type waiter struct {
@@ -52,6 +55,7 @@ type waiter struct {
 }
 
 // NewGate returns a gate for capacity units. resource names them in the error for a refusal.
+// targetDelay is the acceptable queue delay and, during an overload, the target time to hold a unit.
 func NewGate(resource string, capacity int64, targetDelay time.Duration) *Gate {
 	return &Gate{
 		capacity:    capacity,
@@ -68,7 +72,7 @@ func (g *Gate) Acquire(ctx context.Context, weight int64) error {
 		return nil
 	}
 	now := time.Now()
-	if now.Before(g.overloadedUntil) {
+	if !g.overloadedUntil.IsZero() {
 		g.overloadedUntil = now.Add(overloadInterval)
 		g.mutex.Unlock()
 		return g.errRefused
@@ -120,6 +124,9 @@ func (g *Gate) ForceAcquire(weight int64) {
 func (g *Gate) Release(weight int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if !g.overloadedUntil.IsZero() {
+		g.limit.recordRelease(time.Now(), weight, g.used, g.capacity, g.targetDelay)
+	}
 	g.used -= weight
 	if g.waiters.Len() == 0 {
 		return
@@ -151,7 +158,11 @@ func (g *Gate) GetUtilization() float64 {
 }
 
 func (g *Gate) tryAcquireLocked(weight int64) bool {
-	if g.waiters.Len() > 0 || g.used+weight > g.capacity {
+	if !g.overloadedUntil.IsZero() && time.Now().After(g.overloadedUntil) {
+		g.overloadedUntil = time.Time{}
+	}
+	isAboveLimit := !g.overloadedUntil.IsZero() && float64(g.used) >= g.limit.value
+	if isAboveLimit || g.waiters.Len() > 0 || g.used+weight > g.capacity {
 		return false
 	}
 	g.used += weight
@@ -172,6 +183,7 @@ func (g *Gate) admitWaiters() {
 
 func (g *Gate) shedWaiters(now time.Time) {
 	g.overloadedUntil = now.Add(overloadInterval)
+	g.limit = overloadLimit{value: float64(g.capacity), periodStart: now}
 	for g.waiters.Len() > 0 {
 		g.waiters.Remove(g.waiters.Front()).(*waiter).outcome <- g.errRefused
 	}

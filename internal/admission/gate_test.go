@@ -26,10 +26,11 @@ type requestRecord struct {
 	isRefused        bool
 }
 
-// offerLoad sends rate requests a second for 10 s of simulated time. The service completes
-// nothing for the duration of stall, from the first second on.
-func offerLoad(rate int, stall time.Duration) []requestRecord {
-	gate := NewGate("slots", slotCount, targetDelay)
+// offerLoad sends rate requests a second through gate, for 10 s of simulated time, to a service
+// with slotCount workers. The service completes nothing for the duration of stall, from the first
+// second on.
+func offerLoad(gate *Gate, rate int, stall time.Duration) []requestRecord {
+	workers := make(chan struct{}, slotCount)
 	records := make([]requestRecord, 10*rate)
 	start := time.Now()
 	var requests sync.WaitGroup
@@ -38,7 +39,9 @@ func offerLoad(rate int, stall time.Duration) []requestRecord {
 			record := &records[index]
 			record.arrival = time.Since(start)
 			if record.isRefused = gate.Acquire(context.Background(), 1) != nil; !record.isRefused {
+				workers <- struct{}{}
 				time.Sleep(serviceTime)
+				<-workers
 				if time.Since(start) > time.Second {
 					time.Sleep(time.Until(start.Add(time.Second + stall)))
 				}
@@ -54,30 +57,42 @@ func offerLoad(rate int, stall time.Duration) []requestRecord {
 
 func TestQueuesThroughAFailoverWithoutRefusing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, record := range offerLoad(peakRate*7/10, 1200*time.Millisecond) {
+		for _, record := range offerLoad(NewGate("slots", slotCount, targetDelay), peakRate*7/10, 1200*time.Millisecond) {
 			require.False(t, record.isRefused, "%+v", record)
 		}
 	})
 }
 
-func TestShedsSustainedOverloadAtOnceAndKeepsGoodput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		servedCount := 0
-		for _, record := range offerLoad(2*peakRate, 0) {
-			if !record.isRefused {
-				servedCount++
+func TestShedsSustainedOverloadAtOnceAndKeepsThroughput(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		capacity                int64
+		targetDelay, maxLatency time.Duration
+	}{
+		"capacity matches the service": {slotCount, targetDelay, serviceTime},
+		"capacity far above it":        {100 * slotCount, targetDelay, 2 * targetDelay},
+		"unreachable target":           {10 * slotCount, serviceTime / 10, 3 * serviceTime},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			servedCount := 0
+			for _, record := range offerLoad(NewGate("slots", testCase.capacity, testCase.targetDelay), 2*peakRate, 0) {
+				if record.arrival < 5*time.Second {
+					continue
+				}
+				if record.isRefused {
+					require.Zero(t, record.latency, name)
+				} else {
+					servedCount++
+					require.LessOrEqual(t, record.latency, testCase.maxLatency, name)
+				}
 			}
-			if record.arrival > time.Second {
-				require.LessOrEqual(t, record.latency, serviceTime, "%+v", record)
-			}
-		}
-		assert.Greater(t, servedCount, 9*peakRate)
-	})
+			assert.Greater(t, servedCount, 5*peakRate*9/10, name)
+		})
+	}
 }
 
 func TestRefusesDuringALongStallAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, record := range offerLoad(peakRate/2, 6*time.Second) {
+		for _, record := range offerLoad(NewGate("slots", slotCount, targetDelay), peakRate/2, 6*time.Second) {
 			if record.isRefused {
 				require.LessOrEqual(t, record.latency, maxWait)
 			}

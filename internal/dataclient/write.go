@@ -99,7 +99,7 @@ func (c *Client) WriteBlob(ctx context.Context, bucket, key string, data *buffer
 		} else if err := write.startReplacement(ctx, startedAt+placementTimeout); err != nil {
 			return StoredBlob{}, err
 		}
-		timer.Reset(write.active[len(write.active)-1].lateAt - now)
+		timer.Reset(write.active[len(write.active)-1].lateAt - c.writes.getTime())
 		select {
 		case outcome := <-write.outcomes:
 			if write.recordOutcome(outcome) {

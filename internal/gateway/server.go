@@ -24,9 +24,9 @@ const (
 	// maxHeaderSize allows for a percent-encoded key, copy source, user metadata and tags.
 	maxHeaderSize = 32 << 10
 
-	// The queue delays at which requests are shed are twice the latency objectives.
-	readTargetDelay  = 100 * time.Millisecond
-	writeTargetDelay = 500 * time.Millisecond
+	// The targets are mean latencies that leave room for a p99 of 50 ms and of 250 ms.
+	readTargetDelay  = 15 * time.Millisecond
+	writeTargetDelay = 75 * time.Millisecond
 
 	monitorInterval = 100 * time.Millisecond
 	// slowScanInterval separates scans for stalled clients while no resource is scarce, and checks

@@ -24,7 +24,7 @@ const (
 	// its connection, and connections are bounded.
 	maxUnmeteredSize = 32 << 10
 	// memoryTargetDelay is the wait for memory at which transfers are shed.
-	memoryTargetDelay = 500 * time.Millisecond
+	memoryTargetDelay = 250 * time.Millisecond
 	// maxPipeliningUtilization is the share of the memory beyond which no transfer takes more.
 	maxPipeliningUtilization = 0.5
 )
