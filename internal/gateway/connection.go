@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,11 @@ type connection struct {
 	readWait    waitTimer
 	writeWait   waitTimer
 	isInRequest atomic.Bool
+
+	// writeMutex guards coalesced, because TLS may also write from the goroutine that reads.
+	writeMutex sync.Mutex
+	// coalesced is nil except during writeCoalesced.
+	coalesced []byte
 }
 
 func (c *connection) beginRequest() {
@@ -77,8 +83,8 @@ func (c *connection) beginIdle(now uptime) {
 	c.readWait.beginWait(now)
 }
 
-// Write sends at most progressSize bytes at a time, so that a slow client differs from a stalled one.
-func (c *connection) Write(data []byte) (writtenCount int, err error) {
+// sendBytes sends at most progressSize bytes at a time, so that a slow client differs from a stalled one.
+func (c *connection) sendBytes(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		var count int
 		c.writeWait.beginWait(c.table.clock.getUptime())

@@ -37,9 +37,13 @@ func (e *exchange) WriteHeader(status int) {
 	e.ResponseWriter.WriteHeader(status)
 }
 
-func (e *exchange) Write(data []byte) (int, error) {
+func (e *exchange) Write(data []byte) (count int, err error) {
 	e.releaseSlot()
-	count, err := e.ResponseWriter.Write(data)
+	if minCoalescedSize <= len(data) && len(data) <= maxCoalescedSize {
+		count, err = e.connection.writeCoalesced(e.ResponseWriter, data)
+	} else {
+		count, err = e.ResponseWriter.Write(data)
+	}
 	e.sentSize += int64(count)
 	return count, err
 }

@@ -97,6 +97,24 @@ func serveTransfer(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
+func TestResponsesAroundTheCoalescedSizesArriveIntactOnOneConnection(t *testing.T) {
+	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		data, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		writer.Header().Set("X-Padding", strings.Repeat("p", 2*coalescingSlack))
+		_, err = writer.Write(data)
+		assert.NoError(t, err)
+	})
+	client := gateway.sendText(t, "")
+	for _, size := range []int{minCoalescedSize - 1, minCoalescedSize, maxCoalescedSize, maxCoalescedSize + 1, 3 * progressSize} {
+		expected := strings.Repeat("0123456", size)[:size]
+		_, err := io.WriteString(client, formatRequest("PUT", "/", size)+expected)
+		require.NoError(t, err)
+		_, body := readResponse(t, client)
+		require.Equal(t, expected, body)
+	}
+}
+
 func TestRefusesRequestsBeyondTheLimitWithSlowDown(t *testing.T) {
 	entered, release := make(chan struct{}, 2), make(chan struct{})
 	gateway := startServer(t, Config{MaxRequests: 1}, func(_ http.ResponseWriter, request *http.Request) {
