@@ -1,0 +1,272 @@
+package model
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// manifestFormat is the first byte of an encoded manifest. docs/formats.md gives the layout.
+const manifestFormat = 1
+
+// The flags of an encoded manifest. Those of an ordinary photo fit into one byte.
+const (
+	flagNullVersion = 1 << iota
+	// flagSingleBlob means that the object has exactly one blob, which has the object's size.
+	flagSingleBlob
+	flagChecksum
+	flagHeaders
+	flagPublic
+	flagDeleteMarker
+	flagTags
+	flagBlobList
+	flagParts
+	flagCompositeChecksum
+	flagLimit
+)
+
+// commonStrings are the header names and values that are stored as one byte, their index.
+// The order is part of the format.
+var commonStrings = [...]string{
+	"content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires",
+	"image/jpeg", "image/png", "image/webp", "image/avif", "image/heic", "image/gif", "video/mp4",
+	"binary/octet-stream", "application/octet-stream", "application/json", "text/plain", "inline", "gzip",
+}
+
+// MarshalBinary encodes the key and the manifest. It is the form of an Object in every message.
+func (o *Object) MarshalBinary() ([]byte, error) {
+	const typicalManifestSize = 112
+	data := make([]byte, 0, len(o.Key)+typicalManifestSize)
+	return o.AppendManifest(appendBytes(data, o.Key)), nil
+}
+
+// UnmarshalBinary decodes the output of MarshalBinary and keeps no reference to data.
+func (o *Object) UnmarshalBinary(data []byte) error {
+	reader := fieldReader{data: data}
+	key := string(reader.readBytes())
+	return o.DecodeManifest(key, reader.data)
+}
+
+// AppendManifest appends the compact encoding of every field except Key.
+func (o *Object) AppendManifest(data []byte) []byte {
+	flags := o.computeFlags()
+	data = binary.AppendUvarint(append(data, manifestFormat), flags)
+	data = binary.AppendUvarint(data, uint64(o.Version))
+	data = binary.AppendUvarint(data, uint64(o.ModifiedAt))
+	data = binary.AppendUvarint(data, uint64(o.Size))
+	data = append(data, o.MD5[:]...)
+	if flags&flagParts != 0 {
+		data = binary.AppendUvarint(data, uint64(o.PartCount))
+	}
+	if flags&flagChecksum != 0 {
+		data = appendBytes(append(data, byte(o.Checksum.Algorithm)), o.Checksum.Value)
+	}
+	if flags&flagHeaders != 0 {
+		data = appendPairs(data, o.Attributes.Headers)
+	}
+	if flags&flagTags != 0 {
+		data = appendPairs(data, o.Attributes.Tags)
+	}
+	if flags&flagSingleBlob != 0 {
+		data = binary.LittleEndian.AppendUint32(append(data, o.Blobs[0].ID[:]...), o.Blobs[0].CRC)
+	}
+	if flags&flagBlobList != 0 {
+		data = binary.AppendUvarint(data, uint64(len(o.Blobs)))
+		for _, blob := range o.Blobs {
+			data = binary.LittleEndian.AppendUint32(append(data, blob.ID[:]...), blob.CRC)
+			data = binary.AppendUvarint(data, uint64(blob.Size))
+		}
+	}
+	if flags&flagParts != 0 {
+		data = binary.AppendUvarint(data, uint64(len(o.Parts)))
+		for _, part := range o.Parts {
+			data = binary.AppendUvarint(data, uint64(part.Number))
+			data = appendBytes(binary.AppendUvarint(data, uint64(part.Size)), part.Checksum)
+		}
+	}
+	return data
+}
+
+func (o *Object) computeFlags() (flags uint64) {
+	setFlag := func(flag uint64, isSet bool) {
+		if isSet {
+			flags |= flag
+		}
+	}
+	hasSingleBlob := len(o.Blobs) == 1 && int64(o.Blobs[0].Size) == o.Size
+	setFlag(flagNullVersion, o.IsNullVersion)
+	setFlag(flagSingleBlob, hasSingleBlob)
+	setFlag(flagChecksum, o.Checksum.Algorithm != ChecksumNone || len(o.Checksum.Value) > 0)
+	setFlag(flagHeaders, len(o.Attributes.Headers) > 0)
+	setFlag(flagPublic, o.Attributes.IsPublic)
+	setFlag(flagDeleteMarker, o.IsDeleteMarker)
+	setFlag(flagTags, len(o.Attributes.Tags) > 0)
+	setFlag(flagBlobList, len(o.Blobs) > 0 && !hasSingleBlob)
+	setFlag(flagParts, o.PartCount != 0 || len(o.Parts) > 0)
+	setFlag(flagCompositeChecksum, o.Checksum.IsComposite)
+	return flags
+}
+
+// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount. Its cost
+// does not depend on the number of blobs or headers.
+func (o *Object) DecodeSummary(key string, data []byte) error {
+	reader := fieldReader{data: data}
+	o.readSummary(key, &reader)
+	return reader.err
+}
+
+func (o *Object) readSummary(key string, reader *fieldReader) (flags uint64) {
+	if format := reader.readFixed(1)[0]; format != manifestFormat {
+		reader.setError(fmt.Errorf("manifest format is %d, expected %d", format, manifestFormat))
+	}
+	flags = reader.readBounded(flagLimit - 1)
+	*o = Object{
+		Key:            key,
+		IsNullVersion:  flags&flagNullVersion != 0,
+		IsDeleteMarker: flags&flagDeleteMarker != 0,
+		Version:        VersionID(reader.readUvarint()),
+		ModifiedAt:     int64(reader.readUvarint()),
+		Size:           int64(reader.readUvarint()),
+		MD5:            [16]byte(reader.readFixed(16)),
+	}
+	if flags&flagParts != 0 {
+		o.PartCount = int(reader.readUvarint())
+	}
+	return flags
+}
+
+// DecodeManifest decodes the output of AppendManifest and keeps no reference to data.
+func (o *Object) DecodeManifest(key string, data []byte) error {
+	const minPartSize, minBlobSize = 3, 21
+	reader := fieldReader{data: data}
+	flags := o.readSummary(key, &reader)
+	o.Attributes.IsPublic = flags&flagPublic != 0
+	o.Checksum.IsComposite = flags&flagCompositeChecksum != 0
+	if flags&flagChecksum != 0 {
+		o.Checksum.Algorithm = ChecksumAlgorithm(reader.readFixed(1)[0])
+		o.Checksum.Value = slices.Clone(reader.readBytes())
+	}
+	if flags&flagHeaders != 0 {
+		o.Attributes.Headers = reader.readPairs()
+	}
+	if flags&flagTags != 0 {
+		o.Attributes.Tags = reader.readPairs()
+	}
+	if flags&flagSingleBlob != 0 {
+		o.Blobs = []BlobRef{{ID: BlobID(reader.readFixed(16)), CRC: reader.readUint32(), Size: uint32(o.Size)}}
+	}
+	if flags&flagBlobList != 0 {
+		o.Blobs = readList(&reader, minBlobSize, func() BlobRef {
+			return BlobRef{ID: BlobID(reader.readFixed(16)), CRC: reader.readUint32(), Size: uint32(reader.readBounded(math.MaxUint32))}
+		})
+	}
+	if flags&flagParts != 0 {
+		o.Parts = readList(&reader, minPartSize, func() PartSummary {
+			return PartSummary{Number: int(reader.readUvarint()), Size: int64(reader.readUvarint()), Checksum: slices.Clone(reader.readBytes())}
+		})
+	}
+	if len(reader.data) > 0 {
+		reader.setError(fmt.Errorf("manifest has %d trailing bytes", len(reader.data)))
+	}
+	return reader.err
+}
+
+func appendBytes[Bytes string | []byte](data []byte, value Bytes) []byte {
+	return append(binary.AppendUvarint(data, uint64(len(value))), value...)
+}
+
+func appendPairs(data []byte, pairs []Pair) []byte {
+	data = binary.AppendUvarint(data, uint64(len(pairs)))
+	for _, pair := range pairs {
+		data = appendHeaderString(appendHeaderString(data, pair.Name), pair.Value)
+	}
+	return data
+}
+
+func appendHeaderString(data []byte, value string) []byte {
+	if index := slices.Index(commonStrings[:], value); index >= 0 {
+		return append(data, byte(index))
+	}
+	return append(binary.AppendUvarint(data, uint64(len(commonStrings)+len(value))), value...)
+}
+
+var errTruncatedManifest = errors.New("manifest is truncated")
+
+// fieldReader consumes a manifest. After the first error every read returns a zero value.
+type fieldReader struct {
+	data []byte
+	err  error
+}
+
+func (r *fieldReader) setError(err error) {
+	if r.err == nil {
+		r.data, r.err = nil, err
+	}
+}
+
+func (r *fieldReader) readUvarint() uint64 {
+	value, size := binary.Uvarint(r.data)
+	if size <= 0 {
+		r.setError(errTruncatedManifest)
+		return 0
+	}
+	r.data = r.data[size:]
+	return value
+}
+
+func (r *fieldReader) readBounded(limit uint64) uint64 {
+	value := r.readUvarint()
+	if value > limit {
+		r.setError(fmt.Errorf("manifest field is %d, expected at most %d", value, limit))
+		return 0
+	}
+	return value
+}
+
+func (r *fieldReader) readFixed(size int) []byte {
+	if size > len(r.data) {
+		r.setError(errTruncatedManifest)
+		return make([]byte, size)
+	}
+	value := r.data[:size]
+	r.data = r.data[size:]
+	return value
+}
+
+func (r *fieldReader) readUint32() uint32 { return binary.LittleEndian.Uint32(r.readFixed(4)) }
+
+func (r *fieldReader) readBytes() []byte {
+	size := r.readBounded(uint64(len(r.data)))
+	if size == 0 {
+		return nil
+	}
+	return r.readFixed(int(size))
+}
+
+func (r *fieldReader) readHeaderString() string {
+	code := int(r.readBounded(uint64(len(commonStrings) + len(r.data))))
+	if code < len(commonStrings) {
+		return commonStrings[code]
+	}
+	return string(r.readFixed(code - len(commonStrings)))
+}
+
+func (r *fieldReader) readPairs() []Pair {
+	const minPairSize = 2
+	return readList(r, minPairSize, func() Pair { return Pair{Name: r.readHeaderString(), Value: r.readHeaderString()} })
+}
+
+// readList reads a count and that many elements. minElementSize bounds the allocation by the input.
+func readList[Element any](reader *fieldReader, minElementSize int, readElement func() Element) []Element {
+	count := reader.readBounded(uint64(len(reader.data) / minElementSize))
+	if count == 0 {
+		return nil
+	}
+	elements := make([]Element, count)
+	for i := range elements {
+		elements[i] = readElement()
+	}
+	return elements
+}
