@@ -108,9 +108,12 @@ func (n *node) readRange(request *wire.GetBlobRequest) (*buffer.Buffer, error) {
 	if err := n.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}
-	stored, err := n.findBlob(request.ID, request.CRC)
+	stored, err := n.store.Stat(request.ID)
 	if err != nil {
 		return nil, err
+	}
+	if stored.CRC != request.CRC {
+		return nil, model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x", request.ID, stored.CRC, request.CRC)
 	}
 	if uint64(request.Offset)+uint64(request.Length) > uint64(stored.Size) {
 		return nil, model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s", request.Offset, request.Length, stored.Size, request.ID)
@@ -121,13 +124,4 @@ func (n *node) readRange(request *wire.GetBlobRequest) (*buffer.Buffer, error) {
 		return nil, err
 	}
 	return data, nil
-}
-
-// findBlob returns the stored blob, provided that it has the checksum that the index expects (I7).
-func (n *node) findBlob(id model.BlobID, expectedCRC uint32) (model.BlobRef, error) {
-	stored, err := n.store.Stat(id)
-	if err == nil && stored.CRC != expectedCRC {
-		err = model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x", id, stored.CRC, expectedCRC)
-	}
-	return stored, err
 }

@@ -53,38 +53,16 @@ func (n *node) serveFetch(ctx context.Context, request *wire.FetchBlobsRequest) 
 	if err := n.checkDiskID(request.DiskID); err != nil {
 		return nil, nil, err
 	}
-	totalBytes := 0
-	for _, ref := range request.Blobs {
-		totalBytes += int(ref.Size)
-	}
-	if len(request.Blobs) > wire.MaxFetchCount || totalBytes > model.MaxBlobSize {
-		return nil, nil, model.Errorf(model.CodeInvalidArgument, "a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",
-			len(request.Blobs), totalBytes, wire.MaxFetchCount, model.MaxBlobSize)
-	}
 	if !n.acquireFetchSlot(ctx) {
 		return nil, nil, model.Errorf(model.CodeOverloaded, "data node %s has used up its background budget", n.registration.Name)
 	}
 	defer func() { <-n.fetchSlots }()
 
 	start := time.Now()
-	response := &wire.FetchBlobsResponse{Results: make([]wire.FetchResult, len(request.Blobs))}
-	data, offset := buffer.Get(totalBytes), 0
-	for index, ref := range request.Blobs {
-		result := &response.Results[index]
-		_, err := n.findBlob(ref.ID, ref.CRC)
-		if err == nil {
-			err = n.store.Get(ref.ID, 0, data.Bytes[offset:][:ref.Size])
-		}
-		if result.Code = model.CodeOf(err); err == nil {
-			// Intact bytes are worth copying even if the name beside them is damaged.
-			result.Bucket, result.Key, _ = n.store.GetName(ref.ID)
-			offset += int(ref.Size)
-		}
-	}
-	data.Bytes = data.Bytes[:offset]
-	n.budget.ChargeServing(start, time.Now(), int64(offset))
-	n.metrics.servedBackfillBytes.Add(float64(offset))
-	return response, data, nil
+	response, data, err := reconcile.ServeFetch(n.store, request.Blobs)
+	n.budget.ChargeServing(start, time.Now(), int64(data.Len()))
+	n.metrics.servedBackfillBytes.Add(float64(data.Len()))
+	return response, data, err
 }
 
 // acquireFetchSlot waits for a slot and for the budget, and reports whether it got both in time.

@@ -111,7 +111,7 @@ func (r *Reconciler) selectBackfills(available allowance) (tasks []*backfillTask
 		if len(tasks) == maxScansPerRead || rowCount >= maxRowsPerRead {
 			break
 		}
-		if now.Before(task.retryAt) || !task.pending.isEmpty() && available.isEmpty() {
+		if now.Before(task.retryAt) || task.isProbing && r.hasUnreadDeletions() || !task.pending.isEmpty() && available.isEmpty() {
 			continue
 		}
 		available.bytes, available.blobs = available.bytes-task.pending.bytes, available.blobs-task.pending.blobs
@@ -123,9 +123,6 @@ func (r *Reconciler) selectBackfills(available allowance) (tasks []*backfillTask
 // backfillPartitions advances the most urgent tasks by one page each, as far as the budget allows.
 func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	b := &r.backfill
-	if r.hasUnreadDeletions() && r.checkpoint.DeletionCursor+1 < r.state.Generation {
-		return nil
-	}
 	start := r.Clock()
 	var available allowance
 	if !r.settings.BackgroundPaused && !start.Before(b.pacer.readyAt) {

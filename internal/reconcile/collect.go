@@ -102,7 +102,9 @@ func (r *Reconciler) hasBlobs(partition model.PartitionID, from, until model.Gen
 
 func (r *Reconciler) isAssigned(partition model.PartitionID) bool {
 	_, isFound := slices.BinarySearchFunc(r.assignment.Partitions, partition,
-		func(assigned ring.AssignedPartition, id model.PartitionID) int { return cmp.Compare(assigned.Partition, id) })
+		func(assigned ring.AssignedPartition, id model.PartitionID) int {
+			return cmp.Compare(assigned.Partition, id)
+		})
 	return isFound
 }
 

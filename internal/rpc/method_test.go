@@ -65,3 +65,33 @@ func TestErrorKeepsItsClassAndMessage(t *testing.T) {
 	_, err := echoMethod.Call(t.Context(), client, address, new(""))
 	require.Equal(t, &model.Error{Code: model.CodeDiskFull, Message: "context: no space"}, err)
 }
+
+func TestOneWayRequestsArriveInOrder(t *testing.T) {
+	const count = 5000
+	method := rpc.Method[int, rpc.Empty]{Name: "Notify"}
+	received := make(chan int, count)
+	client, _, address := startPair(t, func(server *rpc.Server) {
+		method.HandleInline(server, func(request *int, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+			received <- *request
+			responder.Respond(nil, nil, nil)
+		})
+	})
+	for index := range count {
+		require.NoError(t, method.Send(client, address, &index, nil))
+	}
+	for index := range count {
+		require.Equal(t, index, <-received)
+	}
+}
+
+func TestBadRequestsLeaveTheConnectionUsable(t *testing.T) {
+	client, _, address := startPair(t, registerEcho)
+	_, err := rpc.Method[string, string]{Name: "Unknown"}.Call(t.Context(), client, address, new(""))
+	require.ErrorContains(t, err, `does not serve the method "Unknown"`)
+	_, err = rpc.Method[int, string]{Name: echoMethod.Name}.Call(t.Context(), client, address, new(1))
+	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(err))
+	_, _, err = echoMethod.CallWithPayload(t.Context(), client, address, new(""), buffer.Get(rpc.MaxPayloadSize+1))
+	require.ErrorContains(t, err, "exceeds the limits")
+	_, err = echoMethod.Call(t.Context(), client, address, new(""))
+	require.NoError(t, err)
+}
