@@ -29,7 +29,7 @@ func TestNoAmnesia(t *testing.T) {
 					}
 					c.runTicks(1)
 				}
-				intact, amnesic, oldDisk := c.commitWithout(cutOff)
+				intact, amnesic, oldDisk := c.commitWithout(cutOff, 3)
 				oldID := amnesic.core.GetReport().ID
 
 				c.crash(intact)
@@ -58,7 +58,7 @@ func TestRollbackDuringPowerCutLosesNothing(t *testing.T) {
 		// The intact member is the last one to campaign.
 		require.NoError(t, c.waitForLeader().core.TransferLeadership(c.members[2].name))
 		c.waitUntil("the last member leads", func() bool { return c.findLeader() == c.members[2] })
-		_, amnesic, oldDisk := c.commitWithout(c.members[cutOffIndex])
+		_, amnesic, oldDisk := c.commitWithout(c.members[cutOffIndex], 1)
 		c.crash(c.members...)
 		c.members[cutOffIndex].isIsolated, amnesic.disk = false, oldDisk
 		c.start(c.members...)
@@ -113,15 +113,15 @@ func TestEmptyMajorityCreatesNoCluster(t *testing.T) {
 	c.requireRefusal()
 }
 
-// commitWithout commits an entry that cutOff does not get, and returns the leader that committed it,
-// the follower that acknowledged it, and that follower's disk from before.
-func (c *cluster) commitWithout(cutOff *member) (leader, follower *member, oldDisk *vfs.MemFS) {
+// commitWithout commits count entries that cutOff does not get, and returns their leader,
+// the follower that acknowledged them, and that follower's disk from before.
+func (c *cluster) commitWithout(cutOff *member, count int) (leader, follower *member, oldDisk *vfs.MemFS) {
 	cutOff.isIsolated, cutOff.isPaused = true, true
 	oldDisks := map[*member]*vfs.MemFS{}
 	for _, m := range c.members {
 		oldDisks[m] = m.copyDisk()
 	}
-	c.commit(3)
+	c.commit(count)
 	followers := slices.DeleteFunc(c.listFollowers(), func(m *member) bool { return m == cutOff })
 	return c.waitForLeader(), followers[0], oldDisks[followers[0]]
 }
@@ -129,7 +129,7 @@ func (c *cluster) commitWithout(cutOff *member) (leader, follower *member, oldDi
 func TestRestartedMemberWaitsForWitnesses(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	cutOff := c.listFollowers()[0]
-	intact, amnesic, oldDisk := c.commitWithout(cutOff)
+	intact, amnesic, oldDisk := c.commitWithout(cutOff, 3)
 	c.isWitnessSent = false
 	c.crash(intact)
 	c.restartOnDisk(amnesic, oldDisk)
@@ -142,7 +142,7 @@ func TestRestartedMemberWaitsForWitnesses(t *testing.T) {
 func TestLateWitnessEndsSupportForOldLeader(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	oldLeader := c.waitForLeader()
-	intact, amnesic, oldDisk := c.commitWithout(oldLeader)
+	intact, amnesic, oldDisk := c.commitWithout(oldLeader, 3)
 	c.isWitnessSent = false
 	c.crash(intact)
 	c.restartOnDisk(amnesic, oldDisk)
