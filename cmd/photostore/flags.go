@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"os"
 
+	"github.com/dustin/go-humanize"
+
 	"photostore/internal/metaclient"
 	"photostore/internal/rpc"
 )
@@ -48,4 +50,14 @@ func printJSON(value any) error {
 	encoder := json.NewEncoder(os.Stdout)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
+}
+
+// byteSize is a flag value such as 512MiB.
+type byteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	*s = byteSize(size)
+	return err
 }

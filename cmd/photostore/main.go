@@ -5,17 +5,27 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"photostore/internal/bench"
+	"photostore/internal/datanode"
+	"photostore/internal/gateway"
 )
 
 // commandLine is the grammar of the program. Each command has a method
 // Run(ctx context.Context) error; SIGINT and SIGTERM cancel ctx.
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Dev     devCommand     `cmd:"" help:"Run a local cluster of separate processes."`
+	Secret  secretCommand  `cmd:"" help:"Create a cluster secret."`
+	Meta    metaCommand    `cmd:"" help:"Run a metadata node."`
+	Init    initCommand    `cmd:"" help:"Create a cluster on running, empty metadata nodes."`
+	Data    dataCommand    `cmd:"" help:"Run a data node."`
+	Gateway gatewayCommand `cmd:"" help:"Run an S3 gateway."`
 
 	Fsck  fsckCommand  `cmd:"" help:"Compare the index with what the disks hold, online."`
 	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`
@@ -45,6 +55,11 @@ func main() {
 			"default_mix":   bench.DefaultMix,
 			"default_keys":  bench.DefaultKeys,
 			"default_sizes": bench.DefaultSizes,
+
+			"default_scrub_interval":  datanode.DefaultScrubInterval.String(),
+			"default_transfer_memory": strconv.Itoa(gateway.DefaultMemoryBytes),
+			"default_max_requests":    strconv.Itoa(gateway.DefaultMaxRequests),
+			"default_max_connections": strconv.Itoa(gateway.DefaultMaxConnections),
 		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

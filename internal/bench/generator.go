@@ -26,6 +26,8 @@ type Generator struct {
 	workload *parsedWorkload
 	client   *client
 	catalog  *catalog
+	// successCount counts the timed requests that have succeeded.
+	successCount atomic.Int64
 }
 
 // NewGenerator validates its arguments. It sends nothing.
@@ -171,3 +173,6 @@ func sleepUntil(ctx context.Context, deadline time.Time) {
 		}
 	}
 }
+
+// GetSuccessCount returns how many requests of all runs have succeeded so far.
+func (g *Generator) GetSuccessCount() int64 { return g.successCount.Load() }

@@ -23,3 +23,8 @@ type Settings struct {
 	// new objects, parts and uploads, and still takes deletes.
 	IndexFull bool `cbor:"7,keyasint,omitempty"`
 }
+
+// NewSettings returns the settings of a new cluster.
+func NewSettings(repairDelay, gcGrace time.Duration) Settings {
+	return Settings{RepairDelay: repairDelay, GCGrace: gcGrace, UploadExpiry: DefaultUploadExpiry, CollectionEnabled: true}
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"photostore/internal/metaclient"
+	"photostore/internal/model"
+	"photostore/internal/rpc"
+	"photostore/internal/wire"
+)
+
+// settingsFlags are the durations that a new cluster starts with.
+type settingsFlags struct {
+	Replicas    int           `default:"3" help:"Copies of each object. It cannot be changed later."`
+	RepairDelay time.Duration `default:"10m" help:"How long a data node stays down before its data is copied elsewhere."`
+	GCGrace     time.Duration `default:"15m" name:"gc-grace" help:"How long deleted and abandoned bytes are kept."`
+}
+
+type initCommand struct {
+	Partitions int `default:"65536" help:"Partitions of the ring, a power of two. It cannot be changed later."`
+	settingsFlags
+	adminFlags
+}
+
+func (c *initCommand) Run(ctx context.Context) error {
+	credentials, err := c.loadCredentials()
+	if err != nil {
+		return err
+	}
+	key := model.NewAccessKey("admin", map[string]model.Right{model.AllBuckets: model.RightOwner})
+	err = metaclient.InitializeCluster(ctx, credentials, c.Meta, wire.Initialize{
+		PartitionCount: c.Partitions, ReplicaCount: c.Replicas, AccessKey: key,
+		Settings: model.NewSettings(c.RepairDelay, c.GCGrace),
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(map[string]string{"access_key_id": key.ID, "secret_access_key": key.Secret})
+	}
+	// The output can be saved and sourced by a shell.
+	fmt.Printf(`# Created a cluster on %d metadata nodes. Next, start at least %d data nodes and a gateway.
+# This access key owns every bucket, and its secret is not shown again.
+export AWS_ACCESS_KEY_ID=%s
+export AWS_SECRET_ACCESS_KEY=%s
+`, len(c.Meta), c.Replicas, key.ID, key.Secret)
+	return nil
+}
+
+type secretCommand struct {
+	File string `arg:"" optional:"" type:"path" help:"New file, which only its owner can read. Without it, the secret is printed."`
+}
+
+func (c *secretCommand) Run() error {
+	if c.File == "" {
+		_, err := fmt.Println(rpc.GenerateSecret())
+		return err
+	}
+	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, rpc.GenerateSecret())
+	return errors.Join(err, file.Sync(), file.Close())
+}

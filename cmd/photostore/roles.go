@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"photostore/internal/datanode"
+	"photostore/internal/gateway"
+	"photostore/internal/metanode"
+	"photostore/internal/monitor"
+	"photostore/internal/rpc"
+)
+
+// nodeFlags are common to the three roles.
+type nodeFlags struct {
+	Name          string     `env:"PHOTOSTORE_NAME" help:"Name in status and logs. The default is the host name, followed by the name of the directory or the role."`
+	MonitorListen string     `default:"127.0.0.1:0" env:"PHOTOSTORE_MONITOR_LISTEN" help:"Address of /metrics, /livez and /readyz. Port 0 selects a free port, which the log names."`
+	Pprof         bool       `help:"Serve /debug/pprof/ even if --monitor-listen is not a loopback address."`
+	LogLevel      slog.Level `default:"info" help:"One of debug, info, warn and error."`
+	LogFormat     string     `default:"text" enum:"text,json" help:"One of text (key=value) and json."`
+}
+
+// nodeEnvironment is what a running node gets from its process.
+type nodeEnvironment struct {
+	name        string
+	hostName    string
+	logger      *slog.Logger
+	credentials *rpc.Credentials
+	monitor     *monitor.Server
+}
+
+func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(nodeEnvironment) error) (err error) {
+	var node nodeEnvironment
+	if node.hostName, err = os.Hostname(); err != nil {
+		return err
+	}
+	node.name = cmp.Or(f.Name, node.hostName+"-"+nameSuffix)
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if f.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	node.logger = slog.New(handler).With("node", node.name)
+	if node.credentials, err = secret.loadCredentials(); err != nil {
+		return err
+	}
+	if node.monitor, err = monitor.Start(f.MonitorListen, f.Pprof); err != nil {
+		return err
+	}
+	defer node.monitor.Close()
+	node.logger.Info("starting", "version", formatVersion(), "pid", os.Getpid(), "monitor_address", node.monitor.Address.String())
+	if err := run(node); err != nil {
+		return err
+	}
+	node.logger.Info("stopped")
+	return nil
+}
+
+type metaCommand struct {
+	Dir       string   `required:"" type:"path" help:"Directory of the index and the Raft log."`
+	Listen    string   `required:"" env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes."`
+	Advertise string   `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is --listen."`
+	CacheSize byteSize `default:"1GiB" help:"Size of the index's block cache."`
+	secretFlags
+	nodeFlags
+}
+
+func (c *metaCommand) Run(ctx context.Context) error {
+	advertiseAddress := cmp.Or(c.Advertise, c.Listen)
+	if host, port, err := net.SplitHostPort(advertiseAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("other nodes cannot connect to %q; give --listen or --advertise this host's own name or address, and a fixed port", advertiseAddress)
+	}
+	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
+		return metanode.Run(ctx, metanode.Config{
+			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
+			Credentials: node.credentials, CacheBytes: int64(c.CacheSize),
+			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+		})
+	})
+}
+
+type dataCommand struct {
+	Dir           string        `required:"" type:"path" help:"Directory of the blobs. Run one node for each disk."`
+	Listen        string        `env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes. The default is a free port on the interface that reaches --meta."`
+	Advertise     string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address."`
+	Host          string        `env:"PHOTOSTORE_HOST" help:"Failure domain of nodes without a rack. The default is the host name."`
+	Rack          string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
+	Weight        uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
+	Capacity      byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`
+	ScrubInterval time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
+	clusterFlags
+	nodeFlags
+}
+
+func (c *dataCommand) Run(ctx context.Context) error {
+	if c.Listen == "" {
+		// Connecting a UDP socket selects a route and sends nothing.
+		socket, err := net.Dial("udp", c.Meta[0])
+		if err != nil {
+			return fmt.Errorf("find the interface that reaches --meta: %w", err)
+		}
+		defer socket.Close()
+		c.Listen = net.JoinHostPort(socket.LocalAddr().(*net.UDPAddr).IP.String(), "0")
+	}
+	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
+		return datanode.Run(ctx, datanode.Config{
+			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
+			MetaAddresses: c.Meta, Credentials: node.credentials,
+			Host: cmp.Or(c.Host, node.hostName), Rack: c.Rack, Weight: c.Weight,
+			CapacityBytes: int64(c.Capacity), ScrubInterval: c.ScrubInterval,
+			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+		})
+	})
+}
+
+type gatewayCommand struct {
+	Listen         string        `default:":9000" env:"PHOTOSTORE_LISTEN" help:"Address for S3 over HTTP. Empty turns HTTP off."`
+	TLSListen      string        `name:"tls-listen" placeholder:"HOST:PORT" help:"Address for S3 over HTTPS."`
+	TLSCertificate string        `name:"tls-certificate" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain. It is reloaded when it changes."`
+	TLSKey         string        `name:"tls-key" type:"existingfile" placeholder:"FILE" help:"PEM private key."`
+	Domain         string        `help:"Also accept virtual-host URLs of the form BUCKET.DOMAIN."`
+	CacheSize      byteSize      `default:"1GiB" help:"Size of the blob cache. 0 turns it off."`
+	TransferMemory byteSize      `default:"${default_transfer_memory}" help:"Memory for blobs in transfer."`
+	MaxRequests    int           `default:"${default_max_requests}" help:"Most reads, and separately most writes, in progress."`
+	MaxConnections int           `default:"${default_max_connections}" help:"Most client connections."`
+	DrainDelay     time.Duration `default:"5s" help:"How long /readyz fails before the listeners close, so that a load balancer notices first."`
+	clusterFlags
+	nodeFlags
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
+		return gateway.Run(ctx, gateway.Config{
+			Name: node.name, ListenAddress: c.Listen, Domain: c.Domain,
+			TLSListenAddress: c.TLSListen, TLSCertificateFile: c.TLSCertificate, TLSKeyFile: c.TLSKey,
+			MetaAddresses: c.Meta, Credentials: node.credentials,
+			CacheBytes: int64(c.CacheSize), MemoryBytes: int64(c.TransferMemory),
+			MaxRequests: c.MaxRequests, MaxConnections: c.MaxConnections, DrainDelay: c.DrainDelay,
+			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+		})
+	})
+}

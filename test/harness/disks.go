@@ -1,0 +1,91 @@
+package harness
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Wipe kills the node if it is running, and removes its directory.
+func (c *Cluster) Wipe(name string) {
+	c.t.Helper()
+	c.Kill(name)
+	require.NoError(c.t, os.RemoveAll(c.Dev.GetNodeDirectory(name)))
+}
+
+// SnapshotDisk copies the directory of a node that is stopped or paused, for RollBackDisk.
+func (c *Cluster) SnapshotDisk(name string) (snapshotDirectory string) {
+	c.t.Helper()
+	snapshotDirectory = c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(snapshotDirectory, os.DirFS(c.Dev.GetNodeDirectory(name))))
+	return snapshotDirectory
+}
+
+// RollBackDisk kills the node if it is running, and replaces its directory with a snapshot.
+func (c *Cluster) RollBackDisk(name, snapshotDirectory string) {
+	c.t.Helper()
+	c.Wipe(name)
+	require.NoError(c.t, os.CopyFS(c.Dev.GetNodeDirectory(name), os.DirFS(snapshotDirectory)))
+}
+
+// Location is a position in one of a node's files.
+type Location struct {
+	Path   string
+	Offset int64
+}
+
+// FindBytes returns the first occurrence of pattern in each of the node's files. A short piece of
+// a random object locates its replicas.
+func (c *Cluster) FindBytes(name string, pattern []byte) []Location {
+	c.t.Helper()
+	var locations []Location
+	require.NoError(c.t, filepath.WalkDir(c.Dev.GetNodeDirectory(name), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if offset := bytes.Index(content, pattern); offset >= 0 {
+			locations = append(locations, Location{path, int64(offset)})
+		}
+		if os.IsNotExist(err) {
+			return nil // A running node removed the file.
+		}
+		return err
+	}))
+	return locations
+}
+
+// ListHolders returns the data nodes whose files contain pattern.
+func (c *Cluster) ListHolders(pattern []byte) []string {
+	c.t.Helper()
+	var names []string
+	for _, name := range c.ListNames(RoleData) {
+		if len(c.FindBytes(name, pattern)) > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// CorruptBytes inverts the first byte of pattern in the node's files, which must contain it.
+func (c *Cluster) CorruptBytes(name string, pattern []byte) {
+	c.t.Helper()
+	locations := c.FindBytes(name, pattern)
+	require.NotEmpty(c.t, locations, "%s does not hold the pattern", name)
+	for _, location := range locations {
+		c.OverwriteBytes(location, []byte{^pattern[0]})
+	}
+}
+
+// OverwriteBytes writes content at location.
+func (c *Cluster) OverwriteBytes(location Location, content []byte) {
+	c.t.Helper()
+	file, err := os.OpenFile(location.Path, os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	defer file.Close()
+	_, err = file.WriteAt(content, location.Offset)
+	require.NoError(c.t, err)
+}
