@@ -45,10 +45,10 @@ func newTestCluster(t testing.TB) *testCluster {
 	c := &testCluster{t: t, client: rpctest.NewClient(t, credentials)}
 	_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
 		wire.MethodHeartbeat.Handle(server, c.handleHeartbeat)
-		wire.MethodRead.Handle(server, func(context.Context, *wire.ReadRequest) (*wire.ReadResponse, error) {
+		wire.MethodRead.Handle(server, func(_ context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			return &wire.ReadResponse{State: c.state}, nil
+			return &wire.ReadResponse{State: c.state, Results: make([]wire.QueryResult, len(request.Queries))}, nil
 		})
 	})
 	c.setState(func(state *wire.State) {
