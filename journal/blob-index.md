@@ -21,6 +21,10 @@ Only the last was built. The other figures are estimates or come from earlier me
 `BenchmarkOpen`, 20 million blobs in 600 partitions, index files in the page cache, shared machine, one run
 each: 2.1 s on 32 cores and 3.4 s on 2, with 634 MiB of heap. A cold disk adds the time to read 560 MB.
 
+By default Go's collector lets a heap grow to twice its live size, which would pass 1 GiB under load. Lowering
+`GOGC` would make every small node collect more often. Arrays of 2,048 entries or more are therefore mapped
+outside the heap. With that, on 32 cores: 1.5 s, and a peak resident size of 682 MiB for writing all blobs and restarting.
+
 The loader reads the index files twice, first to size the arrays exactly. After a crash it also scans the one
 segment without an index file, at most 1 GiB.
 
@@ -32,6 +36,5 @@ file, such as a backup of a data directory, would contribute its inner records. 
 therefore seeded by the disk ID, segment and offset.
 
 The crash test stops the disk at a random system call, 480 times or more, and keeps none, some or all of the unsynced
-pages. It found no fault. Two were found by reading the code: a killed process leaves records that are
-readable but not durable, so recovery syncs a segment before it lists them; and writes to an active segment
-whose file was removed still succeed, so the periodic disk check looks for that file.
+pages. It found no fault. Review found one that it cannot: writes to an active segment whose file another program
+has removed still succeed. The periodic disk check now looks for that file, and for a replaced directory.

@@ -2,7 +2,7 @@ package blobstore
 
 import (
 	"fmt"
-	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -111,14 +111,17 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	require.NoError(b, store.Close())
 	for b.Loop() {
-		store, err = Open(options)
+		// Release the previous store's index, so that the peak memory is that of one store.
+		b.StopTimer()
+		debug.FreeOSMemory()
+		time.Sleep(time.Second)
+		b.StartTimer()
+		store, err := Open(options)
 		require.NoError(b, err)
 		require.EqualValues(b, blobCount, store.Usage().Blobs)
 		require.NoError(b, store.Close())
 	}
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	b.ReportMetric(float64(statistics.HeapInuse>>20), "heap-MiB")
-	runtime.KeepAlive(store)
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Maxrss>>10), "peak-RSS-MiB")
 }

@@ -67,25 +67,6 @@ func compareIDs(a, b *model.BlobID) int {
 	return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))
 }
 
-// partition holds entries sorted by ID. IDs begin with their generation, so a new blob is inserted
-// near the end.
-type partition struct {
-	entries []entry
-	digest  model.Digest
-}
-
-func searchEntries(entries []entry, id model.BlobID) (int, bool) {
-	return slices.BinarySearchFunc(entries, id, func(e entry, id model.BlobID) int { return compareIDs(&e.id, &id) })
-}
-
-// computeCapacity returns the capacity for entryCount entries. The growth factor of append would
-// leave up to a quarter of the index unused.
-func computeCapacity(entryCount int) int { return entryCount + entryCount/32 + 8 }
-
-func (p *partition) resize() {
-	p.entries = append(make([]entry, 0, computeCapacity(len(p.entries))), p.entries...)
-}
-
 // segment accounts for one segment file.
 type segment struct {
 	number segmentNumber
@@ -179,10 +160,7 @@ func (c *catalog) putEntry(e entry) {
 	c.updateCounters(p, e, 1)
 	index, found := searchEntries(p.entries, e.id)
 	if !found {
-		if len(p.entries) == cap(p.entries) {
-			p.resize()
-		}
-		p.entries = slices.Insert(p.entries, index, e)
+		p.insertEntry(index, e)
 		return
 	}
 	previous := p.entries[index]
@@ -202,17 +180,8 @@ func (c *catalog) deleteEntry(id model.BlobID) {
 	p := c.partitions[partitionID]
 	c.updateCounters(p, p.entries[index], -1)
 	c.discardRecord(p.entries[index])
-	// Moving the shorter side makes deletion in either order of IDs linear in total.
-	if index < len(p.entries)/2 {
-		copy(p.entries[1:], p.entries[:index])
-		p.entries = p.entries[1:]
-	} else {
-		p.entries = slices.Delete(p.entries, index, index+1)
-	}
-	if remaining := len(p.entries); remaining == 0 {
+	if p.removeEntry(index); len(p.entries) == 0 {
 		delete(c.partitions, partitionID)
-	} else if remaining&(remaining-1) == 0 {
-		p.resize()
 	}
 }
 

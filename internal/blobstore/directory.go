@@ -45,6 +45,8 @@ type directory struct {
 	path   string
 	handle vfs.File
 	lock   io.Closer
+	// lockInode identifies the lock file, which is open and so keeps its number from being reused.
+	lockInode uint64
 }
 
 func openDirectory(fs vfs.FS, path string) (*directory, error) {
@@ -55,11 +57,15 @@ func openDirectory(fs vfs.FS, path string) (*directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s (is another process using it?): %w", path, err)
 	}
+	lockInfo, err := fs.Stat(fs.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	handle, err := fs.OpenDir(path)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &directory{fs: fs, path: path, handle: handle, lock: lock}, nil
+	return &directory{fs: fs, path: path, handle: handle, lock: lock, lockInode: getInode(lockInfo)}, nil
 }
 
 // createDirectory creates path and its missing ancestors, and makes their entries durable.

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/bits"
@@ -67,6 +68,21 @@ func (s *Store) SaveIdentity(identity Identity) error {
 	s.identity = identity
 	s.catalog.partitionCount = identity.PartitionCount
 	return nil
+}
+
+// checkDirectory returns an error if the directory is no longer the one that the store has written.
+func (s *Store) checkDirectory() error {
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	lockInfo, err := s.directory.fs.Stat(s.directory.getPath(lockFileName))
+	if err != nil {
+		return err
+	}
+	stored, err := s.directory.readIdentity()
+	if err == nil && (stored != s.Identity() || getInode(lockInfo) != s.directory.lockInode) {
+		return errors.New("another program has replaced the directory's files")
+	}
+	return err
 }
 
 func checkIdentityChange(current, next Identity) error {

@@ -88,7 +88,7 @@ func (s *Store) loadCatalog(numbers []segmentNumber) error {
 			entryCounts[entries[index].id.Partition(c.partitionCount)]++
 		}
 	}
-	lists := make([][]entry, c.partitionCount)
+	partitions := make([]*partition, c.partitionCount)
 	for _, number := range numbers {
 		_, entries, err := loader.loadSegment(number)
 		if err != nil {
@@ -96,25 +96,26 @@ func (s *Store) loadCatalog(numbers []segmentNumber) error {
 		}
 		for _, e := range entries {
 			id := e.id.Partition(c.partitionCount)
-			if lists[id] == nil {
-				lists[id] = make([]entry, 0, computeCapacity(entryCounts[id]))
+			if partitions[id] == nil {
+				partitions[id] = &partition{}
+				partitions[id].reallocate(entryCounts[id])
 			}
-			lists[id] = append(lists[id], e)
+			partitions[id].entries = append(partitions[id].entries, e)
 		}
 	}
 	var sorters errgroup.Group
 	sorters.SetLimit(runtime.GOMAXPROCS(0))
-	for _, entries := range lists {
-		if len(entries) > 1 {
-			sorters.Go(func() error { slices.SortFunc(entries, compareRecoveredEntries); return nil })
+	for _, p := range partitions {
+		if p != nil {
+			sorters.Go(func() error { slices.SortFunc(p.entries, compareRecoveredEntries); return nil })
 		}
 	}
 	if err := sorters.Wait(); err != nil {
 		return err
 	}
-	for id, entries := range lists {
-		if len(entries) > 0 {
-			c.addRecoveredPartition(model.PartitionID(id), entries)
+	for id, p := range partitions {
+		if p != nil {
+			c.addRecoveredPartition(model.PartitionID(id), p)
 		}
 	}
 	return nil
@@ -129,9 +130,10 @@ func compareRecoveredEntries(a, b entry) int {
 	return cmp.Or(cmp.Compare(a.packed&corruptFlag, b.packed&corruptFlag), cmp.Compare(b.segment, a.segment), cmp.Compare(b.offset, a.offset))
 }
 
-// addRecoveredPartition keeps the first copy of each blob in the sorted entries.
-func (c *catalog) addRecoveredPartition(id model.PartitionID, entries []entry) {
-	p := &partition{entries: entries[:0]}
+// addRecoveredPartition keeps the first copy of each blob in the sorted entries of p.
+func (c *catalog) addRecoveredPartition(id model.PartitionID, p *partition) {
+	entries := p.entries
+	p.entries = entries[:0]
 	for _, e := range entries {
 		if last := len(p.entries) - 1; last >= 0 && p.entries[last].id == e.id {
 			c.discardRecord(e)

@@ -78,10 +78,10 @@ func (s *Store) computeAvailableBytes() int64 {
 	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.allocatedBytes))
 }
 
-// CheckDisk measures the free space, and fails the disk if the directory was wiped or unmounted. It
-// returns the disk's failure. Call it about once a second.
+// CheckDisk measures the free space, and fails the disk if the directory was wiped, replaced or
+// unmounted. It returns the disk's failure. Call it about once a second.
 func (s *Store) CheckDisk() error {
-	if _, err := s.directory.fs.Stat(s.directory.getPath(identityFileName)); err != nil {
+	if err := s.checkDirectory(); err != nil {
 		return s.classifyWriteError(err)
 	}
 	s.checkActiveSegment()

@@ -219,3 +219,33 @@ func TestReadsWorkWithMoreSegmentsThanOpenReaders(t *testing.T) {
 	requireStored(t, store, blobs...)
 	require.Len(t, store.readers.readers, maxOpenReaders)
 }
+
+func TestDirectoryReplacedByACopyFailsTheDisk(t *testing.T) {
+	directory := t.TempDir() + "/data"
+	store := openStore(t, Options{Directory: directory})
+	require.NoError(t, os.Rename(directory, directory+".old"))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".old")))
+	require.ErrorContains(t, store.CheckDisk(), "replaced")
+}
+
+func TestLargePartitionGrowsAndShrinksInOrder(t *testing.T) {
+	generator, p := newBlobGenerator(9), &partition{}
+	var expected []entry
+	for range 3 * minMappedEntries {
+		e := entry{id: generator.generateID(1)}
+		index, _ := searchEntries(p.entries, e.id)
+		p.insertEntry(index, e)
+		expected = append(expected, e)
+	}
+	slices.SortFunc(expected, func(a, b entry) int { return a.id.Compare(b.id) })
+	require.NotNil(t, p.mapping)
+	for len(expected) > 0 {
+		if len(expected)%100 == 0 {
+			require.True(t, slices.Equal(expected, p.entries))
+		}
+		index := generator.IntN(len(expected))
+		p.removeEntry(index)
+		expected = slices.Delete(expected, index, index+1)
+	}
+	require.Nil(t, p.mapping)
+}

@@ -27,3 +27,11 @@ func getAllocatedBytes(info vfs.FileInfo) int64 {
 	}
 	return info.Size()
 }
+
+// getInode returns zero on a file system without inode numbers.
+func getInode(info vfs.FileInfo) uint64 {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return stat.Ino
+	}
+	return 0
+}
