@@ -31,7 +31,7 @@ type testCluster struct {
 	t         testing.TB
 	config    Config
 	client    *rpc.Client
-	stopNode  func()
+	stopNode  func() error
 	readiness atomic.Pointer[func() error]
 
 	mutex       sync.Mutex
@@ -98,11 +98,11 @@ func (c *testCluster) startNode(expected model.Code) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- Run(ctx, c.config) }()
-	c.stopNode = sync.OnceFunc(func() {
+	c.stopNode = sync.OnceValue(func() error {
 		cancel()
-		require.NoError(c.t, <-stopped)
+		return <-stopped
 	})
-	c.t.Cleanup(c.stopNode)
+	c.t.Cleanup(func() { _ = c.stopNode() })
 	c.waitUntil(func() bool {
 		check := c.readiness.Load()
 		return check != nil && model.CodeOf((*check)()) == expected
@@ -135,7 +135,7 @@ func TestBlobSurvivesARestartWithANewIncarnation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, model.Ack{Node: 1, Incarnation: 1}, response.Ack)
 
-	c.stopNode()
+	require.NoError(t, c.stopNode())
 	c.startNode("")
 	payload, err := c.getBlob(request, 2, 3)
 	require.NoError(t, err)
@@ -180,7 +180,7 @@ func TestInvalidRequestsAreRefusedWithTheirClass(t *testing.T) {
 func TestDiskNeverJoinsAnotherCluster(t *testing.T) {
 	c := newTestCluster(t)
 	c.startNode("")
-	c.stopNode()
+	require.NoError(t, c.stopNode())
 	c.setState(func(state *wire.State) { state.Cluster++ })
 	c.startNode(model.CodeUnavailable)
 	c.waitUntil(func() bool {
@@ -195,6 +195,7 @@ func TestWipedDirectoryIsReportedWhileRunning(t *testing.T) {
 	c.waitUntil(func() bool { return c.getHeartbeat().Report.DiskError != "" })
 	_, err := c.putBlob(c.newPutRequest(data), data)
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+	require.ErrorContains(t, c.stopNode(), "has failed")
 }
 
 func TestFullDiskIsReportedAndServesReads(t *testing.T) {
