@@ -1,95 +1,74 @@
 package index
 
 import (
-	"cmp"
-	"encoding/binary"
 	"time"
 
-	"photostore/internal/codec"
 	"photostore/internal/model"
 	"photostore/internal/wire"
 )
 
 const (
-	maxPurgeCount = 4096
-	// deletionLogGenerations is how long the list of purged blobs is kept.
-	deletionLogGenerations = 64
+	// maxClockStep bounds the uptime that a leader change loses.
+	maxClockStep = time.Second
+	// deletionLogGenerations is how long a data node may be away and still catch up from the
+	// deletion log: two hours at the default grace period.
+	deletionLogGenerations = 8 * model.GenerationsPerGrace
 )
 
-// Housekeeper plans the leader's periodic commands.
-type Housekeeper struct {
-	index       *Index
-	lastAdvance time.Duration
-}
+// getClockStep returns how often the leader advances the clocks.
+func (s *state) getClockStep() time.Duration { return min(maxClockStep, s.getGenerationInterval()) }
 
-// NewHousekeeper returns the housekeeper for one term of leadership.
-func NewHousekeeper(index *Index) *Housekeeper { return &Housekeeper{index: index} }
-
-// Plan returns the commands that are due.
-func (h *Housekeeper) Plan(elapsed time.Duration, _ time.Time) (commands []wire.Command) {
-	_ = h.index.withView(func(v *view) { // A storage error stops the node at its next Apply.
-		if elapsed-h.lastAdvance >= v.Settings.GCGrace/model.GenerationsPerGrace {
-			h.lastAdvance = elapsed
-			commands = append(commands, wire.Command{Housekeep: &wire.Housekeep{NextGeneration: v.Generation + 1}})
+func (t *transaction) applyHousekeeping(command *wire.Housekeeping) error {
+	switch {
+	case command.AdvanceClock != nil:
+		t.advanceClock(command.AdvanceClock)
+	case command.PurgeBlobs:
+		t.purgeBlobs()
+	case command.DropSessions != nil:
+		t.dropSessions(command.DropSessions)
+	case command.ExpireUpload != nil:
+		if upload := t.readUpload(*command.ExpireUpload); upload != nil && t.isUploadExpired(upload) {
+			t.removeUpload(upload)
 		}
-		v.scanRows(newKey(tableDoomed), nil, func(key, _ []byte) bool {
-			if v.isPurgeable(key) {
-				commands = append(commands, wire.Command{Housekeep: &wire.Housekeep{}})
-			}
-			return false
-		})
-	})
-	return commands
+	case command.ExpireVersion != nil:
+		expiry := command.ExpireVersion
+		// A conflict means that the rule has to be evaluated again, which the next scan does.
+		_, _ = t.deleteObject(&wire.DeleteObject{Target: expiry.Target, Version: expiry.Version}, expiry.KnownIndex)
+	default:
+		return model.Errorf(model.CodeInvalidRequest, "the housekeeping command has no operation")
+	}
+	return nil
 }
 
-func (v *view) isPurgeable(doomedKey []byte) bool {
-	return binary.BigEndian.Uint64(doomedKey[1:]) < uint64(v.getFloor())
-}
-
-func (t *transaction) housekeep(command *wire.Housekeep) {
-	if command.NextGeneration == t.Generation+1 {
-		t.Generation++
-		t.expireRows()
+// advanceClock moves the uptime forward, and starts at most one new generation: however far the
+// uptime jumps, the floor passes a generation only after several further commits.
+//
+// The wall time never exceeds the leader's clock, and gains on the uptime only as far as a gateway's
+// clock agrees. One wrong clock therefore expires nothing early.
+func (t *transaction) advanceClock(command *wire.AdvanceClock) {
+	if command.Uptime <= t.Uptime {
 		return
 	}
-	purgedCount := 0
-	t.scanRows(newKey(tableDoomed), nil, func(key, value []byte) bool {
-		if !t.isPurgeable(key) {
-			return false
-		}
-		blob := decodeRow[model.BlobRef](value)
-		partition := blob.ID.Partition(t.Map.PartitionCount)
-		digest := t.getDigest(partition)
-		digest.Remove(blob.ID, blob.Size)
-		t.setRow(newKey(tableDigest, uint64(partition)), codec.Marshal(&digest))
-		t.setRow(append(newKey(tableDeletion, uint64(t.Generation), uint64(partition)), blob.ID[:]...), nil)
-		t.deleteRow(newBlobKey(partition, blob.ID))
-		t.deleteRow(key)
-		purgedCount++
-		return purgedCount < maxPurgeCount
-	})
+	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
+	t.WallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime))
+	t.Uptime = command.Uptime
+	if t.Uptime-t.GenerationStart >= t.getGenerationInterval() {
+		t.Generation++
+		t.GenerationStart = t.Uptime
+		t.trimDeletionLog()
+	}
 }
 
-func (t *transaction) expireRows() {
-	deleteRow := func(key, _ []byte) bool { t.deleteRow(key); return true }
-	if t.Generation > deletionLogGenerations {
-		t.scanRows(newKey(tableDeletion, uint64(t.Generation-deletionLogGenerations-1)), nil, deleteRow)
+// trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.
+func (t *transaction) trimDeletionLog() {
+	if t.Generation-t.DeletionFloor < deletionLogGenerations+model.GenerationsPerGrace {
+		return
 	}
-	t.scanRows(newKey(tableSession), nil, func(key, value []byte) bool {
-		if id := getLastNumber(key); id != t.batch.Session && decodeRow[session](value).Generation < t.getFloor() {
-			t.scanRows(newKey(tableResult, id), nil, deleteRow)
-			t.deleteRow(key)
-		}
-		return true
-	})
-	t.scanRows(newKey(tableUpload), nil, func(key, value []byte) bool {
-		row, expiry := decodeRow[uploadRow](value), cmp.Or(t.Settings.UploadExpiry, model.DefaultUploadExpiry)
-		if row.Upload.IsInternal {
-			expiry = t.Settings.GCGrace
-		}
-		if time.Duration(t.Generation-row.Generation)*(t.Settings.GCGrace/model.GenerationsPerGrace) > expiry {
-			t.removeUpload(parseUploadKey(key))
-		}
-		return true
-	})
+	lower := tableDeletion.encodeNumber(uint64(t.DeletionFloor))
+	t.DeletionFloor += model.GenerationsPerGrace
+	upper := tableDeletion.encodeNumber(uint64(t.DeletionFloor))
+	for range t.scanRange(lower, upper) {
+		t.recordError(t.writes.DeleteRange(lower, upper, nil))
+		break
+	}
 }

@@ -1,19 +1,21 @@
-// Package index is the deterministic state machine that the Raft group replicates, on Pebble.
+// Package index is the deterministic state machine of the metadata group: buckets, manifests,
+// uploads, the blob index and the placement map, stored in Pebble.
+//
+// Apply is the only writer. It runs the proposals of one call in one transaction, and then
+// publishes a view, from which any number of readers answer queries without waiting for it.
 package index
 
 import (
-	"context"
+	"cmp"
 	"errors"
-	"hash/crc64"
-	"io/fs"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"photostore/internal/model"
@@ -21,157 +23,138 @@ import (
 	"photostore/internal/wire"
 )
 
-// Config configures an Index.
+// Config configures an Index. Only Directory is required.
 type Config struct {
-	Directory  string
-	FS         vfs.FS
+	Directory string
+	// FS is the operating system's file system if nil.
+	FS vfs.FS
+	// CacheBytes bounds the block cache and the memtables together.
 	CacheBytes int64
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 }
 
-// Index implements consensus.StateMachine.
+// Index is one member's copy of the index. It implements consensus.StateMachine.
 type Index struct {
-	config Config
-	// databaseMutex is held for writing while Install replaces database.
-	databaseMutex sync.RWMutex
-	database      *pebble.DB
-	// viewMutex makes a commit and the replacement of current atomic for readers.
-	viewMutex sync.RWMutex
-	current   atomic.Pointer[view]
+	config  Config
+	cache   *pebble.Cache
+	metrics *metrics
+	// marker names the subdirectory that holds the database.
+	marker *atomicfs.Marker
+
+	// databaseLock is held shared by every user of database, and exclusively to replace or close it.
+	databaseLock sync.RWMutex
+	// database is nil after Close.
+	database     *pebble.DB
+	databaseName string
+	summaries    *summaries
+
+	// viewLock makes the replacement of pinnedRows and state one step.
+	viewLock sync.Mutex
+	// pinnedRows is an iterator that is only cloned. It sees the rows that belong to state.
+	pinnedRows *pebble.Iterator
+	state      atomic.Pointer[state]
 }
 
-// Open opens or creates the index.
+var errClosed = model.Errorf(model.CodeUnavailable, "the index is closed")
+
+// Open opens the index in config.Directory, or creates an empty one.
 func Open(config Config) (*Index, error) {
-	x := &Index{config: config}
-	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
-		return nil, err
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes)}
+	if err := index.openDirectory(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}
-	return x, x.openDatabase()
+	index.metrics = registerMetrics(config.Metrics, index)
+	return index, nil
 }
 
-func (x *Index) getPath(name string) string { return x.config.FS.PathJoin(x.config.Directory, name) }
-
-func (x *Index) renameDirectory(from, to string) error {
-	if err := x.config.FS.Rename(from, to); err != nil {
-		return err
-	}
-	directory, err := x.config.FS.OpenDir(x.config.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// openDatabase first completes an install that has been decided.
-func (x *Index) openDatabase() error {
-	if _, err := x.config.FS.Stat(x.getPath("incoming")); err == nil {
-		if err := x.config.FS.RemoveAll(x.getPath("state")); err != nil {
-			return err
-		}
-		if err := x.renameDirectory(x.getPath("incoming"), x.getPath("state")); err != nil {
-			return err
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	options := &pebble.Options{
-		FS: x.config.FS, CacheSize: max(x.config.CacheBytes, 256<<20), MemTableSize: 32 << 20,
-		MemTableStopWritesThreshold: 4, FormatMajorVersion: pebble.FormatWALSyncChunks,
-	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	database, err := pebble.Open(x.getPath("state"), options)
-	if err != nil {
-		return err
-	}
-	loaded, err := loadView(database)
-	if err != nil {
-		return errors.Join(err, database.Close())
-	}
-	x.database = database
-	x.current.Store(loaded)
-	return nil
-}
-
-// Close closes the index.
+// Close waits for the reads in progress and releases the database. Later reads fail.
 func (x *Index) Close() error {
-	x.databaseMutex.Lock()
-	defer x.databaseMutex.Unlock()
-	return x.database.Close()
+	x.databaseLock.Lock()
+	defer x.databaseLock.Unlock()
+	err := x.closeDatabase()
+	if x.marker != nil {
+		err = errors.Join(err, x.marker.Close())
+		x.marker = nil
+	}
+	if x.cache != nil {
+		x.cache.Unref()
+		x.cache = nil
+	}
+	return err
 }
 
-// GetState returns the state after the last Apply.
-func (x *Index) GetState() wire.State { return x.current.Load().getState() }
+// GetState describes the newest view.
+func (x *Index) GetState() wire.State { return x.state.Load().describe() }
 
-// GetMap returns the placement map, or nil before the cluster is created.
-func (x *Index) GetMap() *ring.Map { return x.current.Load().placement }
+// GetMap returns the placement map of the newest view, or nil before the cluster is initialized.
+func (x *Index) GetMap() *ring.Map { return x.state.Load().placement }
 
-// GetSettings returns the cluster's settings.
-func (x *Index) GetSettings() model.Settings { return x.current.Load().Settings }
+// GetSettings returns the settings of the newest view.
+func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }
 
 // GetPosition implements consensus.StateMachine.
-func (x *Index) GetPosition() model.AppliedPosition { return x.current.Load().Position }
+func (x *Index) GetPosition() model.AppliedPosition { return x.state.Load().Position }
 
-// withView calls read with a view that no Apply changes.
-func (x *Index) withView(read func(*view)) (err error) {
-	x.databaseMutex.RLock()
-	defer x.databaseMutex.RUnlock()
-	x.viewMutex.RLock()
-	pinned := *x.current.Load()
-	pinned.rows = x.database.NewSnapshot()
-	x.viewMutex.RUnlock()
-	defer pinned.rows.Close()
-	defer recoverStorageError(&err)
-	read(&pinned)
-	return nil
+// useDatabase runs operation while the database can be neither replaced nor closed.
+func (x *Index) useDatabase(operation func() error) error {
+	x.databaseLock.RLock()
+	defer x.databaseLock.RUnlock()
+	if x.database == nil {
+		return errClosed
+	}
+	return operation()
 }
 
-// Sync implements consensus.StateMachine.
-func (x *Index) Sync() error { return x.database.LogData(nil, pebble.Sync) }
-
-// Checkpoint implements consensus.StateMachine.
-func (x *Index) Checkpoint(directory string) (model.AppliedPosition, error) {
-	x.viewMutex.RLock()
-	defer x.viewMutex.RUnlock()
-	return x.GetPosition(), x.database.Checkpoint(directory, pebble.WithFlushedWAL())
-}
-
-// Install implements consensus.StateMachine.
-func (x *Index) Install(directory string) error {
-	x.databaseMutex.Lock()
-	defer x.databaseMutex.Unlock()
-	if err := x.renameDirectory(directory, x.getPath("incoming")); err != nil {
+// publishView makes next and the rows that the database has now the newest view.
+func (x *Index) publishView(next *state) error {
+	rows, err := x.database.NewIter(nil)
+	if err != nil {
 		return err
 	}
-	if err := x.database.Close(); err != nil {
-		return err
+	x.viewLock.Lock()
+	previous := x.pinnedRows
+	x.pinnedRows = rows
+	x.state.Store(next)
+	x.viewLock.Unlock()
+	if previous == nil {
+		return nil
 	}
-	return x.openDatabase()
+	return previous.Close()
 }
 
-// StartLineage implements consensus.StateMachine.
-func (x *Index) StartLineage(position model.AppliedPosition) error {
-	if err := x.update(position, func(t *transaction) {
-		t.Lineage = max(t.Lineage+1, model.Lineage(time.Now().UnixMilli()))
-		t.Settings.CollectionEnabled = false
-	}); err != nil {
-		return err
-	}
-	return x.Sync()
+// view is the index as of one applied position. It is not safe for concurrent use.
+type view struct {
+	*state
+	rowReader
 }
 
-// PrepareChecksum implements consensus.StateMachine.
-func (x *Index) PrepareChecksum() func(ctx context.Context) (uint64, error) {
-	iterator, err := x.database.NewIter(nil)
-	return func(ctx context.Context) (uint64, error) {
+// openView pins the newest view. The caller holds databaseLock and closes the view.
+func (x *Index) openView() *view {
+	x.viewLock.Lock()
+	defer x.viewLock.Unlock()
+	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
+	opened := &view{state: x.state.Load(), rowReader: rowReader{pointIterator: rows, err: err}}
+	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		hash := crc64.New(crc64.MakeTable(crc64.ECMA))
-		for isValid := iterator.First(); isValid && ctx.Err() == nil; isValid = iterator.Next() {
-			hash.Write(iterator.Key())
-			hash.Write(iterator.Value())
-		}
-		return hash.Sum64(), errors.Join(ctx.Err(), iterator.Close())
+		return rows.Clone(pebble.CloneOptions{IterOptions: options})
 	}
+	return opened
+}
+
+// readView runs read on the newest view. If it returns an error, the results of read are invalid.
+func (x *Index) readView(read func(*view)) error {
+	return x.useDatabase(func() error {
+		opened := x.openView()
+		read(opened)
+		if err := opened.close(); err != nil {
+			return fmt.Errorf("read the index: %w", err)
+		}
+		return nil
+	})
 }

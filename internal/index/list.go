@@ -1,115 +1,139 @@
 package index
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"photostore/internal/model"
 	"photostore/internal/wire"
 )
 
-// listEntry is a row of a listing, or a common prefix if it has no value.
-type listEntry[Value any] struct {
-	key   string
-	value *Value
+// pageEnd describes the common prefixes of a page and where the page ended.
+type pageEnd struct {
+	commonPrefixes []string
+	isTruncated    bool
+	// nextKey and nextID identify the last item of a truncated page. A common prefix has no ID.
+	nextKey string
+	nextID  uint64
 }
 
-// scanListing returns up to one more entry than the limit from one table. decode returns a nil
-// value for a row that is not listed.
-func scanListing[Value any](
-	v *view, selection wire.ListRange, encodePrefix func(string) []byte, decode func(key, value []byte) (string, *Value),
-) (entries []listEntry[Value]) {
-	for start := encodePrefix(selection.After); start != nil && len(entries) <= selection.Limit; {
-		from := start
-		start = nil
-		v.scanRows(encodePrefix(selection.Prefix), from, func(rowKey, rowValue []byte) bool {
-			key, value := decode(rowKey, rowValue)
-			if value == nil {
-				return true
+// walkPage lists one page from the cursor's position. addEntry takes the entry at the cursor and
+// returns its version or upload ID. Each common prefix costs one seek, however many keys it has.
+func walkPage(cursor keyCursor, listRange *wire.ListRange, addEntry func() uint64) (end pageEnd) {
+	limit := min(listRange.Limit, model.MaxListCount)
+	var lastKey string
+	var lastID uint64
+	for itemCount := 0; limit > 0 && cursor.isValid(); {
+		key := cursor.getKey()
+		commonPrefix := findCommonPrefix(key, listRange)
+		if commonPrefix == "" || commonPrefix > listRange.After {
+			if itemCount == limit {
+				end.isTruncated, end.nextKey, end.nextID = true, lastKey, lastID
+				break
 			}
-			if index := strings.Index(key[len(selection.Prefix):], selection.Delimiter); selection.Delimiter != "" && index >= 0 {
-				common := key[:len(selection.Prefix)+index+len(selection.Delimiter)]
-				if common > selection.After {
-					entries = append(entries, listEntry[Value]{key: common})
-				}
-				start = computeSuccessor(encodePrefix(common))
-				return false
+			itemCount++
+			if commonPrefix == "" {
+				lastKey, lastID = key, addEntry()
+				cursor.advance()
+				continue
 			}
-			entries = append(entries, listEntry[Value]{key, value})
-			return len(entries) <= selection.Limit
-		})
+			lastKey, lastID = commonPrefix, 0
+			end.commonPrefixes = append(end.commonPrefixes, commonPrefix)
+		}
+		next := computePrefixEnd([]byte(commonPrefix))
+		if next == nil {
+			break
+		}
+		cursor.seekKey(string(next))
 	}
-	return entries
+	return end
 }
 
-func (v *view) listObjects(query *wire.ListObjectsQuery) *wire.ObjectPage {
-	selection := query.Range
+// findCommonPrefix returns the common prefix under which key is listed, or "" if there is none.
+func findCommonPrefix(key string, listRange *wire.ListRange) string {
+	offset := strings.Index(key[len(listRange.Prefix):], listRange.Delimiter)
+	if listRange.Delimiter == "" || offset < 0 {
+		return ""
+	}
+	return key[:len(listRange.Prefix)+offset+len(listRange.Delimiter)]
+}
+
+func (v *view) listObjects(query *wire.ListObjectsQuery) (*wire.ObjectPage, error) {
+	listRange := &query.Range
+	bucket, err := v.findBucket(listRange.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	cursor := v.openVersionCursor(bucket.ID, listRange.Prefix, query.AllVersions)
+	defer cursor.close()
 	afterVersion := query.AfterVersion
 	if afterVersion == model.NullVersion {
-		if object, _ := v.findVersion(wire.ObjectKey{Bucket: selection.Bucket, Key: selection.After}, afterVersion); object != nil {
-			afterVersion = object.Version
+		// If the null version is gone, its position is unknown, and the key's versions are repeated.
+		current := v.readCurrent(wire.ObjectKey{Bucket: bucket.ID, Key: listRange.After})
+		if row := v.findVersion(bucket, listRange.After, current, model.NullVersion); row != nil {
+			afterVersion = row.Version
 		}
 	}
-	summarize := func(key string, value []byte, isLatest bool) (string, *wire.ListedObject) {
-		var o model.Object
-		checkStorage(o.DecodeSummary(key, value))
-		if key == selection.After && o.Version >= afterVersion {
-			return key, nil
-		}
-		return key, &wire.ListedObject{
-			Key: key, Version: o.Version, IsNullVersion: o.IsNullVersion, IsDeleteMarker: o.IsDeleteMarker, IsLatest: isLatest,
-			ModifiedAt: o.ModifiedAt, Size: o.Size, MD5: o.MD5, PartCount: o.PartCount,
-		}
-	}
-	entries := scanListing(v, selection,
-		func(prefix string) []byte { return newObjectKey(wire.ObjectKey{Bucket: selection.Bucket, Key: prefix}) },
-		func(key, value []byte) (string, *wire.ListedObject) { return summarize(string(key[9:]), value, true) })
+	cursor.seekAfter(listRange.After, afterVersion)
+	page := new(wire.ObjectPage)
+	end := walkPage(cursor, listRange, func() uint64 {
+		object := cursor.readSummary()
+		page.Objects = append(page.Objects, object)
+		return uint64(object.Version)
+	})
+	page.CommonPrefixes, page.IsTruncated, page.NextKey = end.commonPrefixes, end.isTruncated, end.nextKey
 	if query.AllVersions {
-		entries = append(entries, scanListing(v, selection,
-			func(prefix string) []byte { return newEscapedPrefix(tableVersion, selection.Bucket, prefix) },
-			func(key, value []byte) (string, *wire.ListedObject) {
-				target := parseGroupKey(key)
-				latest, _ := v.findVersion(target, model.LatestVersion)
-				return summarize(target.Key, value, uint64(latest.Version) == ^getLastNumber(key))
-			})...)
-		slices.SortStableFunc(entries, func(a, b listEntry[wire.ListedObject]) int { return cmp.Compare(a.key, b.key) })
-		entries = slices.Compact(entries)
+		page.NextVersion = model.VersionID(end.nextID)
 	}
-	page := &wire.ObjectPage{IsTruncated: selection.Limit > 0 && len(entries) > selection.Limit}
-	for _, entry := range entries[:min(len(entries), selection.Limit)] {
-		page.NextKey, page.NextVersion = entry.key, 0
-		if entry.value == nil {
-			page.CommonPrefixes = append(page.CommonPrefixes, entry.key)
-			continue
-		}
-		page.Objects = append(page.Objects, *entry.value)
-		if query.AllVersions {
-			page.NextVersion = entry.value.Version
-		}
-	}
-	return page
+	return page, nil
 }
 
-func (v *view) listUploads(query *wire.ListUploadsQuery) *wire.UploadPage {
-	selection := query.Range
-	entries := scanListing(v, selection,
-		func(prefix string) []byte { return newEscapedPrefix(tableUpload, selection.Bucket, prefix) },
-		func(_, value []byte) (string, *model.Upload) {
-			upload := &decodeRow[uploadRow](value).Upload
-			if upload.IsInternal || upload.Completed != nil || upload.Key == selection.After && (query.AfterUpload == 0 || upload.ID <= query.AfterUpload) {
-				return upload.Key, nil
-			}
-			return upload.Key, upload
-		})
-	page := &wire.UploadPage{IsTruncated: selection.Limit > 0 && len(entries) > selection.Limit}
-	for _, entry := range entries[:min(len(entries), selection.Limit)] {
-		page.NextKey, page.NextUpload = entry.key, 0
-		if entry.value == nil {
-			page.CommonPrefixes = append(page.CommonPrefixes, entry.key)
-			continue
-		}
-		page.Uploads, page.NextUpload = append(page.Uploads, *entry.value), entry.value.ID
+func (v *view) listUploads(query *wire.ListUploadsQuery) (*wire.UploadPage, error) {
+	listRange := &query.Range
+	if _, err := v.findBucket(listRange.Bucket); err != nil {
+		return nil, err
 	}
-	return page
+	cursor := v.openTableCursor(tableUpload, listRange.Bucket, listRange.Prefix)
+	defer cursor.close()
+	if query.AfterUpload == 0 {
+		cursor.seekKey(listRange.After + "\x00")
+	} else {
+		cursor.seekAfterSuffix(listRange.After, uint64(query.AfterUpload))
+	}
+	page := new(wire.UploadPage)
+	end := walkPage(&cursor, listRange, func() uint64 {
+		row := decodeRecord[uploadRow](&v.rowReader, cursor.getValue())
+		if row == nil {
+			return 0
+		}
+		page.Uploads = append(page.Uploads, row.Upload)
+		return uint64(row.Upload.ID)
+	})
+	page.CommonPrefixes, page.IsTruncated = end.commonPrefixes, end.isTruncated
+	page.NextKey, page.NextUpload = end.nextKey, model.UploadID(end.nextID)
+	return page, nil
+}
+
+func (v *view) listParts(query *wire.ListPartsQuery) (*wire.PartPage, error) {
+	upload, err := v.findUpload(&v.rowReader, query.Upload)
+	if err != nil {
+		return nil, err
+	}
+	if upload.Upload.IsInternal {
+		return nil, errNoSuchUpload
+	}
+	page := &wire.PartPage{Upload: upload.Upload}
+	if query.Limit <= 0 {
+		return page, nil
+	}
+	id := query.Upload.ID
+	first := min(max(query.AfterNumber, 0), maxPartNumber) + 1
+	for _, value := range v.scanRange(encodePartKey(id, first), encodePartKey(id, maxPartNumber+2)) {
+		if page.IsTruncated = len(page.Parts) == query.Limit; page.IsTruncated {
+			break
+		}
+		part := decodeRecord[model.Part](&v.rowReader, value)
+		part.Blobs = nil
+		page.Parts = append(page.Parts, *part)
+	}
+	return page, nil
 }

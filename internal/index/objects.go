@@ -1,177 +1,202 @@
 package index
 
 import (
-	"photostore/internal/codec"
+	"encoding/binary"
+
 	"photostore/internal/model"
 	"photostore/internal/wire"
 )
 
-func (t *transaction) applyObjectCommand(command *wire.Command, target wire.ObjectKey, result *wire.CommandResult) *model.Error {
-	switch {
-	case command.PutObject != nil:
-		return t.putObject(command.PutObject, target, result)
-	case command.DeleteObject != nil:
-		return t.deleteObject(command.DeleteObject, result)
-	case command.UpdateObject != nil:
-		return t.updateObject(command.UpdateObject, result)
-	default:
-		return t.completeUpload(command.CompleteUpload, result)
+func (t *transaction) putObject(command *wire.PutObject) (result wire.CommandResult, err error) {
+	object := &command.Object
+	key, err := t.openKey(wire.ObjectKey{Bucket: command.Bucket, Key: object.Key}, t.batch.knownIndex)
+	if err != nil {
+		return result, err
 	}
-}
-
-func describeVersion(object *model.Object, result *wire.CommandResult) {
-	result.Version, result.IsNullVersion = object.Version, object.IsNullVersion
-	result.IsDeleteMarker, result.ModifiedAt = object.IsDeleteMarker, object.ModifiedAt
-}
-
-func (t *transaction) checkCondition(target wire.ObjectKey, version model.VersionID, condition wire.Condition) *model.Error {
-	if condition == (wire.Condition{}) {
-		return nil
+	if object.IsDeleteMarker {
+		return result, model.Errorf(model.CodeInvalidArgument, "PutObject cannot write a delete marker")
 	}
-	current, _ := t.findVersion(target, version)
-	switch {
-	case current == nil || current.IsDeleteMarker:
-		if condition.IfMatch != "" || condition.IfVersion != 0 {
-			return model.Errorf(model.CodeNoSuchKey, "The specified key does not exist.")
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	var upload *uploadRow
+	if command.Upload != 0 {
+		if upload, err = t.findActiveUpload(wire.UploadRef{Target: key.ObjectKey, ID: command.Upload}); err != nil {
+			return result, err
 		}
-	case condition.IfAbsent, condition.IfVersion != 0 && condition.IfVersion != current.Version,
-		condition.IfMatch != "" && condition.IfMatch != "*" && condition.IfMatch != current.FormatETag():
-		return model.Errorf(model.CodePreconditionFailed, "At least one of the preconditions that you specified did not hold.")
-	}
-	return nil
-}
-
-func (t *transaction) putObject(command *wire.PutObject, target wire.ObjectKey, result *wire.CommandResult) *model.Error {
-	upload := wire.UploadRef{Target: target, ID: command.Upload}
-	if upload.ID != 0 {
-		if _, err := t.getOpenUpload(upload); err != nil {
-			return err
+		if !upload.Upload.IsInternal {
+			return result, errNoSuchUpload
 		}
 	}
-	if err := t.checkCondition(target, model.LatestVersion, command.Condition); err != nil {
-		return err
+	if err := t.linkBlobs(command.Upload, object.Blobs, object.Size, command.Placement); err != nil {
+		return result, err
 	}
-	if err := t.linkBlobs(upload.ID, command.Object.Blobs, command.Placement); err != nil {
-		return err
-	}
-	if upload.ID != 0 {
+	if upload != nil {
 		t.removeUpload(upload)
 	}
-	t.addVersion(target, &command.Object, result)
+	return t.addVersion(key, object), nil
+}
+
+// checkCondition evaluates a condition against a version, which is nil if there is no object.
+func checkCondition(condition wire.Condition, row *versionRow) error {
+	switch {
+	case row == nil && (condition.IfMatch != "" || condition.IfVersion != 0):
+		return errNoSuchKey
+	case row == nil:
+		return nil
+	case condition.IfAbsent:
+		return model.Errorf(model.CodePreconditionFailed, "the key already exists")
+	case condition.IfMatch != "" && condition.IfMatch != "*" && condition.IfMatch != row.FormatETag():
+		return model.Errorf(model.CodePreconditionFailed, "the object's entity tag does not match If-Match")
+	case condition.IfVersion != 0 && condition.IfVersion != row.Version:
+		return model.Errorf(model.CodePreconditionFailed, "the object was replaced during the request")
+	}
 	return nil
 }
 
-func (t *transaction) addVersion(target wire.ObjectKey, object *model.Object, result *wire.CommandResult) {
-	versioning := t.buckets[target.Bucket].Versioning
-	object.Version, object.ModifiedAt = model.VersionID(t.allocateID()), t.batch.Time
-	object.IsNullVersion = versioning != model.VersioningEnabled
+var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
+
+// addVersion makes object, which may be a delete marker, the newest version of the key. It assigns
+// the object's version and timestamp.
+func (t *transaction) addVersion(key keyState, object *model.Object) wire.CommandResult {
+	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.batch.time
+	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
+	var replaced *versionRow
 	if object.IsNullVersion {
-		if replaced, rowKey := t.findVersion(target, model.NullVersion); replaced != nil {
-			t.doomBlobs(replaced.Blobs)
-			t.deleteRow(rowKey)
+		replaced = t.findVersion(key.bucket, key.Key, key.current, model.NullVersion)
+	}
+	if replaced != nil {
+		t.doomBlobs(replaced.Blobs...)
+		if !replaced.isCurrent {
+			t.deleteHistoryRow(key.ObjectKey, replaced)
 		}
 	}
-	if versioning != model.VersioningOff {
-		if current := decodeManifest(target.Key, t.getRow(newObjectKey(target))); current != nil {
-			t.setRow(newVersionKey(target, current.Version), current.AppendManifest(nil))
-			t.deleteRow(newObjectKey(target))
-		}
+	if key.current != nil && key.current != replaced {
+		t.setHistoryRow(key.ObjectKey, key.current)
 	}
-	rowKey := newObjectKey(target)
+	row := &versionRow{Object: *object, writtenIndex: t.batch.index}
 	if object.IsDeleteMarker {
-		rowKey = newVersionKey(target, object.Version)
+		t.setHistoryRow(key.ObjectKey, row)
+		t.replaceCurrentRow(key, nil)
+	} else {
+		t.replaceCurrentRow(key, row)
+		t.batch.writtenKeys[key.ObjectKey] = struct{}{}
+		t.GatewayTime = t.batch.time
 	}
-	t.setRow(rowKey, object.AppendManifest(nil))
-	describeVersion(object, result)
+	return describeVersion(object)
 }
 
-func (t *transaction) deleteObject(command *wire.DeleteObject, result *wire.CommandResult) *model.Error {
-	target := command.Target
-	if err := t.checkCondition(target, command.Version, command.Condition); err != nil && err.Code != model.CodeNoSuchKey {
-		return err
+func describeVersion(object *model.Object) wire.CommandResult {
+	return wire.CommandResult{
+		Version:        object.Version,
+		IsNullVersion:  object.IsNullVersion,
+		IsDeleteMarker: object.IsDeleteMarker,
+		ModifiedAt:     object.ModifiedAt,
 	}
-	if command.Version == model.LatestVersion && t.buckets[target.Bucket].Versioning != model.VersioningOff {
-		t.addVersion(target, &model.Object{IsDeleteMarker: true}, result)
-		return nil
-	}
-	removed, rowKey := t.findVersion(target, command.Version)
-	if removed == nil {
-		return nil
-	}
-	t.doomBlobs(removed.Blobs)
-	t.deleteRow(rowKey)
-	describeVersion(removed, result)
-	if latest, rowKey := t.findVersion(target, model.LatestVersion); latest != nil && !latest.IsDeleteMarker && rowKey[0] == tableVersion {
-		t.deleteRow(rowKey)
-		t.setRow(newObjectKey(target), latest.AppendManifest(nil))
-	}
-	return nil
 }
 
-func (t *transaction) updateObject(command *wire.UpdateObject, result *wire.CommandResult) *model.Error {
-	object, rowKey := t.findVersion(command.Target, command.Version)
-	if object == nil || object.IsDeleteMarker {
-		return model.Errorf(model.CodeNoSuchKey, "The specified key does not exist.")
+// replaceCurrentRow writes the key's row in tableCurrent, or removes it if row is nil.
+func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
+	t.currentRows[key.ObjectKey] = row
+	if row != nil {
+		row.isCurrent = true
+		t.setRow(tableCurrent.encodeObjectKey(key.ObjectKey), row.encode())
+	} else if key.current != nil {
+		t.deleteRow(tableCurrent.encodeObjectKey(key.ObjectKey))
+	}
+}
+
+func (t *transaction) setHistoryRow(target wire.ObjectKey, row *versionRow) {
+	t.setRow(encodeHistoryKey(target, row.Version), row.encode())
+	if row.IsNullVersion {
+		t.setRow(tableNullVersion.encodeObjectKey(target), binary.AppendUvarint(nil, uint64(row.Version)))
+	}
+}
+
+func (t *transaction) deleteHistoryRow(target wire.ObjectKey, row *versionRow) {
+	t.deleteRow(encodeHistoryKey(target, row.Version))
+	if row.IsNullVersion {
+		t.deleteRow(tableNullVersion.encodeObjectKey(target))
+	}
+}
+
+func (t *transaction) deleteObject(command *wire.DeleteObject, knownIndex model.LogIndex) (result wire.CommandResult, err error) {
+	key, err := t.openKey(command.Target, knownIndex)
+	if err != nil {
+		return result, err
+	}
+	addsMarker := command.Version == model.LatestVersion && key.bucket.Versioning != model.VersioningOff
+	isConditional := command.Condition != wire.Condition{}
+	var row *versionRow
+	if !addsMarker || isConditional {
+		row = t.findVersion(key.bucket, key.Key, key.current, command.Version)
+	}
+	if row != nil && isConditional {
+		if row.IsDeleteMarker && addsMarker {
+			return result, model.Errorf(model.CodePreconditionFailed, "the newest version is a delete marker")
+		}
+		if err := checkCondition(command.Condition, row); err != nil {
+			return result, err
+		}
+	}
+	// A delete that finds nothing is a change too: a late write must not land after it.
+	t.recordKeyChange(key.ObjectKey)
+	switch {
+	case addsMarker && (row != nil || !isConditional):
+		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil
+	case row == nil:
+		return result, nil
+	}
+	t.removeVersion(key, row)
+	result = describeVersion(&row.Object)
+	result.ModifiedAt = 0
+	return result, nil
+}
+
+// removeVersion removes one version for good. If it was the newest, the next one takes over.
+func (t *transaction) removeVersion(key keyState, row *versionRow) {
+	t.doomBlobs(row.Blobs...)
+	if !row.isCurrent {
+		t.deleteHistoryRow(key.ObjectKey, row)
+		if key.current != nil {
+			return
+		}
+	}
+	next := t.findVersion(key.bucket, key.Key, nil, model.LatestVersion)
+	if next == nil || next.IsDeleteMarker {
+		t.replaceCurrentRow(key, nil)
+		return
+	}
+	t.deleteHistoryRow(key.ObjectKey, next)
+	t.replaceCurrentRow(key, next)
+	t.batch.writtenKeys[key.ObjectKey] = struct{}{}
+}
+
+func (t *transaction) updateObject(command *wire.UpdateObject) (result wire.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	row := t.findVersion(key.bucket, key.Key, key.current, command.Version)
+	switch {
+	case command.Version == model.LatestVersion && key.current == nil:
+		return result, errNoSuchKey
+	case row == nil:
+		return result, model.Errorf(model.CodeNoSuchVersion, "the version does not exist")
+	case row.IsDeleteMarker:
+		return result, model.Errorf(model.CodeMethodNotAllowed, "the version is a delete marker")
 	}
 	if command.SetTags {
-		object.Attributes.Tags = command.Tags
+		row.Attributes.Tags = command.Tags
 	}
-	replaceValue(&object.Attributes.IsPublic, command.IsPublic)
-	t.setRow(rowKey, object.AppendManifest(nil))
-	describeVersion(object, result)
-	return nil
-}
-
-func newStagedKey(upload model.UploadID, id model.BlobID) []byte {
-	return append(newKey(tableStaged, uint64(upload)), id[:]...)
-}
-
-// linkBlobs takes over staged blobs, and enters the last blob if it has a placement.
-func (t *transaction) linkBlobs(upload model.UploadID, blobs []model.BlobRef, placement *wire.Placement) *model.Error {
-	if t.Settings.IndexFull {
-		return model.Errorf(model.CodeDiskFull, "a metadata disk is nearly full, so new objects are refused")
+	if command.IsPublic != nil {
+		row.Attributes.IsPublic = *command.IsPublic
 	}
-	staged := blobs
-	if placement != nil && len(blobs) > 0 {
-		staged = blobs[:len(blobs)-1]
+	if row.isCurrent {
+		t.replaceCurrentRow(key, row)
+	} else {
+		t.setHistoryRow(key.ObjectKey, row)
 	}
-	for _, blob := range staged {
-		if t.getRow(newStagedKey(upload, blob.ID)) == nil {
-			return model.Errorf(model.CodeInvalidRequest, "blob %v is not staged under upload %d", blob.ID, upload)
-		}
-	}
-	if len(staged) < len(blobs) {
-		if err := t.enterBlob(blobs[len(staged)], placement); err != nil {
-			return err
-		}
-	}
-	for _, blob := range staged {
-		t.deleteRow(newStagedKey(upload, blob.ID))
-	}
-	return nil
-}
-
-// enterBlob enforces invariants I1, I2 and I4.
-func (t *transaction) enterBlob(blob model.BlobRef, placement *wire.Placement) *model.Error {
-	if generation := blob.ID.Generation(); generation < t.getFloor() || generation > t.Generation {
-		return model.Errorf(model.CodeStalePlacement, "blob %v is outside generations %d to %d", blob.ID, t.getFloor(), t.Generation)
-	}
-	if err := t.placement.CheckAcks(blob.ID, placement.Acks, placement.Epoch); err != nil {
-		return classifyError(err)
-	}
-	partition := blob.ID.Partition(t.Map.PartitionCount)
-	if t.getRow(newBlobKey(partition, blob.ID)) != nil {
-		return model.Errorf(model.CodeStalePlacement, "blob %v is already in the index", blob.ID)
-	}
-	t.setRow(newBlobKey(partition, blob.ID), codec.Marshal(&blob))
-	digest := t.getDigest(partition)
-	digest.Add(blob.ID, blob.Size)
-	t.setRow(newKey(tableDigest, uint64(partition)), codec.Marshal(&digest))
-	return nil
-}
-
-func (t *transaction) doomBlobs(blobs []model.BlobRef) {
-	for _, blob := range blobs {
-		t.setRow(append(newKey(tableDoomed, uint64(t.Generation)), blob.ID[:]...), codec.Marshal(&blob))
-	}
+	t.recordKeyChange(key.ObjectKey)
+	return describeVersion(&row.Object), nil
 }

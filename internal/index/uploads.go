@@ -1,131 +1,246 @@
 package index
 
 import (
-	"slices"
+	"cmp"
+	"time"
 
-	"photostore/internal/codec"
 	"photostore/internal/model"
 	"photostore/internal/wire"
 )
 
+const (
+	maxPartNumber = 10_000
+	// maxBlobsPerUpload bounds the work of ending an upload. It leaves room for abandoned parts.
+	maxBlobsPerUpload = 2 * model.MaxBlobsPerObject
+	// completedUploadRetention is how long a repeated Complete gets the first one's answer.
+	completedUploadRetention = time.Hour
+)
+
+var errNoSuchUpload = model.Errorf(model.CodeNoSuchUpload, "the upload does not exist: it was completed, aborted or has expired")
+
+// uploadRow is a row of tableUpload or tableUnlistedUpload.
 type uploadRow struct {
 	_      struct{} `cbor:",toarray"`
+	Bucket model.BucketID
 	Upload model.Upload
-	// Generation is when the upload was last used.
-	Generation model.Generation
+	// LastActive is header.Uptime at the last command that named the upload.
+	LastActive time.Duration
+	// BlobCount counts the upload's staged blobs and those of its parts.
+	BlobCount int
 }
 
-func parseUploadKey(key []byte) wire.UploadRef {
-	return wire.UploadRef{Target: parseGroupKey(key), ID: model.UploadID(getLastNumber(key))}
+func (u *uploadRow) getRef() wire.UploadRef {
+	return wire.UploadRef{Target: wire.ObjectKey{Bucket: u.Bucket, Key: u.Upload.Key}, ID: u.Upload.ID}
 }
 
-func newNoSuchUpload() *model.Error {
-	return model.Errorf(model.CodeNoSuchUpload, "The specified upload does not exist. It may have been aborted or completed.")
-}
-
-func (v *view) getOpenUpload(ref wire.UploadRef) (*model.Upload, *model.Error) {
-	row := decodeRow[uploadRow](v.getRow(newUploadKey(ref)))
-	if row == nil || row.Upload.Completed != nil {
-		return nil, newNoSuchUpload()
+func (u *uploadRow) encodeKey() []byte {
+	destination := tableUpload
+	if u.Upload.IsInternal || u.Upload.Completed != nil {
+		destination = tableUnlistedUpload
 	}
-	return &row.Upload, nil
+	return destination.encodeSuffixedKey(u.getRef().Target, uint64(u.Upload.ID))
 }
 
-func (t *transaction) storeUpload(ref wire.UploadRef, upload *model.Upload) {
-	t.setRow(newUploadKey(ref), codec.Marshal(&uploadRow{Upload: *upload, Generation: t.Generation}))
-}
-
-func (t *transaction) createUpload(command *wire.CreateUpload, result *wire.CommandResult) *model.Error {
-	if _, err := t.getBucket(command.Bucket); err != nil {
-		return err
+func (u *uploadRow) checkCapacity() error {
+	if u.BlobCount >= maxBlobsPerUpload {
+		return model.Errorf(model.CodeEntityTooLarge, "the upload has %d blobs, which is the limit", u.BlobCount)
 	}
-	upload := &command.Upload
-	upload.ID, upload.CreatedAt = model.UploadID(t.allocateID()), t.batch.Time
-	t.storeUpload(wire.UploadRef{Target: wire.ObjectKey{Bucket: command.Bucket, Key: upload.Key}, ID: upload.ID}, upload)
-	result.Upload = upload.ID
 	return nil
 }
 
-func (t *transaction) stageBlob(command *wire.StageBlob) *model.Error {
-	upload, err := t.getOpenUpload(command.Upload)
+// readUpload returns an upload of any kind, even one of a deleted bucket, or nil.
+func (r *rowReader) readUpload(ref wire.UploadRef) *uploadRow {
+	value := r.get(tableUpload.encodeSuffixedKey(ref.Target, uint64(ref.ID)))
+	if value == nil {
+		value = r.get(tableUnlistedUpload.encodeSuffixedKey(ref.Target, uint64(ref.ID)))
+	}
+	return decodeRecord[uploadRow](r, value)
+}
+
+func (s *state) findUpload(rows *rowReader, ref wire.UploadRef) (*uploadRow, error) {
+	if _, err := s.findBucket(ref.Target.Bucket); err != nil {
+		return nil, err
+	}
+	if upload := rows.readUpload(ref); upload != nil {
+		return upload, nil
+	}
+	return nil, errNoSuchUpload
+}
+
+func (t *transaction) findActiveUpload(ref wire.UploadRef) (*uploadRow, error) {
+	upload, err := t.findUpload(&t.rowReader, ref)
+	if err == nil && upload.Upload.Completed != nil {
+		return nil, errNoSuchUpload
+	}
+	return upload, err
+}
+
+func (t *transaction) storeUpload(upload *uploadRow) {
+	upload.LastActive = t.Uptime
+	t.setRecord(upload.encodeKey(), upload)
+}
+
+func (t *transaction) createUpload(command *wire.CreateUpload) (result wire.CommandResult, err error) {
+	if _, err := t.findBucket(command.Bucket); err != nil {
+		return result, err
+	}
+	if err := validateKey(command.Upload.Key); err != nil {
+		return result, err
+	}
+	if err := t.checkIndexSpace(); err != nil {
+		return result, err
+	}
+	upload := command.Upload
+	upload.ID, upload.CreatedAt, upload.Completed = model.UploadID(t.assignID()), t.batch.time, nil
+	t.storeUpload(&uploadRow{Bucket: command.Bucket, Upload: upload})
+	return wire.CommandResult{Upload: upload.ID}, nil
+}
+
+func (t *transaction) stageBlob(command *wire.StageBlob) error {
+	upload, err := t.findActiveUpload(command.Upload)
 	if err != nil {
 		return err
 	}
 	if command.Placement != nil {
-		if err := t.linkBlobs(upload.ID, []model.BlobRef{command.Blob}, command.Placement); err != nil {
+		if err := upload.checkCapacity(); err != nil {
 			return err
 		}
-		t.setRow(newStagedKey(upload.ID, command.Blob.ID), codec.Marshal(&command.Blob))
-	}
-	t.storeUpload(command.Upload, upload)
-	return nil
-}
-
-func (t *transaction) putPart(command *wire.PutPart, result *wire.CommandResult) *model.Error {
-	upload, err := t.getOpenUpload(command.Upload)
-	if err != nil {
-		return err
-	}
-	part := &command.Part
-	if err := t.linkBlobs(upload.ID, part.Blobs, command.Placement); err != nil {
-		return err
-	}
-	key := newKey(tablePart, uint64(upload.ID), uint64(part.Number))
-	if replaced := decodeRow[model.Part](t.getRow(key)); replaced != nil {
-		t.doomBlobs(replaced.Blobs)
-	}
-	part.Revision, part.ModifiedAt, result.ModifiedAt = t.allocateID(), t.batch.Time, t.batch.Time
-	t.setRow(key, codec.Marshal(part))
-	t.storeUpload(command.Upload, upload)
-	return nil
-}
-
-func (t *transaction) completeUpload(command *wire.CompleteUpload, result *wire.CommandResult) *model.Error {
-	ref, object := command.Upload, &command.Object
-	row := decodeRow[uploadRow](t.getRow(newUploadKey(ref)))
-	switch {
-	case row == nil, row.Upload.Completed != nil && row.Upload.Completed.MD5 != object.MD5:
-		return newNoSuchUpload()
-	case row.Upload.Completed != nil:
-		describeVersion(row.Upload.Completed, result)
-		return nil
-	}
-	if err := t.checkCondition(ref.Target, model.LatestVersion, command.Condition); err != nil {
-		return err
-	}
-	object.Blobs = nil
-	for index, summary := range object.Parts {
-		part := decodeRow[model.Part](t.getRow(newKey(tablePart, uint64(ref.ID), uint64(summary.Number))))
-		if part == nil || index >= len(command.Revisions) || part.Revision != command.Revisions[index] {
-			return model.Errorf(model.CodeInvalidPart, "Part %d is missing or was replaced.", summary.Number)
+		blobs := []model.BlobRef{command.Blob}
+		if err := t.linkBlobs(command.Upload.ID, blobs, int64(command.Blob.Size), command.Placement); err != nil {
+			return err
 		}
-		object.Blobs = append(object.Blobs, part.Blobs...)
+		t.setRow(encodeStagedKey(command.Upload.ID, command.Blob.ID), appendBlobContent(nil, command.Blob))
+		upload.BlobCount++
 	}
-	if len(object.Blobs) > model.MaxBlobsPerObject {
-		return model.Errorf(model.CodeEntityTooLarge, "The object has more than %d blobs.", model.MaxBlobsPerObject)
-	}
-	for summary := range slices.Values(object.Parts) {
-		t.deleteRow(newKey(tablePart, uint64(ref.ID), uint64(summary.Number)))
-	}
-	t.removeUpload(ref)
-	t.addVersion(ref.Target, object, result)
-	object.Blobs = nil
-	row.Upload.Completed = object
-	t.storeUpload(ref, &row.Upload)
+	t.storeUpload(upload)
 	return nil
 }
 
-// removeUpload dooms the upload's parts and staged blobs.
-func (t *transaction) removeUpload(ref wire.UploadRef) {
-	t.scanRows(newKey(tablePart, uint64(ref.ID)), nil, func(key, value []byte) bool {
-		t.doomBlobs(decodeRow[model.Part](value).Blobs)
+func encodePartKey(upload model.UploadID, number int) []byte {
+	return tablePart.encodeNumbers(uint64(upload), uint64(number))
+}
+
+func (t *transaction) putPart(command *wire.PutPart) (result wire.CommandResult, err error) {
+	upload, err := t.findActiveUpload(command.Upload)
+	if err != nil {
+		return result, err
+	}
+	part := command.Part
+	if upload.Upload.IsInternal {
+		return result, errNoSuchUpload
+	}
+	if part.Number < 1 || part.Number > maxPartNumber {
+		return result, model.Errorf(model.CodeInvalidArgument, "the part number is %d, expected 1 to %d", part.Number, maxPartNumber)
+	}
+	if err := upload.checkCapacity(); err != nil {
+		return result, err
+	}
+	if err := t.linkBlobs(command.Upload.ID, part.Blobs, part.Size, command.Placement); err != nil {
+		return result, err
+	}
+	if command.Placement != nil {
+		upload.BlobCount++
+	}
+	key := encodePartKey(command.Upload.ID, part.Number)
+	if replaced := decodeRecord[model.Part](&t.rowReader, t.get(key)); replaced != nil {
+		t.doomBlobs(replaced.Blobs...)
+		upload.BlobCount -= len(replaced.Blobs)
+	}
+	part.Revision, part.ModifiedAt = t.assignID(), t.batch.time
+	t.setRecord(key, part)
+	t.storeUpload(upload)
+	return wire.CommandResult{ModifiedAt: part.ModifiedAt}, nil
+}
+
+func (t *transaction) completeUpload(command *wire.CompleteUpload) (result wire.CommandResult, err error) {
+	upload, err := t.findUpload(&t.rowReader, command.Upload)
+	if err != nil {
+		return result, err
+	}
+	object := command.Object
+	if completed := upload.Upload.Completed; completed != nil && completed.MD5 == object.MD5 {
+		return describeVersion(completed), nil
+	} else if completed != nil || upload.Upload.IsInternal {
+		return result, errNoSuchUpload
+	}
+	key, err := t.openKey(command.Upload.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	if object.Blobs, err = t.collectPartBlobs(command); err != nil {
+		return result, err
+	}
+	for _, part := range object.Parts {
+		t.deleteRow(encodePartKey(command.Upload.ID, part.Number))
+	}
+	t.removeUpload(upload)
+	object.Key, object.PartCount, object.IsDeleteMarker = key.Key, len(object.Parts), false
+	result = t.addVersion(key, &object)
+	object.Blobs = nil
+	upload.Upload.Completed, upload.BlobCount = &object, 0
+	t.storeUpload(upload)
+	return result, nil
+}
+
+// collectPartBlobs returns the blobs of the parts that a CompleteUpload names, in order.
+func (t *transaction) collectPartBlobs(command *wire.CompleteUpload) (blobs []model.BlobRef, err error) {
+	parts := command.Object.Parts
+	if len(parts) == 0 || len(parts) != len(command.Revisions) {
+		return nil, model.Errorf(model.CodeInvalidArgument, "the command has %d parts and %d revisions, expected the same positive count",
+			len(parts), len(command.Revisions))
+	}
+	for i, summary := range parts {
+		if i > 0 && summary.Number <= parts[i-1].Number {
+			return nil, model.Errorf(model.CodeInvalidArgument, "part %d follows part %d, expected ascending order", summary.Number, parts[i-1].Number)
+		}
+		part := decodeRecord[model.Part](&t.rowReader, t.get(encodePartKey(command.Upload.ID, summary.Number)))
+		if part == nil || part.Revision != command.Revisions[i] || part.Size != summary.Size {
+			return nil, model.Errorf(model.CodeInvalidPart, "part %d does not exist or was replaced", summary.Number)
+		}
+		blobs = append(blobs, part.Blobs...)
+	}
+	return blobs, validateBlobList(blobs, command.Object.Size)
+}
+
+func (t *transaction) abortUpload(ref wire.UploadRef) error {
+	upload, err := t.findActiveUpload(ref)
+	if err == nil {
+		t.removeUpload(upload)
+	}
+	return err
+}
+
+// removeUpload removes an upload with its remaining parts and staged blobs, whose blobs it dooms.
+func (t *transaction) removeUpload(upload *uploadRow) {
+	id := uint64(upload.Upload.ID)
+	for key, value := range t.scanPrefix(tablePart.encodeNumber(id)) {
+		t.doomBlobs(decodeRecord[model.Part](&t.rowReader, value).Blobs...)
 		t.deleteRow(key)
-		return true
-	})
-	t.scanRows(newKey(tableStaged, uint64(ref.ID)), nil, func(key, value []byte) bool {
-		t.doomBlobs([]model.BlobRef{*decodeRow[model.BlobRef](value)})
+	}
+	for key, value := range t.scanPrefix(tableStaged.encodeNumber(id)) {
+		t.doomBlobs(t.decodeBlob(key, value))
 		t.deleteRow(key)
+	}
+	t.deleteRow(upload.encodeKey())
+}
+
+// isUploadExpired reports whether an upload has been idle too long, has lost its bucket, or is
+// selected by a lifecycle rule.
+func (s *state) isUploadExpired(upload *uploadRow) bool {
+	bucket := s.bucketsByID[upload.Bucket]
+	// LastActive trails the real time of the last command by up to one clock step.
+	idleTime := s.Uptime - upload.LastActive - s.getClockStep()
+	switch {
+	case bucket == nil:
 		return true
-	})
-	t.deleteRow(newUploadKey(ref))
+	case upload.Upload.IsInternal:
+		return idleTime > s.Settings.GCGrace
+	case upload.Upload.Completed != nil:
+		return idleTime > completedUploadRetention
+	}
+	return idleTime > cmp.Or(s.Settings.UploadExpiry, model.DefaultUploadExpiry) ||
+		isUploadSelected(bucket.Lifecycle, &upload.Upload, s.WallTime)
 }

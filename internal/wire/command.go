@@ -67,7 +67,7 @@ type Command struct {
 	RevokeAccessKey *string         `cbor:"14,keyasint,omitempty"`
 	UpdateSettings  *UpdateSettings `cbor:"15,keyasint,omitempty"`
 	MapChange       *ring.Change    `cbor:"16,keyasint,omitempty"`
-	Housekeep       *Housekeep      `cbor:"17,keyasint,omitempty"`
+	Housekeeping    *Housekeeping   `cbor:"17,keyasint,omitempty"`
 }
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing.
@@ -223,13 +223,10 @@ type UpdateSettings struct {
 	IndexFull                *bool          `cbor:"7,keyasint,omitempty"`
 }
 
-// Housekeep advances to NextGeneration if that is the next one, and otherwise purges doomed blobs.
-type Housekeep struct {
-	NextGeneration model.Generation `cbor:"1,keyasint,omitempty"`
-}
-
 // Validate returns the reason why the cluster cannot be created, or nil.
 func (i *Initialize) Validate() error {
-	_, err := ring.NewMap(i.PartitionCount, i.ReplicaCount)
-	return err
+	if _, err := ring.NewMap(i.PartitionCount, i.ReplicaCount); err != nil {
+		return err
+	}
+	return i.Settings.Validate()
 }

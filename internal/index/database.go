@@ -1,0 +1,68 @@
+package index
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+const (
+	// DefaultCacheBytes is the block cache size if Config.CacheBytes is zero.
+	DefaultCacheBytes = 1 << 30
+	maxMemTableBytes  = 64 << 20
+	bloomBitsPerKey   = 10
+)
+
+// buildOptions returns the Pebble options of the index.
+func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
+	// Memtables are charged against the cache, so they take a fixed share of a small one.
+	memTableBytes := min(maxMemTableBytes, config.CacheBytes/8)
+	options := &pebble.Options{
+		FS:                          config.FS,
+		Cache:                       cache,
+		Logger:                      storageLogger{config.Logger},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		MemTableSize:                uint64(memTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       40,
+		LBaseMaxBytes:               8 * memTableBytes,
+		MaxOpenFiles:                16 << 10,
+		FlushDelayDeleteRange:       time.Minute,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
+	}
+	options.TargetFileSizes[0] = 4 << 20
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(block.MinLZCompression)
+	})
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	}
+	// The filters of the last level would not fit into the cache, and reading one costs far more
+	// than reading the data block that it saves.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	return options
+}
+
+// storageLogger passes Pebble's messages to slog.
+type storageLogger struct{ logger *slog.Logger }
+
+func (l storageLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("index storage", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l storageLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("index storage", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf reports a failed fsync or corruption. It must not return (invariant I9).
+func (l storageLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	panic(fmt.Sprintf("index storage failed: "+format, arguments...))
+}

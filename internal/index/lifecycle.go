@@ -1,0 +1,150 @@
+package index
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+const millisecondsPerDay = int64(24 * time.Hour / time.Millisecond)
+
+// hasAge reports whether something from time start is dayCount days old at time now. As in S3, the
+// deadline is rounded up to the next midnight UTC. A dayCount of zero selects nothing.
+func hasAge(start int64, dayCount int, now int64) bool {
+	return dayCount > 0 && now/millisecondsPerDay-start/millisecondsPerDay > int64(dayCount)
+}
+
+func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, now int64) bool {
+	return slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
+		return rule.IsEnabled && strings.HasPrefix(upload.Key, rule.Prefix) && hasAge(upload.CreatedAt, rule.AbortUploadDays, now)
+	})
+}
+
+func matchesFilter(rule *model.LifecycleRule, object *model.Object) bool {
+	for _, tag := range rule.Tags {
+		if !slices.Contains(object.Attributes.Tags, tag) {
+			return false
+		}
+	}
+	return rule.IsEnabled && strings.HasPrefix(object.Key, rule.Prefix) &&
+		(rule.SizeGreaterThan == nil || object.Size > *rule.SizeGreaterThan) &&
+		(rule.SizeLessThan == nil || object.Size < *rule.SizeLessThan)
+}
+
+// versionContext is what a rule needs to know about the other versions of a key.
+type versionContext struct {
+	// newerCount counts the newer versions, and successorTime is the timestamp of the oldest of them.
+	newerCount    int
+	successorTime int64
+	hasOlder      bool
+}
+
+func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
+	switch {
+	case !matchesFilter(rule, object):
+		return false
+	case context.newerCount > 0:
+		return context.newerCount > rule.NewerNoncurrentVersions && hasAge(context.successorTime, rule.NoncurrentDays, now)
+	case object.IsDeleteMarker:
+		return !context.hasOlder && (rule.ExpiresDeleteMarkers || hasAge(object.ModifiedAt, rule.ExpirationDays, now))
+	}
+	return hasAge(object.ModifiedAt, rule.ExpirationDays, now) || rule.ExpirationDate != 0 && now >= rule.ExpirationDate
+}
+
+func expiresVersions(rule model.LifecycleRule) bool {
+	return rule.IsEnabled && (rule.ExpirationDays > 0 || rule.ExpirationDate != 0 || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
+}
+
+// findRulePrefix returns the longest prefix of all keys that the bucket's rules can expire.
+func findRulePrefix(bucket *model.Bucket) (prefix string, hasRules bool) {
+	for _, rule := range bucket.Lifecycle {
+		if !expiresVersions(rule) {
+			continue
+		}
+		if !hasRules {
+			prefix, hasRules = rule.Prefix, true
+		}
+		for !strings.HasPrefix(rule.Prefix, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return prefix, hasRules
+}
+
+// lifecycleScan walks the versions of the buckets that have rules, a bounded number in each step.
+type lifecycleScan struct {
+	schedule      scanSchedule
+	configVersion uint64
+	// buckets remain to be scanned. The position is in the first.
+	buckets  []model.BucketID
+	position lifecyclePosition
+}
+
+// lifecyclePosition is the last version that was evaluated.
+type lifecyclePosition struct {
+	key     string
+	version model.VersionID
+	// context describes the next version of key. It was gathered from the view at knownIndex on, so
+	// an expiry that rests on it is void if the key has changed since.
+	context    versionContext
+	knownIndex model.LogIndex
+}
+
+func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*wire.Housekeeping) {
+	if !s.schedule.isRunning && s.configVersion != v.ConfigVersion {
+		s.schedule.startTime = elapsed
+	}
+	s.schedule.runStep(v, elapsed, func() bool {
+		if len(s.buckets) == 0 {
+			s.configVersion, s.buckets = v.ConfigVersion, slices.Sorted(maps.Keys(v.bucketsByID))
+		}
+		for budget := rowsPerScanStep; len(s.buckets) > 0; {
+			if bucket := v.bucketsByID[s.buckets[0]]; bucket != nil && !s.scanBucket(v, bucket, &budget, &steps) {
+				return false
+			}
+			s.buckets, s.position = s.buckets[1:], lifecyclePosition{}
+		}
+		return true
+	})
+	return steps
+}
+
+// scanBucket evaluates versions until the bucket ends, budget rows are read or steps is full.
+func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, steps *[]*wire.Housekeeping) (isFinished bool) {
+	prefix, hasRules := findRulePrefix(bucket)
+	if !hasRules {
+		return true
+	}
+	cursor := v.openVersionCursor(bucket.ID, prefix, true)
+	defer cursor.close()
+	position := &s.position
+	cursor.seekAfter(position.key, position.version)
+	for ; cursor.isValid(); *budget-- {
+		if *budget <= 0 || len(*steps) >= expiriesPerStep {
+			return false
+		}
+		row := cursor.readRow()
+		if row.Key != position.key {
+			*position = lifecyclePosition{key: row.Key, knownIndex: v.Position.Index}
+		}
+		cursor.advance()
+		context := position.context
+		context.hasOlder = cursor.isValid() && cursor.getKey() == row.Key
+		if slices.ContainsFunc(bucket.Lifecycle, func(rule model.LifecycleRule) bool {
+			return isVersionSelected(&rule, &row.Object, context, v.WallTime)
+		}) {
+			expiry := &wire.ExpireVersion{Target: wire.ObjectKey{Bucket: bucket.ID, Key: row.Key}, KnownIndex: position.knownIndex}
+			if !row.isCurrent {
+				expiry.Version = row.Version
+			}
+			*steps = append(*steps, &wire.Housekeeping{ExpireVersion: expiry})
+		}
+		position.version = row.Version
+		position.context = versionContext{newerCount: context.newerCount + 1, successorTime: row.ModifiedAt}
+	}
+	return true
+}

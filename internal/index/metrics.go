@@ -1,0 +1,48 @@
+package index
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	commands      prometheus.Counter
+	rejections    *prometheus.CounterVec
+	queries       prometheus.Counter
+	applyDuration prometheus.Histogram
+}
+
+func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
+	const prefix = "photostore_index_"
+	factory := promauto.With(registerer)
+	exportStorageGauge := func(name, help string, getValue func(*pebble.Metrics) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (value float64) {
+			// A closed index reports zero.
+			_ = index.useDatabase(func() error {
+				value = getValue(index.database.Metrics())
+				return nil
+			})
+			return value
+		})
+	}
+	exportStorageGauge("disk_bytes", "Disk space of the index.",
+		func(m *pebble.Metrics) float64 { return float64(m.DiskSpaceUsage()) })
+	exportStorageGauge("compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.",
+		func(m *pebble.Metrics) float64 { return float64(m.Compact.EstimatedDebt) })
+	exportStorageGauge("read_amplification", "Sorted runs that a lookup may have to search.",
+		func(m *pebble.Metrics) float64 { return float64(m.ReadAmp()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "generation", Help: "Current write generation."},
+		func() float64 { return float64(index.GetState().Generation) })
+	return &metrics{
+		commands: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commands_total", Help: "Commands applied."}),
+		rejections: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: prefix + "rejected_commands_total", Help: "Commands that failed, by error code."},
+			[]string{"code"}),
+		queries: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "queries_total", Help: "Queries answered."}),
+		applyDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "apply_seconds", Help: "Duration of one transaction of log entries.",
+			Buckets: prometheus.ExponentialBuckets(50e-6, 4, 9),
+		}),
+	}
+}
