@@ -140,7 +140,7 @@ func (x *Index) Install(directory string) error {
 	name := x.getNextDatabaseName()
 	err := x.config.FS.Rename(directory, x.config.FS.PathJoin(x.config.Directory, name))
 	if err == nil {
-		err = x.closeDatabase()
+		err = errors.Join(x.syncDirectory(x.config.FS.PathDir(directory)), x.closeDatabase())
 	}
 	if err == nil {
 		err = x.switchDatabase(name, true)
