@@ -10,6 +10,7 @@ package fsck
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"photostore/internal/model"
@@ -122,5 +123,6 @@ func getNodeNames(placement *ring.Map, ids []model.NodeID) []string {
 			names = append(names, node.Name)
 		}
 	}
+	slices.Sort(names)
 	return names
 }

@@ -14,9 +14,9 @@ import (
 const (
 	// callTimeout covers a node whose disk hangs. The transport detects a dead node sooner.
 	callTimeout = time.Minute
-	// A node that is not known to be down gets maxCallAttempts attempts, retryDelay apart.
-	maxCallAttempts = 3
-	retryDelay      = 300 * time.Millisecond
+	// A node that is not known to be down is called again every retryDelay within retryWindow.
+	retryWindow = time.Second
+	retryDelay  = 300 * time.Millisecond
 )
 
 // copyUnknown is the state of a copy on a node that did not answer.
@@ -47,14 +47,14 @@ func callNode[Request, Response any](ctx context.Context, c *nodeClient, node *r
 	if hasFailed && failure.node.Incarnation >= node.Incarnation {
 		return nil
 	}
-	for attempt := 1; ; attempt++ {
+	for startTime := time.Now(); ; {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := method.Call(callContext, c.transport, node.Address, request)
 		cancel()
 		if code := model.CodeOf(err); err == nil || code == model.CodeBlobMissing || code == model.CodeBlobCorrupt {
 			return response
 		}
-		if attempt == maxCallAttempts || node.Health.IsDown || waitFor(ctx, retryDelay) != nil {
+		if time.Since(startTime) > retryWindow || node.Health.IsDown || waitFor(ctx, retryDelay) != nil {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.failures[node.ID] = nodeFailure{node: node, err: err}

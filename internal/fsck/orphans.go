@@ -168,7 +168,6 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 		blob := suspects[id]
 		a.report.Orphans += int64(len(blob.nodes))
 		if a.reserveFinding(KindOrphan) {
-			slices.Sort(blob.nodes)
 			bucket, key := a.nodes.readName(ctx, placement, blob)
 			a.report.Findings = append(a.report.Findings, Finding{Kind: KindOrphan, Bucket: bucket, Key: key, Blob: id.String(), Nodes: getNodeNames(placement, blob.nodes)})
 		}
