@@ -54,8 +54,8 @@ type benchLoadFlags struct {
 	StepDuration time.Duration `default:"3s" help:"Measured duration of a search step."`
 	Warmup       time.Duration `default:"1s" help:"Unmeasured load before each run."`
 	StartAt      int64         `placeholder:"UNIX_SECONDS" help:"Start of the measured part, for generators whose results will be merged."`
-	ReadLimit    time.Duration `default:"50ms" help:"Limit on the p99 of get, range and head."`
-	WriteLimit   time.Duration `default:"250ms" help:"Limit on the p99 of put, delete and list."`
+	ReadLimit    time.Duration `default:"${default_read_limit}" help:"Limit on the p99 of get, range and head."`
+	WriteLimit   time.Duration `default:"${default_write_limit}" help:"Limit on the p99 of put, delete and list."`
 	ReadBack     bool          `help:"Afterwards, verify every preloaded object and every acknowledged put and delete."`
 	ServerPIDs   []int         `name:"server-pids" placeholder:"PID" help:"Local processes whose CPU time per request to report."`
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/alecthomas/kong"
@@ -55,17 +54,15 @@ func (c *devCommand) printNodes(cluster *devcluster.Cluster, verb string, names 
 type devUpCommand struct {
 	Detach bool `help:"Return once the cluster serves, and leave it running."`
 
-	MetaNodes   int           `group:"New cluster" default:"3" help:"Number of metadata nodes."`
-	DataNodes   int           `group:"New cluster" default:"6" help:"Number of data nodes."`
-	Gateways    int           `group:"New cluster" default:"2" help:"Number of gateways."`
-	Replicas    int           `group:"New cluster" default:"3" help:"Copies of each object."`
-	Partitions  int           `group:"New cluster" placeholder:"N" help:"Partitions of the ring, a power of two. The default suits --data-nodes."`
-	Racks       int           `group:"New cluster" placeholder:"N" help:"Spread the data nodes over N racks."`
-	BasePort    int           `group:"New cluster" default:"9000" help:"Port of the first gateway. Each node takes two of the next free ports."`
-	RepairDelay time.Duration `group:"New cluster" default:"10m" help:"How long a data node stays down before its data is copied elsewhere."`
-	GCGrace     time.Duration `group:"New cluster" default:"15m" name:"gc-grace" help:"How long deleted and abandoned bytes are kept."`
-	HTTPS       bool          `group:"New cluster" name:"https" help:"Also serve HTTPS, with a self-signed certificate."`
-	NodeFlag    []string      `group:"New cluster" sep:"none" placeholder:"TARGET:FLAG" help:"Pass a flag to every node of a role or to one node, as in data:--log-level=debug. Repeatable."`
+	MetaNodes     int      `group:"New cluster" default:"3" help:"Number of metadata nodes."`
+	DataNodes     int      `group:"New cluster" default:"6" help:"Number of data nodes."`
+	Gateways      int      `group:"New cluster" default:"2" help:"Number of gateways."`
+	Partitions    int      `group:"New cluster" placeholder:"N" help:"Partitions of the ring, a power of two. The default suits --data-nodes."`
+	Racks         int      `group:"New cluster" placeholder:"N" help:"Spread the data nodes over N racks."`
+	BasePort      int      `group:"New cluster" default:"9000" help:"Port of the first gateway. Each node takes two of the next free ports."`
+	HTTPS         bool     `group:"New cluster" name:"https" help:"Also serve HTTPS, with a self-signed certificate."`
+	NodeFlag      []string `group:"New cluster" sep:"none" placeholder:"TARGET:FLAG" help:"Pass a flag to every node of a role or to one node, as in data:--log-level=debug. Repeatable."`
+	settingsFlags `group:"New cluster"`
 }
 
 func (c *devUpCommand) Run(ctx context.Context, parsed *kong.Context, parent *devCommand, cluster *devcluster.Cluster) error {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
+	"math"
 	"os"
 
 	"github.com/dustin/go-humanize"
@@ -45,19 +47,21 @@ type adminFlags struct {
 	outputFlags
 }
 
+// byteSize is a flag value such as 512MiB or 2GB.
+type byteSize int64
+
+func (s *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
+
 // printJSON writes value to standard output as indented JSON.
 func printJSON(value any) error {
 	encoder := json.NewEncoder(os.Stdout)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
-}
-
-// byteSize is a flag value such as 512MiB.
-type byteSize int64
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *byteSize) UnmarshalText(text []byte) error {
-	size, err := humanize.ParseBytes(string(text))
-	*s = byteSize(size)
-	return err
 }

@@ -13,7 +13,7 @@ import (
 	"photostore/internal/wire"
 )
 
-// settingsFlags are the durations that a new cluster starts with.
+// settingsFlags are what a new cluster starts with.
 type settingsFlags struct {
 	Replicas    int           `default:"3" help:"Copies of each object. It cannot be changed later."`
 	RepairDelay time.Duration `default:"10m" help:"How long a data node stays down before its data is copied elsewhere."`

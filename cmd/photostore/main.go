@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
 
 	"photostore/internal/bench"
 	"photostore/internal/datanode"
@@ -21,9 +22,9 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Dev     devCommand     `cmd:"" help:"Run a local cluster of separate processes."`
-	Secret  secretCommand  `cmd:"" help:"Create a cluster secret."`
+	Secret  secretCommand  `cmd:"" help:"Generate a cluster secret."`
 	Meta    metaCommand    `cmd:"" help:"Run a metadata node."`
-	Init    initCommand    `cmd:"" help:"Create a cluster on running, empty metadata nodes."`
+	Init    initCommand    `cmd:"" help:"Create a cluster on running, empty metadata nodes, and print its first access key."`
 	Data    dataCommand    `cmd:"" help:"Run a data node."`
 	Gateway gatewayCommand `cmd:"" help:"Run an S3 gateway."`
 
@@ -51,13 +52,14 @@ func main() {
 		kong.Description("An S3-compatible distributed object store."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{
-			"version":       formatVersion(),
-			"default_mix":   bench.DefaultMix,
-			"default_keys":  bench.DefaultKeys,
-			"default_sizes": bench.DefaultSizes,
-
+			"version":                 formatVersion(),
+			"default_mix":             bench.DefaultMix,
+			"default_keys":            bench.DefaultKeys,
+			"default_sizes":           bench.DefaultSizes,
+			"default_read_limit":      bench.DefaultReadLimit.String(),
+			"default_write_limit":     bench.DefaultWriteLimit.String(),
 			"default_scrub_interval":  datanode.DefaultScrubInterval.String(),
-			"default_transfer_memory": strconv.Itoa(gateway.DefaultMemoryBytes),
+			"default_transfer_memory": humanize.IBytes(gateway.DefaultMemoryBytes),
 			"default_max_requests":    strconv.Itoa(gateway.DefaultMaxRequests),
 			"default_max_connections": strconv.Itoa(gateway.DefaultMaxConnections),
 		},

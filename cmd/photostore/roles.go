@@ -125,7 +125,7 @@ type gatewayCommand struct {
 	TLSCertificate string        `name:"tls-certificate" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain. It is reloaded when it changes."`
 	TLSKey         string        `name:"tls-key" type:"existingfile" placeholder:"FILE" help:"PEM private key."`
 	Domain         string        `help:"Also accept virtual-host URLs of the form BUCKET.DOMAIN."`
-	CacheSize      byteSize      `default:"1GiB" help:"Size of the blob cache. 0 turns it off."`
+	CacheSize      byteSize      `default:"512MiB" help:"Size of the blob cache. 0 turns it off."`
 	TransferMemory byteSize      `default:"${default_transfer_memory}" help:"Memory for blobs in transfer."`
 	MaxRequests    int           `default:"${default_max_requests}" help:"Most reads, and separately most writes, in progress."`
 	MaxConnections int           `default:"${default_max_connections}" help:"Most client connections."`

@@ -26,7 +26,7 @@ type Generator struct {
 	workload *parsedWorkload
 	client   *client
 	catalog  *catalog
-	// successCount counts the timed requests that have succeeded.
+
 	successCount atomic.Int64
 }
 
@@ -46,6 +46,9 @@ func NewGenerator(target Target, workload Workload) (*Generator, error) {
 	}
 	return &Generator{workload: parsed, client: s3Client, catalog: newCatalog(parsed)}, nil
 }
+
+// GetSuccessCount returns the number of timed requests that have succeeded, in all runs so far.
+func (g *Generator) GetSuccessCount() int64 { return g.successCount.Load() }
 
 // Close closes the idle connections.
 func (g *Generator) Close() {
@@ -173,6 +176,3 @@ func sleepUntil(ctx context.Context, deadline time.Time) {
 		}
 	}
 }
-
-// GetSuccessCount returns how many requests of all runs have succeeded so far.
-func (g *Generator) GetSuccessCount() int64 { return g.successCount.Load() }

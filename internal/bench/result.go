@@ -16,6 +16,12 @@ const (
 	maxErrorSamples = 5
 )
 
+// The customer's latency objectives.
+const (
+	DefaultReadLimit  = 50 * time.Millisecond
+	DefaultWriteLimit = 250 * time.Millisecond
+)
+
 // Limits are the latencies that 99% of each operation must meet.
 type Limits struct {
 	// Read applies to get, range and head; Write to put, delete and list.

@@ -59,12 +59,11 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 	samples := newRecorder(g.workload.Workload, load)
 	sendOne := func(intendedStart time.Time) {
 		operation, byteCount, err := g.performOperation()
-		if err == nil {
-			g.successCount.Add(1)
-		}
 		if errors.Is(err, errNothingToDelete) {
 			stop()
 			return
+		} else if err == nil {
+			g.successCount.Add(1)
 		}
 		samples.recordRequest(operation, intendedStart, byteCount, err)
 	}

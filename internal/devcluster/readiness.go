@@ -29,10 +29,7 @@ func (l *Layout) buildInitializeCommand() *wire.Initialize {
 	return &wire.Initialize{
 		PartitionCount: l.Options.getPartitionCount(),
 		ReplicaCount:   l.Options.ReplicaCount,
-		Settings: model.Settings{
-			RepairDelay: l.Options.RepairDelay, GCGrace: l.Options.GCGrace,
-			UploadExpiry: model.DefaultUploadExpiry, CollectionEnabled: true,
-		},
+		Settings: model.NewSettings(l.Options.RepairDelay, l.Options.GCGrace),
 		AccessKey: model.AccessKey{
 			ID: l.AccessKeyID, Secret: l.SecretAccessKey, Name: "dev",
 			Rights: map[string]model.Right{model.AllBuckets: model.RightOwner},

@@ -51,7 +51,7 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	c.t.Cleanup(generator.Close)
 	require.NoError(c.t, generator.Preload(c.t.Context(), 0, 1))
 
-	run := bench.Load{Concurrency: options.Concurrency, Duration: time.Hour, Limits: bench.Limits{Read: 50 * time.Millisecond, Write: 250 * time.Millisecond}}
+	run := bench.Load{Concurrency: options.Concurrency, Duration: time.Hour, Limits: bench.Limits{Read: bench.DefaultReadLimit, Write: bench.DefaultWriteLimit}}
 	if options.Concurrency == 0 {
 		run.Rate = cmp.Or(options.Rate, 300)
 	}
@@ -59,12 +59,11 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	var result *bench.Result
 	var running sync.WaitGroup
 	running.Go(func() { result, err = generator.Run(ctx, run) })
-	load := &Load{t: c.t, generator: generator, stop: func() (*bench.Result, error) {
+	return &Load{t: c.t, generator: generator, stop: func() (*bench.Result, error) {
 		cancel()
 		running.Wait()
 		return result, err
 	}}
-	return load
 }
 
 // WaitForRequests returns once count more requests have succeeded.
