@@ -10,29 +10,16 @@ import (
 	"photostore/internal/wire"
 )
 
-const millisecondsPerDay = int64(24 * time.Hour / time.Millisecond)
-
-// hasAge reports whether something from time start is dayCount days old at time now. As in S3, the
-// deadline is rounded up to the next midnight UTC. A dayCount of zero selects nothing.
+// hasAge reports whether something from time start is dayCount days old at time now.
+// A dayCount of zero selects nothing.
 func hasAge(start int64, dayCount int, now int64) bool {
-	return dayCount > 0 && now/millisecondsPerDay-start/millisecondsPerDay > int64(dayCount)
+	return dayCount > 0 && now >= model.ComputeExpiryTime(start, dayCount)
 }
 
 func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, now int64) bool {
 	return slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
 		return rule.IsEnabled && strings.HasPrefix(upload.Key, rule.Prefix) && hasAge(upload.CreatedAt, rule.AbortUploadDays, now)
 	})
-}
-
-func matchesFilter(rule *model.LifecycleRule, object *model.Object) bool {
-	for _, tag := range rule.Tags {
-		if !slices.Contains(object.Attributes.Tags, tag) {
-			return false
-		}
-	}
-	return rule.IsEnabled && strings.HasPrefix(object.Key, rule.Prefix) &&
-		(rule.SizeGreaterThan == nil || object.Size > *rule.SizeGreaterThan) &&
-		(rule.SizeLessThan == nil || object.Size < *rule.SizeLessThan)
 }
 
 // versionContext is what a rule needs to know about the other versions of a key.
@@ -45,7 +32,7 @@ type versionContext struct {
 
 func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
 	switch {
-	case !matchesFilter(rule, object):
+	case !rule.MatchesObject(object):
 		return false
 	case context.newerCount > 0:
 		return context.newerCount > rule.NewerNoncurrentVersions && hasAge(context.successorTime, rule.NoncurrentDays, now)

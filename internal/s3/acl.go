@@ -79,10 +79,10 @@ func (r *request) writeACL(isPublic bool) error {
 	const grantee = `<Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
 	document := xmldoc.NewBuilder("AccessControlPolicy", 512)
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><AccessControlList>")
-	document.AddMarkup(grantee + `"CanonicalUser">` + ownerMarkup + "</Grantee><Permission>FULL_CONTROL</Permission></Grant>")
 	if isPublic {
 		document.AddMarkup(grantee + `"Group"><URI>` + allUsersURI + "</URI></Grantee><Permission>READ</Permission></Grant>")
 	}
+	document.AddMarkup(grantee + `"CanonicalUser">` + ownerMarkup + "</Grantee><Permission>FULL_CONTROL</Permission></Grant>")
 	document.Close("AccessControlList")
 	return r.writeDocument(document)
 }

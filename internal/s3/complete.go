@@ -172,12 +172,12 @@ func (h *Handler) completeUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	object.Version, object.IsNullVersion = result.Version, result.IsNullVersion
+	object.Version, object.IsNullVersion, object.ModifiedAt = result.Version, result.IsNullVersion, result.ModifiedAt
 	return r.writeCompletion(object)
 }
 
 func (r *request) writeCompletion(object *model.Object) error {
-	r.setNewVersionHeader(object.Version, object.IsNullVersion)
+	r.describeNewVersion(object)
 	document := xmldoc.NewBuilder("CompleteMultipartUploadResult", 0)
 	r.addObjectLocation(document, formatETag(object.MD5, object.PartCount))
 	addChecksum(document, object.Checksum, object.PartCount)

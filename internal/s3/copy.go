@@ -138,7 +138,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeader(object.Version, object.IsNullVersion)
+	r.describeNewVersion(object)
 	document := buildCopyResult("CopyObjectResult", object.MD5, object.ModifiedAt, object.Checksum)
 	addChecksumType(document, object.Checksum)
 	return r.writeDocument(document)

@@ -150,6 +150,9 @@ func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair)
 	if tagCount := len(object.Attributes.Tags); tagCount > 0 && r.hasRight(r.bucketName, model.RightRead) {
 		r.setCountHeader("x-amz-tagging-count", int64(tagCount))
 	}
+	if r.version == model.LatestVersion {
+		r.setExpirationHeader(object)
+	}
 	partCount := object.PartCount
 	if selected.isPart && partCount > 0 {
 		r.setCountHeader("x-amz-mp-parts-count", int64(partCount))
@@ -191,7 +194,7 @@ func (h *Handler) getObjectAttributes(r *request) error {
 		case "Checksum":
 			if object.Checksum.Value != nil {
 				document.Open(name)
-				addChecksum(document, object.Checksum, 0)
+				addChecksum(document, object.Checksum, object.PartCount)
 				addChecksumType(document, object.Checksum)
 				document.Close(name)
 			}

@@ -6,6 +6,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -142,7 +143,8 @@ func (h *Handler) resolveRequest(r *request) error {
 	}
 	r.accessKey, r.bucket, r.object = resolution.AccessKey, resolution.Bucket, resolution.Object
 	if r.bucket != nil {
-		h.settings.getSettings(r.bucket).cors.SetHeaders(r.writer.Header(), r.getHeader("Origin"), r.Method, "")
+		method := cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method)
+		h.settings.getSettings(r.bucket).cors.SetHeaders(r.writer.Header(), r.getHeader("Origin"), method, "")
 	}
 	if r.signature != nil && r.accessKey == nil {
 		return newUnknownAccessKeyError(accessKeyID)

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/model"
 	"photostore/internal/objects"
+	"photostore/internal/s3/lifecycle"
 	"photostore/internal/s3/postform"
 	"photostore/internal/s3/xmldoc"
 	"photostore/internal/sigv4"
@@ -42,14 +43,21 @@ func (h *Handler) storeObject(r *request, put objects.PutRequest) (*model.Object
 	}
 	r.setHeader("ETag", formatETag(object.MD5, 0))
 	r.setChecksumHeaders(object.Checksum, 0)
-	r.setNewVersionHeader(object.Version, object.IsNullVersion)
+	r.describeNewVersion(object)
 	return object, nil
 }
 
-// setNewVersionHeader omits the null version, as S3 does after a write.
-func (r *response) setNewVersionHeader(version model.VersionID, isNull bool) {
-	if !isNull {
-		r.setHeader(versionHeader, formatID(version))
+// describeNewVersion omits the ID of the null version, as S3 does after a write.
+func (r *request) describeNewVersion(object *model.Object) {
+	if !object.IsNullVersion {
+		r.setHeader(versionHeader, formatID(object.Version))
+	}
+	r.setExpirationHeader(object)
+}
+
+func (r *request) setExpirationHeader(object *model.Object) {
+	if expiration := lifecycle.FormatExpiration(r.bucket.Lifecycle, object); expiration != "" {
+		r.setHeader("x-amz-expiration", expiration)
 	}
 }
 

@@ -105,7 +105,7 @@ func (c client) TestPublicReadByACL(_ *testing.T) {
 	anonymous.send("GET", "key?v=2", "").expectBody("hello")
 	anonymous.send("GET", "key?response-content-disposition=attachment", "").expectError(400, "InvalidRequest")
 	anonymous.send("GET", "missing", "").expectError(403, "AccessDenied")
-	publicACL := c.send("GET", "key?acl", "").expectTexts("AccessControlList/Grant/Permission", "FULL_CONTROL", "READ").body
+	publicACL := c.send("GET", "key?acl", "").expectTexts("AccessControlList/Grant/Permission", "READ", "FULL_CONTROL").body
 
 	c.send("PUT", "key?acl", "", "X-Amz-Acl: private").expectStatus(200)
 	anonymous.send("GET", "key", "").expectError(403, "AccessDenied")

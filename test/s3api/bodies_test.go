@@ -124,7 +124,7 @@ func (c client) TestStoredHeaders(t *testing.T) {
 
 // connection gives a test control over the bytes of one HTTP connection.
 type connection struct {
-	t      *testing.T
+	t      testing.TB
 	socket net.Conn
 	reader *bufio.Reader
 }

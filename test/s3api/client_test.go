@@ -33,7 +33,7 @@ const (
 // client sends requests for one bucket to one gateway. Its with* methods return changed copies.
 type client struct {
 	*environment
-	t      *testing.T
+	t      testing.TB
 	bucket string
 	// endpoint and otherEndpoint are two gateways of the cluster.
 	endpoint, otherEndpoint string
@@ -104,7 +104,7 @@ func newSigner() *v4.Signer {
 	return v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 }
 
-func newUnsignedRequest(t *testing.T, method, address, body string, headers ...string) *http.Request {
+func newUnsignedRequest(t testing.TB, method, address, body string, headers ...string) *http.Request {
 	request, err := http.NewRequestWithContext(t.Context(), method, address, strings.NewReader(body))
 	require.NoError(t, err)
 	for _, header := range headers {
@@ -145,13 +145,13 @@ func (c client) enableVersioning() {
 
 // reply is a complete response.
 type reply struct {
-	t      *testing.T
+	t      testing.TB
 	status int
 	header http.Header
 	body   string
 }
 
-func readReply(t *testing.T, response *http.Response) reply {
+func readReply(t testing.TB, response *http.Response) reply {
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return reply{t: t, status: response.StatusCode, header: response.Header, body: string(body)}

@@ -132,7 +132,7 @@ func (c client) TestVersionsAndDeleteMarkers(t *testing.T) {
 	c.send("GET", "key", "").expectBody("first")
 }
 
-func (c client) TestTagsAndLifecycleAreStored(_ *testing.T) {
+func (c client) TestTagsAndLifecycleAreStored(t *testing.T) {
 	c.send("PUT", "key", "hello", "X-Amz-Tagging: b=2&a=x%20y").expectStatus(200)
 	c.send("GET", "key?tagging", "").expectTexts("TagSet/Tag/Value", "x y", "2")
 	c.send("DELETE", "key?tagging", "").expectStatus(204)
@@ -140,6 +140,7 @@ func (c client) TestTagsAndLifecycleAreStored(_ *testing.T) {
 
 	c.send("PUT", "?lifecycle", "<LifecycleConfiguration><Rule><ID>r</ID><Status>Enabled</Status><Filter/><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>").expectStatus(200)
 	c.withOtherGateway().send("GET", "?lifecycle", "").expectTexts("Rule/Expiration/Days", "30")
+	require.Contains(t, c.send("HEAD", "key", "").header.Get("x-amz-expiration"), `rule-id="r"`)
 	c.send("DELETE", "?lifecycle", "").expectStatus(204)
 	c.send("GET", "?lifecycle", "").expectError(404, "NoSuchLifecycleConfiguration")
 }

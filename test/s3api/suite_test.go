@@ -29,7 +29,7 @@ type environment struct {
 	certificatePath string
 }
 
-func startEnvironment(t *testing.T, gcGrace time.Duration) *environment {
+func startEnvironment(t testing.TB, gcGrace time.Duration) *environment {
 	cluster := harness.StartCluster(t, harness.Options{
 		DataNodeCount: 3, HTTPS: true, GCGrace: gcGrace,
 		Arguments: map[string][]string{string(harness.RoleGateway): {"--domain", virtualHostDomain}},
@@ -47,7 +47,7 @@ func startEnvironment(t *testing.T, gcGrace time.Duration) *environment {
 }
 
 // newClient returns a client with a new bucket and a key that owns every bucket.
-func (e *environment) newClient(t *testing.T, scheme string) client {
+func (e *environment) newClient(t testing.TB, scheme string) client {
 	layout := e.cluster.GetLayout()
 	gateways := layout.ListNodes(harness.RoleGateway)
 	c := client{

@@ -59,3 +59,13 @@ func FuzzStoredDocumentHasSameRules(f *testing.F) {
 		}
 	})
 }
+
+func TestEarliestMatchingRuleSetsExpiration(t *testing.T) {
+	rules := []model.LifecycleRule{
+		{ID: "disabled", ExpirationDays: 1},
+		{ID: "late", IsEnabled: true, Prefix: "tmp/", ExpirationDays: 9},
+		{ID: `"early"`, IsEnabled: true, Prefix: "tmp/", ExpirationDays: 2},
+	}
+	require.Equal(t, `expiry-date="Sun, 04 Jan 1970 00:00:00 GMT", rule-id="%22early%22"`, FormatExpiration(rules, &model.Object{Key: "tmp/a", ModifiedAt: 1}))
+	require.Empty(t, FormatExpiration(rules, &model.Object{Key: "photos/a"}))
+}
