@@ -1,0 +1,110 @@
+package gateway_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/model"
+	"photostore/test/harness"
+)
+
+// sendWithoutReading sends a request with a body on a new connection, and leaves the response unread.
+func sendWithoutReading(t *testing.T, request *http.Request, body string) net.Conn {
+	connection, err := net.Dial("tcp", request.URL.Host)
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	if body != "" {
+		request.Body, request.ContentLength = io.NopCloser(strings.NewReader(body)), int64(len(body))
+	}
+	require.NoError(t, request.Write(connection))
+	return connection
+}
+
+func waitForMetric(t *testing.T, cluster *harness.Cluster, metricName string, minimum float64) {
+	harness.WaitUntil(t, func() error {
+		if value := cluster.ReadMetric("gateway-1", metricName); value < minimum {
+			return fmt.Errorf("%s is %g, expected at least %g", metricName, value, minimum)
+		}
+		return nil
+	})
+}
+
+// Invariant I6. With an open connection, the client stands for a proxy whose own client has left.
+func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{})
+	otherBucket := cluster.OpenBucket(bucket.Name, "gateway-2")
+	for _, closesConnections := range []bool{true, false} {
+		const requestCounter = "photostore_gateway_requests_total"
+		bucket.PutRandomObject("deleted", 100)
+		requestCount := cluster.ReadMetric("gateway-1", requestCounter)
+		cluster.Pause("gateway-1")
+		abandoned := []net.Conn{
+			sendWithoutReading(t, presignRequest(t, bucket, http.MethodPut, "deleted"), "resurrected"),
+			sendWithoutReading(t, presignRequest(t, bucket, http.MethodDelete, "uploaded"), ""),
+		}
+		if closesConnections {
+			for _, connection := range abandoned {
+				require.NoError(t, connection.Close())
+			}
+		} else {
+			time.Sleep(3 * time.Second)
+		}
+		require.NoError(t, otherBucket.DeleteObject(t.Context(), "deleted"))
+		uploaded := otherBucket.PutRandomObject("uploaded", 100)
+		cluster.Resume("gateway-1")
+
+		waitForMetric(t, cluster, requestCounter, requestCount+float64(len(abandoned)))
+		if !closesConnections {
+			for _, connection := range abandoned {
+				statusLine, err := bufio.NewReader(connection).ReadString('\n')
+				require.NoError(t, err)
+				assert.Contains(t, statusLine, "503")
+			}
+		}
+		harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "barrier", nil) })
+		_, err := otherBucket.GetObject(t.Context(), "deleted")
+		assert.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
+		otherBucket.RequireObject("uploaded", uploaded)
+	}
+}
+
+func TestStalledDownloadsCannotExhaustTheTransferMemory(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{}, "--transfer-memory=64MiB")
+	bucket.PutRandomObject("video", 2*model.MaxBlobSize)
+	photo := bucket.PutRandomObject("photo", 2<<20)
+	for range 8 {
+		sendWithoutReading(t, presignRequest(t, bucket, http.MethodGet, "video"), "")
+	}
+	waitForMetric(t, cluster, "photostore_gateway_evicted_connections_total", 1)
+	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "copy", photo) })
+	bucket.RequireObject("copy", photo)
+}
+
+func TestTerminationFinishesAnUploadInProgress(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{})
+	upload := presignRequest(t, bucket, http.MethodPut, "photo")
+	reader, writer := io.Pipe()
+	upload.Body, upload.ContentLength = reader, -1
+	upload.Header.Set("Expect", "100-continue")
+	pid := cluster.GetNode("gateway-1").PID
+	go func() {
+		_, _ = io.WriteString(writer, "before ")
+		assert.NoError(t, syscall.Kill(pid, syscall.SIGTERM))
+		time.Sleep(3 * time.Second)
+		_, _ = io.WriteString(writer, "after")
+		writer.Close()
+	}()
+	sendRequest(t, upload)
+	cluster.WaitForExit("gateway-1")
+	cluster.OpenBucket(bucket.Name, "gateway-2").RequireObject("photo", []byte("before after"))
+}
