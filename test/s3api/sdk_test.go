@@ -23,7 +23,7 @@ const photoWidth, photoHeight = 640, 480
 
 // generatePhotos returns JPEG files by name. The larger exceeds the multipart threshold of the AWS
 // clients and of minio-go: like a motion photo, it has 17 MiB of other data after the image.
-func generatePhotos(t *testing.T) map[string]string {
+func generatePhotos(t testing.TB) map[string]string {
 	picture, random := image.NewRGBA(image.Rect(0, 0, photoWidth, photoHeight)), rand.New(rand.NewPCG(1, 2))
 	for index := range photoWidth * photoHeight {
 		x, y := index%photoWidth, index/photoWidth
@@ -36,7 +36,7 @@ func generatePhotos(t *testing.T) map[string]string {
 
 const smallPhoto, largePhoto = "kesä 2026+1.jpg", "motion.jpg"
 
-func requireContent(t *testing.T, expected string, body io.ReadCloser) {
+func requireContent(t testing.TB, expected string, body io.ReadCloser) {
 	t.Helper()
 	defer body.Close()
 	actual, err := io.ReadAll(body)
