@@ -1,0 +1,16 @@
+# One image for every role: docker run IMAGE meta|data|gateway FLAGS. See docs/deploy.md.
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY cmd cmd
+COPY internal internal
+RUN CGO_ENABLED=0 go build -trimpath -o /output/photostore ./cmd/photostore && mkdir /output/data
+
+FROM scratch
+COPY --from=build /output/photostore /photostore
+COPY --from=build --chown=65532:65532 /output/data /data
+USER 65532:65532
+VOLUME /data
+EXPOSE 9000
+ENTRYPOINT ["/photostore"]
