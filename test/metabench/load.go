@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/metaclient"
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+// operation sends one group of requests and checks the answers.
+type operation func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error
+
+// stream sends one kind of operation.
+type stream struct {
+	name string
+	// rate is in requests a second. A negative rate is a closed loop.
+	rate      int
+	groupSize int
+	operation operation
+
+	mutex     sync.Mutex
+	latencies []time.Duration
+	errors    []error
+}
+
+// run sends groups until ctx ends. An open loop times each group from its intended start.
+func (s *stream) run(ctx context.Context, clients []*metaclient.Client, workerCount int) {
+	var workers sync.WaitGroup
+	var groupCount atomic.Int64
+	start := time.Now()
+	for worker := range workerCount {
+		workers.Go(func() {
+			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+			for ctx.Err() == nil {
+				intended := time.Now()
+				if s.rate > 0 {
+					offset := float64(groupCount.Add(1)) * float64(s.groupSize) / float64(s.rate)
+					intended = start.Add(time.Duration(offset * float64(time.Second)))
+					time.Sleep(time.Until(intended))
+				}
+				err := s.operation(context.WithoutCancel(ctx), clients[worker%len(clients)], random)
+				s.recordGroup(time.Since(intended), err)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (s *stream) recordGroup(latency time.Duration, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		s.errors = append(s.errors, err)
+	} else {
+		s.latencies = append(s.latencies, latency)
+	}
+}
+
+// printSummary prints and forgets the groups that have ended since the last call.
+func (s *stream) printSummary(label string, duration time.Duration) {
+	s.mutex.Lock()
+	latencies, errors := s.latencies, s.errors
+	s.latencies, s.errors = nil, nil
+	s.mutex.Unlock()
+	slices.Sort(latencies)
+	fmt.Printf("%-10s %-8s %8.0f/s", label, s.name, float64(len(latencies)*s.groupSize)/duration.Seconds())
+	if count := len(latencies); count > 0 {
+		fmt.Printf("  p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms",
+			latencies[count/2].Seconds()*1000, latencies[count*99/100].Seconds()*1000, latencies[count-1].Seconds()*1000)
+	}
+	if len(errors) > 0 {
+		fmt.Printf("  %d groups failed, the first with: %v", len(errors), errors[0])
+	}
+	fmt.Println()
+}
+
+// buildCommits returns an operation of 80% new keys, 10% overwrites and 10% deletes.
+func (d dataset) buildCommits(groupSize int, placement *wire.Placement) operation {
+	return func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
+		commands := make([]wire.Command, groupSize)
+		generation := client.GetState().Generation
+		for i := range commands {
+			position := random.IntN(d.objectCount)
+			var key string
+			switch random.IntN(10) {
+			case 0:
+				target := wire.ObjectKey{Bucket: d.bucket, Key: d.getKey(position - position%deletableStride)}
+				commands[i].DeleteObject = &wire.DeleteObject{Target: target}
+				continue
+			case 1:
+				key = d.getKey(position)
+			default:
+				key = formatKey(position/photosPerUser, random.Uint64(), random.Uint64())
+			}
+			blob := drawBlob(random, generation, model.PartitionID(random.IntN(model.MaxPartitionCount)))
+			commands[i].PutObject = &wire.PutObject{Bucket: d.bucket, Object: buildObject(key, blob), Placement: placement}
+		}
+		results, err := client.CommitAll(ctx, commands)
+		for _, result := range results {
+			if result.Error != nil {
+				return result.Error
+			}
+		}
+		return err
+	}
+}
+
+func (d dataset) buildLookups(groupSize int, isUniform bool) operation {
+	return func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
+		positions, queries := make([]int, groupSize), make([]wire.Query, groupSize)
+		for i := range queries {
+			positions[i] = d.drawPosition(random, isUniform)
+			queries[i].Resolve = &wire.ResolveQuery{Bucket: bucketName, Key: d.getKey(positions[i])}
+		}
+		results, _, err := client.QueryAll(ctx, queries)
+		for i, result := range results {
+			if result.Error != nil {
+				return result.Error
+			}
+			if err := d.verifyObject(positions[i], queries[i].Resolve.Key, result.Object); err != nil {
+				return err
+			}
+		}
+		return err
+	}
+}
+
+// listPage lists a full page from a random key in the first half of the bucket.
+func (d dataset) listPage(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
+	listRange := wire.ListRange{Bucket: d.bucket, After: d.getKey(random.IntN(d.objectCount / 2)), Limit: model.MaxListCount}
+	result, _, err := client.Query(ctx, wire.Query{ListObjects: &wire.ListObjectsQuery{Range: listRange}})
+	if err == nil && (result.Objects == nil || len(result.Objects.Objects) != model.MaxListCount) {
+		return fmt.Errorf("the page after %q is not full: %v", listRange.After, result.Error)
+	}
+	return err
+}
