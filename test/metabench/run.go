@@ -47,6 +47,9 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 		defer clients[i].Close()
+		if _, err := clients[i].RefreshState(ctx); err != nil {
+			return err
+		}
 	}
 	streams, err := c.buildStreams(ctx, clients[0])
 	if err != nil {
