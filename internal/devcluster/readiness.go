@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -38,23 +37,17 @@ func (l *Layout) buildInitializeCommand() *wire.Initialize {
 }
 
 func (c *Cluster) initializeCluster(ctx context.Context, layout *Layout) error {
-	for _, node := range layout.ListNodes(RoleMeta) {
-		err := c.waitForNode(ctx, node.Name, func() error {
-			socket, err := net.DialTimeout("tcp", node.Address, probeTimeout)
-			if err != nil {
-				return err
-			}
-			return socket.Close()
-		})
-		if err != nil {
-			return err
-		}
-	}
 	credentials, err := rpc.LoadCredentials(c.GetSecretPath())
 	if err != nil {
 		return err
 	}
-	return metaclient.InitializeCluster(ctx, credentials, layout.ListAddresses(RoleMeta, ""), *layout.buildInitializeCommand())
+	err = metaclient.InitializeCluster(ctx, credentials, layout.ListAddresses(RoleMeta, ""), *layout.buildInitializeCommand())
+	if err != nil {
+		for _, node := range layout.ListNodes(RoleMeta) {
+			err = errors.Join(err, c.checkRunning(node.Name))
+		}
+	}
+	return err
 }
 
 // waitUntilServing waits for the data nodes and then for every gateway. A new cluster must also
@@ -85,27 +78,18 @@ func (c *Cluster) waitUntilServing(ctx context.Context, isNew bool) error {
 func (c *Cluster) WaitForReadiness(ctx context.Context, node Node) error {
 	client := http.Client{Timeout: probeTimeout, Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()
-	return c.waitForNode(ctx, node.Name, func() error {
-		response, err := client.Get("http://" + node.MonitorAddress + "/readyz")
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		reason, err := io.ReadAll(response.Body)
-		if response.StatusCode != http.StatusOK {
-			return errors.New(strings.TrimSpace(string(reason)))
-		}
-		return err
-	})
-}
-
-func (c *Cluster) waitForNode(ctx context.Context, name string, probe func() error) error {
 	return waitUntil(ctx, startTimeout, func() (bool, error) {
-		if err := c.checkRunning(name); err != nil {
+		if err := c.checkRunning(node.Name); err != nil {
 			return true, err
 		}
-		if err := probe(); err != nil {
-			return false, fmt.Errorf("%s is not ready: %w", name, err)
+		response, err := client.Get("http://" + node.MonitorAddress + "/readyz")
+		if err != nil {
+			return false, fmt.Errorf("%s is not ready: %w", node.Name, err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			reason, _ := io.ReadAll(response.Body) // The reason is only for the message.
+			return false, fmt.Errorf("%s is not ready: %s", node.Name, strings.TrimSpace(string(reason)))
 		}
 		return true, nil
 	})

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"photostore/internal/model"
 	"photostore/internal/rpc"
 	"photostore/internal/wire"
 )
@@ -117,14 +116,3 @@ func (c *Client) Close() {
 
 // GetTransport returns the client's connection pool, for calls to particular nodes.
 func (c *Client) GetTransport() *rpc.Client { return c.transport }
-
-// InitializeCluster creates a cluster on the running, empty metadata nodes at addresses.
-func InitializeCluster(ctx context.Context, credentials *rpc.Credentials, addresses []string, command wire.Initialize) error {
-	if len(addresses) == 0 {
-		return model.Errorf(model.CodeInvalidArgument, "no metadata address was given")
-	}
-	transport := rpc.NewClient(credentials)
-	defer transport.Close()
-	_, err := wire.MethodInitialize.Call(ctx, transport, addresses[0], &wire.InitializeRequest{Addresses: addresses, Command: command})
-	return err
-}
