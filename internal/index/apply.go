@@ -175,6 +175,8 @@ func (t *transaction) applyCommand(command *wire.Command) (result wire.CommandRe
 		return t.deleteObject(command.DeleteObject, t.batch.knownIndex)
 	case command.UpdateObject != nil:
 		return t.updateObject(command.UpdateObject)
+	case command.RewriteObject != nil:
+		return t.rewriteObject(command.RewriteObject)
 	case command.CreateUpload != nil:
 		return t.createUpload(command.CreateUpload)
 	case command.PutPart != nil:

@@ -200,3 +200,23 @@ func (t *transaction) updateObject(command *wire.UpdateObject) (result wire.Comm
 	t.recordKeyChange(key.ObjectKey)
 	return describeVersion(&row.Object), nil
 }
+
+func (t *transaction) rewriteObject(command *wire.RewriteObject) (result wire.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if key.current == nil {
+		return result, errNoSuchKey
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
+		return result, model.Errorf(model.CodeUnavailable, "the bucket's versioning state changed during the request")
+	}
+	object, replaced := key.current.Object, *key.current
+	// The blobs pass to the new version, so the replaced one has none to doom.
+	object.Attributes, replaced.Blobs, key.current = command.Attributes, nil, &replaced
+	return t.addVersion(key, &object), nil
+}

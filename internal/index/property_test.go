@@ -63,7 +63,11 @@ func (w *workload) drawCommand(allowsVersioning bool) wire.Command {
 			Target: wire.ObjectKey{Bucket: w.bucket, Key: key}, Version: w.drawVersion(key),
 			SetTags: true, Tags: []model.Pair{{Name: "tag", Value: w.drawText(0, 2)}},
 		}}
-	case choice < 77 || len(w.uploads) == 0:
+	case choice < 73:
+		return wire.Command{RewriteObject: &wire.RewriteObject{
+			Target: wire.ObjectKey{Bucket: w.bucket, Key: key}, Attributes: model.Attributes{IsPublic: true}, Condition: w.drawCondition(key),
+		}}
+	case choice < 80 || len(w.uploads) == 0:
 		return wire.Command{CreateUpload: &wire.CreateUpload{Bucket: w.bucket, Upload: model.Upload{Key: key, IsInternal: choice%3 == 0}}}
 	}
 	return w.drawUploadCommand(slices.Sorted(maps.Keys(w.uploads))[w.random.IntN(len(w.uploads))])

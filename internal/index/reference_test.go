@@ -89,6 +89,8 @@ func (r *reference) applyCommand(command wire.Command, now int64) (result wire.C
 		return r.removeVersion(key, version)
 	case command.UpdateObject != nil:
 		return r.updateObject(command.UpdateObject)
+	case command.RewriteObject != nil:
+		return r.rewriteObject(command.RewriteObject, now)
 	case command.UpdateBucket != nil:
 		r.versioning = command.UpdateBucket.Versioning
 	case command.CreateUpload != nil:
@@ -131,6 +133,22 @@ func (r *reference) updateObject(update *wire.UpdateObject) wire.CommandResult {
 	}
 	object.Attributes.Tags = update.Tags
 	return wire.CommandResult{Version: object.Version, IsNullVersion: object.IsNullVersion, ModifiedAt: object.ModifiedAt}
+}
+
+func (r *reference) rewriteObject(rewrite *wire.RewriteObject, now int64) wire.CommandResult {
+	latest := r.findVersion(rewrite.Target.Key, model.LatestVersion)
+	if latest == nil || latest.IsDeleteMarker {
+		return buildFailure(model.CodeNoSuchKey)
+	}
+	if code := r.checkCondition(latest.Key, rewrite.Condition); code != "" {
+		return buildFailure(code)
+	}
+	if r.versioning == model.VersioningEnabled || !latest.IsNullVersion {
+		return buildFailure(model.CodeUnavailable)
+	}
+	object := *latest
+	object.Attributes = rewrite.Attributes
+	return r.addVersion(object, now)
 }
 
 // listItem is an entry of a listing, or a common prefix, which has no ID.

@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"cmp"
 	"net/url"
 	"strings"
 
 	"photostore/internal/model"
 	"photostore/internal/objects"
 	"photostore/internal/s3/xmldoc"
+	"photostore/internal/wire"
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"
@@ -125,23 +127,32 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 			put.Attributes.Tags = source.object.Attributes.Tags
 		}
 	}
-	if algorithm == model.ChecksumNone {
-		algorithm = source.object.Checksum.Algorithm
-	}
-	reader, err := h.openCopySource(r, source, byteRange{length: source.object.Size})
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	put.Payload = objects.Payload{Reader: reader, Size: source.object.Size, ChecksumAlgorithm: algorithm}
-	object, err := h.objects.Put(r.Context(), put)
+	object, err := h.storeCopy(r, put, source, cmp.Or(algorithm, source.object.Checksum.Algorithm))
 	if err != nil {
 		return err
 	}
 	r.describeNewVersion(object)
-	document := buildCopyResult("CopyObjectResult", object.MD5, object.ModifiedAt, object.Checksum)
+	document := buildCopyResult("CopyObjectResult", object.MD5, object.PartCount, object.ModifiedAt, object.Checksum)
 	addChecksumType(document, object.Checksum)
 	return r.writeDocument(document)
+}
+
+// storeCopy writes new blobs, unless the copy replaces its own source and keeps its checksum.
+func (h *Handler) storeCopy(r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm) (*model.Object, error) {
+	replacesSource := put.Condition.IfVersion != 0 && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
+	if replacesSource && algorithm == source.object.Checksum.Algorithm {
+		result, err := h.index.Commit(r.Context(), wire.Command{RewriteObject: &wire.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition}})
+		object := *source.object
+		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
+		return &object, err
+	}
+	reader, err := h.openCopySource(r, source, byteRange{length: source.object.Size})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	put.Payload = objects.Payload{Reader: reader, Size: source.object.Size, ChecksumAlgorithm: algorithm}
+	return h.objects.Put(r.Context(), put)
 }
 
 func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model.ChecksumAlgorithm) error {
@@ -163,13 +174,13 @@ func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model
 	if err != nil {
 		return err
 	}
-	return r.writeDocument(buildCopyResult("CopyPartResult", stored.MD5, stored.ModifiedAt, stored.Checksum))
+	return r.writeDocument(buildCopyResult("CopyPartResult", stored.MD5, 0, stored.ModifiedAt, stored.Checksum))
 }
 
-func buildCopyResult(root string, digest [16]byte, modifiedAt int64, checksum model.Checksum) *xmldoc.Builder {
+func buildCopyResult(root string, digest [16]byte, partCount int, modifiedAt int64, checksum model.Checksum) *xmldoc.Builder {
 	document := xmldoc.NewBuilder(root, 0)
-	document.AddText("ETag", formatETag(digest, 0))
+	document.AddText("ETag", formatETag(digest, partCount))
 	document.AddTime("LastModified", modifiedAt)
-	addChecksum(document, checksum, 0)
+	addChecksum(document, checksum, partCount)
 	return document
 }

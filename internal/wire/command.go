@@ -68,6 +68,7 @@ type Command struct {
 	UpdateSettings  *UpdateSettings `cbor:"15,keyasint,omitempty"`
 	MapChange       *ring.Change    `cbor:"16,keyasint,omitempty"`
 	Housekeeping    *Housekeeping   `cbor:"17,keyasint,omitempty"`
+	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
 }
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing.
@@ -100,6 +101,8 @@ func (c *Command) GetObjectKey() (ObjectKey, bool) {
 		return c.DeleteObject.Target, true
 	case c.UpdateObject != nil:
 		return c.UpdateObject.Target, true
+	case c.RewriteObject != nil:
+		return c.RewriteObject.Target, true
 	case c.CompleteUpload != nil:
 		return c.CompleteUpload.Upload.Target, true
 	}
@@ -150,6 +153,15 @@ type UpdateObject struct {
 	SetTags  bool            `cbor:"3,keyasint,omitempty"`
 	Tags     []model.Pair    `cbor:"4,keyasint,omitempty"`
 	IsPublic *bool           `cbor:"5,keyasint,omitempty"`
+}
+
+// RewriteObject replaces the current null version by one with the same blobs and other attributes.
+// It is a copy of an object onto itself that moves no bytes. While versioning is enabled, two
+// versions would share the blobs, so it fails with model.CodeUnavailable.
+type RewriteObject struct {
+	Target     ObjectKey        `cbor:"1,keyasint"`
+	Attributes model.Attributes `cbor:"2,keyasint,omitzero"`
+	Condition  Condition        `cbor:"3,keyasint,omitzero"`
 }
 
 // UploadRef names an upload.

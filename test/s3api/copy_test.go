@@ -32,6 +32,11 @@ func (c client) TestCopyOntoItself(_ *testing.T) {
 	c.send("PUT", "key", "", c.formatSourceHeader("key")).expectError(400, "InvalidRequest")
 	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-B: 2").expectStatus(200)
 	c.send("GET", "key", "").expectBody("hello").expectHeader("x-amz-meta-a", "").expectHeader("x-amz-meta-b", "2")
+
+	c.enableVersioning()
+	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE").expectTexts("ETag", helloETag)
+	c.send("GET", "key", "").expectBody("hello").expectHeader("x-amz-meta-b", "")
+	c.send("GET", "key?versionId=null", "").expectBody("hello").expectHeader("x-amz-meta-b", "2")
 }
 
 func (c client) TestCopyOfOverwrittenSourceIsOneVersion(t *testing.T) {
