@@ -21,8 +21,9 @@ type transaction struct {
 	state
 	*summaries
 	rowReader
-	writes  *pebble.Batch
-	metrics *metrics
+	writes   *pebble.Batch
+	metrics  *metrics
+	rowCache *rowCache
 
 	// currentRows and indexedBlobs hold the prefetched rows. Writes keep them up to date.
 	currentRows  map[wire.ObjectKey]*versionRow
@@ -72,11 +73,12 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			rowReader: rowReader{createIterator: writes.NewIter, isMutable: true},
 			writes:    writes,
 			metrics:   x.metrics,
+			rowCache:  x.rowCache,
 			batch:     batchScope{writtenKeys: map[wire.ObjectKey]struct{}{}},
 		}
+		t.Position = position
 		run(t)
 		t.storeDigests()
-		t.Position = position
 		t.setRecord(tableHeader.encodePrefix(), &t.header)
 		err := t.close()
 		if err == nil {

@@ -20,9 +20,10 @@ const rowsPerBulkFile = 1 << 19
 
 // BulkSource describes single-blob objects. Its functions are called concurrently.
 type BulkSource struct {
-	Bucket model.BucketID
+	// Bucket is created by the load.
+	Bucket string
 	Count  int
-	// GetObject returns the objects in key order, with versions up to Count above Bucket.
+	// GetObject returns the objects in key order, with versions from 1 to Count.
 	GetObject func(position int) model.Object
 	// GetBlob returns their blobs by partition and ID. None is newer than Generation.
 	GetBlob    func(position int) model.BlobRef
@@ -30,10 +31,14 @@ type BulkSource struct {
 }
 
 // BulkLoad fills the empty indexes of a stopped group with the same objects, outside the log. It
-// exists so that a benchmark can start from a large index. The members share the files by hard
-// links, and must agree on everything but their position.
+// exists so that a benchmark can start from a large index. Every member needs the same load; those
+// of one call share the files by hard links.
 func BulkLoad(members []*Index, source BulkSource) error {
 	first := members[0]
+	if first.GetMap() == nil || first.state.Load().LastID != 0 {
+		return fmt.Errorf("bulk load into %s: expected an initialized index that never had a bucket", first.config.Directory)
+	}
+	bucket := model.BucketID(source.Count + 1)
 	digests := make([]model.Digest, first.GetMap().PartitionCount())
 	var writers errgroup.Group
 	writers.SetLimit(runtime.GOMAXPROCS(0))
@@ -49,7 +54,7 @@ func BulkLoad(members []*Index, source BulkSource) error {
 		for _, encodeRow := range []func(int) (key, value []byte){
 			func(position int) (key, value []byte) {
 				row := versionRow{Object: source.GetObject(position), writtenIndex: 1}
-				return tableCurrent.encodeObjectKey(wire.ObjectKey{Bucket: source.Bucket, Key: row.Key}), row.encode()
+				return tableCurrent.encodeObjectKey(wire.ObjectKey{Bucket: bucket, Key: row.Key}), row.encode()
 			},
 			func(position int) (key, value []byte) {
 				blob := source.GetBlob(position)
@@ -58,7 +63,9 @@ func BulkLoad(members []*Index, source BulkSource) error {
 		} {
 			path := first.config.FS.PathJoin(first.config.Directory, fmt.Sprintf("bulk-%d.sst", len(paths)))
 			paths = append(paths, path)
-			writers.Go(func() error { return first.writeBulkFile(path, start, min(start+rowsPerBulkFile, source.Count), encodeRow) })
+			writers.Go(func() error {
+				return first.writeBulkFile(path, start, min(start+rowsPerBulkFile, source.Count), encodeRow)
+			})
 		}
 	}
 	if err := writers.Wait(); err != nil {
@@ -104,8 +111,8 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 		return err
 	}
 	err := x.runTransaction(x.GetPosition(), func(t *transaction) {
-		t.LastID, t.Generation = uint64(source.Bucket)+uint64(source.Count), source.Generation
-		t.DeletionFloor = source.Generation
+		t.LastID, t.Generation, t.DeletionFloor = uint64(source.Count), source.Generation, source.Generation
+		t.recordError(t.createBucket(model.Bucket{Name: source.Bucket}))
 		for partition, digest := range digests {
 			t.digests[partition] = digest
 			t.changedDigests = append(t.changedDigests, model.PartitionID(partition))

@@ -54,7 +54,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	if err != nil {
 		return err
 	}
-	x.database, x.databaseName = database, name
+	x.database, x.databaseName, x.rowCache = database, name, newRowCache(x.config.CacheBytes/rowCacheDivisor)
 	rows := rowReader{createIterator: database.NewIter}
 	loaded := loadState(&rows)
 	if rows.err == nil {

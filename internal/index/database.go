@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// DefaultCacheBytes is the block cache size if Config.CacheBytes is zero.
+	// DefaultCacheBytes applies if Config.CacheBytes is zero.
 	DefaultCacheBytes = 1 << 30
 	maxMemTableBytes  = 64 << 20
-	bloomBitsPerKey   = 10
+	// rowCacheDivisor gives the share of Config.CacheBytes that the row cache takes.
+	rowCacheDivisor = 8
+	bloomBitsPerKey = 10
 )
 
 // buildOptions returns the Pebble options of the index.

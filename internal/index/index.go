@@ -28,7 +28,7 @@ type Config struct {
 	Directory string
 	// FS is the operating system's file system if nil.
 	FS vfs.FS
-	// CacheBytes bounds the block cache and the memtables together.
+	// CacheBytes bounds the block cache, the row cache and the memtables together.
 	CacheBytes int64
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
@@ -48,6 +48,7 @@ type Index struct {
 	database     *pebble.DB
 	databaseName string
 	summaries    *summaries
+	rowCache     *rowCache
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex
@@ -63,7 +64,7 @@ func Open(config Config) (*Index, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes)}
+	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes - config.CacheBytes/rowCacheDivisor)}
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}
@@ -130,6 +131,26 @@ func (x *Index) publishView(next *state) error {
 type view struct {
 	*state
 	rowReader
+	rowCache *rowCache
+	// buffer is reused by readCachedCurrent.
+	buffer []byte
+}
+
+// readCachedCurrent is readCurrent through the row cache.
+func (v *view) readCachedCurrent(target wire.ObjectKey) *versionRow {
+	key := tableCurrent.appendObjectKey(v.buffer[:0], target)
+	entry, isCached := v.rowCache.get(key, v.Position.Index, key)
+	v.buffer = entry
+	value := entry[len(key):]
+	if !isCached {
+		if value = v.get(key); v.err == nil {
+			v.rowCache.fill(key, value, v.Position.Index)
+		}
+	}
+	if len(value) == 0 {
+		return nil
+	}
+	return v.decodeVersion(target.Key, value, tableCurrent)
 }
 
 // openView pins the newest view. The caller holds databaseLock and closes the view.
@@ -137,7 +158,7 @@ func (x *Index) openView() *view {
 	x.viewLock.Lock()
 	defer x.viewLock.Unlock()
 	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
-	opened := &view{state: x.state.Load(), rowReader: rowReader{pointIterator: rows, err: err}}
+	opened := &view{state: x.state.Load(), rowCache: x.rowCache, rowReader: rowReader{pointIterator: rows, err: err}}
 	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
 		if err != nil {
 			return nil, err

@@ -70,7 +70,11 @@ func (t table) encodeNumbers(first, second uint64) []byte {
 }
 
 func (t table) encodeObjectKey(target wire.ObjectKey) []byte {
-	return append(t.allocateKey(uint64(target.Bucket), len(target.Key)), target.Key...)
+	return t.appendObjectKey(make([]byte, 0, numberKeySize+len(target.Key)), target)
+}
+
+func (t table) appendObjectKey(key []byte, target wire.ObjectKey) []byte {
+	return append(binary.BigEndian.AppendUint64(append(key, byte(t)), uint64(target.Bucket)), target.Key...)
 }
 
 // encodeEscapedKey returns the prefix that all rows of one object key share in a table whose keys

@@ -98,12 +98,15 @@ func describeVersion(object *model.Object) wire.CommandResult {
 // replaceCurrentRow writes the key's row in tableCurrent, or removes it if row is nil.
 func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
 	t.currentRows[key.ObjectKey] = row
+	rowKey := tableCurrent.encodeObjectKey(key.ObjectKey)
+	var value []byte
 	if row != nil {
-		row.isCurrent = true
-		t.setRow(tableCurrent.encodeObjectKey(key.ObjectKey), row.encode())
+		row.isCurrent, value = true, row.encode()
+		t.setRow(rowKey, value)
 	} else if key.current != nil {
-		t.deleteRow(tableCurrent.encodeObjectKey(key.ObjectKey))
+		t.deleteRow(rowKey)
 	}
+	t.rowCache.write(rowKey, value, t.Position.Index)
 }
 
 func (t *transaction) setHistoryRow(target wire.ObjectKey, row *versionRow) {

@@ -64,10 +64,10 @@ func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
 	readCount := len(keys) + len(blobs)
 	var errorLock sync.Mutex
 	runWorkers(min(maxPrefetchWorkers, readCount/readsPerWorker), readCount, func(claimItem func() (int, bool)) {
-		rows := rowReader{createIterator: x.database.NewIter}
+		rows := x.openView()
 		for i, ok := claimItem(); ok; i, ok = claimItem() {
 			if i < len(keys) {
-				versions[i] = rows.readCurrent(keys[i])
+				versions[i] = rows.readCachedCurrent(keys[i])
 			} else {
 				id := blobs[i-len(keys)]
 				isIndexed[i-len(keys)] = rows.get(encodeBlobKey(t.locateBlob(id), id)) != nil

@@ -71,7 +71,7 @@ func (v *view) resolveNames(query *wire.ResolveQuery, result *wire.QueryResult) 
 	if bucket == nil || query.Key == "" {
 		return
 	}
-	current := v.readCurrent(wire.ObjectKey{Bucket: bucket.ID, Key: query.Key})
+	current := v.readCachedCurrent(wire.ObjectKey{Bucket: bucket.ID, Key: query.Key})
 	if row := v.findVersion(bucket, query.Key, current, query.Version); row != nil {
 		result.Object = &row.Object
 	}

@@ -84,7 +84,7 @@ func buildObject(key string, blob model.BlobRef) model.Object {
 func (d dataset) getObject(position int) model.Object {
 	blobPosition := d.scramblePosition(position)
 	object := buildObject(d.getKey(position), d.getBlob(blobPosition))
-	object.Version, object.IsNullVersion = model.VersionID(int(d.bucket)+1+blobPosition), true
+	object.Version, object.IsNullVersion = model.VersionID(1+blobPosition), true
 	object.ModifiedAt = loadedStartTime + int64(rand.NewPCG(uint64(position), 4).Uint64()%yearMilliseconds)
 	return object
 }

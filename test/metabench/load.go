@@ -64,21 +64,22 @@ func (s *stream) recordGroup(latency time.Duration, err error) {
 }
 
 // printSummary prints and forgets the groups that have ended since the last call.
-func (s *stream) printSummary(label string, duration time.Duration) {
+func (s *stream) printSummary(label string, duration time.Duration) error {
 	s.mutex.Lock()
 	latencies, errors := s.latencies, s.errors
 	s.latencies, s.errors = nil, nil
 	s.mutex.Unlock()
 	slices.Sort(latencies)
-	fmt.Printf("%-10s %-8s %8.0f/s", label, s.name, float64(len(latencies)*s.groupSize)/duration.Seconds())
+	fmt.Printf("%-7s %4.0f s  %-7s %8.0f/s", label, duration.Seconds(), s.name, float64(len(latencies)*s.groupSize)/duration.Seconds())
 	if count := len(latencies); count > 0 {
 		fmt.Printf("  p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms",
 			latencies[count/2].Seconds()*1000, latencies[count*99/100].Seconds()*1000, latencies[count-1].Seconds()*1000)
 	}
+	fmt.Printf("  %d failed groups\n", len(errors))
 	if len(errors) > 0 {
-		fmt.Printf("  %d groups failed, the first with: %v", len(errors), errors[0])
+		return fmt.Errorf("the first failure of %s: %w", s.name, errors[0])
 	}
-	fmt.Println()
+	return nil
 }
 
 // buildCommits returns an operation of 80% new keys, 10% overwrites and 10% deletes.

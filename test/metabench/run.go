@@ -2,26 +2,24 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
-	"photostore/internal/devcluster"
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
+	"photostore/internal/rpc"
 	"photostore/internal/wire"
 )
 
 type runCommand struct {
-	clusterFlags
+	datasetFlags
+	Meta        []string      `required:"" env:"PHOTOSTORE_META" help:"Addresses of the metadata nodes."`
+	SecretFile  string        `required:"" env:"PHOTOSTORE_SECRET_FILE" help:"File that holds the cluster secret."`
 	Commits     int           `default:"16000" help:"Commits a second. -1 finds the ceiling in a closed loop."`
 	Lookups     int           `default:"120000" help:"Linearizable lookups a second. -1 finds the ceiling in a closed loop."`
 	Lists       int           `help:"LIST pages of 1,000 keys a second."`
@@ -32,20 +30,17 @@ type runCommand struct {
 	CommitGroup int           `default:"16" help:"Commits that arrive at a client together."`
 	LookupGroup int           `default:"128" help:"Lookups that arrive at a client together."`
 	Concurrency int           `default:"256" help:"Groups of each kind in progress at most."`
-	AddMember   bool          `help:"Then add an empty member, and measure until it has received the index and votes."`
+	Then        []string      `arg:"" optional:"" help:"A program and its arguments, such as photostore member add. The load is measured again while it runs."`
 }
 
-func (c *runCommand) Run(ctx context.Context) (err error) {
-	cluster := c.getCluster()
-	defer func() { err = errors.Join(err, cluster.Stop(context.WithoutCancel(ctx))) }()
-	if err := startMembers(ctx, cluster); err != nil {
+func (c *runCommand) Run(ctx context.Context) error {
+	credentials, err := rpc.LoadCredentials(c.SecretFile)
+	if err != nil {
 		return err
 	}
 	clients := make([]*metaclient.Client, c.Clients)
 	for i := range clients {
-		if clients[i], err = cluster.ConnectMetadata(); err != nil {
-			return err
-		}
+		clients[i] = metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials})
 		defer clients[i].Close()
 		if _, err := clients[i].RefreshState(ctx); err != nil {
 			return err
@@ -62,14 +57,15 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 	for _, stream := range streams {
 		running.Go(func() { stream.run(loadCtx, clients, c.Concurrency) })
 	}
-	err = measurePhase(cluster, streams, "warmup", func() error { return waitFor(ctx, c.Warmup) })
-	if err == nil {
-		err = measurePhase(cluster, streams, "steady", func() error { return waitFor(ctx, c.Duration) })
+	err = errors.Join(
+		measurePhase(streams, "warmup", func() error { return waitFor(ctx, c.Warmup) }),
+		measurePhase(streams, "steady", func() error { return waitFor(ctx, c.Duration) }))
+	if err != nil || len(c.Then) == 0 {
+		return err
 	}
-	if err == nil && c.AddMember {
-		err = measurePhase(cluster, streams, "transfer", func() error { return addMember(ctx, cluster) })
-	}
-	return err
+	program := exec.CommandContext(ctx, c.Then[0], c.Then[1:]...)
+	program.Stderr = os.Stderr
+	return measurePhase(streams, "program", program.Run)
 }
 
 func waitFor(ctx context.Context, duration time.Duration) error {
@@ -80,35 +76,15 @@ func waitFor(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-// startMembers starts only the metadata nodes. The data nodes stay in the map, and are down.
-func startMembers(ctx context.Context, cluster *devcluster.Cluster) error {
-	layout, err := cluster.ReadLayout()
-	if err != nil {
-		return err
-	}
-	start := time.Now()
-	members := layout.ListNodes(devcluster.RoleMeta)
-	for _, member := range members {
-		err = errors.Join(err, cluster.StartNodes(ctx, member.Name))
-	}
-	for _, member := range members {
-		err = errors.Join(err, cluster.WaitForReadiness(ctx, member))
-	}
-	fmt.Printf("%d members started in %.1f s\n", len(members), time.Since(start).Seconds())
-	return err
-}
-
 func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client) ([]*stream, error) {
-	var data dataset
-	encoded, err := os.ReadFile(filepath.Join(c.Dir, datasetFileName))
-	if err := errors.Join(err, json.Unmarshal(encoded, &data.objectCount)); err != nil {
-		return nil, err
-	}
 	resolution, err := client.Resolve(ctx, "", bucketName, "", model.LatestVersion)
 	if err != nil {
 		return nil, err
 	}
-	data.bucket = resolution.Bucket.ID
+	if resolution.Bucket == nil {
+		return nil, fmt.Errorf("bucket %q does not exist: run the fill command first", bucketName)
+	}
+	data := dataset{objectCount: c.Objects, bucket: resolution.Bucket.ID}
 	placementMap, err := client.RefreshMap(ctx)
 	if err != nil {
 		return nil, err
@@ -126,57 +102,13 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 	return slices.DeleteFunc(streams, func(s *stream) bool { return s.rate == 0 }), nil
 }
 
-// measurePhase runs phase, and prints what the streams and the members did meanwhile.
-func measurePhase(cluster *devcluster.Cluster, streams []*stream, label string, phase func() error) error {
-	before, err := readMemberStatistics(cluster)
+// measurePhase runs phase, prints what the streams did meanwhile, and fails if a request did.
+func measurePhase(streams []*stream, label string, phase func() error) error {
 	start := time.Now()
-	if err := errors.Join(err, phase()); err != nil {
-		return err
-	}
+	err := phase()
 	duration := time.Since(start)
 	for _, stream := range streams {
-		stream.printSummary(label, duration)
+		err = errors.Join(err, stream.printSummary(label, duration))
 	}
-	after, err := readMemberStatistics(cluster)
-	fmt.Printf("%-10s %.0f s; each member's cores and memory:", label, duration.Seconds())
-	for i := range min(len(before), len(after)) {
-		fmt.Printf("  %.2f, %d MiB", (after[i].CPUTime()-before[i].CPUTime())/duration.Seconds(), after[i].ResidentMemory()>>20)
-	}
-	fmt.Println()
 	return err
-}
-
-func readMemberStatistics(cluster *devcluster.Cluster) (statistics []procfs.ProcStat, err error) {
-	layout, err := cluster.ReadLayout()
-	if err != nil {
-		return nil, err
-	}
-	for _, member := range layout.ListNodes(devcluster.RoleMeta) {
-		process, err := procfs.NewProc(member.PID)
-		if err != nil {
-			return nil, err
-		}
-		statistic, err := process.Stat()
-		if err != nil {
-			return nil, err
-		}
-		statistics = append(statistics, statistic)
-	}
-	return statistics, nil
-}
-
-func addMember(ctx context.Context, cluster *devcluster.Cluster) error {
-	if _, err := cluster.AddNodes(ctx, devcluster.RoleMeta, 1); err != nil {
-		return err
-	}
-	layout, err := cluster.ReadLayout()
-	if err != nil {
-		return err
-	}
-	command := exec.CommandContext(ctx, cluster.Executable, "member", "add", layout.Nodes[len(layout.Nodes)-1].Address)
-	command.Env = cluster.ListEnvironment(layout)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("add a member: %w: %s", err, output)
-	}
-	return nil
 }

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Starts a metadata group with a bulk-loaded index, and measures it alone.
+# Arguments go to "metabench run". Environment: OBJECTS, VOTERS, CACHE_SIZE, BASE_PORT.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+objects=${OBJECTS:-1000000}
+voters=${VOTERS:-3}
+work_directory=$(mktemp -d)
+cluster=$work_directory/cluster
+photostore=$work_directory/photostore
+trap '"$photostore" dev stop --dir "$cluster" >/dev/null; rm -rf "$work_directory"' EXIT
+
+go build -o "$work_directory/" ./cmd/photostore ./test/metabench
+"$photostore" dev --dir "$cluster" --detach --base-port "${BASE_PORT:-9000}" --meta-nodes "$voters" --data-nodes 3 --gateways 1 \
+  --partitions 65536 --repair-delay 1000h --node-flag "meta:--cache-size=${CACHE_SIZE:-1GiB}" >/dev/null
+"$photostore" dev stop --dir "$cluster" >/dev/null
+"$work_directory/metabench" fill --objects "$objects" "$cluster"/meta-*/
+for number in $(seq "$voters"); do
+  "$photostore" dev start --dir "$cluster" "meta-$number" >/dev/null
+done
+source "$cluster/env"
+"$work_directory/metabench" run --objects "$objects" "$@"
