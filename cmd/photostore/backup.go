@@ -7,11 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/consensus"
 	"photostore/internal/consensus/checkpoint"
 	"photostore/internal/model"
 	"photostore/internal/rpc"
 	"photostore/internal/wire"
 )
+
+// nodeStartTimeout allows for a node that was started just before the restore.
+const nodeStartTimeout = 5 * time.Second
 
 type backupCommand struct {
 	adminFlags
@@ -68,7 +72,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	transport := rpc.NewClient(credentials)
 	defer transport.Close()
-	if _, err := wire.MethodRestore.Call(ctx, transport, c.Meta[0], &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}); err != nil {
+	request := &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}
+	if _, err := consensus.CallStartingNode(ctx, transport, wire.MethodRestore, c.Meta[0], request, nodeStartTimeout); err != nil {
 		return err
 	}
 	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {

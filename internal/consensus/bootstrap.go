@@ -3,11 +3,19 @@ package consensus
 import (
 	"context"
 	"slices"
+	"time"
 
 	"photostore/internal/consensus/checkpoint"
 	"photostore/internal/consensus/replica"
 	"photostore/internal/model"
+	"photostore/internal/rpc"
 	"photostore/internal/wire"
+)
+
+const (
+	// peerStartTimeout allows for a node that was started just before the command that names it.
+	peerStartTimeout  = adminTimeout * 3 / 4
+	startPollInterval = 50 * time.Millisecond
 )
 
 // Bootstrap creates a group from the running, empty nodes at addresses, which include this one. It
@@ -22,9 +30,12 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 
 // Restore is Bootstrap with the backup in directory as the first state.
 func (n *Node) Restore(ctx context.Context, addresses []string, directory string) error {
-	// A node that is not empty may be using the staged directory.
-	if status := n.GetStatus(); status.IsInitialized || status.Term != 0 || !n.stagedMutex.TryLock() {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s already belongs to a cluster; a restore needs empty nodes", n.config.Name)
+	// Copying the backup can take an hour, so the members are checked before it as well as after.
+	if _, err := n.collectPeerReports(ctx, addresses); err != nil {
+		return err
+	}
+	if !n.stagedMutex.TryLock() {
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s is already restoring a backup", n.config.Name)
 	}
 	defer n.stagedMutex.Unlock()
 	var backup replica.Record
@@ -62,11 +73,14 @@ func (n *Node) createGroup(ctx context.Context, addresses []string, base model.E
 	})
 }
 
-// collectPeerReports returns the reports of the nodes at addresses, except for this node's.
+// collectPeerReports returns the reports of the empty nodes at addresses, except for this node's.
 func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
 	var reports []wire.MemberReport
 	for _, address := range addresses {
 		report, err := n.requestReport(ctx, address)
+		if err == nil {
+			err = replica.CheckEmpty(*report)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -88,7 +102,7 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 	if err != nil {
 		return nil, err
 	}
-	report, err := wire.MethodRaftProbe.Call(ctx, n.client, address, &own)
+	report, err := CallStartingNode(ctx, n.client, wire.MethodRaftProbe, address, &own, peerStartTimeout)
 	if err != nil {
 		return nil, model.Errorf(model.CodeInvalidRequest, "no metadata node answers at %s: %v", address, err)
 	}
@@ -98,4 +112,16 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 		}
 	}
 	return report, nil
+}
+
+// CallStartingNode repeats a call while the node at address does not accept it, for up to timeout.
+func CallStartingNode[Request, Response any](
+	ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response], address string, request *Request, timeout time.Duration,
+) (*Response, error) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(startPollInterval) {
+		response, err := method.Call(ctx, client, address, request)
+		if model.CodeOf(err) != model.CodeUnavailable || ctx.Err() != nil || time.Now().After(deadline) {
+			return response, err
+		}
+	}
 }

@@ -104,6 +104,9 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := storage.CheckOwner(config.Name, config.Address); err != nil {
+		return nil, errors.Join(err, storage.Close())
+	}
 	checkpoints, err := checkpoint.NewSource(config.FS, config.FS.PathJoin(config.Directory, "checkpoints"), storage.Checkpoint)
 	if err != nil {
 		return nil, errors.Join(err, storage.Close())
@@ -124,7 +127,7 @@ func Open(config Config) (*Node, error) {
 	n.status.Store(&Status{})
 	n.metrics = newMetrics(config.Metrics, n)
 	n.registerHandlers(config.Server)
-	n.updateCore(func(*replica.Core) {})
+	n.publishStatus()
 	n.workers.Go(func() { runQueue(n, n.appends, n.executeAppends) })
 	n.workers.Go(func() { runQueue(n, n.applies, n.executeApplies) })
 	n.workers.Go(n.runTicker)

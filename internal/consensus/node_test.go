@@ -57,7 +57,6 @@ func TestBootstrapRefusesBadMembers(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	g.start(g.members[2])
-	g.waitUntil("the node answers", func() bool { _, err := first.requestReport(t.Context(), addresses[2]); return err == nil })
 	g.bootstrap()
 
 	// One wiped member must not become a second cluster.
@@ -176,7 +175,7 @@ func TestBackupAndRestore(t *testing.T) {
 	_, err := receiver.WriteBackup(t.Context(), g.listAddresses(), "backup", true)
 	require.NoError(t, err)
 	g.commit("after")
-	require.ErrorContains(t, g.members[0].Restore(t.Context(), g.listAddresses(), "backup"), "needs empty nodes")
+	require.ErrorContains(t, g.members[0].Restore(t.Context(), g.listAddresses(), "backup"), "need empty nodes")
 
 	require.ErrorContains(t, target.members[0].Restore(t.Context(), target.listAddresses(), "absent"), "not a complete backup")
 	require.NoError(t, target.members[0].Restore(t.Context(), target.listAddresses(), "backup"))
@@ -195,4 +194,20 @@ func TestBackupAndRestore(t *testing.T) {
 	require.ErrorContains(t, err, "no metadata node provided a checkpoint")
 	_, err = receiver.WriteBackup(t.Context(), g.listAddresses(), "stale", false)
 	require.NoError(t, err)
+}
+
+func TestDirectoryOfAnotherMemberIsRefused(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 1)
+	owner := g.members[0]
+	g.stop(owner)
+	renamed, moved := owner.config, owner.config
+	renamed.Name, moved.Address = "other", "127.0.0.1:1"
+	for _, config := range []Config{renamed, moved} {
+		config.StateMachine = owner.machine
+		_, err := Open(config)
+		require.ErrorContains(t, err, `belongs to member "meta-1"`)
+	}
+	g.start(owner)
+	require.Equal(t, []string{"first"}, g.readValues(owner))
 }

@@ -89,11 +89,14 @@ func StageBackup(ctx context.Context, fileSystem vfs.FS, directory, stagedDirect
 	if err := Discard(fileSystem, stagedDirectory); err != nil {
 		return model.AppliedPosition{}, err
 	}
-	read := newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory))
+	var files []wire.CheckpointFile
 	for _, file := range backup.Files {
-		if err := copyFiles(ctx, read, []wire.CheckpointFile{file.CheckpointFile}, fileSystem, stagedDirectory); err != nil {
-			return model.AppliedPosition{}, err
-		}
+		files = append(files, file.CheckpointFile)
+	}
+	if err := copyFiles(ctx, newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory)), files, fileSystem, stagedDirectory); err != nil {
+		return model.AppliedPosition{}, err
+	}
+	for _, file := range backup.Files {
 		checksum, err := computeChecksum(ctx, fileSystem, stagedDirectory, file.CheckpointFile)
 		if err != nil {
 			return model.AppliedPosition{}, err

@@ -65,6 +65,7 @@ func startTestServer(t *testing.T) *testServer {
 }
 
 func (s *testServer) newReceiver(fileSystem vfs.FS) Receiver {
+	vfs.Root(fileSystem).(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * chunkBytes})
 	return Receiver{FS: fileSystem, Client: s.client, BytesPerSecond: 1 << 40}
 }
 
@@ -171,4 +172,16 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		_, err := StageBackup(t.Context(), disk, "backup", "staged")
 		require.ErrorContains(t, err, damage.expected)
 	}
+}
+
+func TestFetchThatDoesNotFitWritesNothing(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewMem()
+	receiver := server.newReceiver(disk)
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: chunkBytes})
+	for range 2 {
+		_, err := receiver.Fetch(t.Context(), server.address, "staged")
+		require.Equal(t, model.CodeDiskFull, model.CodeOf(err))
+	}
+	require.Zero(t, server.readBytes.Load())
+	require.Len(t, server.source.leases, 1)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/buffer"
+	"photostore/internal/model"
 	"photostore/internal/wire"
 )
 
@@ -44,18 +45,49 @@ func copyFiles(ctx context.Context, read chunkReader, files []wire.CheckpointFil
 	if err := syncParent(fileSystem, directory); err != nil {
 		return err
 	}
-	for _, file := range files {
-		if !filepath.IsLocal(file.Name) {
-			return fmt.Errorf("checkpoint file name %q is outside its directory", file.Name)
-		}
-		path := fileSystem.PathJoin(directory, file.Name)
-		_, err := fileSystem.Stat(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = writeAtomically(fileSystem, path, func(writer io.Writer) error { return copyChunks(ctx, read, file, writer) })
-		}
-		if err != nil {
+	missing, err := listMissingFiles(fileSystem, directory, files)
+	if err != nil {
+		return err
+	}
+	if err := checkFreeSpace(fileSystem, directory, missing); err != nil {
+		return err
+	}
+	for _, file := range missing {
+		write := func(writer io.Writer) error { return copyChunks(ctx, read, file, writer) }
+		if err := writeAtomically(fileSystem, fileSystem.PathJoin(directory, file.Name), write); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func listMissingFiles(fileSystem vfs.FS, directory string, files []wire.CheckpointFile) ([]wire.CheckpointFile, error) {
+	var missing []wire.CheckpointFile
+	for _, file := range files {
+		if !filepath.IsLocal(file.Name) {
+			return nil, fmt.Errorf("checkpoint file name %q is outside its directory", file.Name)
+		}
+		if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, file.Name)); errors.Is(err, fs.ErrNotExist) {
+			missing = append(missing, file)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+// checkFreeSpace refuses a copy that would fill the disk under the log and the old index.
+func checkFreeSpace(fileSystem vfs.FS, directory string, files []wire.CheckpointFile) error {
+	usage, err := fileSystem.GetDiskUsage(directory)
+	if err != nil {
+		return err
+	}
+	var neededBytes int64
+	for _, file := range files {
+		neededBytes += file.Size
+	}
+	if neededBytes > int64(usage.AvailBytes) {
+		return model.Errorf(model.CodeDiskFull, "the copy needs %d more bytes in %s, and %d are free", neededBytes, directory, usage.AvailBytes)
 	}
 	return nil
 }

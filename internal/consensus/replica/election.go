@@ -48,7 +48,8 @@ func (c *Core) getCampaignDelay() int {
 }
 
 func (c *Core) tickElection() {
-	c.node.TickQuiesced() //nolint:staticcheck // It advances Raft's leader timeout without starting a campaign.
+	// This advances the leader timeout of Raft without starting a campaign.
+	c.node.TickQuiesced()
 	if c.now < c.election.campaignAt {
 		return
 	}

@@ -22,11 +22,11 @@ const MaxMemberCount = 9
 func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Record, error) {
 	var members []model.Member
 	for _, report := range append([]wire.MemberReport{c.GetReport()}, peers...) {
-		if report.Group != 0 || report.Term != 0 || !report.IsNewID {
-			return Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s already belongs to a cluster", report.Name, report.Address)
+		err := CheckEmpty(report)
+		if err == nil {
+			members, err = appendLearner(members, report)
 		}
-		var err error
-		if members, err = appendLearner(members, report); err != nil {
+		if err != nil {
 			return Record{}, err
 		}
 	}
@@ -34,6 +34,14 @@ func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Re
 	c.node, c.recovery.isBootstrapping = nil, true
 	applied := model.EntryID{Term: base.Term + 1, Index: base.Index + 1}
 	return Record{Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members, IsForming: len(members) > 1}, nil
+}
+
+// CheckEmpty returns an error unless the sender of report has no state and no group has contacted it.
+func CheckEmpty(report wire.MemberReport) error {
+	if report.Group != 0 || report.Term != 0 || !report.IsNewID {
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s already belongs to a cluster; init and restore need empty nodes", report.Name, report.Address)
+	}
+	return nil
 }
 
 // CompleteBootstrap resumes the core after Storage has stored record.

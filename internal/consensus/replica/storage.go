@@ -278,3 +278,17 @@ func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPo
 
 // Close closes the log, but not the state machine.
 func (s *Storage) Close() error { return s.log.Close() }
+
+// CheckOwner returns an error if the directory belongs to a member with another name or address.
+// Its peers would not reach it there, and a copied directory would give two processes one ID.
+func (s *Storage) CheckOwner(name, address string) error {
+	index := findMemberByID(s.initialRecord.Members, s.initialState.ID)
+	if index < 0 {
+		return nil
+	}
+	if owner := s.initialRecord.Members[index]; owner.Name != name || owner.Address != address {
+		return fmt.Errorf("the directory belongs to member %q at %s, not to %q at %s; to move a member, remove it and add an empty node",
+			owner.Name, owner.Address, name, address)
+	}
+	return nil
+}

@@ -1,9 +1,9 @@
-package test
+// Package metagroup tests recovery, membership changes and backups of the metadata group.
+package metagroup
 
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -17,7 +17,7 @@ import (
 	"photostore/test/harness"
 )
 
-func startMetadataCluster(t *testing.T) *harness.Cluster {
+func startCluster(t *testing.T) *harness.Cluster {
 	t.Parallel()
 	return harness.StartCluster(t, harness.Options{DataNodeCount: 3})
 }
@@ -38,31 +38,18 @@ func splitMetadataNodes(cluster *harness.Cluster) (leader string, followers []st
 	return leader, slices.DeleteFunc(cluster.ListNames(harness.RoleMeta), func(name string) bool { return name == leader })
 }
 
-// addMetadataMember starts an empty metadata node and adds it to the group.
-func addMetadataMember(t *testing.T, cluster *harness.Cluster) string {
+// addMember starts an empty metadata node and adds it to the group.
+func addMember(cluster *harness.Cluster) string {
 	name := cluster.AddNodes(harness.RoleMeta, 1)[0]
-	waitUntilListening(t, cluster, name)
 	cluster.Run("member", "add", cluster.GetNode(name).Address)
 	return name
 }
 
-func waitUntilListening(t *testing.T, cluster *harness.Cluster, names ...string) {
-	for _, name := range names {
-		harness.WaitUntil(t, func() error {
-			connection, err := net.Dial("tcp", cluster.GetNode(name).Address)
-			if err != nil {
-				return err
-			}
-			return connection.Close()
-		})
-	}
-}
-
 // A and B commit X while C is down. A stops, B loses X, and C returns (invariant I8).
-func TestMetadataGroupRefusesUntilIntactMemberReturns(t *testing.T) {
+func TestGroupRefusesUntilIntactMemberReturns(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
 		t.Run(fmt.Sprint("wiped=", isWiped), func(t *testing.T) {
-			cluster := startMetadataCluster(t)
+			cluster := startCluster(t)
 			bucket := cluster.CreateBucket("photos")
 			bucket.PutRandomObject("x", 100)
 			intact, followers := splitMetadataNodes(cluster)
@@ -100,8 +87,8 @@ func TestMetadataGroupRefusesUntilIntactMemberReturns(t *testing.T) {
 	}
 }
 
-func TestMetadataMajorityRestartsAfterPowerCut(t *testing.T) {
-	cluster := startMetadataCluster(t)
+func TestMajorityRestartsAfterPowerCut(t *testing.T) {
+	cluster := startCluster(t)
 	load := cluster.StartLoad(harness.LoadOptions{})
 	load.WaitForRequests(300)
 	before := listMembers(t, cluster)
@@ -119,10 +106,10 @@ func TestMetadataMajorityRestartsAfterPowerCut(t *testing.T) {
 	}
 }
 
-func TestMetadataGroupGrowsAndShrinksUnderLoad(t *testing.T) {
-	cluster := startMetadataCluster(t)
+func TestGroupGrowsAndShrinksUnderLoad(t *testing.T) {
+	cluster := startCluster(t)
 	load := cluster.StartLoad(harness.LoadOptions{})
-	first, second := addMetadataMember(t, cluster), addMetadataMember(t, cluster)
+	first, second := addMember(cluster), addMetadataMember(t, cluster)
 	require.Len(t, listMembers(t, cluster), 5)
 	load.WaitForRequests(200)
 
@@ -130,7 +117,7 @@ func TestMetadataGroupGrowsAndShrinksUnderLoad(t *testing.T) {
 	cluster.Run("member", "remove", cluster.GetStatus().Leader)
 	cluster.Run("member", "transfer", second)
 	require.Equal(t, second, cluster.GetStatus().Leader)
-	addMetadataMember(t, cluster)
+	addMember(cluster)
 	for name := range listMembers(t, cluster) {
 		if name < first {
 			cluster.Run("member", "remove", name)
@@ -144,8 +131,8 @@ func TestMetadataGroupGrowsAndShrinksUnderLoad(t *testing.T) {
 	cluster.Run("member", "verify")
 }
 
-func TestMetadataMembersAreReplacedUnderLoad(t *testing.T) {
-	cluster := startMetadataCluster(t)
+func TestMembersAreReplacedUnderLoad(t *testing.T) {
+	cluster := startCluster(t)
 	load := cluster.StartLoad(harness.LoadOptions{})
 	load.WaitForRequests(300)
 	dead, followers := splitMetadataNodes(cluster)
@@ -165,14 +152,14 @@ func TestMetadataMembersAreReplacedUnderLoad(t *testing.T) {
 	require.Contains(t, cluster.TryRun("member", "remove", followers[0]).Stderr, "no majority")
 	require.Contains(t, cluster.TryRun("member", "verify").Stderr, dead+" was not compared")
 	cluster.Run("member", "remove", dead)
-	addMetadataMember(t, cluster)
+	addMember(cluster)
 	load.WaitForRequests(300)
 	load.StopAndVerify()
 	cluster.Run("member", "verify")
 }
 
-func TestMetadataRollingRestartUnderLoad(t *testing.T) {
-	cluster := startMetadataCluster(t)
+func TestRollingRestartUnderLoad(t *testing.T) {
+	cluster := startCluster(t)
 	load := cluster.StartLoad(harness.LoadOptions{})
 	for range 3 {
 		leader := cluster.GetStatus().Leader
@@ -184,8 +171,8 @@ func TestMetadataRollingRestartUnderLoad(t *testing.T) {
 	load.StopAndVerify()
 }
 
-func TestMetadataBackupAndRestore(t *testing.T) {
-	cluster := startMetadataCluster(t)
+func TestBackupAndRestore(t *testing.T) {
+	cluster := startCluster(t)
 	bucket := cluster.CreateBucket("photos")
 	older := bucket.PutRandomObject("older", 1000)
 	load := cluster.StartLoad(harness.LoadOptions{})
@@ -195,14 +182,13 @@ func TestMetadataBackupAndRestore(t *testing.T) {
 	load.StopAndVerify()
 	bucket.PutRandomObject("newer", 1000)
 	require.Contains(t, cluster.TryRun("backup", backup).Stderr, "is not empty")
-	require.Contains(t, cluster.TryRun("restore", backup).Stderr, "needs empty nodes")
+	require.Contains(t, cluster.TryRun("restore", backup).Stderr, "need empty nodes")
 
 	names := cluster.ListNames(harness.RoleMeta)
 	for _, name := range names {
 		cluster.Wipe(name)
 	}
 	cluster.Start(names...)
-	waitUntilListening(t, cluster, names...)
 	cluster.Run("restore", backup)
 	require.False(t, cluster.GetStatus().Settings.CollectionEnabled)
 
