@@ -109,7 +109,7 @@ func TestMajorityRestartsAfterPowerCut(t *testing.T) {
 func TestGroupGrowsAndShrinksUnderLoad(t *testing.T) {
 	cluster := startCluster(t)
 	load := cluster.StartLoad(harness.LoadOptions{})
-	first, second := addMember(cluster), addMetadataMember(t, cluster)
+	first, second := addMember(cluster), addMember(cluster)
 	require.Len(t, listMembers(t, cluster), 5)
 	load.WaitForRequests(200)
 

@@ -15,6 +15,7 @@ import (
 
 	"photostore/internal/codec"
 	"photostore/internal/model"
+	"photostore/internal/pebblelog"
 )
 
 const (
@@ -56,7 +57,7 @@ type Log struct {
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State, error) {
 	options := &pebble.Options{
 		FS:                          fileSystem,
-		Logger:                      pebbleLogger{logger},
+		Logger:                      pebblelog.Logger{Target: logger, Database: "Raft log"},
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
@@ -202,19 +203,3 @@ func (l *Log) deleteEntries(end uint64, options *pebble.WriteOptions) error {
 
 // Close syncs and closes the log.
 func (l *Log) Close() error { return l.database.Close() }
-
-// pebbleLogger adapts slog. Pebble calls Fatalf after a failed sync, which is never retried
-// (invariant I9), so Fatalf does not return.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (p pebbleLogger) Infof(format string, arguments ...any) {
-	p.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (p pebbleLogger) Errorf(format string, arguments ...any) {
-	p.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-func (p pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Errorf("the disk of the Raft log has failed: "+format, arguments...))
-}
