@@ -66,3 +66,15 @@ Missed ticks are dropped, so a follower that was not scheduled does not count th
 A member with a stalled disk first refused all reads. When the members share a disk, they stall together, nothing
 commits, and every one of them could have answered. Now a stalled member refuses a read only if it lacks the entry
 that the read needs.
+
+## Failover with real processes
+
+The longest PUT and GET through a gateway, in closed loops, four runs each on a shared machine. No request failed.
+
+| The leader | Longest PUT (ms) | Longest GET (ms) |
+|---|--:|--:|
+| is killed | 171–207 | 168–208 |
+| is frozen with SIGSTOP | 668–690 | 657–683 |
+| gets SIGTERM | 18–28 | 10–18 |
+
+With all 11 processes of a local cluster and 512 closed-loop clients on 2 cores for 40 s, the term did not change.

@@ -31,3 +31,17 @@ own. Each entry stores the running total of bytes, so the size of the log and th
 binary search, and a start reads three keys however long the log is.
 
 The state machine is synced only before a truncation, and only if that frees a quarter of the retained size.
+
+## Effect on commits
+
+Real processes and the real index, on one shared disk of a machine with a load average near 30. The index started
+with 720 MB of random values in 480,000 objects, and an open loop committed 16,000 objects a second. A fourth
+member was added three times. Each time one transfer sufficed, and the term did not change.
+
+| Run | Commit p99 at rest (ms) | While the member joined (ms) | Time to join (s) |
+|--:|--:|--:|--:|
+| 1 | 22.6 | 21.5 | 9.8 |
+| 2 | 15.6 | 15.6 | 9.8 |
+| 3 | 24.0 | 17.8 | 11.2 |
+
+The machine's other load is larger than any effect of the transfer, so these runs only rule out a large one.

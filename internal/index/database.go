@@ -1,14 +1,14 @@
 package index
 
 import (
-	"fmt"
-	"log/slog"
 	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"photostore/internal/pebblelog"
 )
 
 const (
@@ -27,7 +27,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          config.FS,
 		Cache:                       cache,
-		Logger:                      storageLogger{config.Logger},
+		Logger:                      pebblelog.Logger{Target: config.Logger, Database: "index"},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
@@ -50,21 +50,4 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	// than reading the data block that it saves.
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
-}
-
-// storageLogger passes Pebble's messages to slog.
-type storageLogger struct{ logger *slog.Logger }
-
-func (l storageLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("index storage", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (l storageLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("index storage", "message", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf reports a failed fsync or corruption. It must not return (invariant I9).
-func (l storageLogger) Fatalf(format string, arguments ...any) {
-	l.Errorf(format, arguments...)
-	panic(fmt.Sprintf("index storage failed: "+format, arguments...))
 }

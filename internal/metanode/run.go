@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -59,9 +60,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 
+	indexDirectory, raftDirectory := filepath.Join(config.Directory, "index"), filepath.Join(config.Directory, "raft")
 	n := &node{logger: config.Logger}
 	n.index, err = index.Open(index.Config{
-		Directory: filepath.Join(config.Directory, "index"), FS: vfs.Default,
+		Directory: indexDirectory, FS: vfs.Default,
 		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
@@ -71,11 +73,15 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
-		Name: config.Name, Address: config.AdvertiseAddress, Directory: filepath.Join(config.Directory, "raft"),
+		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory,
 		StateMachine: n.index, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", config.Directory, err)
+	}
+	// The index and the log hold the secret access keys.
+	if err := errors.Join(os.Chmod(indexDirectory, 0o700), os.Chmod(raftDirectory, 0o700)); err != nil {
+		return errors.Join(err, n.group.Close())
 	}
 	n.client = metaclient.New(metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials})
 	defer n.client.Close()
