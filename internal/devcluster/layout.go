@@ -17,9 +17,9 @@ import (
 const Region = "us-east-1"
 
 const (
-	layoutVersion    = 1
+	layoutVersion   = 1
 	maxNodesPerRole = 2000
-	maxPort          = 65535
+	maxPort         = 65535
 )
 
 // Role is the subcommand that a node runs.

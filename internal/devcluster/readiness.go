@@ -28,7 +28,7 @@ func (l *Layout) buildInitializeCommand() *wire.Initialize {
 	return &wire.Initialize{
 		PartitionCount: l.Options.getPartitionCount(),
 		ReplicaCount:   l.Options.ReplicaCount,
-		Settings: model.NewSettings(l.Options.RepairDelay, l.Options.GCGrace),
+		Settings:       model.NewSettings(l.Options.RepairDelay, l.Options.GCGrace),
 		AccessKey: model.AccessKey{
 			ID: l.AccessKeyID, Secret: l.SecretAccessKey, Name: "dev",
 			Rights: map[string]model.Right{model.AllBuckets: model.RightOwner},
