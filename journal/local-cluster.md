@@ -22,6 +22,9 @@ The harness uses the same package. Its ports come in locked blocks below the eph
 selected can be taken by an outgoing connection while its node is being restarted. It reads the source directories, since
 `go test` would otherwise reuse a cached result after a server changed.
 
+A wrong guess: that listening on a port and closing it leaves it free. One test failed to start with "address already in use",
+because a parallel test forked during the probe and its child held the socket until `exec`. The probe now holds `syscall.ForkLock`.
+
 ## Measurements
 
 One run each on a 32-core guest that was also compiling and running tests.

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"photostore/internal/model"
@@ -115,7 +116,7 @@ func newLayout(options Options) (*Layout, error) {
 	}
 	key := model.NewAccessKey("", nil)
 	layout := &Layout{Version: layoutVersion, Options: options, AccessKeyID: key.ID, SecretAccessKey: key.Secret, NextPort: options.BasePort}
-	if err := checkPortFree(formatAddress(options.BasePort)); err != nil {
+	if err := CheckPortFree(formatAddress(options.BasePort)); err != nil {
 		return nil, fmt.Errorf("%w; select another --base-port", err)
 	}
 	if _, err := layout.addNodes(RoleGateway, options.GatewayCount); err != nil {
@@ -163,7 +164,7 @@ func (l *Layout) allocateAddresses(count int) ([]string, error) {
 		if l.NextPort > maxPort {
 			return nil, fmt.Errorf("too few ports above the base port %d are free", l.Options.BasePort)
 		}
-		if address := formatAddress(l.NextPort); checkPortFree(address) == nil {
+		if address := formatAddress(l.NextPort); CheckPortFree(address) == nil {
 			addresses = append(addresses, address)
 		}
 	}
@@ -172,7 +173,11 @@ func (l *Layout) allocateAddresses(count int) ([]string, error) {
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-func checkPortFree(address string) error {
+// CheckPortFree returns an error unless a server can listen at address.
+func CheckPortFree(address string) error {
+	// A process forked now would hold the socket until its exec, and so occupy the port.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package harness
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/devcluster"
 )
 
 // The port blocks lie below the kernel's ephemeral range, so that no outgoing connection takes the
@@ -85,7 +86,6 @@ func ReserveProcessors(t testing.TB) {
 func ReservePorts(t testing.TB) int {
 	t.Helper()
 	return firstPort + portBlockSize*acquireResource(t, "ports", portBlockCount, func(index int) bool {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+portBlockSize*index))
-		return err == nil && listener.Close() == nil
+		return devcluster.CheckPortFree(fmt.Sprintf("127.0.0.1:%d", firstPort+portBlockSize*index)) == nil
 	})
 }
