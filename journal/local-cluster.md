@@ -23,7 +23,9 @@ selected can be taken by an outgoing connection while its node is being restarte
 `go test` would otherwise reuse a cached result after a server changed.
 
 A wrong guess: that listening on a port and closing it leaves it free. One test failed to start with "address already in use",
-because a parallel test forked during the probe and its child held the socket until `exec`. The probe now holds `syscall.ForkLock`.
+because a parallel test forked during the probe and its child held the socket until `exec`. Holding `syscall.ForkLock` was
+not enough: the regression test still failed once in five runs, at its first `exec`, where Go clones a process to test for pidfd
+support. The probe now binds with `SO_REUSEADDR` and does not listen.
 
 ## Measurements
 

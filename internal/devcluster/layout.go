@@ -3,8 +3,8 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
-	"net"
 	"runtime"
 	"slices"
 	"strconv"
@@ -116,7 +116,7 @@ func newLayout(options Options) (*Layout, error) {
 	}
 	key := model.NewAccessKey("", nil)
 	layout := &Layout{Version: layoutVersion, Options: options, AccessKeyID: key.ID, SecretAccessKey: key.Secret, NextPort: options.BasePort}
-	if err := CheckPortFree(formatAddress(options.BasePort)); err != nil {
+	if err := CheckPortFree(options.BasePort); err != nil {
 		return nil, fmt.Errorf("%w; select another --base-port", err)
 	}
 	if _, err := layout.addNodes(RoleGateway, options.GatewayCount); err != nil {
@@ -164,25 +164,29 @@ func (l *Layout) allocateAddresses(count int) ([]string, error) {
 		if l.NextPort > maxPort {
 			return nil, fmt.Errorf("too few ports above the base port %d are free", l.Options.BasePort)
 		}
-		if address := formatAddress(l.NextPort); CheckPortFree(address) == nil {
-			addresses = append(addresses, address)
+		if CheckPortFree(l.NextPort) == nil {
+			addresses = append(addresses, "127.0.0.1:"+strconv.Itoa(l.NextPort))
 		}
 	}
 	return addresses, nil
 }
 
-func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-// CheckPortFree returns an error unless a server can listen at address.
-func CheckPortFree(address string) error {
-	// A process forked now would hold the socket until its exec, and so occupy the port.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	listener, err := net.Listen("tcp", address)
+// CheckPortFree returns an error unless a server can listen on the loopback port. It binds without
+// listening: a process forked at this moment holds the socket until its exec, and with SO_REUSEADDR
+// only a listening socket occupies the port.
+func CheckPortFree(port int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	err = errors.Join(
+		syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port}),
+		syscall.Close(socket))
+	if err != nil {
+		return fmt.Errorf("port %d: %w", port, err)
+	}
+	return nil
 }
 
 // ListNodes returns the nodes that have the role.

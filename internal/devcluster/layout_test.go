@@ -1,19 +1,22 @@
-package devcluster
+package devcluster_test
 
 import (
+	"fmt"
 	"net"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/devcluster"
+	"photostore/test/harness"
 )
 
 func TestPortStaysFreeWhileProcessesStart(t *testing.T) {
-	// No other test uses this address, so nothing else can take the port.
-	listener, err := net.Listen("tcp", "127.0.0.2:0")
+	port := harness.ReservePorts(t)
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.Error(t, CheckPortFree(address))
+	require.Error(t, devcluster.CheckPortFree(port))
 	require.NoError(t, listener.Close())
 
 	started := make(chan error, 1)
@@ -25,7 +28,7 @@ func TestPortStaysFreeWhileProcessesStart(t *testing.T) {
 		started <- err
 	}()
 	for len(started) == 0 {
-		require.NoError(t, CheckPortFree(address))
+		require.NoError(t, devcluster.CheckPortFree(port))
 	}
 	require.NoError(t, <-started)
 }

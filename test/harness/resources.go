@@ -86,6 +86,6 @@ func ReserveProcessors(t testing.TB) {
 func ReservePorts(t testing.TB) int {
 	t.Helper()
 	return firstPort + portBlockSize*acquireResource(t, "ports", portBlockCount, func(index int) bool {
-		return devcluster.CheckPortFree(fmt.Sprintf("127.0.0.1:%d", firstPort+portBlockSize*index)) == nil
+		return devcluster.CheckPortFree(firstPort+portBlockSize*index) == nil
 	})
 }
