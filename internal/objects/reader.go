@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"photostore/internal/dataclient"
@@ -140,7 +139,7 @@ func (r *Reader) WriteTo(writer io.Writer) (writtenSize int64, err error) {
 			return writtenSize, err
 		}
 	}
-	if errors.Is(r.err, io.EOF) {
+	if r.err == io.EOF { //nolint:errorlint // An error that wraps io.EOF reports a broken connection.
 		return writtenSize, nil
 	}
 	return writtenSize, r.err

@@ -129,12 +129,13 @@ func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast b
 		t.lookahead = make([]byte, 1)
 		err = readByte(t.payload.Reader, t.lookahead)
 	}
+	isLast = err == io.EOF //nolint:errorlint // An error that wraps io.EOF reports a truncated payload.
 	switch {
 	case err == nil && t.digester.size == t.getSizeLimit():
 		return false, model.Errorf(model.CodeEntityTooLarge, "The body is longer than %d bytes.", t.getSizeLimit())
-	case err == io.EOF && t.digester.size < t.payload.Size:
+	case isLast && t.digester.size < t.payload.Size:
 		return false, model.Errorf(codeIncompleteBody, "The body has %d of the declared %d bytes.", t.digester.size, t.payload.Size)
-	case err == io.EOF:
+	case isLast:
 		return true, nil
 	}
 	return false, err

@@ -49,7 +49,7 @@ func presignRequest(t *testing.T, bucket *harness.Bucket, method, key string) *h
 }
 
 func sendRequest(t *testing.T, request *http.Request) io.Reader {
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	t.Cleanup(func() { response.Body.Close() })
 	require.Equal(t, http.StatusOK, response.StatusCode)
