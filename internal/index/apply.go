@@ -25,9 +25,9 @@ type transaction struct {
 	metrics  *metrics
 	rowCache *rowCache
 
-	// currentRows and indexedBlobs hold the prefetched rows. Writes keep them up to date.
-	currentRows  map[wire.ObjectKey]*versionRow
-	indexedBlobs map[model.BlobID]bool
+	// currentRows and absentBlobs hold the prefetched rows. Writes keep them up to date.
+	currentRows map[wire.ObjectKey]*versionRow
+	absentBlobs map[model.BlobID]bool
 	// changedDigests may name a partition more than once.
 	changedDigests []model.PartitionID
 

@@ -141,12 +141,7 @@ func (a *auditor) auditBlobs() {
 }
 
 func (a *auditor) auditSessions() {
-	resultCount := 0
-	for key, value := range a.scanPrefix(tableSession.encodePrefix()) {
-		for _, sequence := range decodeRecord[sessionRow](&a.rowReader, value).Sequences {
-			a.check(a.get(tableResult.encodeNumbers(decodeNumber(key), sequence)) != nil, "session %x has no result %d", decodeNumber(key), sequence)
-			resultCount++
-		}
+	for key := range a.scanPrefix(tableResult.encodePrefix()) {
+		a.check(a.get(tableSession.encodeNumber(decodeNumber(key))) != nil, "session %x has a result, but no row", decodeNumber(key))
 	}
-	a.check(resultCount == a.countRows(tableResult), "a result belongs to no session")
 }

@@ -38,11 +38,7 @@ func (t *transaction) checkNewBlob(blob model.BlobRef, placement *wire.Placement
 	if generation := blob.ID.Generation(); generation < t.getFloor() || generation > t.Generation {
 		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d", blob.ID, generation, t.getFloor(), t.Generation)
 	}
-	isIndexed, isPrefetched := t.indexedBlobs[blob.ID]
-	if !isPrefetched {
-		isIndexed = t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil
-	}
-	if isIndexed {
+	if t.newBlobs.mayContain(blob.ID) && !t.absentBlobs[blob.ID] && t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil {
 		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
 	}
 	return t.placement.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
@@ -51,7 +47,8 @@ func (t *transaction) checkNewBlob(blob model.BlobRef, placement *wire.Placement
 func (t *transaction) insertBlob(blob model.BlobRef) {
 	partition := t.locateBlob(blob.ID)
 	t.setRow(encodeBlobKey(partition, blob.ID), appendBlobContent(make([]byte, 0, 8), blob))
-	t.indexedBlobs[blob.ID] = true
+	delete(t.absentBlobs, blob.ID)
+	t.newBlobs.addBlob(blob.ID)
 	t.digests[partition].Add(blob.ID, blob.Size)
 	t.changedDigests = append(t.changedDigests, partition)
 }

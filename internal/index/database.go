@@ -15,9 +15,10 @@ const (
 	// DefaultCacheBytes applies if Config.CacheBytes is zero.
 	DefaultCacheBytes = 1 << 30
 	maxMemTableBytes  = 64 << 20
-	// rowCacheDivisor gives the share of Config.CacheBytes that the row cache takes.
-	rowCacheDivisor = 8
-	bloomBitsPerKey = 10
+	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
+	blobFilterDivisor = 128
+	rowCacheDivisor   = 8
+	bloomBitsPerKey   = 10
 )
 
 // buildOptions returns the Pebble options of the index.

@@ -47,11 +47,17 @@ func openTestIndex(t testing.TB, fs vfs.FS) *Index {
 }
 
 func newFixture(t testing.TB, seed uint64) *fixture {
-	f := &fixture{TB: t, fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)}
-	f.Index = openTestIndex(t, f.fs)
+	fs := vfs.NewCrashableMem()
+	f := initializeFixture(t, openTestIndex(t, fs), seed, testPartitionCount)
+	f.fs = fs
+	return f
+}
+
+func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount int) *fixture {
+	f := &fixture{TB: t, Index: index, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)}
 	f.housekeeper = NewHousekeeper(f.Index)
 	f.requireCommit(wire.Command{Initialize: &wire.Initialize{
-		PartitionCount: testPartitionCount, ReplicaCount: 1,
+		PartitionCount: partitionCount, ReplicaCount: 1,
 		Settings:  model.Settings{GCGrace: testGrace, UploadExpiry: 365 * 24 * time.Hour, CollectionEnabled: true},
 		AccessKey: model.AccessKey{ID: "root", Secret: "secret"},
 	}})
@@ -105,6 +111,22 @@ func (f *fixture) requireCommit(command wire.Command) wire.CommandResult {
 	return result
 }
 
+// commitMany commits count commands in large batches.
+func (f *fixture) commitMany(count int, buildCommand func(int) wire.Command) {
+	const batchSize = 500
+	for start := 0; start < count; start += batchSize {
+		batch := f.buildBatch()
+		for i := start; i < min(count, start+batchSize); i++ {
+			batch.Commands = append(batch.Commands, buildCommand(i))
+		}
+		for _, result := range f.applyBatch(batch).Results {
+			if result.Error != nil {
+				f.Fatal(result.Error)
+			}
+		}
+	}
+}
+
 func getCode(err *model.Error) model.Code {
 	if err == nil {
 		return ""
@@ -136,7 +158,7 @@ func (f *fixture) drawBlob() model.BlobRef {
 	var entropy [12]byte
 	binary.BigEndian.PutUint32(entropy[:], f.random.Uint32())
 	binary.BigEndian.PutUint64(entropy[4:], f.random.Uint64())
-	id := model.NewBlobID(f.GetState().Generation, model.PartitionID(f.random.IntN(testPartitionCount)), testPartitionCount, entropy)
+	id := model.NewBlobID(f.GetState().Generation, 0, 1, entropy)
 	return model.BlobRef{ID: id, Size: 1 + f.random.Uint32N(1000), CRC: f.random.Uint32()}
 }
 

@@ -81,16 +81,14 @@ func (h *Housekeeper) planClock(v *view, elapsed time.Duration, now time.Time) *
 }
 
 func (h *Housekeeper) planSessions(v *view, steps *[]*wire.Housekeeping) (isFinished bool) {
-	var expired []uint64
 	h.sessionCursor = v.scanStep(h.sessionCursor, tableSession, tableSession, func(key, value []byte) bool {
-		if decodeRecord[sessionRow](&v.rowReader, value).Generation < v.getFloor() {
-			expired = append(expired, decodeNumber(key))
+		// A session may have thousands of results, so a step drops only one.
+		isExpired := v.decodeSessionGeneration(value) < v.getFloor()
+		if isExpired {
+			*steps = append(*steps, &wire.Housekeeping{DropSession: decodeNumber(key)})
 		}
-		return len(expired) < expiriesPerStep
+		return !isExpired
 	})
-	if expired != nil {
-		*steps = append(*steps, &wire.Housekeeping{DropSessions: expired})
-	}
 	return h.sessionCursor == nil
 }
 

@@ -24,8 +24,8 @@ func (t *transaction) applyHousekeeping(command *wire.Housekeeping) error {
 		t.advanceClock(command.AdvanceClock)
 	case command.PurgeBlobs:
 		t.purgeBlobs()
-	case command.DropSessions != nil:
-		t.dropSessions(command.DropSessions)
+	case command.DropSession != 0:
+		t.dropSession(command.DropSession)
 	case command.ExpireUpload != nil:
 		if upload := t.readUpload(*command.ExpireUpload); upload != nil && t.isUploadExpired(upload) {
 			t.removeUpload(upload)

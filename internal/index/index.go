@@ -64,7 +64,7 @@ func Open(config Config) (*Index, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes - config.CacheBytes/rowCacheDivisor)}
+	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor)}
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}

@@ -13,8 +13,9 @@ import (
 const (
 	// maxPrefetchWorkers exceeds the core count of most machines, because workers wait for the disk.
 	maxPrefetchWorkers = 32
-	// readsPerWorker is the least work for which starting a goroutine pays.
-	readsPerWorker = 8
+	// readsPerWorker and bytesPerDecoder are the least work for which starting a goroutine pays.
+	readsPerWorker  = 32
+	bytesPerDecoder = 16 << 10
 )
 
 // runWorkers calls work on workerCount goroutines, the caller's among them, and waits for all.
@@ -35,7 +36,11 @@ func runWorkers(workerCount, itemCount int, work func(claimItem func() (int, boo
 
 func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 	batches := make([]*decodedBatch, len(proposals))
-	runWorkers(runtime.GOMAXPROCS(0), len(proposals), func(claimItem func() (int, bool)) {
+	byteCount := 0
+	for _, proposal := range proposals {
+		byteCount += len(proposal.Data)
+	}
+	runWorkers(min(runtime.GOMAXPROCS(0), byteCount/bytesPerDecoder), len(proposals), func(claimItem func() (int, bool)) {
 		for i, ok := claimItem(); ok; i, ok = claimItem() {
 			batches[i] = new(decodedBatch)
 			batches[i].err = codec.Unmarshal(proposals[i].Data, &batches[i].Batch)
@@ -56,7 +61,9 @@ func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
 				keys = append(keys, key)
 			}
 			if put := batch.Commands[i].PutObject; put != nil && put.Placement != nil && len(put.Object.Blobs) > 0 {
-				blobs = append(blobs, put.Object.Blobs[len(put.Object.Blobs)-1].ID)
+				if id := put.Object.Blobs[len(put.Object.Blobs)-1].ID; t.newBlobs.mayContain(id) {
+					blobs = append(blobs, id)
+				}
 			}
 		}
 	}
@@ -82,8 +89,8 @@ func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
 	for i, key := range keys {
 		t.currentRows[key] = versions[i]
 	}
-	t.indexedBlobs = make(map[model.BlobID]bool, len(blobs))
+	t.absentBlobs = make(map[model.BlobID]bool, len(blobs))
 	for i, id := range blobs {
-		t.indexedBlobs[id] = isIndexed[i]
+		t.absentBlobs[id] = !isIndexed[i]
 	}
 }

@@ -138,19 +138,28 @@ func loadRecords[Record any](rows *rowReader, source table) (records []*Record) 
 	return records
 }
 
-// summaries are the fixed-size tables that only Apply reads from memory, and modifies in place.
+// summaries are what only Apply reads from memory, and modifies in place.
 type summaries struct {
 	// digests is indexed by partition.
 	digests []model.Digest
 	// changeIndexes is indexed by changeSlot.
 	changeIndexes []model.LogIndex
+	sessions      map[uint64]*session
+	newBlobs      *blobFilter
 }
 
-func loadSummaries(rows *rowReader, partitionCount int) *summaries {
-	loaded := &summaries{make([]model.Digest, partitionCount), make([]model.LogIndex, changeSlotCount)}
+func loadSummaries(rows *rowReader, stored *header, cacheBytes int64) *summaries {
+	loaded := &summaries{
+		digests:       make([]model.Digest, stored.MapHeader.PartitionCount),
+		changeIndexes: make([]model.LogIndex, changeSlotCount),
+		sessions:      map[uint64]*session{},
+	}
+	firstEmptyGeneration := stored.Generation
 	for key, value := range rows.scanPrefix(tableDigest.encodePrefix()) {
 		loaded.digests[decodeNumber(key)] = rows.decodeDigest(value)
+		firstEmptyGeneration = stored.Generation + 1
 	}
+	loaded.newBlobs = newBlobFilter(cacheBytes/blobFilterDivisor, firstEmptyGeneration)
 	for key, value := range rows.scanPrefix(tableChange.encodePrefix()) {
 		index, _ := rows.decodeUvarint(value)
 		loaded.changeIndexes[decodeNumber(key)] = model.LogIndex(index)

@@ -13,8 +13,8 @@ type Housekeeping struct {
 	AdvanceClock *AdvanceClock `cbor:"1,keyasint,omitempty"`
 	// PurgeBlobs moves doomed blobs whose grace period has ended into the deletion log.
 	PurgeBlobs bool `cbor:"2,keyasint,omitempty"`
-	// DropSessions removes those of the sessions whose batches are all below the floor.
-	DropSessions []uint64 `cbor:"3,keyasint,omitempty"`
+	// DropSession removes the session if its batches are all below the floor.
+	DropSession uint64 `cbor:"3,keyasint,omitempty"`
 	// ExpireUpload ends the upload if it has expired.
 	ExpireUpload  *UploadRef     `cbor:"4,keyasint,omitempty"`
 	ExpireVersion *ExpireVersion `cbor:"5,keyasint,omitempty"`
