@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"testing"
@@ -134,7 +135,7 @@ func TestVirtualHostNamesBucket(t *testing.T) {
 		"http://s3.example.com/photos/a/b":         {"photos", "a/b"},
 		"http://[::1]:9000/photos//a":              {"photos", "/a"},
 	} {
-		r := &request{Request: httptest.NewRequest("GET", target, nil)}
+		r := &request{Request: httptest.NewRequest(http.MethodGet, target, nil)}
 		require.NoError(t, r.parseTarget(".s3.example.com"))
 		require.Equal(t, expected, [2]string{r.bucketName, r.key})
 	}
