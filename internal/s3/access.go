@@ -2,7 +2,9 @@ package s3
 
 import (
 	"net/http"
-	"sync/atomic"
+	"runtime"
+	"sync"
+	"weak"
 
 	"photostore/internal/model"
 	"photostore/internal/s3/apierror"
@@ -10,29 +12,33 @@ import (
 	"photostore/internal/s3/policy"
 )
 
-// bucketSettings is the parsed form of a bucket's documents.
+// bucketSettings is the parsed form of a bucket's documents. The zero value grants nothing.
 type bucketSettings struct {
-	source *model.Bucket
+	source weak.Pointer[model.Bucket]
 	policy policy.Policy
 	cors   cors.Configuration
 }
 
-// settingsCache is a direct-mapped cache. An entry is valid while the index client returns the same
-// immutable *model.Bucket, so it needs no invalidation.
+// settingsCache needs no invalidation: an entry is valid while the index client returns the same
+// immutable *model.Bucket, and is removed when that record is garbage collected.
 type settingsCache struct {
-	entries [1024]atomic.Pointer[bucketSettings]
+	byBucketID sync.Map
+	empty      bucketSettings
 }
 
 func (c *settingsCache) getSettings(bucket *model.Bucket) *bucketSettings {
-	entry := &c.entries[uint64(bucket.ID)%uint64(len(c.entries))]
-	if settings := entry.Load(); settings != nil && settings.source == bucket {
-		return settings
+	if len(bucket.Documents) == 0 {
+		return &c.empty
 	}
-	// Stored documents are valid. A missing one fails to parse and leaves the zero value, which grants nothing.
-	settings := &bucketSettings{source: bucket}
+	if cached, isCached := c.byBucketID.Load(bucket.ID); isCached && cached.(*bucketSettings).source.Value() == bucket {
+		return cached.(*bucketSettings)
+	}
+	// Stored documents are valid. A missing one fails to parse and leaves the zero value.
+	settings := &bucketSettings{source: weak.Make(bucket)}
 	settings.policy, _ = policy.Parse(bucket.Documents[model.DocumentPolicy], bucket.Name)
 	settings.cors, _ = cors.Parse(bucket.Documents[model.DocumentCORS])
-	entry.Store(settings)
+	c.byBucketID.Store(bucket.ID, settings)
+	runtime.AddCleanup(bucket, func(id model.BucketID) { c.byBucketID.CompareAndDelete(id, settings) }, bucket.ID)
 	return settings
 }
 

@@ -7,6 +7,9 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/model"
 	"photostore/internal/objects"
@@ -24,6 +27,7 @@ const (
 	maxListDocumentSize = 4 << 20
 	// maxDocumentMemory bounds the documents of all requests in progress (invariant I9).
 	maxDocumentMemory = 64 << 20
+	documentTimeout   = time.Minute
 )
 
 // expectedDigests are the digests that a client sent for a payload.
@@ -95,6 +99,15 @@ func (r *request) openPayload(maxSize int64) (objects.Payload, error) {
 	return objects.Payload{Reader: body, Size: body.Size, MaxSize: maxSize, ChecksumAlgorithm: expected.checksum.Algorithm, Verify: expected.verifyDigests}, nil
 }
 
+// openObjectPayload is openPayload for an object or a part. A request that declares no body at all
+// is a mistake, and must not replace an object by an empty one.
+func (r *request) openObjectPayload() (objects.Payload, error) {
+	if r.ContentLength == 0 && r.Header["Content-Length"] == nil {
+		return objects.Payload{}, model.Errorf(apierror.MissingContentLength, "an upload needs Content-Length or Transfer-Encoding")
+	}
+	return r.openPayload(maxPayloadSize)
+}
+
 // readDocument returns the verified body of a request that carries settings and not object bytes.
 func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	payload, err := r.openPayload(maxSize)
@@ -103,15 +116,8 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	size := payload.Size
-	if size < 0 {
-		size = maxSize
-	}
-	if !h.documentMemory.TryAcquire(size) {
-		return nil, model.Errorf(model.CodeOverloaded, "the gateway is reading %d bytes of request documents, which is its limit", maxDocumentMemory)
-	}
-	r.documentSize += size
-	data, err := io.ReadAll(io.LimitReader(payload.Reader, maxSize+1))
+	reader := documentReader{source: payload.Reader, request: r, memory: h.documentMemory, deadline: time.Now().Add(documentTimeout)}
+	data, err := io.ReadAll(io.LimitReader(reader, maxSize+1))
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +125,27 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 		return nil, newDocumentSizeError(maxSize)
 	}
 	return data, payload.Verify(objects.Digests{MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data)})
+}
+
+// documentReader charges bytes to the gateway's limit as they arrive, so a declared length costs
+// nothing, and its deadline keeps a slow client from holding them.
+type documentReader struct {
+	source   io.Reader
+	request  *request
+	memory   *semaphore.Weighted
+	deadline time.Time
+}
+
+func (d documentReader) Read(buffer []byte) (int, error) {
+	count, err := d.source.Read(buffer)
+	if time.Now().After(d.deadline) {
+		return 0, model.Errorf(sigv4.CodeRequestTimeout, "the request document did not arrive within %s", documentTimeout)
+	}
+	if !d.memory.TryAcquire(int64(count)) {
+		return 0, model.Errorf(model.CodeOverloaded, "the gateway holds %d bytes of request documents, which is its limit", maxDocumentMemory)
+	}
+	d.request.documentSize += int64(count)
+	return count, err
 }
 
 func newDocumentSizeError(maxSize int64) error {

@@ -160,10 +160,7 @@ func (h *Handler) verifySignature(r *request) error {
 	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
 		return err
 	}
-	if r.signature.IsPresigned {
-		return r.moveQueryToHeaders()
-	}
-	return nil
+	return r.moveQueryToHeaders()
 }
 
 func (h *Handler) writeError(r *request, err error) {

@@ -119,7 +119,7 @@ func (h *Handler) uploadPart(r *request) (err error) {
 	if r.isCopy() {
 		return h.copyPart(r, part, algorithm)
 	}
-	if part.Payload, err = r.openPayload(maxPayloadSize); err != nil {
+	if part.Payload, err = r.openObjectPayload(); err != nil {
 		return err
 	}
 	if sent := part.Payload.ChecksumAlgorithm; sent == model.ChecksumNone {

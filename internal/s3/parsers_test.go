@@ -1,17 +1,22 @@
 package s3
 
 import (
+	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
+	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/model"
 	"photostore/internal/s3/apierror"
 	"photostore/internal/s3/xmldoc"
+	"photostore/internal/sigv4"
 )
 
 func FuzzRangeStaysWithinObject(f *testing.F) {
@@ -82,16 +87,31 @@ func FuzzEscapedKeyIsDecodedOnce(f *testing.F) {
 }
 
 func TestCombinedCRCEqualsCRCOfWholeBody(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		algorithm := rapid.SampledFrom([]model.ChecksumAlgorithm{model.ChecksumCRC32, model.ChecksumCRC32C, model.ChecksumCRC64NVME}).Draw(t, "algorithm")
-		var body []byte
-		var parts []model.PartSummary
-		for _, part := range rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 300), 1, 6).Draw(t, "parts") {
-			body = append(body, part...)
-			parts = append(parts, model.PartSummary{Size: int64(len(part)), Checksum: computeChecksum(algorithm, part).Value})
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	for range 100 {
+		for _, algorithm := range []model.ChecksumAlgorithm{model.ChecksumCRC32, model.ChecksumCRC32C, model.ChecksumCRC64NVME} {
+			var body []byte
+			var parts []model.PartSummary
+			for range 1 + random.IntN(6) {
+				part := make([]byte, random.IntN(4)*(1+random.IntN(3)*333))
+				_, _ = source.Read(part)
+				body = append(body, part...)
+				parts = append(parts, model.PartSummary{Size: int64(len(part)), Checksum: computeChecksum(algorithm, part).Value})
+			}
+			require.Equal(t, computeChecksum(algorithm, body), combineChecksums(model.Checksum{Algorithm: algorithm}, parts))
 		}
-		require.Equal(t, computeChecksum(algorithm, body), combineChecksums(model.Checksum{Algorithm: algorithm}, parts))
-	})
+	}
+}
+
+func TestDocumentReaderIsBounded(t *testing.T) {
+	readHello := func(memorySize int64, timeout time.Duration) model.Code {
+		_, err := io.ReadAll(documentReader{strings.NewReader("hello"), &request{}, semaphore.NewWeighted(memorySize), time.Now().Add(timeout)})
+		return model.CodeOf(err)
+	}
+	require.Empty(t, readHello(5, time.Hour))
+	require.Equal(t, model.CodeOverloaded, readHello(4, time.Hour))
+	require.Equal(t, sigv4.CodeRequestTimeout, readHello(5, -time.Second))
 }
 
 func TestRoutingNeverFallsThrough(t *testing.T) {

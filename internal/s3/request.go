@@ -115,6 +115,7 @@ func (r *request) getHeader(canonicalName string) string {
 }
 
 // moveQueryToHeaders restores the headers that a presigner moved into the query string.
+// The signature covers them.
 func (r *request) moveQueryToHeaders() error {
 	for _, parameter := range r.query {
 		if !hasPrefixFold(parameter.Name, "x-amz-") {

@@ -26,7 +26,7 @@ func (h *Handler) putObject(r *request) (err error) {
 	if r.isCopy() {
 		return h.copyObject(r, put)
 	}
-	if put.Payload, err = r.openPayload(maxPayloadSize); err != nil {
+	if put.Payload, err = r.openObjectPayload(); err != nil {
 		return err
 	}
 	if _, err := h.storeObject(r, put); err != nil {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -99,6 +100,7 @@ func (c client) TestRefusedUploadLeavesObjectUnchanged(_ *testing.T) {
 	} {
 		c.send("PUT", "key", "jello", header).expectError(501, "NotImplemented")
 	}
+	c.send("PUT", "key?x-amz-server-side-encryption=AES256", "jello").expectError(501, "NotImplemented")
 	c.send("PUT", "key?retention", "jello").expectError(501, "NotImplemented")
 	c.send("DELETE", "key?legal-hold", "").expectError(501, "NotImplemented")
 	c.send("GET", "key", "").expectBody("original")
@@ -167,6 +169,14 @@ func (c client) TestShortBodyStoresNothing(t *testing.T) {
 	require.NoError(t, connection.socket.(interface{ CloseWrite() error }).CloseWrite())
 	connection.readReply().expectError(400, "IncompleteBody")
 	c.send("GET", "key", "").expectError(404, "NoSuchKey")
+}
+
+func (c client) TestUploadWithoutLengthIsRefused(t *testing.T) {
+	connection := c.dial()
+	address, err := url.Parse(c.presignURL("PUT", "key"))
+	require.NoError(t, err)
+	connection.writeText("PUT " + address.RequestURI() + " HTTP/1.1\r\nHost: " + address.Host + "\r\n\r\n")
+	connection.readReply().expectError(411, "MissingContentLength")
 }
 
 func (c client) TestExpectContinue(_ *testing.T) {

@@ -34,6 +34,7 @@ const (
 	MaxMessageLengthExceeded     model.Code = "MaxMessageLengthExceeded"
 	MaxPostPreDataLengthExceeded model.Code = "MaxPostPreDataLengthExceededError"
 	MetadataTooLarge             model.Code = "MetadataTooLarge"
+	MissingContentLength         model.Code = "MissingContentLength"
 	NoSuchBucketPolicy           model.Code = "NoSuchBucketPolicy"
 	NoSuchCORSConfiguration      model.Code = "NoSuchCORSConfiguration"
 	NoSuchLifecycleConfiguration model.Code = "NoSuchLifecycleConfiguration"
@@ -67,6 +68,8 @@ func getClientErrorStatus(code model.Code) int {
 		return http.StatusMethodNotAllowed
 	case model.CodeBucketExists, BucketAlreadyOwnedByYou, model.CodeBucketNotEmpty:
 		return http.StatusConflict
+	case MissingContentLength:
+		return http.StatusLengthRequired
 	case model.CodePreconditionFailed:
 		return http.StatusPreconditionFailed
 	case InvalidRange:
