@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,11 +63,6 @@ type connection struct {
 	readWait    waitTimer
 	writeWait   waitTimer
 	isInRequest atomic.Bool
-
-	// writeMutex guards coalesced, because TLS may also write from the goroutine that reads.
-	writeMutex sync.Mutex
-	// coalesced is nil except during writeCoalesced.
-	coalesced []byte
 }
 
 func (c *connection) beginRequest() {
@@ -83,8 +77,8 @@ func (c *connection) beginIdle(now uptime) {
 	c.readWait.beginWait(now)
 }
 
-// sendBytes sends at most progressSize bytes at a time, so that a slow client differs from a stalled one.
-func (c *connection) sendBytes(data []byte) (writtenCount int, err error) {
+// Write sends at most progressSize bytes at a time, so that a slow client differs from a stalled one.
+func (c *connection) Write(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		var count int
 		c.writeWait.beginWait(c.table.clock.getUptime())
@@ -101,7 +95,6 @@ func (c *connection) Close() error {
 }
 
 // checkConnected asks the kernel whether the client has closed the connection (invariant I6).
-// The request's context cannot tell: net/http cancels it from a goroutine that may not have run.
 func (c *connection) checkConnected() error {
 	socket, err := c.SyscallConn()
 	if err != nil {

@@ -39,11 +39,7 @@ func (e *exchange) WriteHeader(status int) {
 
 func (e *exchange) Write(data []byte) (count int, err error) {
 	e.releaseSlot()
-	if minCoalescedSize <= len(data) && len(data) <= maxCoalescedSize {
-		count, err = e.connection.writeCoalesced(e.ResponseWriter, data)
-	} else {
-		count, err = e.ResponseWriter.Write(data)
-	}
+	count, err = e.ResponseWriter.Write(data)
 	e.sentSize += int64(count)
 	return count, err
 }
@@ -60,7 +56,7 @@ type requestBody struct {
 	isFinished    bool
 }
 
-// extendDeadline needs no counterpart: net/http clears the deadline at the end of the body.
+// extendDeadline needs no counterpart: the server sets its own deadline after the request.
 func (b *requestBody) extendDeadline(now uptime) {
 	b.deadlineSetAt = now
 	_ = b.exchange.connection.SetReadDeadline(time.Now().Add(stallTimeout)) // Read reports a closed socket.

@@ -116,7 +116,8 @@ func Run(ctx context.Context, config Config) error {
 			_, _ = metaclient.CallLeader(heartbeatCtx, index, wire.MethodGatewayHeartbeat, &status)
 		})
 	})
-	return s3Server.serveUntilDrained(ctx)
+	s3Server.serveUntilDrained(ctx)
+	return nil
 }
 
 // repeatUntilDone calls action at once and then every interval, until ctx ends.

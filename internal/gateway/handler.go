@@ -15,12 +15,12 @@ const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
 
 type connectionKey struct{}
 
-// attachConnection makes the socket available to ServeHTTP.
-func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
+// newConnectionContext makes the socket available to ServeHTTP.
+func newConnectionContext(accepted net.Conn) context.Context {
 	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
 		accepted = encrypted.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, accepted)
+	return context.WithValue(context.Background(), connectionKey{}, accepted)
 }
 
 // ServeHTTP admits a request and passes it to the S3 handler.
@@ -45,7 +45,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	hasBody := request.Body != http.NoBody
 	if hasBody {
-		// The deadline also covers net/http, which discards a body that the handler does not read.
+		// The deadline also covers the server, which discards a body that the handler does not read.
 		current.body = requestBody{ReadCloser: request.Body, exchange: current}
 		current.body.extendDeadline(startedAt)
 	}
@@ -57,11 +57,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 	if isMutation {
 		client := current.connection
-		ctx = metaclient.WithClientCheck(ctx, func() error { return s.checkClient(client, startedAt) })
-	}
-	if isMutation || hasBody {
-		// net/http inspects the body of the original request, so the wrapper goes into a copy.
-		request = request.WithContext(ctx)
+		request = request.WithContext(metaclient.WithClientCheck(ctx, func() error { return s.checkClient(client, startedAt) }))
 	}
 	if hasBody {
 		request.Body = &current.body

@@ -3,18 +3,15 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"photostore/internal/admission"
+	"photostore/internal/httpserver"
 )
 
 const (
@@ -108,37 +105,29 @@ func (s *server) closeListeners() {
 }
 
 // serveUntilDrained serves until ctx ends and the requests in progress have finished.
-func (s *server) serveUntilDrained(ctx context.Context) error {
-	httpServer := &http.Server{
-		Handler: s, ConnContext: attachConnection,
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, listener := range s.listeners {
-		group.Go(func() error {
-			if err := httpServer.Serve(listener); !errors.Is(err, net.ErrClosed) && !errors.Is(err, http.ErrServerClosed) {
-				return fmt.Errorf("accept connections on %s: %w", listener.Addr(), err)
-			}
-			return nil
-		})
+func (s *server) serveUntilDrained(ctx context.Context) {
+	httpServer := &httpserver.Server{
+		Handler: s, NewContext: newConnectionContext, Logger: s.config.Logger,
+		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderSize: maxHeaderSize,
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workerCtx, stopWorkers := context.WithCancel(context.Background())
 	defer stopWorkers()
+	for _, listener := range s.listeners {
+		workers.Go(func() { httpServer.Serve(listener) })
+	}
 	workers.Go(func() { s.runMonitor(workerCtx) })
 	if s.certificates != nil {
 		workers.Go(func() { repeatUntilDone(workerCtx, slowScanInterval, s.refreshCertificate) })
 	}
 	<-ctx.Done()
 	s.drainConnections(httpServer)
-	return group.Wait()
 }
 
 // drainConnections lets busy clients close their own connections, in answer to "Connection:
 // close". Shutdown alone would close a connection on which a request is about to arrive.
-func (s *server) drainConnections(httpServer *http.Server) {
+func (s *server) drainConnections(httpServer *httpserver.Server) {
 	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
 	s.closeListeners()
@@ -147,9 +136,8 @@ func (s *server) drainConnections(httpServer *http.Server) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	if errors.Is(httpServer.Shutdown(ctx), context.DeadlineExceeded) {
-		s.config.Logger.Warn("closing the connections that did not finish", "count", s.connections.countConnections(), "timeout", drainTimeout)
-		_ = httpServer.Close()
+	if abortedCount := httpServer.Shutdown(ctx); abortedCount > 0 {
+		s.config.Logger.Warn("closed the connections that did not finish", "count", abortedCount, "timeout", drainTimeout)
 	}
 }
 

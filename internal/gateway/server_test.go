@@ -35,7 +35,7 @@ type testServer struct {
 	address        string
 	isMemoryScarce atomic.Bool
 	// drain stops the server and returns when it has finished.
-	drain func() error
+	drain func()
 }
 
 func startServer(t *testing.T, config Config, handler http.HandlerFunc) *testServer {
@@ -55,13 +55,16 @@ func startServer(t *testing.T, config Config, handler http.HandlerFunc) *testSer
 	require.NoError(t, err)
 	started.address = started.listeners[0].Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error)
-	go func() { result <- started.serveUntilDrained(ctx) }()
-	started.drain = sync.OnceValue(func() error {
+	result := make(chan struct{})
+	go func() {
+		started.serveUntilDrained(ctx)
+		close(result)
+	}()
+	started.drain = sync.OnceFunc(func() {
 		cancel()
-		return <-result
+		<-result
 	})
-	t.Cleanup(func() { assert.NoError(t, started.drain()) })
+	t.Cleanup(started.drain)
 	return started
 }
 
@@ -94,24 +97,6 @@ func serveTransfer(writer http.ResponseWriter, request *http.Request) {
 	_, err := io.Copy(io.Discard, request.Body)
 	for err == nil && request.URL.Path == "/endless" {
 		_, err = writer.Write(make([]byte, 1<<20))
-	}
-}
-
-func TestResponsesAroundTheCoalescedSizesArriveIntactOnOneConnection(t *testing.T) {
-	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
-		data, err := io.ReadAll(request.Body)
-		assert.NoError(t, err)
-		writer.Header().Set("X-Padding", strings.Repeat("p", 2*coalescingSlack))
-		_, err = writer.Write(data)
-		assert.NoError(t, err)
-	})
-	client := gateway.sendText(t, "")
-	for _, size := range []int{minCoalescedSize - 1, minCoalescedSize, maxCoalescedSize, maxCoalescedSize + 1, 3 * progressSize} {
-		expected := strings.Repeat("0123456", size)[:size]
-		_, err := io.WriteString(client, formatRequest("PUT", "/", size)+expected)
-		require.NoError(t, err)
-		_, body := readResponse(t, client)
-		require.Equal(t, expected, body)
 	}
 }
 
@@ -177,7 +162,6 @@ func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
 		connections <- request.Context().Value(connectionKey{}).(*connection)
 		<-release
 	})
-	// net/http does not watch a connection whose request body is unread.
 	client := gateway.sendText(t, formatRequest("PUT", "/", 8192)+strings.Repeat("a", 8192))
 	accepted := <-connections
 	require.NoError(t, accepted.checkConnected())
@@ -206,12 +190,13 @@ func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
 	})
 	uploading := gateway.sendText(t, formatRequest("PUT", "/", 2)+"o")
 	<-entered
-	go gateway.drain() //nolint:errcheck // The cleanup checks the result.
+	go gateway.drain()
 	require.Eventually(t, gateway.isDraining.Load, waitTimeout, pollInterval)
 
 	answer, err := io.ReadAll(gateway.sendText(t, formatRequest("GET", "/", 0)))
 	require.NoError(t, err)
-	assert.Contains(t, string(answer), "200 OK\r\nConnection: close\r\n")
+	assert.Contains(t, string(answer), "200 OK\r\n")
+	assert.Contains(t, string(answer), "\r\nConnection: close\r\n")
 
 	time.Sleep(gateway.config.DrainDelay + 2*idleDrainDelay)
 	_, err = io.WriteString(uploading, "k")

@@ -1,0 +1,54 @@
+package httpserver
+
+import (
+	"io"
+	"net/http"
+	"strings"
+)
+
+// maxDiscardSize is the most of an unread request body that is read to keep the connection open.
+const maxDiscardSize = 256 << 10
+
+// requestBody asks the client for the body at the first read, and tracks its end.
+type requestBody struct {
+	source   io.Reader
+	response *response
+	// unreadSize is negative if the length is unknown.
+	unreadSize    int64
+	needsContinue bool
+	// err is io.EOF once the whole body has been read.
+	err error
+}
+
+func newRequestBody(request *http.Request, response *response) requestBody {
+	if request.Body == http.NoBody {
+		return requestBody{err: io.EOF}
+	}
+	return requestBody{
+		source: request.Body, response: response, unreadSize: request.ContentLength,
+		needsContinue: request.ProtoMinor > 0 && strings.EqualFold(request.Header.Get("Expect"), "100-continue"),
+	}
+}
+
+func (b *requestBody) Read(data []byte) (count int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.needsContinue {
+		b.response.WriteHeader(http.StatusContinue)
+	}
+	count, b.err = b.source.Read(data)
+	b.unreadSize -= int64(count)
+	return count, b.err
+}
+
+// Close leaves the rest of the body to discardRest.
+func (*requestBody) Close() error { return nil }
+
+// discardRest reports whether the next byte on the connection begins a request.
+func (b *requestBody) discardRest() bool {
+	if b.err == nil && !b.needsContinue && b.unreadSize <= maxDiscardSize {
+		_, _ = io.CopyN(io.Discard, b, maxDiscardSize+1) // b.err has the outcome.
+	}
+	return b.err == io.EOF //nolint:errorlint // A reader returns io.EOF itself.
+}

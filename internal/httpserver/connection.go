@@ -1,0 +1,153 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// readBufferSize lets one system call read the header and the body of a small upload.
+	readBufferSize = 16 << 10
+	// idleDeadlineSlack is how much of the idle timeout may pass before its timer is reset.
+	idleDeadlineSlack = time.Second
+	// lingerTimeout is how long a client may go on sending after the last response. Closing a
+	// socket with unread bytes resets it, which can destroy that response.
+	lingerTimeout = 500 * time.Millisecond
+)
+
+const (
+	stateIdle int32 = iota
+	stateBusy
+	stateClosed
+)
+
+type connection struct {
+	server *Server
+	socket net.Conn
+	state  atomic.Int32
+	// limited is the source of reader. It has a limit only while a header is read.
+	limited io.LimitedReader
+	reader  *bufio.Reader
+	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
+	idleDeadlineSetAt time.Time
+	response          response
+}
+
+func newConnection(server *Server, socket net.Conn) *connection {
+	c := &connection{server: server, socket: socket, limited: io.LimitedReader{R: socket, N: math.MaxInt64}}
+	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
+	c.response.socket, c.response.header = socket, http.Header{}
+	return c
+}
+
+func (c *connection) serveRequests() {
+	defer c.socket.Close()
+	defer func() {
+		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
+			c.server.Logger.Error("request handler panicked", "panic", value, "stack", string(debug.Stack()))
+		}
+	}()
+	ctx, remoteAddress := c.server.NewContext(c.socket), c.socket.RemoteAddr().String()
+	var tlsState *tls.ConnectionState
+	c.setReadTimeout(c.server.HeaderTimeout)
+	for c.awaitRequest() {
+		request, status, err := c.readRequest()
+		if err != nil {
+			c.refuseRequest(status, err)
+			return
+		}
+		if encrypted, isEncrypted := c.socket.(*tls.Conn); isEncrypted && tlsState == nil {
+			tlsState = new(encrypted.ConnectionState())
+		}
+		*request = *request.WithContext(ctx)
+		request.RemoteAddr, request.TLS = remoteAddress, tlsState
+		if request.Body != http.NoBody {
+			c.setReadTimeout(c.server.IdleTimeout) // The handler may replace it.
+		}
+
+		c.response.begin(request)
+		c.server.Handler.ServeHTTP(&c.response, request)
+		if !c.response.finish() {
+			c.lingerBeforeClose()
+			return
+		}
+		if now := time.Now(); now.Sub(c.idleDeadlineSetAt) > idleDeadlineSlack {
+			c.setReadTimeout(c.server.IdleTimeout)
+			c.idleDeadlineSetAt = now
+		}
+		c.state.Store(stateIdle)
+	}
+}
+
+func (c *connection) setReadTimeout(timeout time.Duration) {
+	c.idleDeadlineSetAt = time.Time{}
+	_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // The next read reports a closed socket.
+}
+
+// awaitRequest skips the empty lines that may precede a request.
+func (c *connection) awaitRequest() bool {
+	for {
+		first, err := c.reader.Peek(1)
+		if err != nil {
+			return false
+		}
+		if first[0] != '\r' && first[0] != '\n' {
+			return c.state.CompareAndSwap(stateIdle, stateBusy)
+		}
+		_, _ = c.reader.Discard(1)
+	}
+}
+
+// readRequest returns a request, or an error and the status that reports it.
+func (c *connection) readRequest() (*http.Request, int, error) {
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	if !bytes.Contains(buffered, []byte("\r\n\r\n")) {
+		c.setReadTimeout(c.server.HeaderTimeout)
+	}
+	c.limited.N = c.server.MaxHeaderSize - int64(len(buffered))
+	request, err := http.ReadRequest(c.reader)
+	isAtLimit := c.limited.N <= 0
+	c.limited.N = math.MaxInt64
+	switch {
+	case err != nil && isAtLimit:
+		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes", c.server.MaxHeaderSize)
+	case err != nil:
+		return nil, http.StatusBadRequest, err
+	case request.ProtoMajor != 1:
+		return nil, http.StatusHTTPVersionNotSupported, errors.New("only HTTP/1.0 and HTTP/1.1 are supported")
+	case request.ProtoMinor > 0 && request.Host == "":
+		return nil, http.StatusBadRequest, errors.New("the Host header is missing")
+	}
+	// ReadRequest keeps such a name, which a proxy may have taken for a framing header.
+	for name := range request.Header {
+		if strings.Contains(name, " ") {
+			return nil, http.StatusBadRequest, fmt.Errorf("the header name %q contains a space", name)
+		}
+	}
+	return request, 0, nil
+}
+
+func (c *connection) refuseRequest(status int, cause error) {
+	c.response.begin(&http.Request{ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, Close: true})
+	http.Error(&c.response, cause.Error(), status)
+	c.response.finish()
+	c.lingerBeforeClose()
+}
+
+func (c *connection) lingerBeforeClose() {
+	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); canHalfClose && socket.CloseWrite() == nil {
+		c.setReadTimeout(lingerTimeout)
+		_, _ = io.Copy(io.Discard, c.reader)
+	}
+}
