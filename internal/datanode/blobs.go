@@ -15,6 +15,11 @@ const (
 	readerCount = 32
 	// maxQueuedReads is about a second of work for a disk that has fallen behind (I9).
 	maxQueuedReads = 4096
+	// A small read from the page cache costs less than handing it to another goroutine. Small reads
+	// therefore run on the connection's goroutine once the last minCachedReadCount have each taken
+	// under maxCachedReadTime. At most one read in that many makes a connection wait for the disk.
+	minCachedReadCount = 256
+	maxCachedReadTime  = 200 * time.Microsecond
 )
 
 type readRequest struct {
@@ -82,23 +87,39 @@ func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, r
 	payload.Release()
 	read := readRequest{GetBlobRequest: request, responder: responder, receivedAt: time.Now()}
 	n.monitor.reads.begin()
+	if request.Length < wire.BulkPayloadSize && n.cachedReadCount.Load() >= minCachedReadCount {
+		n.serveRead(read, read.receivedAt)
+		return
+	}
 	select {
 	case n.reads <- read:
 	default:
-		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads", n.registration.Name, maxQueuedReads))
+		n.finishRead(read, read.receivedAt, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads", n.registration.Name, maxQueuedReads))
 	}
 }
 
 func (n *node) serveReads() {
 	for read := range n.reads {
-		data, err := n.readRange(read.GetBlobRequest)
-		n.finishRead(read, data, err)
+		n.serveRead(read, time.Now())
 	}
 }
 
-func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
+func (n *node) serveRead(read readRequest, start time.Time) {
+	data, err := n.readRange(read.GetBlobRequest)
+	end := time.Now()
+	if read.Length < wire.BulkPayloadSize {
+		if end.Sub(start) > maxCachedReadTime {
+			n.cachedReadCount.Store(0)
+		} else if n.cachedReadCount.Load() < minCachedReadCount {
+			n.cachedReadCount.Add(1)
+		}
+	}
+	n.finishRead(read, end, data, err)
+}
+
+func (n *node) finishRead(read readRequest, end time.Time, data *buffer.Buffer, err error) {
 	read.responder.Respond(nil, data, err)
-	latency := time.Since(read.receivedAt)
+	latency := end.Sub(read.receivedAt)
 	n.monitor.reads.end(latency)
 	n.metrics.reads.record(latency, data.Len(), err)
 	data.Release()

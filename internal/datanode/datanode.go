@@ -81,6 +81,8 @@ type node struct {
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError atomic.Pointer[error]
 	reads          chan readRequest
+	// cachedReadCount is the number of consecutive small reads that were fast.
+	cachedReadCount atomic.Int32
 	// fetchSlots holds a token for each peer's fetch that is being served.
 	fetchSlots chan struct{}
 }
