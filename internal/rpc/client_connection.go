@@ -106,7 +106,7 @@ func (c *clientConnection) run(credentials *Credentials) {
 }
 
 func (c *clientConnection) readFrames(stream *tls.Conn) error {
-	reader := frameReader{source: stream, announcePayload: c.transport.announcePayload}
+	reader := frameReader{source: stream}
 	for {
 		frame, err := reader.readFrame()
 		if err != nil {

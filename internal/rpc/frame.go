@@ -105,9 +105,7 @@ type incomingFrame struct {
 // frameReader parses frames from a stream.
 type frameReader struct {
 	source io.Reader
-	// announcePayload is called with the size of each payload before it is read.
-	announcePayload func(size int)
-	header          [headerSize]byte
+	header [headerSize]byte
 }
 
 // readFrame returns the next frame. The caller releases its head and payload.
@@ -128,7 +126,6 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	frame.method, frame.message = frame.head.Bytes[:methodSize], frame.head.Bytes[methodSize:]
 	_, err := io.ReadFull(r.source, frame.head.Bytes)
 	if err == nil && payloadSize > 0 {
-		r.announcePayload(payloadSize)
 		frame.payload = buffer.Get(payloadSize)
 		_, err = io.ReadFull(r.source, frame.payload.Bytes)
 	}

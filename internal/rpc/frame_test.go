@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"io"
 	"slices"
 	"testing"
 
@@ -27,10 +26,6 @@ func marshalFrame(t testing.TB, kind frameKind, callID uint64, method string, me
 	return slices.Concat(frame.head.Bytes, payload.Bytes)
 }
 
-func newTestReader(source io.Reader) *frameReader {
-	return &frameReader{source: source, announcePayload: func(int) {}}
-}
-
 func TestFrameFormatIsStable(t *testing.T) {
 	expected := "\x01\x03\x00\x00\x00\x00\x00\x00\x00\x07\x00\x00\x00\x02\x00\x00\x00\x04Gethidata"
 	require.Equal(t, expected, string(marshalFrame(t, kindRequest, 7, "Get", rawMessage("hi"), buffer.Wrap([]byte("data")))))
@@ -40,7 +35,8 @@ func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
 	for _, offset := range []int{10, 14} {
 		header := marshalFrame(t, kindRequest, 1, "", nil, nil)
 		header[offset] = 0x7f
-		_, err := newTestReader(bytes.NewReader(header)).readFrame()
+		reader := frameReader{source: bytes.NewReader(header)}
+		_, err := reader.readFrame()
 		require.ErrorContains(t, err, "exceeds the limits")
 	}
 }
@@ -52,7 +48,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(slices.Concat(request, marshalFrame(f, kindKeepalive, 0, "", nil, nil), marshalFrame(f, kindError, 7, "", rawMessage("\xa1\x01\x41x"), nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		source := bytes.NewReader(stream)
-		reader := newTestReader(source)
+		reader := frameReader{source: source}
 		for {
 			start := len(stream) - source.Len()
 			frame, err := reader.readFrame()

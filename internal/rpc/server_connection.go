@@ -63,7 +63,7 @@ func (c *serverConnection) run() {
 }
 
 func (c *serverConnection) readFrames(stream *tls.Conn) error {
-	reader := frameReader{source: stream, announcePayload: c.transport.announcePayload}
+	reader := frameReader{source: stream}
 	for {
 		frame, err := reader.readFrame()
 		if err != nil {
