@@ -98,6 +98,9 @@ func formatSafety(status *wire.Status) string {
 	if len(details) == 0 {
 		details = append(details, fmt.Sprintf("every object has %d live copies", status.ReplicaCount))
 	}
+	if slices.ContainsFunc(status.MetaNodes, func(node wire.MetaNodeStatus) bool { return !node.IsUp }) {
+		details = append(details, "a metadata node is down")
+	}
 	if partitions.Writable < partitions.Total {
 		details = append(details, fmt.Sprintf("%d partitions take writes", partitions.Writable))
 	}
