@@ -61,3 +61,30 @@ Two mistakes, both exposed by a test in which two nodes join, one of them is stu
 
 After both fixes, 4,000 seeds of random joins, stops, restarts, retirements, full disks and leader
 changes kept three copies at every step and converged. The committed test runs 40.
+
+## Real processes
+
+`scripts/measure-rebalance.sh`: 30 to 33 nodes with at least 20,000 replicas of 1 to 4 KiB each,
+5,000 requests a second, no gateway cache. Other jobs were loading the machine, which explains the
+spread of the latencies and makes their ratio weak evidence. The load ran for 12, 8 and 8 s.
+
+| Run | Bytes copied | Fullest / mean | Move | GET p99 at rest | GET p99 moving | Failed requests | Objects below 3 copies |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 8.82% | 1.024 | 5 s | 20.5 ms | 9.9 ms | 0 | 0 in 5 audits |
+| 2 | 8.98% | 1.020 | 8 s | 59.9 ms | 50.2 ms | 0 | 0 in 6 audits |
+| 3 | 9.00% | 1.012 | 4 s | 12.1 ms | 12.3 ms | 0 | 0 in 7 audits |
+
+One run with 1,000 data node processes (`GOMAXPROCS=2`) on the same machine, 65,536 partitions, 20,000
+objects of 1 KiB, and 2,000 requests a second for 15 s from the start of the join:
+
+| Event | Result |
+|---|---|
+| 909 empty nodes start | Settled 4.1 s after the last was launched |
+| Idle, 909 nodes | Leader: 29% of a core and 166 MB. Data node: 0.2% of a core, 7 MB anonymous and 26 MB file-backed memory |
+| 91 nodes join | Settled after 7.4 s; the fullest node has 1.002 times its vnode target |
+| The leader is killed | Settled after 2.5 s, with no change to the map |
+| One node is killed, repair delay 1 s | Repaired after about 10 s, of which 6 s is detection |
+| Clients | No failed request and no wrong answer, but 4 of 15 seconds over the latency limits (GET p99 795 ms) |
+
+The slow seconds were not attributed to a cause: the 91 process starts and the election both fall in
+that window. The leader's idle CPU was not profiled; the controller's own share, from the benchmarks above, is under 1%.
