@@ -234,6 +234,15 @@ func TestPreviewMatchesRetirement(t *testing.T) {
 	require.Equal(t, "retired", decoded.DataNodes[0].State)
 }
 
+func TestPartlyAssignedNewClusterIsSafeAndUnsettled(t *testing.T) {
+	placement := ringtest.NewMap(t, partitionCount, 3, ringtest.NewRegistrations(1, 3))
+	placement = ringtest.ApplyMovesToEmpty(t, placement, ringtest.NewMove(placement, 0, 1, 2, 3))
+	status := controller.New().BuildStatus(time.Time{}, controller.View{Map: placement})
+	controller.Summarize(status)
+	require.Equal(t, wire.SafetySafe, status.Safety)
+	require.False(t, status.IsSettled)
+}
+
 func TestPausedLeaderMarksNoNodeDown(t *testing.T) {
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	require.Nil(t, f.controller.Step(f.now.Add(time.Hour), f.view))

@@ -83,6 +83,9 @@ func newSurvey(placement *ring.Map, plan *planner.Plan) *survey {
 // countLiveCopies returns a lower bound on the live copies of every blob in the partition.
 // During a move each blob has N copies among the owners and former owners together (promise P5).
 func countLiveCopies(placement *ring.Map, partition *ring.Partition) int {
+	if len(partition.Owners) == 0 {
+		return placement.ReplicaCount() // It has never taken a write, so no blob lacks a copy.
+	}
 	verifiedCount := placement.CountVerifiedCopies(partition)
 	if len(partition.FormerOwners) == 0 {
 		return verifiedCount
