@@ -59,3 +59,9 @@ Parsing and verifying a Version 4 header takes 2.3 µs and one allocation, with 
 HMAC state cached. Debian's curl signs a body's hash without declaring it. Deferring that verification
 to the end of the body would let a handler act on an unverified request, so the verifier buffers such
 a body, up to 32 MiB.
+
+## One write for a small response
+
+net/http buffers 4 KiB, so a header and a body of 4 to 8 KiB took 2.07 write calls a GET. Collecting
+them first gives 1.07. Gateway CPU went from 124 to 115 µs a request, in one run each; the rate, about
+51,000 a second, did not change.

@@ -125,7 +125,7 @@ func (g *Gate) Release(weight int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !g.overloadedUntil.IsZero() {
-		g.limit.recordRelease(time.Now(), weight, g.used, g.capacity, g.targetDelay)
+		g.limit.recordRelease(time.Now(), weight, g.used, g.capacity)
 	}
 	g.used -= weight
 	if g.waiters.Len() == 0 {
@@ -183,7 +183,7 @@ func (g *Gate) admitWaiters() {
 
 func (g *Gate) shedWaiters(now time.Time) {
 	g.overloadedUntil = now.Add(overloadInterval)
-	g.limit = overloadLimit{value: float64(g.capacity), periodStart: now}
+	g.limit = overloadLimit{value: float64(g.capacity), targetSeconds: g.targetDelay.Seconds(), periodStart: now}
 	for g.waiters.Len() > 0 {
 		g.waiters.Remove(g.waiters.Front()).(*waiter).outcome <- g.errRefused
 	}

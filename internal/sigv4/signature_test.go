@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -55,7 +56,7 @@ func signWithSDK(t require.TestingT, target, payloadHash string, header http.Hea
 	request.URL.RawQuery += "&X-Amz-Expires=60"
 	signedURL, _, err := signer.PresignHTTP(request.Context(), credentials, request, payloadHash, "s3", "eu-north-1", getExampleTime())
 	require.NoError(t, err)
-	request.URL, err = request.URL.Parse(signedURL)
+	request.URL, err = url.Parse(signedURL)
 	require.NoError(t, err)
 	return transmitRequest(t, request)
 }

@@ -1,0 +1,56 @@
+# Admission control in the gateway
+
+## Problem
+
+Two requirements conflict. A leader failover stalls every request for over a second and must cause no
+error, which needs a long queue. At twice the capacity the excess must get a quick 503 and the rest
+must stay fast, which needs no queue and a low concurrency limit. The right limit depends on the
+object sizes and the disks.
+
+## Design
+
+`admission.Gate` queues by default. It sheds load only when the queue delay stays above a target
+while work is completing; a gap in completions counts as a stall and extends the time allowed to drain.
+During an overload it has no queue, and it lowers its limit until the latency, estimated by Little's
+law, meets the target. The open question was when to stop lowering if the unloaded latency already
+exceeds the target.
+
+## Options
+
+The simulation is the "unreachable target" case of `gate_test.go`, as a share of the service's peak
+throughput. The cluster run sends uncached GETs of 256 KiB to six data nodes confined to one core, for
+9 s at twice the rate that 32 clients had just reached. Goodput counts answers within 50 ms. One run
+each, on a shared machine whose load average fell from 62 to 17, which favours the later rows.
+
+| When to stop lowering | Simulation | Peak goodput | Goodput at twice the rate |
+|---|---|--:|--:|
+| The rate is below 85% of a decaying peak | 63% | not run | not run |
+| A decrease lost 15% of the rate: tolerate twice that latency | 98% | 1,959 | 127 |
+| A decrease lost 20%: tolerate 1.5 times more | 20%, stuck at the lowest limit | 1,925 | 1,243 |
+| The same, and raise the target at the lowest limit | below 90% in 20 of 30 runs | 2,279 | 1,265 |
+| The same, and undo the costly decrease | below 90% in 7 of 60 runs | 2,795 | 1,853 |
+| The same, with slower decay of the tolerance | below 90% in 2 of 200 runs | 2,095 | 1,156 |
+| Ignore the rate; raise the target only at the lowest limit | above 90% in 200 runs | 2,016 | 976 |
+| The same, once earlier work has finished (kept) | above 90% in 120 runs | 2,847 | 2,863 |
+
+The wrong guess was that a drop in the rate shows that the limit is too low. A real cluster's rate
+varies by tens of percent from one second to the next, so noise looks the same, and the best option in
+simulation was the worst on processes. The last step mattered because requests admitted under the old
+limit kept the latency high, which then passed for the unloaded latency.
+
+In the last run, the first two seconds were slow (p99 of 819 and 412 ms), because the gate first treats
+an overload as a burst. The later seconds had a p99 of 59 to 75 ms and at least 2,884 timely answers.
+The gateway's peak resident size was 110 MiB, and a run at half the rate directly afterwards had no error.
+
+## Not solved: overload of the gateway's own CPU
+
+With every server on 4 cores and small objects, twice the closed-loop rate gave a goodput of 6,633 a
+second against a peak of 8,987, and the p99 of refusals was 112 ms. That run used the second option,
+at a load average near 100. Requests then wait in the Go scheduler before the gate sees them, and a
+refusal costs the same socket reads and writes as an answer.
+
+## Slow clients
+
+A request gives its slot back while its client sends or receives a body. Memory and connections cannot
+be given back, so the slowest clients are evicted, but only when one of the two is 90% used. A fixed
+minimum transfer rate would disconnect mobile clients from a gateway that has room for them.
