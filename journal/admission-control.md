@@ -27,7 +27,7 @@ each, on a shared machine whose load average fell from 62 to 17, which favours t
 | The rate is below 85% of a decaying peak | 63% | not run | not run |
 | A decrease lost 15% of the rate: tolerate twice that latency | 98% | 1,959 | 127 |
 | A decrease lost 20%: tolerate 1.5 times more | 20%, stuck at the lowest limit | 1,925 | 1,243 |
-| The same, and raise the target at the lowest limit | below 90% in 20 of 30 runs | 2,279 | 1,265 |
+| The same, and raise the target at the lowest limit | below 90% in 21 of 30 runs | 2,279 | 1,265 |
 | The same, and undo the costly decrease | below 90% in 7 of 60 runs | 2,795 | 1,853 |
 | The same, with slower decay of the tolerance | below 90% in 2 of 200 runs | 2,095 | 1,156 |
 | Ignore the rate; raise the target only at the lowest limit | above 90% in 200 runs | 2,016 | 976 |
