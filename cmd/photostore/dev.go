@@ -133,6 +133,7 @@ Paste into a shell:
 
   # Inspect the cluster, and send it load:
   %[7]s status
+  %[7]s console
   %[7]s bench --rate 500 --photos 2000
 
 %s

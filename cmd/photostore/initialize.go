@@ -53,17 +53,25 @@ export AWS_SECRET_ACCESS_KEY=%s
 
 type secretCommand struct {
 	File string `arg:"" optional:"" type:"path" help:"New file, which only its owner can read. Without it, the secret is printed."`
+	outputFlags
 }
 
 func (c *secretCommand) Run() error {
+	secret := rpc.GenerateSecret()
 	if c.File == "" {
-		_, err := fmt.Println(rpc.GenerateSecret())
+		if c.JSON {
+			return printJSON(map[string]string{"secret": secret})
+		}
+		_, err := fmt.Println(secret)
 		return err
 	}
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
+		return fmt.Errorf("%w; give the path of a new file in an existing directory", err)
+	}
+	_, err = fmt.Fprintln(file, secret)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil || !c.JSON {
 		return err
 	}
-	_, err = fmt.Fprintln(file, rpc.GenerateSecret())
-	return errors.Join(err, file.Sync(), file.Close())
+	return printJSON(map[string]string{"file": c.File})
 }

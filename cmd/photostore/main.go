@@ -32,6 +32,7 @@ type commandLine struct {
 	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`
 
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
+	Console    consoleCommand    `cmd:"" help:"Serve a read-only web page of the status."`
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`

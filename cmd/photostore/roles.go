@@ -23,7 +23,7 @@ type nodeFlags struct {
 	MonitorListen string     `default:"127.0.0.1:0" env:"PHOTOSTORE_MONITOR_LISTEN" help:"Address of /metrics, /livez and /readyz. Port 0 selects a free port, which the log names."`
 	Pprof         bool       `help:"Serve /debug/pprof/ even if --monitor-listen is not a loopback address."`
 	LogLevel      slog.Level `default:"info" help:"One of debug, info, warn and error."`
-	LogFormat     string     `default:"text" enum:"text,json" help:"One of text (key=value) and json."`
+	JSON          bool       `name:"json" help:"Write logs as JSON lines instead of key=value text."`
 }
 
 // nodeEnvironment is what a running node gets from its process.
@@ -43,7 +43,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	node.name = cmp.Or(f.Name, node.hostName+"-"+nameSuffix)
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if f.LogFormat == "json" {
+	if f.JSON {
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
 	node.logger = slog.New(handler).With("node", node.name)

@@ -68,6 +68,7 @@ func writeStatus(output io.Writer, status *wire.Status) error {
 	}
 	fmt.Fprintf(table, "Metadata\t%s; map epoch %d\n", strings.Join(metaNodes, ", "), status.Epoch)
 	fmt.Fprintf(table, "Gateways\t%s\n", formatStateCounts(gateways))
+	fmt.Fprintf(table, "Requests\t%s\n", formatTraffic(status.Traffic))
 	if count := len(status.DataNodes); count > 0 && count <= maxStatusNodeCount {
 		fmt.Fprintln(table)
 		writeNodeRows(table, status.DataNodes)
@@ -141,6 +142,14 @@ func formatMovement(status *wire.Status) string {
 		text += "; paused"
 	}
 	return text
+}
+
+func formatTraffic(traffic wire.Traffic) string {
+	if traffic.Reads.PerSecond+traffic.Writes.PerSecond == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%.0f reads/s (p99 %.1f ms), %.0f writes/s (p99 %.1f ms), %.1f errors/s",
+		traffic.Reads.PerSecond, traffic.Reads.P99Milliseconds, traffic.Writes.PerSecond, traffic.Writes.P99Milliseconds, traffic.ErrorsPerSecond)
 }
 
 func formatDataNodes(nodes []wire.DataNodeStatus) string {

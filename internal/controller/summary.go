@@ -12,7 +12,7 @@ import (
 // maxListedNames bounds the nodes that one piece of advice names.
 const maxListedNames = 5
 
-// Summarize derives the safety, the failures tolerated and the advice from the rest of the status.
+// Summarize derives the safety, the failures tolerated, the traffic and the advice from the rest of the status.
 func Summarize(status *wire.Status) {
 	voterCount, liveVoterCount := 0, 0
 	for _, node := range status.MetaNodes {
@@ -32,6 +32,10 @@ func Summarize(status *wire.Status) {
 		status.Safety = wire.SafetyDegraded
 	default:
 		status.Safety = wire.SafetySafe
+	}
+	status.Traffic = wire.Traffic{}
+	for _, gateway := range status.Gateways {
+		status.Traffic.AddGateway(gateway.Traffic)
 	}
 	status.Advice = []wire.Advice{}
 	adviseOnCluster(status)

@@ -111,7 +111,9 @@ func Run(ctx context.Context, config Config) error {
 	defer stopHeartbeats()
 	status := wire.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
 	heartbeats.Go(func() {
+		var window trafficWindow
 		repeatUntilDone(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
+			status.Traffic = window.addSample(s3Server.metrics.takeSample(time.Now()))
 			// The heartbeat only informs status, which shows a failure as a gateway that is down.
 			_, _ = metaclient.CallLeader(heartbeatCtx, index, wire.MethodGatewayHeartbeat, &status)
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,11 +20,13 @@ type serverMetrics struct {
 	receivedBytes, sentBytes prometheus.Counter
 	evictions                prometheus.Counter
 	droppedMutations         prometheus.Counter
+	// serverErrorCount counts the responses with a status of 500 or above, for takeSample.
+	serverErrorCount atomic.Uint64
 }
 
 type methodMetrics struct {
 	label     string
-	durations prometheus.Observer
+	durations prometheus.Histogram
 	successes prometheus.Counter
 }
 
@@ -44,10 +47,10 @@ func newServerMetrics(registerer prometheus.Registerer, table *connectionTable) 
 	}
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "photostore_gateway_request_duration_seconds", Help: "Time from the request header to the end of the response.",
-		Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 30},
+		Buckets: listDurationBounds(),
 	}, []string{"method"})
 	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete, otherMethod} {
-		metrics.methods[method] = &methodMetrics{method, durations.WithLabelValues(method), metrics.requests.WithLabelValues(method, "200")}
+		metrics.methods[method] = &methodMetrics{method, durations.WithLabelValues(method).(prometheus.Histogram), metrics.requests.WithLabelValues(method, "200")}
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_connections", Help: "Open client connections."},
 		func() float64 { return float64(table.countConnections()) })
@@ -61,6 +64,9 @@ func (m *serverMetrics) recordExchange(method string, finished *exchange, durati
 		byMethod.successes.Inc()
 	} else {
 		m.requests.WithLabelValues(byMethod.label, strconv.Itoa(finished.status)).Inc()
+	}
+	if finished.status >= http.StatusInternalServerError {
+		m.serverErrorCount.Add(1)
 	}
 	m.sentBytes.Add(float64(finished.sentSize))
 	if finished.body.receivedSize > 0 {

@@ -48,6 +48,9 @@ func (r *gatewayRegistry) listGateways(now time.Time) []wire.GatewayStatus {
 	gateways := make([]wire.GatewayStatus, 0, len(r.reports))
 	for _, report := range r.reports {
 		report.status.IsUp = now.Sub(report.receivedAt) < gatewayDownDelay
+		if !report.status.IsUp {
+			report.status.Traffic = wire.Traffic{}
+		}
 		gateways = append(gateways, report.status)
 	}
 	slices.SortFunc(gateways, func(a, b wire.GatewayStatus) int {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
@@ -130,7 +131,7 @@ func (h *Handler) getObject(r *request) error {
 	}
 	if _, err := reader.WriteTo(r.writer); err != nil {
 		if model.CodeOf(err) != model.CodeInternal && r.Context().Err() == nil {
-			h.logRequestFailure(r, err)
+			h.logRequestFailure(r, slog.LevelError, err)
 		}
 		// Closing the connection short of Content-Length is the only way left to report the error.
 		panic(http.ErrAbortHandler)

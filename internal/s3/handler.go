@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
@@ -59,6 +60,8 @@ type Handler struct {
 	verifier       *sigv4.Verifier
 	settings       settingsCache
 	documentMemory *semaphore.Weighted
+	// unavailableLog samples the 503 responses, of which an outage causes one for every request.
+	unavailableLog rate.Sometimes
 }
 
 // NewHandler returns a Handler.
@@ -70,6 +73,7 @@ func NewHandler(config Config) *Handler {
 		operations:     newOperationTable(),
 		verifier:       sigv4.NewVerifier(),
 		documentMemory: semaphore.NewWeighted(maxDocumentMemory),
+		unavailableLog: rate.Sometimes{Interval: time.Second},
 		errorCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_s3_errors_total",
 			Help: "S3 error responses by operation and error code.",
@@ -174,8 +178,13 @@ func (h *Handler) writeError(r *request, err error) {
 		operationName = r.operation.name
 	}
 	h.errorCount.WithLabelValues(operationName, string(code)).Inc()
-	if status == http.StatusInternalServerError {
-		h.logRequestFailure(r, err)
+	switch status {
+	case http.StatusInternalServerError:
+		h.logRequestFailure(r, slog.LevelError, err)
+	case http.StatusServiceUnavailable:
+		h.unavailableLog.Do(func() { h.logRequestFailure(r, slog.LevelWarn, err) })
+	default:
+		h.logRequestFailure(r, slog.LevelDebug, err)
 	}
 	document := xmldoc.NewUnqualifiedBuilder("Error")
 	document.AddText("Code", string(code))
@@ -186,8 +195,8 @@ func (h *Handler) writeError(r *request, err error) {
 	r.writeBody(status, "application/xml", document.Finish())
 }
 
-func (h *Handler) logRequestFailure(r *request, err error) {
-	h.logger.Error("S3 request failed", "request_id", r.requestID, "method", r.Method, "bucket", r.bucketName, "key", r.key, "error", err)
+func (h *Handler) logRequestFailure(r *request, level slog.Level, err error) {
+	h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.requestID, "method", r.Method, "bucket", r.bucketName, "key", r.key, "error", err)
 }
 
 func (h *Handler) commitCommand(r *request, command wire.Command) error {

@@ -48,6 +48,8 @@ type Status struct {
 	Spread       Spread          `json:"spread"`
 	Movement     Movement        `json:"movement"`
 	Settings     SettingsStatus  `json:"settings"`
+	// Traffic combines the gateways' reports.
+	Traffic Traffic `json:"traffic"`
 
 	DataNodes []DataNodeStatus `json:"data_nodes"`
 	MetaNodes []MetaNodeStatus `json:"meta_nodes"`
@@ -162,6 +164,8 @@ type GatewayStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	IsUp    bool   `json:"up"`
+	// Traffic is zero while the gateway is down.
+	Traffic Traffic `json:"traffic"`
 }
 
 // Preview is what the controller would move after a change, including moves planned before it.

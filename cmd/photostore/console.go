@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"photostore/internal/console"
+	"photostore/internal/wire"
+)
+
+// consoleTimeout bounds a request, a response and an idle connection.
+const consoleTimeout = 30 * time.Second
+
+type consoleCommand struct {
+	Listen string `default:"127.0.0.1:0" help:"Address for plain HTTP. Port 0 selects a free port."`
+	adminFlags
+}
+
+func (*consoleCommand) Help() string {
+	return "The printed URL holds a random token, without which every request is refused. The token changes at each start. " +
+		"Reach a remote console through an SSH tunnel or an HTTPS proxy."
+}
+
+func (c *consoleCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; give --listen a free address of this host", err)
+	}
+	defer listener.Close()
+	token := rand.Text()
+	pageURL := fmt.Sprintf("http://%s/%s/", listener.Addr(), token)
+	if !c.JSON {
+		fmt.Printf("Open %s\nAnyone with this URL can read the status. Press Ctrl-C to stop.\n", pageURL)
+	} else if err := printJSON(map[string]string{"url": pageURL}); err != nil {
+		return err
+	}
+
+	server := &http.Server{
+		Handler:     console.NewHandler(token, func(ctx context.Context) (*wire.Status, error) { return requestStatus(ctx, client) }),
+		ReadTimeout: consoleTimeout, WriteTimeout: consoleTimeout,
+	}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+// @ts-check
+// Element construction and number formats. Strings only ever become text nodes or attribute values.
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string>} attributes
+ * @param {...(Node | string)} children
+ * @returns {HTMLElement}
+ */
+export function createElement(tag, attributes, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/** @type {(id: string) => HTMLElement} */
+export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/**
+ * Replaces the children of an element. Equal children are kept, and with them a selection or the focus.
+ * @type {(id: string, ...children: (Node | string)[]) => void}
+ */
+export function setChildren(id, ...children) {
+  const current = getElement(id);
+  const next = /** @type {HTMLElement} */ (current.cloneNode());
+  next.append(...children);
+  if (!current.isEqualNode(next)) current.replaceChildren(...next.childNodes);
+}
+
+/** @type {(element: HTMLElement, fraction: number) => HTMLElement} */
+export function setFill(element, fraction) {
+  element.style.setProperty("--fill", `${(100 * fraction).toFixed(1)}%`);
+  return element;
+}
+
+/** @type {(text: string) => HTMLElement} */
+export const createNote = (text) => createElement("p", { class: "note" }, text);
+
+/** @type {(value: number) => string} */
+export const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
+
+/** @type {(count: number, noun: string) => string} */
+export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+/** @type {(bytes: number) => string} */
+export function formatBytes(bytes) {
+  const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
+  return `${formatNumber(bytes / 1024 ** exponent)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
+}
+
+/** @type {(seconds: number) => string} */
+export function formatDuration(seconds) {
+  if (seconds < 120) return `${formatNumber(seconds)} s`;
+  return seconds < 7200 ? `${formatNumber(seconds / 60)} min` : `${formatNumber(seconds / 3600)} h`;
+}

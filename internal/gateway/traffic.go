@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"photostore/internal/wire"
+)
+
+// trafficSampleCount is the number of heartbeat intervals that a traffic report covers.
+const trafficSampleCount = 5
+
+// listDurationBounds returns the upper bounds of the request duration buckets, in seconds.
+func listDurationBounds() []float64 {
+	return []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 30}
+}
+
+// trafficSample holds the request counters at one time.
+type trafficSample struct {
+	takenAt                              time.Time
+	reads, writes                        durationCounts
+	errorCount, receivedBytes, sentBytes float64
+}
+
+// durationCounts holds a cumulative count for each of listDurationBounds, and then the total.
+type durationCounts []uint64
+
+// takeSample reads the Prometheus metrics, so that the report costs a request nothing.
+func (m *serverMetrics) takeSample(now time.Time) trafficSample {
+	boundCount := len(listDurationBounds())
+	sample := trafficSample{
+		takenAt: now, reads: make(durationCounts, boundCount+1), writes: make(durationCounts, boundCount+1),
+		errorCount:    float64(m.serverErrorCount.Load()),
+		receivedBytes: readMetric(m.receivedBytes).GetCounter().GetValue(),
+		sentBytes:     readMetric(m.sentBytes).GetCounter().GetValue(),
+	}
+	for method, byMethod := range m.methods {
+		counts := sample.writes
+		if method == http.MethodGet || method == http.MethodHead {
+			counts = sample.reads
+		}
+		histogram := readMetric(byMethod.durations).GetHistogram()
+		for index, bucket := range histogram.GetBucket() {
+			counts[index] += bucket.GetCumulativeCount()
+		}
+		counts[boundCount] += histogram.GetSampleCount()
+	}
+	return sample
+}
+
+func readMetric(metric prometheus.Metric) *dto.Metric {
+	var value dto.Metric
+	_ = metric.Write(&value) // Counters and histograms never fail.
+	return &value
+}
+
+// trafficWindow turns the newest samples into rates. The zero value is empty.
+type trafficWindow struct{ samples []trafficSample }
+
+// addSample returns the traffic between the oldest retained sample and newest.
+func (w *trafficWindow) addSample(newest trafficSample) wire.Traffic {
+	w.samples = append(w.samples[max(0, len(w.samples)-trafficSampleCount):], newest)
+	oldest := w.samples[0]
+	seconds := newest.takenAt.Sub(oldest.takenAt).Seconds()
+	if seconds <= 0 {
+		return wire.Traffic{}
+	}
+	return wire.Traffic{
+		Reads:                  computeRates(oldest.reads, newest.reads, seconds),
+		Writes:                 computeRates(oldest.writes, newest.writes, seconds),
+		ErrorsPerSecond:        (newest.errorCount - oldest.errorCount) / seconds,
+		ReceivedBytesPerSecond: (newest.receivedBytes - oldest.receivedBytes) / seconds,
+		SentBytesPerSecond:     (newest.sentBytes - oldest.sentBytes) / seconds,
+	}
+}
+
+func computeRates(oldest, newest durationCounts, seconds float64) wire.RequestRates {
+	counts := make(durationCounts, len(newest))
+	for index := range counts {
+		counts[index] = newest[index] - oldest[index]
+	}
+	total := counts[len(counts)-1]
+	if total == 0 {
+		return wire.RequestRates{}
+	}
+	return wire.RequestRates{
+		PerSecond:       float64(total) / seconds,
+		P50Milliseconds: 1000 * counts.estimateSeconds(0.5*float64(total)),
+		P99Milliseconds: 1000 * counts.estimateSeconds(0.99*float64(total)),
+	}
+}
+
+// estimateSeconds interpolates the duration of the request at a positive rank within its bucket,
+// as Prometheus does. Beyond the last bound it returns that bound.
+func (c durationCounts) estimateSeconds(rank float64) float64 {
+	var lowerBound, lowerCount float64
+	for index, bound := range listDurationBounds() {
+		count := float64(c[index])
+		if count >= rank {
+			return lowerBound + (bound-lowerBound)*(rank-lowerCount)/(count-lowerCount)
+		}
+		lowerBound, lowerCount = bound, count
+	}
+	return lowerBound
+}
