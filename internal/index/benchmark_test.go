@@ -56,7 +56,8 @@ func BenchmarkApply(b *testing.B) {
 }
 
 // BenchmarkListPage reads the first page of a bucket in which a million entries precede or make
-// up that page. first-ns is the first read after the last write.
+// up that page. first-ns is the first read after the last write, and the others
+// follow the compaction that it may start.
 func BenchmarkListPage(b *testing.B) {
 	const keyCount = 1_000_000
 	formatName := func(number int) string { return fmt.Sprintf("%07d/photo.jpg", number) }
@@ -90,6 +91,11 @@ func BenchmarkListPage(b *testing.B) {
 			start := time.Now()
 			listPage()
 			firstDuration := time.Since(start)
+			for f.cancelCompaction.Load() != nil {
+				time.Sleep(time.Millisecond)
+			}
+			b.Logf("the compaction ended %v after the first read began", time.Since(start))
+			f.requireCommit(wire.Command{UpdateSettings: &wire.UpdateSettings{}})
 			for b.Loop() {
 				listPage()
 			}

@@ -132,7 +132,7 @@ func (x *Index) readCheckpointPosition(directory string) (model.AppliedPosition,
 
 // Install implements consensus.StateMachine. Reads wait for it.
 func (x *Index) Install(directory string) error {
-	x.databaseLock.Lock()
+	x.lockDatabase()
 	defer x.databaseLock.Unlock()
 	if x.database == nil {
 		return errClosed

@@ -1,6 +1,9 @@
 package index
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/model"
@@ -26,12 +29,17 @@ type tableCursor struct {
 	iterator *pebble.Iterator
 	// key is empty at the end.
 	key string
+
+	// spanStart is the row key of the last seek.
+	spanStart, lowerBound, upperBound []byte
+	compactSpan                       func(start, end []byte)
 }
 
 func (v *view) openTableCursor(source table, bucket model.BucketID, prefix string) tableCursor {
-	cursor := tableCursor{rows: &v.rowReader, table: source, bucket: bucket}
+	cursor := tableCursor{rows: &v.rowReader, table: source, bucket: bucket, compactSpan: v.compactSpan}
 	lower := cursor.encodeKeyPrefix(prefix)
-	cursor.iterator = v.openIterator(lower, computePrefixEnd(lower))
+	cursor.lowerBound, cursor.upperBound = lower, computePrefixEnd(lower)
+	cursor.iterator = v.openIterator(lower, cursor.upperBound)
 	return cursor
 }
 
@@ -44,7 +52,13 @@ func (c *tableCursor) encodeKeyPrefix(prefix string) []byte {
 	return escaped[:len(escaped)-len(keyTerminator)]
 }
 
-func (c *tableCursor) close()           { c.rows.closeIterator(c.iterator) }
+func (c *tableCursor) close() {
+	if c.iterator != nil {
+		c.endSpan()
+		c.rows.closeIterator(c.iterator)
+	}
+}
+
 func (c *tableCursor) isValid() bool    { return c.key != "" }
 func (c *tableCursor) getKey() string   { return c.key }
 func (c *tableCursor) getValue() []byte { return c.rows.getValue(c.iterator) }
@@ -54,6 +68,8 @@ func (c *tableCursor) seekKey(key string) { c.seekRow(c.encodeKeyPrefix(key)) }
 
 func (c *tableCursor) seekRow(rowKey []byte) {
 	if c.iterator != nil {
+		c.endSpan()
+		c.spanStart = slices.MaxFunc([][]byte{rowKey, c.lowerBound}, bytes.Compare)
 		c.loadKey(c.iterator.SeekGE(rowKey))
 	}
 }

@@ -7,6 +7,7 @@ package index
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,6 +50,8 @@ type Index struct {
 	databaseName string
 	summaries    *summaries
 	rowCache     *rowCache
+	// cancelCompaction is set while compactSpan has a compaction in progress.
+	cancelCompaction atomic.Pointer[context.CancelFunc]
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex
@@ -74,7 +77,7 @@ func Open(config Config) (*Index, error) {
 
 // Close waits for the reads in progress and releases the database. Later reads fail.
 func (x *Index) Close() error {
-	x.databaseLock.Lock()
+	x.lockDatabase()
 	defer x.databaseLock.Unlock()
 	err := x.closeDatabase()
 	if x.marker != nil {
@@ -131,7 +134,8 @@ func (x *Index) publishView(next *state) error {
 type view struct {
 	*state
 	rowReader
-	rowCache *rowCache
+	rowCache    *rowCache
+	compactSpan func(start, end []byte)
 	// buffer is reused by readCachedCurrent.
 	buffer []byte
 }
@@ -158,7 +162,7 @@ func (x *Index) openView() *view {
 	x.viewLock.Lock()
 	defer x.viewLock.Unlock()
 	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
-	opened := &view{state: x.state.Load(), rowCache: x.rowCache, rowReader: rowReader{pointIterator: rows, err: err}}
+	opened := &view{state: x.state.Load(), rowCache: x.rowCache, compactSpan: x.compactSpan, rowReader: rowReader{pointIterator: rows, err: err}}
 	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
 		if err != nil {
 			return nil, err

@@ -1,0 +1,145 @@
+package index
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+const day = 24 * time.Hour
+
+func TestGenerationsFollowMonotonicTime(t *testing.T) {
+	f := newFixture(t, 1)
+	const termCount, termDuration, planInterval = 50, 300 * time.Millisecond, 100 * time.Millisecond
+	for range termCount {
+		f.housekeeper, f.elapsed, f.now = NewHousekeeper(f.Index), 0, f.now.Add(day)
+		f.advanceTime(termDuration, planInterval)
+	}
+	generation := f.GetState().Generation
+	require.GreaterOrEqual(t, generation, model.Generation(termCount*planInterval/(testGrace/8)), "short terms must add up")
+	require.LessOrEqual(t, generation, model.Generation(termCount*termDuration/(testGrace/8)))
+
+	f.advanceTime(day, day)
+	require.Equal(t, generation+1, f.GetState().Generation, "a paused leader must not skip generations")
+}
+
+func TestDoomedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.commitMany(3*blobsPerPurge, func(int) wire.Command { return f.buildPut(bucket, "a") })
+	f.requireCommit(buildDelete(bucket, "a", model.LatestVersion))
+	f.advanceTime(testGrace, time.Second)
+	blobs := f.listBlobs()
+	require.Len(t, blobs, 3*blobsPerPurge)
+	f.advanceTime(3*time.Second, time.Second)
+	require.Empty(t, f.listBlobs())
+	require.NoError(t, f.Audit())
+
+	partitions := []model.PartitionID{1, 2, 6}
+	var expected, actual []model.BlobID
+	for _, blob := range blobs {
+		if slices.Contains(partitions, blob.ID.Partition(testPartitionCount)) {
+			expected = append(expected, blob.ID)
+		}
+	}
+	for generation := range f.GetState().Generation + 1 {
+		query := wire.DeletionsQuery{Generation: generation, Partitions: partitions, Limit: 50}
+		for isTruncated := true; isTruncated; {
+			page := f.query(wire.Query{Deletions: &query}).Deletions
+			if actual, isTruncated = append(actual, page.Blobs...), page.IsTruncated; isTruncated {
+				query.After = &page.Blobs[len(page.Blobs)-1]
+			}
+		}
+	}
+	require.Equal(t, expected, actual)
+
+	f.advanceTime((deletionLogGenerations+2*model.GenerationsPerGrace)*time.Second, time.Second)
+	require.True(t, f.query(wire.Query{Deletions: &wire.DeletionsQuery{Generation: 9, Limit: 1}}).Deletions.IsExpired)
+	require.NoError(t, f.readView(func(v *view) { require.False(t, v.hasPrefix(tableDeletion.encodePrefix())) }))
+}
+
+func TestDigestCoversTheBlobsBeforeAGeneration(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	for range 3 {
+		f.commitMany(40, func(i int) wire.Command { return f.buildPut(bucket, formatKey(i)) })
+		f.advanceTime(2*time.Second, time.Second)
+	}
+	var expected model.Digest
+	for _, blob := range f.listBlobs() {
+		if blob.ID.Partition(testPartitionCount) == 3 && blob.ID.Generation() < 2 {
+			expected.Add(blob.ID, blob.Size)
+		}
+	}
+	require.NotZero(t, expected.Count)
+	query := wire.PartitionQuery{Partition: 3, From: model.FirstBlobID(2), Limit: 1, IncludeDigest: true}
+	require.Equal(t, expected, f.query(wire.Query{Partition: &query}).Partition.DigestBefore)
+}
+
+func (f *fixture) countVersions(bucket model.BucketID, prefix string) int {
+	listRange := wire.ListRange{Bucket: bucket, Prefix: prefix, Limit: model.MaxListCount}
+	return len(f.listAllObjects(wire.ListObjectsQuery{Range: listRange, AllVersions: true}))
+}
+
+func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
+		{IsEnabled: true, Prefix: "p/temporary", ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 1},
+		{IsEnabled: true, Prefix: "p/history", NoncurrentDays: 1, NewerNoncurrentVersions: 2},
+		{IsEnabled: true, Prefix: "p/", Tags: []model.Pair{{Name: "expire", Value: "yes"}}, ExpirationDays: 1},
+		{ExpirationDays: 1},
+	}})
+	const manyCount = rowsPerScanStep + 10
+	f.commitMany(manyCount, func(int) wire.Command { return f.buildPut(bucket, "p/history") })
+	f.commitMany(manyCount, func(i int) wire.Command { return f.buildPut(bucket, "p/kept/"+formatKey(i)) })
+	f.requireCommit(f.buildPut(bucket, "p/temporary"))
+	ref := f.createUpload(bucket, model.Upload{Key: "p/temporary"})
+
+	// The objects were written at noon, so their first day ends at the second midnight.
+	f.advanceTime(35*time.Hour, time.Hour)
+	require.Equal(t, 2*manyCount+1, f.countVersions(bucket, ""))
+	f.requireCommit(f.buildPart(ref, 1))
+	f.advanceTime(20*time.Hour, time.Hour)
+	require.True(t, f.resolveObject("photos", "p/temporary", model.LatestVersion).IsDeleteMarker)
+	f.requireRejection(model.CodeNoSuchUpload, f.buildPart(ref, 1))
+
+	f.advanceTime(15*day, 4*time.Hour)
+	require.Equal(t, 3, f.countVersions(bucket, "p/history"))
+	require.Equal(t, manyCount, f.countVersions(bucket, "p/kept"))
+	require.Zero(t, f.countVersions(bucket, "p/temporary"))
+	require.NoError(t, f.Audit())
+}
+
+func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}})
+	f.requireCommit(f.buildPut(bucket, "a"))
+	correctTime, wrongTime := f.now, f.now.Add(365*day)
+	f.now = wrongTime
+	f.advanceTime(time.Minute, time.Second)
+	require.Equal(t, 1, f.countVersions(bucket, "a"), "the leader's clock is wrong")
+
+	f.requireCommit(f.buildPut(bucket, "b"))
+	f.now = correctTime
+	f.advanceTime(time.Minute, time.Second)
+	require.Equal(t, 1, f.countVersions(bucket, "a"), "a gateway's clock is wrong")
+
+	f.now = wrongTime
+	f.advanceTime(time.Minute, time.Second)
+	require.Zero(t, f.countVersions(bucket, "a"), "both clocks agree")
+}
+
+func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.requireCommit(f.buildPut(bucket, "a"))
+	expiry := wire.ExpireVersion{Target: wire.ObjectKey{Bucket: bucket, Key: "a"}, KnownIndex: f.GetState().Index}
+	f.requireCommit(f.buildPut(bucket, "a"))
+	f.requireCommit(wire.Command{Housekeeping: &wire.Housekeeping{ExpireVersion: &expiry}})
+	require.Equal(t, 1, f.countVersions(bucket, "a"))
+}

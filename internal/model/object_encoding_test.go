@@ -1,0 +1,58 @@
+package model
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func listSampleObjects() []Object {
+	blob := BlobRef{ID: BlobID{1, 2, 3}, Size: 2_000_000, CRC: 0xdeadbeef}
+	return []Object{
+		{},
+		{Key: "marker", Version: 7, IsDeleteMarker: true, ModifiedAt: -1},
+		{
+			Key: "photo.jpg", Version: 1 << 33, IsNullVersion: true, ModifiedAt: 1_750_000_000_000, Size: 2_000_000, MD5: [16]byte{9},
+			Checksum:   Checksum{Algorithm: ChecksumCRC32, Value: []byte{1, 2, 3, 4}},
+			Attributes: Attributes{Headers: []Pair{{Name: "content-type", Value: "image/jpeg"}}}, Blobs: []BlobRef{blob},
+		},
+		{
+			Key: "\x00\xff", Size: 4_000_000, PartCount: 2, Checksum: Checksum{Algorithm: ChecksumSHA1, IsComposite: true},
+			Attributes: Attributes{Headers: []Pair{{Name: "x-amz-meta-a"}}, Tags: []Pair{{Name: "a", Value: "b"}}, IsPublic: true},
+			Blobs:      []BlobRef{blob, blob}, Parts: []PartSummary{{Number: 1, Size: 2_000_000}, {Number: 9, Checksum: []byte{1}}},
+		},
+	}
+}
+
+func requireRoundTrip(t *testing.T, object Object) []byte {
+	encoded, err := object.MarshalBinary()
+	require.NoError(t, err)
+	var decoded Object
+	require.NoError(t, decoded.UnmarshalBinary(encoded))
+	require.Equal(t, object, decoded)
+	return encoded
+}
+
+func TestObjectEncodingRoundTripsAndDetectsTruncation(t *testing.T) {
+	for _, object := range listSampleObjects() {
+		encoded := requireRoundTrip(t, object)
+		for size := range encoded {
+			require.Error(t, new(Object).UnmarshalBinary(encoded[:size]))
+		}
+		require.Error(t, new(Object).UnmarshalBinary(append(encoded, 0)))
+	}
+}
+
+func FuzzObjectEncoding(f *testing.F) {
+	for _, object := range listSampleObjects() {
+		encoded, err := object.MarshalBinary()
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var object Object
+		if object.UnmarshalBinary(data) == nil {
+			requireRoundTrip(t, object)
+		}
+	})
+}
