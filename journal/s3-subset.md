@@ -1,0 +1,43 @@
+# The S3 subset, and refusing the rest
+
+## Problem
+
+Applications must move in unchanged, yet a request that is half understood is worse than one that is refused:
+`PUT ?retention` can overwrite an object, and an ignored lifecycle predicate or policy condition deletes or
+publishes more than its author meant.
+
+## Choices
+
+These were decided by reasoning, and checked with the tests below.
+
+- **Routing by allow list.** A list of known unsupported subresources goes stale whenever S3 adds one. Each
+  operation instead names its parameters, and any other gets 501. Downloads are the exception, because pages
+  append `?v=2` to image URLs. Lifecycle, CORS and policy documents refuse unknown elements in the same way.
+- **One account.** Rights belong to access keys, and ACLs and policies express only public reads. Anonymous
+  writes would have made up to 22 more cases of ceph/s3-tests reachable; they were left out as unsafe.
+- **XML is parsed by encoding/xml and written by a small builder.** The library replaces control characters
+  with U+FFFD, so a listing would name a key that does not exist.
+- **Parsed policies are cached by the bucket record's pointer.** The first version was a direct-mapped array of
+  1,024 entries. Bucket IDs come from the counter that also numbers versions, so they are scattered, and two
+  busy buckets in one slot would be parsed on every request. Entries now live as long as their record.
+- **Request documents are charged as they arrive.** The first version reserved the declared length from a
+  64 MiB limit, so 16 clients that declared 4 MiB and sent a byte a minute could block every other document.
+
+## Results
+
+| Run of ceph/s3-tests, 447 cases | Passed |
+|---|--:|
+| First run, 6 workers | 328 |
+| With `x-amz-expiration`, the `-N` suffix in GetObjectAttributes, the public grant listed first, and `Access-Control-Request-Method` honoured outside a preflight; one worker | 342 |
+
+One of the 14 was a ListBuckets case that cannot pass beside other workers. `docs/s3-compatibility.md` gives the
+cause of each remaining failure. Ten cases expect a second user to be denied, and fail because one key plays both.
+Eight of them were run again with a second key that had no right on the bucket: six passed, and the other two got 403
+on CreateBucket, where they expect 409 or success.
+
+Each of the 10 fuzz targets ran for 20 s, with 21,000 to 231,000 inputs, and found no failing input. That is a
+shallow search. One run ended with the fuzz engine's "context deadline exceeded" and no input; that target then
+passed 300,000 inputs.
+
+`test/s3api` failed once under the race detector, at a load average above 100 on 32 cores, and its output was
+not kept. Six further runs with the detector passed, one of them with 32 tests at once on 2 cores. The cause is unknown.
