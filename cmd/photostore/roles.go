@@ -66,7 +66,7 @@ type metaCommand struct {
 	Dir       string   `required:"" type:"path" help:"Directory of the index and the Raft log."`
 	Listen    string   `required:"" env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes."`
 	Advertise string   `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is --listen."`
-	CacheSize byteSize `default:"1GiB" help:"Size of the index's block cache."`
+	CacheSize byteSize `default:"1GiB" help:"Size of the index's caches and write buffers. The process needs up to three times as much."`
 	secretFlags
 	nodeFlags
 }

@@ -56,6 +56,9 @@ type Config struct {
 
 	// RetainedLogBytes is how much of the log is kept when no member needs it. Zero means 256 MiB.
 	RetainedLogBytes uint64
+	// Prefetch, unless nil, gets committed proposals that wait for StateMachine.Apply, concurrently
+	// with every call of the state machine. It may miss some, and must not change the state.
+	Prefetch func([]model.Proposal)
 	// SnapshotBytesPerSecond limits the download of a snapshot. Zero means 100 MiB/s.
 	SnapshotBytesPerSecond int
 }
@@ -88,6 +91,8 @@ type Node struct {
 	roleChanged chan struct{}
 	appends     *workQueue[replica.AppendTask]
 	applies     *workQueue[replica.ApplyTask]
+	// prefetches has those of applies that wait behind an earlier call of the state machine.
+	prefetches *workQueue[replica.ApplyTask]
 	// stopChecksum cancels the checksum in progress and waits for it.
 	stopChecksum func()
 
@@ -121,6 +126,7 @@ func Open(config Config) (*Node, error) {
 		roleChanged:  make(chan struct{}),
 		appends:      newWorkQueue[replica.AppendTask](),
 		applies:      newWorkQueue[replica.ApplyTask](),
+		prefetches:   newWorkQueue[replica.ApplyTask](),
 		stopChecksum: func() {},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -130,6 +136,7 @@ func Open(config Config) (*Node, error) {
 	n.publishStatus()
 	n.workers.Go(func() { runQueue(n, n.appends, n.executeAppends) })
 	n.workers.Go(func() { runQueue(n, n.applies, n.executeApplies) })
+	n.workers.Go(func() { runQueue(n, n.prefetches, n.executePrefetches) })
 	n.workers.Go(n.runTicker)
 	n.workers.Go(n.runMaintenance)
 	return n, nil
@@ -149,6 +156,7 @@ func (n *Node) updateCore(update func(*replica.Core)) error {
 	n.publishStatus()
 	n.appends.push(output.Appends)
 	n.applies.push(output.Applies)
+	n.queuePrefetches(output.Applies)
 	for _, envelope := range output.Messages {
 		n.sendMessage(envelope)
 	}

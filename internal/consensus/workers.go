@@ -20,6 +20,8 @@ const probeTimeout = time.Second
 type workQueue[Task any] struct {
 	tasks   []Task
 	wakeups chan struct{}
+	// runningCount is the number of tasks that the worker is executing.
+	runningCount int
 }
 
 func newWorkQueue[Task any]() *workQueue[Task] {
@@ -43,7 +45,7 @@ func runQueue[Task any](n *Node, queue *workQueue[Task], execute func([]Task) er
 	for n.ctx.Err() == nil {
 		n.mutex.Lock()
 		tasks := queue.tasks
-		queue.tasks = nil
+		queue.tasks, queue.runningCount = nil, len(tasks)
 		n.mutex.Unlock()
 		if len(tasks) == 0 {
 			select {
@@ -81,6 +83,23 @@ func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
 	}
 	n.metrics.applySeconds.Observe(time.Since(start).Seconds())
 	return n.updateCore(func(core *replica.Core) { core.CompleteApply(result) })
+}
+
+// queuePrefetches lets the reads of waiting tasks overlap the writes of the running ones. That
+// decodes each proposal twice, so it only happens under a backlog.
+func (n *Node) queuePrefetches(tasks []replica.ApplyTask) {
+	// Prefetches that outnumber the waiting applies have been overtaken.
+	if len(n.prefetches.tasks) > len(n.applies.tasks) {
+		n.prefetches.tasks = nil
+	}
+	if n.config.Prefetch != nil && n.applies.runningCount > 1 {
+		n.prefetches.push(tasks)
+	}
+}
+
+func (n *Node) executePrefetches(tasks []replica.ApplyTask) error {
+	n.config.Prefetch(replica.ListProposals(tasks))
+	return nil
 }
 
 // startChecksum replaces the checksum in progress, so that at most one pins an old state.

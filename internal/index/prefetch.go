@@ -49,17 +49,52 @@ func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 	return batches
 }
 
-// prefetchRows reads, in parallel, the rows that the commands are certain to need: the version
-// that each one replaces, and the row that would show its blob to be a duplicate. Applying is
-// serial, and would otherwise wait for the disk once for each.
-func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
-	var keys []wire.ObjectKey
-	var blobs []model.BlobID
+// Prefetch loads the rows that proposals will replace into the row cache. It may run concurrently
+// with Apply. A storage error is left for Apply to meet and report.
+func (x *Index) Prefetch(proposals []model.Proposal) {
+	keys := listObjectKeys(decodeBatches(proposals))
+	_ = x.useDatabase(func() error {
+		return x.readInParallel(len(keys), func(v *view, i int) { v.readCachedCurrent(keys[i]) })
+	})
+}
+
+func listObjectKeys(batches []*decodedBatch) (keys []wire.ObjectKey) {
 	for _, batch := range batches {
 		for i := range batch.Commands {
 			if key, ok := batch.Commands[i].GetObjectKey(); ok {
 				keys = append(keys, key)
 			}
+		}
+	}
+	return keys
+}
+
+// readInParallel calls read for each index below readCount. The caller holds databaseLock.
+func (x *Index) readInParallel(readCount int, read func(*view, int)) error {
+	var firstError atomic.Pointer[error]
+	runWorkers(min(maxPrefetchWorkers, readCount/readsPerWorker), readCount, func(claimItem func() (int, bool)) {
+		opened := x.openView()
+		for i, ok := claimItem(); ok; i, ok = claimItem() {
+			read(opened, i)
+		}
+		if err := opened.close(); err != nil {
+			firstError.CompareAndSwap(nil, new(err))
+		}
+	})
+	if err := firstError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// prefetchRows reads, in parallel, the rows that the commands are certain to need: the version
+// that each one replaces, and the row that would show its blob to be a duplicate. Applying is
+// serial, and would otherwise wait for the disk once for each.
+func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
+	keys := listObjectKeys(batches)
+	var blobs []model.BlobID
+	for _, batch := range batches {
+		for i := range batch.Commands {
 			if put := batch.Commands[i].PutObject; put != nil && put.Placement != nil && len(put.Object.Blobs) > 0 {
 				if id := put.Object.Blobs[len(put.Object.Blobs)-1].ID; t.newBlobs.mayContain(id) {
 					blobs = append(blobs, id)
@@ -68,23 +103,14 @@ func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
 		}
 	}
 	versions, isIndexed := make([]*versionRow, len(keys)), make([]bool, len(blobs))
-	readCount := len(keys) + len(blobs)
-	var errorLock sync.Mutex
-	runWorkers(min(maxPrefetchWorkers, readCount/readsPerWorker), readCount, func(claimItem func() (int, bool)) {
-		rows := x.openView()
-		for i, ok := claimItem(); ok; i, ok = claimItem() {
-			if i < len(keys) {
-				versions[i] = rows.readCachedCurrent(keys[i])
-			} else {
-				id := blobs[i-len(keys)]
-				isIndexed[i-len(keys)] = rows.get(encodeBlobKey(t.locateBlob(id), id)) != nil
-			}
+	t.recordError(x.readInParallel(len(keys)+len(blobs), func(v *view, i int) {
+		if i < len(keys) {
+			versions[i] = v.readCachedCurrent(keys[i])
+		} else {
+			id := blobs[i-len(keys)]
+			isIndexed[i-len(keys)] = v.get(encodeBlobKey(v.locateBlob(id), id)) != nil
 		}
-		err := rows.close()
-		errorLock.Lock()
-		defer errorLock.Unlock()
-		t.recordError(err)
-	})
+	}))
 	t.currentRows = make(map[wire.ObjectKey]*versionRow, len(keys))
 	for i, key := range keys {
 		t.currentRows[key] = versions[i]

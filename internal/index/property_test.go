@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -202,7 +203,10 @@ func (f *fixture) replayWithFaults() {
 	for replica.GetPosition().Index < f.GetPosition().Index {
 		start := int(replica.GetPosition().Index)
 		end := min(len(f.log), start+1+f.random.IntN(12))
+		var prefetcher sync.WaitGroup
+		prefetcher.Go(func() { replica.Prefetch(f.log[start:min(len(f.log), end+3)]) })
 		results, err := replica.Apply(f.log[start:end], model.AppliedPosition{Index: model.LogIndex(end)})
+		prefetcher.Wait()
 		require.NoError(f, err)
 		require.Equal(f, f.results[start:end], results)
 		switch f.random.IntN(8) {

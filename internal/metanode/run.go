@@ -34,7 +34,7 @@ type Config struct {
 	ListenAddress    string
 	AdvertiseAddress string
 	Credentials      *rpc.Credentials
-	// CacheBytes is the size of the index's block cache.
+	// CacheBytes is index.Config.CacheBytes.
 	CacheBytes        int64
 	Logger            *slog.Logger
 	Metrics           prometheus.Registerer
@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory,
-		StateMachine: n.index, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
+		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", config.Directory, err)

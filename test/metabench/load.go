@@ -137,8 +137,8 @@ func (d dataset) buildLookups(groupSize int, isUniform bool) operation {
 func (d dataset) listPage(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
 	listRange := wire.ListRange{Bucket: d.bucket, After: d.getKey(random.IntN(d.objectCount / 2)), Limit: model.MaxListCount}
 	result, _, err := client.Query(ctx, wire.Query{ListObjects: &wire.ListObjectsQuery{Range: listRange}})
-	if err == nil && (result.Objects == nil || len(result.Objects.Objects) != model.MaxListCount) {
-		return fmt.Errorf("the page after %q is not full: %v", listRange.After, result.Error)
+	if err == nil && len(result.Objects.Objects) != model.MaxListCount {
+		return fmt.Errorf("the page after %q has %d keys, expected %d", listRange.After, len(result.Objects.Objects), model.MaxListCount)
 	}
 	return err
 }

@@ -191,6 +191,18 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 	return result, err
 }
 
+// ListProposals returns the proposals among the entries of tasks.
+func ListProposals(tasks []ApplyTask) (proposals []model.Proposal) {
+	for _, task := range tasks {
+		for _, entry := range task.message.GetEntries() {
+			if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == entryKindProposal {
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data[1:]})
+			}
+		}
+	}
+	return proposals
+}
+
 func (s *Storage) applyProposals(proposals []model.Proposal, result *ApplyResult) error {
 	results, err := s.machine.Apply(proposals, result.record.encodePosition())
 	if err != nil {
