@@ -43,7 +43,7 @@ type benchWorkloadFlags struct {
 	Seed        uint64  `placeholder:"N" help:"Seed of the preloaded keys and bytes. The default is random."`
 	SkipPreload bool    `xor:"preload" help:"Use the objects of an earlier run with the same --seed, --photos, --sizes and --renditions."`
 	PreloadOnly bool    `xor:"preload" help:"Exit after the preload."`
-	ShardIndex  int     `default:"0" help:"Part of the preload that this generator writes, from 0."`
+	ShardIndex  int     `default:"0" help:"Part of the preloaded objects that this generator writes and reads back, from 0."`
 	ShardCount  int     `default:"1" help:"Number of generators that share the preload."`
 }
 
@@ -56,14 +56,21 @@ type benchLoadFlags struct {
 	StartAt      int64         `placeholder:"UNIX_SECONDS" help:"Start of the measured part, for generators whose results will be merged."`
 	ReadLimit    time.Duration `default:"${default_read_limit}" help:"Limit on the p99 of get, range and head."`
 	WriteLimit   time.Duration `default:"${default_write_limit}" help:"Limit on the p99 of put, delete and list."`
-	ReadBack     bool          `help:"Afterwards, verify every preloaded object and every acknowledged put and delete."`
 	ServerPIDs   []int         `name:"server-pids" placeholder:"PID" help:"Local processes whose CPU time per request to report."`
 }
 
+type benchReadBackFlags struct {
+	ReadBack            bool     `help:"Afterwards, verify every preloaded object and every acknowledged put and delete."`
+	AcknowledgementFile string   `type:"path" placeholder:"FILE" help:"Record the acknowledged puts and deletes in FILE, for a later --read-back-file."`
+	ReadBackFile        []string `type:"existingfile" placeholder:"FILE" help:"Also verify what an earlier run recorded with --acknowledgement-file."`
+	ReadBackOnly        bool     `xor:"preload" help:"Send no load: only verify the objects of an earlier preload and of --read-back-file."`
+}
+
 type benchRunCommand struct {
-	Target   benchTargetFlags   `embed:"" group:"Target"`
-	Workload benchWorkloadFlags `embed:"" group:"Workload"`
-	Load     benchLoadFlags     `embed:"" group:"Load"`
+	Target       benchTargetFlags   `embed:"" group:"Target"`
+	Workload     benchWorkloadFlags `embed:"" group:"Workload"`
+	Load         benchLoadFlags     `embed:"" group:"Load"`
+	Verification benchReadBackFlags `embed:"" group:"Read-back"`
 	benchOutputFlags
 }
 
@@ -71,8 +78,11 @@ func (c *benchRunCommand) isSearch() bool { return c.Load.Rate == 0 && c.Load.Co
 
 // Validate is called by kong.
 func (c *benchRunCommand) Validate() error {
-	if c.Workload.Seed == 0 && (c.Workload.SkipPreload || c.Workload.ShardCount > 1) {
-		return errors.New("--skip-preload and --shard-count need a --seed other than 0")
+	if c.Workload.Seed == 0 && (c.Workload.SkipPreload || c.Verification.ReadBackOnly || c.Workload.ShardCount > 1) {
+		return errors.New("--skip-preload, --read-back-only and --shard-count need a --seed other than 0")
+	}
+	if len(c.Verification.ReadBackFile) > 0 && !c.Verification.ReadBack && !c.Verification.ReadBackOnly {
+		return errors.New("--read-back-file needs --read-back or --read-back-only")
 	}
 	if c.Load.StartAt != 0 && c.isSearch() {
 		return errors.New("--start-at needs --rate or --concurrency")
@@ -91,11 +101,19 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer generator.Close()
+	earlier, err := loadAcknowledgements(c.Verification.ReadBackFile)
+	if err != nil {
+		return err
+	}
+	shard := bench.Shard{Index: c.Workload.ShardIndex, Count: c.Workload.ShardCount}
+	if c.Verification.ReadBackOnly {
+		return c.printReadBack(runReadBack(ctx, generator, shard, earlier))
+	}
 	if c.Workload.SkipPreload {
 		err = generator.CheckPreloaded(ctx)
 	} else {
 		fmt.Fprintf(os.Stderr, "preloading %d photos with --seed %d\n", c.Workload.Photos, c.Workload.Seed)
-		err = generator.Preload(ctx, c.Workload.ShardIndex, c.Workload.ShardCount)
+		err = generator.Preload(ctx, shard)
 	}
 	if err != nil || c.Workload.PreloadOnly {
 		return err
@@ -111,13 +129,13 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 			*report.HighestRate = result.OfferedRate
 		}
 	}
-	if c.Load.ReadBack {
-		report.ReadBack = &readBackReport{}
-		if report.ReadBack.KeyCount, err = generator.ReadBack(ctx); err != nil {
-			report.ReadBack.Error = err.Error()
-		}
+	if path := c.Verification.AcknowledgementFile; path != "" {
+		err = saveAcknowledgements(path, generator.GetAcknowledgements())
 	}
-	return c.printReport(report)
+	if c.Verification.ReadBack {
+		report.ReadBack = runReadBack(ctx, generator, shard, earlier)
+	}
+	return errors.Join(err, c.printReport(report))
 }
 
 func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
@@ -159,7 +177,9 @@ func (c *benchRunCommand) sendLoad(ctx context.Context, generator *bench.Generat
 }
 
 type benchMergeCommand struct {
-	Files []string `arg:"" type:"existingfile" help:"Output of bench --json."`
+	Files      []string `arg:"" type:"existingfile" help:"Output of bench --json."`
+	FromSecond int      `placeholder:"N" help:"Report only the requests from this second of the run, counted from 0."`
+	ToSecond   int      `placeholder:"N" help:"Report only the requests before this second of the run."`
 	benchOutputFlags
 }
 
@@ -186,6 +206,11 @@ func (c *benchMergeCommand) Run() error {
 	var err error
 	if merged.Result, err = bench.MergeResults(results); err != nil {
 		return err
+	}
+	if c.FromSecond != 0 || c.ToSecond != 0 {
+		if merged.Result, err = merged.Result.SelectSeconds(c.FromSecond, cmp.Or(c.ToSecond, len(merged.Result.Seconds))); err != nil {
+			return err
+		}
 	}
 	merged.Summary = merged.Result.Summarize()
 	return c.printReport(merged)

@@ -24,11 +24,6 @@ type benchReport struct {
 	Result      *bench.Result   `json:"result"`
 }
 
-type readBackReport struct {
-	KeyCount int    `json:"key_count"`
-	Error    string `json:"error,omitempty"`
-}
-
 // printReport returns an error if the store gave a wrong answer or none. A missed latency limit is
 // a measurement and not an error.
 func (f *benchOutputFlags) printReport(report benchReport) error {
@@ -43,8 +38,8 @@ func (f *benchOutputFlags) printReport(report benchReport) error {
 	switch {
 	case report.Summary.Wrong > 0:
 		return fmt.Errorf("%d answers were wrong", report.Summary.Wrong)
-	case report.ReadBack != nil && report.ReadBack.Error != "":
-		return fmt.Errorf("read-back failed: %s", report.ReadBack.Error)
+	case report.ReadBack.getError() != nil:
+		return report.ReadBack.getError()
 	case report.Summary.Succeeded == 0:
 		return fmt.Errorf("no request succeeded, and %d failed", report.Summary.Failed)
 	}
@@ -104,9 +99,7 @@ func printSummary(report benchReport) {
 		fmt.Printf(", servers %.1f µs", result.ServerCPUSeconds*microsecondsPerRequest)
 	}
 	fmt.Printf("\nseconds over the limit: %d of %d\n", summary.SecondsOverLimit, len(summary.Series))
-	if report.ReadBack != nil && report.ReadBack.Error == "" {
-		fmt.Printf("read-back: all %d keys are correct\n", report.ReadBack.KeyCount)
-	}
+	report.ReadBack.printSuccess()
 	fmt.Printf("%s: %s\n", describeLoad(result.OfferedRate, result.Concurrency), summary.FormatVerdict())
 	fmt.Printf("goodput: %.0f/s, bandwidth: %.1f MB/s, throughput: %.0f requests/s\n", summary.Goodput, summary.BytesPerSecond/1e6, summary.Throughput)
 	if report.HighestRate != nil {

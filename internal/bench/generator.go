@@ -57,18 +57,30 @@ func (g *Generator) Close() {
 	}
 }
 
-// Preload creates the bucket if it is missing, and writes the preloaded objects whose index is
-// shardIndex modulo shardCount.
-func (g *Generator) Preload(ctx context.Context, shardIndex, shardCount int) error {
-	if shardIndex < 0 || shardIndex >= shardCount {
-		return fmt.Errorf("shard index %d must be at least 0 and below the shard count %d", shardIndex, shardCount)
+// Shard selects the preloaded objects whose index is Index modulo Count.
+type Shard struct{ Index, Count int }
+
+// countObjects returns how many of totalCount objects belong to the shard.
+func (s Shard) countObjects(totalCount int) (int, error) {
+	if s.Index < 0 || s.Index >= s.Count {
+		return 0, fmt.Errorf("shard index %d must be at least 0 and below the shard count %d", s.Index, s.Count)
+	}
+	return (totalCount - s.Index + s.Count - 1) / s.Count, nil
+}
+
+func (s Shard) getObjectIndex(position int) int { return s.Index + position*s.Count }
+
+// Preload creates the bucket if it is missing, and writes one shard of the preloaded objects.
+func (g *Generator) Preload(ctx context.Context, shard Shard) error {
+	count, err := shard.countObjects(g.catalog.preloadedCount)
+	if err != nil {
+		return err
 	}
 	if err := retryRequest(ctx, g.createBucket); err != nil {
 		return err
 	}
-	count := (g.catalog.preloadedCount - shardIndex + shardCount - 1) / shardCount
-	return g.runUntimed(ctx, count, func(index int) error {
-		return g.sendRequest(&request{method: http.MethodPut, object: g.catalog.preloaded.getObject(shardIndex + index*shardCount)})
+	return g.runUntimed(ctx, count, func(position int) error {
+		return g.sendRequest(&request{method: http.MethodPut, object: g.catalog.preloaded.getObject(shard.getObjectIndex(position))})
 	})
 }
 
@@ -98,25 +110,6 @@ func (g *Generator) prepareDeletes(ctx context.Context, count int) error {
 	return g.runUntimed(ctx, count-g.catalog.countDeletable(), func(int) error {
 		_, err := g.uploadObject(math.MaxInt)
 		return err
-	})
-}
-
-// ReadBack verifies the preloaded objects and every acknowledged PUT and DELETE of this generator.
-// It returns the number of keys that it checked, and the first failure.
-func (g *Generator) ReadBack(ctx context.Context) (int, error) {
-	present, absent := g.catalog.listUploads()
-	count := len(absent) + len(present) + g.catalog.preloadedCount
-	return count, g.runUntimed(ctx, count, func(index int) error {
-		if index < len(absent) {
-			return g.checkObjectAbsent(g.catalog.uploaded.getObject(absent[index]))
-		}
-		var call request
-		if index -= len(absent); index < len(present) {
-			call = newDownload(g.catalog.uploaded.getObject(present[index]))
-		} else {
-			call = newDownload(g.catalog.preloaded.getObject(index - len(present)))
-		}
-		return g.readObject(&call)
 	})
 }
 

@@ -25,7 +25,7 @@ func TestCorrectStorePassesEveryOperation(t *testing.T) {
 	require.Zero(t, summary.Failed)
 	require.Len(t, summary.Operations, 6)
 
-	keyCount, err := generator.ReadBack(t.Context())
+	keyCount, err := generator.ReadBack(t.Context(), Shard{Count: 1})
 	require.NoError(t, err)
 	require.EqualValues(t, 3*workload.Photos+int(summary.Operations[OperationPut].Succeeded), keyCount)
 }
@@ -77,9 +77,44 @@ func TestReadBackDetectsIgnoredWrites(t *testing.T) {
 		generator, store := startGenerator(t, newTestWorkload("put:2,delete"), nil)
 		store.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ []byte) bool { return request.Method == method })
 		require.True(t, runLoad(t, generator).Summarize().Passed)
-		_, err := generator.ReadBack(t.Context())
+		_, err := generator.ReadBack(t.Context(), Shard{Count: 1})
 		require.ErrorIs(t, err, errWrongAnswer, method)
 	}
+}
+
+func TestShardsReadBackTheAcknowledgementsOfAnEarlierGenerator(t *testing.T) {
+	writer, store := startGenerator(t, newTestWorkload("put"), nil)
+	runLoad(t, writer)
+	encoded, err := json.Marshal(writer.GetAcknowledgements())
+	require.NoError(t, err)
+	var acknowledged Acknowledgements
+	require.NoError(t, json.Unmarshal(encoded, &acknowledged))
+	reader, err := NewGenerator(*writer.client.target, newTestWorkload("get"))
+	require.NoError(t, err)
+	defer reader.Close()
+
+	firstCount, err := reader.ReadBack(t.Context(), Shard{Index: 0, Count: 2}, acknowledged)
+	require.NoError(t, err)
+	secondCount, err := reader.ReadBack(t.Context(), Shard{Index: 1, Count: 2})
+	require.NoError(t, err)
+	require.Equal(t, len(store.objects), firstCount+secondCount)
+
+	acknowledged.Present = append(acknowledged.Present, writer.catalog.allocateUpload())
+	_, err = reader.ReadBack(t.Context(), Shard{Count: 1}, acknowledged)
+	require.ErrorIs(t, err, errWrongAnswer)
+}
+
+func TestSelectedSecondsExcludeTheOthers(t *testing.T) {
+	result := newRecorder(Workload{}, Load{Rate: 1}).result
+	for second := range 4 {
+		result.getSecond(second).getSamples(OperationGet).Succeeded = 1 << second
+	}
+	part, err := result.SelectSeconds(1, 3)
+	require.NoError(t, err)
+	require.EqualValues(t, 2+4, part.Summarize().Succeeded)
+	require.InDelta(t, 3, part.Summarize().Throughput, 1e-9)
+	_, err = result.SelectSeconds(4, 9)
+	require.ErrorContains(t, err, "a run of 4 seconds")
 }
 
 func TestRefusalsAreCountedOrRetried(t *testing.T) {
@@ -135,7 +170,7 @@ func TestShardsWriteOnePreloadedSet(t *testing.T) {
 	for shardIndex := range 3 {
 		generator, err := NewGenerator(*first.client.target, workload)
 		require.NoError(t, err)
-		require.NoError(t, generator.Preload(t.Context(), shardIndex, 3))
+		require.NoError(t, generator.Preload(t.Context(), Shard{Index: shardIndex, Count: 3}))
 		generator.Close()
 	}
 	require.Len(t, store.objects, workload.Photos)

@@ -60,6 +60,9 @@ func (s *objectSet) getObject(index int) object {
 	return result
 }
 
+// uploadSetName starts the keys that a run uploads.
+const uploadSetName = "uploaded"
+
 // minDeletableCount is how many uploads a mix with deletes sets aside for them.
 const minDeletableCount = 256
 
@@ -85,7 +88,7 @@ func newCatalog(workload *parsedWorkload) *catalog {
 	c := &catalog{
 		workload:  workload,
 		preloaded: newObjectSet(workload, "preloaded", identity.Sum64()),
-		uploaded:  newObjectSet(workload, "uploaded", rand.Uint64()),
+		uploaded:  newObjectSet(workload, uploadSetName, rand.Uint64()),
 	}
 	c.preloadedCount = workload.Photos * c.preloaded.renditionCount
 	c.getSortedKeys = sync.OnceValue(func() []string {

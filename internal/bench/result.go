@@ -162,6 +162,18 @@ func (r *Result) getSecond(index int) Interval {
 	return r.Seconds[index]
 }
 
+// SelectSeconds returns the part of the result from second first up to, but not including, second
+// end. The part has no CPU times and quotes no failures, since those belong to the whole run.
+func (r *Result) SelectSeconds(first, end int) (*Result, error) {
+	if end = min(end, len(r.Seconds)); first < 0 || first >= end {
+		return nil, fmt.Errorf("seconds %d to %d are not a part of a run of %d seconds", first, end, len(r.Seconds))
+	}
+	return &Result{
+		Version: r.Version, Workload: r.Workload, Limits: r.Limits, OfferedRate: r.OfferedRate, Concurrency: r.Concurrency,
+		Start: r.Start.Add(time.Duration(first) * time.Second), ElapsedSeconds: float64(end - first), Seconds: r.Seconds[first:end],
+	}, nil
+}
+
 // MergeResults combines the results of generators that ran at the same time.
 func MergeResults(results []*Result) (*Result, error) {
 	if len(results) == 0 {

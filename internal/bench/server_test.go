@@ -107,7 +107,7 @@ func startGenerator(t *testing.T, workload Workload, adjustTarget func(*Target))
 	generator, err := NewGenerator(target, workload)
 	require.NoError(t, err)
 	t.Cleanup(generator.Close)
-	require.NoError(t, generator.Preload(t.Context(), 0, 1))
+	require.NoError(t, generator.Preload(t.Context(), Shard{Count: 1}))
 	return generator, store
 }
 

@@ -49,7 +49,7 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(generator.Close)
-	require.NoError(c.t, generator.Preload(c.t.Context(), 0, 1))
+	require.NoError(c.t, generator.Preload(c.t.Context(), bench.Shard{Count: 1}))
 
 	run := bench.Load{Concurrency: options.Concurrency, Duration: time.Hour, Limits: bench.Limits{Read: bench.DefaultReadLimit, Write: bench.DefaultWriteLimit}}
 	if options.Concurrency == 0 {
@@ -91,7 +91,7 @@ func (l *Load) Stop() *bench.Result {
 // acknowledged delete holds. It retries errors for a few seconds, and never a wrong answer.
 func (l *Load) ReadBack() {
 	l.t.Helper()
-	_, err := l.generator.ReadBack(l.t.Context())
+	_, err := l.generator.ReadBack(l.t.Context(), bench.Shard{Count: 1})
 	require.NoError(l.t, err)
 }
 
