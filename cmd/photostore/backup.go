@@ -79,7 +79,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
 		return err
 	}
-	fmt.Println("\nThe index is restored, and garbage collection is off. `photostore fsck` lists the blobs that are")
-	fmt.Println("newer than the backup. `photostore collection on` lets the data nodes delete them.")
+	fmt.Println("\nThe index is restored, and garbage collection is off. Keep every data node running until")
+	fmt.Println("`photostore status` shows that every object has its copies. Then `photostore fsck` lists the blobs")
+	fmt.Println("that are newer than the backup, and `photostore collection on` lets the data nodes delete them.")
 	return nil
 }

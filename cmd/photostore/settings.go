@@ -87,8 +87,19 @@ func (c *repairDelayCommand) Run(ctx context.Context) error {
 type collectionCommand struct {
 	adminFlags
 	State string `arg:"" enum:"on,off" help:"on lets data nodes delete blobs that the index does not list; off keeps them."`
+	Force bool   `help:"Turn collection on although some partitions lack verified copies. After a restore, that can lose objects."`
 }
 
 func (c *collectionCommand) Run(ctx context.Context) error {
+	if c.State == "on" && !c.Force {
+		status, err := c.fetchStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if count := status.Partitions.CountUnderReplicated(); count > 0 && !status.Settings.CollectionEnabled {
+			return fmt.Errorf("%d partitions have fewer than %d verified copies, and after a restore collection could delete their only copies; "+
+				"wait until `photostore status` shows that every object has its copies, or give --force", count, status.ReplicaCount)
+		}
+	}
 	return c.updateSettings(ctx, &wire.UpdateSettings{CollectionEnabled: new(c.State == "on")})
 }

@@ -56,7 +56,7 @@ func adviseOnCluster(status *wire.Status) {
 		Problem: fmt.Sprintf("fewer than %d data nodes can hold replicas", status.ReplicaCount), Remedy: "start more: photostore data --help", DelaysMoves: true,
 	})
 	addAdvice(status.Settings.BackgroundPaused, wire.Advice{Problem: "background work is paused", Remedy: "photostore background resume", DelaysMoves: true})
-	addAdvice(!status.Settings.CollectionEnabled, wire.Advice{Problem: "garbage collection is off, so no space is reclaimed", Remedy: "photostore collection on"})
+	addAdvice(!status.Settings.CollectionEnabled, wire.Advice{Problem: "garbage collection is off, so no space is reclaimed", Remedy: "after a restore, wait for every copy and run photostore fsck; then: photostore collection on"})
 }
 
 // adviseOnDataNodes gives one piece of advice for each condition. It names the affected nodes, and

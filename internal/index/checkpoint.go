@@ -161,6 +161,9 @@ func (x *Index) StartLineage(position model.AppliedPosition) error {
 	err := x.runTransaction(position, func(t *transaction) {
 		t.Lineage = max(t.Lineage+1, model.Lineage(time.Now().UnixMilli()))
 		t.Settings.CollectionEnabled = false
+		if t.placement != nil {
+			t.storeMap(t.placement.RevokeAllConfirmations())
+		}
 		t.LastID += restoreIDGap
 		t.ConfigVersion++
 	})

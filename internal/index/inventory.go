@@ -25,6 +25,9 @@ func (v *view) readPartition(query *wire.PartitionQuery) (*wire.PartitionPage, e
 	record := v.placement.GetPartition(query.Partition)
 	page := &wire.PartitionPage{Record: *record}
 	page.Holders, _ = v.placement.AppendReadOrder(nil, record)
+	if query.IncludeOtherNodes {
+		page.OtherNodes = v.placement.ListOtherNodes(record)
+	}
 	if query.IncludeDigest {
 		page.DigestBefore = v.decodeDigest(v.get(tableDigest.encodeNumber(uint64(query.Partition))))
 	}

@@ -19,6 +19,8 @@ const (
 	// The delay before another attempt to copy a partition doubles between these bounds.
 	minBackfillRetryDelay = 250 * time.Millisecond
 	maxBackfillRetryDelay = 30 * time.Second
+	// minSearchDelay lets the nodes that a restored map lacks register before all nodes are searched.
+	minSearchDelay = 5 * time.Second
 )
 
 // backfillTask brings one partition, of which the node is an unconfirmed owner, up to date.
@@ -213,6 +215,10 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 		task.advance(*next)
 	case task.firstFailure != nil:
 		task.retryDelay = min(max(2*task.retryDelay, minBackfillRetryDelay), maxBackfillRetryDelay)
+		// Collection is off after a restore, whose map does not know where blobs have moved since.
+		if task.includesOtherNodes = !r.settings.CollectionEnabled; task.includesOtherNodes {
+			task.retryDelay = max(task.retryDelay, minSearchDelay)
+		}
 		task.from, task.firstFailure, task.retryAt = *task.firstFailure, nil, r.Clock().Add(task.retryDelay)
 	default:
 		if len(b.confirmations) == 0 {

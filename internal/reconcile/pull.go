@@ -54,7 +54,7 @@ type pull struct {
 }
 
 // listSources returns the other holders in read order, of which the first equalCount are live
-// and confirmed.
+// and confirmed. The page's other nodes follow them.
 func listSources(page *wire.PartitionPage, self model.NodeID) (sources []*ring.Node, equalCount int) {
 	for _, holder := range page.Holders {
 		if holder.ID == self {
@@ -65,7 +65,7 @@ func listSources(page *wire.PartitionPage, self model.NodeID) (sources []*ring.N
 		}
 		sources = append(sources, holder)
 	}
-	return sources, equalCount
+	return append(sources, page.OtherNodes...), equalCount
 }
 
 // rotateSources spreads a partition's blobs over its equally good sources.

@@ -32,7 +32,9 @@ type scan struct {
 	// isProbing means that the blobs before from are compared by their digest. If it differs, the
 	// scan starts again at the beginning of the partition.
 	isProbing bool
-	pageSize  int
+	// includesOtherNodes makes each page name the nodes that are not holders, as further sources.
+	includesOtherNodes bool
+	pageSize           int
 }
 
 // comparison is the outcome of one page of a scan.
@@ -85,7 +87,9 @@ func (r *Reconciler) compareScans(ctx context.Context, scans []*scan) (*view, []
 	queries := make([]wire.Query, len(scans))
 	var probed []model.PartitionID
 	for index, s := range scans {
-		queries[index].Partition = &wire.PartitionQuery{Partition: s.partition, From: s.from, Limit: s.pageSize, IncludeDigest: s.isProbing}
+		queries[index].Partition = &wire.PartitionQuery{
+			Partition: s.partition, From: s.from, Limit: s.pageSize, IncludeDigest: s.isProbing, IncludeOtherNodes: s.includesOtherNodes,
+		}
 		if s.isProbing {
 			probed = append(probed, s.partition)
 		}

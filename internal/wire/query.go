@@ -136,6 +136,8 @@ type PartitionQuery struct {
 	Limit     int               `cbor:"3,keyasint,omitempty"`
 	// IncludeDigest asks for the digest of the blobs before From. It costs a scan of those after.
 	IncludeDigest bool `cbor:"4,keyasint,omitempty"`
+	// IncludeOtherNodes asks for PartitionPage.OtherNodes.
+	IncludeOtherNodes bool `cbor:"5,keyasint,omitempty"`
 }
 
 // PartitionPage answers a PartitionQuery.
@@ -147,6 +149,8 @@ type PartitionPage struct {
 	Next *model.BlobID `cbor:"4,keyasint,omitempty"`
 	// Holders are the owners and former owners, in the order in which reads try them.
 	Holders []*ring.Node `cbor:"5,keyasint,omitempty"`
+	// OtherNodes are the live nodes that are not holders, newest first.
+	OtherNodes []*ring.Node `cbor:"6,keyasint,omitempty"`
 }
 
 // DeletionsQuery reads the blobs of some partitions that left the index during one generation.

@@ -79,6 +79,11 @@ type PartitionCounts struct {
 	ByCopyCount []int `json:"by_copy_count"`
 }
 
+// CountUnderReplicated returns the number of partitions with fewer than N verified live copies.
+func (c PartitionCounts) CountUnderReplicated() int {
+	return c.Total - c.ByCopyCount[len(c.ByCopyCount)-1]
+}
+
 // Spread says how evenly the members are filled. A ratio compares a node with its target share.
 type Spread struct {
 	// FailureDomain is "rack", "host" or "node", or empty while there are fewer than N members.

@@ -1,0 +1,26 @@
+package ring
+
+import "slices"
+
+// RevokeAllConfirmations returns the map with a new incarnation for every node. A restored map
+// needs it: the disks have changed since the backup, even under processes that never restarted.
+func (m *Map) RevokeAllConfirmations() *Map {
+	next := newDraft(m, m.Epoch()+1)
+	for node := range m.Nodes() {
+		next.editNode(node).Incarnation++
+	}
+	return next.Map
+}
+
+// ListOtherNodes returns the live nodes that are not holders of the partition, newest first. After
+// a restore, any of them may have the blobs, and most likely one that joined after the backup.
+func (m *Map) ListOtherNodes(partition *Partition) []*Node {
+	var nodes []*Node
+	for node := range m.Nodes() {
+		if !node.Health.IsDown && !partition.IsHolder(node.ID) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Reverse(nodes)
+	return nodes
+}
