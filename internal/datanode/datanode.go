@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("listen for cluster traffic: %w", err)
 	}
 	n.registration = newRegistration(&config, n.store, listener.Addr())
-	n.meta = metaclient.New(metaclient.Config{Addresses: config.MetaAddresses, Credentials: config.Credentials})
+	n.meta = metaclient.New(metaclient.Config{Addresses: config.MetaAddresses, Credentials: config.Credentials, IsBackground: true})
 	defer n.meta.Close()
 	identity := n.store.Identity()
 	n.meta.ObserveState(wire.State{Cluster: identity.ClusterID, Lineage: identity.Lineage, Index: identity.HighestIndex, Witness: identity.Witness})

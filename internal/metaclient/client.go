@@ -38,6 +38,9 @@ type Config struct {
 	Credentials *rpc.Credentials
 	// FollowMap keeps GetMap and GetState current in the background.
 	FollowMap bool
+	// IsBackground marks a client for which no user waits. It asks a further member only after
+	// backgroundHedgeDelay, so that a thousand such clients do not overload a late or new leader.
+	IsBackground bool
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -48,6 +51,8 @@ type Client struct {
 	router    *router
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
+	// hedgeFloor is a lower bound on every hedge delay and on the interval between leader checks.
+	hedgeFloor time.Duration
 
 	// state is replaced under stateMutex.
 	state      atomic.Pointer[wire.State]
@@ -88,6 +93,9 @@ func New(config Config) *Client {
 		conflicts: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
 		}),
+	}
+	if config.IsBackground {
+		c.hedgeFloor = backgroundHedgeDelay
 	}
 	c.state.Store(&wire.State{})
 	c.config.Store(&configCache{})

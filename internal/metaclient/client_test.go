@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,8 @@ import (
 
 // fakeGroup is two members that share one state. The hooks script their answers.
 type fakeGroup struct {
+	isClientBackground bool
+
 	mutex    sync.Mutex
 	state    wire.State
 	onRead   func(ctx context.Context, queries []wire.Query) []wire.QueryResult
@@ -55,7 +58,7 @@ func startFakeGroup(t *testing.T, group *fakeGroup) *Client {
 		members = append(members, address)
 	}
 	group.updateState(func(s *wire.State) { *s = wire.State{Cluster: 7, Index: 10, Leader: members[0], Members: members} })
-	client := New(Config{Addresses: members, Credentials: credentials})
+	client := New(Config{Addresses: members, Credentials: credentials, IsBackground: group.isClientBackground})
 	t.Cleanup(client.Close)
 	return client
 }
@@ -158,6 +161,21 @@ func TestReadIsHedgedPastFrozenMember(t *testing.T) {
 	state, err := startFakeGroup(t, group).RefreshState(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 10, state.Index)
+}
+
+func TestBackgroundClientHedgesOnlyAfterItsDelay(t *testing.T) {
+	group := &fakeGroup{isClientBackground: true}
+	var callCount atomic.Int32
+	group.onRead = func(ctx context.Context, queries []wire.Query) []wire.QueryResult {
+		if callCount.Add(1) == 1 {
+			<-ctx.Done()
+		}
+		return make([]wire.QueryResult, len(queries))
+	}
+	client, start := startFakeGroup(t, group), time.Now()
+	_, err := client.RefreshState(t.Context())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(start), backgroundHedgeDelay)
 }
 
 func TestReadRefusesIndexOlderThanOneSeen(t *testing.T) {

@@ -66,8 +66,9 @@ func (c *Client) callWhileLeader(ctx, leaderCtx context.Context, call func(ctx c
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leaderCtx, cancel)()
-	watcher := time.AfterFunc(leaderCheckInterval, func() {
-		for ticks := time.Tick(leaderCheckInterval); ctx.Err() == nil; <-ticks {
+	interval := max(leaderCheckInterval, c.hedgeFloor)
+	watcher := time.AfterFunc(interval, func() {
+		for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
 			_, _ = c.RefreshState(ctx) // Only the routing hints in the answer matter.
 		}
 	})

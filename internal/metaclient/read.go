@@ -16,6 +16,9 @@ const (
 	hedgeFactor         = 4
 	// maxHedgeDelay is also the delay for queries other than lookups, which may scan for a while.
 	maxHedgeDelay = 200 * time.Millisecond
+	// backgroundHedgeDelay lets a data node find a new leader in two such delays, well within the
+	// 2.5 s for which that leader waits for its first heartbeat.
+	backgroundHedgeDelay = 500 * time.Millisecond
 	// minRetryDelay and maxRetryDelay bound the backoff after every member has refused a request.
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 100 * time.Millisecond
@@ -65,7 +68,7 @@ func (c *Client) read(ctx context.Context, queries []wire.Query, minHedgeDelay t
 	for {
 		if address, latency := c.router.chooseReader(slices.Concat(inFlight, failed)); address != "" {
 			inFlight = append(inFlight, address)
-			timer.Reset(min(max(hedgeFactor*latency, minHedgeDelay), maxHedgeDelay))
+			timer.Reset(max(min(hedgeFactor*latency, maxHedgeDelay), minHedgeDelay, c.hedgeFloor))
 			go func() {
 				response, err := c.readMember(ctx, address, queries)
 				select {

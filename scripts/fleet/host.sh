@@ -112,6 +112,8 @@ run_sharded_bench() {
 send_load() {
   local name=$1 start=$2 rate=$3
   shift 3
+  # A repeated name would overwrite the acknowledgements that the read-back needs.
+  set -o noclobber
   "$PHOTOSTORE" bench --skip-preload --start-at "$start" --rate "$((rate / generator_count))" --json \
     --acknowledgement-file "$data_directory/$name.acknowledged" "$@" >"$output_directory/$name.json"
 }
