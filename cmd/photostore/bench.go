@@ -20,6 +20,10 @@ type benchCommand struct {
 	Merge benchMergeCommand `cmd:"" help:"Combine the JSON output of generators that ran with the same --start-at."`
 }
 
+func (*benchCommand) Help() string {
+	return "`photostore bench run --help` lists the flags of a run, such as --rate and --mix. They also work without `run`."
+}
+
 type benchTargetFlags struct {
 	Endpoints       []string      `required:"" env:"S3_ENDPOINTS,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3 endpoints, comma-separated. Requests go to them in turn."`
 	Bucket          string        `default:"photostore-bench" help:"Bucket to use. It is created if missing."`

@@ -24,6 +24,10 @@ type devCommand struct {
 	Stop  devStopCommand  `cmd:"" help:"Stop every process. The data stays."`
 }
 
+func (*devCommand) Help() string {
+	return "`photostore dev up --help` lists the flags for a new cluster, such as --data-nodes and --base-port. They also work without `up`."
+}
+
 // AfterApply is called by kong. It passes the cluster to the subcommands.
 func (c *devCommand) AfterApply(parsed *kong.Context) error {
 	executable, err := os.Executable()

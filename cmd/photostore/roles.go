@@ -67,6 +67,7 @@ type metaCommand struct {
 	Listen    string   `required:"" env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes."`
 	Advertise string   `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is --listen."`
 	CacheSize byteSize `default:"1GiB" help:"Size of the index's caches and write buffers. The process needs up to three times as much."`
+	Reserve   byteSize `placeholder:"SIZE" help:"Free disk space below which new objects are refused. The default is 2% of the disk, from 512MiB to 16GiB."`
 	secretFlags
 	nodeFlags
 }
@@ -79,7 +80,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
-			Credentials: node.credentials, CacheBytes: int64(c.CacheSize),
+			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
 			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
 		})
 	})

@@ -45,11 +45,11 @@ func (c *clusterFlags) fetchStatus(ctx context.Context) (*wire.Status, error) {
 }
 
 func requestStatus(ctx context.Context, client *metaclient.Client) (*wire.Status, error) {
-	status, err := metaclient.CallLeader(ctx, client, wire.MethodGetStatus, &rpc.Empty{})
-	if err != nil {
-		return nil, fmt.Errorf("get the cluster status: %w (check that a majority of the metadata nodes is running)", err)
+	// Unlike the search for a leader, a failed read names its cause, such as a wrong secret or address.
+	if _, err := client.RefreshState(ctx); err != nil {
+		return nil, fmt.Errorf("%w; check --meta, and that a majority of the metadata nodes is running", err)
 	}
-	return status, nil
+	return metaclient.CallLeader(ctx, client, wire.MethodGetStatus, &rpc.Empty{})
 }
 
 func writeStatus(output io.Writer, status *wire.Status) error {

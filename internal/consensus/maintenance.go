@@ -30,7 +30,7 @@ func (n *Node) runMaintenance() {
 	for isDiskLow := false; n.ctx.Err() == nil; {
 		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
 		if err == nil {
-			isDiskLow = isBelowReserve(usage, isDiskLow)
+			isDiskLow = isBelowReserve(usage, n.config.ReserveBytes, isDiskLow)
 			err = n.truncateLog(usage, isDiskLow)
 		}
 		if err != nil {
@@ -47,8 +47,10 @@ func (n *Node) runMaintenance() {
 
 // isBelowReserve requires a quarter more than the reserve to end a shortage, so that one compaction
 // does not switch the state back and forth.
-func isBelowReserve(usage vfs.DiskUsage, wasBelow bool) bool {
-	reserveBytes := min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes), maxReserveBytes, usage.TotalBytes/4)
+func isBelowReserve(usage vfs.DiskUsage, reserveBytes uint64, wasBelow bool) bool {
+	if reserveBytes == 0 {
+		reserveBytes = min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes), maxReserveBytes, usage.TotalBytes/4)
+	}
 	if wasBelow {
 		reserveBytes += reserveBytes / 4
 	}

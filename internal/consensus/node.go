@@ -56,6 +56,8 @@ type Config struct {
 
 	// RetainedLogBytes is how much of the log is kept when no member needs it. Zero means 256 MiB.
 	RetainedLogBytes uint64
+	// ReserveBytes is the free space below which the disk is nearly full. Zero derives it from the disk's size.
+	ReserveBytes uint64
 	// Prefetch, unless nil, gets committed proposals that wait for StateMachine.Apply, concurrently
 	// with every call of the state machine. It may miss some, and must not change the state.
 	Prefetch func([]model.Proposal)

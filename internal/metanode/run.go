@@ -35,7 +35,9 @@ type Config struct {
 	AdvertiseAddress string
 	Credentials      *rpc.Credentials
 	// CacheBytes is index.Config.CacheBytes.
-	CacheBytes        int64
+	CacheBytes int64
+	// ReserveBytes is consensus.Config.ReserveBytes.
+	ReserveBytes      uint64
 	Logger            *slog.Logger
 	Metrics           prometheus.Registerer
 	SetReadinessCheck func(func() error)
@@ -73,7 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
-		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory,
+		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {

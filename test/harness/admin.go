@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
@@ -175,15 +176,21 @@ func (c *Cluster) WaitForCleanFsck(arguments ...string) (report FsckReport) {
 // ReadMetric returns the sum over all labels of a node's counter or gauge, or 0 if it has none.
 func (c *Cluster) ReadMetric(name, metricName string) float64 {
 	c.t.Helper()
+	total := 0.0
+	for _, metric := range c.ScrapeMetrics(name)[metricName].GetMetric() {
+		total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+	}
+	return total
+}
+
+// ScrapeMetrics returns all of a node's metrics by name.
+func (c *Cluster) ScrapeMetrics(name string) map[string]*dto.MetricFamily {
+	c.t.Helper()
 	response, err := (&http.Client{Timeout: Timeout}).Get("http://" + c.GetNode(name).MonitorAddress + "/metrics")
 	require.NoError(c.t, err)
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
 	require.NoError(c.t, err)
-	total := 0.0
-	for _, metric := range families[metricName].GetMetric() {
-		total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-	}
-	return total
+	return families
 }

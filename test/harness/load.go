@@ -26,6 +26,8 @@ type LoadOptions struct {
 	Photos           int
 	// Retries is as in bench.Target. Set it in a test that stops gateways.
 	Retries int
+	// Endpoints replace the gateways' URLs, for example with that of a load balancer.
+	Endpoints []string
 }
 
 // Load is verified traffic on the bucket "load".
@@ -39,8 +41,11 @@ type Load struct {
 func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	c.t.Helper()
 	layout := c.GetLayout()
+	if options.Endpoints == nil {
+		options.Endpoints = layout.ListAddresses(RoleGateway, "http://")
+	}
 	generator, err := bench.NewGenerator(bench.Target{
-		Endpoints: layout.ListAddresses(RoleGateway, "http://"), Bucket: "load", Region: devcluster.Region,
+		Endpoints: options.Endpoints, Bucket: "load", Region: devcluster.Region,
 		AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey,
 		Connections: max(256, options.Concurrency), Timeout: 30 * time.Second, Retries: options.Retries,
 	}, bench.Workload{

@@ -1,0 +1,84 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/wire"
+	"photostore/test/harness"
+)
+
+// startBalancedLoad starts a cluster, and load through a balancer that obeys /readyz and never retries.
+func startBalancedLoad(t *testing.T) (*harness.Cluster, *harness.Load) {
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4, Arguments: map[string][]string{"gateway": {"--drain-delay=1s"}}})
+	gateways := cluster.GetLayout().ListNodes(harness.RoleGateway)
+	transport := &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}
+	t.Cleanup(transport.CloseIdleConnections)
+	var requestCount atomic.Int64
+	balancer := httptest.NewServer(&httputil.ReverseProxy{Transport: transport, Rewrite: func(request *httputil.ProxyRequest) {
+		first := int(requestCount.Add(1))
+		for offset := range gateways {
+			gateway := gateways[(first+offset)%len(gateways)]
+			response, err := (&http.Client{Transport: transport}).Head("http://" + gateway.MonitorAddress + "/readyz")
+			if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+				request.Out.URL.Scheme, request.Out.URL.Host = "http", gateway.Address
+				return
+			}
+		}
+	}})
+	t.Cleanup(balancer.Close)
+	return cluster, cluster.StartLoad(harness.LoadOptions{Rate: 200, Endpoints: []string{balancer.URL}})
+}
+
+// restartEveryNode follows the rolling restart of docs/deploy.md.
+func restartEveryNode(cluster *harness.Cluster, load *harness.Load) {
+	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway) {
+		cluster.Terminate(name)
+		cluster.Start(name)
+		cluster.WaitForReadiness(name)
+		cluster.WaitForStatus(func(status *wire.Status) error {
+			if status.Safety != wire.SafetySafe {
+				return fmt.Errorf("after the restart of %s the safety is %s", name, status.Safety)
+			}
+			return nil
+		})
+		load.WaitForRequests(20)
+	}
+}
+
+func TestRollingRestartOfEveryRoleCausesNoClientError(t *testing.T) {
+	t.Parallel()
+	cluster, load := startBalancedLoad(t)
+	restartEveryNode(cluster, load)
+	load.StopAndVerify()
+	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway) {
+		require.Contains(t, cluster.ReadLog(name), "msg=stopped", "%s did not drain", name)
+	}
+}
+
+func TestClusterSecretRotatesUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster, load := startBalancedLoad(t)
+	content, err := os.ReadFile(cluster.Dev.GetSecretPath())
+	require.NoError(t, err)
+	oldSecret, newSecret := string(content), cluster.Run("secret")
+	for _, secrets := range []string{oldSecret + newSecret, newSecret + oldSecret, newSecret} {
+		require.NoError(t, os.WriteFile(cluster.Dev.GetSecretPath(), []byte(secrets), 0o600))
+		restartEveryNode(cluster, load)
+	}
+	load.StopAndVerify()
+
+	oldPath := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(oldPath, content, 0o600))
+	result := cluster.TryRun("status", "--secret-file", oldPath)
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "the same cluster secret")
+}

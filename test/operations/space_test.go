@@ -1,0 +1,45 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/wire"
+	"photostore/test/harness"
+)
+
+func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, GatewayCount: 1})
+	bucket := cluster.CreateBucket("photos")
+	content := bucket.PutRandomObject("kept", 1000)
+	bucket.PutRandomObject("deleted", 1000)
+	restartWithReserve := func(reserve string, isFull bool) {
+		cluster.SetArguments("meta-3", "--reserve", reserve)
+		cluster.Terminate("meta-3")
+		cluster.Start("meta-3")
+		cluster.WaitForReadiness("meta-3")
+		cluster.WaitForStatus(func(status *wire.Status) error {
+			if status.Settings.IndexFull != isFull {
+				return fmt.Errorf("index_full is not %t with --reserve %s", isFull, reserve)
+			}
+			return nil
+		})
+	}
+
+	restartWithReserve("1EiB", true)
+	err := bucket.PutObject(t.Context(), "kept", []byte("replacement"))
+	require.ErrorContains(t, err, "a metadata disk is nearly full")
+	require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError)
+	require.Contains(t, cluster.Run("status"), "a metadata disk is nearly full")
+	bucket.RequireObject("kept", content)
+	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+	_, err = bucket.GetObject(t.Context(), "deleted")
+	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
+
+	restartWithReserve("1MiB", false)
+	bucket.RequireObject("new", bucket.PutRandomObject("new", 1000))
+}
