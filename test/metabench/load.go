@@ -43,7 +43,9 @@ func (s *stream) run(ctx context.Context, clients []*metaclient.Client, workerCo
 				if s.rate > 0 {
 					offset := float64(groupCount.Add(1)) * float64(s.groupSize) / float64(s.rate)
 					intended = start.Add(time.Duration(offset * float64(time.Second)))
-					time.Sleep(time.Until(intended))
+					if waitFor(ctx, time.Until(intended)) != nil {
+						return
+					}
 				}
 				err := s.operation(context.WithoutCancel(ctx), clients[worker%len(clients)], random)
 				s.recordGroup(time.Since(intended), err)

@@ -26,6 +26,7 @@ type runCommand struct {
 	Uniform     bool          `help:"Look up all keys equally often, instead of by Zipf's law."`
 	Warmup      time.Duration `default:"5s" help:"Time before the measurement."`
 	Duration    time.Duration `default:"20s" help:"Time of the measurement."`
+	Intervals   int           `default:"1" help:"Measurements of --duration each, without a pause between them."`
 	Clients     int           `default:"4" help:"Metadata clients, each like one gateway."`
 	CommitGroup int           `default:"16" help:"Commits that arrive at a client together."`
 	LookupGroup int           `default:"128" help:"Lookups that arrive at a client together."`
@@ -57,9 +58,10 @@ func (c *runCommand) Run(ctx context.Context) error {
 	for _, stream := range streams {
 		running.Go(func() { stream.run(loadCtx, clients, c.Concurrency) })
 	}
-	err = errors.Join(
-		measurePhase(streams, "warmup", func() error { return waitFor(ctx, c.Warmup) }),
-		measurePhase(streams, "steady", func() error { return waitFor(ctx, c.Duration) }))
+	err = measurePhase(streams, "warmup", func() error { return waitFor(ctx, c.Warmup) })
+	for range c.Intervals {
+		err = errors.Join(err, measurePhase(streams, "steady", func() error { return waitFor(ctx, c.Duration) }))
+	}
 	if err != nil || len(c.Then) == 0 {
 		return err
 	}
