@@ -48,9 +48,14 @@ func main() {
 	// Restore the default handlers, so that a second signal ends a slow drain.
 	context.AfterFunc(ctx, stop)
 
-	command := kong.Parse(&commandLine{},
+	command := kong.Parse(&commandLine{}, listParserOptions(ctx)...)
+	command.FatalIfErrorf(command.Run())
+}
+
+func listParserOptions(ctx context.Context) []kong.Option {
+	return []kong.Option{
 		kong.Name("photostore"),
-		kong.Description("An S3-compatible distributed object store."),
+		kong.Description("An S3-compatible distributed object store. To try it, run `photostore dev`."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{
 			"version":                 formatVersion(),
@@ -65,6 +70,5 @@ func main() {
 			"default_max_connections": strconv.Itoa(gateway.DefaultMaxConnections),
 		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
-	command.FatalIfErrorf(command.Run())
+	}
 }

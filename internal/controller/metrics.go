@@ -18,11 +18,15 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("photostore_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
 		}
 		status := runner.BuildStatus()
-		settled := 0.0
-		if status.IsSettled {
-			settled = 1
+		emitFlag := func(name, help string, isSet bool) {
+			value := 0.0
+			if isSet {
+				value = 1
+			}
+			emit(name, help, value, nil)
 		}
-		emit("settled", "1 if no move or repair is planned or running.", settled, nil)
+		emitFlag("settled", "1 if no move or repair is planned or running.", status.IsSettled)
+		emitFlag("collection_enabled", "1 if data nodes may delete garbage.", status.Settings.CollectionEnabled)
 		emit("epoch", "Epoch of the placement map.", float64(status.Epoch), nil)
 		emit("replicas", "Configured number of replicas.", float64(status.ReplicaCount), nil)
 		emit("copied_bytes", "Bytes that backfill has copied, as reported to this leader.", float64(status.CopiedBytes), nil)

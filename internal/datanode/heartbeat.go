@@ -95,7 +95,7 @@ func (n *node) applyReply(request *wire.HeartbeatRequest, reply *wire.HeartbeatR
 			return err
 		}
 		if ack := (model.Ack{Node: assignment.Node.ID, Incarnation: assignment.Node.Incarnation}); ack != next.ack {
-			n.logger.Info("registered", "node", ack.Node, "incarnation", ack.Incarnation, "partitions", len(assignment.Partitions))
+			n.logger.Info("registered", "id", ack.Node, "incarnation", ack.Incarnation, "partitions", len(assignment.Partitions))
 			next.ack = ack
 		}
 		request.Lineage, request.AssignmentEpoch = state.Lineage, assignment.Header.Epoch

@@ -19,9 +19,6 @@ import (
 	"photostore/test/harness"
 )
 
-// programsVariable selects the tests that need the programs of .ci/install-clients on PATH.
-const programsVariable = "PHOTOSTORE_TEST_CLIENTS"
-
 // workspace runs client programs in a directory whose subdirectory "photos" holds the photos.
 type workspace struct {
 	client
@@ -30,9 +27,7 @@ type workspace struct {
 }
 
 func (c client) newWorkspace() workspace {
-	if os.Getenv(programsVariable) == "" {
-		c.t.Skip("set " + programsVariable + "=1 to test with the programs that .ci/install-clients installs")
-	}
+	harness.SkipWithoutPrograms(c.t)
 	w := workspace{client: c, directory: c.t.TempDir(), photos: generatePhotos(c.t)}
 	require.NoError(c.t, os.Mkdir(filepath.Join(w.directory, "photos"), 0o700))
 	for name, content := range w.photos {
@@ -149,15 +144,7 @@ func (c client) TestChromiumUploadsAndDisplaysPhoto(t *testing.T) {
 	defer site.Close()
 	w.allowOrigin(site.URL)
 
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--ignore-certificate-errors",
-		"--user-data-dir=" + filepath.Join(w.directory, "profile"), "--remote-debugging-port=0",
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	browser := w.newCommand("chromium", append(arguments, site.URL)...)
+	browser := w.newCommand("chromium", append(harness.ListChromiumArguments(w.directory), "--ignore-certificate-errors", "--remote-debugging-port=0", site.URL)...)
 	// Wait also waits for the child processes, because they inherit this pipe.
 	var diagnostics strings.Builder
 	browser.Stderr, browser.SysProcAttr = &diagnostics, &syscall.SysProcAttr{Setpgid: true}

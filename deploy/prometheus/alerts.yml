@@ -1,0 +1,146 @@
+# Alert rules for one cluster, whose nodes are all scraped by the job "photostore".
+# Only the metadata leader exports photostore_cluster_*. The rules aggregate those series, so that a
+# change of leader does not restart an alert's "for" period.
+groups:
+  - name: photostore-safety
+    rules:
+      - alert: PhotostoreNoMetadataLeader
+        expr: absent(photostore_raft_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No metadata node is the leader, so every S3 request is refused.
+          remedy: Start a majority of the metadata nodes. If their disks are lost, see docs/recovery.md.
+      - alert: PhotostorePartitionsUnreadable
+        expr: max(photostore_cluster_partitions{copies="0"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have no verified live copy."
+          remedy: Start the data nodes that "photostore status" names, and keep their disks.
+      - alert: PhotostorePartitionsOnLastCopy
+        expr: max(photostore_cluster_partitions{copies="1"}) > 0 and max(photostore_cluster_replicas) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have one live copy."
+          remedy: Start the data nodes that are down, or retire them to start the repair now.
+      - alert: PhotostoreNoWritablePartition
+        expr: max(photostore_cluster_writable_partitions) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No partition takes writes.
+          remedy: Start the data nodes that are down, or add nodes if the disks are full.
+      - alert: PhotostoreBlobLost
+        expr: increase(photostore_lost_blobs_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a blob that no holder has."
+          remedy: Run "photostore fsck" to list the objects, and see docs/recovery.md.
+      - alert: PhotostoreIndexDiverged
+        expr: max(photostore_raft_state_diverged) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The metadata nodes' copies of the index differ.
+          remedy: Run "photostore member verify", and see docs/metadata-group.md.
+      - alert: PhotostoreMetadataDiskNearlyFull
+        expr: max(photostore_raft_disk_low) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A metadata disk is nearly full, so new objects are refused.
+          remedy: Free or add space on the member that "photostore member list" marks.
+
+  - name: photostore-requests
+    rules:
+      - alert: PhotostoreServerErrors
+        expr: sum(rate(photostore_gateway_requests_total{status=~"5.."}[5m])) / sum(rate(photostore_gateway_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the S3 requests fail with a 5xx status."
+          remedy: Run "photostore status". If it shows no problem, the gateways are overloaded, so add some.
+      - alert: PhotostoreSlowReads
+        expr: histogram_quantile(0.99, sum by (le) (rate(photostore_gateway_request_duration_seconds_bucket{method="GET"}[5m]))) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of GET is {{ $value | humanizeDuration }}, including the transfer to the client."
+          remedy: Compare the gateway, data node and Raft latencies on the dashboard.
+      - alert: PhotostoreSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(photostore_gateway_request_duration_seconds_bucket{method="PUT"}[5m]))) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of PUT is {{ $value | humanizeDuration }}, including the transfer from the client."
+          remedy: Compare the gateway, data node and Raft latencies on the dashboard.
+
+  - name: photostore-nodes
+    rules:
+      - alert: PhotostoreNodeDown
+        expr: up{job="photostore"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          remedy: Start it again. If its disk is lost, see docs/recovery.md.
+      - alert: PhotostoreDiskFailed
+        expr: photostore_data_disk_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has failed. Repair starts by itself."
+          remedy: Replace the disk, and start the node on the empty directory.
+      - alert: PhotostoreRepeatedCorruption
+        expr: increase(photostore_data_corruptions_total[1d]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found {{ $value | humanize }} corrupt blobs in a day."
+          remedy: Run "photostore node retire NAME --wait", and replace the disk.
+      - alert: PhotostoreLowCapacity
+        expr: sum(photostore_data_available_bytes) / sum(photostore_data_capacity_bytes) < 0.15
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the data disks is free."
+          remedy: Add data nodes. A repair needs room for the data of the largest host.
+      - alert: PhotostoreDataNodesImpaired
+        expr: max by (state) (photostore_cluster_data_nodes{state=~"slow|full|dead"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} data nodes are {{ $labels.state }}."
+          remedy: Run "photostore status", which names them and the next command.
+      - alert: PhotostoreBackfillStalled
+        expr: max(photostore_cluster_stalled_data_nodes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The repair or rebalance of {{ $value }} data nodes makes no progress."
+          remedy: Run "photostore status", which names them and the cause.
+      - alert: PhotostoreCollectionOff
+        expr: max(photostore_cluster_collection_enabled) == 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: Garbage collection has been off for a day, so no space is reclaimed.
+          remedy: Finish the restore in docs/recovery.md, which ends with "photostore collection on".
+      - alert: PhotostoreFrequentElections
+        expr: delta(max(photostore_raft_term)[30m:1m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata group held over 10 elections in 30 minutes.
+          remedy: Check the metadata hosts' disks, CPU and network.
+      - alert: PhotostoreSlowMetadataDisk
+        expr: histogram_quantile(0.99, rate(photostore_raft_append_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of a Raft log write on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          remedy: Move the node to an SSD that nothing else uses.
+      - alert: PhotostoreLearnerNotPromoted
+        expr: max(photostore_raft_learners) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: A metadata node has been catching up for two hours, and does not vote.
+          remedy: Run "photostore member list", and check the learner's log and free space.
