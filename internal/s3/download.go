@@ -130,7 +130,7 @@ func (h *Handler) getObject(r *request) error {
 		return nil
 	}
 	if _, err := reader.WriteTo(r.writer); err != nil {
-		if model.CodeOf(err) != model.CodeInternal && r.Context().Err() == nil {
+		if model.CodeOf(err) != model.CodeInternal {
 			h.logRequestFailure(r, slog.LevelError, err)
 		}
 		// Closing the connection short of Content-Length is the only way left to report the error.

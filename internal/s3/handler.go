@@ -89,7 +89,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	r := &request{Request: httpRequest, response: response{writer: writer}}
 	r.requestID = formatID(rand.Uint64())
 	r.setHeader("x-amz-request-id", r.requestID)
-	defer func() { h.documentMemory.Release(r.documentSize) }()
+	defer func() {
+		h.documentMemory.Release(r.documentSize)
+		r.Body.Close() // The verifier may have buffered it.
+	}()
 	if err := h.serveRequest(r); err != nil {
 		h.writeError(r, err)
 	}
@@ -169,10 +172,6 @@ func (h *Handler) verifySignature(r *request) error {
 
 func (h *Handler) writeError(r *request, err error) {
 	code, status := apierror.Classify(err)
-	if r.Context().Err() != nil && status == http.StatusInternalServerError {
-		// The client has disconnected, or the gateway is shutting down.
-		code, status = apierror.Classify(model.Errorf(model.CodeUnavailable, "the request was canceled"))
-	}
 	operationName := "Unknown"
 	if r.operation != nil {
 		operationName = r.operation.name

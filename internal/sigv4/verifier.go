@@ -2,7 +2,6 @@ package sigv4
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
@@ -47,7 +46,8 @@ func NewVerifier() *Verifier {
 // the time now. hostBucket is the bucket that a virtual-host URL names, or empty. The request's
 // URL and headers must be as received.
 //
-// Verify reads the body only if the signature depends on it; it then replaces request.Body.
+// Verify reads the body only if the signature depends on it; it then replaces request.Body, which
+// the caller must close whatever the outcome.
 func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, hostBucket string, now time.Time) error {
 	if err := signature.checkTime(now); err != nil {
 		return err
@@ -124,7 +124,18 @@ func getSignedPayloadHash(request *http.Request, signature *Signature) string {
 	return unsignedPayload
 }
 
-// bufferAndHashBody holds the body in memory until the request ends, so that no handler acts on a
+// bufferedBody returns its share of Verifier.bufferedBytes when it is closed.
+type bufferedBody struct {
+	io.Reader
+	release func()
+}
+
+func (b bufferedBody) Close() error {
+	b.release()
+	return nil
+}
+
+// bufferAndHashBody holds the body in memory until it is closed, so that no handler acts on a
 // request whose signature has not been verified.
 func (v *Verifier) bufferAndHashBody(request *http.Request) (string, error) {
 	size := request.ContentLength
@@ -135,12 +146,11 @@ func (v *Verifier) bufferAndHashBody(request *http.Request) (string, error) {
 	if !v.bufferedBytes.TryAcquire(size) {
 		return "", model.Errorf(model.CodeOverloaded, "Too many requests without x-amz-content-sha256 are in progress.")
 	}
-	context.AfterFunc(request.Context(), func() { v.bufferedBytes.Release(size) })
-	body := make([]byte, size)
-	if _, err := io.ReadFull(request.Body, body); err != nil {
+	body, source := make([]byte, size), request.Body
+	request.Body = bufferedBody{bytes.NewReader(body), sync.OnceFunc(func() { v.bufferedBytes.Release(size) })}
+	if _, err := io.ReadFull(source, body); err != nil {
 		return "", classifyReadError(err)
 	}
-	request.Body = io.NopCloser(bytes.NewReader(body))
 	digest := sha256.Sum256(body)
 	return hex.EncodeToString(digest[:]), nil
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	awssigner "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -150,4 +151,21 @@ func TestUploadMayTakeLongerThanTheGracePeriod(t *testing.T) {
 	upload.Body, upload.ContentLength = reader, -1
 	sendRequest(t, upload)
 	bucket.RequireObject("video", content)
+}
+
+// A body without x-amz-content-sha256, as curl 7 sends it, is buffered until its signature is verified.
+func TestBodiesWithoutADeclaredHashReleaseTheirMemory(t *testing.T) {
+	_, bucket := startSmallCluster(t, harness.Options{})
+	options := bucket.Client.Options()
+	credentials, err := options.Credentials.Retrieve(t.Context())
+	require.NoError(t, err)
+	content := make([]byte, 32<<20)
+	payloadHash := fmt.Sprintf("%x", sha256.Sum256(content))
+	// The gateway buffers at most four such bodies at once.
+	for range 5 {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, *options.BaseEndpoint+"/photos/key", bytes.NewReader(content))
+		require.NoError(t, err)
+		require.NoError(t, awssigner.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", options.Region, time.Now()))
+		sendRequest(t, request)
+	}
 }
