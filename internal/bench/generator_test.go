@@ -232,14 +232,26 @@ func TestRateSearchEndsJustBelowTheCapacity(t *testing.T) {
 			search, lastRate := newRateSearch(estimate), 0.0
 			for isOver := false; !isOver; {
 				lastRate = search.rate
-				isOver = search.recordOutcome(lastRate <= 50000 && (!search.isConfirming || lastRate <= sustainedCapacity))
+				isOver = search.recordOutcome(lastRate <= 50000 && (!search.isConfirming || lastRate <= sustainedCapacity), min(lastRate, 50000))
 			}
 			require.LessOrEqual(t, lastRate, sustainedCapacity)
 			require.Greater(t, lastRate, 0.85*sustainedCapacity)
 		}
 	}
 	search := newRateSearch(1000)
-	for stepCount := 0; !search.recordOutcome(false); stepCount++ {
-		require.Less(t, stepCount, 20, "the search must end if no rate passes")
+	for stepCount := 0; !search.recordOutcome(false, search.rate); stepCount++ {
+		require.Less(t, stepCount, 40, "the search must end if no rate passes")
 	}
+}
+
+func TestRateSearchRepeatsOnlyAMarginalFailure(t *testing.T) {
+	search := newRateSearch(1000)
+	search.recordOutcome(false, 850)
+	require.EqualValues(t, 900, search.rate)
+	search.recordOutcome(true, 900)
+	require.Greater(t, search.rate, 900.0)
+
+	saturatedRate := search.rate
+	search.recordOutcome(false, 100)
+	require.Less(t, search.rate, saturatedRate)
 }

@@ -16,6 +16,8 @@ const (
 	// searchPause lets the servers drain their queues after an overloaded step.
 	searchPause   = 500 * time.Millisecond
 	minSearchRate = 2
+	// A failed step whose goodput is at least marginalGoodputShare of its rate is repeated once.
+	marginalGoodputShare = 0.8
 )
 
 // Search finds the highest open-loop rate that passes. A closed loop estimates the capacity, steps
@@ -51,7 +53,7 @@ func (g *Generator) Search(ctx context.Context, load Load, stepDuration time.Dur
 		if step.Rate = search.rate; !search.isConfirming {
 			step.Duration = stepDuration
 		}
-		if summary, isFinal := runStep(step); isFinal || search.recordOutcome(summary.Passed) {
+		if summary, isFinal := runStep(step); isFinal || search.recordOutcome(summary.Passed, summary.Goodput) {
 			return result, err
 		}
 	}
@@ -65,6 +67,8 @@ type rateSearch struct {
 	// stride is the factor by which the rate moves until both are known.
 	stride       float64
 	isConfirming bool
+	// repeatedRate is the last rate whose step was repeated.
+	repeatedRate float64
 }
 
 func newRateSearch(capacity float64) *rateSearch {
@@ -72,15 +76,20 @@ func newRateSearch(capacity float64) *rateSearch {
 }
 
 // recordOutcome takes the outcome at s.rate and reports whether the search is over.
-func (s *rateSearch) recordOutcome(passed bool) bool {
+func (s *rateSearch) recordOutcome(passed bool, goodput float64) bool {
 	if s.isConfirming {
 		s.rate = math.Floor(s.rate / s.stride)
 		s.stride = min(s.stride*math.Sqrt(s.stride), 2)
 		return passed || s.rate < minSearchRate
 	}
-	if passed {
+	switch {
+	case passed:
 		s.passedRate = s.rate
-	} else {
+	case goodput >= marginalGoodputShare*s.rate && s.repeatedRate != s.rate:
+		// One stall fails a short step at any rate, and the bisection would never exceed that rate.
+		s.repeatedRate = s.rate
+		return false
+	default:
 		s.failedRate = s.rate
 	}
 	switch {

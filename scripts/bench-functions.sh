@@ -1,0 +1,52 @@
+# shellcheck shell=bash
+# Functions of bench-main-job.sh and bench-workloads.sh. Source this file.
+#
+# Environment:
+#   PHOTOSTORE      binary of the servers (default: built from this checkout)
+#   GENERATOR       binary of the load generator (default: PHOTOSTORE)
+#   SERVER_CPUS     CPU list of the servers (default: the first half of the available CPUs)
+#   GENERATOR_CPUS  CPU list of the generator (default: the second half)
+#   DEV_FLAGS       further flags of photostore dev, separated by spaces
+#   BASE_PORT       first port of the cluster (default: 9500)
+#   TMPDIR          parent of the cluster's directory, on the disk to measure (default: /var/tmp)
+
+directory=$(mktemp -d "${TMPDIR:-/var/tmp}/photostore-bench.XXXXXX")
+cluster_directory=$directory/cluster
+photostore=${PHOTOSTORE:-$directory/photostore}
+
+# start_cluster [FLAGS OF photostore dev] replaces the cluster with a new one.
+start_cluster() {
+  local dev_flags
+  read -ra dev_flags <<<"${DEV_FLAGS:-}"
+  remove_cluster
+  taskset -c "$server_cpus" "$photostore" dev --dir "$cluster_directory" --detach \
+    --base-port "${BASE_PORT:-9500}" "${dev_flags[@]}" "$@" >/dev/null
+  unset AWS_CA_BUNDLE
+  source "$cluster_directory/env"
+  SERVER_PIDS=$(sed -n 's/.*"pid": \([0-9]*\).*/\1/p' "$cluster_directory/processes.json" | paste -sd,)
+}
+
+remove_cluster() {
+  if [ -e "$cluster_directory/cluster.json" ]; then
+    "$photostore" dev stop --dir "$cluster_directory" >/dev/null
+  fi
+  rm -rf "$cluster_directory"
+}
+
+# run_generator [FLAGS OF photostore bench]
+run_generator() {
+  taskset -c "$generator_cpus" "${GENERATOR:-$photostore}" bench --server-pids "$SERVER_PIDS" "$@"
+}
+
+trap 'remove_cluster; rm -rf "$directory"' EXIT
+if [ -z "${PHOTOSTORE:-}" ]; then
+  go build -C "$(dirname "${BASH_SOURCE[0]}")/.." -o "$photostore" ./cmd/photostore
+fi
+
+cpus=()
+for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
+  mapfile -t -O "${#cpus[@]}" cpus < <(seq "${range%-*}" "${range#*-}")
+done
+server_cpus=${SERVER_CPUS:-$(IFS=,; echo "${cpus[*]:0:(${#cpus[@]} + 1) / 2}")}
+generator_cpus=${GENERATOR_CPUS:-$(IFS=,; echo "${cpus[*]:${#cpus[@]} / 2}")}
+echo "servers on CPUs $server_cpus, generator on CPUs $generator_cpus" >&2
