@@ -1,0 +1,96 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// keyState is the sequential specification of one key.
+type keyState struct {
+	// versions has one rune for each Value, oldest first, which makes the state comparable.
+	versions string
+	// newestStart is the latest Start of the mutations that took effect.
+	newestStart time.Duration
+}
+
+type groupState [maxKeyCount]keyState
+
+func (s keyState) getCurrentValue() Value {
+	value, size := utf8.DecodeLastRuneInString(s.versions)
+	if size == 0 || Value(value) == deleteMarker {
+		return absent
+	}
+	return Value(value)
+}
+
+func buildModel(isVersioned bool) porcupine.Model {
+	return porcupine.Model{
+		Init: func() any { return groupState{} },
+		Step: func(current, input, _ any) (bool, any) {
+			state, operation := current.(groupState), input.(*Operation)
+			if !operation.Kind.isMutation() {
+				return state.matchesRead(operation), current
+			}
+			isLegal := state[operation.Key].applyMutation(operation, isVersioned)
+			return isLegal, state
+		},
+	}
+}
+
+func (s *groupState) matchesRead(operation *Operation) bool {
+	switch operation.Kind {
+	case kindGet:
+		return s[operation.Key].getCurrentValue() == operation.Value
+	case kindGetVersion:
+		return strings.ContainsRune(s[operation.Key].versions, rune(operation.Value)) == operation.IsFound
+	}
+	for key, listed := range operation.Listing {
+		var expected []Value
+		if operation.Kind == kindListVersions {
+			expected = []Value(s[key].versions)
+		} else if value := s[key].getCurrentValue(); value != absent {
+			expected = []Value{value}
+		}
+		if !slices.Equal(listed, expected) {
+			return false
+		}
+	}
+	return true
+}
+
+// applyMutation reports whether the mutation can have had its outcome in this state. An indeterminate
+// mutation has no return time, so the search can give it no visible effect by ordering it last.
+func (s *keyState) applyMutation(operation *Operation, isVersioned bool) (isLegal bool) {
+	isConditionMet := !operation.IsConditional || s.getCurrentValue() == operation.Expected
+	switch {
+	case operation.Outcome == outcomeRejected:
+		return !isConditionMet
+	case operation.Outcome == outcomeIndeterminate && (!isConditionMet || s.newestStart > operation.End):
+		// I6: it has no effect after a mutation that started when its client had given up.
+		return true
+	case !isConditionMet:
+		// S3 answers 204 to a conditional delete of an absent key.
+		return operation.Kind == kindDelete && s.getCurrentValue() == absent
+	}
+	version := string(rune(operation.Value))
+	switch {
+	case operation.Kind == kindDeleteVersion && !strings.Contains(s.versions, version):
+		return true
+	case operation.Kind == kindDeleteVersion:
+		s.versions = strings.Replace(s.versions, version, "", 1)
+	case operation.Kind == kindPut && isVersioned:
+		s.versions += version
+	case operation.Kind == kindPut:
+		s.versions = version
+	case isVersioned:
+		s.versions += string(rune(deleteMarker))
+	default:
+		s.versions = ""
+	}
+	s.newestStart = max(s.newestStart, operation.Start)
+	return true
+}

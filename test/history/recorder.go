@@ -1,0 +1,145 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// requestTimeout exceeds the 5 s within which the store answers without a metadata majority.
+	requestTimeout = 6 * time.Second
+	// errorBackoff keeps a client from spinning on a closed port.
+	errorBackoff = 20 * time.Millisecond
+	// contendedClientCount clients share a contended group, until it has contendedOperationLimit operations.
+	contendedClientCount    = 4
+	contendedOperationLimit = 120
+	// freshOperationLimit is low so that most objects in these groups are never overwritten.
+	freshOperationLimit = 6
+)
+
+// Config describes the store and the load.
+type Config struct {
+	// Addresses are the HOST:PORT of each HTTP endpoint. Each request goes to a random one.
+	Addresses                    []string
+	AccessKeyID, SecretAccessKey string
+	// Bucket must not exist. A second bucket with versioning gets the suffix "-versioned".
+	Bucket string
+	Seed   uint64
+	// ConcurrentGroupCount is the number of groups in progress. Half are contended.
+	ConcurrentGroupCount int
+}
+
+// Recorder runs the load and keeps its history.
+type Recorder struct {
+	config Config
+	origin time.Time
+	// readCount counts the gets that returned a body, and writeCount the acknowledged puts.
+	readCount, writeCount atomic.Int64
+
+	mutex  sync.Mutex
+	groups []*liveGroup
+}
+
+// NewRecorder creates the buckets.
+func NewRecorder(config Config) (*Recorder, error) {
+	r := &Recorder{config: config, origin: time.Now()}
+	sender := newClient(&r.config)
+	defer sender.closeConnections()
+	versioning := []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	for _, message := range []request{
+		{method: http.MethodPut, path: "/" + r.getBucket(false)},
+		{method: http.MethodPut, path: "/" + r.getBucket(true)},
+		{method: http.MethodPut, path: "/" + r.getBucket(true) + "?versioning=", body: versioning},
+	} {
+		answer, err := sender.sendRequest(0, message, time.Minute)
+		if err != nil {
+			return nil, fmt.Errorf("PUT %s: %w", message.path, err)
+		}
+		if answer.status != http.StatusOK {
+			return nil, fmt.Errorf("PUT %s: status %d: %s", message.path, answer.status, parseError(answer.body))
+		}
+	}
+	return r, nil
+}
+
+func (r *Recorder) getBucket(isVersioned bool) string {
+	if isVersioned {
+		return r.config.Bucket + "-versioned"
+	}
+	return r.config.Bucket
+}
+
+// GetOrigin returns the time from which the operations' times count.
+func (r *Recorder) GetOrigin() time.Time { return r.origin }
+
+// CountSuccesses returns how many objects have been downloaded and uploaded so far.
+func (r *Recorder) CountSuccesses() (readCount, writeCount int64) {
+	return r.readCount.Load(), r.writeCount.Load()
+}
+
+// RunLoad sends requests until ctx ends, and returns when those in flight have ended.
+func (r *Recorder) RunLoad(ctx context.Context) {
+	var streams sync.WaitGroup
+	for stream := range r.config.ConcurrentGroupCount {
+		streams.Go(func() { r.runStream(ctx, stream) })
+	}
+	streams.Wait()
+}
+
+// runStream runs one group after another.
+func (r *Recorder) runStream(ctx context.Context, stream int) {
+	clientCount, operationLimit := 1, freshOperationLimit
+	if stream%2 == 0 {
+		clientCount, operationLimit = contendedClientCount, contendedOperationLimit
+	}
+	random := rand.New(rand.NewPCG(r.config.Seed, uint64(stream)))
+	workers := make([]*worker, clientCount)
+	for index := range workers {
+		workers[index] = r.newWorker(random.Uint64())
+		defer workers[index].client.closeConnections()
+	}
+	for number := 0; ctx.Err() == nil; number++ {
+		isVersioned := random.IntN(3) == 0
+		group := &liveGroup{bucket: r.getBucket(isVersioned), Group: Group{
+			Prefix: fmt.Sprintf("%d/%d/", stream, number), IsVersioned: isVersioned, KeyCount: 1 + random.IntN(maxKeyCount),
+		}}
+		var running sync.WaitGroup
+		for _, member := range workers {
+			running.Go(func() {
+				for ctx.Err() == nil && group.hasRoom(operationLimit) {
+					member.runRandomOperation(group)
+				}
+			})
+		}
+		running.Wait()
+		r.mutex.Lock()
+		r.groups = append(r.groups, group)
+		r.mutex.Unlock()
+	}
+}
+
+// ReadBack lists every group and reads every object and version that is listed, retrying errors until
+// ctx ends. Call it once, after RunLoad. The reads become part of the history, which it returns, so a
+// lost or resurrected object makes its group non-linearizable.
+func (r *Recorder) ReadBack(ctx context.Context) []*Group {
+	var nextIndex atomic.Int64
+	var readers sync.WaitGroup
+	groups := make([]*Group, len(r.groups))
+	for stream := range r.config.ConcurrentGroupCount * contendedClientCount {
+		readers.Go(func() {
+			reader := r.newWorker(uint64(stream))
+			defer reader.client.closeConnections()
+			for index := int(nextIndex.Add(1) - 1); index < len(groups); index = int(nextIndex.Add(1) - 1) {
+				r.groups[index].IsReadBack = reader.readBackGroup(ctx, r.groups[index])
+				groups[index] = &r.groups[index].Group
+			}
+		})
+	}
+	readers.Wait()
+	return groups
+}

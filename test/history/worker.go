@@ -1,0 +1,116 @@
+package history
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// worker is one client, with one operation in flight.
+type worker struct {
+	recorder *Recorder
+	client   *client
+	random   *rand.Rand
+}
+
+func (r *Recorder) newWorker(seed uint64) *worker {
+	return &worker{r, newClient(&r.config), rand.New(rand.NewPCG(r.config.Seed, seed))}
+}
+
+// drawTimeout makes some clients give up within a normal request, and most within a fault (I6).
+func (w *worker) drawTimeout() time.Duration {
+	switch draw := w.random.IntN(100); {
+	case draw < 2:
+		return time.Duration(w.random.Int64N(int64(5 * time.Millisecond)))
+	case draw < 80:
+		return 100*time.Millisecond + time.Duration(w.random.Int64N(int64(400*time.Millisecond)))
+	default:
+		return requestTimeout
+	}
+}
+
+func (w *worker) runRandomOperation(group *liveGroup) {
+	operation := Operation{Kind: kindGet, Key: w.random.IntN(group.KeyCount)}
+	version := group.drawVersion(w.random)
+	switch draw := w.random.IntN(100); {
+	case draw < 20:
+		operation.Kind = kindPut
+	case draw < 24:
+		operation.Kind, operation.IsConditional = kindPut, true
+	case draw < 31:
+		operation.Kind, operation.IsConditional, operation.Expected = kindPut, true, group.getLastSeenValue(operation.Key)
+	case draw < 37:
+		operation.Kind = kindDelete
+	case draw < 40 && !group.IsVersioned:
+		operation.Kind, operation.Expected = kindDelete, group.getLastSeenValue(operation.Key)
+		operation.IsConditional = operation.Expected != absent
+	case draw < 48 && version != absent:
+		operation = Operation{Kind: kindDeleteVersion, Key: group.getContent(version).key, Value: version}
+	case draw < 56 && version != absent:
+		operation = Operation{Kind: kindGetVersion, Key: group.getContent(version).key, Value: version}
+	case draw >= 95 && group.IsVersioned:
+		operation.Kind = kindListVersions
+	case draw >= 86:
+		operation.Kind = kindList
+	}
+	w.runOperation(group, operation, w.drawTimeout(), w.random.IntN(8) == 0)
+}
+
+// runOperation performs and records operation. isPiecewise selects a multipart upload for a put, and
+// a range for a get.
+func (w *worker) runOperation(group *liveGroup, operation Operation, timeout time.Duration, isPiecewise bool) Operation {
+	operation.Endpoint = w.random.IntN(len(w.client.config.Addresses))
+	c := call{Operation: operation, client: w.client, group: group, random: w.random, origin: w.recorder.origin, timeout: timeout}
+	var violation error
+	switch operation.Kind {
+	case kindPut:
+		violation = c.putObject(isPiecewise)
+	case kindDelete, kindDeleteVersion:
+		violation = c.deleteObject()
+	case kindGet, kindGetVersion:
+		violation = c.getObject(isPiecewise)
+	case kindList, kindListVersions:
+		violation = c.listKeys()
+	}
+	group.addOperation(c.Operation, violation)
+	switch {
+	case c.Error != "" && timeout > errorBackoff:
+		time.Sleep(errorBackoff)
+	case c.Outcome == outcomeSucceeded && c.Kind == kindPut:
+		w.recorder.writeCount.Add(1)
+	case c.Outcome == outcomeSucceeded && c.Kind == kindGet && c.Value != absent:
+		w.recorder.readCount.Add(1)
+	}
+	return c.Operation
+}
+
+// readWithRetries repeats a read until it succeeds or ctx ends.
+func (w *worker) readWithRetries(ctx context.Context, group *liveGroup, operation Operation) (result Operation, isRead bool) {
+	for ctx.Err() == nil && len(group.Violations) == 0 {
+		if result = w.runOperation(group, operation, requestTimeout, false); result.Outcome == outcomeSucceeded {
+			return result, true
+		}
+	}
+	return result, false
+}
+
+func (w *worker) readBackGroup(ctx context.Context, group *liveGroup) (isRead bool) {
+	listKind, getKind := kindList, kindGet
+	if group.IsVersioned {
+		listKind, getKind = kindListVersions, kindGetVersion
+	}
+	listed, isRead := w.readWithRetries(ctx, group, Operation{Kind: listKind})
+	for key, values := range listed.Listing {
+		for _, value := range values {
+			if !isRead || value == deleteMarker {
+				continue
+			}
+			operation := Operation{Kind: getKind, Key: key}
+			if group.IsVersioned {
+				operation.Value = value
+			}
+			_, isRead = w.readWithRetries(ctx, group, operation)
+		}
+	}
+	return isRead
+}
