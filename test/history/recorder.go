@@ -41,8 +41,9 @@ type Recorder struct {
 	// readCount counts the gets that returned a body, and writeCount the acknowledged puts.
 	readCount, writeCount atomic.Int64
 
-	mutex  sync.Mutex
-	groups []*liveGroup
+	mutex              sync.Mutex
+	groups             []*liveGroup
+	newestSuccessStart time.Duration
 }
 
 // NewRecorder creates the buckets.
@@ -80,6 +81,25 @@ func (r *Recorder) GetOrigin() time.Time { return r.origin }
 // CountSuccesses returns how many objects have been downloaded and uploaded so far.
 func (r *Recorder) CountSuccesses() (readCount, writeCount int64) {
 	return r.readCount.Load(), r.writeCount.Load()
+}
+
+// GetNewestSuccessStart returns the latest Start of the operations that have got a definite answer.
+func (r *Recorder) GetNewestSuccessStart() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.newestSuccessStart
+}
+
+func (r *Recorder) countSuccess(operation *Operation) {
+	switch {
+	case operation.Kind == kindPut && operation.Outcome == outcomeSucceeded:
+		r.writeCount.Add(1)
+	case operation.Kind == kindGet && operation.Value != absent:
+		r.readCount.Add(1)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.newestSuccessStart = max(r.newestSuccessStart, operation.Start)
 }
 
 // RunLoad sends requests until ctx ends, and returns when those in flight have ended.

@@ -73,13 +73,10 @@ func (w *worker) runOperation(group *liveGroup, operation Operation, timeout tim
 		violation = c.listKeys()
 	}
 	group.addOperation(c.Operation, violation)
-	switch {
-	case c.Error != "" && timeout > errorBackoff:
+	if c.Outcome == outcomeSucceeded || c.Outcome == outcomeRejected {
+		w.recorder.countSuccess(&c.Operation)
+	} else if timeout > errorBackoff {
 		time.Sleep(errorBackoff)
-	case c.Outcome == outcomeSucceeded && c.Kind == kindPut:
-		w.recorder.writeCount.Add(1)
-	case c.Outcome == outcomeSucceeded && c.Kind == kindGet && c.Value != absent:
-		w.recorder.readCount.Add(1)
 	}
 	return c.Operation
 }

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Runs test/faults with every kind of fault, once for each seed, and prints the totals.
+# Usage: scripts/run-faults.sh OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]
+# It needs unshare, nsenter, ip, tc and strace, and user namespaces or root.
+set -euo pipefail
+if (($# < 3)); then
+	echo "usage: $0 OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]" >&2
+	exit 2
+fi
+output_directory=$(realpath -m "$1") first_seed=$2 last_seed=$3
+shift 3
+cd "$(dirname "$0")/.."
+# The new network namespace cannot download modules.
+go mod download
+exit_status=0
+for seed in $(seq "$first_seed" "$last_seed"); do
+	mkdir -p "$output_directory/$seed"
+	if go test ./test/faults -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' -args -namespaces -seed="$seed" \
+		-episodes=20 -groups=16 -evidence="$output_directory/$seed" "$@" >"$output_directory/$seed/test.log" 2>&1; then
+		echo "seed $seed passed"
+	else
+		echo "seed $seed FAILED: see $output_directory/$seed"
+		exit_status=1
+	fi
+done
+cat "$output_directory"/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups)=[0-9]+' |
+	awk -F= '{ totals[$1] += $2 } END { for (name in totals) printf "%s=%d", name, totals[name]; print "" }'
+exit $exit_status

@@ -1,0 +1,84 @@
+package faults_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/wire"
+	"photostore/test/harness"
+)
+
+func (r *run) listAllNodes() []string {
+	return r.cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+}
+
+func (r *run) requireRunningNodes() {
+	for _, name := range r.listAllNodes() {
+		require.True(r.t, r.cluster.Dev.IsRunning(name), "%s exited by itself", name)
+	}
+}
+
+// waitForService waits for more downloads and uploads than can have been in flight.
+func (r *run) waitForService() {
+	r.t.Helper()
+	expected := int64(4 * *groupsFlag)
+	firstReadCount, firstWriteCount := r.recorder.CountSuccesses()
+	harness.WaitUntil(r.t, func() error {
+		if readCount, writeCount := r.recorder.CountSuccesses(); min(readCount-firstReadCount, writeCount-firstWriteCount) < expected {
+			return fmt.Errorf("%d downloads and %d uploads succeeded, expected %d of each", readCount-firstReadCount, writeCount-firstWriteCount, expected)
+		}
+		return nil
+	})
+}
+
+// requireRefusal requires that no request that starts during the next 1 to 5 s succeeds (P4).
+func (r *run) requireRefusal() {
+	start := time.Now()
+	time.Sleep(time.Second + r.drawDuration(gcGrace))
+	require.Less(r.t, r.recorder.GetNewestSuccessStart(), start.Sub(r.recorder.GetOrigin()), "a request succeeded without a metadata majority")
+}
+
+type auditReport struct {
+	harness.FsckReport
+	UnreachableNodes map[string]string `json:"unreachable_nodes"`
+	text             string
+}
+
+// runAudit repeats fsck until every node answers it. No object may ever be without a copy (P1).
+func (r *run) runAudit(arguments ...string) (report auditReport) {
+	harness.WaitUntil(r.t, func() error {
+		result := r.cluster.TryRun(append([]string{"fsck", "--json", "--collection-timeout=0s", "--max-findings=3"}, arguments...)...)
+		report = auditReport{text: result.Stdout}
+		if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || len(report.UnreachableNodes) > 0 {
+			return fmt.Errorf("fsck was incomplete: %s%s", result.Stdout, result.Stderr)
+		}
+		return nil
+	})
+	require.Zero(r.t, report.Dangling, "objects are lost: %s", report.text)
+	return report
+}
+
+// requireFullReplication checks P5: with no disk damaged, every object has N copies, also in mid-move.
+func (r *run) requireFullReplication() {
+	report := r.runAudit()
+	require.Zero(r.t, report.UnderReplicated, "objects have too few copies although no disk was damaged: %s", report.text)
+}
+
+// waitForRedundancy waits until every damaged disk is repaired, so that the next faults stay within the bounds.
+func (r *run) waitForRedundancy() {
+	harness.WaitUntil(r.t, func() error {
+		if report := r.runAudit("--deep"); report.UnderReplicated+report.Corrupt > 0 {
+			return fmt.Errorf("the repair is incomplete: %s%s", report.text, r.cluster.TryRun("status").Stdout)
+		}
+		return nil
+	})
+	r.cluster.WaitForStatus(func(status *wire.Status) error {
+		if status.FailuresTolerated.MetaNodes < *metaNodesFlag/2 || len(status.MetaNodes) != *metaNodesFlag {
+			return fmt.Errorf("the metadata group has not recovered: %+v", status.MetaNodes)
+		}
+		return nil
+	})
+}

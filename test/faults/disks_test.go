@@ -1,0 +1,124 @@
+package faults_test
+
+import (
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+const (
+	diskSizeOption  = "size=8g"
+	flippedBitCount = 20
+	// minFlippedFileSize spares the identity files. A node refuses to start on a damaged one.
+	minFlippedFileSize = 4 << 10
+)
+
+// wipeDisk keeps the directory itself, which may be a mount point.
+func (r *run) wipeDisk(node string) func() {
+	undo := r.killNode(node)
+	r.runProgram("find", r.cluster.Dev.GetNodeDirectory(node), "-mindepth", "1", "-delete")
+	return undo
+}
+
+// saveOldDisk copies a killed node's directory, and restarts the node.
+func (r *run) saveOldDisk(node string) {
+	restart := r.killNode(node)
+	r.oldDisks[node] = r.cluster.SnapshotDisk(node)
+	restart()
+}
+
+// rollBackDisk restores a copy that is seconds old, or one from an earlier episode.
+func (r *run) rollBackDisk(node string) func() {
+	if r.oldDisks[node] == "" {
+		r.saveOldDisk(node)
+		time.Sleep(time.Second)
+	}
+	undo := r.wipeDisk(node)
+	require.NoError(r.t, os.CopyFS(r.cluster.Dev.GetNodeDirectory(node), os.DirFS(r.oldDisks[node])))
+	return undo
+}
+
+// flipBits damages a node's files and restarts it. A data node must repair itself. A metadata node may
+// stop, and its documented remedy is an empty directory.
+func (r *run) flipBits(node string) func() {
+	restart := r.killNode(node)
+	// The number of draws depends on the files, so they must not come from the schedule's generator.
+	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
+	require.NoError(r.t, filepath.Walk(r.cluster.Dev.GetNodeDirectory(node), func(path string, info fs.FileInfo, err error) error {
+		if err != nil || info.IsDir() || info.Size() < minFlippedFileSize {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for range random.IntN(flippedBitCount) {
+			offset := random.Int64N(info.Size())
+			r.cluster.OverwriteBytes(harness.Location{Path: path, Offset: offset}, []byte{content[offset] ^ 1<<random.IntN(8)})
+		}
+		return nil
+	}))
+	restart()
+	return func() {
+		if r.cluster.GetNode(node).Role == harness.RoleMeta {
+			r.wipeDisk(node)()
+		}
+	}
+}
+
+// mountDisk gives the node a file system of its own.
+func (r *run) mountDisk(node string) {
+	directory := r.cluster.Dev.GetNodeDirectory(node)
+	require.NoError(r.t, os.MkdirAll(directory, 0o700))
+	require.NoError(r.t, syscall.Mount("tmpfs", directory, "tmpfs", 0, diskSizeOption))
+	r.t.Cleanup(func() { require.NoError(r.t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+}
+
+// fillDisk shrinks the file system to what is in use, so that writes fail with ENOSPC.
+func (r *run) fillDisk(node string) func() {
+	directory := r.cluster.Dev.GetNodeDirectory(node)
+	harness.WaitUntil(r.t, func() error {
+		var usage syscall.Statfs_t
+		require.NoError(r.t, syscall.Statfs(directory, &usage))
+		return syscall.Mount("", directory, "", syscall.MS_REMOUNT, fmt.Sprintf("nr_blocks=%d", usage.Blocks-usage.Bfree+16))
+	})
+	return func() {
+		require.NoError(r.t, syscall.Mount("", directory, "", syscall.MS_REMOUNT, diskSizeOption))
+		// A metadata node stops when a write fails. A data node must recover by itself.
+		if r.cluster.GetNode(node).Role == harness.RoleMeta {
+			r.killNode(node)()
+		}
+	}
+}
+
+// tamperWithSyncs attaches strace, which applies injection to every fsync and fdatasync of the node.
+func (r *run) tamperWithSyncs(node, injection string) (detach func()) {
+	tracer := harness.NewCommand(r.t, nil, "strace", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
+		"--inject=fsync,fdatasync:"+injection, "--attach="+strconv.Itoa(r.cluster.GetNode(node).PID))
+	require.NoError(r.t, tracer.Start())
+	return func() {
+		_ = tracer.Process.Signal(syscall.SIGTERM) // The tracer has exited if the node has.
+		_ = tracer.Wait()
+	}
+}
+
+func (r *run) delaySyncs(node string) func() {
+	return r.tamperWithSyncs(node, fmt.Sprintf("delay_enter=%dms", 10<<r.random.IntN(10)))
+}
+
+func (r *run) failSyncs(node string) func() {
+	detach := r.tamperWithSyncs(node, "error=EIO")
+	return func() {
+		detach()
+		r.killNode(node)()
+	}
+}

@@ -1,0 +1,130 @@
+// Package faults_test runs a seeded schedule of faults against real processes under load, and checks
+// the recorded history. docs/guarantees.md describes the faults and the checks.
+package faults_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+	"photostore/test/history"
+)
+
+var (
+	seedFlag       = flag.Uint64("seed", 1, "seed of the fault schedule and the load")
+	episodesFlag   = flag.Int("episodes", 5, "number of episodes, each with up to four simultaneous faults")
+	groupsFlag     = flag.Int("groups", 4, "key groups in progress, which sets the load")
+	metaNodesFlag  = flag.Int("meta-nodes", 3, "number of metadata nodes")
+	faultsFlag     = flag.String("faults", "", "regular expression that selects the faults by name")
+	namespacesFlag = flag.Bool("namespaces", false, "add network and system call faults; see scripts/run-faults.sh")
+	evidenceFlag   = flag.String("evidence", "", "directory that receives the history and the logs of a failed run")
+)
+
+const (
+	replicaCount = 3
+	// Both are shorter than the longest fault, so repair and collection overlap with the faults.
+	repairDelay = 3 * time.Second
+	gcGrace     = 4 * time.Second
+
+	maxPrintedFailures = 3
+)
+
+// run is one cluster under one schedule.
+type run struct {
+	t        *testing.T
+	cluster  *harness.Cluster
+	recorder *history.Recorder
+	random   *rand.Rand
+	// oldDisks holds a copy of each node's directory, for a later rollback.
+	oldDisks    map[string]string
+	faultCounts map[string]int
+	// ruleSetCount gives each partition its own rule priority, so that overlapping ones end separately.
+	ruleSetCount int
+}
+
+func TestHistoryUnderFaults(t *testing.T) {
+	r := startRun(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	load.Go(func() { r.recorder.RunLoad(ctx) })
+	defer load.Wait()
+	defer cancel()
+
+	r.waitForService()
+	for range *episodesFlag {
+		r.runEpisode()
+	}
+	cancel()
+	load.Wait()
+
+	r.logEvent("recovery")
+	r.waitForRedundancy()
+	r.cluster.WaitUntilSettled()
+	r.cluster.WaitForCleanFsck("--deep", "--collection-timeout=1s")
+	r.cluster.Run("member", "verify")
+	// A restart empties the caches, which could hide a lost blob.
+	r.cluster.Kill(r.cluster.ListNames(harness.RoleGateway)...)
+	r.cluster.StartAll()
+	r.checkHistory()
+}
+
+func startRun(t *testing.T) *run {
+	harness.GetBinary(t)
+	harness.ReserveProcessors(t)
+	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{}}
+	r.cluster = harness.CreateCluster(t, harness.Options{
+		MetaNodeCount: *metaNodesFlag, DataNodeCount: 7, GatewayCount: 3, ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace,
+		Arguments: map[string][]string{"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"}},
+	})
+	t.Cleanup(r.saveLogs)
+	if *namespacesFlag {
+		r.createNamespaces()
+	}
+	r.cluster.StartAll()
+	layout := r.cluster.GetLayout()
+	var err error
+	r.recorder, err = history.NewRecorder(history.Config{
+		Addresses: layout.ListAddresses(harness.RoleGateway, ""), AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey,
+		Bucket: "history", Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag,
+	})
+	require.NoError(t, err)
+	return r
+}
+
+// logEvent logs with the time base of the history, and with the wall time of the nodes' logs.
+func (r *run) logEvent(format string, arguments ...any) {
+	r.t.Helper()
+	r.t.Logf("%.3f %s %s", time.Since(r.recorder.GetOrigin()).Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+func (r *run) checkHistory() {
+	ctx, cancel := context.WithTimeout(r.t.Context(), harness.Timeout)
+	defer cancel()
+	groups := r.recorder.ReadBack(ctx)
+	report := history.Check(groups)
+	for _, failure := range report.Failures[:min(len(report.Failures), maxPrintedFailures)] {
+		r.t.Error(failure)
+	}
+	if r.t.Failed() && *evidenceFlag != "" {
+		require.NoError(r.t, history.WriteFile(filepath.Join(*evidenceFlag, "history.json.gz"), groups))
+	}
+	faultCount := 0
+	for _, count := range r.faultCounts {
+		faultCount += count
+	}
+	r.logEvent("result: faults=%d %v %v", faultCount, report, r.faultCounts)
+}
+
+func (r *run) saveLogs() {
+	if r.t.Failed() && *evidenceFlag != "" {
+		r.runProgram("cp", "-r", filepath.Dir(r.cluster.Dev.GetLogPath("meta-1")), *evidenceFlag)
+	}
+}

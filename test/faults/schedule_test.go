@@ -1,0 +1,154 @@
+package faults_test
+
+import (
+	"regexp"
+	"slices"
+	"time"
+
+	"photostore/internal/devcluster"
+	"photostore/test/harness"
+)
+
+// fault is something that happens to one node. inject returns the function that ends it.
+type fault struct {
+	name   string
+	inject func(r *run, node string) (undo func())
+	// isDestructive means that the node loses stored data, which must be repaired before the next episode.
+	isDestructive   bool
+	needsDisk       bool
+	needsNamespaces bool
+}
+
+func listNodeFaults() []fault {
+	return []fault{
+		{name: "kill", inject: (*run).killNode},
+		{name: "terminate", inject: (*run).terminateNode},
+		{name: "pause", inject: (*run).pauseNode},
+		{name: "wipe", inject: (*run).wipeDisk, needsDisk: true, isDestructive: true},
+		{name: "rollback", inject: (*run).rollBackDisk, needsDisk: true, isDestructive: true},
+		{name: "bit-flips", inject: (*run).flipBits, needsDisk: true, isDestructive: true},
+		{name: "full-disk", inject: (*run).fillDisk, needsDisk: true, needsNamespaces: true},
+		{name: "slow-fsync", inject: (*run).delaySyncs, needsDisk: true, needsNamespaces: true},
+		{name: "failed-fsync", inject: (*run).failSyncs, needsDisk: true, needsNamespaces: true},
+		{name: "isolation", inject: (*run).isolateNode, needsNamespaces: true},
+		{name: "isolation-from-meta", inject: (*run).isolateFromMetaNodes, needsNamespaces: true},
+		{name: "one-way-partition", inject: (*run).dropOneDirection, needsNamespaces: true},
+		{name: "delay-and-loss", inject: (*run).degradeLink, needsNamespaces: true},
+	}
+}
+
+// listOutages returns faults of many nodes, which ignore their argument. The store may refuse
+// requests during them, but its answers must stay right.
+func listOutages() []fault {
+	return []fault{
+		{name: "kill-all", inject: (*run).killAllNodes},
+		{name: "majority-down", inject: (*run).stopMajority},
+		{name: "many-data-nodes-down", inject: (*run).stopManyDataNodes},
+		{name: "amnesia", inject: (*run).loseOnlyReachableCopy, isDestructive: true},
+		{name: "split", inject: (*run).splitNetwork, needsNamespaces: true},
+		{name: "random-links", inject: (*run).dropRandomLinks, needsNamespaces: true},
+	}
+}
+
+// drawFault returns false if no candidate is enabled for the role.
+func (r *run) drawFault(candidates []fault, role devcluster.Role) (fault, bool) {
+	selection := regexp.MustCompile(*faultsFlag)
+	candidates = slices.DeleteFunc(candidates, func(f fault) bool {
+		return (f.needsNamespaces && !*namespacesFlag) || (f.needsDisk && role == harness.RoleGateway) || !selection.MatchString(f.name)
+	})
+	if len(candidates) == 0 {
+		return fault{}, false
+	}
+	return candidates[r.random.IntN(len(candidates))], true
+}
+
+func (r *run) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(r.random.Int64N(int64(limit)))
+}
+
+// shuffleNodes returns the role's nodes in random order. The leader is first at least half the time.
+func (r *run) shuffleNodes(role devcluster.Role) []string {
+	names := r.cluster.ListNames(role)
+	r.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+	if role == harness.RoleMeta && r.random.IntN(2) == 0 {
+		leader := r.cluster.GetStatus().Leader
+		names = slices.Insert(slices.DeleteFunc(names, func(name string) bool { return name == leader }), 0, leader)
+	}
+	return names
+}
+
+type plannedFault struct {
+	fault
+	role devcluster.Role
+	node string
+}
+
+// planNodeFaults stays within the promised bounds: a minority of the metadata nodes and N-1 data nodes.
+func (r *run) planNodeFaults() []plannedFault {
+	var plan []plannedFault
+	for _, bound := range []struct {
+		role  devcluster.Role
+		limit int
+	}{{harness.RoleMeta, *metaNodesFlag / 2}, {harness.RoleData, replicaCount - 1}, {harness.RoleGateway, 1}} {
+		for _, node := range r.shuffleNodes(bound.role)[:bound.limit] {
+			if drawn, isDrawn := r.drawFault(listNodeFaults(), bound.role); isDrawn && r.random.IntN(3) > 0 {
+				plan = append(plan, plannedFault{drawn, bound.role, node})
+			}
+		}
+	}
+	r.random.Shuffle(len(plan), func(a, b int) { plan[a], plan[b] = plan[b], plan[a] })
+	return plan
+}
+
+// runEpisode starts a membership change, injects faults during it, ends them, and checks the recovery.
+func (r *run) runEpisode() {
+	plan := r.planNodeFaults()
+	outage, isOutage := r.drawFault(listOutages(), "")
+	if isOutage = isOutage && (len(plan) == 0 || r.random.IntN(6) == 0); isOutage {
+		plan = []plannedFault{{fault: outage, role: "cluster"}}
+	}
+	r.changeMembership()
+	var undos []func()
+	for _, planned := range plan {
+		time.Sleep(r.drawDuration(300 * time.Millisecond))
+		r.logEvent("%s %s", planned.name, planned.node)
+		undos = append(undos, planned.inject(r, planned.node))
+		r.faultCounts[string(planned.role)+":"+planned.name]++
+	}
+	if r.random.IntN(5) == 0 {
+		time.Sleep(r.drawDuration(2 * gcGrace))
+	}
+	time.Sleep(r.drawDuration(1500 * time.Millisecond))
+	// P6 holds during the faults. A member with a full disk makes the group refuse uploads by design.
+	if !isOutage && !slices.ContainsFunc(plan, func(p plannedFault) bool { return p.role == harness.RoleMeta && p.name == "full-disk" }) {
+		r.waitForService()
+	}
+	r.logEvent("undo")
+	for _, index := range r.random.Perm(len(undos)) {
+		undos[index]()
+	}
+	r.requireRunningNodes()
+	r.waitForService()
+	if slices.ContainsFunc(plan, func(p plannedFault) bool { return p.isDestructive }) {
+		r.waitForRedundancy()
+	} else if r.random.IntN(3) == 0 {
+		r.requireFullReplication()
+	}
+}
+
+// changeMembership replaces a retired data node by an empty one, or else may start a retirement.
+func (r *run) changeMembership() {
+	candidate, shouldRetire := r.shuffleNodes(harness.RoleData)[0], r.random.IntN(2) == 0
+	for _, node := range r.cluster.GetStatus().DataNodes {
+		if node.State == "retired" && r.cluster.TryRun("node", "forget", node.Name).ExitCode == 0 {
+			r.logEvent("join %s", node.Name)
+			r.wipeDisk(node.Name)()
+			r.cluster.WaitForReadiness(node.Name)
+			return
+		}
+		shouldRetire = shouldRetire && !node.IsRetiring
+	}
+	if shouldRetire && r.cluster.TryRun("node", "retire", candidate).ExitCode == 0 {
+		r.logEvent("retire %s", candidate)
+	}
+}
