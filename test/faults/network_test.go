@@ -60,9 +60,12 @@ func (r *run) createNamespaces() {
 		}
 		return nil
 	}))
-	// A node's arguments begin with ROLE --name NAME.
+	// A node's arguments begin with ROLE --name NAME. Admin commands stay in the test's namespace.
 	launcher := filepath.Join(r.t.TempDir(), "launch")
-	script := fmt.Sprintf("#!/bin/sh\nexec nsenter --net=/run/netns/$3 '%s' \"$@\"\n", r.cluster.Dev.Executable)
+	script := fmt.Sprintf(`#!/bin/sh
+[ "$2" = --name ] && exec nsenter "--net=/run/netns/$3" '%[1]s' "$@"
+exec '%[1]s' "$@"
+`, r.cluster.Dev.Executable)
 	require.NoError(r.t, os.WriteFile(launcher, []byte(script), 0o700))
 	r.cluster.Dev.Executable = launcher
 }
