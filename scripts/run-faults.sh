@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs test/faults with every kind of fault, once for each seed, and prints the totals.
 # Usage: scripts/run-faults.sh OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]
-# It needs unshare, nsenter, ip, tc and strace, and user namespaces or root.
+# It needs unshare, nsenter, ip and strace, and user namespaces or root.
 set -euo pipefail
 if (($# < 3)); then
 	echo "usage: $0 OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]" >&2

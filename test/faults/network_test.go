@@ -1,6 +1,8 @@
 package faults_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -8,15 +10,17 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/devcluster"
 	"photostore/test/harness"
 )
 
 // Each node has a network namespace, and the test's namespace routes between them, so the kernel drops
-// and delays real packets. Each node has one link to the cluster and one to the test's clients. The
+// real packets. Each node has one link to the cluster and one to the test's clients. The
 // second has no faults, since I6 applies only once a gateway can see that its client has left.
 const (
 	clusterLink = "cluster"
@@ -123,9 +127,23 @@ func (r *run) dropRandomLinks(string) func() {
 	return r.dropPackets(func(string, string) bool { return r.random.IntN(6) == 0 })
 }
 
+// degradeLink drops the node's outgoing packets in bursts of a few milliseconds. TCP's retransmissions
+// turn that into delays of 200 ms and more, which differ between connections.
 func (r *run) degradeLink(node string) func() {
-	delay := 2 << r.random.IntN(8)
-	r.runInNamespace(node, "tc", "qdisc", "add", "dev", clusterLink, "root", "netem",
-		"delay", fmt.Sprintf("%dms", delay), fmt.Sprintf("%dms", delay/2), "loss", fmt.Sprintf("%d%%", r.random.IntN(20)))
-	return func() { r.runInNamespace(node, "tc", "qdisc", "delete", "dev", clusterLink, "root") }
+	setting := fmt.Sprintf("/proc/sys/net/ipv4/conf/%s%d/forwarding", clusterLink, slices.Index(r.listAllNodes(), node))
+	lossDuration := time.Millisecond + r.drawDuration(10*time.Millisecond)
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var toggler errgroup.Group
+	toggler.Go(func() (err error) {
+		for ; ctx.Err() == nil && err == nil; time.Sleep(20 * time.Millisecond) {
+			err = os.WriteFile(setting, []byte("0"), 0)
+			time.Sleep(lossDuration)
+			err = errors.Join(err, os.WriteFile(setting, []byte("1"), 0))
+		}
+		return err
+	})
+	return func() {
+		cancel()
+		require.NoError(r.t, toggler.Wait())
+	}
 }
