@@ -24,7 +24,7 @@ Each variant is a one-line patch of the named constant or call.
 | Row cache, lookups with 64 calls in flight | one set | 397,000; 394,000 | 581,000 |
 
 Pipelining in Raft gains nothing at the ceiling, where apply is the limit. Two planned runs are missing, because the benchmark started before the
-restarted group had a majority. In the one whose logs were read, three of five members needed 10 to 15 s to close and reopen Pebble after a write burst.
+restarted group had a majority. In the one whose logs were read, three of five members needed 12 to 16 s to close and reopen Pebble after a write burst.
 The gain of prefetching from a cold disk was not measured.
 
 ## CPU for one PUT
