@@ -26,7 +26,7 @@ func newCounter(factory promauto.Factory, name, help string) prometheus.Counter 
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	return &metrics{
+	created := &metrics{
 		copiedBlobs:         newCounter(factory, "photostore_backfill_blobs_total", "Blobs copied to this node."),
 		copiedBytes:         newCounter(factory, "photostore_backfill_bytes_total", "Bytes copied to this node."),
 		lostBlobs:           newCounter(factory, "photostore_lost_blobs_total", "Indexed blobs that every holder reported missing."),
@@ -41,4 +41,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "photostore_reconcile_backlog_partitions", Help: "Partitions that wait for backfill, confirmation or deletion.",
 		}),
 	}
+	// A series that starts at zero lets rate() count its first increase.
+	for _, reason := range []string{reasonOrphan, reasonPurged, reasonMoved} {
+		created.deletedBlobs.WithLabelValues(reason)
+	}
+	return created
 }
