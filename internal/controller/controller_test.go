@@ -216,6 +216,23 @@ func TestPauseStartsNoRebalancing(t *testing.T) {
 	f.requireBalanced()
 }
 
+func TestCopiedBytesSurviveALeaderChangeAndAForgottenNode(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	for _, id := range []model.NodeID{1, 2} {
+		f.applyChange(ring.Change{Retire: []model.NodeID{id}})
+		f.requireBalanced()
+	}
+	expected := f.getStatus().CopiedBytes
+	require.Positive(t, f.view.Map.GetNode(2).CopiedBytes)
+
+	f.stopNodes(2)
+	f.controller = controller.New()
+	require.Equal(t, expected, f.getStatus().CopiedBytes, "before the first heartbeat")
+	f.runFor(repairDelay)
+	f.applyChange(ring.Change{Forget: []model.NodeID{2}})
+	require.Equal(t, expected, f.getStatus().CopiedBytes)
+}
+
 func TestPreviewMatchesRetirement(t *testing.T) {
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.runStep()

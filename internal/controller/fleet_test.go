@@ -182,6 +182,7 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 		}
 	}
 	if len(confirm.Partitions) > 0 {
+		confirm.CopiedBytes = node.report.CopiedBytes
 		f.applyChange(ring.Change{Confirm: confirm})
 	}
 }

@@ -29,7 +29,7 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 		emitFlag("collection_enabled", "1 if data nodes may delete garbage.", status.Settings.CollectionEnabled)
 		emit("epoch", "Epoch of the placement map.", float64(status.Epoch), nil)
 		emit("replicas", "Configured number of replicas.", float64(status.ReplicaCount), nil)
-		emit("copied_bytes", "Bytes that backfill has copied, as reported to this leader.", float64(status.CopiedBytes), nil)
+		emit("copied_bytes", "Bytes that backfill has copied.", float64(status.CopiedBytes), nil)
 		emit("remaining_bytes", "Estimated bytes that planned and running moves have yet to copy.", float64(status.Movement.RemainingBytes), nil)
 		emit("writable_partitions", "Partitions whose owners can all store blobs.", float64(status.Partitions.Writable), nil)
 		emit("max_bytes_ratio", "Bytes on the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)

@@ -38,8 +38,11 @@ type observation struct {
 	// receivedAt is a reading of monitor.clock. Before an incarnation's first heartbeat it is the
 	// start of the first detection window.
 	receivedAt time.Duration
-	// earlierCopiedBytes is what the node's earlier processes reported before the counter restarted.
-	earlierCopiedBytes int64
+}
+
+// getCopiedBytes returns what backfill has copied to node, which may not have reported to this leader.
+func (o observation) getCopiedBytes(node *ring.Node) int64 {
+	return max(o.report.CopiedBytes, node.CopiedBytes)
 }
 
 // monitor records heartbeats and detects failures. It has its own lock, so that planning never
@@ -156,12 +159,10 @@ func (m *monitor) recordHeartbeat(view View, request *wire.HeartbeatRequest) (*w
 		return reply, nil
 	}
 
-	previous := m.observations[node.ID]
-	current := observation{incarnation: node.Incarnation, report: request.Report, receivedAt: m.clock, earlierCopiedBytes: previous.earlierCopiedBytes}
+	current := observation{incarnation: node.Incarnation, report: request.Report, receivedAt: m.clock}
 	current.report.Blockers = request.Report.Blockers[:min(len(request.Report.Blockers), wire.MaxBlockerCount)]
-	if previous.incarnation != node.Incarnation && request.Report.CopiedBytes < previous.report.CopiedBytes {
-		current.earlierCopiedBytes += previous.report.CopiedBytes
-	}
+	// The count of a process that has just restarted may lack what its predecessor did not save.
+	current.report.CopiedBytes = max(current.report.CopiedBytes, m.observations[node.ID].report.CopiedBytes)
 	if request.Lineage == view.State.Lineage {
 		current.assignmentEpoch = request.AssignmentEpoch
 	}
@@ -237,10 +238,10 @@ func (m *monitor) buildFleetReport(placement *ring.Map) fleetReport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.followMap(placement)
-	fleet := fleetReport{observations: maps.Clone(m.observations), isComplete: true, isCurrent: len(m.registrations) == 0}
+	fleet := fleetReport{observations: maps.Clone(m.observations), isComplete: true, isCurrent: len(m.registrations) == 0, copiedBytes: m.placement.SumCopiedBytes()}
 	for node := range m.placement.Nodes() {
 		seen := m.observations[node.ID]
-		fleet.copiedBytes += seen.earlierCopiedBytes + seen.report.CopiedBytes
+		fleet.copiedBytes += seen.getCopiedBytes(node) - node.CopiedBytes
 		if node.State == ring.NodeActive || node.State == ring.NodeRetiring {
 			fleet.blobCount += seen.report.BlobCount
 			fleet.blobBytes += seen.report.BlobBytes

@@ -61,7 +61,7 @@ func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ri
 	}
 	after := r.cluster.GetView().Map
 	for node := range after.Nodes() {
-		if node.Version > before.Epoch() {
+		if previous := before.GetNode(node.ID); previous == nil || previous.Incarnation != node.Incarnation || previous.State != node.State || previous.Health != node.Health {
 			r.logger.Info("data node changed", "data_node", node.Name, "id", node.ID, "incarnation", node.Incarnation, "state", node.FormatState(), "epoch", node.Version)
 		}
 	}

@@ -54,7 +54,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) wire.DataNo
 		Name: node.Name, State: node.FormatState(), VnodeCount: counts.owned, BlobCount: report.BlobCount, BlobBytes: report.BlobBytes,
 		ID: node.ID, Incarnation: node.Incarnation, Address: node.Address, Host: node.Host, Rack: node.Rack, Weight: node.Weight,
 		UnconfirmedVnodes: counts.unconfirmed, RetainedVnodes: counts.retained, BacklogCount: report.BacklogCount,
-		CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes, CopiedBytes: seen.earlierCopiedBytes + report.CopiedBytes,
+		CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes, CopiedBytes: seen.getCopiedBytes(node),
 		IsRetiring: node.State == ring.NodeRetiring, IsStalled: int(node.ID) < len(c.progress) && c.progress[node.ID].isStalled,
 		DiskError: report.DiskError, Blockers: report.Blockers,
 	}

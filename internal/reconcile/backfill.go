@@ -238,7 +238,7 @@ func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 		return nil
 	}
 	node := &r.assignment.Node
-	confirm := &ring.Confirm{Node: node.ID, Incarnation: node.Incarnation, Partitions: slices.Clip(b.confirmations)}
+	confirm := &ring.Confirm{Node: node.ID, Incarnation: node.Incarnation, Partitions: slices.Clip(b.confirmations), CopiedBytes: r.checkpoint.CopiedBytes}
 	if _, err := r.Index.Commit(ctx, wire.Command{MapChange: &ring.Change{Confirm: confirm}}); err != nil {
 		return fmt.Errorf("confirm %d partitions: %w", len(b.confirmations), err)
 	}

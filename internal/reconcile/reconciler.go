@@ -263,6 +263,8 @@ func (r *Reconciler) readInbox() {
 	r.recordState(r.state)
 	if r.assignment != previous {
 		if previous == nil || isNewLineage || previous.Node.ID != r.assignment.Node.ID || previous.Node.Incarnation != r.assignment.Node.Incarnation {
+			// A crash loses the part of the count that was confirmed but not saved.
+			r.checkpoint.CopiedBytes = max(r.checkpoint.CopiedBytes, r.assignment.Node.CopiedBytes)
 			r.backfill = backfillState{peerRetryAt: map[model.NodeID]time.Time{}}
 		}
 		r.planBackfill()

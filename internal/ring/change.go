@@ -55,6 +55,8 @@ type Confirm struct {
 	Node        model.NodeID      `cbor:"1,keyasint"`
 	Incarnation model.Incarnation `cbor:"2,keyasint"`
 	Partitions  []Confirmation    `cbor:"3,keyasint"`
+	// CopiedBytes is what backfill has copied to the node's disk in total.
+	CopiedBytes int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Confirmation names a partition and the epoch of the first view of the index that the node

@@ -83,6 +83,14 @@ func (m *Map) Nodes() iter.Seq[*Node] {
 	}
 }
 
+// SumCopiedBytes returns the total of Node.CopiedBytes, forgotten nodes included.
+func (m *Map) SumCopiedBytes() (total int64) {
+	for _, node := range m.nodes {
+		total += node.CopiedBytes
+	}
+	return total
+}
+
 // FindNodeByName returns the node that holds the name now, or nil.
 func (m *Map) FindNodeByName(name string) *Node {
 	return m.findNode(func(node *Node) bool { return node.Name == name && node.State != NodeReplaced })

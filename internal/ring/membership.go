@@ -129,7 +129,7 @@ func (d *draft) forgetNode(node *Node) error {
 	if !node.Health.IsDown {
 		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first", node.Name)
 	}
-	d.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: d.Epoch()})
+	d.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: d.Epoch(), CopiedBytes: node.CopiedBytes})
 	return d.checkHoldsNothing(node)
 }
 

@@ -65,6 +65,8 @@ type Node struct {
 	Health      Health            `cbor:"11,keyasint,omitzero"`
 	// Version is the epoch at which this record last changed.
 	Version model.Epoch `cbor:"12,keyasint"`
+	// CopiedBytes is the highest Confirm.CopiedBytes. It outlives the node's process and the leader.
+	CopiedBytes int64 `cbor:"13,keyasint,omitempty"`
 }
 
 // CanStore reports whether a write to the node is expected to succeed.

@@ -90,8 +90,12 @@ func (d *draft) moveOwners(moves []Move, isPartitionEmpty func(model.PartitionID
 }
 
 func (d *draft) confirmPartitions(confirm *Confirm) error {
-	if node := d.GetNode(confirm.Node); node == nil || node.Incarnation != confirm.Incarnation {
+	node := d.GetNode(confirm.Node)
+	if node == nil || node.Incarnation != confirm.Incarnation {
 		return model.Errorf(model.CodeStalePlacement, "incarnation %d of data node %d is not current", confirm.Incarnation, confirm.Node)
+	}
+	if confirm.CopiedBytes > node.CopiedBytes {
+		d.editNode(node).CopiedBytes = confirm.CopiedBytes
 	}
 	for _, confirmation := range confirm.Partitions {
 		partition, owner := d.findOwner(confirmation.Partition, confirm.Node)
