@@ -141,3 +141,12 @@ func TestServesWholeBlobsAndRangesFromTheCache(t *testing.T) {
 	requireText(t, client, blob, 0, "hello")
 	requireText(t, client, blob, 3, "lo")
 }
+
+func TestRefusesAWriteAfterOneRefreshWhenTheDisksAreFull(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
+	cluster.cached.Store(cluster.current.Load())
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	assert.ErrorContains(t, err, "1 have a full disk")
+	assert.EqualValues(t, 1, cluster.refreshCount.Load())
+}

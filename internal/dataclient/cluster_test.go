@@ -69,6 +69,7 @@ func (n *fakeNode) registerHandlers(server *rpc.Server, id model.NodeID) {
 
 // fakeCluster is a MapSource whose cached map changes only through RefreshMap.
 type fakeCluster struct {
+	refreshCount    atomic.Int32
 	nodes           map[model.NodeID]*fakeNode
 	cached, current atomic.Pointer[ring.Map]
 	transport       *rpc.Client
@@ -113,6 +114,7 @@ func (c *fakeCluster) GetMap() *ring.Map    { return c.cached.Load() }
 func (c *fakeCluster) GetState() wire.State { return wire.State{Generation: 1} }
 
 func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) {
+	c.refreshCount.Add(1)
 	c.cached.Store(c.current.Load())
 	return c.cached.Load(), nil
 }

@@ -141,11 +141,27 @@ func (w *blobWrite) startReplacement(ctx context.Context, deadline time.Duration
 			w.startAttempt(placement, partition)
 			return nil
 		}
+		if needsRefresh && isOutOfSpace(placement) {
+			return w.describeUnwritable(placement)
+		}
 	}
 }
 
+// isOutOfSpace reports whether full disks leave fewer than N nodes, which no change of owners can remedy.
+func isOutOfSpace(placement *ring.Map) bool {
+	var fullCount, otherCount int
+	for node := range placement.Nodes() {
+		if node.Health.IsFull {
+			fullCount++
+		} else if node.IsMember() || node.State == ring.NodeRetiring {
+			otherCount++
+		}
+	}
+	return fullCount > 0 && otherCount < placement.ReplicaCount()
+}
+
 func (w *blobWrite) describeUnwritable(placement *ring.Map) error {
-	if w.lastErr != nil {
+	if w.lastErr != nil && !isOutOfSpace(placement) {
 		return model.Errorf(model.CodeUnavailable, "no %d data nodes could store the blob: %v", placement.ReplicaCount(), w.lastErr)
 	}
 	var liveCount, fullCount int
