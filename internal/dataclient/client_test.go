@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/buffer"
 	"photostore/internal/model"
@@ -149,4 +150,21 @@ func TestRefusesAWriteAfterOneRefreshWhenTheDisksAreFull(t *testing.T) {
 	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "1 have a full disk")
 	assert.EqualValues(t, 1, cluster.refreshCount.Load())
+}
+
+// Each new client has to find the frozen nodes by itself, which can take it four attempts.
+func TestFirstWriteOfAClientGetsPastThreeFrozenNodes(t *testing.T) {
+	cluster := startFakeCluster(t, 6)
+	for id := range model.NodeID(3) {
+		cluster.freezeNode(t, id+1)
+	}
+	var writers errgroup.Group
+	for range 40 {
+		client := cluster.newClient(0)
+		writers.Go(func() error {
+			_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
 }

@@ -30,7 +30,8 @@ const (
 	// lateCheckInterval is how often a late attempt is considered for a hedge.
 	lateCheckInterval = 20 * time.Millisecond
 
-	// maxActiveAttempts bounds the copies of one blob in flight.
+	// maxActiveAttempts bounds the copies of one blob in flight. Attempts that wait only for frozen
+	// nodes may exceed it, because each can reveal just one of them. hasRoomFor bounds their calls.
 	maxActiveAttempts = 3
 	// maxOverloadedAttempts is how often data nodes may refuse a blob before the client is told to slow down.
 	maxOverloadedAttempts = 2
@@ -185,13 +186,15 @@ func (w *blobWrite) hedgeIfLate(now time.Duration) {
 	newest.lateAt = now + lateCheckInterval
 	var lateNodes []model.NodeID
 	isNodeFrozen := false
-	for index := range newest.calls {
-		if call := &newest.calls[index]; call.markLate() {
-			lateNodes = append(lateNodes, call.node.ID)
-			isNodeFrozen = isNodeFrozen || len(newest.stored.Placement.Acks) > 0 && call.isNodeSilent(now)
+	for _, attempt := range w.active {
+		for index := range attempt.calls {
+			if call := &attempt.calls[index]; call.markLate() {
+				lateNodes = append(lateNodes, call.node.ID)
+				isNodeFrozen = isNodeFrozen || attempt == newest && len(attempt.stored.Placement.Acks) > 0 && call.isNodeSilent(now)
+			}
 		}
 	}
-	if len(lateNodes) == 0 || len(w.active) >= maxActiveAttempts {
+	if len(lateNodes) == 0 || len(w.active) >= maxActiveAttempts && !isNodeFrozen {
 		return
 	}
 	placement := w.client.maps.GetMap()
