@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -9,8 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// progressSize is the number of bytes over which a client's speed is measured.
-const progressSize = 256 << 10
+const (
+	// progressSize is the number of bytes over which a client's speed is measured.
+	progressSize = 256 << 10
+	// maxUnblockedBodySize, with the largest header, fits the initial receive window of 64 KiB.
+	maxUnblockedBodySize = 16 << 10
+)
 
 var errClientGone = errors.New("the client has closed its connection")
 
@@ -96,19 +102,44 @@ func (c *connection) Close() error {
 
 // checkConnected asks the kernel whether the client has closed the connection (invariant I6).
 func (c *connection) checkConnected() error {
-	socket, err := c.SyscallConn()
-	if err != nil {
-		return err
-	}
 	var events [1]unix.PollFd
-	controlErr := socket.Control(func(descriptor uintptr) {
+	err := c.useDescriptor(func(descriptor int) (err error) {
 		events[0] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}
 		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 			_, err = unix.Poll(events[:], 0)
 		}
+		return err
 	})
-	if controlErr != nil || events[0].Revents != 0 {
+	if err != nil || events[0].Revents != 0 {
 		return errClientGone
 	}
-	return err
+	return nil
+}
+
+// getMaxRequestAge bounds how long ago the client sent a request whose header has just been read.
+//
+// The request follows the last bytes that the gateway sent or, if there are none, the connection's
+// start. The arrival of its own last bytes counts only if they cannot have waited for buffer space.
+func (c *connection) getMaxRequestAge(bodySize int64) time.Duration {
+	var info *unix.TCPInfo
+	if err := c.useDescriptor(func(descriptor int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	}); err != nil {
+		return math.MaxInt64
+	}
+	milliseconds := info.Last_data_sent
+	if bodySize >= 0 && bodySize <= maxUnblockedBodySize {
+		milliseconds = info.Last_data_recv
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+func (c *connection) useDescriptor(use func(descriptor int) error) error {
+	socket, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := socket.Control(func(descriptor uintptr) { err = use(int(descriptor)) })
+	return cmp.Or(controlErr, err)
 }

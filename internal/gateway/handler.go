@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"photostore/internal/metaclient"
 )
@@ -31,6 +32,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	current := &exchange{ResponseWriter: writer, connection: ctx.Value(connectionKey{}).(*connection), gate: s.readGate}
 	if isMutation {
 		current.gate = s.writeGate
+		request = request.WithContext(metaclient.WithClientCheck(ctx, s.newClientCheck(current.connection, request, startedAt)))
 	}
 	current.connection.beginRequest()
 	defer func() {
@@ -55,26 +57,26 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	current.holdsSlot = true
 
-	if isMutation {
-		client := current.connection
-		request = request.WithContext(metaclient.WithClientCheck(ctx, func() error { return s.checkClient(client, startedAt) }))
-	}
 	if hasBody {
 		request.Body = &current.body
 	}
 	s.handler.ServeHTTP(current, request)
 }
 
-// checkClient returns an error if the client of a mutation may have given up (invariant I6).
-func (s *server) checkClient(client *connection, startedAt uptime) error {
-	err := client.checkConnected()
-	if err == nil {
-		err = s.pauses.checkRequest(startedAt, s.clock.getUptime())
+// newClientCheck returns a function that fails if the client of a mutation may have given up
+// (invariant I6). Nothing has been written for the request yet.
+func (s *server) newClientCheck(client *connection, request *http.Request, startedAt uptime) func() error {
+	pauseCount := s.pauses.beginRequest(startedAt, func() time.Duration { return client.getMaxRequestAge(request.ContentLength) })
+	return func() error {
+		err := client.checkConnected()
+		if err == nil {
+			err = s.pauses.checkRequest(pauseCount, s.clock.getUptime())
+		}
+		if err != nil {
+			s.metrics.droppedMutations.Inc()
+		}
+		return err
 	}
-	if err != nil {
-		s.metrics.droppedMutations.Inc()
-	}
-	return err
 }
 
 func writeSlowDown(writer http.ResponseWriter) {

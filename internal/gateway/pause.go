@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
 const (
-	// minPause is the shortest gap between two ticks of the monitor that counts as a pause.
+	// minPause is the shortest time without progress of the process that counts as a pause.
 	minPause = 2 * time.Second
 	// backlogWindow is how long after a pause a request may come from a socket buffer.
 	backlogWindow = 250 * time.Millisecond
@@ -16,23 +16,40 @@ const (
 var errPaused = errors.New("the gateway was paused while the request was waiting")
 
 // pauseDetector finds the requests that waited while the process was stopped (invariant I6).
-// Their clients may have given up without a trace on the socket: behind a proxy, or because the
-// FIN is still to be retransmitted to a resumed virtual machine.
+// Their clients may have given up without a trace on the socket, as they do behind a proxy.
+//
+// The monitor's ticks and the mutations themselves count as progress, so the outcome does not
+// depend on which goroutine runs first after a pause, and a busy process does not look paused.
 type pauseDetector struct {
-	lastTick     atomic.Int64
-	suspectUntil atomic.Int64
+	mutex                 sync.Mutex
+	progressAt, resumedAt uptime
+	pauseCount            int
 }
 
-func (d *pauseDetector) recordTick(now uptime) {
-	if now-uptime(d.lastTick.Load()) >= minPause {
-		d.suspectUntil.Store(int64(now + backlogWindow))
+// recordProgress returns the number of pauses so far, and whether the last one has just ended.
+func (d *pauseDetector) recordProgress(now uptime) (pauseCount int, hasBacklog bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if now-d.progressAt >= minPause {
+		d.pauseCount, d.resumedAt = d.pauseCount+1, now
 	}
-	d.lastTick.Store(int64(now))
+	d.progressAt = max(d.progressAt, now)
+	return d.pauseCount, d.pauseCount > 0 && now < d.resumedAt+backlogWindow
 }
 
-// checkRequest does not depend on whether the monitor has run since the process resumed.
-func (d *pauseDetector) checkRequest(startedAt, now uptime) error {
-	if now-uptime(d.lastTick.Load()) >= minPause || startedAt < uptime(d.suspectUntil.Load()) {
+// beginRequest returns the number of pauses that ended before the request arrived. getMaxAge
+// bounds the time that the request has spent in the kernel, and is called only just after a pause.
+func (d *pauseDetector) beginRequest(now uptime, getMaxAge func() time.Duration) (pauseCount int) {
+	pauseCount, hasBacklog := d.recordProgress(now)
+	if hasBacklog && getMaxAge() >= minPause {
+		return pauseCount - 1
+	}
+	return pauseCount
+}
+
+// checkRequest takes the result of beginRequest.
+func (d *pauseDetector) checkRequest(earlierPauseCount int, now uptime) error {
+	if pauseCount, _ := d.recordProgress(now); pauseCount != earlierPauseCount {
 		return errPaused
 	}
 	return nil

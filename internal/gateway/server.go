@@ -146,7 +146,7 @@ func (s *server) runMonitor(ctx context.Context) {
 	var scannedAt uptime
 	repeatUntilDone(ctx, monitorInterval, func() {
 		now := s.clock.getUptime()
-		s.pauses.recordTick(now)
+		s.pauses.recordProgress(now)
 		isMemoryScarce := s.getMemoryUtilization() >= evictionThreshold
 		if isMemoryScarce || s.connections.isNearlyFull() || now-scannedAt >= slowScanInterval {
 			scannedAt = now

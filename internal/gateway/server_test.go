@@ -172,14 +172,18 @@ func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
 func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
 	var detector pauseDetector
 	const pausedAt, resumedAt = time.Second, time.Second + minPause
-	detector.recordTick(pausedAt)
-	assert.NoError(t, detector.checkRequest(0, pausedAt+monitorInterval))
-	assert.Error(t, detector.checkRequest(resumedAt, resumedAt), "before the monitor has run")
-	detector.recordTick(resumedAt)
+	beginRequest := func(now uptime, age time.Duration) int {
+		return detector.beginRequest(now, func() time.Duration { return age })
+	}
+	early := beginRequest(0, time.Hour)
+	assert.NoError(t, detector.checkRequest(early, pausedAt))
+	assert.Error(t, detector.checkRequest(early, resumedAt), "started before the pause, and the monitor has not run")
+
+	buffered, fresh := beginRequest(resumedAt, minPause), beginRequest(resumedAt, time.Millisecond)
 	now := resumedAt + backlogWindow
-	assert.Error(t, detector.checkRequest(0, now), "started before the pause")
-	assert.Error(t, detector.checkRequest(resumedAt+time.Millisecond, now), "read from a socket buffer")
-	assert.NoError(t, detector.checkRequest(now, now))
+	assert.Error(t, detector.checkRequest(buffered, now))
+	assert.NoError(t, detector.checkRequest(fresh, now))
+	assert.NoError(t, detector.checkRequest(beginRequest(now, time.Hour), now))
 }
 
 func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {

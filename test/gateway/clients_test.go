@@ -50,6 +50,7 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 		cluster.Pause("gateway-1")
 		abandoned := []net.Conn{
 			sendWithoutReading(t, presignRequest(t, bucket, http.MethodPut, "deleted"), "resurrected"),
+			sendWithoutReading(t, presignRequest(t, bucket, http.MethodPut, "deleted"), strings.Repeat("a", 48<<10)),
 			sendWithoutReading(t, presignRequest(t, bucket, http.MethodDelete, "uploaded"), ""),
 		}
 		if closesConnections {
@@ -71,7 +72,7 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 				assert.Contains(t, statusLine, "503")
 			}
 		}
-		harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "barrier", nil) })
+		require.NoError(t, bucket.PutObject(t.Context(), "barrier", nil), "a request that was sent after the pause")
 		_, err := otherBucket.GetObject(t.Context(), "deleted")
 		assert.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
 		otherBucket.RequireObject("uploaded", uploaded)

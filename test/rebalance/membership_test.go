@@ -128,14 +128,7 @@ func TestGatewayWithAnOldMapFindsMovedObjects(t *testing.T) {
 	cluster.Resume("gateway-2")
 	// The retired nodes still answer, so only the index can stop a write from committing to them.
 	objects["late"] = []byte("written through the resumed gateway")
-	harness.WaitUntil(t, func() error {
-		err := bucket.PutObject(t.Context(), "late", objects["late"])
-		if err != nil {
-			// The only permitted refusal is that of invariant I6, just after the pause.
-			require.ErrorContains(t, err, "the gateway was paused")
-		}
-		return err
-	})
+	require.NoError(t, bucket.PutObject(t.Context(), "late", objects["late"]))
 	cluster.Kill("data-1", "data-2", "data-3")
 	for key, content := range objects {
 		bucket.RequireObject(key, content)
