@@ -107,7 +107,7 @@ func (s *Store) Put(blob Blob) error {
 	result := make(chan error, 1)
 	s.PutAsync(blob, func(err error) { result <- err })
 	if s.options.ManualCommit {
-		s.commitQueuedWrites()
+		s.CommitQueuedWrites()
 	}
 	return <-result
 }
@@ -179,8 +179,9 @@ func (s *Store) runCommitLoop() {
 	}
 }
 
-// commitQueuedWrites commits batches until the queue is empty.
-func (s *Store) commitQueuedWrites() {
+// CommitQueuedWrites commits batches until the queue is empty. With Options.ManualCommit it takes
+// the place of the commit goroutine.
+func (s *Store) CommitQueuedWrites() {
 	for {
 		if _, backlog := s.commitNextBatch(); backlog.count == 0 {
 			return

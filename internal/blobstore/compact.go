@@ -290,7 +290,7 @@ func (s *Store) commitCopies(requests []writeRequest) error {
 		}
 	}
 	if s.options.ManualCommit {
-		s.commitQueuedWrites()
+		s.CommitQueuedWrites()
 	}
 	pending.Wait()
 	return cmp.Or(results...)

@@ -108,7 +108,7 @@ func (c *crashSimulation) runRandomOperation() {
 				}
 			})
 		}
-		c.store.commitQueuedWrites()
+		c.store.CommitQueuedWrites()
 	case choice < 4:
 		blob := c.blobs[c.generator.IntN(len(c.blobs))]
 		if c.store.Put(blob) == nil {

@@ -39,7 +39,7 @@ func (s *Store) Delete(ids ...model.BlobID) error {
 // writes: every blob that the store lists is already durable.
 func (s *Store) Sync() error {
 	if s.options.ManualCommit {
-		s.commitQueuedWrites()
+		s.CommitQueuedWrites()
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()

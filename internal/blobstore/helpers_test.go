@@ -72,7 +72,7 @@ func putBlobs(t testing.TB, store *Store, generator blobGenerator, count, size i
 		blobs[index] = generator.generateBlob(size)
 		store.PutAsync(blobs[index], func(err error) { results <- err })
 		if index%32 == 31 || index == count-1 {
-			store.commitQueuedWrites()
+			store.CommitQueuedWrites()
 		}
 	}
 	for range blobs {

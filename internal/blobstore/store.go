@@ -118,7 +118,7 @@ func (s *Store) Close() error {
 	if !s.queue.close() {
 		return nil
 	}
-	s.commitQueuedWrites()
+	s.CommitQueuedWrites()
 	err := s.Sync()
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()

@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"photostore/internal/codec"
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+const (
+	attemptTimeout = 300 * time.Millisecond
+	requestTimeout = 3 * time.Second
+	retryDelay     = 60 * time.Millisecond
+)
+
+// metaClient stands in for metaclient.Client. It sends each request as a batch of its own, and does
+// not filter stale answers, so that the oracle sees them.
+type metaClient struct {
+	*process
+	state  wire.State
+	leader *metaNode
+
+	session, lastSequence uint64
+	// pendingSequences is in ascending order.
+	pendingSequences []uint64
+}
+
+func newMetaClient(owner *process) *metaClient {
+	return &metaClient{process: owner, session: owner.random.Uint64() | 1, leader: drawElement(&owner.scheduler, owner.metaNodes...)}
+}
+
+func (c *metaClient) observeState(state wire.State) {
+	witness := c.state.Witness.Merge(state.Witness)
+	if state.Index >= c.state.Index {
+		c.state = state
+		if state.Leader != "" {
+			c.leader = c.findMetaNode(state.Leader)
+		}
+	}
+	c.state.Witness = witness
+}
+
+// callLeader makes one attempt, and chooses another member for the next one if it fails.
+func callLeader[Response any](c *metaClient, handle func(*metaProcess, func(Response, error))) (Response, error) {
+	target := c.leader
+	response, err := callHost(c.process, target.host, attemptTimeout, func(respond func(Response, error)) { handle(target.running, respond) })
+	if err != nil {
+		c.leader = drawElement(&c.scheduler, c.metaNodes...)
+	}
+	return response, err
+}
+
+// QueryAll implements reconcile.Index. It asks random members.
+func (c *metaClient) QueryAll(_ context.Context, queries []wire.Query) ([]wire.QueryResult, wire.State, error) {
+	for deadline := c.now + requestTimeout; ; c.sleep(retryDelay) {
+		target, request := drawElement(&c.scheduler, c.metaNodes...), &wire.ReadRequest{Witness: c.state.Witness, Queries: queries}
+		committedIndex := c.oracle.lastIndex
+		response, err := callHost(c.process, target.host, attemptTimeout, func(respond func(*wire.ReadResponse, error)) {
+			target.running.handleRead(request, respond)
+		})
+		if err == nil {
+			if response.State.Index < committedIndex {
+				reportViolation("P2: %s answered a read from log index %d, although %d was applied before the read began",
+					target.name, response.State.Index, committedIndex)
+			}
+			c.observeState(response.State)
+			return response.Results, response.State, nil
+		}
+		if c.now >= deadline {
+			c.countPath(pathReadRefused)
+			return nil, wire.State{}, err
+		}
+	}
+}
+
+// Commit implements reconcile.Index.
+func (c *metaClient) Commit(_ context.Context, command wire.Command) (wire.CommandResult, error) {
+	return c.commitCommand(command, nil)
+}
+
+// commitCommand proposes command again after a conflict, while the client of request, which is nil
+// for an internal command, is connected (I6).
+func (c *metaClient) commitCommand(command wire.Command, request *mutation) (wire.CommandResult, error) {
+	for request == nil || c.now < request.abandonedAt {
+		results, err := c.commitBatch([]wire.Command{command}, request)
+		switch {
+		case err != nil:
+			return wire.CommandResult{}, err
+		case results[0].Error == nil:
+			return results[0], nil
+		case results[0].Error.Code != model.CodeConflict:
+			return wire.CommandResult{}, results[0].Error
+		}
+	}
+	return wire.CommandResult{}, model.Errorf(model.CodeUnavailable, "the client has disconnected")
+}
+
+// commitBatch sends the same bytes until a leader answers. Every error leaves the outcome unknown.
+func (c *metaClient) commitBatch(commands []wire.Command, request *mutation) ([]wire.CommandResult, error) {
+	c.lastSequence++
+	id := batchID{c.session, c.lastSequence}
+	c.pendingSequences = append(c.pendingSequences, id.sequence)
+	defer func() {
+		c.pendingSequences = slices.DeleteFunc(c.pendingSequences, func(sequence uint64) bool { return sequence == id.sequence })
+	}()
+	c.oracle.mutations[id] = request
+	encoded := &wire.CommitRequest{Witness: c.state.Witness, Batch: codec.Marshal(wire.Batch{
+		Version: wire.BatchVersion, Cluster: c.state.Cluster, Lineage: c.state.Lineage,
+		Session: id.session, Sequence: id.sequence, AckedSequence: c.pendingSequences[0] - 1,
+		Generation: c.state.Generation, KnownIndex: c.state.Index, Time: c.readWallClock().UnixMilli(), Commands: commands,
+	})}
+	if request != nil && c.drawChance(c.stallRate) {
+		c.sleep(c.drawDuration(0, 2*c.settings.GCGrace))
+	}
+	for deadline := c.now + requestTimeout; c.now < deadline; c.sleep(retryDelay) {
+		response, err := callLeader(c, func(leader *metaProcess, respond func(*wire.CommitResponse, error)) {
+			leader.handleCommit(encoded, respond)
+		})
+		if err != nil {
+			continue
+		}
+		c.observeState(response.State)
+		var result wire.BatchResult
+		requireSuccess(codec.Unmarshal(response.Result, &result), "decode a batch result")
+		if result.Error != nil {
+			return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", result.Error)
+		}
+		return result.Results, nil
+	}
+	return nil, errTimeout
+}

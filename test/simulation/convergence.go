@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"photostore/internal/model"
+	"photostore/internal/ring"
+)
+
+var errNoLeader = errors.New("the metadata group has no leader")
+
+// requireConvergence runs after the last fault and the last request.
+func (s *simulation) requireConvergence() {
+	s.waitUntil(func() error {
+		for _, check := range []func() error{s.checkMembers, s.checkIndexCollected, s.checkSettled, s.checkDisks} {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	s.runOperatorTask(s.readAllObjects)
+
+	var checksumIndex model.LogIndex
+	s.waitUntil(func() error {
+		if len(s.oracle.checksums[uint64(checksumIndex)]) == len(s.metaNodes) {
+			return nil
+		}
+		if leader := s.findLeader(); leader != nil {
+			leader.core.RequestChecksum(func(_ []byte, logIndex model.LogIndex, _ error) { checksumIndex = logIndex })
+		}
+		return errors.New("not every member has computed a state checksum")
+	})
+	requireSuccess(s.metaNodes[0].running.index.Audit(), "audit the index")
+}
+
+// checkMembers returns nil if every metadata node runs and votes.
+func (s *simulation) checkMembers() error {
+	leader := s.findLeader()
+	if leader == nil {
+		return errNoLeader
+	}
+	members := leader.core.GetMembers()
+	for _, node := range s.metaNodes {
+		if node.running == nil || node.running.core.GetStatus().Leader != leader.host.name ||
+			!slices.Contains(members, model.Member{ID: node.running.core.GetReport().ID, Name: node.name, Address: node.name}) {
+			return fmt.Errorf("%s is no voter that follows %s; the members are %v", node.name, leader.host.name, members)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkIndexCollected() error {
+	for _, record := range s.oracle.indexed {
+		if record.state != blobLive {
+			return fmt.Errorf("blob %s is still staged or doomed", record.id)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkSettled() error {
+	leader := s.findLeader()
+	if status := leader.getController().BuildStatus(leader.readMonotonicClock().Add(leader.leadership.clockOffset), leader.getView()); !status.IsSettled {
+		return fmt.Errorf("the cluster is not settled: %+v", *status)
+	}
+	return nil
+}
+
+// checkDisks returns nil if each blob has N intact copies on running owners, and no disk holds anything else.
+func (s *simulation) checkDisks() error {
+	placement := s.oracle.reference.GetMap()
+	copyCount := 0
+	for _, node := range s.dataNodes {
+		if node.isRemoved {
+			continue
+		}
+		var record *ring.Node
+		if node.running != nil {
+			record = placement.FindNodeByDisk(node.running.registration.Disk)
+		}
+		if record == nil || record.StartID != node.running.registration.StartID {
+			return fmt.Errorf("%s is not registered", node.name)
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(node.disk.blobs), model.BlobID.Compare) {
+			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || placement.LocateBlob(id).FindOwner(record.ID) == nil {
+				return fmt.Errorf("%s keeps the orphan %s of partition %d", node.name, id, placement.LocateBlob(id).ID)
+			}
+			if node.disk.flipped[id] && node.running.store.Verify(id) != nil {
+				return fmt.Errorf("%s keeps a corrupt copy of blob %s", node.name, id)
+			}
+			copyCount++
+		}
+	}
+	if expected := s.replicaCount * len(s.oracle.indexed); copyCount != expected {
+		return fmt.Errorf("the disks hold %d copies; expected %d", copyCount, expected)
+	}
+	return nil
+}
+
+// readAllObjects reads every key, and shows that the cluster still takes a write.
+func (s *simulation) readAllObjects() error {
+	for number := range s.keyCount {
+		object, err := s.operator.resolveKey(formatKey(number))
+		if err == nil && object != nil {
+			err = s.operator.readObject(object)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := s.operator.putObject(formatKey(0), 1)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", formatKey(0), err)
+	}
+	return nil
+}

@@ -1,0 +1,250 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"photostore/internal/blobstore"
+	"photostore/internal/buffer"
+	"photostore/internal/model"
+	"photostore/internal/reconcile"
+	"photostore/internal/ring"
+	"photostore/internal/wire"
+)
+
+const (
+	dataDirectory = "data"
+	scrubInterval = 4 * time.Second
+	fetchTimeout  = time.Second
+	// minStepDelay lets the clock advance while a loop always has work.
+	minStepDelay = time.Millisecond
+)
+
+// dataNode is a data host and its current disk.
+type dataNode struct {
+	*host
+	rack string
+	disk *dataDisk
+	// running is nil while the node is stopped.
+	running *dataProcess
+	// isRemoved keeps the node stopped to the end.
+	isRemoved bool
+}
+
+// dataProcess drives the production blob store, reconciler and maintainer, as package datanode does.
+type dataProcess struct {
+	*metaClient
+	node         *dataNode
+	store        *blobstore.Store
+	reconciler   *reconcile.Reconciler
+	maintainer   *reconcile.Maintainer
+	registration ring.Registration
+	// assignmentEpoch is zero until the process is registered.
+	assignmentEpoch model.Epoch
+	ack             model.Ack
+	floor           model.Generation
+	// wakeReconciler ends the reconciler's sleep.
+	wakeReconciler func(struct{})
+	// viewIndex is the log index of the reconciler's last genuine view.
+	viewIndex model.LogIndex
+	// isStoreChanged is set by a step that may have added or removed a blob.
+	isStoreChanged   bool
+	diskStalledUntil time.Duration
+	injector         faultInjector
+}
+
+func (s *simulation) findDataNode(name string) *dataNode {
+	return s.dataNodes[slices.IndexFunc(s.dataNodes, func(node *dataNode) bool { return node.name == name })]
+}
+
+func (s *simulation) startDataNode(node *dataNode) {
+	d := &dataProcess{metaClient: newMetaClient(s.startProcess(node.host)), node: node}
+	logger, budget := s.newLogger(node.name), reconcile.NewBudget()
+	diskID := make([]byte, 8)
+	s.drawBytes(diskID)
+	var err error
+	d.store, err = blobstore.Open(blobstore.Options{
+		FS: errorfs.Wrap(node.disk.files, &d.injector), Directory: dataDirectory, Logger: logger,
+		ManualCommit: true, Random: bytes.NewReader(diskID), OnCorrupt: d.handleCorruption,
+	})
+	requireSuccess(err, "open the store of "+node.name)
+	identity := d.store.Identity()
+	d.registration = ring.Registration{
+		Disk: identity.DiskID, StartID: s.random.Uint64() | 1, Name: node.name, Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
+	}
+	d.state.Witness = identity.Witness
+	d.reconciler = reconcile.New(reconcile.Config{
+		Store: d.store, Index: d, Peers: d, Budget: budget, Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
+	})
+	d.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
+		Store: d.store, Budget: budget, ScrubInterval: scrubInterval, Clock: d.readMonotonicClock, Logger: logger,
+	})
+	node.running, d.afterStep = d, d.finishStep
+	s.oracle.observeStart(d)
+	d.startTask(d.sendHeartbeats)
+	d.startTask(func() {
+		for {
+			delay := max(minStepDelay, d.reconciler.Step(context.Background()))
+			d.isStoreChanged = true
+			await(d.process, func(complete func(struct{})) {
+				d.wakeReconciler = complete
+				d.runAfter(delay, func() { complete(struct{}{}) })
+			})
+		}
+	})
+	d.startTask(func() {
+		for {
+			d.sleep(max(minStepDelay, d.maintainer.Step()))
+		}
+	})
+}
+
+// stopDataNode kills the process: none of its later writes reaches the disk.
+func (s *simulation) stopDataNode(node *dataNode) {
+	if d := node.running; d != nil {
+		d.stopProcess()
+		node.running, d.injector.isDetached = nil, true
+		_ = d.store.Close() // It only releases the lock.
+	}
+}
+
+func (d *dataProcess) finishStep() {
+	if d.isStoreChanged || d.store.Usage().Blobs != int64(len(d.node.disk.blobs)) {
+		d.isStoreChanged = false
+		d.oracle.observeStore(d)
+	}
+	if d.injector.isDetached {
+		d.countPath(pathCrashInsideWrite)
+		d.crashDataNode(d.node, true)
+	}
+}
+
+func (d *dataProcess) signalReconciler() {
+	d.runAfter(0, func() {
+		if d.wakeReconciler != nil {
+			d.wakeReconciler(struct{}{})
+		}
+	})
+}
+
+func (d *dataProcess) handleCorruption(id model.BlobID) {
+	d.countPath(pathCorruptionDetected)
+	d.reconciler.ReportCorruption(id)
+	d.maintainer.RequestScrub()
+	d.signalReconciler()
+}
+
+func (d *dataProcess) sendHeartbeats() {
+	for {
+		usage, progress := d.store.Usage(), d.reconciler.GetProgress()
+		request := &wire.HeartbeatRequest{
+			Cluster: d.store.Identity().ClusterID, Registration: d.registration, Lineage: d.state.Lineage, AssignmentEpoch: d.assignmentEpoch,
+			Report: wire.NodeReport{BlobCount: usage.Blobs, BlobBytes: usage.Bytes, CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount},
+		}
+		if usage.Failure != nil {
+			request.Report.DiskError, request.Report.BacklogCount = usage.Failure.Error(), 0
+		} else if progress.Epoch != d.assignmentEpoch {
+			request.Report.BacklogCount++
+		}
+		received, err := callLeader(d.metaClient, func(leader *metaProcess, respond func(*wire.HeartbeatReply, error)) {
+			leader.handleHeartbeat(request, respond)
+		})
+		if err == nil && d.applyReply(*received) {
+			d.sleep(received.Interval)
+		} else {
+			d.sleep(2 * retryDelay)
+		}
+	}
+}
+
+// applyReply reports whether the process is registered.
+func (d *dataProcess) applyReply(received wire.HeartbeatReply) bool {
+	d.observeState(received.State)
+	d.floor = max(d.floor, received.State.Floor)
+	if assignment := received.Assignment; assignment != nil && assignment.Header.Epoch < d.assignmentEpoch {
+		received.Assignment = nil
+	} else if assignment != nil {
+		if identity := d.store.Identity(); identity.ClusterID == 0 {
+			identity.ClusterID, identity.Lineage, identity.PartitionCount = received.State.Cluster, received.State.Lineage, assignment.Header.PartitionCount
+			if d.store.SaveIdentity(identity) != nil {
+				return false
+			}
+		}
+		d.ack, d.assignmentEpoch = model.Ack{Node: assignment.Node.ID, Incarnation: assignment.Node.Incarnation}, assignment.Header.Epoch
+	}
+	if d.assignmentEpoch != 0 {
+		d.reconciler.ObserveHeartbeat(&received)
+		d.signalReconciler()
+	}
+	return d.assignmentEpoch != 0
+}
+
+func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond func(model.Ack, error)) {
+	errRejected := model.Errorf(model.CodeStalePlacement, "the disk ID or the generation is out of date")
+	if disk != d.registration.Disk || d.assignmentEpoch == 0 || blob.Ref.ID.Generation() < d.floor {
+		respond(model.Ack{}, errRejected)
+		return
+	}
+	d.runAfter(d.drawDiskDelay(d.diskStalledUntil), func() {
+		d.store.PutAsync(blob, func(err error) {
+			if err == nil && blob.Ref.ID.Generation() < d.floor {
+				d.countPath(pathLateWrite)
+				d.reconciler.ReportLateWrite(blob.Ref.ID)
+				d.signalReconciler()
+				err = errRejected
+			}
+			if d.isStoreChanged = true; !d.injector.isDetached {
+				respond(d.ack, err)
+			}
+		})
+		d.runAfter(d.drawDiskDelay(0), d.store.CommitQueuedWrites)
+	})
+}
+
+// QueryAll implements reconcile.Index. Now and then it answers as an empty index of another
+// cluster or of the past would, on whose word nothing may be deleted (I10).
+func (d *dataProcess) QueryAll(ctx context.Context, queries []wire.Query) ([]wire.QueryResult, wire.State, error) {
+	results, state, err := d.metaClient.QueryAll(ctx, queries)
+	if err != nil || !d.drawChance(d.wrongIndexRate) {
+		d.viewIndex = max(d.viewIndex, state.Index)
+		return results, state, err
+	}
+	d.countPath(pathWrongIndex)
+	if d.drawChance(0.5) {
+		state.Cluster++
+	} else {
+		state.Index = 1
+	}
+	results = slices.Clone(results)
+	for index, result := range results {
+		if result.Partition != nil {
+			results[index].Partition = &wire.PartitionPage{Record: result.Partition.Record}
+		}
+	}
+	return results, state, nil
+}
+
+// FetchAll implements reconcile.Peers, with one fetch at a time.
+func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
+	for index, fetch := range fetches {
+		source := d.findDataNode(fetch.Address)
+		outcome, err := callHost(d.process, source.host, fetchTimeout, func(respond func(reconcile.FetchOutcome, error)) {
+			if fetch.Request.DiskID != source.running.registration.Disk {
+				respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeWrongCluster, "%s has another disk", source.name))
+				return
+			}
+			response, payload, err := reconcile.ServeFetch(source.running.store, fetch.Request.Blobs)
+			requireSuccess(err, "serve a fetch")
+			respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))}, nil)
+			payload.Release()
+		})
+		if outcome.Index, outcome.Err = index, err; err == nil {
+			d.countPath(pathBackfillFetch)
+		}
+		deliver(outcome)
+	}
+}

@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"photostore/internal/model"
+)
+
+type blobSet map[model.BlobID]bool
+
+// dataDisk is the disk of a data node, and the oracle's record of its content.
+type dataDisk struct {
+	files *vfs.MemFS
+	// oldFiles is the copy to which a rollback returns.
+	oldFiles *vfs.MemFS
+	// blobs is what the store listed after its last step.
+	blobs blobSet
+	// flipped holds the blobs in whose record a bit was flipped, and lost those that a rollback
+	// has taken. The oracle does not blame the product for either.
+	flipped, lost blobSet
+	// isRolledBack is set between a rollback and the next start.
+	isRolledBack bool
+}
+
+func newDataDisk() *dataDisk {
+	return &dataDisk{files: vfs.NewCrashableMem(), blobs: blobSet{}, flipped: blobSet{}, lost: blobSet{}}
+}
+
+// faultInjector stands between a data process and its disk.
+type faultInjector struct {
+	// isDetached fails every operation, because the process has ended.
+	isDetached bool
+	// writesUntilCrash, unless zero, counts down to the operation before which the power fails.
+	writesUntilCrash  int
+	isNextSyncFailing bool
+}
+
+// MaybeError implements errorfs.Injector.
+func (f *faultInjector) MaybeError(operation errorfs.Op) error {
+	if f.writesUntilCrash > 0 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		f.writesUntilCrash--
+		f.isDetached = f.isDetached || f.writesUntilCrash == 0
+	}
+	if f.isNextSyncFailing && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+		f.isNextSyncFailing = false
+		return errorfs.ErrInjected
+	}
+	if f.isDetached {
+		return errorfs.ErrInjected
+	}
+	return nil
+}
+
+func (f *faultInjector) String() string { return "simulated faults" }
+
+// listPaths returns the files and then their directory, or nothing for a blank disk.
+func (d *dataDisk) listPaths() []string {
+	names, err := d.files.List(dataDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	requireSuccess(err, "list a data directory")
+	slices.Sort(names)
+	for index, name := range names {
+		names[index] = d.files.PathJoin(dataDirectory, name)
+	}
+	return append(names, dataDirectory)
+}
+
+// cutPower keeps or drops the unsynced writes of each file, and of the directory, independently.
+// CrashClone's own sampling follows the iteration order of a map, and so cannot be replayed.
+func (d *dataDisk) cutPower(s *scheduler) {
+	for _, path := range d.listPaths() {
+		if s.drawChance(0.3) {
+			file, err := d.files.Open(path)
+			requireSuccess(err, "open "+path)
+			requireSuccess(errors.Join(file.Sync(), file.Close()), "sync "+path)
+		}
+	}
+	d.files = cloneSyncedData(d.files)
+}
+
+// flipBit flips a bit in each record of a blob, in its content or in the fields before it.
+func (d *dataDisk) flipBit(s *scheduler, id model.BlobID, content []byte) {
+	const headerBytes = 32
+	d.flipped[id] = true
+	for _, path := range d.listPaths() {
+		if !strings.HasSuffix(path, ".segment") {
+			continue
+		}
+		file, err := d.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		requireSuccess(err, "open "+path)
+		data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
+		if start := bytes.LastIndex(data, content); start >= 0 && bytes.Contains(data[max(0, start-128):start], id[:]) {
+			offset := start - headerBytes + s.random.IntN(headerBytes+len(content))
+			_, err = file.WriteAt([]byte{data[offset] ^ 1<<s.random.IntN(8)}, int64(offset))
+		}
+		requireSuccess(errors.Join(err, file.Sync(), file.Close()), "flip a bit in "+path)
+	}
+}

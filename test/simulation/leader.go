@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/controller"
+	"photostore/internal/index"
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+const housekeepingInterval = 100 * time.Millisecond
+
+// leadership is one term in which a member runs the controller and the housekeeper.
+type leadership struct {
+	term uint64
+	// controller is nil until the member has passed a read barrier.
+	controller *controller.Controller
+	// clockOffset is fixed for the term, because the controller takes differences from the
+	// monotonic reading of a time.Time, which cannot be constructed.
+	clockOffset time.Duration
+}
+
+// followLeadership starts and ends the leader's duties as package metanode does.
+func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
+	if m.leadership != nil && (!isLeader || m.leadership.term != term) {
+		m.leadership = nil
+	}
+	if m.leadership != nil || !isLeader {
+		return
+	}
+	current := &leadership{term: term, clockOffset: m.host.clockOffset}
+	m.leadership = current
+	m.startTask(func() {
+		for await(m.process, m.core.Read) != nil && m.leadership == current {
+			m.sleep(housekeepingInterval)
+		}
+		m.client.observeState(m.addGroupStatus(m.index.GetState()))
+		current.controller = controller.New()
+		m.startTask(func() { m.runHousekeeping(current) })
+		m.runController(current)
+	})
+}
+
+func (m *metaProcess) getView() controller.View {
+	return controller.View{State: m.addGroupStatus(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings()}
+}
+
+func (m *metaProcess) runController(current *leadership) {
+	for m.leadership == current {
+		view := m.getView()
+		if change := current.controller.Step(m.readMonotonicClock().Add(current.clockOffset), view); change != nil {
+			_, err := m.client.Commit(context.Background(), wire.Command{MapChange: change})
+			if err == nil && m.index.GetMap().Epoch() > view.Map.Epoch() {
+				continue
+			}
+		}
+		m.sleep(controller.StepInterval)
+	}
+}
+
+func (m *metaProcess) runHousekeeping(current *leadership) {
+	housekeeper, startedAt := index.NewHousekeeper(m.index), m.now
+	for m.leadership == current {
+		if commands := housekeeper.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 {
+			if _, err := m.client.commitBatch(commands, nil); err == nil {
+				continue
+			}
+		}
+		m.sleep(housekeepingInterval)
+	}
+}
+
+func (m *metaProcess) getController() *controller.Controller {
+	if m.leadership == nil {
+		return nil
+	}
+	return m.leadership.controller
+}
+
+func (m *metaProcess) handleHeartbeat(request *wire.HeartbeatRequest, respond func(*wire.HeartbeatReply, error)) {
+	if running := m.getController(); running != nil {
+		respond(running.HandleHeartbeat(m.getView(), request))
+		return
+	}
+	respond(nil, model.Errorf(model.CodeNotLeader, "%s is not the leader", m.host.name))
+}
+
+// findLeader returns the member with a controller and the highest term, or nil.
+func (s *simulation) findLeader() *metaProcess {
+	var leader *metaProcess
+	for _, node := range s.metaNodes {
+		if m := node.running; m != nil && m.getController() != nil && (leader == nil || m.leadership.term > leader.leadership.term) {
+			leader = m
+		}
+	}
+	return leader
+}

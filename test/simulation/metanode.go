@@ -1,0 +1,243 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"photostore/internal/consensus/replica"
+	"photostore/internal/index"
+	"photostore/internal/model"
+	"photostore/internal/wire"
+)
+
+const (
+	indexCacheBytes     = 2 << 20
+	checkpointDirectory = "checkpoint"
+	probeTimeout        = time.Second
+	truncationInterval  = time.Second
+)
+
+// metaNode is a metadata host and its disk.
+type metaNode struct {
+	*host
+	disk *vfs.MemFS
+	// oldDisk is the copy to which a rollback returns.
+	oldDisk *vfs.MemFS
+	// running is nil while the node is stopped.
+	running *metaProcess
+	// wasRolledBack makes the node receive a witness at every tick. Without a reachable peer or
+	// witness a rollback is undetectable, and so is outside the promise.
+	wasRolledBack bool
+}
+
+// metaProcess drives the production Raft core and index, as packages consensus and metanode do.
+type metaProcess struct {
+	*process
+	node       *metaNode
+	index      *index.Index
+	storage    *replica.Storage
+	core       *replica.Core
+	client     *metaClient
+	leadership *leadership
+
+	appends          []replica.AppendTask
+	applies          []replica.ApplyTask
+	diskStalledUntil time.Duration
+}
+
+// observedIndex shows the oracle every proposal that a member applies.
+type observedIndex struct {
+	*index.Index
+	member *metaProcess
+}
+
+// Apply implements replica.StateMachine.
+func (o observedIndex) Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error) {
+	previous := o.GetPosition().Index
+	results, err := o.Index.Apply(proposals, position)
+	if err == nil {
+		o.member.oracle.observeApply(o.member.host.name, previous, position.Index, proposals, results)
+	}
+	return results, err
+}
+
+func (s *simulation) findMetaNode(name string) *metaNode {
+	return s.metaNodes[slices.IndexFunc(s.metaNodes, func(node *metaNode) bool { return node.name == name })]
+}
+
+func (s *simulation) startMetaNode(node *metaNode) {
+	m := &metaProcess{process: s.startProcess(node.host), node: node}
+	logger := s.newLogger(node.name)
+	var err error
+	m.index, err = index.Open(index.Config{Directory: "index", FS: node.disk, CacheBytes: indexCacheBytes, Logger: logger})
+	requireSuccess(err, "open the index of "+node.name)
+	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
+	requireSuccess(err, "open the log of "+node.name)
+	m.core = replica.NewCore(replica.Config{Name: node.name, Address: node.name, Random: s.random, Logger: logger}, m.storage)
+	m.client, m.afterStep, node.running = newMetaClient(m.process), m.dispatchOutput, m
+	m.repeatEvery(replica.TickInterval, func() {
+		if node.wasRolledBack {
+			m.core.ObserveWitness(s.oracle.witness)
+		}
+		m.core.Tick()
+	})
+	m.repeatEvery(truncationInterval, func() {
+		requireSuccess(m.storage.TruncateLog(m.core.GetRetainedIndex(), s.retainedLogBytes, 4*s.retainedLogBytes), "truncate the log")
+	})
+}
+
+// stopMetaNode drops the queued tasks and, in a power loss, the writes that were not synced.
+func (s *simulation) stopMetaNode(node *metaNode, isPowerLoss bool) {
+	m := node.running
+	if m == nil {
+		return
+	}
+	m.stopProcess()
+	node.running = nil
+	if isPowerLoss {
+		node.disk = cloneSyncedData(node.disk)
+	}
+	requireSuccess(errors.Join(m.storage.Close(), m.index.Close()), "close "+node.name)
+}
+
+func cloneSyncedData(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (m *metaProcess) dispatchOutput() {
+	output := m.core.TakeOutput()
+	if len(m.appends) == 0 && len(output.Appends) > 0 {
+		m.runAfter(m.drawDiskDelay(m.diskStalledUntil), m.executeAppends)
+	}
+	if len(m.applies) == 0 && len(output.Applies) > 0 {
+		m.runAfter(m.drawDiskDelay(0), m.executeApplies)
+	}
+	m.appends, m.applies = append(m.appends, output.Appends...), append(m.applies, output.Applies...)
+	for _, envelope := range output.Messages {
+		receiver := m.findMetaNode(envelope.Address)
+		m.sendMessage(receiver.host, func() { receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message)) }, nil)
+	}
+	for _, member := range output.Probes {
+		m.probeMember(member)
+	}
+	if output.FetchAddress != "" {
+		m.fetchSnapshot(m.findMetaNode(output.FetchAddress))
+	}
+	for _, callback := range output.Callbacks {
+		m.runAfter(0, callback)
+	}
+	status := m.core.GetStatus()
+	if len(output.Applies) > 0 {
+		floor := m.core.GetReport().Floor
+		m.oracle.witness = m.oracle.witness.Merge(model.Witness{Group: status.Witness.Group, Term: floor.Term, Index: model.LogIndex(floor.Index)})
+	}
+	m.oracle.observeStatus(m.host.name, status)
+	m.followLeadership(status.IsLeader, status.Term)
+}
+
+// drawDiskDelay returns the duration of a write that cannot start before stalledUntil.
+func (s *simulation) drawDiskDelay(stalledUntil time.Duration) time.Duration {
+	limit := 2 * time.Millisecond
+	if s.drawChance(s.lateRate) {
+		limit = 300 * time.Millisecond
+	}
+	return max(0, stalledUntil-s.now) + s.drawDuration(0, limit)
+}
+
+func (m *metaProcess) executeAppends() {
+	tasks := m.appends
+	m.appends = nil
+	requireSuccess(m.storage.Append(tasks), "append to the log of "+m.host.name)
+	m.core.CompleteAppend(tasks)
+}
+
+func (m *metaProcess) executeApplies() {
+	tasks := m.applies
+	m.applies = nil
+	result, err := m.storage.Apply(tasks)
+	requireSuccess(err, "apply the log of "+m.host.name)
+	for _, task := range result.Checksums {
+		value, err := task.Compute(context.Background())
+		requireSuccess(err, "compute the state checksum")
+		checksum := wire.StateChecksum{Index: task.Index, Value: value}
+		m.oracle.observeChecksum(m.host.name, checksum)
+		m.core.CompleteChecksum(checksum)
+	}
+	m.core.CompleteApply(result)
+}
+
+func (m *metaProcess) probeMember(member model.Member) {
+	receiver, report := m.findMetaNode(member.Address), m.core.GetReport()
+	startCall(m.process, receiver.host, probeTimeout,
+		func(respond func(wire.MemberReport, error)) { respond(receiver.running.core.HandleProbe(report), nil) },
+		func(received reply[wire.MemberReport]) {
+			if received.err == nil {
+				m.core.HandleProbeReply(member, received.response)
+			} else if errors.Is(received.err, errRefused) {
+				m.core.HandleProbeRefusal(member)
+			}
+		})
+}
+
+// snapshot is a checkpoint in transit.
+type snapshot struct {
+	files  vfs.FS
+	record replica.Record
+}
+
+func (m *metaProcess) fetchSnapshot(source *metaNode) {
+	startCall(m.process, source.host, requestTimeout,
+		func(respond func(snapshot, error)) { respond(source.running.createSnapshot()) },
+		func(received reply[snapshot]) {
+			if received.err == nil {
+				staged := m.storage.GetStagedDirectory()
+				requireSuccess(m.node.disk.RemoveAll(staged), "remove the staged checkpoint")
+				_, err := vfs.Clone(received.response.files, m.node.disk, checkpointDirectory, staged, vfs.CloneSync)
+				requireSuccess(err, "stage a checkpoint")
+			}
+			m.core.CompleteFetch(received.response.record, received.err)
+		})
+}
+
+func (m *metaProcess) createSnapshot() (snapshot, error) {
+	if !m.core.GetStatus().IsInitialized {
+		return snapshot{}, model.Errorf(model.CodeUnavailable, "%s has no state", m.host.name)
+	}
+	requireSuccess(m.node.disk.RemoveAll(checkpointDirectory), "remove the previous checkpoint")
+	position, err := m.storage.Checkpoint(checkpointDirectory)
+	requireSuccess(err, "create a checkpoint")
+	files := vfs.NewMem()
+	_, err = vfs.Clone(m.node.disk, files, checkpointDirectory, checkpointDirectory)
+	requireSuccess(err, "copy a checkpoint")
+	record, err := replica.DecodeRecord(position)
+	return snapshot{files, record}, err
+}
+
+func (m *metaProcess) addGroupStatus(state wire.State) wire.State {
+	status := m.core.GetStatus()
+	state.Leader, state.Witness = status.Leader, status.Witness
+	return state
+}
+
+func (m *metaProcess) handleRead(request *wire.ReadRequest, respond func(*wire.ReadResponse, error)) {
+	m.core.ObserveWitness(request.Witness)
+	m.core.Read(func(err error) {
+		if err != nil {
+			respond(nil, err)
+			return
+		}
+		results, state, err := m.index.Read(request.Queries)
+		requireSuccess(err, "read the index of "+m.host.name)
+		respond(&wire.ReadResponse{State: m.addGroupStatus(state), Results: results}, nil)
+	})
+}
+
+func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
+	m.core.ObserveWitness(request.Witness)
+	m.core.Propose(request.Batch, func(result []byte, _ model.LogIndex, err error) {
+		respond(&wire.CommitResponse{State: m.addGroupStatus(m.index.GetState()), Result: result}, err)
+	})
+}

@@ -1,0 +1,171 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/codec"
+	"photostore/internal/consensus/replica"
+	"photostore/internal/index"
+	"photostore/internal/model"
+	"photostore/internal/ring"
+	"photostore/internal/wire"
+)
+
+// oracle checks the invariants. It sees every applied proposal and every disk, and keeps its own
+// model of keys, batches and blobs, which it derives from the commands and their results.
+type oracle struct {
+	*simulation
+	// reference applies each committed proposal alone and never crashes. It supplies the map and
+	// the floor at each log index, and the result that every member must compute.
+	reference *index.Index
+	// log holds the committed proposals, and lastIndex is the highest index that a member applied.
+	log       []committedEntry
+	lastIndex model.LogIndex
+	// witness is the newest entry that a member knows to be committed.
+	witness       model.Witness
+	leadersByTerm map[uint64]string
+	checksums     map[uint64][]uint64
+
+	mutationCount uint64
+	// mutations holds the request that each batch carries, or nil for an internal batch.
+	mutations    map[batchID]*mutation
+	firstResults map[batchID][]byte
+	keys         map[string]*keyHistory
+
+	contents map[model.BlobID][]byte
+	blobs    map[model.BlobID]*blobRecord
+	// indexed lists the blobs that have entered the index and were not purged, oldest first.
+	indexed []*blobRecord
+	disks   map[model.DiskID]*dataDisk
+}
+
+type committedEntry struct {
+	model.Proposal
+	result []byte
+	// placement and floor are those after the entry.
+	placement *ring.Map
+	floor     model.Generation
+}
+
+type batchID struct{ session, sequence uint64 }
+
+func newOracle(s *simulation) *oracle {
+	reference, err := index.Open(index.Config{Directory: "reference", FS: vfs.NewMem(), CacheBytes: indexCacheBytes})
+	requireSuccess(err, "open the reference index")
+	return &oracle{
+		simulation: s, reference: reference, leadersByTerm: map[uint64]string{}, checksums: map[uint64][]uint64{},
+		mutations: map[batchID]*mutation{}, firstResults: map[batchID][]byte{}, keys: map[string]*keyHistory{},
+		contents: map[model.BlobID][]byte{}, blobs: map[model.BlobID]*blobRecord{}, disks: map[model.DiskID]*dataDisk{},
+	}
+}
+
+// countEntriesUpTo returns the number of committed proposals at or before logIndex.
+func (o *oracle) countEntriesUpTo(logIndex model.LogIndex) int {
+	return sort.Search(len(o.log), func(position int) bool { return o.log[position].Index > logIndex })
+}
+
+func (o *oracle) observeStatus(member string, status replica.Status) {
+	if !status.IsLeader {
+		return
+	}
+	if known, isKnown := o.leadersByTerm[status.Term]; !isKnown {
+		o.leadersByTerm[status.Term] = member
+		if len(o.leadersByTerm) > 1 {
+			o.countPath(pathLeaderChange)
+		}
+	} else if known != member {
+		reportViolation("I8: %s and %s both lead term %d", known, member, status.Term)
+	}
+}
+
+func (o *oracle) observeChecksum(member string, checksum wire.StateChecksum) {
+	values := append(o.checksums[checksum.Index], checksum.Value)
+	if o.checksums[checksum.Index] = values; values[0] != checksum.Value {
+		reportViolation("the state of %s at log index %d has checksum %x, and another member's %x", member, checksum.Index, checksum.Value, values[0])
+	}
+}
+
+// observeApply checks that all members apply one log with the same results (I8). The proposals are
+// those after the log index previous and up to last.
+func (o *oracle) observeApply(member string, previous, last model.LogIndex, proposals []model.Proposal, results [][]byte) {
+	position := o.countEntriesUpTo(previous)
+	for offset, proposal := range proposals {
+		if proposal.Index > o.lastIndex {
+			o.commitProposal(proposal)
+		}
+		if position == len(o.log) || o.log[position].Index != proposal.Index || !bytes.Equal(o.log[position].Data, proposal.Data) {
+			reportViolation("I8: %s applied another proposal at log index %d than an earlier member", member, proposal.Index)
+		}
+		if !bytes.Equal(o.log[position].result, results[offset]) {
+			reportViolation("%s computed another result at log index %d than the reference", member, proposal.Index)
+		}
+		position++
+	}
+	if position != o.countEntriesUpTo(last) {
+		reportViolation("I8: %s skipped the committed proposal at log index %d", member, o.log[position].Index)
+	}
+	o.lastIndex = max(o.lastIndex, last)
+}
+
+func (o *oracle) commitProposal(proposal model.Proposal) {
+	proposal.Data = slices.Clone(proposal.Data)
+	previousMap := o.reference.GetMap()
+	results, err := o.reference.Apply([]model.Proposal{proposal}, model.AppliedPosition{Index: proposal.Index})
+	requireSuccess(err, "apply a proposal to the reference")
+	state := o.reference.GetState()
+	o.log = append(o.log, committedEntry{Proposal: proposal, result: results[0], placement: o.reference.GetMap(), floor: state.Floor})
+	o.lastIndex = proposal.Index
+	_, _ = o.traceHash.Write(proposal.Data)
+
+	var batch wire.Batch
+	var result wire.BatchResult
+	requireSuccess(codec.Unmarshal(proposal.Data, &batch), "decode a batch")
+	requireSuccess(codec.Unmarshal(results[0], &result), "decode a batch result")
+	o.traceBatch(proposal.Index, &batch, &result)
+	id := batchID{batch.Session, batch.Sequence}
+	switch first, isRetry := o.firstResults[id]; {
+	case result.Error != nil:
+		o.countPath(pathBatchRefused)
+	case isRetry && !bytes.Equal(first, results[0]):
+		reportViolation("I2: the retry of batch %x at log index %d did not return the first result", id, proposal.Index)
+	case isRetry:
+		o.countPath(pathRetryDeduplicated)
+	default:
+		o.firstResults[id] = results[0]
+		for position := range batch.Commands {
+			o.observeCommand(&batch.Commands[position], result.Results[position].Error, o.mutations[id])
+		}
+	}
+	if limit := o.now * model.GenerationsPerGrace / o.settings.GCGrace; time.Duration(state.Generation) > limit {
+		reportViolation("I4: the generation is %d after %v; expected at most %d", state.Generation, o.now, int64(limit))
+	}
+	if previousMap != nil && previousMap.Epoch() != state.Epoch {
+		o.countMapPaths(previousMap, o.reference.GetMap())
+		o.checkCopies()
+	}
+}
+
+func (o *oracle) observeCommand(command *wire.Command, failure *model.Error, request *mutation) {
+	switch {
+	case failure != nil:
+		o.countRejection(command, failure)
+	case command.PutObject != nil:
+		blobs := command.PutObject.Object.Blobs
+		o.stageBlob(blobs[len(blobs)-1].ID, command.PutObject.Upload, command.PutObject.Placement)
+		o.linkBlobs(blobs, command.PutObject.Upload)
+		o.applyMutation(request, &command.PutObject.Object)
+	case command.DeleteObject != nil:
+		o.applyMutation(request, nil)
+	case command.StageBlob != nil:
+		o.stageBlob(command.StageBlob.Blob.ID, command.StageBlob.Upload.ID, command.StageBlob.Placement)
+	case command.Housekeeping != nil && command.Housekeeping.PurgeBlobs:
+		o.observePurge()
+	case command.Housekeeping != nil && command.Housekeeping.ExpireUpload != nil:
+		o.countPath(pathUploadExpired)
+	}
+}

@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"photostore/internal/model"
+	"photostore/internal/ring"
+	"photostore/internal/wire"
+)
+
+type blobState uint8
+
+const (
+	blobStaged blobState = iota
+	blobLive
+	blobDoomed
+	blobPurged
+)
+
+// blobRecord describes a blob that has entered the index.
+type blobRecord struct {
+	id     model.BlobID
+	state  blobState
+	upload model.UploadID
+	// releasedIn is the generation in which the blob was staged or doomed.
+	releasedIn model.Generation
+}
+
+// stageBlob checks a blob that the index has just accepted.
+func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *wire.Placement) {
+	state, placement := o.reference.GetState(), o.reference.GetMap()
+	if o.blobs[id] != nil {
+		reportViolation("I2: blob %s entered the index twice", id)
+	}
+	if id.Generation()+model.GenerationsPerGrace < state.Generation {
+		reportViolation("I4: blob %s entered the index in generation %d", id, state.Generation)
+	}
+	for _, owner := range placement.LocateBlob(id).Owners {
+		if node := placement.GetNode(owner.Node); !slices.Contains(proof.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
+			reportViolation("I1: blob %s entered the index without an acknowledgement from incarnation %d of %s", id, node.Incarnation, node.Name)
+		}
+	}
+	record := &blobRecord{id: id, upload: upload, releasedIn: state.Generation}
+	o.blobs[id], o.indexed = record, append(o.indexed, record)
+	o.checkBlobCopies(placement, id)
+}
+
+func (o *oracle) linkBlobs(blobs []model.BlobRef, upload model.UploadID) {
+	for _, blob := range blobs {
+		record := o.blobs[blob.ID]
+		if record == nil || record.state != blobStaged || record.upload != upload {
+			reportViolation("I2: blob %s was linked but is not staged under upload %d", blob.ID, upload)
+		}
+		record.state = blobLive
+	}
+}
+
+func (o *oracle) doomBlobs(blobs []model.BlobRef) {
+	for _, blob := range blobs {
+		o.blobs[blob.ID].state, o.blobs[blob.ID].releasedIn = blobDoomed, o.reference.GetState().Generation
+	}
+}
+
+// observePurge finds the blobs that have left the index, and checks that their grace period is over.
+func (o *oracle) observePurge() {
+	var queries []wire.Query
+	for partition := range o.reference.GetMap().Partitions() {
+		queries = append(queries, wire.Query{Partition: &wire.PartitionQuery{Partition: partition.ID, Limit: len(o.indexed) + 1}})
+	}
+	results, state, err := o.reference.Read(queries)
+	requireSuccess(err, "list the blobs of the reference")
+	listed := blobSet{}
+	for _, result := range results {
+		for _, blob := range result.Partition.Blobs {
+			listed[blob.ID] = true
+		}
+	}
+	o.indexed = slices.DeleteFunc(o.indexed, func(record *blobRecord) bool {
+		if listed[record.id] {
+			return false
+		}
+		if record.state == blobLive || record.releasedIn+model.GenerationsPerGrace >= state.Generation {
+			reportViolation("I5: blob %s was purged in generation %d, while live or within its grace period", record.id, state.Generation)
+		}
+		record.state = blobPurged
+		return true
+	})
+}
+
+func (o *oracle) checkCopies() {
+	placement := o.reference.GetMap()
+	for _, record := range o.indexed {
+		o.checkBlobCopies(placement, record.id)
+	}
+}
+
+// checkBlobCopies requires N copies among the holders, counting those that a fault has destroyed
+// (P1, P5), and a copy on each running owner that has confirmed (I3).
+func (o *oracle) checkBlobCopies(placement *ring.Map, id model.BlobID) {
+	partition, copyCount := placement.LocateBlob(id), 0
+	for _, holder := range partition.ListHolders() {
+		node := placement.GetNode(holder)
+		disk := o.disks[node.Disk]
+		if disk.blobs[id] || disk.flipped[id] {
+			copyCount++
+			continue
+		}
+		if disk.lost[id] {
+			copyCount++
+		}
+		owner, running := partition.FindOwner(holder), o.findDataNode(node.Address).running
+		if owner != nil && owner.Confirmed == node.Incarnation && running != nil && running.registration.StartID == node.StartID {
+			reportViolation("I3: %s is a confirmed owner of partition %d but lacks blob %s", node.Name, partition.ID, id)
+		}
+	}
+	if copyCount < o.replicaCount {
+		reportViolation("P5: the holders of partition %d have %d copies of blob %s; expected %d", partition.ID, copyCount, id, o.replicaCount)
+	}
+}
+
+func (d *dataProcess) listBlobs() blobSet {
+	listed := make(blobSet, len(d.node.disk.blobs))
+	for _, partition := range d.store.Partitions() {
+		for _, entry := range d.store.List(partition, model.BlobID{}, math.MaxInt32) {
+			listed[entry.Ref.ID] = true
+		}
+	}
+	return listed
+}
+
+// observeStart checks that every blob that the store listed before the crash has survived it (P1).
+func (o *oracle) observeStart(d *dataProcess) {
+	disk, listed := d.node.disk, d.listBlobs()
+	o.disks[d.registration.Disk] = disk
+	for _, id := range slices.SortedFunc(maps.Keys(disk.blobs), model.BlobID.Compare) {
+		if !listed[id] && disk.isRolledBack {
+			disk.lost[id] = true
+		} else if !listed[id] && !disk.flipped[id] {
+			reportViolation("P1: %s stored blob %s and lost it in a crash", d.host.name, id)
+		}
+	}
+	disk.blobs, disk.isRolledBack = listed, false
+}
+
+// observeStore checks each deletion against the last genuine view that the node has read (I5, I10).
+func (o *oracle) observeStore(d *dataProcess) {
+	disk, listed := d.node.disk, d.listBlobs()
+	var deleted []model.BlobID
+	for id := range disk.blobs {
+		if !listed[id] {
+			deleted = append(deleted, id)
+		}
+	}
+	disk.blobs = listed
+	slices.SortFunc(deleted, model.BlobID.Compare)
+	for _, id := range deleted {
+		view, record := o.log[max(1, o.countEntriesUpTo(d.viewIndex))-1], o.blobs[id]
+		switch node := view.placement.FindNodeByDisk(d.registration.Disk); {
+		case id.Generation() >= view.floor:
+			reportViolation("I5: %s deleted blob %s, which is not below the floor %d", d.host.name, id, view.floor)
+		case record == nil:
+			o.countPath(pathOrphanDeleted)
+		case record.state == blobPurged:
+			o.countPath(pathPurgedDeleted)
+		case node != nil && view.placement.LocateBlob(id).IsHolder(node.ID):
+			reportViolation("I5: %s deleted the indexed blob %s of a partition that it holds", d.host.name, id)
+		default:
+			o.countPath(pathMovedDeleted)
+			// The node may have become an owner again since its view, so the remaining copies count.
+			o.checkBlobCopies(o.reference.GetMap(), id)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"photostore/internal/codec"
+	"photostore/internal/model"
+	"photostore/internal/ring"
+	"photostore/internal/wire"
+)
+
+// Path is a rarely taken branch of the product or of the fault schedule.
+type Path int
+
+const (
+	pathLeaderChange Path = iota
+	pathReadRefused
+	pathRetryDeduplicated
+	pathBatchRefused
+	pathConflict
+	pathBelowFloor
+	pathMissingAck
+	pathOldEpoch
+	pathUploadExpired
+	pathSnapshotInstalled
+	pathMemberReplaced
+	pathRollbackDetected
+	pathWitnessFallback
+	pathStalledLeader
+	pathSubstitute
+	pathFormerOwnerReleased
+	pathNodeRetired
+	pathBackfillFetch
+	pathLossReported
+	pathCorruptionDetected
+	pathDiskFailed
+	pathCrashInsideWrite
+	pathLateWrite
+	pathWrongIndex
+	pathOrphanDeleted
+	pathPurgedDeleted
+	pathMovedDeleted
+	pathCount
+)
+
+// pathDescriptions names each path, and gives the part of the log message, if any, that shows it.
+var pathDescriptions = [pathCount]struct{ name, logMessage string }{
+	pathLeaderChange:        {name: "leader change"},
+	pathReadRefused:         {name: "read refused without a majority"},
+	pathRetryDeduplicated:   {name: "resent batch deduplicated"},
+	pathBatchRefused:        {name: "late batch refused"},
+	pathConflict:            {name: "mutation rejected as a conflict"},
+	pathBelowFloor:          {name: "blob rejected below the floor"},
+	pathMissingAck:          {name: "blob rejected for its acknowledgements"},
+	pathOldEpoch:            {name: "blob rejected for its epoch"},
+	pathUploadExpired:       {name: "upload expired"},
+	pathSnapshotInstalled:   {"snapshot installed", "installed a snapshot"},
+	pathMemberReplaced:      {"member rejoined as a learner", "returned without its Raft state"},
+	pathRollbackDetected:    {"rollback of a member detected", "has lost acknowledged log entries"},
+	pathWitnessFallback:     {"member started on witnesses alone", "relying on witnesses"},
+	pathStalledLeader:       {"stalled leader handed over", "the disk has stalled"},
+	pathSubstitute:          {name: "substitute owner assigned"},
+	pathFormerOwnerReleased: {name: "former owners released"},
+	pathNodeRetired:         {name: "retirement finished"},
+	pathBackfillFetch:       {name: "backfill fetch"},
+	pathLossReported:        {"confirmation revoked after a loss", "found missing or corrupt blobs"},
+	pathCorruptionDetected:  {name: "corrupt blob detected"},
+	pathDiskFailed:          {"data disk failed", "disk failed"},
+	pathCrashInsideWrite:    {name: "power loss inside a disk operation"},
+	pathLateWrite:           {name: "write completed below the floor"},
+	pathWrongIndex:          {name: "answer from a wrong index"},
+	pathOrphanDeleted:       {name: "orphan deleted"},
+	pathPurgedDeleted:       {name: "purged blob deleted"},
+	pathMovedDeleted:        {name: "moved blob deleted"},
+}
+
+func (p Path) String() string { return pathDescriptions[p].name }
+
+func (s *simulation) countPath(path Path) { s.result.PathCounts[path]++ }
+
+func (o *oracle) countRejection(command *wire.Command, failure *model.Error) {
+	switch isBlob := command.PutObject != nil || command.StageBlob != nil; {
+	case failure.Code == model.CodeConflict:
+		o.countPath(pathConflict)
+	case isBlob && strings.Contains(failure.Message, "has generation"):
+		o.countPath(pathBelowFloor)
+	case isBlob && strings.Contains(failure.Message, "acknowledgement"):
+		o.countPath(pathMissingAck)
+	case isBlob && strings.Contains(failure.Message, "placed at epoch"):
+		o.countPath(pathOldEpoch)
+	}
+}
+
+func (o *oracle) countMapPaths(previous, next *ring.Map) {
+	for partition := range next.PartitionsChangedSince(previous.Epoch()) {
+		if len(partition.FormerOwners) == 0 && len(previous.GetPartition(partition.ID).FormerOwners) > 0 {
+			o.countPath(pathFormerOwnerReleased)
+		}
+		for _, owner := range partition.Owners {
+			if owner.SubstituteFor != 0 && owner.Since == next.Epoch() {
+				o.countPath(pathSubstitute)
+			}
+		}
+	}
+	for node := range next.Nodes() {
+		if node.State == ring.NodeRetired && previous.GetNode(node.ID).State != ring.NodeRetired {
+			o.countPath(pathNodeRetired)
+		}
+	}
+}
+
+func (s *simulation) writeTrace(format string, arguments ...any) {
+	if s.trace != nil {
+		_, _ = fmt.Fprintf(s.trace, "%10.4f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// traceBatch prints the batch in CBOR's diagnostic notation, whose keys are the field numbers.
+func (s *simulation) traceBatch(logIndex model.LogIndex, batch *wire.Batch, result *wire.BatchResult) {
+	if s.trace != nil {
+		commands, _ := cbor.Diagnose(codec.Marshal(batch.Commands))
+		outcome, _ := cbor.Diagnose(codec.Marshal(result))
+		s.writeTrace("commit %d: %s -> %s", logIndex, commands, outcome)
+	}
+}
+
+// logObserver is a slog.Handler that counts the paths that the product logs, and traces every record.
+type logObserver struct {
+	*simulation
+	node string
+}
+
+func (s *simulation) newLogger(node string) *slog.Logger { return slog.New(logObserver{s, node}) }
+
+func (logObserver) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+func (l logObserver) WithAttrs([]slog.Attr) slog.Handler             { return l }
+func (l logObserver) WithGroup(string) slog.Handler                  { return l }
+
+func (l logObserver) Handle(_ context.Context, record slog.Record) error {
+	for path, description := range pathDescriptions {
+		if description.logMessage != "" && strings.Contains(record.Message, description.logMessage) {
+			l.countPath(Path(path))
+		}
+	}
+	line := l.node + ": " + record.Message
+	for attribute := range record.Attrs {
+		line += " " + attribute.String()
+	}
+	l.writeTrace("%s", line)
+	if strings.HasPrefix(record.Message, "blob is lost") {
+		reportViolation("P1: %s", line)
+	}
+	return nil
+}
