@@ -148,3 +148,20 @@ func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
 		requireStored(t, store, blobs...)
 	}
 }
+
+func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
+	var failNextWrite atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && failNextWrite.Swap(false) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(7)
+	blobs := putBlobs(t, store, generator, 1, 100)
+	failNextWrite.Store(true)
+	requireCode(t, model.CodeDiskFull, store.Put(generator.generateBlob(100)))
+	require.NoError(t, store.CheckDisk())
+	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
+	require.Len(t, store.catalog.segments, 2)
+}

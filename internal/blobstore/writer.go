@@ -66,6 +66,9 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 	}
 	clear((*buffer)[position:])
 	if _, err := file.WriteAt(*buffer, start); err != nil {
+		// A header of this write could survive in the padding between later records. A scan would
+		// give it an extent that overlaps them, and its deletion would deallocate their bytes.
+		w.sizeLimit = 0
 		return nil, 0, err
 	}
 	if err := syncFile(file); err != nil {
