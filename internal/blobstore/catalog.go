@@ -79,6 +79,9 @@ type segment struct {
 	unsyncedDeletions []entry
 	// pendingHoles are the extents whose deletion is durable and whose space is still allocated.
 	pendingHoles []extent
+	// hasUnreadablePages means that the scan at this start may have missed records. One of them may be
+	// a blob's only copy, so the segment gets no index file and is neither copied nor removed.
+	hasUnreadablePages bool
 }
 
 type extent struct{ start, end int64 }

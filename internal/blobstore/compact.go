@@ -59,7 +59,7 @@ func (s *Store) CompactStep() (Progress, error) {
 
 func (s *Store) runCompactionStep() (Progress, error) {
 	// Removal needs no free space, so it precedes the deletion files, which do.
-	if seg := s.findChangedSegment(func(seg *segment) bool { return seg.liveCount == 0 }); seg != nil {
+	if seg := s.findChangedSegment(func(seg *segment) bool { return seg.liveCount == 0 && !seg.hasUnreadablePages }); seg != nil {
 		return Progress{}, s.removeSegment(seg)
 	}
 	if s.compaction != nil {
@@ -105,7 +105,7 @@ func (s *Store) selectSegmentToCopy() *segment {
 	var best *segment
 	for _, seg := range s.catalog.listChangedSegments() {
 		garbageBytes := seg.getGarbageBytes()
-		if seg.corruptCount == 0 && garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.allocatedBytes*minPercent {
+		if seg.corruptCount == 0 && !seg.hasUnreadablePages && garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.allocatedBytes*minPercent {
 			if best == nil || garbageBytes*best.allocatedBytes > best.getGarbageBytes()*seg.allocatedBytes {
 				best = seg
 			}

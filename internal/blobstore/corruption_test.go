@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -184,4 +185,47 @@ func TestRemovedActiveSegmentIsReportedAndTakesNoMoreWrites(t *testing.T) {
 	blobs := putBlobs(t, store, generator, 3, 100)
 	require.NoError(t, store.Close())
 	requireStored(t, openStore(t, options), blobs...)
+}
+
+// badPageFS fails every read of a segment that includes one offset.
+type badPageFS struct {
+	vfs.FS
+	offset int64
+}
+
+type badPageFile struct {
+	vfs.File
+	offset int64
+}
+
+func (f badPageFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return badPageFile{file, f.offset}, err
+}
+
+func (f badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= f.offset && f.offset < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: fs})
+	blobs := putBlobs(t, store, newBlobGenerator(4), 20, 50_000)
+	hidden, err := store.findEntry(blobs[3].Ref.ID)
+	require.NoError(t, err)
+
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	store = openStore(t, Options{FS: badPageFS{fs, int64(hidden.offset)}})
+	requireCode(t, model.CodeBlobMissing, store.Verify(hidden.id))
+	requireStored(t, store, slices.Concat(blobs[:2], blobs[4:])...)
+	for _, blob := range blobs {
+		require.NoError(t, store.Delete(blob.Ref.ID))
+	}
+	runUntilDone(t, store.CompactStep)
+	require.NoError(t, store.Close())
+
+	requireStored(t, openStore(t, Options{FS: fs}), blobs[3])
 }

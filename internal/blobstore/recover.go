@@ -78,22 +78,22 @@ func (s *Store) loadCatalog(numbers []segmentNumber) error {
 	loader := segmentLoader{store: s}
 	entryCounts := make([]int, c.partitionCount)
 	for _, number := range numbers {
-		seg, entries, err := loader.loadSegment(number)
+		_, entries, err := loader.loadSegment(number)
 		if err != nil {
 			return err
 		}
-		c.segments[number], c.changedSegments[number] = seg, seg
-		c.allocatedBytes += seg.allocatedBytes
 		for index := range entries {
 			entryCounts[entries[index].id.Partition(c.partitionCount)]++
 		}
 	}
 	partitions := make([]*partition, c.partitionCount)
 	for _, number := range numbers {
-		_, entries, err := loader.loadSegment(number)
+		seg, entries, err := loader.loadSegment(number)
 		if err != nil {
 			return err
 		}
+		c.segments[number], c.changedSegments[number] = seg, seg
+		c.allocatedBytes += seg.allocatedBytes
 		for _, e := range entries {
 			id := e.id.Partition(c.partitionCount)
 			if partitions[id] == nil {
@@ -160,17 +160,17 @@ func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, er
 	if err != nil {
 		return nil, nil, err
 	}
+	seg := &segment{number: number}
 	// An index file of zeros has a valid checksum only when empty, and an empty one saves no scan.
 	if content, err := d.readChecksummedFile(number.formatFileName(indexSuffix), l.content); err == nil && len(content) > 0 {
 		l.content, l.entries = content, decodeIndexFile(l.entries[:0], number, content)
-	} else if l.entries, err = l.store.rebuildIndexFile(number, info.Size()); err != nil {
+	} else if l.entries, err = l.store.rebuildIndexFile(seg, info.Size()); err != nil {
 		return nil, nil, fmt.Errorf("scan %s: %w", number.formatFileName(segmentSuffix), err)
 	}
 	entries := l.entries
 	for len(entries) > 0 && entries[len(entries)-1].getEndOffset() > info.Size() {
 		entries = entries[:len(entries)-1]
 	}
-	seg := &segment{number: number}
 	if len(entries) > 0 {
 		seg.allocatedBytes = min(getAllocatedBytes(info), entries[len(entries)-1].getEndOffset())
 	}
@@ -185,7 +185,8 @@ func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, er
 
 // rebuildIndexFile scans a segment. It syncs the segment first, because a killed process can leave
 // records that are readable but not durable.
-func (s *Store) rebuildIndexFile(number segmentNumber, size int64) ([]entry, error) {
+func (s *Store) rebuildIndexFile(seg *segment, size int64) ([]entry, error) {
+	number := seg.number
 	file, err := s.directory.openForWriting(number.formatFileName(segmentSuffix))
 	if err != nil {
 		return nil, err
@@ -194,9 +195,15 @@ func (s *Store) rebuildIndexFile(number segmentNumber, size int64) ([]entry, err
 	if err := syncFile(file); err != nil {
 		return nil, err
 	}
-	entries, err := scanSegment(io.NewSectionReader(file, 0, size), size, recordAddress{disk: s.diskID, segment: number})
+	reader := salvageReader{file: file}
+	entries, err := scanSegment(io.NewSectionReader(&reader, 0, size), size, recordAddress{disk: s.diskID, segment: number})
 	if err != nil {
 		return nil, err
+	}
+	if seg.hasUnreadablePages = reader.unreadablePageCount > 0; seg.hasUnreadablePages {
+		s.options.Logger.Error("segment has unreadable pages; their blobs will be copied from other nodes",
+			"segment", number, "pages", reader.unreadablePageCount, "records", len(entries))
+		return entries, nil
 	}
 	s.options.Logger.Info("scanned segment without a valid index file", "segment", number, "records", len(entries))
 	s.writeIndexFile(number, entries)

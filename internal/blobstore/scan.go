@@ -5,7 +5,33 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"syscall"
 )
+
+// salvageReader reads the pages that the disk cannot return as zeros, which a scan skips.
+type salvageReader struct {
+	file                io.ReaderAt
+	unreadablePageCount int
+}
+
+func (r *salvageReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.file.ReadAt(buffer, offset)
+	if !errors.Is(err, syscall.EIO) {
+		return count, err
+	}
+	for count < len(buffer) {
+		position := offset + int64(count)
+		page := buffer[count:min(len(buffer), count+int(pageSize-position%pageSize))]
+		if err := readFull(r.file, position, page); errors.Is(err, syscall.EIO) {
+			clear(page)
+			r.unreadablePageCount++
+		} else if err != nil {
+			return count, err
+		}
+		count += len(page)
+	}
+	return count, nil
+}
 
 // scanSegment returns the records in a segment of the given size, starting at address.
 //
