@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"photostore/internal/model"
@@ -46,11 +47,12 @@ func (e entry) isSameRecord(other entry) bool {
 }
 
 // updateDigest adds the entry to digest (sign 1) or removes it (sign -1). A corrupt copy counts
-// with another hash, so its partition matches the index neither with the blob nor without it.
+// with another hash, so its partition matches the index neither with the blob nor without it. The
+// two hashes differ by a random value, so the differences of several corrupt copies do not cancel.
 func (e entry) updateDigest(digest *model.Digest, sign int) {
 	id := e.id
 	if e.isCorrupt() {
-		binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])+1)
+		binary.BigEndian.PutUint64(id[8:], bits.RotateLeft64(binary.BigEndian.Uint64(id[8:]), 1)^1)
 	}
 	if sign > 0 {
 		digest.Add(id, uint32(e.getSize()))

@@ -35,6 +35,22 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	require.Zero(t, store.Usage().CorruptBlobs)
 }
 
+func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	seenDigests := map[model.Digest]bool{}
+	blobs := putBlobs(t, store, newBlobGenerator(4), 50*testPartitionCount, 50)
+	for _, partition := range store.Partitions() {
+		seenDigests[store.Digest(partition)] = true
+	}
+	for _, blob := range blobs {
+		flipRecordByte(t, store, blob.Ref.ID, headerSize)
+		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
+		digest := store.Digest(blob.Ref.ID.Partition(testPartitionCount))
+		require.False(t, seenDigests[digest], "blob %s cancels the effect of earlier corrupt blobs", blob.Ref.ID)
+		seenDigests[digest] = true
+	}
+}
+
 func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	blob := putBlobs(t, store, newBlobGenerator(2), 1, 50)[0]
