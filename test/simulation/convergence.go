@@ -85,14 +85,18 @@ func (s *simulation) checkDisks() error {
 		if record == nil || record.StartID != node.running.registration.StartID {
 			return fmt.Errorf("%s is not registered", node.name)
 		}
+		var flipped []model.BlobID
 		for _, id := range slices.SortedFunc(maps.Keys(node.disk.blobs), model.BlobID.Compare) {
 			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || placement.LocateBlob(id).FindOwner(record.ID) == nil {
 				return fmt.Errorf("%s keeps the orphan %s of partition %d", node.name, id, placement.LocateBlob(id).ID)
 			}
-			if node.disk.flipped[id] && node.running.store.Verify(id) != nil {
-				return fmt.Errorf("%s keeps a corrupt copy of blob %s", node.name, id)
+			if node.disk.flipped[id] {
+				flipped = append(flipped, id)
 			}
 			copyCount++
+		}
+		if err := node.disk.verifyBlobs(flipped); err != nil {
+			return fmt.Errorf("%s keeps a corrupt copy: %w", node.name, err)
 		}
 	}
 	if expected := s.replicaCount * len(s.oracle.indexed); copyCount != expected {

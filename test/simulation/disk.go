@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"photostore/internal/blobstore"
 	"photostore/internal/model"
 )
 
@@ -88,9 +89,9 @@ func (d *dataDisk) cutPower(s *scheduler) {
 	d.files = cloneSyncedData(d.files)
 }
 
-// flipBit flips a bit in each record of a blob, in its content or in the fields before it.
+// flipBit flips a bit in the header or the content of a blob's last record in each segment.
 func (d *dataDisk) flipBit(s *scheduler, id model.BlobID, content []byte) {
-	const headerBytes = 32
+	const headerBytes = 40
 	d.flipped[id] = true
 	for _, path := range d.listPaths() {
 		if !strings.HasSuffix(path, ".segment") {
@@ -99,10 +100,23 @@ func (d *dataDisk) flipBit(s *scheduler, id model.BlobID, content []byte) {
 		file, err := d.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		requireSuccess(err, "open "+path)
 		data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
-		if start := bytes.LastIndex(data, content); start >= 0 && bytes.Contains(data[max(0, start-128):start], id[:]) {
-			offset := start - headerBytes + s.random.IntN(headerBytes+len(content))
+		if idOffset := bytes.LastIndex(data, id[:]); idOffset >= 0 && bytes.Contains(data[idOffset:min(len(data), idOffset+headerBytes+len(content))], content) {
+			offset := idOffset + bytes.Index(data[idOffset:], content) - headerBytes + s.random.IntN(headerBytes+len(content))
 			_, err = file.WriteAt([]byte{data[offset] ^ 1<<s.random.IntN(8)}, int64(offset))
 		}
 		requireSuccess(errors.Join(err, file.Sync(), file.Close()), "flip a bit in "+path)
 	}
+}
+
+// verifyBlobs reads blobs from a copy of the disk, so that the running store learns nothing from it.
+func (d *dataDisk) verifyBlobs(ids []model.BlobID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	store, err := blobstore.Open(blobstore.Options{FS: cloneSyncedData(d.files), Directory: dataDirectory, ManualCommit: true})
+	requireSuccess(err, "open a copy of a disk")
+	for _, id := range ids {
+		err = errors.Join(err, store.Verify(id))
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -147,13 +148,11 @@ func (l logObserver) Handle(_ context.Context, record slog.Record) error {
 			l.countPath(Path(path))
 		}
 	}
-	line := l.node + ": " + record.Message
-	for attribute := range record.Attrs {
-		line += " " + attribute.String()
+	if l.trace != nil {
+		l.writeTrace("%s: %s %v", l.node, record.Message, slices.Collect(record.Attrs))
 	}
-	l.writeTrace("%s", line)
 	if strings.HasPrefix(record.Message, "blob is lost") {
-		reportViolation("P1: %s", line)
+		reportViolation("P1: %s declared a blob lost: %v", l.node, slices.Collect(record.Attrs))
 	}
 	return nil
 }
