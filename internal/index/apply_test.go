@@ -45,6 +45,26 @@ func TestLateMutationsConflict(t *testing.T) {
 	}
 }
 
+func TestLateMutationsCannotUndoAnUploadOrAPart(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	knownIndex := f.GetState().Index
+	ref := wire.UploadRef{Target: wire.ObjectKey{Bucket: bucket, Key: "a"}}
+	ref.ID = f.requireCommit(wire.Command{CreateUpload: &wire.CreateUpload{Bucket: bucket, Upload: model.Upload{Key: "a"}}}).Upload
+	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, wire.Command{DeleteBucket: &bucket}).Error))
+
+	buildPart := func(number int) wire.Command {
+		return wire.Command{PutPart: &wire.PutPart{Upload: ref, Part: model.Part{Number: number}}}
+	}
+	knownIndex = f.GetState().Index
+	f.requireCommit(buildPart(1))
+	f.restart()
+	for _, late := range []wire.Command{buildPart(1), {AbortUpload: &ref}, {DeleteBucket: &bucket}} {
+		require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, late).Error))
+	}
+	require.Nil(t, f.commitKnowing(knownIndex, buildPart(2)).Error, "parts do not conflict with each other")
+}
+
 func TestBatchesOfOneApplyConflict(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})

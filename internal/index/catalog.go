@@ -118,6 +118,9 @@ func (t *transaction) deleteBucket(id model.BucketID) error {
 	if t.hasPrefix(tableCurrent.encodeNumber(uint64(id))) || t.hasPrefix(tableHistory.encodeNumber(uint64(id))) {
 		return model.Errorf(model.CodeBucketNotEmpty, "bucket %q still has objects, versions or delete markers", bucket.Name)
 	}
+	if err := t.checkUploadsUnchanged(uploadScope{bucket: id}); err != nil {
+		return err
+	}
 	t.editCatalog()
 	delete(t.bucketsByID, id)
 	delete(t.bucketsByName, bucket.Name)

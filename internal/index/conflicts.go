@@ -7,7 +7,7 @@ import (
 	"photostore/internal/wire"
 )
 
-// changeSlot is the hash of an object key or of a bucket name.
+// changeSlot is the hash of an object key, of a bucket name or of an uploadScope.
 //
 // Invariant I6 needs the log index of the last change to each key and bucket. A write leaves it in
 // the new row of tableCurrent. Every other change, such as a delete, leaves no such row, and
@@ -46,6 +46,31 @@ func (t *transaction) storeChanges() {
 func (t *transaction) checkBucketUnchanged(name string, knownIndex model.LogIndex) error {
 	if changed := t.changeIndexes[hashChangeSlot(0, name)]; changed > knownIndex {
 		return model.Errorf(model.CodeConflict, "bucket %q changed at log index %d, after the known index %d", name, changed, knownIndex)
+	}
+	return nil
+}
+
+// uploadScope names what a command can undo of multipart uploads: one part, all parts of an upload
+// if partNumber is zero, or all uploads of a bucket if upload is zero too.
+type uploadScope struct {
+	bucket     model.BucketID
+	upload     model.UploadID
+	partNumber int
+}
+
+func (s uploadScope) getSlot() changeSlot {
+	return hashChangeSlot(s.bucket, string(encodePartKey(s.upload, s.partNumber)))
+}
+
+func (t *transaction) recordUploadChange(scopes ...uploadScope) {
+	for _, scope := range scopes {
+		t.batch.changeSlots = append(t.batch.changeSlots, scope.getSlot())
+	}
+}
+
+func (t *transaction) checkUploadsUnchanged(scope uploadScope) error {
+	if changed := t.changeIndexes[scope.getSlot()]; changed > t.batch.knownIndex {
+		return model.Errorf(model.CodeConflict, "a multipart upload changed at log index %d, after the known index %d", changed, t.batch.knownIndex)
 	}
 	return nil
 }

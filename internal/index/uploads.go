@@ -93,6 +93,9 @@ func (t *transaction) createUpload(command *wire.CreateUpload) (result wire.Comm
 	upload := command.Upload
 	upload.ID, upload.CreatedAt, upload.Completed = model.UploadID(t.assignID()), t.batch.time, nil
 	t.storeUpload(&uploadRow{Bucket: command.Bucket, Upload: upload})
+	if !upload.IsInternal {
+		t.recordUploadChange(uploadScope{bucket: command.Bucket})
+	}
 	return wire.CommandResult{Upload: upload.ID}, nil
 }
 
@@ -132,6 +135,10 @@ func (t *transaction) putPart(command *wire.PutPart) (result wire.CommandResult,
 	if part.Number < 1 || part.Number > maxPartNumber {
 		return result, model.Errorf(model.CodeInvalidArgument, "the part number is %d, expected 1 to %d", part.Number, maxPartNumber)
 	}
+	scope := uploadScope{bucket: upload.Bucket, upload: upload.Upload.ID, partNumber: part.Number}
+	if err := t.checkUploadsUnchanged(scope); err != nil {
+		return result, err
+	}
 	if err := upload.checkCapacity(); err != nil {
 		return result, err
 	}
@@ -148,6 +155,7 @@ func (t *transaction) putPart(command *wire.PutPart) (result wire.CommandResult,
 	}
 	part.Revision, part.ModifiedAt = t.assignID(), t.batch.time
 	t.setRecord(key, part)
+	t.recordUploadChange(scope, uploadScope{bucket: scope.bucket, upload: scope.upload}, uploadScope{bucket: scope.bucket})
 	t.storeUpload(upload)
 	return wire.CommandResult{ModifiedAt: part.ModifiedAt}, nil
 }
@@ -207,6 +215,9 @@ func (t *transaction) collectPartBlobs(command *wire.CompleteUpload) (blobs []mo
 
 func (t *transaction) abortUpload(ref wire.UploadRef) error {
 	upload, err := t.findActiveUpload(ref)
+	if err == nil {
+		err = t.checkUploadsUnchanged(uploadScope{bucket: upload.Bucket, upload: ref.ID})
+	}
 	if err == nil {
 		t.removeUpload(upload)
 	}
