@@ -89,6 +89,9 @@ func selectText(condition bool, ifTrue, ifFalse string) string {
 func formatBytes(count int64) string { return humanize.IBytes(uint64(count)) }
 
 func formatSafety(status *wire.Status) string {
+	if len(status.DataNodes) == 0 {
+		return strings.ToUpper(string(status.Safety)) + ": no data node has joined"
+	}
 	partitions := status.Partitions
 	var details []string
 	for copyCount, count := range partitions.ByCopyCount[:status.ReplicaCount] {
