@@ -46,7 +46,7 @@ func (n *fakeNode) answerCall(serve func(failure error)) {
 }
 
 func (n *fakeNode) registerHandlers(server *rpc.Server, id model.NodeID) {
-	wire.PutBlob.HandleInline(server, func(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
+	wire.MethodPutBlob.HandleInline(server, func(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
 		blobID := request.ID
 		n.answerCall(func(failure error) {
 			if failure == nil {
@@ -55,7 +55,7 @@ func (n *fakeNode) registerHandlers(server *rpc.Server, id model.NodeID) {
 			responder.Respond(&wire.PutBlobResponse{Ack: model.Ack{Node: id, Incarnation: 1}}, nil, failure)
 		})
 	})
-	wire.GetBlob.HandleInline(server, func(pointer *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+	wire.MethodGetBlob.HandleInline(server, func(pointer *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 		request := *pointer
 		n.answerCall(func(failure error) {
 			if data, isStored := n.blobs.Load(request.ID); isStored {

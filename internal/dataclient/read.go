@@ -141,7 +141,7 @@ func (c *Client) readFromHolders(
 func (c *Client) startRead(call *nodeCall, node *ring.Node, blob model.BlobRef, offset, length int, outcomes chan<- readOutcome) {
 	c.reads.beginCall(call, node, c.reads.getTime())
 	request := wire.GetBlobRequest{DiskID: node.Disk, ID: blob.ID, CRC: blob.CRC, Offset: uint32(offset), Length: uint32(length)}
-	wire.GetBlob.WithLane(chooseLane(length)).Start(context.Background(), c.transport, node.Address, &request, nil,
+	wire.MethodGetBlob.WithLane(chooseLane(length)).Start(context.Background(), c.transport, node.Address, &request, nil,
 		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
 			c.reads.endCall(call, err)
 			outcomes <- readOutcome{call, data, err}

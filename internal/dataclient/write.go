@@ -229,7 +229,7 @@ func (w *blobWrite) startAttempt(placement *ring.Map, partition *ring.Partition)
 		call, node := &attempt.calls[index], placement.GetNode(owner.Node)
 		tracker.beginCall(call, node, now)
 		w.request.DiskID = node.Disk
-		wire.PutBlob.WithLane(chooseLane(size)).Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
+		wire.MethodPutBlob.WithLane(chooseLane(size)).Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
 			func(response *wire.PutBlobResponse, _ *buffer.Buffer, err error) {
 				tracker.endCall(call, err)
 				outcome := writeOutcome{attempt: attempt, call: call, err: err}

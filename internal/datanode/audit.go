@@ -19,9 +19,9 @@ type auditServer struct{ store *blobstore.Store }
 // registerAuditHandlers serves the audit methods from store.
 func registerAuditHandlers(server *rpc.Server, store *blobstore.Store) {
 	disk := auditServer{store: store}
-	wire.CheckCopies.Handle(server, disk.checkCopies)
-	wire.ListCopies.Handle(server, disk.listCopies)
-	wire.ReadCopyName.Handle(server, disk.readCopyName)
+	wire.MethodCheckCopies.Handle(server, disk.checkCopies)
+	wire.MethodListCopies.Handle(server, disk.listCopies)
+	wire.MethodReadCopyName.Handle(server, disk.readCopyName)
 }
 
 func (d auditServer) checkDiskID(expected model.DiskID) error {

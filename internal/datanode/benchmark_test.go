@@ -30,7 +30,7 @@ func BenchmarkGetBlob(b *testing.B) {
 			_, err := c.putBlob(put, data)
 			require.NoError(b, err)
 			request := &wire.GetBlobRequest{DiskID: put.DiskID, ID: put.ID, CRC: put.CRC, Length: uint32(test.size)}
-			method, address := wire.GetBlob, c.getHeartbeat().Registration.Address
+			method, address := wire.MethodGetBlob, c.getHeartbeat().Registration.Address
 			if test.size >= wire.BulkPayloadSize {
 				method = method.WithLane(rpc.LaneBulk)
 			}

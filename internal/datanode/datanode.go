@@ -146,9 +146,9 @@ func newRegistration(config *Config, store *blobstore.Store, listenAddress net.A
 }
 
 func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Listener) error {
-	wire.PutBlob.HandleInline(server, n.handlePut)
-	wire.GetBlob.HandleInline(server, n.handleGet)
-	wire.FetchBlobs.HandleInline(server, n.handleFetch)
+	wire.MethodPutBlob.HandleInline(server, n.handlePut)
+	wire.MethodGetBlob.HandleInline(server, n.handleGet)
+	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
 	registerAuditHandlers(server, n.store)
 
 	ctx, cancel := context.WithCancel(ctx)

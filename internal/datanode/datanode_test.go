@@ -117,13 +117,13 @@ func (c *testCluster) newPutRequest(data []byte) *wire.PutBlobRequest {
 }
 
 func (c *testCluster) putBlob(request *wire.PutBlobRequest, data []byte) (*wire.PutBlobResponse, error) {
-	response, _, err := wire.PutBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, buffer.Wrap(data))
+	response, _, err := wire.MethodPutBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, buffer.Wrap(data))
 	return response, err
 }
 
 func (c *testCluster) getBlob(put *wire.PutBlobRequest, offset, length uint32) (*buffer.Buffer, error) {
 	request := &wire.GetBlobRequest{DiskID: put.DiskID, ID: put.ID, CRC: put.CRC, Offset: offset, Length: length}
-	_, payload, err := wire.GetBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, nil)
+	_, payload, err := wire.MethodGetBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, nil)
 	return payload, err
 }
 

@@ -31,7 +31,7 @@ func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver 
 	outcomes := make(chan reconcile.FetchOutcome, len(fetches))
 	for index := range fetches {
 		fetch := &fetches[index]
-		wire.FetchBlobs.Start(ctx, p.client, fetch.Address, &fetch.Request, nil, func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
+		wire.MethodFetchBlobs.Start(ctx, p.client, fetch.Address, &fetch.Request, nil, func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
 			outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
 		})
 	}

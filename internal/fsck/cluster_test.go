@@ -116,7 +116,7 @@ func listPage[Value any](set map[model.BlobID]Value, from wire.CopyPosition, end
 }
 
 func (c *fakeCluster) registerNode(server *rpc.Server, node model.NodeID) {
-	wire.CheckCopies.Handle(server, func(_ context.Context, request *wire.CheckCopiesRequest) (*wire.CheckCopiesResponse, error) {
+	wire.MethodCheckCopies.Handle(server, func(_ context.Context, request *wire.CheckCopiesRequest) (*wire.CheckCopiesResponse, error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if request.DiskID != model.DiskID(node) {
@@ -132,13 +132,13 @@ func (c *fakeCluster) registerNode(server *rpc.Server, node model.NodeID) {
 		}
 		return response, nil
 	})
-	wire.ListCopies.Handle(server, func(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListCopiesResponse, error) {
+	wire.MethodListCopies.Handle(server, func(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListCopiesResponse, error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		page, next := listPage(c.copies[node], request.From, request.EndPartition, testPageSize)
 		return &wire.ListCopiesResponse{Blobs: page, Next: next}, nil
 	})
-	wire.ReadCopyName.Handle(server, func(_ context.Context, request *wire.ReadCopyNameRequest) (*wire.ReadCopyNameResponse, error) {
+	wire.MethodReadCopyName.Handle(server, func(_ context.Context, request *wire.ReadCopyNameRequest) (*wire.ReadCopyNameResponse, error) {
 		return &wire.ReadCopyNameResponse{Bucket: "photos", Key: "stored-" + request.ID.String()}, nil
 	})
 }

@@ -137,7 +137,7 @@ func (c *nodeClient) checkCopies(ctx context.Context, placement *ring.Map, blobs
 func (c *nodeClient) checkCopiesOnNode(ctx context.Context, node *ring.Node, refs []model.BlobRef, states []*wire.CopyState, deep bool) {
 	for len(refs) > 0 {
 		request := &wire.CheckCopiesRequest{DiskID: node.Disk, Blobs: refs[:min(len(refs), wire.MaxAuditCount)], Deep: deep}
-		response := callNode(ctx, c, node, wire.CheckCopies, request)
+		response := callNode(ctx, c, node, wire.MethodCheckCopies, request)
 		if response == nil {
 			return
 		}
@@ -151,7 +151,7 @@ func (c *nodeClient) checkCopiesOnNode(ctx context.Context, node *ring.Node, ref
 // listCopies passes to visit each page of the node's copies in a range of partitions.
 func (c *nodeClient) listCopies(ctx context.Context, node *ring.Node, partitions partitionRange, visit func([]model.BlobRef) error) error {
 	for from := (&wire.CopyPosition{Partition: partitions.start}); from != nil; {
-		response := callNode(ctx, c, node, wire.ListCopies, &wire.ListCopiesRequest{DiskID: node.Disk, From: *from, EndPartition: partitions.end})
+		response := callNode(ctx, c, node, wire.MethodListCopies, &wire.ListCopiesRequest{DiskID: node.Disk, From: *from, EndPartition: partitions.end})
 		if response == nil {
 			return nil
 		}
@@ -170,7 +170,7 @@ func (c *nodeClient) readName(ctx context.Context, placement *ring.Map, blob *bl
 		if node == nil {
 			continue
 		}
-		if name := callNode(ctx, c, node, wire.ReadCopyName, &wire.ReadCopyNameRequest{DiskID: node.Disk, ID: blob.ref.ID}); name != nil {
+		if name := callNode(ctx, c, node, wire.MethodReadCopyName, &wire.ReadCopyNameRequest{DiskID: node.Disk, ID: blob.ref.ID}); name != nil {
 			return name.Bucket, name.Key
 		}
 	}

@@ -11,12 +11,12 @@ const MaxAuditCount = 10_000
 // The methods with which fsck reads a data node's disk. Each fails with CodeWrongCluster for
 // another disk ID.
 var (
-	// CheckCopies reports the state of the node's copies of some blobs.
-	CheckCopies = rpc.Method[CheckCopiesRequest, CheckCopiesResponse]{Name: "CheckCopies", Lane: rpc.LaneBackground}
-	// ListCopies lists what the node stores in a range of partitions, whether it should or not.
-	ListCopies = rpc.Method[ListCopiesRequest, ListCopiesResponse]{Name: "ListCopies", Lane: rpc.LaneBackground}
-	// ReadCopyName returns the bucket and key that are stored with a blob (I10).
-	ReadCopyName = rpc.Method[ReadCopyNameRequest, ReadCopyNameResponse]{Name: "ReadCopyName", Lane: rpc.LaneBackground}
+	// MethodCheckCopies reports the state of the node's copies of some blobs.
+	MethodCheckCopies = rpc.Method[CheckCopiesRequest, CheckCopiesResponse]{Name: "audit.check", Lane: rpc.LaneBackground}
+	// MethodListCopies lists what the node stores in a range of partitions, whether it should or not.
+	MethodListCopies = rpc.Method[ListCopiesRequest, ListCopiesResponse]{Name: "audit.list", Lane: rpc.LaneBackground}
+	// MethodReadCopyName returns the bucket and key that are stored with a blob (I10).
+	MethodReadCopyName = rpc.Method[ReadCopyNameRequest, ReadCopyNameResponse]{Name: "audit.name", Lane: rpc.LaneBackground}
 )
 
 // CopyState is the state of one node's copy of a blob.

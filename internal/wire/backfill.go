@@ -5,10 +5,10 @@ import (
 	"photostore/internal/rpc"
 )
 
-// FetchBlobs copies whole blobs between data nodes. The response's payload is the concatenation
+// MethodFetchBlobs copies whole blobs between data nodes. The response's payload is the concatenation
 // of the blobs that were read without an error. It fails with CodeOverloaded while the source has
 // no background budget.
-var FetchBlobs = rpc.Method[FetchBlobsRequest, FetchBlobsResponse]{Name: "FetchBlobs", Lane: rpc.LaneBackground}
+var MethodFetchBlobs = rpc.Method[FetchBlobsRequest, FetchBlobsResponse]{Name: "blob.fetch", Lane: rpc.LaneBackground}
 
 // MaxFetchCount bounds the blobs of a FetchBlobsRequest. Their total size is at most model.MaxBlobSize.
 const MaxFetchCount = 512

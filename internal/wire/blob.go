@@ -12,19 +12,19 @@ import (
 const BulkPayloadSize = 64 << 10
 
 var (
-	// PutBlob stores the request's payload, and answers once it is durable. It fails with
+	// MethodPutBlob stores the request's payload, and answers once it is durable. It fails with
 	// CodeWrongCluster for another disk ID, CodeStalePlacement for a generation below the floor,
 	// CodeBlobCorrupt for a wrong CRC, CodeDiskFull, CodeOverloaded or CodeUnavailable.
-	PutBlob = rpc.Method[PutBlobRequest, PutBlobResponse]{Name: "PutBlob"}
-	// GetBlob returns verified bytes of a blob as the response's payload. It fails with
+	MethodPutBlob = rpc.Method[PutBlobRequest, PutBlobResponse]{Name: "blob.put"}
+	// MethodGetBlob returns verified bytes of a blob as the response's payload. It fails with
 	// CodeBlobMissing, CodeBlobCorrupt, CodeWrongCluster, CodeOverloaded or CodeUnavailable.
-	GetBlob = rpc.Method[GetBlobRequest, rpc.Empty]{Name: "GetBlob"}
+	MethodGetBlob = rpc.Method[GetBlobRequest, rpc.Empty]{Name: "blob.get"}
 )
 
 // blobHeaderSize covers the disk ID, blob ID and CRC that begin both requests.
 const blobHeaderSize = 8 + 16 + 4
 
-// PutBlobRequest describes the payload of a PutBlob call.
+// PutBlobRequest describes the payload of a MethodPutBlob call.
 type PutBlobRequest struct {
 	// DiskID is the disk that the placement map expects at the address.
 	DiskID model.DiskID
