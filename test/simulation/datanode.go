@@ -89,7 +89,6 @@ func (s *simulation) startDataNode(node *dataNode) {
 	d.startTask(func() {
 		for {
 			delay := max(minStepDelay, d.reconciler.Step(context.Background()))
-			d.isStoreChanged = true
 			await(d.process, func(complete func(struct{})) {
 				d.wakeReconciler = complete
 				d.runAfter(delay, func() { complete(struct{}{}) })
@@ -209,6 +208,7 @@ func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond 
 // cluster or of the past would, on whose word nothing may be deleted (I10).
 func (d *dataProcess) QueryAll(ctx context.Context, queries []wire.Query) ([]wire.QueryResult, wire.State, error) {
 	results, state, err := d.metaClient.QueryAll(ctx, queries)
+	d.isStoreChanged = true
 	if err != nil || !d.drawChance(d.wrongIndexRate) {
 		d.viewIndex = max(d.viewIndex, state.Index)
 		return results, state, err
@@ -245,6 +245,7 @@ func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, del
 		if outcome.Index, outcome.Err = index, err; err == nil {
 			d.countPath(pathBackfillFetch)
 		}
+		d.isStoreChanged = true
 		deliver(outcome)
 	}
 }

@@ -42,7 +42,7 @@ func (s *simulation) startFaults() {
 		s.scheduleEvent(delay, nil, drawElement(&s.scheduler, kinds...))
 	}
 	s.lossRate, s.duplicationRate, s.lateRate = s.drawRate(0.08), s.drawRate(0.05), s.drawRate(0.03)
-	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.15), s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
+	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.2), s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
 }
 
 // drawRate returns zero half of the time.

@@ -96,7 +96,7 @@ func (g *gateway) listObjects() {
 
 func (g *gateway) beginMutation(key string) *mutation {
 	g.oracle.mutationCount++
-	request := &mutation{key: key, invokedAt: g.now, abandonedAt: g.now + drawElement(&g.scheduler, 100*time.Millisecond, time.Second, time.Minute)}
+	request := &mutation{key: key, invokedAt: g.now, abandonedAt: g.now + drawElement(&g.scheduler, 100*time.Millisecond, time.Second, time.Minute, time.Minute)}
 	binary.BigEndian.PutUint64(request.tag[:], g.oracle.mutationCount)
 	return request
 }
@@ -119,7 +119,7 @@ func (g *gateway) putObject(key string, blobCount int) error {
 		}
 		command.Object.Blobs, command.Object.Size = append(command.Object.Blobs, blob), command.Object.Size+int64(blob.Size)
 		if g.drawChance(g.stallRate) {
-			g.sleep(g.drawDuration(0, 2*g.settings.GCGrace))
+			g.sleep(g.drawDuration(g.settings.GCGrace, 2*g.settings.GCGrace))
 			// With a current state the batch passes, and only the blob's generation is too old.
 			_, _ = g.resolveKey(key)
 		}

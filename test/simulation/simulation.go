@@ -147,7 +147,7 @@ func (s *simulation) formCluster() {
 	s.operator = &gateway{metaClient: newMetaClient(s.startProcess(s.addHost("operator")))}
 	s.waitUntil(s.checkMembers)
 	s.runOperatorTask(func() error {
-		s.operator.observeState(s.oracle.reference.GetState())
+		s.operator.observeState(s.findLeader().getView().State)
 		_, err := s.operator.Commit(context.Background(), wire.Command{CreateBucket: &model.Bucket{Name: bucketName}})
 		return err
 	})

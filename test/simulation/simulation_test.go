@@ -14,13 +14,13 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 80, "number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
 	isTraced  = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
 	duration  = flag.Duration("duration", 0, "start no further seed after this time; zero means no limit")
 )
 
 // minSeedsForAllPaths is the number of seeds from which every rare path must be reached.
-const minSeedsForAllPaths = 80
+const minSeedsForAllPaths = 200
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
@@ -56,7 +56,7 @@ func TestSeeds(t *testing.T) {
 func TestSeedGivesSameTrace(t *testing.T) {
 	t.Parallel()
 	traceHashes := map[uint64]bool{}
-	for offset := range max(1, *seedCount/8) {
+	for offset := range max(1, *seedCount/4) {
 		first, _ := simulation.Run(*firstSeed+offset, nil)
 		second, _ := simulation.Run(*firstSeed+offset, nil)
 		assert.Equal(t, first, second, "seed %d", *firstSeed+offset)
