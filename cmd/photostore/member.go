@@ -8,15 +8,12 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
 	"photostore/internal/rpc"
 	"photostore/internal/wire"
 )
-
-const memberPollInterval = 100 * time.Millisecond
 
 type memberCommand struct {
 	List     memberListCommand     `cmd:"" help:"List the members of the metadata group."`
@@ -72,27 +69,12 @@ func formatMemberState(member wire.MemberStatus) string {
 // waitForMembers polls, across elections, until listPending returns no names. It reports progress
 // on standard error.
 func waitForMembers(ctx context.Context, client *metaclient.Client, activity string, listPending func([]wire.MemberStatus) ([]string, error)) error {
-	polls, reportedAt := time.Tick(memberPollInterval), time.Now()
-	for {
-		members, err := requestMembers(ctx, client)
-		progress := fmt.Sprint("retrying: ", err)
-		if err == nil {
+	return waitWithProgress(ctx,
+		func() ([]wire.MemberStatus, error) { return requestMembers(ctx, client) },
+		func(members []wire.MemberStatus) (string, bool, error) {
 			pending, err := listPending(members)
-			if len(pending) == 0 || err != nil {
-				return err
-			}
-			progress = strings.Join(pending, ", ") + ": " + activity
-		}
-		if time.Since(reportedAt) >= progressInterval && ctx.Err() == nil {
-			fmt.Fprintln(os.Stderr, progress)
-			reportedAt = time.Now()
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting; the work continues: %w", ctx.Err())
-		case <-polls:
-		}
-	}
+			return strings.Join(pending, ", ") + ": " + activity, len(pending) == 0, err
+		})
 }
 
 func findMember(members []wire.MemberStatus, name string) (wire.MemberStatus, error) {

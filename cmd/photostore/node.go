@@ -7,17 +7,11 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
 	"photostore/internal/ring"
 	"photostore/internal/wire"
-)
-
-const (
-	retirementPollInterval = 250 * time.Millisecond
-	progressInterval       = 2 * time.Second
 )
 
 type nodeCommand struct {
@@ -149,28 +143,9 @@ func (c *nodeRetireCommand) Run(ctx context.Context) error {
 // waitForRetirement reports progress on standard error until the map shows the nodes as retired,
 // which it does only when other nodes have confirmed all their partitions. It outlasts elections.
 func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
-	ticker := time.NewTicker(retirementPollInterval)
-	defer ticker.Stop()
-	var reportedAt time.Time
-	for {
-		status, err := requestStatus(ctx, client)
-		progress := fmt.Sprint("retrying: ", err)
-		if err == nil {
-			var isDone bool
-			if progress, isDone, err = describeRetirement(status, ids); isDone || err != nil {
-				return err
-			}
-		}
-		if time.Since(reportedAt) >= progressInterval && ctx.Err() == nil {
-			fmt.Fprintln(os.Stderr, progress)
-			reportedAt = time.Now()
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting; the retirement continues: %w", ctx.Err())
-		case <-ticker.C:
-		}
-	}
+	return waitWithProgress(ctx,
+		func() (*wire.Status, error) { return requestStatus(ctx, client) },
+		func(status *wire.Status) (string, bool, error) { return describeRetirement(status, ids) })
 }
 
 // describeRetirement counts a node that has left the map as done: only one that holds nothing can.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/model"
+	"photostore/internal/wait"
 )
 
 const (
@@ -56,10 +57,7 @@ func (q *commitQueue) push(request writeRequest) error {
 	}
 	q.requests = append(q.requests, request)
 	q.queuedBytes += request.getRecordSize()
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(q.wakeup)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"slices"
 	"syscall"
@@ -18,7 +19,7 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) }})
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 4*blockSize)[0]
 	id, partition := blob.Ref.ID, blob.Ref.ID.Partition(testPartitionCount)
-	expectedDigest := store.Digest(partition)
+	expectedDigest := store.DigestBelow(partition, math.MaxUint32)
 	flipRecordByte(t, store, id, headerSize+blockSize+100)
 
 	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 4*blockSize)))
@@ -27,11 +28,11 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	require.NoError(t, store.Get(id, 2*blockSize, make([]byte, 100)), "the other blocks stay readable")
 	require.Equal(t, []model.BlobID{id}, reported)
 	require.Equal(t, []Entry{{Ref: blob.Ref, Corrupt: true}}, store.List(partition, model.BlobID{}, 10))
-	require.NotEqual(t, expectedDigest, store.Digest(partition))
+	require.NotEqual(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
 
 	require.NoError(t, store.Put(blob))
 	requireStored(t, store, blob)
-	require.Equal(t, expectedDigest, store.Digest(partition))
+	require.Equal(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
 	require.Zero(t, store.Usage().CorruptBlobs)
 }
 
@@ -40,12 +41,12 @@ func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
 	seenDigests := map[model.Digest]bool{}
 	blobs := putBlobs(t, store, newBlobGenerator(4), 50*testPartitionCount, 50)
 	for _, partition := range store.Partitions() {
-		seenDigests[store.Digest(partition)] = true
+		seenDigests[store.DigestBelow(partition, math.MaxUint32)] = true
 	}
 	for _, blob := range blobs {
 		flipRecordByte(t, store, blob.Ref.ID, headerSize)
 		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
-		digest := store.Digest(blob.Ref.ID.Partition(testPartitionCount))
+		digest := store.DigestBelow(blob.Ref.ID.Partition(testPartitionCount), math.MaxUint32)
 		require.False(t, seenDigests[digest], "blob %s cancels the effect of earlier corrupt blobs", blob.Ref.ID)
 		seenDigests[digest] = true
 	}

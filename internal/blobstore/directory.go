@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/fsync"
 	"photostore/internal/model"
 )
 
@@ -80,11 +81,7 @@ func createDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	parent, err := fs.OpenDir(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return fsync.SyncDirectory(fs, parentPath)
 }
 
 func (d *directory) close() error { return errors.Join(d.handle.Close(), d.lock.Close()) }

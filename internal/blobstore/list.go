@@ -17,19 +17,8 @@ func (s *Store) Partitions() []model.PartitionID {
 	return s.catalog.listPartitions()
 }
 
-// Digest returns the digest of a partition. While the partition holds a corrupt copy, the digest
-// differs from that of any set of blobs.
-func (s *Store) Digest(id model.PartitionID) model.Digest {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if p := s.catalog.partitions[id]; p != nil {
-		return p.digest
-	}
-	return model.Digest{}
-}
-
-// DigestBelow is Digest restricted to the generations below bound. Its cost follows the number of
-// blobs at or above bound.
+// DigestBelow returns the digest of a partition's generations below bound. While they include a
+// corrupt copy, it differs from that of any set of blobs. Its cost follows the number of other blobs.
 func (s *Store) DigestBelow(id model.PartitionID, bound model.Generation) model.Digest {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -102,7 +103,7 @@ func TestListAndDigestsFollowGenerations(t *testing.T) {
 				expectedNew = append(expectedNew, Entry{Ref: blob.Ref})
 			}
 		}
-		require.Equal(t, expectedDigest, store.Digest(partition))
+		require.Equal(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
 		require.Equal(t, expectedOldDigest, store.DigestBelow(partition, 2))
 		require.Equal(t, expectedNew, store.List(partition, model.FirstBlobID(2), 1000))
 		require.Equal(t, expectedNew[3:5], store.List(partition, expectedNew[3].Ref.ID, 2))

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/consensus/checkpoint"
 	"photostore/internal/consensus/replica"
+	"photostore/internal/wait"
 )
 
 const (
@@ -26,8 +27,8 @@ const (
 )
 
 func (n *Node) runMaintenance() {
-	ticks := time.Tick(maintenanceInterval)
-	for isDiskLow := false; n.ctx.Err() == nil; {
+	isDiskLow := false
+	wait.Repeat(n.ctx, maintenanceInterval, func() {
 		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
 		if err == nil {
 			isDiskLow = isBelowReserve(usage, n.config.ReserveBytes, isDiskLow)
@@ -38,11 +39,7 @@ func (n *Node) runMaintenance() {
 		} else if err := errors.Join(n.checkpoints.CloseExpired(), n.discardStaleSnapshot()); err != nil {
 			n.config.Logger.Warn("cannot delete an unused checkpoint", "error", err)
 		}
-		select {
-		case <-ticks:
-		case <-n.ctx.Done():
-		}
-	}
+	})
 }
 
 // isBelowReserve requires a quarter more than the reserve to end a shortage, so that one compaction

@@ -11,6 +11,7 @@ import (
 	"photostore/internal/consensus/replica"
 	"photostore/internal/model"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -33,10 +34,7 @@ func (q *workQueue[Task]) push(tasks []Task) {
 		return
 	}
 	q.tasks = append(q.tasks, tasks...)
-	select {
-	case q.wakeups <- struct{}{}:
-	default:
-	}
+	wait.Notify(q.wakeups)
 }
 
 // runQueue passes all waiting tasks to one call of execute. A storage error is never retried
@@ -133,13 +131,8 @@ func (n *Node) cancelChecksum() {
 }
 
 func (n *Node) runTicker() {
-	ticks := time.Tick(replica.TickInterval)
-	for n.updateCore((*replica.Core).Tick) == nil {
-		select {
-		case <-ticks:
-		case <-n.ctx.Done():
-		}
-	}
+	// updateCore fails only after n.ctx has ended.
+	wait.Repeat(n.ctx, replica.TickInterval, func() { _ = n.updateCore((*replica.Core).Tick) })
 }
 
 // sendMessage keeps entries out of the lane of the heartbeats, votes and read rounds.

@@ -14,6 +14,7 @@ import (
 	"photostore/internal/model"
 	"photostore/internal/ring"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -84,12 +85,10 @@ func (c *Client) getMap(ctx context.Context) (*ring.Map, error) {
 
 // refreshMapAfterDelay waits for retryDelay and returns a current map.
 func (c *Client) refreshMapAfterDelay(ctx context.Context) (*ring.Map, error) {
-	select {
-	case <-time.After(retryDelay):
-		return c.maps.RefreshMap(ctx)
-	case <-ctx.Done():
+	if wait.Sleep(ctx, retryDelay) != nil {
 		return nil, describeCancellation(ctx)
 	}
+	return c.maps.RefreshMap(ctx)
 }
 
 func describeCancellation(ctx context.Context) error {

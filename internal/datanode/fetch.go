@@ -8,6 +8,7 @@ import (
 	"photostore/internal/model"
 	"photostore/internal/reconcile"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -74,11 +75,9 @@ func (n *node) acquireFetchSlot(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
-	select {
-	case <-time.After(n.budget.GetServingDelay(time.Now())):
-		return true
-	case <-ctx.Done():
+	if wait.Sleep(ctx, n.budget.GetServingDelay(time.Now())) != nil {
 		<-n.fetchSlots
 		return false
 	}
+	return true
 }

@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -45,9 +46,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 		} else {
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}

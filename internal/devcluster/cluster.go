@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 )
 
 // Cluster manages the cluster in one directory.
@@ -144,10 +145,8 @@ func (c *Cluster) Stop(ctx context.Context) error {
 // and false when ctx ends.
 func (c *Cluster) WaitForStop(ctx context.Context) bool {
 	for {
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, 250*time.Millisecond) != nil {
 			return false
-		case <-time.After(250 * time.Millisecond):
 		}
 		if layout, err := c.ReadLayout(); errors.Is(err, errNoCluster) || (err == nil && layout.IsStopped) {
 			return true

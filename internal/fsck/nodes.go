@@ -8,6 +8,7 @@ import (
 	"photostore/internal/model"
 	"photostore/internal/ring"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -54,21 +55,12 @@ func callNode[Request, Response any](ctx context.Context, c *nodeClient, node *r
 		if code := model.CodeOf(err); err == nil || code == model.CodeBlobMissing || code == model.CodeBlobCorrupt {
 			return response
 		}
-		if time.Since(startTime) > retryWindow || node.Health.IsDown || waitFor(ctx, retryDelay) != nil {
+		if time.Since(startTime) > retryWindow || node.Health.IsDown || wait.Sleep(ctx, retryDelay) != nil {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.failures[node.ID] = nodeFailure{node: node, err: err}
 			return nil
 		}
-	}
-}
-
-func waitFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

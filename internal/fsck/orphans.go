@@ -11,6 +11,7 @@ import (
 
 	"photostore/internal/model"
 	"photostore/internal/ring"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -160,7 +161,7 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 		if isLastRound || len(suspects) == 0 {
 			break
 		}
-		if err := waitFor(ctx, min(recheckInterval, time.Until(deadline))); err != nil {
+		if err := wait.Sleep(ctx, min(recheckInterval, time.Until(deadline))); err != nil {
 			return err
 		}
 	}

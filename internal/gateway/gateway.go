@@ -18,6 +18,7 @@ import (
 	"photostore/internal/objects"
 	"photostore/internal/rpc"
 	"photostore/internal/s3"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 	status := wire.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
 	heartbeats.Go(func() {
 		var window trafficWindow
-		repeatUntilDone(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
+		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
 			status.Traffic = window.addSample(s3Server.metrics.takeSample(time.Now()))
 			// The heartbeat only informs status, which shows a failure as a gateway that is down.
 			_, _ = metaclient.CallLeader(heartbeatCtx, index, wire.MethodGatewayHeartbeat, &status)
@@ -120,20 +121,6 @@ func Run(ctx context.Context, config Config) error {
 	})
 	s3Server.serveUntilDrained(ctx)
 	return nil
-}
-
-// repeatUntilDone calls action at once and then every interval, until ctx ends.
-func repeatUntilDone(ctx context.Context, interval time.Duration, action func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		action()
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
 }
 
 // checkReadiness does not require data nodes: every gateway would fail that test at once, and

@@ -12,6 +12,7 @@ import (
 
 	"photostore/internal/admission"
 	"photostore/internal/httpserver"
+	"photostore/internal/wait"
 )
 
 const (
@@ -119,7 +120,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	}
 	workers.Go(func() { s.runMonitor(workerCtx) })
 	if s.certificates != nil {
-		workers.Go(func() { repeatUntilDone(workerCtx, slowScanInterval, s.refreshCertificate) })
+		workers.Go(func() { wait.Repeat(workerCtx, slowScanInterval, s.refreshCertificate) })
 	}
 	<-ctx.Done()
 	s.drainConnections(httpServer)
@@ -144,7 +145,7 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 // runMonitor detects pauses of the process and evicts slow clients until ctx ends.
 func (s *server) runMonitor(ctx context.Context) {
 	var scannedAt uptime
-	repeatUntilDone(ctx, monitorInterval, func() {
+	wait.Repeat(ctx, monitorInterval, func() {
 		now := s.clock.getUptime()
 		s.pauses.recordProgress(now)
 		isMemoryScarce := s.getMemoryUtilization() >= evictionThreshold

@@ -138,18 +138,11 @@ func (t *transaction) applyFirstBatch(index model.LogIndex, batch *wire.Batch) [
 	}
 	t.batch.index, t.batch.time = index, batch.Time
 	err := t.initializeCluster(batch.Cluster, batch.Commands[0].Initialize)
-	return codec.Marshal(wire.BatchResult{Results: []wire.CommandResult{{Error: classifyError(err)}}})
+	return codec.Marshal(wire.BatchResult{Results: []wire.CommandResult{{Error: model.ClassifyError(err)}}})
 }
 
 func encodeRefusal(code model.Code, format string, arguments ...any) []byte {
 	return codec.Marshal(wire.BatchResult{Error: model.Errorf(code, format, arguments...)})
-}
-
-func classifyError(err error) *model.Error {
-	if err == nil {
-		return nil
-	}
-	return &model.Error{Code: model.CodeOf(err), Message: err.Error()}
 }
 
 func (t *transaction) applyCommands(index model.LogIndex, batch *wire.Batch) []byte {
@@ -158,7 +151,7 @@ func (t *transaction) applyCommands(index model.LogIndex, batch *wire.Batch) []b
 	for i := range batch.Commands {
 		result, err := t.applyCommand(&batch.Commands[i])
 		if err != nil {
-			result = wire.CommandResult{Error: classifyError(err)}
+			result = wire.CommandResult{Error: model.ClassifyError(err)}
 			t.metrics.rejections.WithLabelValues(string(result.Error.Code)).Inc()
 		}
 		results[i] = result

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/minio/crc64nvme"
 
+	"photostore/internal/fsync"
 	"photostore/internal/model"
 )
 
@@ -36,7 +37,7 @@ func (x *Index) openDirectory() error {
 	if name != "" {
 		return x.switchDatabase(name, true)
 	}
-	if err := x.syncDirectory(fs.PathDir(directory)); err != nil {
+	if err := fsync.SyncDirectory(x.config.FS, fs.PathDir(directory)); err != nil {
 		return err
 	}
 	return x.switchDatabase(x.getNextDatabaseName(), false)
@@ -64,19 +65,11 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 		return err
 	}
 	if name == x.getNextDatabaseName() {
-		if err := errors.Join(x.syncDirectory(x.config.Directory), x.marker.Move(name)); err != nil {
+		if err := errors.Join(fsync.SyncDirectory(x.config.FS, x.config.Directory), x.marker.Move(name)); err != nil {
 			return err
 		}
 	}
 	return errors.Join(x.publishView(loaded), x.removeOtherDatabases())
-}
-
-func (x *Index) syncDirectory(path string) error {
-	directory, err := x.config.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (x *Index) removeOtherDatabases() error {
@@ -140,7 +133,7 @@ func (x *Index) Install(directory string) error {
 	name := x.getNextDatabaseName()
 	err := x.config.FS.Rename(directory, x.config.FS.PathJoin(x.config.Directory, name))
 	if err == nil {
-		err = errors.Join(x.syncDirectory(x.config.FS.PathDir(directory)), x.closeDatabase())
+		err = errors.Join(fsync.SyncDirectory(x.config.FS, x.config.FS.PathDir(directory)), x.closeDatabase())
 	}
 	if err == nil {
 		err = x.switchDatabase(name, true)

@@ -17,7 +17,7 @@ func (x *Index) Read(queries []wire.Query) ([]wire.QueryResult, wire.State, erro
 		described = v.describe()
 		for i := range queries {
 			if err := v.answerQuery(&queries[i], &results[i]); err != nil {
-				results[i] = wire.QueryResult{Error: classifyError(err)}
+				results[i] = wire.QueryResult{Error: model.ClassifyError(err)}
 			}
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/model"
+	"photostore/internal/wait"
 )
 
 // pipeline sends one batch at a time while batches return quickly, which makes them as large as
@@ -24,15 +25,7 @@ func newPipeline(overlapDelay time.Duration, maxInFlight int) pipeline {
 	return pipeline{overlapDelay: overlapDelay, slots: make(chan struct{}, maxInFlight), pending: make(chan struct{}, 1)}
 }
 
-func (p pipeline) signalWork() { signalChannel(p.pending) }
-
-// signalChannel leaves a token in a channel of capacity 1, without blocking.
-func signalChannel(tokens chan struct{}) {
-	select {
-	case tokens <- struct{}{}:
-	default:
-	}
-}
+func (p pipeline) signalWork() { wait.Notify(p.pending) }
 
 // run dispatches batches until ctx ends. takeBatch returns a function that sends the next batch,
 // or nil if there is none, and whether more work was left behind.

@@ -121,7 +121,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *commitBatch) (retries []*
 	for index, pending := range sent {
 		switch {
 		case err != nil:
-			pending.complete(wire.CommandResult{Error: model.Errorf(model.CodeOf(err), "%v", err)})
+			pending.complete(wire.CommandResult{Error: model.ClassifyError(err)})
 		case results[index].Error != nil && results[index].Error.Code == model.CodeConflict:
 			c.conflicts.Inc()
 			retries = append(retries, pending)

@@ -7,6 +7,7 @@ import (
 
 	"photostore/internal/model"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -40,9 +41,7 @@ func waitForListeners(ctx context.Context, addresses []string) error {
 			addresses = addresses[1:]
 			continue
 		}
-		select {
-		case <-time.After(listenPollInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, listenPollInterval) != nil {
 			return model.Errorf(model.CodeUnavailable, "no metadata node listens at %s: %v", addresses[0], err)
 		}
 	}

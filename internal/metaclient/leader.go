@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/model"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 )
 
 // leaderCheckInterval is how often the group is asked for its leader while a call is unanswered.
@@ -68,9 +69,8 @@ func (c *Client) callWhileLeader(ctx, leaderCtx context.Context, call func(ctx c
 	defer context.AfterFunc(leaderCtx, cancel)()
 	interval := max(leaderCheckInterval, c.hedgeFloor)
 	watcher := time.AfterFunc(interval, func() {
-		for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
-			_, _ = c.RefreshState(ctx) // Only the routing hints in the answer matter.
-		}
+		// Only the routing hints in the answer matter.
+		wait.Repeat(ctx, interval, func() { _, _ = c.RefreshState(ctx) })
 	})
 	defer watcher.Stop()
 	return call(ctx)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"photostore/internal/model"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (c *Client) ObserveState(state wire.State) {
 	c.state.Store(&state)
 	c.router.updateGroup(state.Leader, state.Members)
 	if !c.placement.Load().isCurrent(&state) {
-		signalChannel(c.mapOutdated)
+		wait.Notify(c.mapOutdated)
 	}
 }
 
@@ -47,15 +48,12 @@ func checkSuccession(known, state *wire.State) error {
 }
 
 func (c *Client) probeMembers(ctx context.Context) {
-	ticks := time.Tick(probeInterval)
-	for turn := 0; ctx.Err() == nil; turn++ {
+	turn := 0
+	wait.Repeat(ctx, probeInterval, func() {
 		addresses := c.router.getAddresses()
 		probeCtx, cancel := context.WithTimeout(ctx, probeInterval)
 		_, _ = c.readMember(probeCtx, addresses[turn%len(addresses)], nil) // It records the outcome.
 		cancel()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-		}
-	}
+		turn++
+	})
 }

@@ -53,6 +53,7 @@ const (
 	CodePreconditionFailed Code = "PreconditionFailed"
 	CodeMethodNotAllowed   Code = "MethodNotAllowed"
 	CodeInvalidPart        Code = "InvalidPart"
+	CodeIncompleteBody     Code = "IncompleteBody"
 	CodeEntityTooLarge     Code = "EntityTooLarge"
 )
 
@@ -78,4 +79,13 @@ func CodeOf(err error) Code {
 		return classified.Code
 	}
 	return CodeInternal
+}
+
+// ClassifyError returns err, which may be nil, in the form that crosses a process boundary: its
+// class and its whole message.
+func ClassifyError(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	return &Error{Code: CodeOf(err), Message: err.Error()}
 }

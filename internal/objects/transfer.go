@@ -16,9 +16,6 @@ import (
 // maxPlacementAttempts bounds the writes of one blob whose partition changes owners before each commit.
 const maxPlacementAttempts = 8
 
-// codeIncompleteBody is the S3 error code for a payload that is shorter than its declared size.
-const codeIncompleteBody model.Code = "IncompleteBody"
-
 // transfer is one upload of a payload. Every blob but the last is staged under an upload as soon
 // as it is durable, which protects it from collection however long the client takes (invariant
 // I4). The last blob travels with the final command, so an ordinary photo costs one commit.
@@ -134,7 +131,7 @@ func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast b
 	case err == nil && t.digester.size == t.getSizeLimit():
 		return false, model.Errorf(model.CodeEntityTooLarge, "The body is longer than %d bytes.", t.getSizeLimit())
 	case isLast && t.digester.size < t.payload.Size:
-		return false, model.Errorf(codeIncompleteBody, "The body has %d of the declared %d bytes.", t.digester.size, t.payload.Size)
+		return false, model.Errorf(model.CodeIncompleteBody, "The body has %d of the declared %d bytes.", t.digester.size, t.payload.Size)
 	case isLast:
 		return true, nil
 	}

@@ -27,10 +27,3 @@ func runSteps(ctx context.Context, wakeup <-chan struct{}, step func() time.Dura
 		}
 	}
 }
-
-func signalChannel(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}

@@ -21,6 +21,7 @@ import (
 	"photostore/internal/blobstore"
 	"photostore/internal/model"
 	"photostore/internal/ring"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -130,7 +131,7 @@ func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if reply.Assignment != nil || reply.State.Generation != r.inbox.state.Generation || reply.Settings != r.inbox.settings {
-		signalChannel(r.wakeup)
+		wait.Notify(r.wakeup)
 	}
 	r.inbox.state, r.inbox.settings = reply.State, reply.Settings
 	if reply.Assignment != nil {
@@ -144,7 +145,7 @@ func (r *Reconciler) ReportCorruption(id model.BlobID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.inbox.corruptPartitions[partition] = struct{}{}
-	signalChannel(r.wakeup)
+	wait.Notify(r.wakeup)
 }
 
 // ReportLateWrite schedules the collection of a blob that became durable after the floor had
@@ -156,7 +157,7 @@ func (r *Reconciler) ReportLateWrite(id model.BlobID) {
 	if oldest, isKnown := r.inbox.lateWrites[partition]; !isKnown || id.Generation() < oldest {
 		r.inbox.lateWrites[partition] = id.Generation()
 	}
-	signalChannel(r.wakeup)
+	wait.Notify(r.wakeup)
 }
 
 // GetProgress returns the state after the last step.

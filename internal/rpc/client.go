@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"photostore/internal/wait"
 )
 
 // Lane selects a connection to a peer, so that one class of traffic does not wait behind another.
@@ -56,7 +58,7 @@ type Client struct {
 func NewClient(credentials *Credentials) *Client {
 	client := &Client{credentials: credentials, connections: map[route]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
-	client.goroutines.Go(func() { runWatchdog(client.ctx, client.checkConnections) })
+	client.goroutines.Go(func() { wait.Repeat(client.ctx, watchdogInterval, client.checkConnections) })
 	return client
 }
 
@@ -134,18 +136,5 @@ func (c *Client) checkConnections() {
 	c.mutex.Unlock()
 	for _, connection := range connections {
 		connection.checkLiveness()
-	}
-}
-
-func runWatchdog(ctx context.Context, check func()) {
-	ticker := time.NewTicker(watchdogInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			check()
-		}
 	}
 }

@@ -145,11 +145,6 @@ func decodeMessage(data []byte, message any) error {
 	return codec.Unmarshal(data, message)
 }
 
-// classifyError returns err in the form that crosses the wire: its class and its whole message.
-func classifyError(err error) *model.Error {
-	return &model.Error{Code: model.CodeOf(err), Message: err.Error()}
-}
-
 func decodeError(data []byte) error {
 	var decoded model.Error
 	if err := codec.Unmarshal(data, &decoded); err != nil {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"photostore/internal/wait"
 )
 
 const (
@@ -45,7 +47,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.goroutines.Go(func() {
-		runWatchdog(server.ctx, func() {
+		wait.Repeat(server.ctx, watchdogInterval, func() {
 			for _, connection := range server.listConnections() {
 				connection.checkLiveness()
 			}

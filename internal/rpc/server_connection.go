@@ -107,7 +107,7 @@ func (c *serverConnection) respond(callID uint64, response any, payload *buffer.
 		}
 		err = model.Errorf(model.CodeOutcomeUnknown, "the response was dropped: %v", err)
 	}
-	if errors.Is(c.queueAnswer(kindError, callID, classifyError(err), nil), errQueueFull) {
+	if errors.Is(c.queueAnswer(kindError, callID, model.ClassifyError(err), nil), errQueueFull) {
 		c.cancel()
 	}
 }

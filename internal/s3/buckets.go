@@ -39,7 +39,7 @@ func ValidateBucketName(name string) error {
 }
 
 func (h *Handler) listBuckets(r *request) error {
-	limit, err := parseCount("max-buckets", r.query.getValue("max-buckets"), maxBucketListCount, maxBucketListCount)
+	limit, err := parseCount("max-buckets", r.query.GetValue("max-buckets"), maxBucketListCount, maxBucketListCount)
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (h *Handler) listBuckets(r *request) error {
 	if err != nil {
 		return err
 	}
-	prefix, lastName := r.query.getValue("prefix"), r.query.getValue("continuation-token")
+	prefix, lastName := r.query.GetValue("prefix"), r.query.GetValue("continuation-token")
 	document := xmldoc.NewBuilder("ListAllMyBucketsResult", 0)
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><Buckets>")
 	isTruncated := false

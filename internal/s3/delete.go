@@ -28,7 +28,7 @@ func (h *Handler) deleteObject(r *request) error {
 		r.setHeader(deleteMarkerHeader, "true")
 		r.setHeader(versionHeader, formatVersionID(result.Version, result.IsNullVersion))
 	} else if r.version != model.LatestVersion {
-		r.setHeader(versionHeader, r.query.getValue("versionId"))
+		r.setHeader(versionHeader, r.query.GetValue("versionId"))
 	}
 	return r.writeStatus(http.StatusNoContent)
 }

@@ -77,7 +77,7 @@ type selection struct {
 
 func (r *request) selectBytes() (selected selection, err error) {
 	rangeText := r.getHeader("Range")
-	if _, selected.isPart = r.query.findValue("partNumber"); selected.isPart {
+	if _, selected.isPart = r.query.FindValue("partNumber"); selected.isPart {
 		number, err := r.parsePartNumber()
 		if err != nil {
 			return selected, err

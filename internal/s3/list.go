@@ -24,15 +24,15 @@ type listing struct {
 func (r *request) parseListing(after, limitParameter, limitElement string) (l listing, err error) {
 	l = listing{bucketName: r.bucketName, limitName: limitElement}
 	l.Bucket, l.After = r.bucket.ID, after
-	l.Prefix, l.Delimiter = r.query.getValue("prefix"), r.query.getValue("delimiter")
+	l.Prefix, l.Delimiter = r.query.GetValue("prefix"), r.query.GetValue("delimiter")
 	if size := max(len(l.Prefix), len(l.Delimiter), len(after)); size > 2*model.MaxKeySize {
 		return l, model.Errorf(model.CodeInvalidArgument, "a prefix, delimiter or marker has %d bytes, and the limit is %d", size, 2*model.MaxKeySize)
 	}
-	encoding := r.query.getValue("encoding-type")
+	encoding := r.query.GetValue("encoding-type")
 	if l.isURLEncoded = strings.EqualFold(encoding, "url"); encoding != "" && !l.isURLEncoded {
 		return l, model.Errorf(model.CodeInvalidArgument, "encoding-type must be url, not %.64q", encoding)
 	}
-	l.Limit, err = parseCount(limitParameter, r.query.getValue(limitParameter), model.MaxListCount, model.MaxListCount)
+	l.Limit, err = parseCount(limitParameter, r.query.GetValue(limitParameter), model.MaxListCount, model.MaxListCount)
 	return l, err
 }
 
@@ -96,7 +96,7 @@ func (h *Handler) queryObjects(r *request, query wire.ListObjectsQuery) (*wire.O
 }
 
 func (h *Handler) listObjectsV1(r *request) error {
-	l, err := r.parseListing(r.query.getValue("marker"), "max-keys", "MaxKeys")
+	l, err := r.parseListing(r.query.GetValue("marker"), "max-keys", "MaxKeys")
 	if err != nil {
 		return err
 	}
@@ -115,12 +115,12 @@ func (h *Handler) listObjectsV1(r *request) error {
 
 // listObjectsV2 uses the last key of a page as the continuation token, so any gateway can continue.
 func (h *Handler) listObjectsV2(r *request) error {
-	if listType := r.query.getValue("list-type"); listType != "2" {
+	if listType := r.query.GetValue("list-type"); listType != "2" {
 		return model.Errorf(model.CodeInvalidArgument, "list-type must be 2, not %.64q", listType)
 	}
-	startAfter := r.query.getValue("start-after")
+	startAfter := r.query.GetValue("start-after")
 	after := startAfter
-	token, hasToken := r.query.findValue("continuation-token")
+	token, hasToken := r.query.FindValue("continuation-token")
 	if token != "" {
 		decoded, err := base64.RawURLEncoding.DecodeString(token)
 		if err != nil {
@@ -147,7 +147,7 @@ func (h *Handler) listObjectsV2(r *request) error {
 	if page.IsTruncated {
 		document.AddText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextKey)))
 	}
-	l.addContents(document, page, strings.EqualFold(r.query.getValue("fetch-owner"), "true"))
+	l.addContents(document, page, strings.EqualFold(r.query.GetValue("fetch-owner"), "true"))
 	return r.writeDocument(document)
 }
 
@@ -172,11 +172,11 @@ func (h *Handler) resolveVersionMarker(r *request, key, marker string) (model.Ve
 }
 
 func (h *Handler) listVersions(r *request) error {
-	l, err := r.parseListing(r.query.getValue("key-marker"), "max-keys", "MaxKeys")
+	l, err := r.parseListing(r.query.GetValue("key-marker"), "max-keys", "MaxKeys")
 	if err != nil {
 		return err
 	}
-	marker := r.query.getValue("version-id-marker")
+	marker := r.query.GetValue("version-id-marker")
 	afterVersion, err := h.resolveVersionMarker(r, l.After, marker)
 	if err != nil {
 		return err
@@ -210,11 +210,11 @@ func (h *Handler) listVersions(r *request) error {
 }
 
 func (h *Handler) listUploads(r *request) error {
-	l, err := r.parseListing(r.query.getValue("key-marker"), "max-uploads", "MaxUploads")
+	l, err := r.parseListing(r.query.GetValue("key-marker"), "max-uploads", "MaxUploads")
 	if err != nil {
 		return err
 	}
-	marker := r.query.getValue("upload-id-marker")
+	marker := r.query.GetValue("upload-id-marker")
 	query := &wire.ListUploadsQuery{Range: l.ListRange}
 	if l.After != "" && marker != "" {
 		if query.AfterUpload = parseID[model.UploadID](marker); query.AfterUpload == 0 {

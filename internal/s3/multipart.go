@@ -17,7 +17,7 @@ const (
 )
 
 func (r *request) parsePartNumber() (int, error) {
-	text := r.query.getValue("partNumber")
+	text := r.query.GetValue("partNumber")
 	number, err := strconv.Atoi(text)
 	if err != nil || number < 1 || number > maxPartCount {
 		return 0, model.Errorf(model.CodeInvalidArgument, "partNumber must be 1 to %d, not %.64q", maxPartCount, text)
@@ -27,7 +27,7 @@ func (r *request) parsePartNumber() (int, error) {
 
 // getUploadRef has the ID zero, which the index never assigns, if uploadId is malformed.
 func (r *request) getUploadRef() wire.UploadRef {
-	return wire.UploadRef{Target: r.getTarget(), ID: parseID[model.UploadID](r.query.getValue("uploadId"))}
+	return wire.UploadRef{Target: r.getTarget(), ID: parseID[model.UploadID](r.query.GetValue("uploadId"))}
 }
 
 // parseUploadChecksum returns the algorithm and type of the checksum that a new upload will have.
@@ -146,7 +146,7 @@ func (h *Handler) abortUpload(r *request) error {
 }
 
 func (h *Handler) listParts(r *request) error {
-	selected, err := parsePartRange(r.query.getValue("max-parts"), r.query.getValue("part-number-marker"))
+	selected, err := parsePartRange(r.query.GetValue("max-parts"), r.query.GetValue("part-number-marker"))
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,6 @@ package s3
 
 import (
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -29,7 +27,7 @@ type request struct {
 	key           string
 	version       model.VersionID
 	isVirtualHost bool
-	query         parameters
+	query         sigv4.Query
 	operation     *operation
 
 	// signature and accessKey are nil for an anonymous request.
@@ -70,7 +68,7 @@ func (r *request) parseTarget(domainSuffix string) (err error) {
 	if r.query, err = sigv4.ParseQuery(r.URL.RawQuery); err != nil {
 		return err
 	}
-	if text, isPresent := r.query.findValue("versionId"); isPresent {
+	if text, isPresent := r.query.FindValue("versionId"); isPresent {
 		r.version, err = parseVersionID(text)
 	}
 	return err
@@ -179,22 +177,6 @@ func hasPrefixFold(text, prefix string) bool {
 	return len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix)
 }
 
-// parameters is a decoded query string.
-type parameters []model.Pair
-
-func (p parameters) findValue(name string) (string, bool) {
-	index := slices.IndexFunc(p, func(parameter model.Pair) bool { return parameter.Name == name })
-	if index < 0 {
-		return "", false
-	}
-	return p[index].Value, true
-}
-
-func (p parameters) getValue(name string) string {
-	value, _ := p.findValue(name)
-	return value
-}
-
 // parseCount parses a non-negative integer and caps it at limit. Empty text gives defaultCount.
 func parseCount(name, text string, defaultCount, limit int) (int, error) {
 	if text == "" {
@@ -209,14 +191,7 @@ func parseCount(name, text string, defaultCount, limit int) (int, error) {
 
 // escapeKey percent-encodes every byte but the unreserved characters and the slash.
 func escapeKey(key string) string {
-	const unreserved = "-._~/"
-	needsEscape := func(c rune) bool {
-		return (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '0' || c > '9') && !strings.ContainsRune(unreserved, c)
-	}
-	if !strings.ContainsFunc(key, needsEscape) {
-		return key
-	}
-	return strings.ReplaceAll(strings.ReplaceAll(url.QueryEscape(key), "+", "%20"), "%2F", "/")
+	return sigv4.EscapeURI(key, true)
 }
 
 // getObjectURL returns the URL of the request's key, in the request's addressing style.

@@ -46,8 +46,8 @@ type Body struct {
 func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 	body := &Body{Size: request.ContentLength, source: request.Body}
 	payloadHash := request.Header.Get(contentSHA256Header)
-	if signature != nil && signature.IsPresigned && hasParameter(signature.query, contentSHA256Header) {
-		payloadHash = getParameter(signature.query, contentSHA256Header)
+	if signature != nil && signature.IsPresigned && signature.query.hasParameter(contentSHA256Header) {
+		payloadHash = signature.query.GetValue(contentSHA256Header)
 	}
 	body.TrailerName = strings.ToLower(request.Header.Get("X-Amz-Trailer"))
 	if body.TrailerName != "" && payloadHash != streamingSignedTrailer && payloadHash != streamingUnsignedTrailer {
@@ -103,7 +103,7 @@ func (b *Body) Read(buffer []byte) (int, error) {
 	}
 	switch {
 	case b.Size >= 0 && b.readSize > b.Size:
-		count, b.err = 0, model.Errorf(CodeIncompleteBody, "The body is longer than the declared %d bytes.", b.Size)
+		count, b.err = 0, model.Errorf(model.CodeIncompleteBody, "The body is longer than the declared %d bytes.", b.Size)
 	case err == io.EOF:
 		b.err = b.verifyEnd()
 	case err != nil:
@@ -115,7 +115,7 @@ func (b *Body) Read(buffer []byte) (int, error) {
 // verifyEnd returns io.EOF if the complete payload is valid.
 func (b *Body) verifyEnd() error {
 	if b.readSize < b.Size {
-		return model.Errorf(CodeIncompleteBody, "The body has %d of the declared %d bytes.", b.readSize, b.Size)
+		return model.Errorf(model.CodeIncompleteBody, "The body has %d of the declared %d bytes.", b.readSize, b.Size)
 	}
 	if b.hash != nil && !bytes.Equal(b.hash.Sum(nil), b.expectedDigest) {
 		return model.Errorf(CodeContentSHA256Mismatch, "The SHA-256 digest of the body differs from x-amz-content-sha256.")
@@ -130,5 +130,5 @@ func classifyReadError(err error) error {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return model.Errorf(CodeRequestTimeout, "The body did not arrive within the timeout.")
 	}
-	return model.Errorf(CodeIncompleteBody, "The body ended before its declared length.")
+	return model.Errorf(model.CodeIncompleteBody, "The body ended before its declared length.")
 }

@@ -78,12 +78,12 @@ func TestDecodesUnsignedChunks(t *testing.T) {
 		"missing trailer":     {"5\r\nhello\r\n0\r\n\r\n", crc32Name, "5", CodeMalformedTrailer},
 		"other trailer":       {unsignedChunks, "x-amz-checksum-sha1", "5", CodeMalformedTrailer},
 		"unannounced trailer": {unsignedChunks, "", "5", CodeMalformedTrailer},
-		"short payload":       {unsignedChunks, crc32Name, "6", CodeIncompleteBody},
-		"long payload":        {unsignedChunks, crc32Name, "4", CodeIncompleteBody},
-		"no last chunk":       {"5\r\nhello\r\n", "", "5", CodeIncompleteBody},
-		"truncated chunk":     {"5\r\nhel", "", "", CodeIncompleteBody},
-		"overlong chunk":      {"4\r\nhello\r\n0\r\n\r\n", "", "", CodeIncompleteBody},
-		"overlong header":     {strings.Repeat("0", 2*maxLineSize), "", "", CodeIncompleteBody},
+		"short payload":       {unsignedChunks, crc32Name, "6", model.CodeIncompleteBody},
+		"long payload":        {unsignedChunks, crc32Name, "4", model.CodeIncompleteBody},
+		"no last chunk":       {"5\r\nhello\r\n", "", "5", model.CodeIncompleteBody},
+		"truncated chunk":     {"5\r\nhel", "", "", model.CodeIncompleteBody},
+		"overlong chunk":      {"4\r\nhello\r\n0\r\n\r\n", "", "", model.CodeIncompleteBody},
+		"overlong header":     {strings.Repeat("0", 2*maxLineSize), "", "", model.CodeIncompleteBody},
 	} {
 		request := newUnsignedChunkedRequest(strings.NewReader(testCase.body), testCase.trailerName, testCase.decodedLength)
 		payload, _, err := verifyAndRead(request, "", getExampleTime())
@@ -96,7 +96,7 @@ func TestDecodesUnsignedChunks(t *testing.T) {
 
 func TestReportsABodyThatEndsEarly(t *testing.T) {
 	_, _, err := verifyAndRead(parseRawRequest(t, "PUT /b/k HTTP/1.1\r\nHost: h\r\nContent-Length: 10\r\n\r\nhello"), "", getExampleTime())
-	assert.Equal(t, CodeIncompleteBody, model.CodeOf(err))
+	assert.Equal(t, model.CodeIncompleteBody, model.CodeOf(err))
 }
 
 // FuzzChunkedBody checks that the result does not depend on how the bytes arrive.

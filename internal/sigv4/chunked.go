@@ -74,7 +74,7 @@ func (r *chunkReader) advanceChunk() error {
 			return err
 		}
 		if line != "" {
-			return model.Errorf(CodeIncompleteBody, "A chunk is longer than its declared size.")
+			return model.Errorf(model.CodeIncompleteBody, "A chunk is longer than its declared size.")
 		}
 		if err := r.verifyChunk(); err != nil {
 			return err
@@ -86,7 +86,7 @@ func (r *chunkReader) advanceChunk() error {
 	}
 	sizeText, extension, _ := strings.Cut(line, ";")
 	if r.remainingSize, err = strconv.ParseUint(sizeText, 16, 63); err != nil {
-		return model.Errorf(CodeIncompleteBody, "The chunk size %.32q is not a hexadecimal number.", sizeText)
+		return model.Errorf(model.CodeIncompleteBody, "The chunk size %.32q is not a hexadecimal number.", sizeText)
 	}
 	r.chunkSignature, r.hasOpenChunk = strings.TrimPrefix(extension, "chunk-signature="), true
 	if r.remainingSize > 0 {
@@ -161,7 +161,7 @@ func (r *chunkReader) verifyTrailer(trailerSignature string) error {
 func (r *chunkReader) readLine() (string, error) {
 	line, err := r.source.ReadSlice('\n')
 	if errors.Is(err, bufio.ErrBufferFull) {
-		return "", model.Errorf(CodeIncompleteBody, "A chunk header or trailer is longer than %d bytes.", maxLineSize)
+		return "", model.Errorf(model.CodeIncompleteBody, "A chunk header or trailer is longer than %d bytes.", maxLineSize)
 	}
 	return strings.TrimRight(string(line), "\r\n"), err
 }

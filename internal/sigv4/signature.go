@@ -7,7 +7,6 @@ package sigv4
 
 import (
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +15,7 @@ import (
 )
 
 // The S3 error codes that this package returns, besides model.CodeInvalidArgument,
-// model.CodeInvalidRequest and model.CodeOverloaded.
+// model.CodeInvalidRequest, model.CodeIncompleteBody and model.CodeOverloaded.
 const (
 	// Status 403.
 	CodeAccessDenied          model.Code = "AccessDenied"
@@ -27,7 +26,6 @@ const (
 	CodeAuthorizationHeaderMalformed      model.Code = "AuthorizationHeaderMalformed"
 	CodeAuthorizationQueryParametersError model.Code = "AuthorizationQueryParametersError"
 	CodeContentSHA256Mismatch             model.Code = "XAmzContentSHA256Mismatch"
-	CodeIncompleteBody                    model.Code = "IncompleteBody"
 	CodeMalformedTrailer                  model.Code = "MalformedTrailerError"
 	CodeRequestTimeout                    model.Code = "RequestTimeout"
 
@@ -58,7 +56,7 @@ type Signature struct {
 
 	isVersion2 bool
 	value      string
-	query      []model.Pair
+	query      Query
 	signedAt   time.Time
 	expiresAt  time.Time
 
@@ -78,8 +76,8 @@ func ParseRequest(request *http.Request) (*Signature, error) {
 		return nil, err
 	}
 	authorization, hasHeader := request.Header["Authorization"]
-	hasQueryV4 := hasParameter(query, "X-Amz-Algorithm") || hasParameter(query, "X-Amz-Credential") || hasParameter(query, "X-Amz-Signature")
-	hasQueryV2 := hasParameter(query, "AWSAccessKeyId") || hasParameter(query, "Signature")
+	hasQueryV4 := query.hasParameter("X-Amz-Algorithm") || query.hasParameter("X-Amz-Credential") || query.hasParameter("X-Amz-Signature")
+	hasQueryV2 := query.hasParameter("AWSAccessKeyId") || query.hasParameter("Signature")
 	if !hasHeader && !hasQueryV4 && !hasQueryV2 {
 		return nil, nil
 	}
@@ -175,20 +173,20 @@ func (s *Signature) parseRequestTime(header http.Header) error {
 
 func (s *Signature) parsePresignedV4() error {
 	const code = CodeAuthorizationQueryParametersError
-	if err := checkAlgorithm(getParameter(s.query, "X-Amz-Algorithm"), code); err != nil {
+	if err := checkAlgorithm(s.query.GetValue("X-Amz-Algorithm"), code); err != nil {
 		return err
 	}
-	s.value = getParameter(s.query, "X-Amz-Signature")
-	s.signedHeaders = getParameter(s.query, "X-Amz-SignedHeaders")
+	s.value = s.query.GetValue("X-Amz-Signature")
+	s.signedHeaders = s.query.GetValue("X-Amz-SignedHeaders")
 	if s.value == "" || s.signedHeaders == "" {
 		return model.Errorf(code, "A presigned URL must have X-Amz-Signature and X-Amz-SignedHeaders.")
 	}
-	s.timestamp = getParameter(s.query, "X-Amz-Date")
+	s.timestamp = s.query.GetValue("X-Amz-Date")
 	var err error
 	if s.signedAt, err = time.Parse(timestampLayout, s.timestamp); err != nil {
 		return model.Errorf(code, "X-Amz-Date must have the format yyyyMMddTHHmmssZ.")
 	}
-	seconds, err := strconv.ParseInt(getParameter(s.query, "X-Amz-Expires"), 10, 32)
+	seconds, err := strconv.ParseInt(s.query.GetValue("X-Amz-Expires"), 10, 32)
 	if err != nil {
 		return model.Errorf(code, "X-Amz-Expires must be a number of seconds.")
 	}
@@ -197,7 +195,7 @@ func (s *Signature) parsePresignedV4() error {
 		return model.Errorf(CodeAccessDenied, "X-Amz-Expires is %d, but must be between 1 and %.0f seconds.", seconds, maxPresignLifetime.Seconds())
 	}
 	s.expiresAt = s.signedAt.Add(lifetime)
-	return s.parseCredential(getParameter(s.query, "X-Amz-Credential"), code)
+	return s.parseCredential(s.query.GetValue("X-Amz-Credential"), code)
 }
 
 // parseCredential accepts any region. s.timestamp must be set.
@@ -234,41 +232,4 @@ func (s *Signature) checkTime(now time.Time) error {
 		return model.Errorf(CodeAccessDenied, "Request is not valid yet.")
 	}
 	return nil
-}
-
-// ParseQuery decodes every parameter. url.ParseQuery would drop those that contain a semicolon.
-func ParseQuery(rawQuery string) ([]model.Pair, error) {
-	var query []model.Pair
-	for parameter := range strings.SplitSeq(rawQuery, "&") {
-		if parameter == "" {
-			continue
-		}
-		rawName, rawValue, _ := strings.Cut(parameter, "=")
-		name, nameErr := url.QueryUnescape(rawName)
-		value, valueErr := url.QueryUnescape(rawValue)
-		if nameErr != nil || valueErr != nil {
-			return nil, model.Errorf(model.CodeInvalidArgument, "The query parameter %.64q has an invalid percent-encoding.", rawName)
-		}
-		query = append(query, model.Pair{Name: name, Value: value})
-	}
-	return query, nil
-}
-
-func findParameter(query []model.Pair, name string) (string, bool) {
-	for _, parameter := range query {
-		if parameter.Name == name {
-			return parameter.Value, true
-		}
-	}
-	return "", false
-}
-
-func getParameter(query []model.Pair, name string) string {
-	value, _ := findParameter(query, name)
-	return value
-}
-
-func hasParameter(query []model.Pair, name string) bool {
-	_, isPresent := findParameter(query, name)
-	return isPresent
 }

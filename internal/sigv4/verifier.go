@@ -118,7 +118,7 @@ func getSignedPayloadHash(request *http.Request, signature *Signature) string {
 	if !signature.IsPresigned {
 		return request.Header.Get(contentSHA256Header)
 	}
-	if payloadHash := getParameter(signature.query, contentSHA256Header); payloadHash != "" {
+	if payloadHash := signature.query.GetValue(contentSHA256Header); payloadHash != "" {
 		return payloadHash
 	}
 	return unsignedPayload

@@ -25,8 +25,8 @@ func (s *Signature) parseHeaderV2(parameters string, header http.Header) error {
 
 func (s *Signature) parsePresignedV2() error {
 	s.isVersion2 = true
-	s.AccessKeyID, s.value = getParameter(s.query, "AWSAccessKeyId"), getParameter(s.query, "Signature")
-	seconds, err := strconv.ParseInt(getParameter(s.query, "Expires"), 10, 48)
+	s.AccessKeyID, s.value = s.query.GetValue("AWSAccessKeyId"), s.query.GetValue("Signature")
+	seconds, err := strconv.ParseInt(s.query.GetValue("Expires"), 10, 48)
 	if err != nil || s.AccessKeyID == "" || s.value == "" {
 		return model.Errorf(CodeAccessDenied, "A presigned URL must have AWSAccessKeyId, Signature and a numeric Expires.")
 	}
@@ -37,7 +37,7 @@ func (s *Signature) parsePresignedV2() error {
 func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBucket string) error {
 	date := request.Header.Get("Date")
 	if signature.IsPresigned {
-		date = getParameter(signature.query, "Expires")
+		date = signature.query.GetValue("Expires")
 	} else if request.Header.Get("X-Amz-Date") != "" {
 		date = ""
 	}
@@ -68,7 +68,7 @@ func matchesV2(secret, message, expected string) bool {
 }
 
 // formatHeaderLinesV2 includes the x-amz-* headers that a presigner moved into the query string.
-func formatHeaderLinesV2(header http.Header, query []model.Pair) (string, error) {
+func formatHeaderLinesV2(header http.Header, query Query) (string, error) {
 	values := map[string]string{}
 	for name, headerValues := range header {
 		if strings.HasPrefix(name, "X-Amz-") {
@@ -95,7 +95,7 @@ func formatHeaderLinesV2(header http.Header, query []model.Pair) (string, error)
 	return string(lines), nil
 }
 
-func formatSubresourcesV2(query []model.Pair) string {
+func formatSubresourcesV2(query Query) string {
 	var subresources []string
 	for _, parameter := range slices.SortedFunc(slices.Values(query), comparePairs) {
 		switch {

@@ -66,7 +66,7 @@ func (k *signingKey) matchesDigest(expected string, digest []byte, lines ...stri
 // normalizing: SDKs sign the path as they send it, and curl before version 8 also the query.
 func (k *signingKey) matchesRequest(request *http.Request, signature *Signature, payloadHash string) bool {
 	query := formatCanonicalQuery(signature.query)
-	path := escapeURI(request.URL.Path, true)
+	path := EscapeURI(request.URL.Path, true)
 	if k.matchesURL(request, signature, path, query, payloadHash) {
 		return true
 	}
@@ -137,11 +137,11 @@ func getRawPath(request *http.Request) string {
 	return path
 }
 
-func formatCanonicalQuery(query []model.Pair) string {
+func formatCanonicalQuery(query Query) string {
 	escaped := make([]model.Pair, 0, len(query))
 	for _, parameter := range query {
 		if parameter.Name != "X-Amz-Signature" {
-			escaped = append(escaped, model.Pair{Name: escapeURI(parameter.Name, false), Value: escapeURI(parameter.Value, false)})
+			escaped = append(escaped, model.Pair{Name: EscapeURI(parameter.Name, false), Value: EscapeURI(parameter.Value, false)})
 		}
 	}
 	slices.SortFunc(escaped, comparePairs)
@@ -157,24 +157,4 @@ func formatCanonicalQuery(query []model.Pair) string {
 
 func comparePairs(left, right model.Pair) int {
 	return cmp.Or(strings.Compare(left.Name, right.Name), strings.Compare(left.Value, right.Value))
-}
-
-// escapeURI percent-encodes all but the unreserved characters of RFC 3986. net/url has no such mode.
-func escapeURI(text string, keepsSlash bool) string {
-	const hexDigits = "0123456789ABCDEF"
-	var escaped []byte
-	copiedLength := 0
-	for index := range len(text) {
-		switch char := text[index]; {
-		case 'a' <= char && char <= 'z', 'A' <= char && char <= 'Z', '0' <= char && char <= '9':
-		case char == '-', char == '_', char == '.', char == '~', char == '/' && keepsSlash:
-		default:
-			escaped = append(append(escaped, text[copiedLength:index]...), '%', hexDigits[char>>4], hexDigits[char&15])
-			copiedLength = index + 1
-		}
-	}
-	if copiedLength == 0 {
-		return text
-	}
-	return string(escaped) + text[copiedLength:]
 }

@@ -30,7 +30,7 @@ func TestDeleteWhileAReplicaIsDownHoldsThroughRestarts(t *testing.T) {
 	cluster := startCluster(t, 3)
 	dataNodes, initialDiskUse := cluster.ListNames(harness.RoleData), measureDiskUse(t, cluster)
 	bucket := cluster.CreateBucket("photos")
-	small, large := putObjects(bucket, "small", 50, 20_000), putObjects(bucket, "large", 4, 1<<20)
+	small, large := bucket.PutRandomObjects("small", 50, 20_000), bucket.PutRandomObjects("large", 4, 1<<20)
 	cluster.Kill("data-1")
 	deleteObjects(t, bucket, small)
 	deleteObjects(t, bucket, large)

@@ -15,14 +15,14 @@ import (
 func TestDiskWipedUnderARunningNodeIsRepaired(t *testing.T) {
 	cluster := startCluster(t, 4)
 	bucket := cluster.CreateBucket("photos")
-	objects := putObjects(bucket, "photo", 60, 5000)
+	objects := bucket.PutRandomObjects("photo", 60, 5000)
 	require.NoError(t, os.RemoveAll(cluster.Dev.GetNodeDirectory("data-1")))
-	maps.Copy(objects, putObjects(bucket, "later", 20, 5000))
+	maps.Copy(objects, bucket.PutRandomObjects("later", 20, 5000))
 
 	waitForCopyCount(t, cluster, len(objects)*replicaCount, "data-2", "data-3", "data-4")
 	cluster.WaitUntilSettled()
 	cluster.Kill("data-1", "data-2", "data-3")
-	requireObjects(bucket, objects)
+	bucket.RequireObjects(objects)
 }
 
 func TestRolledBackDiskCatchesUpAndRevivesNothing(t *testing.T) {
@@ -30,12 +30,12 @@ func TestRolledBackDiskCatchesUpAndRevivesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, 3)
 			bucket := cluster.CreateBucket("photos")
-			objects, deleted := putObjects(bucket, "old", 20, 5000), putObjects(bucket, "deleted", 20, 5000)
+			objects, deleted := bucket.PutRandomObjects("old", 20, 5000), bucket.PutRandomObjects("deleted", 20, 5000)
 			cluster.Pause("data-1")
 			snapshot := cluster.SnapshotDisk("data-1")
 			cluster.Resume("data-1")
 			cluster.WaitUntilSettled()
-			maps.Copy(objects, putObjects(bucket, "new", 30, 5000))
+			maps.Copy(objects, bucket.PutRandomObjects("new", 30, 5000))
 			deleteObjects(t, bucket, deleted)
 			waitForCopyCount(t, cluster, len(objects), "data-1")
 
@@ -57,7 +57,7 @@ func TestRolledBackDiskCatchesUpAndRevivesNothing(t *testing.T) {
 			require.EqualValues(t, 30, cluster.ReadMetric("data-1", "photostore_backfill_blobs_total"))
 
 			cluster.Kill("data-2", "data-3")
-			requireObjects(bucket, objects)
+			bucket.RequireObjects(objects)
 			requireAbsent(t, bucket, deleted)
 		})
 	}
@@ -66,7 +66,7 @@ func TestRolledBackDiskCatchesUpAndRevivesNothing(t *testing.T) {
 func TestScrubRepairsCopiesThatNobodyReads(t *testing.T) {
 	cluster := startCluster(t, 3)
 	bucket := cluster.CreateBucket("photos")
-	objects := putObjects(bucket, "photo", 20, 5000)
+	objects := bucket.PutRandomObjects("photo", 20, 5000)
 	cluster.Terminate("data-1")
 	for _, key := range []string{"photo3", "photo11"} {
 		cluster.CorruptBytes("data-1", objects[key][:patternSize])
@@ -81,7 +81,7 @@ func TestScrubRepairsCopiesThatNobodyReads(t *testing.T) {
 		return nil
 	})
 	cluster.Kill("data-2", "data-3")
-	requireObjects(bucket, objects)
+	bucket.RequireObjects(objects)
 }
 
 func TestFullDisksRefuseWritesAndRecoverAfterDeletes(t *testing.T) {
@@ -103,7 +103,7 @@ func TestFullDisksRefuseWritesAndRecoverAfterDeletes(t *testing.T) {
 	require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError)
 	require.ErrorContains(t, err, "full")
 	cluster.WaitForState("data-1", "full")
-	requireObjects(bucket, objects)
+	bucket.RequireObjects(objects)
 
 	deleteObjects(t, bucket, objects)
 	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "later", content) })
@@ -117,7 +117,7 @@ func TestOneFullDiskSendsWritesElsewhere(t *testing.T) {
 		Arguments: map[string][]string{"data": {"--weight", "1"}, "data-1": {"--capacity", "1MiB"}},
 	})
 	bucket := cluster.CreateBucket("photos")
-	objects := putObjects(bucket, "photo", 60, 100_000)
+	objects := bucket.PutRandomObjects("photo", 60, 100_000)
 	cluster.WaitForState("data-1", "full")
-	requireObjects(bucket, objects)
+	bucket.RequireObjects(objects)
 }

@@ -29,21 +29,6 @@ func startCluster(t *testing.T, dataNodeCount int) *harness.Cluster {
 	return harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 32, GCGrace: shortGrace})
 }
 
-func putObjects(bucket *harness.Bucket, prefix string, count, size int) map[string][]byte {
-	objects := map[string][]byte{}
-	for index := range count {
-		key := fmt.Sprint(prefix, index)
-		objects[key] = bucket.PutRandomObject(key, size)
-	}
-	return objects
-}
-
-func requireObjects(bucket *harness.Bucket, objects map[string][]byte) {
-	for key, content := range objects {
-		bucket.RequireObject(key, content)
-	}
-}
-
 func deleteObjects(t *testing.T, bucket *harness.Bucket, objects map[string][]byte) {
 	for key := range objects {
 		require.NoError(t, bucket.DeleteObject(t.Context(), key))

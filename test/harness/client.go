@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -110,4 +111,21 @@ func GetErrorCode(err error) string {
 		return failure.ErrorCode()
 	}
 	return ""
+}
+
+// PutRandomObjects stores count objects of size bytes, and returns their contents by key.
+func (b *Bucket) PutRandomObjects(keyPrefix string, count, size int) map[string][]byte {
+	objects := map[string][]byte{}
+	for index := range count {
+		key := fmt.Sprint(keyPrefix, index)
+		objects[key] = b.PutRandomObject(key, size)
+	}
+	return objects
+}
+
+// RequireObjects calls RequireObject for each key.
+func (b *Bucket) RequireObjects(expected map[string][]byte) {
+	for key, content := range expected {
+		b.RequireObject(key, content)
+	}
 }

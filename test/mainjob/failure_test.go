@@ -138,9 +138,7 @@ func TestTornSegmentTailIsRecovered(t *testing.T) {
 
 	// The gateway has not read these objects, so each now comes from the recovered node.
 	cluster.Kill("data-2", "data-3")
-	for key, content := range contents {
-		bucket.RequireObject(key, content)
-	}
+	bucket.RequireObjects(contents)
 }
 
 func TestCorruptReplicaIsNeverServed(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (s *stream) run(ctx context.Context, clients []*metaclient.Client, workerCo
 				if s.rate > 0 {
 					offset := float64(groupCount.Add(1)) * float64(s.groupSize) / float64(s.rate)
 					intended = start.Add(time.Duration(offset * float64(time.Second)))
-					if waitFor(ctx, time.Until(intended)) != nil {
+					if wait.Sleep(ctx, time.Until(intended)) != nil {
 						return
 					}
 				}

@@ -13,6 +13,7 @@ import (
 	"photostore/internal/metaclient"
 	"photostore/internal/model"
 	"photostore/internal/rpc"
+	"photostore/internal/wait"
 	"photostore/internal/wire"
 )
 
@@ -58,9 +59,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 	for _, stream := range streams {
 		running.Go(func() { stream.run(loadCtx, clients, c.Concurrency) })
 	}
-	err = measurePhase(streams, "warmup", func() error { return waitFor(ctx, c.Warmup) })
+	err = measurePhase(streams, "warmup", func() error { return wait.Sleep(ctx, c.Warmup) })
 	for range c.Intervals {
-		err = errors.Join(err, measurePhase(streams, "steady", func() error { return waitFor(ctx, c.Duration) }))
+		err = errors.Join(err, measurePhase(streams, "steady", func() error { return wait.Sleep(ctx, c.Duration) }))
 	}
 	if err != nil || len(c.Then) == 0 {
 		return err
@@ -68,14 +69,6 @@ func (c *runCommand) Run(ctx context.Context) error {
 	program := exec.CommandContext(ctx, c.Then[0], c.Then[1:]...)
 	program.Stderr = os.Stderr
 	return measurePhase(streams, "program", program.Run)
-}
-
-func waitFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client) ([]*stream, error) {

@@ -63,9 +63,7 @@ func TestRestoreFindsBlobsThatMovedAfterTheBackup(t *testing.T) {
 			cluster.WaitUntilSettled()
 			cluster.Run("collection", "on")
 			require.Equal(t, len(objects), cluster.WaitForCleanFsck().Objects)
-			for key, content := range objects {
-				bucket.RequireObject(key, content)
-			}
+			bucket.RequireObjects(objects)
 		})
 	}
 }

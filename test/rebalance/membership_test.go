@@ -40,12 +40,7 @@ func requireAllCopies(t *testing.T, cluster *harness.Cluster) {
 
 // putObjects stores 200 objects of 1 KiB and returns their contents by key.
 func putObjects(bucket *harness.Bucket) map[string][]byte {
-	objects := map[string][]byte{}
-	for index := range 200 {
-		key := fmt.Sprint("photo-", index)
-		objects[key] = bucket.PutRandomObject(key, 1024)
-	}
-	return objects
+	return bucket.PutRandomObjects("photo-", 200, 1024)
 }
 
 func TestJoinCopiesOnlyTheNewShare(t *testing.T) {
@@ -130,9 +125,7 @@ func TestGatewayWithAnOldMapFindsMovedObjects(t *testing.T) {
 	objects["late"] = []byte("written through the resumed gateway")
 	require.NoError(t, bucket.PutObject(t.Context(), "late", objects["late"]))
 	cluster.Kill("data-1", "data-2", "data-3")
-	for key, content := range objects {
-		bucket.RequireObject(key, content)
-	}
+	bucket.RequireObjects(objects)
 	requireBalanced(t, cluster)
 }
 

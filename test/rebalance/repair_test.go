@@ -54,9 +54,7 @@ func TestWritesContinueWithHalfTheNodesDown(t *testing.T) {
 	bucket := cluster.CreateBucket("photos")
 	cluster.Kill("data-1", "data-2", "data-3")
 	objects := putObjects(bucket)
-	for key, content := range objects {
-		bucket.RequireObject(key, content)
-	}
+	bucket.RequireObjects(objects)
 	cluster.Start("data-1", "data-2", "data-3")
 	requireBalanced(t, cluster)
 }

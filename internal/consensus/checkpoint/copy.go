@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/buffer"
+	"photostore/internal/fsync"
 	"photostore/internal/model"
 	"photostore/internal/wire"
 )
@@ -145,9 +146,5 @@ func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
 }
 
 func syncParent(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return fsync.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/codec"
+	"photostore/internal/fsync"
 	"photostore/internal/model"
 )
 
@@ -134,9 +135,5 @@ func (m *Machine) store(directory string, stored state) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	parent, err := m.fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(m.fileSystem.Rename(path+".new", path), parent.Sync(), parent.Close())
+	return errors.Join(m.fileSystem.Rename(path+".new", path), fsync.SyncDirectory(m.fileSystem, directory))
 }

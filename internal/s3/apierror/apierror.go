@@ -12,7 +12,6 @@ import (
 // The S3 error codes that package model does not define.
 const (
 	AccessDenied   = sigv4.CodeAccessDenied
-	IncompleteBody = sigv4.CodeIncompleteBody
 	NotImplemented = sigv4.CodeNotImplemented
 
 	AccessForbidden              model.Code = "AccessForbidden"

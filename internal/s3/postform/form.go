@@ -98,7 +98,7 @@ func (f *Form) Read(buffer []byte) (int, error) {
 	case isComplete && f.size < f.minSize:
 		return 0, model.Errorf(apierror.EntityTooSmall, "the file has %d bytes, and the policy's minimum is %d", f.size, f.minSize)
 	case err != nil && !isComplete:
-		return 0, model.Errorf(apierror.IncompleteBody, "the form ended within the file: %.200s", err)
+		return 0, model.Errorf(model.CodeIncompleteBody, "the form ended within the file: %.200s", err)
 	}
 	return count, err
 }

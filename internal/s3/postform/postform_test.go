@@ -62,7 +62,7 @@ func TestFormIsCheckedAgainstPolicy(t *testing.T) {
 		buildForm(testPolicy, buildField("x-ignore-a", strings.Repeat("a", MaxFieldsSize)), ""): apierror.MaxPostPreDataLengthExceeded,
 		buildForm(testPolicy, fields, "hello world"):                                            model.CodeEntityTooLarge,
 		buildForm(testPolicy, fields, ""):                                                       apierror.EntityTooSmall,
-		strings.TrimSuffix(valid, "o\r\n--B--\r\n"):                                             apierror.IncompleteBody,
+		strings.TrimSuffix(valid, "o\r\n--B--\r\n"):                                             model.CodeIncompleteBody,
 	} {
 		_, _, err := submitForm(body)
 		require.Equal(t, expectedCode, model.CodeOf(err), "%.600s", body)

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"photostore/internal/wait"
+)
+
+const (
+	pollInterval     = 200 * time.Millisecond
+	progressInterval = 2 * time.Second
+)
+
+// waitWithProgress polls until describe reports that the work is done or has failed, and prints the
+// progress on standard error. It repeats a request that fails, so it outlasts elections.
+func waitWithProgress[State any](
+	ctx context.Context, request func() (State, error), describe func(State) (progress string, isDone bool, err error),
+) error {
+	for reportedAt := (time.Time{}); ; {
+		state, err := request()
+		progress := fmt.Sprint("retrying: ", err)
+		if err == nil {
+			var isDone bool
+			if progress, isDone, err = describe(state); isDone || err != nil {
+				return err
+			}
+		}
+		if time.Since(reportedAt) >= progressInterval && ctx.Err() == nil {
+			fmt.Fprintln(os.Stderr, progress)
+			reportedAt = time.Now()
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("stopped waiting; the work continues: %w", err)
+		}
+	}
+}
