@@ -40,4 +40,17 @@ second write to a hot key.
   not conflict.
 
 The winner of a race between gateways gets its answer first, so it would also win the next race, and starve the others. It
-therefore holds a key that has more commands waiting for one more round trip.
+therefore holds a key that has more commands waiting for three more round trips, from 5 to 50 ms.
+
+2,000 PUTs a second to one key through two gateways, on a busy machine, in three alternating runs for each change:
+
+| Version | PUT p99, ms |
+|---|---|
+| First: hold for one round trip | 84, 43, 203; and 243, 411, 269 in the second series |
+| Wrong guess, that the hold was too short: three round trips and at least 10 ms | 55, 193, 46 |
+| A waiting command is seen as soon as it is queued | 25, 20, 34 |
+
+A trace of the batches showed the cause: the hold almost never applied. A command counted as waiting for its key only once the
+dispatcher had looked at it, and the dispatcher sleeps while a batch is in flight. The loser's batch grew to 200 commands, took twice
+as long as the winner's, and so kept losing. With eight gateways on that one key, p99 was 215 ms (one run): each round still has a
+single winner.

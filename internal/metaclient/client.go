@@ -27,8 +27,11 @@ const (
 	// one is sent beside it. They bound the rate of messages that one client sends to a slow group.
 	lookupOverlapDelay = 2 * time.Millisecond
 	commitOverlapDelay = 4 * time.Millisecond
-	// maxKeyHoldDelay bounds how long the commands for a hot key yield to other gateways.
-	maxKeyHoldDelay = 20 * time.Millisecond
+	// The commands for a hot key yield to other gateways for keyHoldFactor round trips, within these
+	// bounds. The batch of a gateway that keeps losing grows, and so takes longer than one round trip.
+	keyHoldFactor   = 3
+	minKeyHoldDelay = 5 * time.Millisecond
+	maxKeyHoldDelay = 50 * time.Millisecond
 )
 
 // Config configures a Client.

@@ -83,7 +83,7 @@ func (c *Client) runCommits(ctx context.Context) {
 			heldKeys := c.commits.finishBatch(batch, c.sendBatch(ctx, batch))
 			c.commitPipeline.signalWork()
 			if len(heldKeys) > 0 {
-				time.AfterFunc(min(time.Since(start), maxKeyHoldDelay), func() {
+				time.AfterFunc(min(max(keyHoldFactor*time.Since(start), minKeyHoldDelay), maxKeyHoldDelay), func() {
 					c.commits.releaseKeys(heldKeys)
 					c.commitPipeline.signalWork()
 				})

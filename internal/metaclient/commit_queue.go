@@ -76,8 +76,21 @@ func (q *commitQueue) add(proposals []*proposal) bool {
 		return false
 	}
 	q.waitingCount += len(proposals)
-	q.ready = append(q.ready, proposals...)
+	for _, added := range proposals {
+		if !q.blockIfKeyInFlight(added) {
+			q.ready = append(q.ready, added)
+		}
+	}
 	return true
+}
+
+func (q *commitQueue) blockIfKeyInFlight(pending *proposal) bool {
+	key, _ := pending.command.GetObjectKey() // The zero key is never in flight.
+	waiting, isInFlight := q.blocked[key]
+	if isInFlight {
+		q.blocked[key] = append(waiting, pending)
+	}
+	return isInFlight
 }
 
 // takeBatch returns nil if no proposal can be sent now.
@@ -88,11 +101,10 @@ func (q *commitQueue) takeBatch() (batch *commitBatch, hasMore bool) {
 	takenCount := 0
 	for weight := 0; takenCount < len(q.ready) && weight < maxBatchWeight; takenCount++ {
 		next := q.ready[takenCount]
+		if q.blockIfKeyInFlight(next) {
+			continue
+		}
 		if key, hasKey := next.command.GetObjectKey(); hasKey {
-			if waiting, isInFlight := q.blocked[key]; isInFlight {
-				q.blocked[key] = append(waiting, next)
-				continue
-			}
 			batch.keys[key] = struct{}{}
 		}
 		batch.proposals = append(batch.proposals, next)

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,14 @@ func TestCommandsForKeyInFlightWaitAndTravelTogether(t *testing.T) {
 	require.Zero(t, queue.waitingCount)
 }
 
+func TestWrittenKeyIsHeldForCommandThatNoBatchHasSeen(t *testing.T) {
+	queue := newCommitQueue()
+	queue.add([]*proposal{newDeleteProposal("hot")})
+	first, _ := queue.takeBatch()
+	queue.add([]*proposal{newDeleteProposal("hot")})
+	require.Equal(t, []wire.ObjectKey{{Bucket: 1, Key: "hot"}}, queue.finishBatch(first, nil))
+}
+
 func TestConflictedCommandIsResentAtOnceWithItsSuccessors(t *testing.T) {
 	queue := newCommitQueue()
 	conflicted, successor := newDeleteProposal("hot"), newDeleteProposal("hot")
@@ -65,6 +74,6 @@ func TestAckedSequenceNeverPassesBatchInFlight(t *testing.T) {
 
 func TestFullCommitQueueRefusesProposals(t *testing.T) {
 	queue := newCommitQueue()
-	require.True(t, queue.add(make([]*proposal, maxQueuedProposals)))
+	require.True(t, queue.add(slices.Repeat([]*proposal{newDeleteProposal("a")}, maxQueuedProposals)))
 	require.False(t, queue.add([]*proposal{newDeleteProposal("a")}))
 }
