@@ -1,11 +1,13 @@
 package faults_test
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"time"
 
 	"photostore/internal/devcluster"
+	"photostore/internal/wire"
 	"photostore/test/harness"
 )
 
@@ -140,10 +142,15 @@ func (r *run) runEpisode() {
 func (r *run) changeMembership() {
 	candidate, shouldRetire := r.shuffleNodes(harness.RoleData)[0], r.random.IntN(2) == 0
 	for _, node := range r.cluster.GetStatus().DataNodes {
-		if node.State == "retired" && r.cluster.TryRun("node", "forget", node.Name).ExitCode == 0 {
+		if node.State == "retired" {
 			r.logEvent("join %s", node.Name)
 			r.wipeDisk(node.Name)()
-			r.cluster.WaitForReadiness(node.Name)
+			r.cluster.WaitForStatus(func(status *wire.Status) error {
+				if slices.ContainsFunc(status.DataNodes, func(other wire.DataNodeStatus) bool { return other.Name == node.Name && other.ID > node.ID }) {
+					return nil
+				}
+				return fmt.Errorf("the empty disk of %s has not joined", node.Name)
+			})
 			return
 		}
 		shouldRetire = shouldRetire && !node.IsRetiring

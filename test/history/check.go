@@ -97,7 +97,7 @@ func findFailure(group *Group) string {
 			operations = append(operations, porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: end})
 		}
 	}
-	switch result := porcupine.CheckOperationsTimeout(buildModel(group.IsVersioned), operations, searchTimeout); {
+	switch result := porcupine.CheckOperationsTimeout(buildModel(group), operations, searchTimeout); {
 	case result == porcupine.Illegal:
 		return "the history is not linearizable, or an abandoned mutation undid a later one"
 	case result == porcupine.Unknown:

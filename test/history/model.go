@@ -27,7 +27,8 @@ func (s keyState) getCurrentValue() Value {
 	return Value(value)
 }
 
-func buildModel(isVersioned bool) porcupine.Model {
+func buildModel(group *Group) porcupine.Model {
+	positions := collectPositions(group)
 	return porcupine.Model{
 		Init: func() any { return groupState{} },
 		Step: func(current, input, _ any) (bool, any) {
@@ -35,7 +36,10 @@ func buildModel(isVersioned bool) porcupine.Model {
 			if !operation.Kind.isMutation() {
 				return state.matchesRead(operation), current
 			}
-			isLegal := state[operation.Key].applyMutation(operation, isVersioned)
+			isLegal := state[operation.Key].applyMutation(operation, group.IsVersioned)
+			if position := positions[operation.Value]; position != nil && operation.Kind == kindPut {
+				isLegal = isLegal && position.matchesVersions(state[operation.Key].versions, operation.Value)
+			}
 			return isLegal, state
 		},
 	}
