@@ -335,6 +335,9 @@ func (c *Core) deliverResponses(responses []*raftpb.Message) {
 		return
 	}
 	for _, response := range responses {
+		if !c.checkResponse(response) {
+			return
+		}
 		if response.GetTo() == c.state.ID {
 			// Step fails only if this member was removed.
 			_ = c.node.Step(response)

@@ -37,6 +37,8 @@ type recoveryState struct {
 	isBootstrapping bool
 	// floor is the newest entry that this member, a peer or a witness knows to be committed.
 	floor model.EntryID
+	// acknowledged is the newest acknowledgement of this ID that a peer remembers.
+	acknowledged model.EntryID
 	// startTerm is the highest term that was known when this member began to take part in Raft.
 	startTerm uint64
 	// peerLogs holds the logs that voters reported while no leader was known.
@@ -92,7 +94,7 @@ func (c *Core) renewID() {
 	c.changeRole(raft.StateFollower, raft.None)
 	c.node = nil
 	c.state.ID = c.drawID()
-	c.recovery.isNewID, c.recovery.isVerifying = true, false
+	c.recovery.isNewID, c.recovery.isVerifying, c.recovery.acknowledged = true, false, model.EntryID{}
 }
 
 // drawID avoids zero and the highest values, which Raft reserves.
@@ -112,19 +114,48 @@ func (c *Core) noteAcknowledgement(sender uint64, acknowledged model.EntryID) {
 // checkAcknowledgement applies rule 2. A member's term never decreases, and within one term its
 // log never loses an entry that it has acknowledged.
 func (c *Core) checkAcknowledgement(acknowledged model.EntryID) (isConsistent bool) {
+	if c.recovery.acknowledged.IsBefore(acknowledged) {
+		c.recovery.acknowledged = acknowledged
+	}
 	if !(model.EntryID{Term: c.state.Term, Index: c.lastEntry.Index}).IsBefore(acknowledged) {
 		return true
 	}
-	c.config.Logger.Warn("this disk has lost acknowledged log entries; rejoining as a learner under a new ID",
-		"term", c.state.Term, "last_index", c.lastEntry.Index, "acknowledged_term", acknowledged.Term, "acknowledged_index", acknowledged.Index)
-	c.renewID()
+	c.handleRollback()
 	return false
+}
+
+// checkResponse applies rule 2 to a log that is long enough but holds the entries of an earlier
+// leader: it then rejects an append that follows an entry which it has acknowledged in this term.
+func (c *Core) checkResponse(response *raftpb.Message) (isConsistent bool) {
+	acknowledged := c.recovery.acknowledged
+	if response.GetType() != raftpb.MsgAppResp || !response.GetReject() ||
+		response.GetTerm() != acknowledged.Term || response.GetIndex() > acknowledged.Index {
+		return true
+	}
+	c.handleRollback()
+	return false
+}
+
+func (c *Core) handleRollback() {
+	c.config.Logger.Warn("this disk has lost acknowledged log entries; rejoining as a learner under a new ID",
+		"term", c.state.Term, "last_index", c.lastEntry.Index,
+		"acknowledged_term", c.recovery.acknowledged.Term, "acknowledged_index", c.recovery.acknowledged.Index)
+	c.renewID()
 }
 
 // filterHeartbeat catches a rollback at which Raft would panic: a heartbeat's commit index never
 // exceeds what its receiver has acknowledged.
+//
+// Raft also commits up to that index without comparing logs. After a rollback that is safe only if
+// the log ends in the leader's term. Otherwise the commit index arrives with the next append.
 func (c *Core) filterHeartbeat(message *raftpb.Message) bool {
-	return message.GetTerm() < c.state.Term || c.checkAcknowledgement(model.EntryID{Term: c.state.Term, Index: message.GetCommit()})
+	if message.GetTerm() == c.state.Term && !c.checkAcknowledgement(model.EntryID{Term: c.state.Term, Index: message.GetCommit()}) {
+		return false
+	}
+	if c.lastEntry.Term != message.GetTerm() {
+		message.Commit = nil
+	}
+	return true
 }
 
 // ObserveWitness takes the newest committed entry that a client has seen.

@@ -82,6 +82,31 @@ func TestRolledBackFollowerRejoinsWithoutSnapshot(t *testing.T) {
 	c.requireConverged()
 }
 
+// The old disk has the leader's term and a log that is long enough, but with uncommitted entries.
+func TestRolledBackFollowerCommitsNoOverwrittenEntry(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	former := c.waitForLeader()
+	former.isIsolated = true
+	for range 20 {
+		c.startProposal(former)
+	}
+	c.waitUntil("another member leads", func() bool { return c.findLeader() != nil && c.findLeader() != former })
+	c.commit(3)
+	// A witness raises the member's term before any entry reaches it.
+	c.runTicks(ticksPerSecond)
+	require.Equal(t, c.findLeader().core.GetStatus().Term, former.core.GetStatus().Term)
+	oldDisk, oldID := former.copyDisk(), former.core.GetReport().ID
+	former.isIsolated = false
+	c.requireConverged()
+
+	c.restartOnDisk(former, oldDisk)
+	c.runTicks(ticksPerSecond)
+	require.Subset(t, c.waitForLeader().machine.GetValues(), former.machine.GetValues())
+	c.commit(1)
+	c.requireConverged()
+	require.NotEqual(t, oldID, former.core.GetReport().ID)
+}
+
 func TestHonestMajorityRestartsUnderItsIDs(t *testing.T) {
 	for absentIndex := range 3 {
 		c := newCluster(t, 1, 3)
