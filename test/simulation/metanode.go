@@ -130,11 +130,7 @@ func (m *metaProcess) dispatchOutput() {
 		m.runAfter(0, callback)
 	}
 	status := m.core.GetStatus()
-	if len(output.Applies) > 0 {
-		floor := m.core.GetReport().Floor
-		m.oracle.witness = m.oracle.witness.Merge(model.Witness{Group: status.Witness.Group, Term: floor.Term, Index: model.LogIndex(floor.Index)})
-	}
-	m.oracle.observeStatus(m.host.name, status)
+	m.oracle.observeStatus(m.host.name, status, output.Messages)
 	m.followLeadership(status.IsLeader, status.Term)
 }
 

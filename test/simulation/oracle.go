@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/codec"
 	"photostore/internal/consensus/replica"
@@ -69,9 +70,15 @@ func (o *oracle) countEntriesUpTo(logIndex model.LogIndex) int {
 	return sort.Search(len(o.log), func(position int) bool { return o.log[position].Index > logIndex })
 }
 
-func (o *oracle) observeStatus(member string, status replica.Status) {
+func (o *oracle) observeStatus(member string, status replica.Status, sent []replica.Envelope) {
+	o.witness = o.witness.Merge(status.Witness)
 	if !status.IsLeader {
 		return
+	}
+	for _, envelope := range sent {
+		if message := envelope.Message; message.GetType() == raftpb.MsgApp && message.GetTerm() == status.Term {
+			o.witness = o.witness.Merge(model.Witness{Group: status.Witness.Group, Term: status.Term, Index: model.LogIndex(message.GetCommit())})
+		}
 	}
 	if known, isKnown := o.leadersByTerm[status.Term]; !isKnown {
 		o.leadersByTerm[status.Term] = member
