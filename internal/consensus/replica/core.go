@@ -277,17 +277,24 @@ func (c *Core) getMemberName(id uint64) string {
 
 func (c *Core) issueAppend(message *raftpb.Message, mustSync bool) {
 	task := AppendTask{entries: message.GetEntries(), mustSync: mustSync, responses: message.GetResponses()}
+	commitIndex := max(c.state.Commit, message.GetCommit())
 	if message.GetTerm() != 0 {
-		c.state.Term, c.state.Vote, c.state.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+		c.state.Term, c.state.Vote = message.GetTerm(), message.GetVote()
 	}
 	if message.GetSnapshot() != nil {
+		// An install stores the earlier commit index, because a crash can leave the old log in place.
+		// The snapshot's index would commit the entries at its end that the group has discarded.
+		// A lower one would hide committed membership changes from the check before a campaign.
 		task.Install, task.mustSync = c.beginInstall(), true
+	} else {
+		c.state.Commit = commitIndex
 	}
 	if count := len(task.entries); count > 0 {
 		c.lastEntry = model.EntryID{Term: task.entries[count-1].GetTerm(), Index: task.entries[count-1].GetIndex()}
 		c.proposals.writeCount++
 	}
 	c.issueTask(task)
+	c.state.Commit = commitIndex
 }
 
 func (c *Core) issueTask(task AppendTask) {
@@ -364,9 +371,8 @@ func (c *Core) isEstablishedLeader() bool {
 
 // startNode creates the Raft node from the stored log. No task is pending.
 func (c *Core) startNode() {
-	// The commit index is not synced, so the applied index can be ahead of it. A crash in a
-	// snapshot install can leave it ahead of the log.
-	c.state.Commit = min(max(c.state.Commit, c.record.Applied.Index), c.lastEntry.Index)
+	// The commit index is not synced, so the applied index can be ahead of it.
+	c.state.Commit = max(c.state.Commit, c.record.Applied.Index)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.state.ID,
 		ElectionTick:              leaderTimeoutTicks,

@@ -27,9 +27,14 @@ func TestCrashAtEachStepOfInstall(t *testing.T) {
 // recovers under its ID. It returns false if the install has fewer writes.
 func crashDuringInstall(t *testing.T, step int64, unsyncedPercent int) bool {
 	c := newCluster(t, 1, 3)
-	lagging := c.listFollowers()[0]
-	members := c.waitForLeader().core.GetMembers()
+	lagging := c.waitForLeader()
+	members := lagging.core.GetMembers()
+	// Its log ends with an entry that the group never commits.
+	lagging.isIsolated = true
+	c.submit(lagging, func(done replica.ProposalCallback) { lagging.core.Propose([]byte("uncommitted"), done) })
+	c.runTicks(1)
 	c.crash(lagging)
+	lagging.isIsolated = false
 	c.commit(30)
 	c.truncateLogs()
 
@@ -59,6 +64,10 @@ func crashDuringInstall(t *testing.T, step int64, unsyncedPercent int) bool {
 		return false
 	}
 	c.restartOnDisk(lagging, crashedDisk.Load())
+	for range ticksPerSecond * roundsPerTick {
+		c.runRound()
+		require.NotContains(t, lagging.machine.GetValues(), "uncommitted")
+	}
 	c.commit(1)
 	c.requireConverged()
 	require.Equal(t, members, c.waitForLeader().core.GetMembers())
