@@ -20,6 +20,7 @@ var errPaused = errors.New("the gateway was paused while the request was waiting
 //
 // The monitor's ticks and the mutations themselves count as progress, so the outcome does not
 // depend on which goroutine runs first after a pause, and a busy process does not look paused.
+// journal/pause-detection.md has the alternatives.
 type pauseDetector struct {
 	mutex                 sync.Mutex
 	progressAt, resumedAt uptime
