@@ -27,7 +27,7 @@ type oracle struct {
 	// log holds the committed proposals, and lastIndex is the highest index that a member applied.
 	log       []committedEntry
 	lastIndex model.LogIndex
-	// witness is the newest entry that a member knows to be committed.
+	// witness is the newest entry that any member knows to be committed.
 	witness       model.Witness
 	leadersByTerm map[uint64]string
 	checksums     map[uint64][]uint64

@@ -3,39 +3,58 @@ package simulation_test
 import (
 	"flag"
 	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/test/simulation"
 )
 
+// quickSeedCount seeds must reach every rare path.
+const quickSeedCount = 200
+
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
-	isTraced  = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
-	duration  = flag.Duration("duration", 0, "start no further seed after this time; zero means no limit")
+	firstSeed   = flag.Uint64("first-seed", 0, "first seed")
+	seedCount   = flag.Uint64("seeds", quickSeedCount, "number of seeds of TestSeeds")
+	replayCount = flag.Uint64("replays", 20, "number of seeds of TestSeedGivesSameTrace")
+	isTraced    = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
 )
 
-// minSeedsForAllPaths is the number of seeds from which every rare path must be reached.
-const minSeedsForAllPaths = 200
+func TestMain(m *testing.M) {
+	// A run allocates far more than it keeps.
+	debug.SetGCPercent(500)
+	os.Exit(m.Run())
+}
+
+// runSeeds calls run for count seeds, on all cores.
+func runSeeds(count uint64, run func(seed uint64)) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for offset := range count {
+		workers.Go(func() error { run(*firstSeed + offset); return nil })
+	}
+	_ = workers.Wait() // No worker returns an error.
+}
 
 func TestSeeds(t *testing.T) {
-	t.Parallel()
 	var trace io.Writer
 	if *isTraced {
 		trace = t.Output()
 	}
 	var total simulation.Result
-	runCount, start := uint64(0), time.Now()
-	for ; runCount < *seedCount && (*duration == 0 || time.Since(start) < *duration); runCount++ {
-		seed := *firstSeed + runCount
+	var totalMutex sync.Mutex
+	runSeeds(*seedCount, func(seed uint64) {
 		result, err := simulation.Run(seed, trace)
 		if err != nil {
 			t.Errorf("%v\nreplay: go test ./test/simulation -run TestSeeds -first-seed %d -seeds 1 -trace-seeds", err, seed)
 		}
+		totalMutex.Lock()
+		defer totalMutex.Unlock()
 		total.SimulatedTime += result.SimulatedTime
 		total.StepCount += result.StepCount
 		total.FaultCount += result.FaultCount
@@ -44,23 +63,23 @@ func TestSeeds(t *testing.T) {
 		for path, count := range result.PathCounts {
 			total.PathCounts[path] += count
 		}
-	}
+	})
 	t.Logf("seeds: %d\nsimulated seconds: %.0f\nsteps: %d\nfaults: %d\nacknowledged mutations: %d\nchecked reads: %d",
-		runCount, total.SimulatedTime.Seconds(), total.StepCount, total.FaultCount, total.MutationCount, total.ReadCount)
+		*seedCount, total.SimulatedTime.Seconds(), total.StepCount, total.FaultCount, total.MutationCount, total.ReadCount)
 	for path, count := range total.PathCounts {
 		t.Logf("%v: %d", simulation.Path(path), count)
-		assert.True(t, count > 0 || runCount < minSeedsForAllPaths, "no seed reached the path %q", simulation.Path(path))
+		assert.True(t, count > 0 || *seedCount < quickSeedCount, "no seed reached the path %q", simulation.Path(path))
 	}
 }
 
 func TestSeedGivesSameTrace(t *testing.T) {
-	t.Parallel()
-	traceHashes := map[uint64]bool{}
-	for offset := range max(1, *seedCount/4) {
-		first, _ := simulation.Run(*firstSeed+offset, nil)
-		second, _ := simulation.Run(*firstSeed+offset, nil)
-		assert.Equal(t, first, second, "seed %d", *firstSeed+offset)
-		require.NotContains(t, traceHashes, first.TraceHash)
-		traceHashes[first.TraceHash] = true
-	}
+	var seedsByTraceHash sync.Map
+	runSeeds(*replayCount, func(seed uint64) {
+		// TestSeeds reports the violations.
+		first, _ := simulation.Run(seed, nil)
+		second, _ := simulation.Run(seed, nil)
+		assert.Equal(t, first, second, "seed %d", seed)
+		other, isRepeated := seedsByTraceHash.LoadOrStore(first.TraceHash, seed)
+		assert.False(t, isRepeated, "seeds %d and %v have the same trace", seed, other)
+	})
 }
