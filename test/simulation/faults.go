@@ -25,7 +25,7 @@ func (s *simulation) listFaults() []func() {
 	return []func(){
 		func() { s.crashMetaNode(s.drawMetaNode(), s.drawChance(0.7)) },
 		func() { s.crashDataNode(s.drawDataNode(), s.drawChance(0.7)) },
-		s.cutAllPower, s.crashGateway, s.pauseProcess, s.partitionNetwork, s.isolateLeader, s.jumpClock,
+		s.cutAllPower, s.crashGateway, s.pauseProcess, s.partitionNetwork, s.isolateLeader, s.pauseDataNodes, s.jumpClock,
 		s.stallMetaDisk, s.wipeMetaDisk, s.rollBackMetaDisk, s.transferLeadership,
 		s.failNextSync, s.stallDataDisk, s.armCrashInsideWrite, s.wipeDataDisk, s.rollBackDataDisk, s.flipBits,
 		s.joinDataNode, s.retireDataNode, s.removeDataNode,
@@ -43,6 +43,7 @@ func (s *simulation) startFaults() {
 	}
 	s.lossRate, s.duplicationRate, s.lateRate = s.drawRate(0.08), s.drawRate(0.05), s.drawRate(0.03)
 	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.2), s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
+	s.interruptionRate = s.drawRate(0.3)
 }
 
 // drawRate returns zero half of the time.
@@ -126,6 +127,16 @@ func (s *simulation) pauseProcess() {
 	if paused := drawElement(&s.scheduler, s.drawMetaNode().host, s.drawDataNode().host, s.gateways[0]); paused.process != nil {
 		paused.process.pausedUntil = max(paused.process.pausedUntil, s.now+s.drawFaultDuration())
 		s.recordFault("pause %s until %v", paused.name, paused.process.pausedUntil)
+	}
+}
+
+// pauseDataNodes outlasts the failure detection, and often leaves no partition writable.
+func (s *simulation) pauseDataNodes() {
+	for range 2 {
+		if d := s.drawDataNode().running; d != nil {
+			d.pausedUntil = max(d.pausedUntil, min(s.now+maxFaultDuration, s.faultsEndAt+time.Second))
+			s.recordFault("pause %s until %v", d.host.name, d.pausedUntil)
+		}
 	}
 }
 

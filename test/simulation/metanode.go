@@ -48,6 +48,8 @@ type metaProcess struct {
 	appends          []replica.AppendTask
 	applies          []replica.ApplyTask
 	diskStalledUntil time.Duration
+	// isPowerCut ends the process after the current step, whose remaining writes are lost.
+	isPowerCut bool
 }
 
 // observedIndex shows the oracle every proposal that a member applies.
@@ -64,6 +66,24 @@ func (o observedIndex) Apply(proposals []model.Proposal, position model.AppliedP
 		o.member.oracle.observeApply(o.member.host.name, previous, position.Index, proposals, results)
 	}
 	return results, err
+}
+
+// Install implements replica.StateMachine. The power may fail before the log is replaced too.
+func (o observedIndex) Install(directory string) error {
+	defer o.member.drawPowerCut()
+	return o.Index.Install(directory)
+}
+
+// Sync implements replica.StateMachine. The power may fail before the log is truncated.
+func (o observedIndex) Sync() error {
+	defer o.member.drawPowerCut()
+	return o.Index.Sync()
+}
+
+func (m *metaProcess) drawPowerCut() {
+	if !m.isPowerCut && m.drawChance(m.interruptionRate) {
+		m.isPowerCut, m.node.disk = true, cloneSyncedData(m.node.disk)
+	}
 }
 
 func (s *simulation) findMetaNode(name string) *metaNode {
@@ -108,6 +128,11 @@ func (s *simulation) stopMetaNode(node *metaNode, isPowerLoss bool) {
 func cloneSyncedData(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (m *metaProcess) dispatchOutput() {
+	if m.isPowerCut {
+		m.countPath(pathMemberInterrupted)
+		m.crashMetaNode(m.node, true)
+		return
+	}
 	output := m.core.TakeOutput()
 	if len(m.appends) == 0 && len(output.Appends) > 0 {
 		m.runAfter(m.drawDiskDelay(m.diskStalledUntil), m.executeAppends)

@@ -29,6 +29,7 @@ const (
 	pathOldEpoch
 	pathUploadExpired
 	pathSnapshotInstalled
+	pathMemberInterrupted
 	pathMemberReplaced
 	pathRollbackDetected
 	pathWitnessFallback
@@ -61,6 +62,7 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathOldEpoch:            {name: "blob rejected for its epoch"},
 	pathUploadExpired:       {name: "upload expired"},
 	pathSnapshotInstalled:   {"snapshot installed", "installed a snapshot"},
+	pathMemberInterrupted:   {name: "power loss inside a snapshot install or a truncation"},
 	pathMemberReplaced:      {"member rejoined as a learner", "returned without its Raft state"},
 	pathRollbackDetected:    {"rollback of a member detected", "has lost acknowledged log entries"},
 	pathWitnessFallback:     {"member started on witnesses alone", "relying on witnesses"},
@@ -72,7 +74,7 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathLossReported:        {"confirmation revoked after a loss", "found missing or corrupt blobs"},
 	pathCorruptionDetected:  {name: "corrupt blob detected"},
 	pathDiskFailed:          {"data disk failed", "disk failed"},
-	pathCrashInsideWrite:    {name: "power loss inside a disk operation"},
+	pathCrashInsideWrite:    {name: "power loss inside a data disk operation"},
 	pathLateWrite:           {name: "write completed below the floor"},
 	pathWrongIndex:          {name: "answer from a wrong index"},
 	pathOrphanDeleted:       {name: "orphan deleted"},

@@ -54,7 +54,9 @@ type faultRates struct {
 	stallRate float64
 	// oldMapRate keeps a gateway's old map, and partialWriteRate proposes a blob that an owner lacks.
 	oldMapRate, partialWriteRate float64
-	wrongIndexRate               float64
+	// wrongIndexRate answers a reconciler from a wrong index, and interruptionRate cuts a member's
+	// power between a write to its index and the write to its log that follows.
+	wrongIndexRate, interruptionRate float64
 }
 
 type simulation struct {
