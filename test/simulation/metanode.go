@@ -68,8 +68,9 @@ func (o observedIndex) Apply(proposals []model.Proposal, position model.AppliedP
 	return results, err
 }
 
-// Install implements replica.StateMachine. The power may fail before the log is replaced too.
+// Install implements replica.StateMachine. The power may fail just before it, or just after it.
 func (o observedIndex) Install(directory string) error {
+	o.member.drawPowerCut()
 	defer o.member.drawPowerCut()
 	return o.Index.Install(directory)
 }

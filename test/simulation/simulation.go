@@ -55,7 +55,7 @@ type faultRates struct {
 	// oldMapRate keeps a gateway's old map, and partialWriteRate proposes a blob that an owner lacks.
 	oldMapRate, partialWriteRate float64
 	// wrongIndexRate answers a reconciler from a wrong index, and interruptionRate cuts a member's
-	// power between a write to its index and the write to its log that follows.
+	// power between the writes to its index and to its log that belong to one operation.
 	wrongIndexRate, interruptionRate float64
 }
 
