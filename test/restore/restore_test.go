@@ -1,0 +1,111 @@
+package restore
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/wire"
+	"photostore/test/harness"
+)
+
+// movedCluster has a backup that predates a move of every blob from oldNames to newNames, which
+// the backup does not know. The old owners have deleted their copies.
+type movedCluster struct {
+	*harness.Cluster
+	bucket             *harness.Bucket
+	objects            map[string][]byte
+	backup             string
+	oldNames, newNames []string
+}
+
+func startMovedCluster(t *testing.T) *movedCluster {
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
+	c := &movedCluster{
+		Cluster: cluster, bucket: cluster.CreateBucket("photos"), objects: map[string][]byte{},
+		backup: filepath.Join(t.TempDir(), "backup"), oldNames: cluster.ListNames(harness.RoleData),
+	}
+	for index := range 40 {
+		key := fmt.Sprint("photo-", index)
+		c.objects[key] = c.bucket.PutRandomObject(key, 1000)
+	}
+	// The restored cluster starts paused, so that it copies nothing before restoreBackup has looked.
+	c.Run("background", "pause")
+	c.Run("backup", c.backup)
+	c.Run("background", "resume")
+
+	c.newNames = c.AddNodes(harness.RoleData, 3)
+	c.retireOldNodes()
+	c.WaitForStatus(func(status *wire.Status) error {
+		for _, node := range status.DataNodes {
+			if node.State == "retired" && node.BlobCount > 0 {
+				return fmt.Errorf("%s still has %d blobs", node.Name, node.BlobCount)
+			}
+		}
+		return nil
+	})
+	return c
+}
+
+func (c *movedCluster) retireOldNodes() {
+	for _, name := range c.newNames {
+		c.WaitForState(name, "up")
+	}
+	c.Run(append([]string{"node", "retire", "--wait"}, c.oldNames...)...)
+}
+
+func (c *movedCluster) restoreBackup(t *testing.T) {
+	c.Wipe("meta-1")
+	c.Start("meta-1")
+	c.Run("restore", c.backup)
+	require.Contains(t, c.TryRun("collection", "on").Stderr, "only copies")
+	require.Equal(t, wire.SafetyUnavailable, c.GetStatus().Safety)
+	c.Run("background", "resume")
+}
+
+func (c *movedCluster) collectAndVerify(t *testing.T) {
+	c.WaitUntilSettled()
+	c.Run("collection", "on")
+	require.Equal(t, len(c.objects), c.WaitForCleanFsck().Objects)
+	for key, content := range c.objects {
+		c.bucket.RequireObject(key, content)
+	}
+}
+
+func TestRestoreFindsBlobsThatMovedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster := startMovedCluster(t)
+	cluster.restoreBackup(t)
+	cluster.collectAndVerify(t)
+}
+
+func TestRestoreFindsMovedBlobsWithoutTheOldOwners(t *testing.T) {
+	t.Parallel()
+	cluster := startMovedCluster(t)
+	cluster.Kill(cluster.oldNames...)
+	cluster.restoreBackup(t)
+	cluster.retireOldNodes()
+	cluster.collectAndVerify(t)
+}
+
+func TestRestartAfterARestoreSearchesNodesThatStartedLate(t *testing.T) {
+	t.Parallel()
+	cluster := startMovedCluster(t)
+	cluster.Kill(cluster.newNames...)
+	cluster.restoreBackup(t)
+	cluster.WaitUntilSettled()
+	require.Equal(t, len(cluster.objects), cluster.RunFsck().Dangling)
+
+	cluster.Start(cluster.newNames...)
+	cluster.WaitForReadiness(cluster.newNames...)
+	cluster.Terminate(cluster.oldNames...)
+	cluster.Start(cluster.oldNames...)
+	cluster.WaitForReadiness(cluster.oldNames...)
+	cluster.collectAndVerify(t)
+}
