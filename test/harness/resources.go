@@ -21,6 +21,8 @@ const (
 	firstPort      = 20000
 	portBlockSize  = 200
 	portBlockCount = 60
+	// fixedPort follows the last block. Archived clusters store it, so it must never change.
+	fixedPort = 32000
 	// processorsPerCluster sets how many tests may run clusters at once on a machine.
 	processorsPerCluster = 2
 )
@@ -88,4 +90,11 @@ func ReservePorts(t testing.TB) int {
 	return firstPort + portBlockSize*acquireResource(t, "ports", portBlockCount, func(index int) bool {
 		return devcluster.CheckPortFree(firstPort+portBlockSize*index) == nil
 	})
+}
+
+// ReserveFixedPorts is ReservePorts for a test whose ports must be the same in every run.
+func ReserveFixedPorts(t testing.TB) int {
+	t.Helper()
+	acquireResource(t, "fixed-ports", 1, func(int) bool { return true })
+	return fixedPort
 }

@@ -73,9 +73,7 @@ func (c *movedCluster) collectAndVerify(t *testing.T) {
 	c.WaitUntilSettled()
 	c.Run("collection", "on")
 	require.Equal(t, len(c.objects), c.WaitForCleanFsck().Objects)
-	for key, content := range c.objects {
-		c.bucket.RequireObject(key, content)
-	}
+	c.bucket.RequireObjects(c.objects)
 }
 
 func TestRestoreFindsBlobsThatMovedAfterTheBackup(t *testing.T) {

@@ -1,0 +1,141 @@
+package formats
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+var archivePath = flag.String("archive", "", "new file to which TestWriteArchive writes a cluster")
+
+// TestWriteArchive stores a cluster that has had one clean restart and ends with a crash, so that
+// it has sealed and open segments, and a Raft log to replay.
+func TestWriteArchive(t *testing.T) {
+	if *archivePath == "" {
+		t.Skip("give -archive FILE to store a cluster of the current format")
+	}
+	cluster, staging := createCluster(t), t.TempDir()
+	cluster.StartAll()
+	cluster.WaitUntilSettled()
+	cluster.Run("key", "create", "reader", "--read", plainBucket)
+	plain := cluster.CreateBucket(plainBucket)
+	plain.PutRandomObject("collected", 100)
+	require.NoError(t, plain.DeleteObject(t.Context(), "collected"))
+	writePlainObjects(t, plain)
+	writeUploads(t, plain)
+	writeBucketDocuments(t, plain)
+	writeVersions(t, cluster.CreateBucket(versionedBucket))
+	harness.WaitUntil(t, func() error {
+		if cluster.ReadMetric("data-1", "photostore_collected_blobs_total") == 0 {
+			return errors.New("data-1 has recorded no deletion")
+		}
+		return nil
+	})
+	require.NoError(t, cluster.Dev.Stop(t.Context()))
+
+	cluster.StartAll()
+	cluster.WaitUntilSettled()
+	require.NoError(t, plain.PutObject(t.Context(), "unflushed", generateContent("unflushed", listPlainObjects()["unflushed"])))
+	plain.PutRandomObject("deleted", 100)
+	require.NoError(t, plain.DeleteObject(t.Context(), "deleted"))
+	cluster.Run("backup", filepath.Join(staging, backupDirectory))
+	cluster.KillAll()
+
+	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData) {
+		require.NoError(t, os.Rename(cluster.Dev.GetNodeDirectory(name), filepath.Join(staging, name)))
+	}
+	layout := cluster.GetLayout()
+	encodedKey, err := json.Marshal(accessKey{layout.AccessKeyID, layout.SecretAccessKey})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(staging, accessKeyFile), encodedKey, 0o600))
+	file, err := os.OpenFile(*archivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close()))
+}
+
+func writePlainObjects(t *testing.T, bucket *harness.Bucket) {
+	for key, size := range listPlainObjects() {
+		input := &s3.PutObjectInput{Bucket: &bucket.Name, Key: &key, Body: bytes.NewReader(generateContent(key, size))}
+		switch key {
+		case "unflushed":
+			continue
+		case "tagged":
+			input.ContentType, input.Metadata, input.Tagging = new("image/jpeg"), map[string]string{"camera": "x100"}, new("album=summer")
+			input.ACL, input.ChecksumAlgorithm = types.ObjectCannedACLPublicRead, types.ChecksumAlgorithmSha256
+		}
+		_, err := bucket.Client.PutObject(t.Context(), input)
+		require.NoError(t, err)
+	}
+}
+
+// writeUploads completes the upload "multipart", and leaves the upload "open" with one part.
+func writeUploads(t *testing.T, bucket *harness.Bucket) {
+	for _, key := range []string{"multipart", "open"} {
+		upload, err := bucket.Client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket.Name, Key: &key})
+		require.NoError(t, err)
+		uploadPart(t, bucket, key, upload.UploadId, 1, generateContent(key, partSize))
+		if key == "multipart" {
+			finishUpload(t, bucket, key, upload.UploadId)
+		}
+	}
+}
+
+func uploadPart(t *testing.T, bucket *harness.Bucket, key string, uploadID *string, number int32, content []byte) {
+	_, err := bucket.Client.UploadPart(t.Context(), &s3.UploadPartInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: uploadID, PartNumber: &number, Body: bytes.NewReader(content),
+	})
+	require.NoError(t, err)
+}
+
+// finishUpload adds the key as a second part, and completes the upload.
+func finishUpload(t *testing.T, bucket *harness.Bucket, key string, uploadID *string) {
+	uploadPart(t, bucket, key, uploadID, 2, []byte(key))
+	listed, err := bucket.Client.ListParts(t.Context(), &s3.ListPartsInput{Bucket: &bucket.Name, Key: &key, UploadId: uploadID})
+	require.NoError(t, err)
+	var parts types.CompletedMultipartUpload
+	for _, part := range listed.Parts {
+		parts.Parts = append(parts.Parts, types.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag})
+	}
+	_, err = bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: &bucket.Name, Key: &key, UploadId: uploadID, MultipartUpload: &parts})
+	require.NoError(t, err)
+}
+
+func writeBucketDocuments(t *testing.T, bucket *harness.Bucket) {
+	_, err := bucket.Client.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{Bucket: &bucket.Name, Policy: new(publicPolicy)})
+	require.NoError(t, err)
+	_, err = bucket.Client.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: &bucket.Name, CORSConfiguration: &types.CORSConfiguration{
+		CORSRules: []types.CORSRule{{AllowedOrigins: []string{"https://example.com"}, AllowedMethods: []string{"GET"}}},
+	}})
+	require.NoError(t, err)
+	// The rule matches no key, so the archive does not age.
+	_, err = bucket.Client.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: &bucket.Name, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("temporary/")}, Expiration: &types.LifecycleExpiration{Days: new(int32(7))},
+		}}},
+	})
+	require.NoError(t, err)
+}
+
+// writeVersions gives the key "photo" a null version, two more versions and then a delete marker.
+func writeVersions(t *testing.T, bucket *harness.Bucket) {
+	require.NoError(t, bucket.PutObject(t.Context(), "photo", []byte("null")))
+	_, err := bucket.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &bucket.Name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	require.NoError(t, bucket.PutObject(t.Context(), "photo", []byte("first")))
+	require.NoError(t, bucket.PutObject(t.Context(), "photo", []byte("second")))
+	require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
+}
