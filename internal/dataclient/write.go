@@ -167,6 +167,9 @@ func (w *blobWrite) describeUnwritable(placement *ring.Map) error {
 	}
 	var liveCount, fullCount int
 	for node := range placement.Nodes() {
+		if node.State == ring.NodeRetired {
+			continue
+		}
 		if node.CanStore() {
 			liveCount++
 		} else if node.Health.IsFull && !node.Health.IsDown {

@@ -138,7 +138,7 @@ func (r *run) runEpisode() {
 	}
 }
 
-// changeMembership replaces a retired data node by an empty one, or else may start a retirement.
+// changeMembership replaces retired data nodes by empty ones, or else may start a retirement.
 func (r *run) changeMembership() {
 	candidate, shouldRetire := r.shuffleNodes(harness.RoleData)[0], r.random.IntN(2) == 0
 	for _, node := range r.cluster.GetStatus().DataNodes {
@@ -151,7 +151,7 @@ func (r *run) changeMembership() {
 				}
 				return fmt.Errorf("the empty disk of %s has not joined", node.Name)
 			})
-			return
+			shouldRetire = false
 		}
 		shouldRetire = shouldRetire && !node.IsRetiring
 	}
