@@ -168,3 +168,15 @@ func TestFirstWriteOfAClientGetsPastThreeFrozenNodes(t *testing.T) {
 	}
 	require.NoError(t, writers.Wait())
 }
+
+func TestWriteErrorDoesNotCountRetiredNodes(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	cluster.applyChange(t, ring.Change{Register: []ring.Registration{{Name: "spare", Disk: 99, Address: "127.0.0.1:1", Host: "spare", Weight: 1}}})
+	spare := []model.NodeID{testReplicaCount + 1}
+	cluster.applyChange(t, ring.Change{Retire: spare})
+	cluster.applyChange(t, ring.Change{FinishRetirement: spare})
+	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
+	cluster.cached.Store(cluster.current.Load())
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	assert.ErrorContains(t, err, "2 can store data")
+}

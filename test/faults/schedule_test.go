@@ -47,6 +47,7 @@ func listOutages() []fault {
 		{name: "majority-down", inject: (*run).stopMajority},
 		{name: "many-data-nodes-down", inject: (*run).stopManyDataNodes},
 		{name: "amnesia", inject: (*run).loseOnlyReachableCopy, isDestructive: true},
+		{name: "stalled-move", inject: (*run).stallMove},
 		{name: "split", inject: (*run).splitNetwork, needsNamespaces: true},
 		{name: "random-links", inject: (*run).dropRandomLinks, needsNamespaces: true},
 	}
@@ -109,7 +110,7 @@ func (r *run) runEpisode() {
 	if isOutage = isOutage && (len(plan) == 0 || r.random.IntN(6) == 0); isOutage {
 		plan = []plannedFault{{fault: outage, role: "cluster"}}
 	}
-	r.changeMembership()
+	r.changeMembership(r.random.IntN(2) == 0)
 	var undos []func()
 	for _, planned := range plan {
 		time.Sleep(r.drawDuration(300 * time.Millisecond))
@@ -138,9 +139,9 @@ func (r *run) runEpisode() {
 	}
 }
 
-// changeMembership replaces retired data nodes by empty ones, or else may start a retirement.
-func (r *run) changeMembership() {
-	candidate, shouldRetire := r.shuffleNodes(harness.RoleData)[0], r.random.IntN(2) == 0
+// changeMembership replaces retired data nodes by empty ones, or else starts a retirement if shouldRetire is set.
+func (r *run) changeMembership(shouldRetire bool) {
+	candidate := r.shuffleNodes(harness.RoleData)[0]
 	for _, node := range r.cluster.GetStatus().DataNodes {
 		if node.State == "retired" {
 			r.logEvent("join %s", node.Name)
@@ -158,4 +159,14 @@ func (r *run) changeMembership() {
 	if shouldRetire && r.cluster.TryRun("node", "retire", candidate).ExitCode == 0 {
 		r.logEvent("retire %s", candidate)
 	}
+}
+
+// stallMove keeps a join or a retirement unfinished for longer than the grace period, and counts the
+// copies then (P5). An ordinary move ends before a copy that was dropped early would be missed.
+func (r *run) stallMove(string) func() {
+	r.cluster.Run("background", "cap", "1KiB")
+	r.changeMembership(true)
+	time.Sleep(2 * gcGrace)
+	r.requireFullReplication()
+	return func() { r.cluster.Run("background", "cap", "0") }
 }
