@@ -171,7 +171,9 @@ func TestFirstWriteOfAClientGetsPastThreeFrozenNodes(t *testing.T) {
 
 func TestWriteErrorDoesNotCountRetiredNodes(t *testing.T) {
 	cluster := startFakeCluster(t, testReplicaCount)
-	cluster.applyChange(t, ring.Change{Register: []ring.Registration{{Name: "spare", Disk: 99, Address: "127.0.0.1:1", Host: "spare", Weight: 1}}})
+	registration := cluster.current.Load().GetNode(1).Registration
+	registration.Name, registration.Disk = "spare", 99
+	cluster.applyChange(t, ring.Change{Register: []ring.Registration{registration}})
 	spare := []model.NodeID{testReplicaCount + 1}
 	cluster.applyChange(t, ring.Change{Retire: spare})
 	cluster.applyChange(t, ring.Change{FinishRetirement: spare})

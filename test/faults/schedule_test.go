@@ -48,6 +48,7 @@ func listOutages() []fault {
 		{name: "many-data-nodes-down", inject: (*run).stopManyDataNodes},
 		{name: "amnesia", inject: (*run).loseOnlyReachableCopy, isDestructive: true},
 		{name: "stalled-move", inject: (*run).stallMove},
+		{name: "crash-without-repair", inject: (*run).crashWithoutRepair},
 		{name: "split", inject: (*run).splitNetwork, needsNamespaces: true},
 		{name: "random-links", inject: (*run).dropRandomLinks, needsNamespaces: true},
 	}
@@ -169,4 +170,16 @@ func (r *run) stallMove(string) func() {
 	time.Sleep(2 * gcGrace)
 	r.requireFullReplication()
 	return func() { r.cluster.Run("background", "cap", "0") }
+}
+
+// crashWithoutRepair makes a data node miss the writes that were sent to it, and counts the copies while
+// repair is paused (P1). Repair would otherwise hide a PUT that was acknowledged with too few copies.
+func (r *run) crashWithoutRepair(string) func() {
+	node := r.shuffleNodes(harness.RoleData)[0]
+	r.cluster.Run("background", "pause")
+	r.cluster.Pause(node)
+	time.Sleep(time.Second)
+	r.killNode(node)()
+	r.requireFullReplication()
+	return func() { r.cluster.Run("background", "resume") }
 }
