@@ -100,7 +100,7 @@ func (r *Reconciler) scheduleBackfill(next *alarm) {
 		case task.pending.isEmpty():
 			next.include(task.retryAt)
 		case !r.settings.BackgroundPaused:
-			next.include(b.pacer.readyAt)
+			next.include(r.Budget.getReadyTime(&b.pacer))
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	b := &r.backfill
 	start := r.Clock()
 	var available allowance
-	if !r.settings.BackgroundPaused && !start.Before(b.pacer.readyAt) {
+	if !r.settings.BackgroundPaused && !start.Before(r.Budget.getReadyTime(&b.pacer)) {
 		available = r.Budget.getAllowance()
 	}
 	tasks, scans := r.selectBackfills(available)

@@ -44,7 +44,10 @@ func (a allowance) isEmpty() bool { return a.bytes <= 0 || a.blobs <= 0 }
 
 // pacer spaces the steps of one background activity.
 type pacer struct {
-	readyAt time.Time
+	chargedAt, readyAt time.Time
+	// bytesPerSecond is the cap from which readyAt follows. Another cap makes readyAt void: one large
+	// blob under a low cap costs hours, which must not outlast that cap.
+	bytesPerSecond int64
 }
 
 // Budget decides how fast background work runs. It hands out time and not bytes, so it needs no
@@ -101,9 +104,17 @@ func (b *Budget) GetShare() float64 {
 
 // GetServingDelay returns how long a peer's fetch has to wait.
 func (b *Budget) GetServingDelay(now time.Time) time.Duration {
+	return max(0, b.getReadyTime(&b.serving).Sub(now))
+}
+
+// getReadyTime returns when the activity may take its next step.
+func (b *Budget) getReadyTime(p *pacer) time.Time {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return max(0, b.serving.readyAt.Sub(now))
+	if p.bytesPerSecond != b.bytesPerSecond {
+		return p.chargedAt
+	}
+	return p.readyAt
 }
 
 // ChargeServing accounts for a peer's fetch that read bytes between start and end.
@@ -121,10 +132,10 @@ func (b *Budget) charge(p *pacer, start, end time.Time, bytes int64) {
 		period = max(period, time.Duration(float64(bytes)/float64(b.bytesPerSecond)*float64(time.Second)))
 	}
 	// Concurrent steps add up.
-	if p.readyAt.Before(start) {
+	if p.readyAt.Before(start) || p.bytesPerSecond != b.bytesPerSecond {
 		p.readyAt = start
 	}
-	p.readyAt = p.readyAt.Add(period)
+	p.chargedAt, p.readyAt, p.bytesPerSecond = end, p.readyAt.Add(period), b.bytesPerSecond
 }
 
 func (b *Budget) getAllowance() allowance {

@@ -43,6 +43,18 @@ func TestRestIsProportionalToWork(t *testing.T) {
 	require.Equal(t, 100*time.Millisecond, budget.GetServingDelay(end))
 }
 
+func TestRestUnderACapEndsWithThatCap(t *testing.T) {
+	budget, now := NewBudget(), time.Unix(1e9, 0)
+	budget.SetLimits(model.Settings{BackgroundBytesPerSecond: 1 << 10})
+	budget.ChargeServing(now, now, 8<<20)
+	require.Equal(t, 8192*time.Second, budget.GetServingDelay(now))
+
+	budget.SetLimits(model.Settings{BackgroundBytesPerSecond: 8 << 20})
+	require.Zero(t, budget.GetServingDelay(now))
+	budget.ChargeServing(now, now, 8<<20)
+	require.Equal(t, time.Second, budget.GetServingDelay(now))
+}
+
 func runMaintainer(f *fixture, maintainer *Maintainer, duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
 		f.now = f.now.Add(maintainer.Step())

@@ -72,8 +72,8 @@ func (m *Maintainer) Step() time.Duration {
 	if usage.Failure != nil || isPaused && !usage.Full {
 		return maintenanceInterval
 	}
-	if start.Before(m.pacer.readyAt) {
-		return min(m.pacer.readyAt.Sub(start), maintenanceInterval)
+	if readyAt := m.Budget.getReadyTime(&m.pacer); start.Before(readyAt) {
+		return min(readyAt.Sub(start), maintenanceInterval)
 	}
 	bytes, err := m.compact(start)
 	if err == nil && m.scrubCredit > 0 && !isPaused {
