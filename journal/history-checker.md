@@ -1,0 +1,50 @@
+# Checking histories under faults
+
+The problem: show from outside that P1 to P6 and I6 hold while nodes fail, with a check that fails when they do not.
+All figures are from a shared 32-core machine unless they say otherwise.
+
+## Small groups instead of one history
+
+Deciding linearizability is NP-complete, and a listing ties its keys together, so the usual split by key does not work.
+The load is therefore cut into groups of up to three keys under one prefix, with at most 120 operations and five
+indeterminate writes. A listing of the prefix is one atomic read of the group.
+
+That was not enough. In the first run on 12 machines, 2 of 23,195 groups were inconclusive after 2 minutes. The one
+examined had versioning. A versioned key remembers the order of all its writes, so states that differ in the order of two
+concurrent writes never merge, and the search backtracks through every combination when a listing refutes one. The check
+now derives from the listings which versions are newer than each value, and how many delete markers are older, and
+refutes a wrong order at the write. The same file then passed in 4.1 s. The pruning only removes orders, so it cannot
+hide a violation.
+
+## I6 in the model
+
+A linearizability check lets a write without an answer take effect at any later time, so it accepts a deleted photo
+that an abandoned PUT brings back. Each key's state therefore holds the latest start time of its applied writes, and an
+abandoned write has no effect once that time is after its own close. This needs the time of the close. Go's HTTP client
+closes in the background and resends some requests, so the recorder owns its sockets.
+
+## Network faults
+
+TCP proxies were rejected without a trial: a proxy in front of a node cannot tell which node connects, and it
+acknowledges bytes that a real partition would drop. Each node has a network namespace, and routing rules drop packets
+by source and destination. The test machine's kernel has no netem, so loss comes from switching forwarding off for a few
+milliseconds at a time, and constant delay was tested only on several machines.
+
+## Planted bugs that escaped at first
+
+| Bug | Why it escaped | Change |
+|---|---|---|
+| Acknowledge at N-1 | The third write still arrives, or repair copies it before any audit | `crash-without-repair` freezes and kills a node while repair is paused |
+| Drop the former owner early | The first version of this bug released former owners at the first confirmation, which is right for a move of one vnode. It was replaced by a release at the start of the move | `stalled-move` audits during a move that a cap keeps unfinished |
+| Ignore the generation floor | Probably because a batch below the floor is refused as a whole, and a stalled gateway drops its writes | None: the simulator reports it within 4 seeds |
+| No conflict check (I6) | It needs a proposal in flight when a partition starts. 10 mixed episodes missed it | None: 10 episodes of partitions found it in 1 of 4,030 groups, so only long runs cover it |
+
+## Bugs found in the store
+
+- **A removed cap kept background work stopped.** `stalled-move` sets a cap of 1 KiB/s and removes it. The cluster then did
+  not settle within 2 minutes: a step copies at least one blob, and its rest was computed once, from the cap at that
+  time. An 8 MiB blob costs 2.3 hours at that cap. Repairs use the same pacer, so they were held up too. A rest now ends when
+  the cap changes (`TestRestUnderACapEndsWithThatCap`).
+- **The error for an unwritable store counted retired nodes.** It said "a write needs 3 data nodes, 6 can store data".
+  That looked like a violation of P6, but the schedule had retired four of seven nodes by mistake, and refusing was
+  right. The count is fixed (`TestWriteErrorDoesNotCountRetiredNodes`), and the schedule replaces retired nodes.
