@@ -143,3 +143,19 @@ func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
 	f.requireCommit(wire.Command{Housekeeping: &wire.Housekeeping{ExpireVersion: &expiry}})
 	require.Equal(t, 1, f.countVersions(bucket, "a"))
 }
+
+func TestOneScanExpiresEveryVersionOfAKey(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
+		{IsEnabled: true, NoncurrentDays: 1, NewerNoncurrentVersions: 2},
+	}})
+	f.commitMany(5*expiriesPerStep, func(int) wire.Command { return f.buildPut(bucket, "a") })
+	f.commitMany(5, func(int) wire.Command { return f.buildPut(bucket, "b") })
+	f.advanceTime(3*day, day)
+	require.Equal(t, 5*expiriesPerStep+5, f.countVersions(bucket, ""))
+
+	// The last step has advanced the index's clock past the expiry time, and the next one scans once.
+	f.advanceTime(day, day)
+	require.Equal(t, 3, f.countVersions(bucket, "a"))
+	require.Equal(t, 3, f.countVersions(bucket, "b"))
+}

@@ -79,6 +79,23 @@ type lifecyclePosition struct {
 	// an expiry that rests on it is void if the key has changed since.
 	context    versionContext
 	knownIndex model.LogIndex
+	// expiredVersion is the last noncurrent version of key whose expiry was planned, or zero.
+	expiredVersion model.VersionID
+}
+
+// seekCursor moves cursor to the next version to evaluate. An expiry of an earlier step changes the
+// key and so voids context. If it took effect, the key is evaluated again from its newest version.
+// Otherwise the key is left to the next scan, so that one with frequent writes cannot stop this one.
+func (p *lifecyclePosition) seekCursor(v *view, bucket model.BucketID, cursor *versionCursor) {
+	switch {
+	case p.expiredVersion == 0:
+		cursor.seekAfter(p.key, p.version)
+	case v.readHistory(wire.ObjectKey{Bucket: bucket, Key: p.key}, p.expiredVersion) == nil:
+		cursor.seekKey(p.key)
+		*p = lifecyclePosition{}
+	default:
+		cursor.seekAfter(p.key, model.LatestVersion)
+	}
 }
 
 func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*wire.Housekeeping) {
@@ -109,7 +126,7 @@ func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, s
 	cursor := v.openVersionCursor(bucket.ID, prefix, true)
 	defer cursor.close()
 	position := &s.position
-	cursor.seekAfter(position.key, position.version)
+	position.seekCursor(v, bucket.ID, cursor)
 	for ; cursor.isValid(); *budget-- {
 		if *budget <= 0 || len(*steps) >= expiriesPerStep {
 			return false
@@ -126,7 +143,7 @@ func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, s
 		}) {
 			expiry := &wire.ExpireVersion{Target: wire.ObjectKey{Bucket: bucket.ID, Key: row.Key}, KnownIndex: position.knownIndex}
 			if !row.isCurrent {
-				expiry.Version = row.Version
+				expiry.Version, position.expiredVersion = row.Version, row.Version
 			}
 			*steps = append(*steps, &wire.Housekeeping{ExpireVersion: expiry})
 		}
