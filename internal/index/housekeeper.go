@@ -45,6 +45,9 @@ func (h *Housekeeper) Plan(elapsed time.Duration, now time.Time) []wire.Command 
 		if v.Cluster == 0 {
 			return
 		}
+		if !h.isStarted {
+			h.lifecycle.chooseStart(v, h.index.database)
+		}
 		if clock := h.planClock(v, elapsed, now); clock != nil {
 			steps = append(steps, &wire.Housekeeping{AdvanceClock: clock})
 		}

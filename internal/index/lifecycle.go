@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"photostore/internal/model"
 	"photostore/internal/wire"
 )
@@ -96,6 +98,30 @@ func (p *lifecyclePosition) seekCursor(v *view, bucket model.BucketID, cursor *v
 	default:
 		cursor.seekAfter(p.key, model.LatestVersion)
 	}
+}
+
+// chooseStart makes the first scan of a term begin at an arbitrary key. The position is not stored,
+// so if every term began at the first key, a scan that outlasts the terms would never reach the last.
+// The first keys of the table files are a sample of all keys, and the log index selects one.
+func (s *lifecycleScan) chooseStart(v *view, database *pebble.DB) {
+	levels, err := database.SSTables()
+	v.recordError(err)
+	var starts []wire.ObjectKey
+	for _, file := range slices.Concat(levels...) {
+		if rowKey := file.Smallest.UserKey; len(rowKey) > numberKeySize && table(rowKey[0]) == tableCurrent {
+			start := decodeObjectKey(rowKey)
+			if bucket := v.bucketsByID[start.Bucket]; bucket != nil && slices.ContainsFunc(bucket.Lifecycle, expiresVersions) {
+				starts = append(starts, start)
+			}
+		}
+	}
+	if len(starts) == 0 {
+		return
+	}
+	start := starts[uint64(v.Position.Index)%uint64(len(starts))]
+	// configVersion stays zero, so a whole scan follows this partial one without a pause.
+	s.buckets = slices.DeleteFunc(slices.Sorted(maps.Keys(v.bucketsByID)), func(id model.BucketID) bool { return id < start.Bucket })
+	s.position = lifecyclePosition{key: start.Key, version: model.LatestVersion}
 }
 
 func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*wire.Housekeeping) {
