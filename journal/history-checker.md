@@ -48,3 +48,9 @@ milliseconds at a time, and constant delay was tested only on several machines.
 - **The error for an unwritable store counted retired nodes.** It said "a write needs 3 data nodes, 6 can store data".
   That looked like a violation of P6, but the schedule had retired four of seven nodes by mistake, and refusing was
   right. The count is fixed (`TestWriteErrorDoesNotCountRetiredNodes`), and the schedule replaces retired nodes.
+
+## Failures that were the test's
+
+A metadata node stops when its disk fails a write, and the harness reports every panic. The schedule accepts such a
+panic only from a metadata node whose disk it broke. One run failed because Pebble panics with the bare `ENOSPC` error
+when it cannot write its own log, a text that the pattern lacked. That run's history and audit were clean.

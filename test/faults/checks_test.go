@@ -1,11 +1,16 @@
 package faults_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/wire"
 	"photostore/test/harness"
@@ -32,6 +37,28 @@ func (r *run) waitForService() {
 		}
 		return nil
 	})
+}
+
+// readOldObjects requires that every old object can be read through a gateway without a cache (P6).
+// The load alone could succeed on new objects, which avoid the failed nodes.
+func (r *run) readOldObjects(gateway string) {
+	bucket := r.cluster.OpenBucket(oldObjectBucket, gateway)
+	ctx, cancel := context.WithTimeout(r.t.Context(), harness.Timeout)
+	defer cancel()
+	var readers errgroup.Group
+	for index, expected := range r.oldObjects {
+		readers.Go(func() error {
+			content, err := bucket.GetObject(ctx, strconv.Itoa(index))
+			for ; err != nil && ctx.Err() == nil; content, err = bucket.GetObject(ctx, strconv.Itoa(index)) {
+				time.Sleep(50 * time.Millisecond)
+			}
+			if err != nil || !bytes.Equal(content, expected) {
+				return errors.Join(fmt.Errorf("old object %d is unreadable or wrong", index), err)
+			}
+			return nil
+		})
+	}
+	require.NoError(r.t, readers.Wait())
 }
 
 // requireRefusal requires that no request that starts during the next 1 to 5 s succeeds (P4).

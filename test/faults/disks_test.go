@@ -80,8 +80,11 @@ func (r *run) flipBits(node string) func() {
 // acceptStorageFailure kills a node whose disk has failed. A metadata node may have stopped with a panic
 // by design, which this marks in its log so that the harness reports only other panics.
 func (r *run) acceptStorageFailure(node string) {
+	if r.cluster.GetNode(node).Role == harness.RoleData {
+		require.True(r.t, r.cluster.Dev.IsRunning(node), "%s exited, but must go on serving reads from a failed disk", node)
+	}
 	r.cluster.Kill(node)
-	log := regexp.MustCompile(`(?m)^panic: .* storage failed: `).ReplaceAllString(r.cluster.ReadLog(node), "expected $0")
+	log := regexp.MustCompile(`(?m)^panic: .*( storage failed: |: no space left on device|: input/output error)`).ReplaceAllString(r.cluster.ReadLog(node), "expected $0")
 	require.NoError(r.t, os.WriteFile(r.cluster.Dev.GetLogPath(node), []byte(log), 0o600))
 }
 

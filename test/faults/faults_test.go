@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -34,6 +35,9 @@ const (
 	repairDelay = 3 * time.Second
 	gcGrace     = 4 * time.Second
 
+	oldObjectBucket = "old-objects"
+	oldObjectCount  = 64
+
 	maxPrintedFailures = 3
 )
 
@@ -46,6 +50,8 @@ type run struct {
 	// oldDisks holds a copy of each node's directory, for a later rollback.
 	oldDisks    map[string]string
 	faultCounts map[string]int
+	// oldObjects are written before the first fault and never changed.
+	oldObjects [][]byte
 	// ruleSetCount gives each partition its own rule priority, so that overlapping ones end separately.
 	ruleSetCount int
 }
@@ -89,6 +95,10 @@ func startRun(t *testing.T) *run {
 		r.createNamespaces()
 	}
 	r.cluster.StartAll()
+	bucket := r.cluster.CreateBucket(oldObjectBucket)
+	for index := range oldObjectCount {
+		r.oldObjects = append(r.oldObjects, bucket.PutRandomObject(strconv.Itoa(index), 1<<10))
+	}
 	layout := r.cluster.GetLayout()
 	var err error
 	r.recorder, err = history.NewRecorder(history.Config{

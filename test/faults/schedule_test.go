@@ -127,6 +127,11 @@ func (r *run) runEpisode() {
 	if !isOutage && !slices.ContainsFunc(plan, func(p plannedFault) bool { return p.role == harness.RoleMeta && p.name == "full-disk" }) {
 		r.waitForService()
 	}
+	if !isOutage && slices.ContainsFunc(plan, func(p plannedFault) bool { return p.node == "gateway-1" }) {
+		r.readOldObjects("gateway-2")
+	} else if !isOutage {
+		r.readOldObjects("gateway-1")
+	}
 	r.logEvent("undo")
 	for _, index := range r.random.Perm(len(undos)) {
 		undos[index]()
