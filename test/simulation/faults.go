@@ -43,7 +43,7 @@ func (s *simulation) startFaults() {
 	}
 	s.lossRate, s.duplicationRate, s.lateRate = s.drawRate(0.08), s.drawRate(0.05), s.drawRate(0.03)
 	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.2), s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
-	s.interruptionRate = s.drawRate(0.3)
+	s.interruptionRate = s.drawRate(0.6)
 }
 
 // drawRate returns zero half of the time.

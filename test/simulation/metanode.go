@@ -70,19 +70,20 @@ func (o observedIndex) Apply(proposals []model.Proposal, position model.AppliedP
 
 // Install implements replica.StateMachine. The power may fail just before it, or just after it.
 func (o observedIndex) Install(directory string) error {
-	o.member.drawPowerCut()
-	defer o.member.drawPowerCut()
+	o.member.drawPowerCut(o.member.interruptionRate)
+	defer o.member.drawPowerCut(o.member.interruptionRate)
 	return o.Index.Install(directory)
 }
 
-// Sync implements replica.StateMachine. The power may fail before the log is truncated.
+// Sync implements replica.StateMachine. The power may fail before the log is truncated. A
+// truncation is far more frequent than an install, and so is interrupted less often.
 func (o observedIndex) Sync() error {
-	defer o.member.drawPowerCut()
+	defer o.member.drawPowerCut(o.member.interruptionRate / 10)
 	return o.Index.Sync()
 }
 
-func (m *metaProcess) drawPowerCut() {
-	if !m.isPowerCut && m.drawChance(m.interruptionRate) {
+func (m *metaProcess) drawPowerCut(probability float64) {
+	if !m.isPowerCut && m.drawChance(probability) {
 		m.isPowerCut, m.node.disk = true, cloneSyncedData(m.node.disk)
 	}
 }

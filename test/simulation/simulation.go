@@ -119,7 +119,7 @@ func (s *simulation) drawParameters() {
 		replicaCount: drawElement(draw, 2, 3, 3), partitionCount: drawElement(draw, 2, 4, 8), rackCount: drawElement(draw, 0, 0, 2, 3),
 		keyCount:         drawElement(draw, 2, 8, 30),
 		settings:         model.NewSettings(drawElement(draw, 0, time.Second, 4*time.Second), drawElement(draw, time.Second, 2*time.Second, 3*time.Second)),
-		retainedLogBytes: drawElement[uint64](draw, 1<<10, 4<<10, 1<<20),
+		retainedLogBytes: drawElement[uint64](draw, 1<<7, 1<<9, 4<<10, 1<<20),
 		maxRequestGap:    drawElement(draw, 250*time.Millisecond, 600*time.Millisecond),
 	}
 	s.writeTrace("%+v", s.parameters)
