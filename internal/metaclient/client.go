@@ -27,6 +27,10 @@ const (
 	// one is sent beside it. They bound the rate of messages that one client sends to a slow group.
 	lookupOverlapDelay = 2 * time.Millisecond
 	commitOverlapDelay = 4 * time.Millisecond
+	// A large group sends twice the messages for each batch, so it gets fewer and larger batches.
+	// journal/fleet.md has the measurements.
+	largeGroupLookupOverlapDelay = 4 * time.Millisecond
+	largeGroupCommitOverlapDelay = 25 * time.Millisecond
 	// The commands for a hot key yield to other gateways for keyHoldFactor round trips, within these
 	// bounds. The batch of a gateway that keeps losing grows, and so takes longer than one round trip.
 	keyHoldFactor   = 3
@@ -90,7 +94,6 @@ func New(config Config) *Client {
 		mapOutdated:      make(chan struct{}, 1),
 		session:          rand.Uint64() | 1,
 		commits:          commitQueue{blocked: map[wire.ObjectKey][]*proposal{}},
-		commitPipeline:   newPipeline(commitOverlapDelay, maxBatchesInFlight),
 		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size", "Distinct lookups in each batch sent to a metadata node."),
 		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
 		conflicts: metrics.NewCounter(prometheus.CounterOpts{
@@ -103,9 +106,10 @@ func New(config Config) *Client {
 	c.state.Store(&wire.State{})
 	c.config.Store(&configCache{})
 	c.placement.Store(&cachedMap{})
-	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
+	c.commitPipeline = newPipeline(c.router.selectByGroupSize(commitOverlapDelay, largeGroupCommitOverlapDelay), maxBatchesInFlight)
+	c.lookups.pipeline = newPipeline(c.router.selectByGroupSize(lookupOverlapDelay, largeGroupLookupOverlapDelay), maxBatchesInFlight)
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
-	c.mapRefreshes.pipeline = newPipeline(0, 1)
+	c.mapRefreshes.pipeline = newPipeline(func() time.Duration { return 0 }, 1)
 	c.mapRefreshes.maxItemCount, c.mapRefreshes.send = maxLookupsPerBatch, c.fetchMap
 
 	c.workers.Go(func() { c.lookups.run(ctx) })

@@ -8,8 +8,15 @@ import (
 	"time"
 )
 
-// failurePenalty is the latency that is recorded for a member that refused or failed a read.
-const failurePenalty = time.Second
+const (
+	// failurePenalty is the latency that is recorded for a member that refused or failed a read.
+	failurePenalty = time.Second
+	// In a group of more than maxSmallGroupSize members, a follower's read waits for a whole round of
+	// the leader, so it is faster than a read at the leader only if the leader is saturated. The
+	// leader is therefore chosen until its average is leaderPreference times a follower's.
+	maxSmallGroupSize = 3
+	leaderPreference  = 3
+)
 
 // router chooses the member for each request. Its knowledge is only a hint: a wrong choice costs
 // time and never correctness.
@@ -64,6 +71,18 @@ func (r *router) getLeader() (string, context.Context) {
 	return r.leader, r.leaderCtx
 }
 
+// selectByGroupSize returns a function that yields small or large, according to the current group.
+func (r *router) selectByGroupSize(small, large time.Duration) func() time.Duration {
+	return func() time.Duration {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.memberCount > maxSmallGroupSize {
+			return large
+		}
+		return small
+	}
+}
+
 // getAddresses returns the members and the seeds. The caller does not modify them.
 func (r *router) getAddresses() []string {
 	r.mutex.Lock()
@@ -81,6 +100,10 @@ func (r *router) chooseReader(excluded []string) (best string, bestLatency time.
 		if latency := r.latencies[address]; !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
 			best, bestLatency = address, latency
 		}
+	}
+	leaderLatency := r.latencies[r.leader]
+	if r.memberCount > maxSmallGroupSize && r.leader != "" && !slices.Contains(excluded, r.leader) && leaderLatency <= leaderPreference*bestLatency {
+		return r.leader, leaderLatency
 	}
 	return best, bestLatency
 }

@@ -4,7 +4,7 @@
 #
 # Usage: host.sh INVENTORY HOST DATA_DIRECTORY OUTPUT_DIRECTORY ACTION [ARGUMENTS]
 #
-# INVENTORY has a line for each host: "HOST meta|gateway|generator" or "HOST data RACK NODE_COUNT".
+# INVENTORY has a line for each host: "HOST meta|gateway|generator" or "HOST data RACK PROCESS_COUNT".
 #
 # Actions:
 #   start ROLE... [-- FLAGS]    start the processes of these roles that are not running
@@ -35,7 +35,7 @@ readonly monitor_port_offset=500
 
 list_hosts() { awk -v role="$1" '$2 == role { print $1 }' "$inventory"; }
 
-if ! read -r _ role rack node_count < <(awk -v host="$host" '$1 == host' "$inventory"); then
+if ! read -r _ role rack data_node_count < <(awk -v host="$host" '$1 == host' "$inventory"); then
   echo "host $host is not in the inventory $inventory" >&2
   exit 2
 fi
@@ -75,7 +75,7 @@ start_roles() {
     start_process 0 "$@"
     return
   fi
-  for ((index = 0; index < node_count; index++)); do
+  for ((index = 0; index < data_node_count; index++)); do
     start_process "$index" --host "$host" --rack "$rack" --weight 100 "$@"
   done
 }

@@ -1,0 +1,44 @@
+package metaclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyALargeGroupPrefersItsLeaderForReads(t *testing.T) {
+	members := []string{"leader", "fast", "c", "d", "e"}
+	for name, test := range map[string]struct {
+		memberCount   int
+		leaderLatency time.Duration
+		excluded      []string
+		expected      string
+	}{
+		"small group":      {3, 20 * time.Millisecond, nil, "fast"},
+		"large group":      {5, 20 * time.Millisecond, nil, "leader"},
+		"saturated leader": {5, 40 * time.Millisecond, nil, "fast"},
+		"hedged read":      {5, 20 * time.Millisecond, []string{"leader"}, "fast"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRouter(members[:test.memberCount])
+			r.updateGroup("leader", members[:test.memberCount])
+			r.recordLatency("leader", test.leaderLatency)
+			r.recordLatency("fast", 10*time.Millisecond)
+			for _, member := range members[2:] {
+				r.recordLatency(member, 15*time.Millisecond)
+			}
+			address, _ := r.chooseReader(test.excluded)
+			require.Equal(t, test.expected, address)
+		})
+	}
+}
+
+func TestOverlapDelayFollowsTheGroupSize(t *testing.T) {
+	r := newRouter([]string{"a"})
+	getDelay := r.selectByGroupSize(time.Second, time.Minute)
+	r.updateGroup("a", []string{"a", "b", "c"})
+	require.Equal(t, time.Second, getDelay())
+	r.updateGroup("a", []string{"a", "b", "c", "d", "e"})
+	require.Equal(t, time.Minute, getDelay())
+}
