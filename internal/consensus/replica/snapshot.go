@@ -11,6 +11,9 @@ import (
 const (
 	offerIntervalTicks = 2
 	fetchRetryTicks    = ticksPerSecond
+	// maxOlderOfferCount offers, which take two seconds, let a new leader commit an entry without
+	// this member. That saves a second transfer.
+	maxOlderOfferCount = 2 * ticksPerSecond / offerIntervalTicks
 	// retentionTicks is how long the leader keeps the entries that a silent member needs. At full
 	// size, an hour of log is much cheaper than a snapshot.
 	retentionTicks = 3600 * ticksPerSecond
@@ -25,6 +28,8 @@ type snapshotState struct {
 	retryAt                  int
 	// staged describes the complete checkpoint in the staged directory.
 	staged *Record
+	// olderOfferCount counts the offers that were older than staged.
+	olderOfferCount int
 	// installCount is the number of snapshots that were installed since the start.
 	installCount int
 }
@@ -56,10 +61,18 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 		}
 		return false
 	}
+	staged := *snapshot.staged
+	if offeredIndex < staged.Applied.Index {
+		// The checkpoint may come from an earlier leader, and this leader may need this member in
+		// order to commit as far. Only a checkpoint of its own helps then.
+		if snapshot.olderOfferCount++; snapshot.olderOfferCount >= maxOlderOfferCount {
+			snapshot.staged = nil
+		}
+		return false
+	}
 	// The offer proves that this leader has committed the staged entry. No apply may be pending,
 	// because it would run against the new state.
-	staged := *snapshot.staged
-	if offeredIndex < staged.Applied.Index || c.appends.count > 0 || c.applies.count > 0 {
+	if c.appends.count > 0 || c.applies.count > 0 {
 		return false
 	}
 	message.Snapshot = staged.buildSnapshot()
@@ -83,7 +96,7 @@ func (c *Core) CompleteFetch(staged Record, err error) {
 		c.snapshot.retryAt = c.now + fetchRetryTicks
 		return
 	}
-	c.snapshot.staged = &staged
+	c.snapshot.staged, c.snapshot.olderOfferCount = &staged, 0
 }
 
 // beginInstall runs when Raft has accepted the staged checkpoint.

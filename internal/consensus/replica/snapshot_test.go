@@ -87,3 +87,27 @@ func TestSnapshotSurvivesLeaderChange(t *testing.T) {
 	c.start(old)
 	c.requireConverged()
 }
+
+// The new leader does not know that the staged entry is committed, and cannot commit without the
+// member that holds the checkpoint.
+func TestCheckpointOfFormerLeaderBlocksNoMajority(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, followers := c.waitForLeader(), c.listFollowers()
+	lagging, successor := followers[0], followers[1]
+	c.crash(lagging)
+	c.commit(30)
+	c.truncateLogs()
+	result := c.startProposal(leader)
+	c.runRound()
+	successor.isPaused = true
+	require.NoError(t, c.waitForOutcome(result))
+	c.crash(successor)
+
+	c.start(lagging)
+	c.waitUntil("a checkpoint is staged", lagging.core.IsUsingStagedDirectory)
+	require.Zero(t, lagging.core.GetStatus().InstallCount)
+	c.crash(leader)
+	c.packets = nil
+	c.start(successor)
+	c.commit(1)
+}
