@@ -360,6 +360,10 @@ func (c *Core) setRecord(record Record) {
 	if hasNewMembers {
 		c.adoptMembership()
 	}
+	if staged := c.snapshot.staged; staged != nil && staged.Applied.Index <= record.Applied.Index {
+		// No offer will follow, and the checkpoint's disk space must not stay in use.
+		c.snapshot.staged = nil
+	}
 	c.raiseFloor(record.Applied)
 	c.releaseReads()
 }

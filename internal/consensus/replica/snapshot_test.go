@@ -111,3 +111,14 @@ func TestCheckpointOfFormerLeaderBlocksNoMajority(t *testing.T) {
 	c.start(successor)
 	c.commit(1)
 }
+
+func TestCheckpointIsReleasedOnceTheLogHasPassedIt(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	follower := c.listFollowers()[0]
+	c.commit(1)
+	// A transfer ends after a new leader with a longer log has made it unnecessary.
+	follower.core.CompleteFetch(replica.DecodeRecord(follower.machine.GetPosition()))
+	c.commit(1)
+	c.requireConverged()
+	require.False(t, follower.core.IsUsingStagedDirectory())
+}
