@@ -38,3 +38,46 @@ The argument that this is linearizable:
 A backfill source that freezes holds up the reconcile loop of the nodes that fetch from it for about 6 s, until the transport
 gives up. By then the map shows it as down, and it is asked last. Overlapping the steps would remove the delay, but it is their
 sequence that keeps copying and deleting apart (I5), and no client request waits for the loop.
+
+## A second reading
+
+Another model read the Raft driver, checkpoints, the controller, the map changes, the index's housekeeping and commands, the
+lifecycle parser, `fsck` and the console. Of the planner it read only the entry points. It found no path that loses data or
+expires a wrong version, and three defects. Each has a test that failed before its fix.
+
+| Defect | Why no test saw it | Fix |
+|---|---|---|
+| A lifecycle scan expired at most 200 versions of one key: of 1,000, 800 remained. Its own expiries changed the key, so its later steps conflicted | The test allowed 90 scans | After an expiry has taken effect, the scan evaluates the key again |
+| Each new leader began the lifecycle scan at the first key. At 2,000 rows every 100 ms, two billion take 28 hours, so daily leader changes kept it from the last keys | Test buckets take a few steps | A term's first scan begins at the first key of an arbitrary table file. Storing the position would have changed the format |
+| A checkpoint that a new leader made unnecessary during its transfer stayed on disk until the next restart | The test cluster's transfers take no time | It is released when the applied index passes it |
+
+### Assumptions about libraries and the kernel
+
+The sources are those of etcd raft v3.7.0 and Pebble v2.1.7, and the Linux man pages 6.03. None of the assumptions below was contradicted.
+
+| Assumption | Source |
+|---|---|
+| Appends complete in order and are durable before their responses. Applies need no sync | `Config.AsyncStorageWrites` |
+| `TickQuiesced` only advances the election clock. It is deprecated, so an upgrade may remove it | `rawnode.go` |
+| `RawNode.Step` accepts `MsgForgetLeader`, which clears the leader unless reads are lease-based | `isLocalMsg`, `stepFollower` |
+| `Campaign` does nothing while a committed membership change is unapplied | `hup` |
+| `LogData(nil, Sync)` syncs the earlier unsynced batches, and `WithFlushedWAL` is that call | `checkpoint.go` |
+| A checkpoint suspends file deletion while it copies. It may include later batches, so the position is read from the copy | `DB.Checkpoint` |
+| A cloned iterator sees the data of its original, and pins it. Each apply replaces the pinned one | `Iterator.Clone` |
+| `fdatasync` covers the file size but not the name, so the directory is synced separately | fsync(2) |
+| `O_DIRECT` needs alignment and promises no durability, so direct writes are page-aligned and synced. The page discourages mixing it with buffered I/O, which a segment does, on separate records | open(2) |
+| A punched range reads as zeros, and needs `FALLOC_FL_KEEP_SIZE` | fallocate(2) |
+
+No code uses `SingleDelete`. The man pages do not promise that overwriting part of a sector preserves the rest across a power
+loss. Small appends rely on the device for that, as any write-ahead log does.
+
+### Why a metadata node restarts slowly after a write burst
+
+Pebble's `Close` waits for the compactions in progress. `Open` flushes the replayed log, which starts a compaction, and then waits
+for that one in `scanObsoleteFiles`. With 2 million objects and 35 s at 26,000 commits/s, on a shared machine, three members took
+0.2 to 0.5 s to close the index and 1.5 to 3.5 s to open it. Of the 3.5 s, 2.7 s were one compaction of 119 MB, and the replay took 0.4 s.
+The base level holds up to 512 MiB, which at that rate takes about 12 s. The 12 to 16 s seen earlier were not reproduced.
+A leader that stops together with its followers also waits 2 s for a successor.
+
+A failed fix: replaying the log in a first `Open` with compactions disabled. A test with blocked compactions showed that opening still
+waited. Pebble's concurrency limit cannot be zero, and a smaller base level was not measured, so the wait remains.
