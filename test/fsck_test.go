@@ -92,7 +92,9 @@ func TestFsckReportsOrphansUntilTheyAreCollected(t *testing.T) {
 	require.NoError(t, err)
 	orphan := []byte("the bytes of a write that never committed")
 	ref := model.BlobRef{ID: model.BlobID{15: 1}, Size: uint32(len(orphan)), CRC: model.ComputeCRC(orphan)}
-	require.NoError(t, store.Put(blobstore.Blob{Ref: ref, Bucket: "photos", Key: "abandoned", Data: orphan}))
+	stored := make(chan error, 1)
+	store.PutAsync(blobstore.Blob{Ref: ref, Bucket: "photos", Key: "abandoned", Data: orphan}, func(err error) { stored <- err })
+	require.NoError(t, <-stored)
 	require.NoError(t, store.Close())
 	cluster.Start("data-2")
 	cluster.WaitForReadiness("data-2")

@@ -39,7 +39,7 @@ func BenchmarkPut(b *testing.B) {
 					blob, generator := template, newBlobGenerator(uint64(index))
 					for count := startedCount.Add(1); count <= int64(b.N); count = startedCount.Add(1) {
 						blob.Ref.ID = generator.generateID(model.Generation(count >> 16))
-						if err := stores[index%len(stores)].Put(blob); err != nil {
+						if err := putBlob(stores[index%len(stores)], blob); err != nil {
 							b.Error(err)
 						}
 					}

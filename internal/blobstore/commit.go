@@ -100,16 +100,6 @@ func (q *commitQueue) close() bool {
 	return wasOpen
 }
 
-// Put stores a blob, which is durable when Put returns nil. See PutAsync for the errors.
-func (s *Store) Put(blob Blob) error {
-	result := make(chan error, 1)
-	s.PutAsync(blob, func(err error) { result <- err })
-	if s.options.ManualCommit {
-		s.CommitQueuedWrites()
-	}
-	return <-result
-}
-
 // PutAsync queues a blob and calls done exactly once, with nil when the blob is durable. The store
 // reads blob.Data until then. done runs on the caller's goroutine or on the committing one, and must
 // not block. Storing an ID again replaces the earlier copy.

@@ -30,7 +30,7 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	require.Equal(t, []Entry{{Ref: blob.Ref, Corrupt: true}}, store.List(partition, model.BlobID{}, 10))
 	require.NotEqual(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
 
-	require.NoError(t, store.Put(blob))
+	require.NoError(t, putBlob(store, blob))
 	requireStored(t, store, blob)
 	require.Equal(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
 	require.Zero(t, store.Usage().CorruptBlobs)
@@ -135,7 +135,7 @@ func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
 	segmentBytes, err := store.directory.readFile(segmentNumber(1).formatFileName(segmentSuffix), nil)
 	require.NoError(t, err)
 	outer := Blob{Ref: model.BlobRef{ID: generator.generateID(1), Size: uint32(len(segmentBytes)), CRC: model.ComputeCRC(segmentBytes)}, Data: segmentBytes}
-	require.NoError(t, store.Put(outer))
+	require.NoError(t, putBlob(store, outer))
 	require.NoError(t, store.Delete(inner.Ref.ID))
 	require.NoError(t, store.Sync())
 	flipRecordByte(t, store, outer.Ref.ID, 0)

@@ -111,7 +111,7 @@ func (c *crashSimulation) runRandomOperation() {
 		c.store.CommitQueuedWrites()
 	case choice < 4:
 		blob := c.blobs[c.generator.IntN(len(c.blobs))]
-		if c.store.Put(blob) == nil {
+		if putBlob(c.store, blob) == nil {
 			c.states[blob.Ref.ID] = stateStored
 		} else if c.states[blob.Ref.ID] != stateStored {
 			c.states[blob.Ref.ID] = stateUnknown

@@ -162,3 +162,13 @@ func measureDirectory(t testing.TB, options Options) (totalBytes int64) {
 	}
 	return totalBytes
 }
+
+// putBlob stores blob and waits for the outcome.
+func putBlob(store *Store, blob Blob) error {
+	result := make(chan error, 1)
+	store.PutAsync(blob, func(err error) { result <- err })
+	if store.options.ManualCommit {
+		store.CommitQueuedWrites()
+	}
+	return <-result
+}

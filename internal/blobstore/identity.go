@@ -21,7 +21,7 @@ type Identity struct {
 	Lineage   model.Lineage   `cbor:"3,keyasint"`
 	// HighestIndex is the highest log index of Lineage that the node has recorded.
 	HighestIndex model.LogIndex `cbor:"4,keyasint"`
-	// PartitionCount must be set before the first Put, and never changes afterwards.
+	// PartitionCount must be set before the first write, and never changes afterwards.
 	PartitionCount int `cbor:"5,keyasint"`
 	// Witness is the newest committed log position that the node has recorded (invariant I8).
 	Witness model.Witness `cbor:"6,keyasint,omitzero"`

@@ -6,7 +6,7 @@ import "photostore/internal/model"
 type Entry struct {
 	Ref model.BlobRef
 	// Corrupt is set when the copy failed a verification. The copy is kept, since it may be the only
-	// one, until Put replaces it, Delete removes it or Verify succeeds.
+	// one, until PutAsync replaces it, Delete removes it or Verify succeeds.
 	Corrupt bool
 }
 

@@ -44,7 +44,7 @@ type Usage struct {
 	FileBytes, GarbageBytes int64
 	// CapacityBytes and AvailableBytes exclude the headroom for compaction.
 	CapacityBytes, AvailableBytes int64
-	// Full is set while Put returns CodeDiskFull.
+	// Full is set while PutAsync reports CodeDiskFull.
 	Full bool
 	// Failure is set once the disk has failed. The store then only serves reads.
 	Failure error

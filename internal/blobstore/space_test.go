@@ -63,7 +63,7 @@ func fillStore(t *testing.T, store *Store, generator blobGenerator) (blobs []Blo
 	t.Helper()
 	for {
 		blob := generator.generateBlob(30_000)
-		if err := store.Put(blob); err != nil {
+		if err := putBlob(store, blob); err != nil {
 			requireCode(t, model.CodeDiskFull, err)
 			require.True(t, store.Usage().Full)
 			return blobs
@@ -119,7 +119,7 @@ func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
 	require.Positive(t, store.reserveFileBytes)
 
 	outOfSpace.Store(true)
-	requireCode(t, model.CodeDiskFull, store.Put(generator.generateBlob(100)))
+	requireCode(t, model.CodeDiskFull, putBlob(store, generator.generateBlob(100)))
 	requireStored(t, store, blobs...)
 	blobs = deleteAllButEvery(t, store, blobs, 2)
 	runUntilDone(t, store.CompactStep)
@@ -141,7 +141,7 @@ func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
 		blobs := putBlobs(t, store, generator, 3, 100)
 		failNextSync.Store(true)
 		for range 2 {
-			requireCode(t, model.CodeUnavailable, store.Put(generator.generateBlob(100)))
+			requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(100)))
 			require.ErrorContains(t, store.CheckDisk(), cause.Error())
 		}
 		require.EqualValues(t, 3, store.Usage().Blobs)
@@ -160,7 +160,7 @@ func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
 	store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(7)
 	blobs := putBlobs(t, store, generator, 1, 100)
 	failNextWrite.Store(true)
-	requireCode(t, model.CodeDiskFull, store.Put(generator.generateBlob(100)))
+	requireCode(t, model.CodeDiskFull, putBlob(store, generator.generateBlob(100)))
 	require.NoError(t, store.CheckDisk())
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
 	require.Len(t, store.catalog.segments, 2)

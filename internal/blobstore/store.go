@@ -3,7 +3,7 @@
 // The segments are the only source of truth. Each record describes itself, so everything else can
 // be derived from them, and the write order follows from four rules:
 //
-//   - A blob enters the in-memory index, and its Put succeeds, only after its record and the
+//   - A blob enters the in-memory index, and its write succeeds, only after its record and the
 //     segment's directory entry are durable.
 //   - A segment's index file is written only after the segment is durable. It is a cache: if it is
 //     missing or invalid, Open scans the segment.
@@ -38,7 +38,7 @@ type Options struct {
 	// CapacityBytes limits the size of the segments. Zero leaves only the file system's limit.
 	CapacityBytes int64
 	// ManualCommit starts no commit goroutine, for deterministic simulation. Queued writes are then
-	// committed by the next Put, Sync, CompactStep or Close.
+	// committed by the next CommitQueuedWrites, Sync, CompactStep or Close.
 	ManualCommit bool
 	// Random supplies the DiskID of a new directory. It defaults to crypto/rand.
 	Random io.Reader

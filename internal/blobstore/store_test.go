@@ -63,12 +63,12 @@ func TestPutRejectsInvalidBlobs(t *testing.T) {
 	} {
 		blob := generator.generateBlob(100)
 		testCase.modify(&blob)
-		require.Equal(t, testCase.expected, model.CodeOf(store.Put(blob)), name)
+		require.Equal(t, testCase.expected, model.CodeOf(putBlob(store, blob)), name)
 	}
 	require.EqualValues(t, 1, store.Usage().Blobs)
 	requireStored(t, store, stored)
 	require.NoError(t, store.Close())
-	requireCode(t, model.CodeUnavailable, store.Put(generator.generateBlob(1)))
+	requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(1)))
 	_, err := readWholeBlob(store, stored)
 	requireCode(t, model.CodeUnavailable, err)
 }
@@ -115,7 +115,7 @@ func TestIdentityIsDurableAndBoundToOneCluster(t *testing.T) {
 	store, err := Open(Options{FS: fs, Directory: "/node/data"})
 	require.NoError(t, err)
 	defer store.Close()
-	requireCode(t, model.CodeUnavailable, store.Put(newBlobGenerator(5).generateBlob(1)))
+	requireCode(t, model.CodeUnavailable, putBlob(store, newBlobGenerator(5).generateBlob(1)))
 	_, err = Open(Options{FS: fs, Directory: "/node/data"})
 	require.ErrorContains(t, err, "another process")
 
@@ -160,7 +160,7 @@ func TestWipedDirectoryFailsTheDisk(t *testing.T) {
 	require.NoError(t, os.RemoveAll(directory))
 	requireCode(t, model.CodeUnavailable, store.CheckDisk())
 	require.Error(t, store.Usage().Failure)
-	requireCode(t, model.CodeUnavailable, store.Put(newBlobGenerator(7).generateBlob(1)))
+	requireCode(t, model.CodeUnavailable, putBlob(store, newBlobGenerator(7).generateBlob(1)))
 }
 
 func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
@@ -189,7 +189,7 @@ func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
 				generator := newBlobGenerator(uint64(100 + client))
 				for index := range 100 {
 					blob := generator.generateBlob([]int{4096, 20_000, 20_000, 300_000}[generator.IntN(4)])
-					assert.NoError(t, store.Put(blob))
+					assert.NoError(t, putBlob(store, blob))
 					if index%5 == 0 {
 						kept[client] = append(kept[client], blob)
 					} else {

@@ -58,7 +58,7 @@ func TestLateWriteIsCollected(t *testing.T) {
 	f.writeBlobs(10, 100)
 	f.passGrace()
 	late := model.BlobRef{ID: model.NewBlobID(f.state.Floor-2, 1, testPartitionCount, [12]byte{9})}
-	require.NoError(t, f.getNode(1).store.Put(blobstore.Blob{Ref: late}))
+	f.storeBlob(1, blobstore.Blob{Ref: late})
 	f.getNode(1).reconciler.ReportLateWrite(late.ID)
 	f.runFor(time.Second)
 	f.requireConverged()

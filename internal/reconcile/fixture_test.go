@@ -138,7 +138,7 @@ func (f *fixture) writeOrphan(size int) model.BlobRef {
 	partition := model.PartitionID(f.random.IntN(testPartitionCount))
 	ref := model.BlobRef{ID: model.NewBlobID(f.state.Generation, partition, testPartitionCount, entropy), Size: uint32(size), CRC: model.ComputeCRC(data)}
 	for _, owner := range f.placement.GetPartition(partition).Owners {
-		require.NoError(f.t, f.getNode(owner.Node).store.Put(blobstore.Blob{Ref: ref, Bucket: "photos", Key: ref.ID.String(), Data: data}))
+		f.storeBlob(owner.Node, blobstore.Blob{Ref: ref, Bucket: "photos", Key: ref.ID.String(), Data: data})
 	}
 	return ref
 }
@@ -332,4 +332,12 @@ func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(Fetc
 		}
 		deliver(FetchOutcome{Index: index, Response: response, Payload: payload, Err: err})
 	}
+}
+
+// storeBlob writes blob durably to the store of one node.
+func (f *fixture) storeBlob(id model.NodeID, blob blobstore.Blob) {
+	store, result := f.getNode(id).store, make(chan error, 1)
+	store.PutAsync(blob, func(err error) { result <- err })
+	store.CommitQueuedWrites()
+	require.NoError(f.t, <-result)
 }
