@@ -46,6 +46,10 @@ observed: 1,000 of 1,000 seeds gave the same trace twice.
    index, and the member applied its stale tail. Now a heartbeat commits only a log that ends in the leader's term.
    That alone would leave the member stuck, because the leader ignores rejections below the recorded match, so such a
    rejection also counts as a rollback. Test: `TestRolledBackFollowerCommitsNoOverwrittenEntry`.
+3. **A staged checkpoint blocked a majority** (1 of 60,000 seeds). A lagging member fetched the leader's checkpoint, and
+   the leader lost its disk. The member waited for an offer that was at least as new as the checkpoint. The new leader did
+   not know that those entries were committed, and needed that member to commit them, so both waited forever. After two
+   seconds of older offers the member now fetches again. Test: `TestCheckpointOfFormerLeaderBlocksNoMajority`.
 
 ## Mistakes in the simulator
 
@@ -82,8 +86,15 @@ Each was compiled into a scratch build and run on the 200 seeds of the quick set
 
 ## Long runs
 
-Seeds 0 to 99,999 passed after both fixes, in 15 minutes on 10 cores of a shared AMD EPYC machine. That schedule did
-not yet interrupt installs or truncations.
+Each ran on 10 cores of a shared AMD EPYC machine. The first took 15 minutes.
+
+| Code | Seeds | Faults | Failures |
+|---|--:|--:|---|
+| Bugs 1 and 2 fixed; installs and truncations not yet interrupted | 100,000 | 2,267,429 | None |
+| The present fault schedule | 60,000 | 1,395,080 | One: bug 3 |
+| Bug 3 fixed | 25,600 | 595,041 | None |
+
+The last run was 128 sets of 200 seeds, and every set reached all 28 rare paths.
 
 ## Not simulated
 
