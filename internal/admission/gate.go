@@ -45,6 +45,7 @@ type Gate struct {
 	// replaces the capacity.
 	overloadedUntil time.Time
 	limit           overloadLimit
+	usual           usualLatency
 }
 
 type waiter struct {
@@ -124,14 +125,16 @@ func (g *Gate) ForceAcquire(weight int64) {
 func (g *Gate) Release(weight int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.overloadedUntil.IsZero() {
-		g.limit.recordRelease(time.Now(), weight, g.used, g.capacity)
+	now := time.Now()
+	if g.overloadedUntil.IsZero() {
+		g.usual.recordRelease(now, weight, g.used, g.capacity)
+	} else {
+		g.limit.recordRelease(now, weight, g.used, g.capacity)
 	}
 	g.used -= weight
 	if g.waiters.Len() == 0 {
 		return
 	}
-	now := time.Now()
 	if gap := now.Sub(g.progressAt); gap >= minStall {
 		if drainedAt := now.Add(stallDrainFactor * gap); drainedAt.After(g.drainingUntil) {
 			g.drainingUntil = drainedAt
@@ -183,7 +186,7 @@ func (g *Gate) admitWaiters() {
 
 func (g *Gate) shedWaiters(now time.Time) {
 	g.overloadedUntil = now.Add(overloadInterval)
-	g.limit = overloadLimit{value: float64(g.capacity), targetSeconds: g.targetDelay.Seconds(), periodStart: now}
+	g.limit = overloadLimit{value: float64(g.capacity), targetSeconds: g.usual.computeTargetSeconds(g.targetDelay), period: period{start: now}}
 	for g.waiters.Len() > 0 {
 		g.waiters.Remove(g.waiters.Front()).(*waiter).outcome <- g.errRefused
 	}

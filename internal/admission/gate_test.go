@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,6 +101,34 @@ func TestRefusesDuringALongStallAndRecovers(t *testing.T) {
 				require.True(t, record.isRefused == (record.arrival < 7*time.Second) || record.arrival == 7*time.Second, "%+v", record)
 			}
 		}
+	})
+}
+
+// The service has spare capacity, but its usual latency is above the gate's target.
+func TestOverloadEndsAlthoughTheUsualLatencyExceedsTheTarget(t *testing.T) {
+	const capacity, rate, duration, stallEnd = 512, 5000, 12 * time.Second, 8 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		gate, start := NewGate("reads", capacity, 15*time.Millisecond), time.Now()
+		var requests sync.WaitGroup
+		var lastRefusal atomic.Int64
+		for time.Since(start) < duration {
+			requests.Go(func() {
+				if gate.Acquire(context.Background(), 1) != nil {
+					lastRefusal.Store(int64(time.Since(start)))
+					return
+				}
+				// Latency grows with the concurrency: 12 ms alone, and 20 ms at this rate.
+				time.Sleep(12*time.Millisecond + time.Duration(gate.GetUtilization()*capacity)*80*time.Microsecond)
+				if time.Since(start) > stallEnd-2*maxWait {
+					time.Sleep(time.Until(start.Add(stallEnd)))
+				}
+				gate.Release(1)
+			})
+			time.Sleep(time.Second / rate)
+		}
+		requests.Wait()
+		require.Positive(t, lastRefusal.Load(), "the stall must cause an overload")
+		require.Less(t, time.Duration(lastRefusal.Load()), stallEnd+time.Second)
 	})
 }
 

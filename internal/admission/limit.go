@@ -14,7 +14,53 @@ const (
 	minLimitDivisor = 64
 	// unloadedLatencyFactor times the latency at the lowest limit replaces an unreachable target.
 	unloadedLatencyFactor = 2
+	// usualLatencySmoothing is the reciprocal of one period's weight in the usual latency, which
+	// raises the target to at most maxTargetFactor times the configured one.
+	usualLatencySmoothing = 32
+	maxTargetFactor       = 3
 )
+
+// period accumulates the releases from which Little's law gives a latency.
+type period struct {
+	start                   time.Time
+	sampleCount             int
+	releasedWeight, usedSum int64
+}
+
+// addRelease reports whether the period is complete. used includes weight.
+func (p *period) addRelease(now time.Time, weight, used int64) bool {
+	p.sampleCount++
+	p.releasedWeight += weight
+	p.usedSum += used
+	return now.Sub(p.start) >= limitInterval && p.sampleCount >= minSampleCount
+}
+
+func (p *period) computeLatencySeconds(now time.Time) float64 {
+	rate := float64(p.releasedWeight) / now.Sub(p.start).Seconds()
+	return float64(p.usedSum) / float64(p.sampleCount) / rate
+}
+
+// usualLatency is a moving average of the latency while the gate is at most half used.
+type usualLatency struct {
+	seconds float64
+	period
+}
+
+// recordRelease leaves out the periods with a stall, a backlog or an idle gap.
+func (u *usualLatency) recordRelease(now time.Time, weight, used, capacity int64) {
+	if used > capacity/2 || now.Sub(u.start) > 2*limitInterval {
+		u.period = period{start: now}
+	} else if u.addRelease(now, weight, used-weight) {
+		u.seconds += (u.computeLatencySeconds(now) - u.seconds) / usualLatencySmoothing
+		u.period = period{start: now}
+	}
+}
+
+// computeTargetSeconds returns the latency target of an overload. A target below the usual latency
+// would lower the limit until the gate refuses a load that it can serve, and so never end the overload.
+func (u *usualLatency) computeTargetSeconds(configured time.Duration) float64 {
+	return min(max(unloadedLatencyFactor*u.seconds, configured.Seconds()), maxTargetFactor*configured.Seconds())
+}
 
 // overloadLimit is a gate's reduced capacity during an overload. Work beyond what saturates the
 // bottleneck only waits there, so the limit falls until the admitted work meets its target latency.
@@ -22,25 +68,17 @@ type overloadLimit struct {
 	value float64
 	// targetSeconds is the gate's target, unless the lowest limit has missed that.
 	targetSeconds float64
-
-	periodStart             time.Time
-	sampleCount             int
-	releasedWeight, usedSum int64
+	period
 }
 
 // recordRelease adjusts the limit at the end of a period. used includes weight.
 func (l *overloadLimit) recordRelease(now time.Time, weight, used, capacity int64) {
-	l.sampleCount++
-	l.releasedWeight += weight
-	l.usedSum += used
-	elapsed := now.Sub(l.periodStart)
-	if elapsed < limitInterval || l.sampleCount < minSampleCount {
+	if !l.addRelease(now, weight, used) {
 		return
 	}
-	rate := float64(l.releasedWeight) / elapsed.Seconds()
-	latencySeconds := float64(l.usedSum) / float64(l.sampleCount) / rate // Little's law.
+	latencySeconds := l.computeLatencySeconds(now)
 	minValue := float64(capacity) / minLimitDivisor
-	next := overloadLimit{targetSeconds: l.targetSeconds, periodStart: now}
+	next := overloadLimit{targetSeconds: l.targetSeconds, period: period{start: now}}
 	switch {
 	case latencySeconds <= l.targetSeconds:
 		next.value = min(l.value*limitIncrease, float64(capacity))
