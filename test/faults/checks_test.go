@@ -26,6 +26,15 @@ func (r *run) requireRunningNodes() {
 	}
 }
 
+func (r *run) waitForExit(node string) {
+	harness.WaitUntil(r.t, func() error {
+		if r.cluster.Dev.IsRunning(node) {
+			return fmt.Errorf("%s is running, expected it to exit", node)
+		}
+		return nil
+	})
+}
+
 // waitForService waits for more downloads and uploads than can have been in flight.
 func (r *run) waitForService() {
 	r.t.Helper()

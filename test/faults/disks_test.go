@@ -129,9 +129,16 @@ func (r *run) delaySyncs(node string) func() {
 	return r.tamperWithSyncs(node, fmt.Sprintf("delay_enter=%dms", 10<<r.random.IntN(10)))
 }
 
+// failSyncs requires that a metadata node stops by itself. The page cache keeps the unsynced writes, so
+// the history would not reveal a node that ignores the error.
 func (r *run) failSyncs(node string) func() {
+	logOffset := len(r.cluster.ReadLog(node))
 	detach := r.tamperWithSyncs(node, "error=EIO")
 	return func() {
+		if r.cluster.GetNode(node).Role == harness.RoleMeta {
+			r.waitForExit(node)
+			require.Contains(r.t, r.cluster.ReadLog(node)[logOffset:], syscall.EIO.Error(), "%s exited without naming the failed sync", node)
+		}
 		detach()
 		r.acceptStorageFailure(node)
 		r.cluster.Start(node)
