@@ -54,3 +54,26 @@ milliseconds at a time, and constant delay was tested only on several machines.
 A metadata node stops when its disk fails a write, and the harness reports every panic. The schedule accepts such a
 panic only from a metadata node whose disk it broke. One run failed because Pebble panics with the bare `ENOSPC` error
 when it cannot write its own log, a text that the pattern lacked. That run's history and audit were clean.
+
+## Independent review of the two changes to the test
+
+A model that wrote neither the store nor the checker reviewed both.
+
+**The pruning is sound.** It is a further condition on a put's step and changes no state, so every order that it accepts
+is also accepted without it. It also rejects no legal history: a listed put took effect, delete markers are only appended,
+and a value is written once, so the markers and values before a put are fixed when it applies.
+`TestPrunedSearchAgreesWithExhaustiveSearch` compares it with a search of all orders that uses neither positions nor
+Porcupine. They agree on 20,000 random groups, of which 3,007 are illegal.
+
+**The wider panic pattern is right, but the fault was weaker than the manual.** The added texts are `ENOSPC` and `EIO`, for
+which the manual promises a stop. A data node must still be running, and runtime errors and data races still fail the run.
+But `acceptStorageFailure` killed a metadata node whether or not it had stopped. A copy of the store that discards the
+errors of its metadata syncs passed `failed-fsync`, because the page cache keeps the writes. The fault now requires that
+the node exits by itself and logs `EIO`. The same seed then fails on that copy and passes on the store.
+
+Some tolerance remains. After `bit-flips` or `full-disk`, a metadata node may keep running, since it may not touch the
+damage, or exit with any error that is not a panic. The pattern is applied to the node's whole log, but an earlier exit
+fails the check for running nodes that ends each episode.
+
+The review also compared the README and the manual with the tests. P1 to P6 and I6 each have a check that a planted bug or
+a dedicated fault exercises. [guarantees.md](../docs/guarantees.md#what-the-checks-do-not-cover) lists the statements that have none, or a partial one.
