@@ -41,7 +41,9 @@ func drawVersionedGroup(random *rand.Rand) *Group {
 func hasLegalOrder(state groupState, operations []Operation) bool {
 	for index, candidate := range operations {
 		rest := slices.Delete(slices.Clone(operations), index, index+1)
-		if slices.ContainsFunc(rest, func(other Operation) bool { return other.Outcome != outcomeIndeterminate && other.End < candidate.Start }) {
+		if slices.ContainsFunc(rest, func(other Operation) bool {
+			return other.Outcome != outcomeIndeterminate && other.End < candidate.Start
+		}) {
 			continue
 		}
 		next := state
