@@ -1,0 +1,79 @@
+# The fleet on separate machines
+
+## Problem
+
+The store had only run on one machine. The goals were 68,000 requests a second for five minutes on 300 data nodes, then 136,000, and the
+same limits through joins and faults. [Performance](../docs/performance.md#fleet) has the hardware and the final figures. Every figure here is one run.
+
+## 330 and 1,000 processes on one machine
+
+| Observation | Explanation |
+|---|---|
+| An idle data node at 1,000: 0.16% of a core, 36 MB | Within the goal of 0.5% and 40 MB |
+| The idle leader: 30% of a core | 1,000 heartbeats a second, each waking a thread. In the profile, system calls are 30%, the scheduler 24% and the controller's step 12%. The heartbeat interval grows with the fleet, so this does not grow further. Not changed |
+| 300 nodes on 10 shared cores could not serve 4,000 requests a second; GET p50 was 200 ms | The cores were saturated, partly by other jobs. One machine cannot say anything about the latency of such a fleet |
+| After 670 nodes joined at once, the data nodes used 24 cores for at least 8 s, and the leader changed | Not profiled in time. Each new node opens a TLS connection to most of its sources, which is the likely cost |
+
+The last row led to one change. A heartbeat that was 100 ms late made its node ask for the leader, and that read was hedged to all five members
+within 50 ms. A late leader therefore got 5,000 more handshakes and reads. Data nodes now wait 500 ms for each step. The gain was not measured by itself.
+
+Joins more than 2 s apart can still move 9.5%, and the planner cannot avoid it: a node that has already copied a 301st of the data must give
+some back when the 330th arrives. It takes a copy that ends within seconds, so it concerns only nearly empty clusters.
+
+## Latency at 68,000 requests a second
+
+No machine was near its CPU limit, yet the first run missed the limit. Runs of 10 to 15 s, in the order in which they were made, without any failed request:
+
+| Gateways | Overlap delay of lookups, commits | Other change | GET p50 | GET p99 |
+|--:|---|---|--:|--:|
+| 24 | 2, 4 ms (the former defaults) | | 27 ms | 60 ms |
+| 24 | 10, 20 ms | Hedge after 60 ms | 21 ms | 55 ms |
+| 12 | 10, 20 ms | Hedge after 60 ms; warm caches | 22 ms | 50 ms |
+| 12 | 2, 4 ms | | 22 ms | 95 ms |
+| 12 | 4, 25 ms | Hedge after 30 ms | 19 ms | 66 ms |
+| 12 | 4, 25 ms (chosen) | Lookups prefer the leader (chosen) | 20 ms | 56 ms |
+
+**The median is messages.** A batch takes about 10 ms here, so with delays of 2 and 4 ms each gateway sent a batch at every expiry. The leader
+used 4.5 of 8 cores at half the target, and only 5.0 at the whole. Fewer batches lowered the median in both pairs. Groups of three keep the
+former delays, because the main job was measured with them and there was no time to repeat it.
+
+**The tail follows CPU steal, and a wrong guess.** With equal load and no CPU steal in the last samples, the gateways' mean GET latencies ranged from 12 to 26 ms. The guess was that
+some had moved to a follower, whose reads cost two more hops in a group of five, so lookups now prefer the leader. The range remained 12 to 29 ms, and this time it followed
+the steal time: 12 to 13 ms on machines with 2% of a core stolen, and 19 to 29 ms with 35 to 110%. The preference stayed, since the later runs include it, but its gain is within the noise.
+
+Requests go to the gateways in turn, so one slow gateway in ten decides the p99. Two five-minute runs were stopped once they had clearly failed:
+
+| Gateways | Stopped after | GET p99 | Cause |
+|--:|--:|--:|---|
+| 12 | 64 s | 64 ms | Five gateways with steal |
+| 10, chosen for low steal | 111 s | 64 ms | One gateway with 130% steal answered 7.8% of its GETs late; the others at most 0.6% |
+
+The third run omitted that gateway and lasted the five minutes. Most of its first 80 seconds were within the limit. Another gateway then averaged 70% steal and had by far the
+most late answers, and p99 was again 64 ms. Choosing machines does not work when the steal moves, so there was no fourth run. Steal is a correlation here: no run had quiet machines,
+and several generators had steal too. The two smaller clusters ran on other machines during the preload, and the tests of 1,000 nodes and of photos during the read-back.
+
+At 136,000, 24 gateways failed no request in three runs (GET p99 116, 91 and 108 ms), and 12 gateways refused 6.7%. A GET is a chain of four to six round trips: client, lookup,
+the wait for a ReadIndex round, that round, and the data node. Leader leases would remove two of them, and were not built, because they make P2 depend on clocks.
+
+## An overload that did not end
+
+Four seconds after the killed leader restarted, GET latency rose to 430 ms for a second, for a reason that was not found. The gateways then refused 216,231 GETs over 15 s, at a load
+that they had served before. The repair after the double power loss had the same effect for 2 s.
+
+The read gate's target was 15 ms, and a GET took 12 to 29 ms in these gateways without any overload. Once overloaded, a gate lowered its limit until the latency met the target, refused
+the remainder, and so stayed overloaded. The fallback for an unreachable target did not apply, because the target was reachable at a low enough limit.
+
+| Option | Outcome |
+|---|---|
+| A higher fixed target | Not tried. It would slow the admitted requests on fast networks, and fail again on slower ones |
+| Twice the usual latency, between one and three times the configured target (chosen) | In simulation, refusals end within 1 s of the stall; before, they lasted to the end of the run, 4 s |
+
+A second kill and restart on the fleet refused nothing, but it had no spike after the restart, so only the simulation shows that the change works.
+
+## Mistakes in the procedure
+
+- Profiles of the leader under load are missing, because the monitoring port needs `--pprof` on a public address. The packet rate as its limit is an inference from a tunnel thread at 55 to 60% of a core.
+- In the run with 1,000 nodes, one machine lost power during the preload, earlier than planned. Its 48 nodes were repaired and then returned, and that rebalance overlaps the join, whose bytes are therefore not reported.
+  PUT p99 reached 819 ms in one second after the second power loss, and this is unexplained.
+- The gateways of the five-minute run and the fault run had the chosen delays set by a patch, before the commit that makes them the default for groups of five.
+
