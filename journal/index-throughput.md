@@ -52,6 +52,8 @@ run on a loaded machine, and were not pursued.
   spread over the block cache, opening a table in each level, and the read itself, and the ceiling is 270,000.
 - **A cold start at full load.** With empty caches, 100 million objects and the full load from the first second, the group fell behind. The
   ten-minute run printed only totals, so it does not show whether its 22 s backlog was all at the start. A second run of 80 s with a series
-  had its backlog in the first 40 s and none later. The ten minutes have not been repeated with warm caches.
+  had its backlog in the first 40 s and none later. A repeat with all members on one machine, 1 GiB caches and a load average of 80 never
+  caught up: it managed 7,000 to 12,400 commits/s and was stopped 62 s behind. Two thirds of a member's CPU were Pebble seeks after row cache misses.
+  With 4 GiB caches on 16 quieter cores, the backlog was gone after a minute, and 19 of the next 20 half-minutes held the rates.
 - **Memory is three times `--cache-size`** with cgo: 3.0 GiB after two minutes and after nine, of which the Go heap was 0.5 GiB. The likely cause is
   fragmentation in the C allocator. A build without cgo used 2.4 GiB in a short run and was as fast.
