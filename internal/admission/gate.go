@@ -13,8 +13,10 @@ import (
 const (
 	// maxWait bounds a wait in the queue. It exceeds a metadata leader failover.
 	maxWait = 2 * time.Second
-	// overloadInterval is how long the queue delay must exceed its target before the gate sheds
-	// load, and how long the gate must refuse nothing before it queues again.
+	// shedDelay is how long the queue delay must exceed its target before the gate sheds load. At
+	// 70% utilization, the backlog of a gap shorter than minStall drains within it.
+	shedDelay = 250 * time.Millisecond
+	// overloadInterval is how long the gate must refuse nothing before it queues again.
 	overloadInterval = 500 * time.Millisecond
 	// A gap of minStall between releases is a stall, and its backlog may take stallDrainFactor
 	// times as long to drain. That suffices at up to 80% utilization.
@@ -130,6 +132,7 @@ func (g *Gate) Release(weight int64) {
 		g.usual.recordRelease(now, weight, g.used, g.capacity)
 	} else {
 		g.limit.recordRelease(now, weight, g.used, g.capacity)
+		g.progressAt = now
 	}
 	g.used -= weight
 	if g.waiters.Len() == 0 {
@@ -148,9 +151,16 @@ func (g *Gate) Release(weight int64) {
 		g.delayedSince = time.Time{}
 	case g.delayedSince.IsZero():
 		g.delayedSince = now
-	case now.Sub(g.delayedSince) >= overloadInterval:
+	case now.Sub(g.delayedSince) >= shedDelay:
 		g.shedWaiters(now)
 	}
+}
+
+// IsShedding reports whether the gate is at its overload limit although work is completing.
+func (g *Gate) IsShedding() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isSheddingLocked() && time.Since(g.progressAt) < minStall
 }
 
 // GetUtilization returns the share of the capacity that is in use.
@@ -160,12 +170,15 @@ func (g *Gate) GetUtilization() float64 {
 	return float64(g.used) / float64(g.capacity)
 }
 
-func (g *Gate) tryAcquireLocked(weight int64) bool {
+func (g *Gate) isSheddingLocked() bool {
 	if !g.overloadedUntil.IsZero() && time.Now().After(g.overloadedUntil) {
 		g.overloadedUntil = time.Time{}
 	}
-	isAboveLimit := !g.overloadedUntil.IsZero() && float64(g.used) >= g.limit.value
-	if isAboveLimit || g.waiters.Len() > 0 || g.used+weight > g.capacity {
+	return !g.overloadedUntil.IsZero() && float64(g.used) >= g.limit.value
+}
+
+func (g *Gate) tryAcquireLocked(weight int64) bool {
+	if g.isSheddingLocked() || g.waiters.Len() > 0 || g.used+weight > g.capacity {
 		return false
 	}
 	g.used += weight

@@ -132,6 +132,29 @@ func TestOverloadEndsAlthoughTheUsualLatencyExceedsTheTarget(t *testing.T) {
 	})
 }
 
+func TestQueuesThroughAGapThatIsShorterThanAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, record := range offerLoad(NewGate("slots", slotCount, 15*time.Millisecond), peakRate*7/10, minStall-2*serviceTime) {
+			require.False(t, record.isRefused, "%+v", record)
+		}
+	})
+}
+
+func TestReportsSheddingOnlyDuringAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate("slots", 1, targetDelay)
+		require.True(t, gate.TryAcquire(1))
+		assert.False(t, gate.IsShedding(), "a full gate still queues")
+		require.Error(t, gate.Acquire(t.Context(), 1))
+		assert.False(t, gate.IsShedding(), "stalled work says nothing about shared resources")
+		gate.Release(1)
+		require.True(t, gate.TryAcquire(1))
+		assert.True(t, gate.IsShedding())
+		time.Sleep(2 * overloadInterval)
+		assert.False(t, gate.IsShedding())
+	})
+}
+
 func TestCancelledWaiterUnblocksLighterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate("bytes", 10, targetDelay)

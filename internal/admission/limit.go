@@ -8,8 +8,9 @@ const (
 	limitInterval  = 100 * time.Millisecond
 	minSampleCount = 32
 
-	limitDecrease = 0.7
-	limitIncrease = 1.15
+	// The steps are small because a limit below the best one shrinks every batch behind the gate.
+	limitDecrease = 0.85
+	limitIncrease = 1.08
 	// minLimitDivisor sets the lowest limit as a share of the capacity.
 	minLimitDivisor = 64
 	// unloadedLatencyFactor times the latency at the lowest limit replaces an unreachable target.

@@ -51,7 +51,9 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		current.body = requestBody{ReadCloser: request.Body, exchange: current}
 		current.body.extendDeadline(startedAt)
 	}
-	if current.gate.Acquire(ctx, 1) != nil {
+	// Reads have the lower target delay, so their gate sheds first. Refusing a write whenever a read
+	// would be refused sheds equal shares; otherwise the costlier writes displace the reads.
+	if isMutation && s.readGate.IsShedding() || current.gate.Acquire(ctx, 1) != nil {
 		writeSlowDown(current)
 		return
 	}
