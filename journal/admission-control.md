@@ -42,12 +42,33 @@ In the last run, the first two seconds were slow (p99 of 819 and 412 ms), becaus
 an overload as a burst. The later seconds had a p99 of 59 to 75 ms and at least 2,884 timely answers.
 The gateway's peak resident size was 110 MiB, and a run at half the rate directly afterwards had no error.
 
-## Not solved: overload of the gateway's own CPU
+## Overload of the gateway's own CPU
 
 With every server on 4 cores and small objects, twice the closed-loop rate gave a goodput of 6,633 a
 second against a peak of 8,987, and the p99 of refusals was 112 ms. That run used the second option,
 at a load average near 100. Requests then wait in the Go scheduler before the gate sees them, and a
 refusal costs the same socket reads and writes as an answer.
+
+On 16 quiet cores, 140,900/s against a highest rate of 70,450/s gave a goodput of 46,600/s. The series showed why: the read
+gate refused two thirds of the GETs while the write gate admitted every PUT, and a PUT costs four times the CPU of a GET.
+Each row below is one run at 160,000/s on a new cluster.
+
+| Variant | Goodput in each second, thousands |
+|---|---|
+| Unchanged: shed after 500 ms, limit steps of 0.7 and 1.15 | 0, 0, 4, 49, 56 |
+| Refuse a write whenever a read would be refused | 0, 17, 59, 64, 70 |
+| The same, and shed after 150 ms | 23, 61, 71, 79, 68 |
+| The same, and steps of 0.85 and 1.08 | 51, 69, 80, 84, 90 |
+| The same, with 0.7 of the latency target (while profiling) | 26, 70, 73, 75, 73 |
+| The same, with half of the latency target | 30, 56, 55, 58, 62 |
+| Half of the target, without refusing writes | 2, 30, 28, 26, 24 |
+
+A lower target was a wrong guess: it shrinks the batches behind the gate, and refusals became no faster. The fourth row is kept, but with
+250 ms instead of 150, because by calculation the backlog of a 100 ms gap at 70% utilization stays above the target for 200 ms.
+That gave 78,200/s at 125,300/s offered.
+
+The first version also refused writes while reads were merely stalled, which a gateway test caught. Writes are now refused only
+while reads are completing. The figures precede that correction.
 
 ## Slow clients
 

@@ -1,0 +1,31 @@
+# Throughput with 2 MiB objects
+
+**Problem.** Uniform GETs of 2 MiB are only 1.3 times as fast as SeaweedFS's, and PUTs vary fourfold. All figures are from
+32-core AMD EPYC guests with the servers on 16 cores, 64 clients, and 3 s runs.
+
+## Reads
+
+A miss in the gateway's cache costs 7 to 7.8 ms of CPU. The gateway spends 58% in system calls, 16% in AES-GCM, 10% in the CRC and
+6% in copies; a data node 45%, 25%, 15% and 10%.
+
+`crypto/tls` reads about one record with each system call, so I tried a read-ahead buffer of 128 KiB again, on a quiet machine:
+2,061 and 2,159/s with it, 2,003 and 2,127/s without, at equal CPU. Rejected, as in [transport](transport.md). The cost
+seems to follow the bytes that the kernel copies, and not the number of calls.
+
+## Writes: not solved
+
+| Situation | PUTs/s | `dd oflag=direct,dsync` shortly before, MB/s |
+|---|---|---|
+| New cluster with 300 objects | 385; 396; 422 | 2,303; 1,673; 1,640 |
+| 1,000 objects, after reads, signed payloads | 453 | not run |
+| 1,000 objects, after reads and the 60:8 mix | 75; 142; 102; 99 | 1,837 (zeros); 1,726; 1,472; 1,442 |
+
+In the slow runs PUT p99 is 1.2 to 2.1 s and the servers are mostly idle. On the same machine SeaweedFS wrote 1.2 GB/s through
+the page cache, against our 0.64 GB/s of direct appends. One guess, untested, is that the virtual disk is slow for blocks that were
+never written, and that the fast runs reused freed ones. The next step is to record the data nodes' write and fsync latencies in
+a slow run, and to compare buffered writes there.
+
+## Measuring
+
+The rate search trusted one failed step, so one stall capped it. It now repeats a step that fails narrowly. Its gain was not
+measured by itself. The confirming run is never repeated at the same rate.
