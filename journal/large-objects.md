@@ -25,7 +25,16 @@ the page cache, against our 0.64 GB/s of direct appends. One guess, untested, is
 never written, and that the fast runs reused freed ones. The next step is to record the data nodes' write and fsync latencies in
 a slow run, and to compare buffered writes there.
 
+A second guess was that a saturated disk makes gateways write late blobs again, which saturates it further. Three clusters each ran
+PUT, the mix, PUT and PUT. The disk received 12,507, 10,860 and 10,377 MiB during the first PUT run, and 3,192 to 10,489 MiB during the later ones.
+One of the two gateways hedged only 88 to 117 writes in each series, of about 1,500 or more, so rewrites do not explain it: the disk takes
+fewer bytes a second.
+
 ## Measuring
 
 The rate search trusted one failed step, so one stall capped it. It now repeats a step that fails narrowly. Its gain was not
 measured by itself. The confirming run is never repeated at the same rate.
+
+Garage 2.2 ran beside those three clusters, with 128 clients on small objects: 668 and 876 requests/s within the limits at 60:8, against
+58,300, 70,024 and 73,722/s with 512 clients. Its third run, and one of three with 2 MiB objects, stopped at an error in the preload. That is too
+little for the comparison table.
