@@ -77,3 +77,22 @@ fails the check for running nodes that ends each episode.
 
 The review also compared the README and the manual with the tests. P1 to P6 and I6 each have a check that a planted bug or
 a dedicated fault exercises. [guarantees.md](../docs/guarantees.md#what-the-checks-do-not-cover) lists the statements that have none, or a partial one.
+
+## Repeating the check after the last fixes
+
+The reviewer ran new seeds on d05d974, and again on 166fd36, which changes only the gateway's admission control. Each seed
+ran once, and none failed. Four schedules ran at a time on 16 cores; the last two series of each commit had `-meta-nodes=5`.
+
+| Commit | Run | Checked operations | Faults |
+|---|---|--:|--:|
+| d05d974 | `scripts/run-faults.sh`, 4 seeds each from 71001, 72001, 73001 and 74001 | 2,711,321 | 873 |
+| d05d974 | 12 virtual machines | 648,208 | 22 |
+| d05d974 | `test/simulation`, 6,000 seeds from 50000000 | 149,784 writes, 487,173 reads | 141,162 |
+| 166fd36 | `scripts/run-faults.sh`, 2 seeds each from 81001, 82001, 83001 and 84001 | 1,244,176 | 445 |
+| 166fd36 | 12 virtual machines | 558,446 | 22 |
+
+The simulation imports no package that differs between the two commits, so it was not repeated.
+
+In both runs on virtual machines, uploads fell from about 700 a second to under 40 during the one-way partition that
+cut off a metadata node, a data node and one of the two gateways, and resumed when it ended. The recorder's clients send one
+request at a time, so they probably all waited on that gateway. This was not confirmed.
