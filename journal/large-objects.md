@@ -37,4 +37,5 @@ measured by itself. The confirming run is never repeated at the same rate.
 
 Garage 2.2 ran beside those three clusters, with 128 clients on small objects: 668 and 876 requests/s within the limits at 60:8, against
 58,300, 70,024 and 73,722/s with 512 clients. Its third run, and one of three with 2 MiB objects, stopped at an error in the preload. That is too
-little for the comparison table.
+little for the comparison table. One upload and a pause of 1 s before the preload avoided the error, and gave the closed-loop figures in the
+manual. The same did not help SeaweedFS without fsync.
