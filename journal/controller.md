@@ -4,7 +4,7 @@
 
 The leader must detect failures among 1,000 nodes, keep writes possible while any N are live, and
 turn a plan into bounded moves, without ever being able to lose data by a wrong decision. Timings
-come from `go test -bench . ./internal/controller` (1,000 nodes, 65,536 partitions) on a shared
+come from `go test -bench . ./internal/meta/controller` (1,000 nodes, 65,536 partitions) on a shared
 32-core AMD EPYC machine.
 
 ## Safety is in the map, not in the controller

@@ -4,7 +4,7 @@
 
 Thirty of 300 nodes change each month, and the fullest node sets the usable capacity of the fleet.
 A plan must keep every node near its share, move little more than the share that changes hands, and
-respect racks and hosts. All figures below come from `go test -v -bench . ./internal/planner` on a
+respect racks and hosts. All figures below come from `go test -v -bench . ./internal/meta/planner` on a
 shared 32-core AMD EPYC machine, with N=3 and 65,536 partitions unless stated.
 
 ## Equal partitions against random tokens

@@ -14,7 +14,7 @@ so there is no figure for the difference.
 
 ## What each feature gains
 
-`go test ./internal/consensus -bench .`: three voters in one process, loopback TLS, a synced log on the real
+`go test ./internal/meta/consensus -bench .`: three voters in one process, loopback TLS, a synced log on the real
 disk, and a state machine that discards its input. Each feature was switched off alone, in a scratch copy. Three
 alternating runs on a shared 32-core machine; the ranges are the lowest and highest run. CPU time is that of all
 three members. A proposal has 256 bytes; in production it is a gateway's whole batch.

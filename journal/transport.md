@@ -19,7 +19,7 @@ Both profiles on one core are 38% system calls and 24% (small) or 32% (large) AE
 
 ## What each part gains
 
-`go test -bench GetBlob -cpu 4 ./internal/datanode`, 8 callers, both ends in one process. The variants ran alternately,
+`go test -bench GetBlob -cpu 4 ./internal/data/datanode`, 8 callers, both ends in one process. The variants ran alternately,
 in two series of three. The machine (32 cores, AMD EPYC) was shared and had a load average near 100, so only
 consistent differences mean anything. Each cell is the median and the range of six runs.
 

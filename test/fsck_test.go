@@ -13,9 +13,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/blobstore"
-	"photostore/internal/fsck"
-	"photostore/internal/model"
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/blobstore"
+	"photostore/internal/ops/fsck"
 	"photostore/test/harness"
 )
 

@@ -7,11 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"photostore/internal/consensus"
-	"photostore/internal/consensus/checkpoint"
-	"photostore/internal/model"
-	"photostore/internal/rpc"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
+	"photostore/internal/meta/consensus/checkpoint"
 )
 
 // nodeStartTimeout allows for a node that was started just before the restore.

@@ -12,7 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"photostore/internal/bench"
+	"photostore/internal/ops/bench"
 )
 
 type benchCommand struct {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"photostore/internal/bench"
+	"photostore/internal/ops/bench"
 )
 
 type benchOutputFlags struct {

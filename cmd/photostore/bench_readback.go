@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"photostore/internal/bench"
+	"photostore/internal/ops/bench"
 )
 
 // readBackReport is the outcome of a read-back. Its methods accept nil, for a run without one.

@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"time"
 
-	"photostore/internal/console"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/console"
 )
 
 // consoleTimeout bounds a request, a response and an idle connection.
@@ -46,7 +46,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	}
 
 	server := &http.Server{
-		Handler:     console.NewHandler(token, func(ctx context.Context) (*wire.Status, error) { return requestStatus(ctx, client) }),
+		Handler:     console.NewHandler(token, func(ctx context.Context) (*statusapi.Status, error) { return requestStatus(ctx, client) }),
 		ReadTimeout: consoleTimeout, WriteTimeout: consoleTimeout,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })

@@ -11,7 +11,7 @@ import (
 	"al.essio.dev/pkg/shellescape"
 	"github.com/alecthomas/kong"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 )
 
 type devCommand struct {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/rpc"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
 )
 
 // secretFlags authenticate to a cluster.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"photostore/internal/fsck"
+	"photostore/internal/ops/fsck"
 )
 
 // fsckProgressInterval is the time between two progress lines on standard error.

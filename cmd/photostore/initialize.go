@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/model"
-	"photostore/internal/rpc"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
 )
 
 // settingsFlags are what a new cluster starts with.
@@ -32,7 +32,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	key := model.NewAccessKey("admin", map[string]model.Right{model.AllBuckets: model.RightOwner})
-	err = metaclient.InitializeCluster(ctx, credentials, c.Meta, wire.Initialize{
+	err = metaclient.InitializeCluster(ctx, credentials, c.Meta, indexcmd.Initialize{
 		PartitionCount: c.Partitions, ReplicaCount: c.Replicas, AccessKey: key,
 		Settings: model.NewSettings(c.RepairDelay, c.GCGrace),
 	})

@@ -12,10 +12,11 @@ import (
 	"time"
 	"unicode"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/model"
-	"photostore/internal/s3"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3"
 )
 
 type keyCommand struct {
@@ -88,7 +89,7 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	key := model.NewAccessKey(c.Name, rights)
-	if _, err := client.Commit(ctx, wire.Command{CreateAccessKey: &key}); err != nil {
+	if _, err := client.Commit(ctx, indexcmd.Command{CreateAccessKey: &key}); err != nil {
 		return err
 	}
 	if c.JSON {
@@ -100,7 +101,7 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 }
 
 func listKeys(ctx context.Context, client *metaclient.Client) ([]keyDescription, error) {
-	result, _, err := client.Query(ctx, wire.Query{ListAccessKeys: true})
+	result, _, err := client.Query(ctx, indexquery.Query{ListAccessKeys: true})
 	descriptions := []keyDescription{}
 	for _, key := range result.AccessKeys {
 		descriptions = append(descriptions, describeKey(key))
@@ -150,7 +151,7 @@ func (c *keyRevokeCommand) Run(ctx context.Context) error {
 	if index < 0 {
 		return fmt.Errorf("no access key has the ID %q; `photostore key list` shows the IDs", c.ID)
 	}
-	if _, err := client.Commit(ctx, wire.Command{RevokeAccessKey: &c.ID}); err != nil {
+	if _, err := client.Commit(ctx, indexcmd.Command{RevokeAccessKey: &c.ID}); err != nil {
 		return err
 	}
 	if c.JSON {

@@ -11,9 +11,9 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
-	"photostore/internal/bench"
-	"photostore/internal/datanode"
+	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
+	"photostore/internal/ops/bench"
 )
 
 // commandLine is the grammar of the program. Each command has a method

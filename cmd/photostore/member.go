@@ -9,10 +9,10 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/model"
-	"photostore/internal/rpc"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 )
 
 type memberCommand struct {

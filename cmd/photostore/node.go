@@ -8,10 +8,12 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/model"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 )
 
 type nodeCommand struct {
@@ -32,7 +34,7 @@ func (c *nodeListCommand) Run(ctx context.Context) error {
 	return c.printNodes(status.DataNodes)
 }
 
-func (c *outputFlags) printNodes(nodes []wire.DataNodeStatus) error {
+func (c *outputFlags) printNodes(nodes []statusapi.DataNodeStatus) error {
 	if c.JSON {
 		return printJSON(nodes)
 	}
@@ -80,7 +82,7 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 	if c.DryRun {
 		return c.previewChange(ctx, client, &change)
 	}
-	if _, err := client.Commit(ctx, wire.Command{MapChange: &change}); err != nil {
+	if _, err := client.Commit(ctx, indexcmd.Command{MapChange: &change}); err != nil {
 		return err
 	}
 	if command.wait != nil {
@@ -99,8 +101,8 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 	return printJSON(selectNodes(status, ids))
 }
 
-func selectNodes(status *wire.Status, ids []model.NodeID) []wire.DataNodeStatus {
-	return slices.DeleteFunc(slices.Clone(status.DataNodes), func(node wire.DataNodeStatus) bool { return !slices.Contains(ids, node.ID) })
+func selectNodes(status *statusapi.Status, ids []model.NodeID) []statusapi.DataNodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.DataNodes), func(node statusapi.DataNodeStatus) bool { return !slices.Contains(ids, node.ID) })
 }
 
 func (c *nodeChangeFlags) previewChange(ctx context.Context, client *metaclient.Client, change *ring.Change) error {
@@ -144,12 +146,12 @@ func (c *nodeRetireCommand) Run(ctx context.Context) error {
 // which it does only when other nodes have confirmed all their partitions. It outlasts elections.
 func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
 	return waitWithProgress(ctx,
-		func() (*wire.Status, error) { return requestStatus(ctx, client) },
-		func(status *wire.Status) (string, bool, error) { return describeRetirement(status, ids) })
+		func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
+		func(status *statusapi.Status) (string, bool, error) { return describeRetirement(status, ids) })
 }
 
 // describeRetirement counts a node that has left the map as done: only one that holds nothing can.
-func describeRetirement(status *wire.Status, ids []model.NodeID) (progress string, isDone bool, err error) {
+func describeRetirement(status *statusapi.Status, ids []model.NodeID) (progress string, isDone bool, err error) {
 	isDone = true
 	heldCount := 0
 	for _, node := range selectNodes(status, ids) {

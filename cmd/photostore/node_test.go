@@ -6,24 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/controller"
-	"photostore/internal/model"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/controller"
 )
 
 // newDegradedStatus describes a cluster in which data-1 is retiring and data-2 is down.
-func newDegradedStatus() *wire.Status {
-	status := &wire.Status{
+func newDegradedStatus() *statusapi.Status {
+	status := &statusapi.Status{
 		ReplicaCount: 3,
-		Partitions:   wire.PartitionCounts{Total: 16, Writable: 8, ByCopyCount: []int{0, 0, 8, 8}},
-		Spread:       wire.Spread{FailureDomain: "rack", FailureDomainCount: 3, FullestNode: "data-1", MaxBytesRatio: 1.02},
-		Movement:     wire.Movement{PlannedVnodes: 3, RunningVnodes: 2, RemainingBytes: 90 << 20, BytesPerSecond: 1 << 20, RemainingSeconds: 90},
-		Settings:     wire.SettingsStatus{CollectionEnabled: true},
-		DataNodes: []wire.DataNodeStatus{
+		Partitions:   statusapi.PartitionCounts{Total: 16, Writable: 8, ByCopyCount: []int{0, 0, 8, 8}},
+		Spread:       statusapi.Spread{FailureDomain: "rack", FailureDomainCount: 3, FullestNode: "data-1", MaxBytesRatio: 1.02},
+		Movement:     statusapi.Movement{PlannedVnodes: 3, RunningVnodes: 2, RemainingBytes: 90 << 20, BytesPerSecond: 1 << 20, RemainingSeconds: 90},
+		Settings:     statusapi.SettingsStatus{CollectionEnabled: true},
+		DataNodes: []statusapi.DataNodeStatus{
 			{ID: 1, Name: "data-1", State: "retiring", IsRetiring: true, VnodeCount: 3, RetainedVnodes: 2},
 			{ID: 2, Name: "data-2", State: "down", RepairInSeconds: 300},
 		},
-		MetaNodes: []wire.MetaNodeStatus{{Name: "meta-1", Role: "leader", IsUp: true}, {Name: "meta-2", Role: "follower", IsUp: true}, {Name: "meta-3", Role: "follower"}},
+		MetaNodes: []statusapi.MetaNodeStatus{{Name: "meta-1", Role: "leader", IsUp: true}, {Name: "meta-2", Role: "follower", IsUp: true}, {Name: "meta-3", Role: "follower"}},
 	}
 	controller.Summarize(status)
 	return status
@@ -50,7 +50,7 @@ func TestRetirementIsDoneOnlyWhenTheNodeIsRetired(t *testing.T) {
 	require.Contains(t, progress, "5 partitions left")
 	require.Contains(t, progress, "blocked by data-2: down")
 
-	status.DataNodes[0] = wire.DataNodeStatus{ID: 1, Name: "data-1", State: "up"}
+	status.DataNodes[0] = statusapi.DataNodeStatus{ID: 1, Name: "data-1", State: "up"}
 	_, _, err = describeRetirement(status, ids)
 	require.ErrorContains(t, err, "cancelled")
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"photostore/internal/wait"
+	"photostore/internal/base/wait"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"photostore/internal/datanode"
+	"photostore/internal/base/telemetry"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
-	"photostore/internal/metanode"
-	"photostore/internal/monitor"
-	"photostore/internal/rpc"
+	"photostore/internal/meta/metanode"
 )
 
 // nodeFlags are common to the three roles.
@@ -32,7 +32,7 @@ type nodeEnvironment struct {
 	hostName    string
 	logger      *slog.Logger
 	credentials *rpc.Credentials
-	monitor     *monitor.Server
+	monitor     *telemetry.Server
 }
 
 func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(nodeEnvironment) error) (err error) {
@@ -50,7 +50,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	if node.credentials, err = secret.loadCredentials(); err != nil {
 		return err
 	}
-	if node.monitor, err = monitor.Start(f.MonitorListen, f.Pprof); err != nil {
+	if node.monitor, err = telemetry.Start(f.MonitorListen, f.Pprof); err != nil {
 		return err
 	}
 	defer node.monitor.Close()

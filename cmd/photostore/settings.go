@@ -8,18 +8,18 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
 )
 
 // updateSettings commits the update, unless it is nil, and prints the resulting settings.
-func (c *adminFlags) updateSettings(ctx context.Context, update *wire.UpdateSettings) error {
+func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.UpdateSettings) error {
 	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	if update != nil {
-		if _, err := client.Commit(ctx, wire.Command{UpdateSettings: update}); err != nil {
+		if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
 			return err
 		}
 	}
@@ -60,19 +60,19 @@ func (c *backgroundCapCommand) Run(ctx context.Context) error {
 	if err != nil || rate > math.MaxInt64 {
 		return fmt.Errorf("rate %q is not a number of bytes per second, such as 50MiB", c.Rate)
 	}
-	return c.updateSettings(ctx, &wire.UpdateSettings{BackgroundBytesPerSecond: new(int64(rate))})
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{BackgroundBytesPerSecond: new(int64(rate))})
 }
 
 type backgroundPauseCommand struct{ adminFlags }
 
 func (c *backgroundPauseCommand) Run(ctx context.Context) error {
-	return c.updateSettings(ctx, &wire.UpdateSettings{BackgroundPaused: new(true)})
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{BackgroundPaused: new(true)})
 }
 
 type backgroundResumeCommand struct{ adminFlags }
 
 func (c *backgroundResumeCommand) Run(ctx context.Context) error {
-	return c.updateSettings(ctx, &wire.UpdateSettings{BackgroundPaused: new(false)})
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{BackgroundPaused: new(false)})
 }
 
 type repairDelayCommand struct {
@@ -81,7 +81,7 @@ type repairDelayCommand struct {
 }
 
 func (c *repairDelayCommand) Run(ctx context.Context) error {
-	return c.updateSettings(ctx, &wire.UpdateSettings{RepairDelay: &c.Delay})
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{RepairDelay: &c.Delay})
 }
 
 type collectionCommand struct {
@@ -101,5 +101,5 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 				"wait until `photostore status` shows that every object has its copies, or give --force", count, status.ReplicaCount)
 		}
 	}
-	return c.updateSettings(ctx, &wire.UpdateSettings{CollectionEnabled: new(c.State == "on")})
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{CollectionEnabled: new(c.State == "on")})
 }

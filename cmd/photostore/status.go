@@ -13,9 +13,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/rpc"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 )
 
 // maxStatusNodeCount is the largest number of data nodes that `status` lists one by one.
@@ -35,7 +36,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 // fetchStatus connects for one status report.
-func (c *clusterFlags) fetchStatus(ctx context.Context) (*wire.Status, error) {
+func (c *clusterFlags) fetchStatus(ctx context.Context) (*statusapi.Status, error) {
 	client, err := c.connect()
 	if err != nil {
 		return nil, err
@@ -44,7 +45,7 @@ func (c *clusterFlags) fetchStatus(ctx context.Context) (*wire.Status, error) {
 	return requestStatus(ctx, client)
 }
 
-func requestStatus(ctx context.Context, client *metaclient.Client) (*wire.Status, error) {
+func requestStatus(ctx context.Context, client *metaclient.Client) (*statusapi.Status, error) {
 	// Unlike the search for a leader, a failed read names its cause, such as a wrong secret or address.
 	if _, err := client.RefreshState(ctx); err != nil {
 		return nil, fmt.Errorf("%w; check --meta, and that a majority of the metadata nodes is running", err)
@@ -52,7 +53,7 @@ func requestStatus(ctx context.Context, client *metaclient.Client) (*wire.Status
 	return metaclient.CallLeader(ctx, client, wire.MethodGetStatus, &rpc.Empty{})
 }
 
-func writeStatus(output io.Writer, status *wire.Status) error {
+func writeStatus(output io.Writer, status *statusapi.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Safety\t%s\n", formatSafety(status))
 	fmt.Fprintf(table, "Tolerates\t%d more data node failures, %d more metadata node failures\n", status.FailuresTolerated.DataNodes, status.FailuresTolerated.MetaNodes)
@@ -88,7 +89,7 @@ func selectText(condition bool, ifTrue, ifFalse string) string {
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(count)) }
 
-func formatSafety(status *wire.Status) string {
+func formatSafety(status *statusapi.Status) string {
 	if len(status.DataNodes) == 0 {
 		return strings.ToUpper(string(status.Safety)) + ": no data node has joined"
 	}
@@ -102,7 +103,7 @@ func formatSafety(status *wire.Status) string {
 	if len(details) == 0 {
 		details = append(details, fmt.Sprintf("every object has %d live copies", status.ReplicaCount))
 	}
-	if slices.ContainsFunc(status.MetaNodes, func(node wire.MetaNodeStatus) bool { return !node.IsUp }) {
+	if slices.ContainsFunc(status.MetaNodes, func(node statusapi.MetaNodeStatus) bool { return !node.IsUp }) {
 		details = append(details, "a metadata node is down")
 	}
 	if partitions.Writable < partitions.Total {
@@ -111,7 +112,7 @@ func formatSafety(status *wire.Status) string {
 	return strings.ToUpper(string(status.Safety)) + ": " + strings.Join(details, "; ")
 }
 
-func formatSpread(status *wire.Status) string {
+func formatSpread(status *statusapi.Status) string {
 	spread := status.Spread
 	if spread.FailureDomain == "" {
 		return "too few data nodes"
@@ -123,7 +124,7 @@ func formatSpread(status *wire.Status) string {
 	return text
 }
 
-func formatMovement(status *wire.Status) string {
+func formatMovement(status *statusapi.Status) string {
 	movement := status.Movement
 	var text string
 	switch {
@@ -147,7 +148,7 @@ func formatMovement(status *wire.Status) string {
 	return text
 }
 
-func formatTraffic(traffic wire.Traffic) string {
+func formatTraffic(traffic statusapi.Traffic) string {
 	if traffic.Reads.PerSecond+traffic.Writes.PerSecond == 0 {
 		return "none"
 	}
@@ -155,7 +156,7 @@ func formatTraffic(traffic wire.Traffic) string {
 		traffic.Reads.PerSecond, traffic.Reads.P99Milliseconds, traffic.Writes.PerSecond, traffic.Writes.P99Milliseconds, traffic.ErrorsPerSecond)
 }
 
-func formatDataNodes(nodes []wire.DataNodeStatus) string {
+func formatDataNodes(nodes []statusapi.DataNodeStatus) string {
 	var states []string
 	var storedBytes int64
 	for _, node := range nodes {
@@ -178,7 +179,7 @@ func formatStateCounts(states []string) string {
 	return cmp.Or(strings.Join(parts, ", "), "none")
 }
 
-func writeNodeRows(table io.Writer, nodes []wire.DataNodeStatus) {
+func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
 	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE")
 	for _, node := range nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%d\t%d\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"), cmp.Or(node.Host, "-"),

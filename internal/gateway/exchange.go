@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"photostore/internal/admission"
+	"photostore/internal/gateway/admission"
 )
 
 // deadlineRefreshInterval keeps a fast upload from resetting its timer on every read.

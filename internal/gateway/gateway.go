@@ -13,13 +13,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"photostore/internal/dataclient"
-	"photostore/internal/metaclient"
-	"photostore/internal/objects"
-	"photostore/internal/rpc"
-	"photostore/internal/s3"
-	"photostore/internal/wait"
-	"photostore/internal/wire"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/gateway/dataclient"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3"
 )
 
 // The defaults of a Config.
@@ -110,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	defer heartbeats.Wait()
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
-	status := wire.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
+	status := statusapi.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
 	heartbeats.Go(func() {
 		var window trafficWindow
 		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"photostore/internal/metaclient"
+	"photostore/internal/cluster/metaclient"
 )
 
 const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"photostore/internal/admission"
-	"photostore/internal/httpserver"
-	"photostore/internal/wait"
+	"photostore/internal/base/wait"
+	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/httpserver"
 )
 
 const (

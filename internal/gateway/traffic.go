@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 )
 
 // trafficSampleCount is the number of heartbeat intervals that a traffic report covers.
@@ -61,14 +61,14 @@ func readMetric(metric prometheus.Metric) *dto.Metric {
 type trafficWindow struct{ samples []trafficSample }
 
 // addSample returns the traffic between the oldest retained sample and newest.
-func (w *trafficWindow) addSample(newest trafficSample) wire.Traffic {
+func (w *trafficWindow) addSample(newest trafficSample) statusapi.Traffic {
 	w.samples = append(w.samples[max(0, len(w.samples)-trafficSampleCount):], newest)
 	oldest := w.samples[0]
 	seconds := newest.takenAt.Sub(oldest.takenAt).Seconds()
 	if seconds <= 0 {
-		return wire.Traffic{}
+		return statusapi.Traffic{}
 	}
-	return wire.Traffic{
+	return statusapi.Traffic{
 		Reads:                  computeRates(oldest.reads, newest.reads, seconds),
 		Writes:                 computeRates(oldest.writes, newest.writes, seconds),
 		ErrorsPerSecond:        (newest.errorCount - oldest.errorCount) / seconds,
@@ -77,16 +77,16 @@ func (w *trafficWindow) addSample(newest trafficSample) wire.Traffic {
 	}
 }
 
-func computeRates(oldest, newest durationCounts, seconds float64) wire.RequestRates {
+func computeRates(oldest, newest durationCounts, seconds float64) statusapi.RequestRates {
 	counts := make(durationCounts, len(newest))
 	for index := range counts {
 		counts[index] = newest[index] - oldest[index]
 	}
 	total := counts[len(counts)-1]
 	if total == 0 {
-		return wire.RequestRates{}
+		return statusapi.RequestRates{}
 	}
-	return wire.RequestRates{
+	return statusapi.RequestRates{
 		PerSecond:       float64(total) / seconds,
 		P50Milliseconds: 1000 * counts.estimateSeconds(0.5*float64(total)),
 		P99Milliseconds: 1000 * counts.estimateSeconds(0.99*float64(total)),

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -111,7 +111,7 @@ func (r *run) waitForRedundancy() {
 		}
 		return nil
 	})
-	r.cluster.WaitForStatus(func(status *wire.Status) error {
+	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
 		if status.FailuresTolerated.MetaNodes < *metaNodesFlag/2 || len(status.MetaNodes) != *metaNodesFlag {
 			return fmt.Errorf("the metadata group has not recovered: %+v", status.MetaNodes)
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"photostore/internal/devcluster"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 
@@ -152,8 +152,8 @@ func (r *run) changeMembership(shouldRetire bool) {
 		if node.State == "retired" {
 			r.logEvent("join %s", node.Name)
 			r.wipeDisk(node.Name)()
-			r.cluster.WaitForStatus(func(status *wire.Status) error {
-				if slices.ContainsFunc(status.DataNodes, func(other wire.DataNodeStatus) bool { return other.Name == node.Name && other.ID > node.ID }) {
+			r.cluster.WaitForStatus(func(status *statusapi.Status) error {
+				if slices.ContainsFunc(status.DataNodes, func(other statusapi.DataNodeStatus) bool { return other.Name == node.Name && other.ID > node.ID }) {
 					return nil
 				}
 				return fmt.Errorf("the empty disk of %s has not joined", node.Name)

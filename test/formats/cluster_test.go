@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/model"
+	"photostore/internal/cluster/model"
 	"photostore/test/harness"
 )
 

@@ -19,9 +19,10 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/rpc"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 )
 
 // CommandResult is the outcome of a program.
@@ -92,7 +93,7 @@ func (c *Cluster) ConnectMetadata() *metaclient.Client {
 }
 
 // WaitForStatus polls the leader until check returns nil, and returns that status.
-func (c *Cluster) WaitForStatus(check func(*wire.Status) error) (status *wire.Status) {
+func (c *Cluster) WaitForStatus(check func(*statusapi.Status) error) (status *statusapi.Status) {
 	c.t.Helper()
 	client, err := c.Dev.ConnectMetadata()
 	require.NoError(c.t, err)
@@ -107,15 +108,15 @@ func (c *Cluster) WaitForStatus(check func(*wire.Status) error) (status *wire.St
 }
 
 // GetStatus returns what status --json prints. It waits for a leader.
-func (c *Cluster) GetStatus() *wire.Status {
+func (c *Cluster) GetStatus() *statusapi.Status {
 	c.t.Helper()
-	return c.WaitForStatus(func(*wire.Status) error { return nil })
+	return c.WaitForStatus(func(*statusapi.Status) error { return nil })
 }
 
 // WaitUntilSettled waits until no move or repair is planned or running.
-func (c *Cluster) WaitUntilSettled() *wire.Status {
+func (c *Cluster) WaitUntilSettled() *statusapi.Status {
 	c.t.Helper()
-	return c.WaitForStatus(func(status *wire.Status) error {
+	return c.WaitForStatus(func(status *statusapi.Status) error {
 		if !status.IsSettled {
 			return fmt.Errorf("not settled: %+v %+v", status.Movement, status.Advice)
 		}
@@ -124,9 +125,9 @@ func (c *Cluster) WaitUntilSettled() *wire.Status {
 }
 
 // WaitForState waits until a data node with the name has the state, such as "up" or "down".
-func (c *Cluster) WaitForState(name, state string) *wire.Status {
+func (c *Cluster) WaitForState(name, state string) *statusapi.Status {
 	c.t.Helper()
-	return c.WaitForStatus(func(status *wire.Status) error {
+	return c.WaitForStatus(func(status *statusapi.Status) error {
 		var states []string
 		for _, node := range status.DataNodes {
 			if node.Name == name {

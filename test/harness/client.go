@@ -17,7 +17,7 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 )
 
 // NewS3Client returns an AWS SDK client of the named gateway. It never retries, so a test sees

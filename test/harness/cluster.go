@@ -23,7 +23,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 )
 
 // Options describe a cluster. Zero values mean 3 metadata nodes, 6 data nodes, 2 gateways,

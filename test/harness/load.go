@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/bench"
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/bench"
+	"photostore/internal/ops/devcluster"
 )
 
 // LoadOptions describe background load. The zero value is 300 requests a second of gets, ranges,

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/devcluster"
+	"photostore/internal/ops/devcluster"
 )
 
 // The port blocks lie below the kernel's ephemeral range, so that no outgoing connection takes the

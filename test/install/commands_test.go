@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/devcluster"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 
@@ -62,7 +62,7 @@ func TestDevStartsAddsStopsAndResumes(t *testing.T) {
 	require.NotEqual(t, before["data-2"].PID, after["data-2"].PID)
 	require.Equal(t, before["data-1"], after["data-1"])
 	require.NoError(t, syscall.Kill(after["data-5"].PID, 0))
-	var status wire.Status
+	var status statusapi.Status
 	require.NoError(t, json.Unmarshal([]byte(run("photostore status --json")), &status))
 	require.Len(t, status.DataNodes, 5)
 

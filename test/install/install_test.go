@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/bench"
+	"photostore/internal/ops/bench"
 	"photostore/test/harness"
 )
 

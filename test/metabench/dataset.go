@@ -6,7 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"photostore/internal/model"
+	"photostore/internal/cluster/model"
 )
 
 const (

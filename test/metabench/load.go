@@ -9,10 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/model"
-	"photostore/internal/wait"
-	"photostore/internal/wire"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 )
 
 // operation sends one group of requests and checks the answers.
@@ -86,17 +87,17 @@ func (s *stream) printSummary(label string, duration time.Duration) error {
 }
 
 // buildCommits returns an operation of 80% new keys, 10% overwrites and 10% deletes.
-func (d dataset) buildCommits(groupSize int, placement *wire.Placement) operation {
+func (d dataset) buildCommits(groupSize int, placement *indexcmd.Placement) operation {
 	return func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
-		commands := make([]wire.Command, groupSize)
+		commands := make([]indexcmd.Command, groupSize)
 		generation := client.GetState().Generation
 		for i := range commands {
 			position := random.IntN(d.objectCount)
 			var key string
 			switch random.IntN(10) {
 			case 0:
-				target := wire.ObjectKey{Bucket: d.bucket, Key: d.getKey(position - position%deletableStride)}
-				commands[i].DeleteObject = &wire.DeleteObject{Target: target}
+				target := indexcmd.ObjectKey{Bucket: d.bucket, Key: d.getKey(position - position%deletableStride)}
+				commands[i].DeleteObject = &indexcmd.DeleteObject{Target: target}
 				continue
 			case 1:
 				key = d.getKey(position)
@@ -104,7 +105,7 @@ func (d dataset) buildCommits(groupSize int, placement *wire.Placement) operatio
 				key = formatKey(position/photosPerUser, random.Uint64(), random.Uint64())
 			}
 			blob := drawBlob(random, generation, model.PartitionID(random.IntN(model.MaxPartitionCount)))
-			commands[i].PutObject = &wire.PutObject{Bucket: d.bucket, Object: buildObject(key, blob), Placement: placement}
+			commands[i].PutObject = &indexcmd.PutObject{Bucket: d.bucket, Object: buildObject(key, blob), Placement: placement}
 		}
 		results, err := client.CommitAll(ctx, commands)
 		for _, result := range results {
@@ -118,10 +119,10 @@ func (d dataset) buildCommits(groupSize int, placement *wire.Placement) operatio
 
 func (d dataset) buildLookups(groupSize int, isUniform bool) operation {
 	return func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
-		positions, queries := make([]int, groupSize), make([]wire.Query, groupSize)
+		positions, queries := make([]int, groupSize), make([]indexquery.Query, groupSize)
 		for i := range queries {
 			positions[i] = d.drawPosition(random, isUniform)
-			queries[i].Resolve = &wire.ResolveQuery{Bucket: bucketName, Key: d.getKey(positions[i])}
+			queries[i].Resolve = &indexquery.ResolveQuery{Bucket: bucketName, Key: d.getKey(positions[i])}
 		}
 		results, _, err := client.QueryAll(ctx, queries)
 		for i, result := range results {
@@ -138,8 +139,8 @@ func (d dataset) buildLookups(groupSize int, isUniform bool) operation {
 
 // listPage lists a full page from a random key in the first half of the bucket.
 func (d dataset) listPage(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
-	listRange := wire.ListRange{Bucket: d.bucket, After: d.getKey(random.IntN(d.objectCount / 2)), Limit: model.MaxListCount}
-	result, _, err := client.Query(ctx, wire.Query{ListObjects: &wire.ListObjectsQuery{Range: listRange}})
+	listRange := indexquery.ListRange{Bucket: d.bucket, After: d.getKey(random.IntN(d.objectCount / 2)), Limit: model.MaxListCount}
+	result, _, err := client.Query(ctx, indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{Range: listRange}})
 	if err == nil && len(result.Objects.Objects) != model.MaxListCount {
 		return fmt.Errorf("the page after %q has %d keys, expected %d", listRange.After, len(result.Objects.Objects), model.MaxListCount)
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"photostore/internal/index"
-	"photostore/internal/model"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index"
 )
 
 type datasetFlags struct {

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"photostore/internal/metaclient"
-	"photostore/internal/model"
-	"photostore/internal/rpc"
-	"photostore/internal/wait"
-	"photostore/internal/wire"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
 )
 
 type runCommand struct {
@@ -85,7 +85,7 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 		return nil, err
 	}
 	// The cluster has as many data nodes as replicas, so each owns every partition.
-	placement := &wire.Placement{Epoch: placementMap.Epoch()}
+	placement := &indexcmd.Placement{Epoch: placementMap.Epoch()}
 	for node := range placementMap.Nodes() {
 		placement.Acks = append(placement.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation})
 	}

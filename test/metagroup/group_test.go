@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -48,7 +48,7 @@ func TestConsoleShowsTheCluster(t *testing.T) {
 	})
 	load := cluster.StartLoad(harness.LoadOptions{Rate: 50})
 	defer load.Stop()
-	cluster.WaitForStatus(func(status *wire.Status) error {
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
 		if status.Traffic.Reads.P99Milliseconds == 0 || status.Traffic.Writes.PerSecond == 0 {
 			return errors.New("the status shows no traffic")
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -44,8 +44,8 @@ func restartEveryNode(cluster *harness.Cluster, load *harness.Load) {
 		cluster.Terminate(name)
 		cluster.Start(name)
 		cluster.WaitForReadiness(name)
-		cluster.WaitForStatus(func(status *wire.Status) error {
-			if status.Safety != wire.SafetySafe {
+		cluster.WaitForStatus(func(status *statusapi.Status) error {
+			if status.Safety != statusapi.SafetySafe {
 				return fmt.Errorf("after the restart of %s the safety is %s", name, status.Safety)
 			}
 			return nil

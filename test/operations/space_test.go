@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -22,7 +22,7 @@ func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
 		cluster.Terminate("meta-3")
 		cluster.Start("meta-3")
 		cluster.WaitForReadiness("meta-3")
-		cluster.WaitForStatus(func(status *wire.Status) error {
+		cluster.WaitForStatus(func(status *statusapi.Status) error {
 			if status.Settings.IndexFull != isFull {
 				return fmt.Errorf("index_full is not %t with --reserve %s", isFull, reserve)
 			}

@@ -10,18 +10,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
-func findNode(t *testing.T, status *wire.Status, name string) wire.DataNodeStatus {
-	index := slices.IndexFunc(status.DataNodes, func(node wire.DataNodeStatus) bool { return node.Name == name })
+func findNode(t *testing.T, status *statusapi.Status, name string) statusapi.DataNodeStatus {
+	index := slices.IndexFunc(status.DataNodes, func(node statusapi.DataNodeStatus) bool { return node.Name == name })
 	require.GreaterOrEqual(t, index, 0, "status lacks %s", name)
 	return status.DataNodes[index]
 }
 
 // requireBalanced waits until the cluster is settled, and checks the vnode counts and the disks.
-func requireBalanced(t *testing.T, cluster *harness.Cluster) *wire.Status {
+func requireBalanced(t *testing.T, cluster *harness.Cluster) *statusapi.Status {
 	t.Helper()
 	status := cluster.WaitUntilSettled()
 	for _, node := range status.DataNodes {
@@ -63,7 +63,7 @@ func TestRetireUnderLoad(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4})
 	load := cluster.StartLoad(harness.LoadOptions{})
 
-	var preview wire.Preview
+	var preview statusapi.Preview
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("node", "retire", "data-1", "--dry-run", "--json")), &preview))
 	require.Equal(t, preview.TotalVnodes/4, preview.MovedVnodes)
 	require.Contains(t, cluster.TryRun("node", "retire", "data-1", "data-2").Stderr, "would leave 2 data nodes for 3 replicas")
@@ -92,7 +92,7 @@ func TestJoinAndRetirementSurviveLeaderChangeAndLossOfTheRetiringNode(t *testing
 	cluster.AddNodes(harness.RoleData, 1)
 	cluster.Run("node", "retire", "data-1")
 	cluster.Run("node", "weight", "data-2", fmt.Sprint(2*findNode(t, cluster.GetStatus(), "data-2").Weight))
-	status := cluster.WaitForStatus(func(status *wire.Status) error {
+	status := cluster.WaitForStatus(func(status *statusapi.Status) error {
 		if status.CopiedBytes == 0 {
 			return fmt.Errorf("nothing is copied yet: %+v", status.Movement)
 		}
@@ -138,7 +138,7 @@ func TestSettingsCommands(t *testing.T) {
 	require.Contains(t, cluster.TryRun("background", "cap", "fast").Stderr, `rate "fast"`)
 	require.NotZero(t, cluster.TryRun("background", "repair-delay", "--", "-1s").ExitCode)
 	require.Contains(t, cluster.TryRun("node", "weight", "data-1", "0").Stderr, "weight 0")
-	var settings wire.SettingsStatus
+	var settings statusapi.SettingsStatus
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("background", "--json")), &settings))
-	require.Equal(t, wire.SettingsStatus{RepairDelaySeconds: 7200, GCGraceSeconds: 60, BackgroundBytesPerSecond: 5 << 20}, settings)
+	require.Equal(t, statusapi.SettingsStatus{RepairDelaySeconds: 7200, GCGraceSeconds: 60, BackgroundBytesPerSecond: 5 << 20}, settings)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -17,7 +17,7 @@ func TestShortOutageCopiesNothing(t *testing.T) {
 	bucket := cluster.CreateBucket("photos")
 	putObjects(bucket)
 	cluster.Kill("data-1")
-	require.Equal(t, wire.SafetyDegraded, cluster.WaitForState("data-1", "down").Safety)
+	require.Equal(t, statusapi.SafetyDegraded, cluster.WaitForState("data-1", "down").Safety)
 	putObjects(bucket)
 	cluster.Start("data-1")
 	require.Zero(t, requireBalanced(t, cluster).CopiedBytes)
@@ -74,7 +74,7 @@ func TestWritesContinueWithOneRackOut(t *testing.T) {
 	stopped := listRack(findNode(t, cluster.GetStatus(), "data-1").Rack)
 	require.Len(t, stopped, 2)
 	cluster.Kill(stopped...)
-	cluster.WaitForStatus(func(status *wire.Status) error {
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
 		if status.Movement.DeferredVnodes == 0 {
 			return fmt.Errorf("no substitutes yet: %+v", status.Partitions)
 		}

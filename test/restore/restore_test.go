@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -42,7 +42,7 @@ func startMovedCluster(t *testing.T) *movedCluster {
 
 	c.newNames = c.AddNodes(harness.RoleData, 3)
 	c.retireOldNodes()
-	c.WaitForStatus(func(status *wire.Status) error {
+	c.WaitForStatus(func(status *statusapi.Status) error {
 		for _, node := range status.DataNodes {
 			if node.State == "retired" && node.BlobCount > 0 {
 				return fmt.Errorf("%s still has %d blobs", node.Name, node.BlobCount)
@@ -65,7 +65,7 @@ func (c *movedCluster) restoreBackup(t *testing.T) {
 	c.Start("meta-1")
 	c.Run("restore", c.backup)
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "only copies")
-	require.Equal(t, wire.SafetyUnavailable, c.GetStatus().Safety)
+	require.Equal(t, statusapi.SafetyUnavailable, c.GetStatus().Safety)
 	c.Run("background", "resume")
 }
 

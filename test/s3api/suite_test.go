@@ -15,7 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -101,7 +101,7 @@ func TestCollectionRemovesOnlyUnreferencedBlobs(t *testing.T) {
 	latePart.readReply().expectError(404, "NoSuchUpload")
 
 	expectedBodies := map[string]string{"copy": "source", "self": "self", "completed": "hello"}
-	c.cluster.WaitForStatus(func(status *wire.Status) error {
+	c.cluster.WaitForStatus(func(status *statusapi.Status) error {
 		for _, node := range status.DataNodes {
 			if int(node.BlobCount) != len(expectedBodies) {
 				return fmt.Errorf("%s holds %d blobs, expected %d", node.Name, node.BlobCount, len(expectedBodies))

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"photostore/internal/codec"
-	"photostore/internal/model"
-	"photostore/internal/wire"
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 // not filter stale answers, so that the oracle sees them.
 type metaClient struct {
 	*process
-	state  wire.State
+	state  indexquery.State
 	leader *metaNode
 
 	session, lastSequence uint64
@@ -32,7 +34,7 @@ func newMetaClient(owner *process) *metaClient {
 	return &metaClient{process: owner, session: owner.random.Uint64() | 1, leader: drawElement(&owner.scheduler, owner.metaNodes...)}
 }
 
-func (c *metaClient) observeState(state wire.State) {
+func (c *metaClient) observeState(state indexquery.State) {
 	witness := c.state.Witness.Merge(state.Witness)
 	if state.Index >= c.state.Index {
 		c.state = state
@@ -54,7 +56,7 @@ func callLeader[Response any](c *metaClient, handle func(*metaProcess, func(Resp
 }
 
 // QueryAll implements reconcile.Index. It asks random members.
-func (c *metaClient) QueryAll(_ context.Context, queries []wire.Query) ([]wire.QueryResult, wire.State, error) {
+func (c *metaClient) QueryAll(_ context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
 	for deadline := c.now + requestTimeout; ; c.sleep(retryDelay) {
 		target, request := drawElement(&c.scheduler, c.metaNodes...), &wire.ReadRequest{Witness: c.state.Witness, Queries: queries}
 		committedIndex := c.oracle.lastIndex
@@ -71,35 +73,35 @@ func (c *metaClient) QueryAll(_ context.Context, queries []wire.Query) ([]wire.Q
 		}
 		if c.now >= deadline {
 			c.countPath(pathReadRefused)
-			return nil, wire.State{}, err
+			return nil, indexquery.State{}, err
 		}
 	}
 }
 
 // Commit implements reconcile.Index.
-func (c *metaClient) Commit(_ context.Context, command wire.Command) (wire.CommandResult, error) {
+func (c *metaClient) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
 	return c.commitCommand(command, nil)
 }
 
 // commitCommand proposes command again after a conflict, while the client of request, which is nil
 // for an internal command, is connected (I6).
-func (c *metaClient) commitCommand(command wire.Command, request *mutation) (wire.CommandResult, error) {
+func (c *metaClient) commitCommand(command indexcmd.Command, request *mutation) (indexcmd.CommandResult, error) {
 	for request == nil || c.now < request.abandonedAt {
-		results, err := c.commitBatch([]wire.Command{command}, request)
+		results, err := c.commitBatch([]indexcmd.Command{command}, request)
 		switch {
 		case err != nil:
-			return wire.CommandResult{}, err
+			return indexcmd.CommandResult{}, err
 		case results[0].Error == nil:
 			return results[0], nil
 		case results[0].Error.Code != model.CodeConflict:
-			return wire.CommandResult{}, results[0].Error
+			return indexcmd.CommandResult{}, results[0].Error
 		}
 	}
-	return wire.CommandResult{}, model.Errorf(model.CodeUnavailable, "the client has disconnected")
+	return indexcmd.CommandResult{}, model.Errorf(model.CodeUnavailable, "the client has disconnected")
 }
 
 // commitBatch sends the same bytes until a leader answers. Every error leaves the outcome unknown.
-func (c *metaClient) commitBatch(commands []wire.Command, request *mutation) ([]wire.CommandResult, error) {
+func (c *metaClient) commitBatch(commands []indexcmd.Command, request *mutation) ([]indexcmd.CommandResult, error) {
 	c.lastSequence++
 	id := batchID{c.session, c.lastSequence}
 	c.pendingSequences = append(c.pendingSequences, id.sequence)
@@ -107,8 +109,8 @@ func (c *metaClient) commitBatch(commands []wire.Command, request *mutation) ([]
 		c.pendingSequences = slices.DeleteFunc(c.pendingSequences, func(sequence uint64) bool { return sequence == id.sequence })
 	}()
 	c.oracle.mutations[id] = request
-	encoded := &wire.CommitRequest{Witness: c.state.Witness, Batch: codec.Marshal(wire.Batch{
-		Version: wire.BatchVersion, Cluster: c.state.Cluster, Lineage: c.state.Lineage,
+	encoded := &wire.CommitRequest{Witness: c.state.Witness, Batch: codec.Marshal(indexcmd.Batch{
+		Version: indexcmd.BatchVersion, Cluster: c.state.Cluster, Lineage: c.state.Lineage,
 		Session: id.session, Sequence: id.sequence, AckedSequence: c.pendingSequences[0] - 1,
 		Generation: c.state.Generation, KnownIndex: c.state.Index, Time: c.readWallClock().UnixMilli(), Commands: commands,
 	})}
@@ -123,7 +125,7 @@ func (c *metaClient) commitBatch(commands []wire.Command, request *mutation) ([]
 			continue
 		}
 		c.observeState(response.State)
-		var result wire.BatchResult
+		var result indexcmd.BatchResult
 		requireSuccess(codec.Unmarshal(response.Result, &result), "decode a batch result")
 		if result.Error != nil {
 			return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", result.Error)

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"photostore/internal/model"
-	"photostore/internal/ring"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 var errNoLeader = errors.New("the metadata group has no leader")

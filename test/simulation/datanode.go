@@ -8,12 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"photostore/internal/blobstore"
-	"photostore/internal/buffer"
-	"photostore/internal/model"
-	"photostore/internal/reconcile"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/blobstore"
+	"photostore/internal/data/reconcile"
 )
 
 const (
@@ -206,7 +207,7 @@ func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond 
 
 // QueryAll implements reconcile.Index. Now and then it answers as an empty index of another
 // cluster or of the past would, on whose word nothing may be deleted (I10).
-func (d *dataProcess) QueryAll(ctx context.Context, queries []wire.Query) ([]wire.QueryResult, wire.State, error) {
+func (d *dataProcess) QueryAll(ctx context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
 	results, state, err := d.metaClient.QueryAll(ctx, queries)
 	d.isStoreChanged = true
 	if err != nil || !d.drawChance(d.wrongIndexRate) {
@@ -222,7 +223,7 @@ func (d *dataProcess) QueryAll(ctx context.Context, queries []wire.Query) ([]wir
 	results = slices.Clone(results)
 	for index, result := range results {
 		if result.Partition != nil {
-			results[index].Partition = &wire.PartitionPage{Record: result.Partition.Record}
+			results[index].Partition = &indexquery.PartitionPage{Record: result.Partition.Record}
 		}
 	}
 	return results, state, nil

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"photostore/internal/blobstore"
-	"photostore/internal/model"
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/blobstore"
 )
 
 type blobSet map[model.BlobID]bool

@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"photostore/internal/model"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 const (
@@ -293,7 +293,7 @@ func (s *simulation) retireDataNode() {
 	s.operator.startTask(func() {
 		s.operator.observeState(s.oracle.reference.GetState())
 		// The index may refuse the retirement, and either outcome is valid.
-		_, _ = s.operator.Commit(context.Background(), wire.Command{MapChange: &ring.Change{Retire: []model.NodeID{record.ID}}})
+		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{MapChange: &ring.Change{Retire: []model.NodeID{record.ID}}})
 	})
 }
 

@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"time"
 
-	"photostore/internal/blobstore"
-	"photostore/internal/model"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/data/blobstore"
 )
 
 const (
@@ -55,7 +56,7 @@ func (g *gateway) runRequest() {
 		_ = g.putObject(key, 2+g.random.IntN(2))
 	case draw < 75:
 		request := g.beginMutation(key)
-		_, err := g.commitCommand(wire.Command{DeleteObject: &wire.DeleteObject{Target: wire.ObjectKey{Bucket: g.bucket, Key: key}}}, request)
+		_, err := g.commitCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: g.bucket, Key: key}}}, request)
 		g.oracle.observeOutcome(request, err)
 	case draw < 80:
 		g.listObjects()
@@ -70,8 +71,8 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 	if base != nil {
 		epoch = base.Epoch()
 	}
-	results, state, err := g.QueryAll(context.Background(), []wire.Query{
-		{Resolve: &wire.ResolveQuery{Bucket: bucketName, Key: key, IncludeConfig: true}}, {MapSince: &epoch},
+	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{
+		{Resolve: &indexquery.ResolveQuery{Bucket: bucketName, Key: key, IncludeConfig: true}}, {MapSince: &epoch},
 	})
 	if err != nil {
 		return nil, err
@@ -88,8 +89,8 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 }
 
 func (g *gateway) listObjects() {
-	query := &wire.ListObjectsQuery{Range: wire.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}}
-	if results, state, err := g.QueryAll(context.Background(), []wire.Query{{ListObjects: query}}); err == nil {
+	query := &indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}}
+	if results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{ListObjects: query}}); err == nil {
 		g.oracle.checkListing(state.Index, results[0].Objects.Objects)
 	}
 }
@@ -103,15 +104,15 @@ func (g *gateway) beginMutation(key string) *mutation {
 
 func (g *gateway) putObject(key string, blobCount int) error {
 	request := g.beginMutation(key)
-	command := &wire.PutObject{Bucket: g.bucket, Object: model.Object{Key: key, MD5: request.tag}}
+	command := &indexcmd.PutObject{Bucket: g.bucket, Object: model.Object{Key: key, MD5: request.tag}}
 	if blobCount > 1 {
-		result, err := g.commitCommand(wire.Command{CreateUpload: &wire.CreateUpload{Bucket: g.bucket, Upload: model.Upload{Key: key, IsInternal: true}}}, nil)
+		result, err := g.commitCommand(indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: g.bucket, Upload: model.Upload{Key: key, IsInternal: true}}}, nil)
 		if err != nil {
 			return err
 		}
 		command.Upload = result.Upload
 	}
-	upload := wire.UploadRef{Target: wire.ObjectKey{Bucket: g.bucket, Key: key}, ID: command.Upload}
+	upload := indexcmd.UploadRef{Target: indexcmd.ObjectKey{Bucket: g.bucket, Key: key}, ID: command.Upload}
 	for {
 		blob, placement, err := g.writeBlob(key)
 		if err != nil {
@@ -125,18 +126,18 @@ func (g *gateway) putObject(key string, blobCount int) error {
 		}
 		if len(command.Object.Blobs) == blobCount {
 			command.Placement = placement
-			_, err = g.commitCommand(wire.Command{PutObject: command}, request)
+			_, err = g.commitCommand(indexcmd.Command{PutObject: command}, request)
 			g.oracle.observeOutcome(request, err)
 			return err
 		}
-		if _, err := g.commitCommand(wire.Command{StageBlob: &wire.StageBlob{Upload: upload, Blob: blob, Placement: placement}}, nil); err != nil {
+		if _, err := g.commitCommand(indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: placement}}, nil); err != nil {
 			return err
 		}
 	}
 }
 
 // writeBlob sends random bytes to the owners of a writable partition.
-func (g *gateway) writeBlob(key string) (model.BlobRef, *wire.Placement, error) {
+func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.Placement, error) {
 	data := make([]byte, minBlobBytes+g.random.IntN(maxBlobBytes-minBlobBytes))
 	g.drawBytes(data)
 	placement := g.placement
@@ -150,7 +151,7 @@ func (g *gateway) writeBlob(key string) (model.BlobRef, *wire.Placement, error) 
 		g.oracle.contents[id] = data
 		acks := g.writeReplicas(placement, partition, blob)
 		if len(acks) == len(partition.Owners) || g.drawChance(g.partialWriteRate) {
-			return blob.Ref, &wire.Placement{Epoch: placement.Epoch(), Acks: acks}, nil
+			return blob.Ref, &indexcmd.Placement{Epoch: placement.Epoch(), Acks: acks}, nil
 		}
 	}
 	return model.BlobRef{}, nil, model.Errorf(model.CodeUnavailable, "no partition took the write")

@@ -4,10 +4,11 @@ import (
 	"context"
 	"time"
 
-	"photostore/internal/controller"
-	"photostore/internal/index"
-	"photostore/internal/model"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/controller"
+	"photostore/internal/meta/index"
 )
 
 const housekeepingInterval = 100 * time.Millisecond
@@ -51,7 +52,7 @@ func (m *metaProcess) runController(current *leadership) {
 	for m.leadership == current {
 		view := m.getView()
 		if change := current.controller.Step(m.readMonotonicClock().Add(current.clockOffset), view); change != nil {
-			_, err := m.client.Commit(context.Background(), wire.Command{MapChange: change})
+			_, err := m.client.Commit(context.Background(), indexcmd.Command{MapChange: change})
 			if err == nil && m.index.GetMap().Epoch() > view.Map.Epoch() {
 				continue
 			}

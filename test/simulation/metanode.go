@@ -9,10 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"photostore/internal/consensus/replica"
-	"photostore/internal/index"
-	"photostore/internal/model"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/index"
 )
 
 const (
@@ -239,7 +240,7 @@ func (m *metaProcess) createSnapshot() (snapshot, error) {
 	return snapshot{files, record}, err
 }
 
-func (m *metaProcess) addGroupStatus(state wire.State) wire.State {
+func (m *metaProcess) addGroupStatus(state indexquery.State) indexquery.State {
 	status := m.core.GetStatus()
 	state.Leader, state.Witness = status.Leader, status.Witness
 	return state

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"photostore/internal/model"
+	"photostore/internal/cluster/model"
 )
 
 const (

@@ -9,12 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"photostore/internal/codec"
-	"photostore/internal/consensus/replica"
-	"photostore/internal/index"
-	"photostore/internal/model"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/index"
 )
 
 // oracle checks the invariants. It sees every applied proposal and every disk, and keeps its own
@@ -129,8 +130,8 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	o.lastIndex = proposal.Index
 	_, _ = o.traceHash.Write(proposal.Data)
 
-	var batch wire.Batch
-	var result wire.BatchResult
+	var batch indexcmd.Batch
+	var result indexcmd.BatchResult
 	requireSuccess(codec.Unmarshal(proposal.Data, &batch), "decode a batch")
 	requireSuccess(codec.Unmarshal(results[0], &result), "decode a batch result")
 	o.traceBatch(proposal.Index, &batch, &result)
@@ -157,7 +158,7 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	}
 }
 
-func (o *oracle) observeCommand(command *wire.Command, failure *model.Error, request *mutation) {
+func (o *oracle) observeCommand(command *indexcmd.Command, failure *model.Error, request *mutation) {
 	switch {
 	case failure != nil:
 		o.countRejection(command, failure)

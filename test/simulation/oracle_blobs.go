@@ -5,9 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"photostore/internal/model"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 type blobState uint8
@@ -29,7 +30,7 @@ type blobRecord struct {
 }
 
 // stageBlob checks a blob that the index has just accepted.
-func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *wire.Placement) {
+func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexcmd.Placement) {
 	state, placement := o.reference.GetState(), o.reference.GetMap()
 	if o.blobs[id] != nil {
 		reportViolation("I2: blob %s entered the index twice", id)
@@ -65,9 +66,9 @@ func (o *oracle) doomBlobs(blobs []model.BlobRef) {
 
 // observePurge finds the blobs that have left the index, and checks that their grace period is over.
 func (o *oracle) observePurge() {
-	var queries []wire.Query
+	var queries []indexquery.Query
 	for partition := range o.reference.GetMap().Partitions() {
-		queries = append(queries, wire.Query{Partition: &wire.PartitionQuery{Partition: partition.ID, Limit: len(o.indexed) + 1}})
+		queries = append(queries, indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: partition.ID, Limit: len(o.indexed) + 1}})
 	}
 	results, state, err := o.reference.Read(queries)
 	requireSuccess(err, "list the blobs of the reference")

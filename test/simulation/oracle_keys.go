@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"photostore/internal/model"
-	"photostore/internal/wire"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 )
 
 // mutation is one client's PUT or DELETE.
@@ -86,7 +86,7 @@ func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.
 	}
 }
 
-func (o *oracle) checkListing(logIndex model.LogIndex, actual []wire.ListedObject) {
+func (o *oracle) checkListing(logIndex model.LogIndex, actual []indexquery.ListedObject) {
 	o.result.ReadCount++
 	var expected []*model.Object
 	for number := range o.keyCount {
@@ -94,7 +94,7 @@ func (o *oracle) checkListing(logIndex model.LogIndex, actual []wire.ListedObjec
 			expected = append(expected, object)
 		}
 	}
-	if !slices.EqualFunc(expected, actual, func(a *model.Object, b wire.ListedObject) bool { return a.Key == b.Key && a.MD5 == b.MD5 }) {
+	if !slices.EqualFunc(expected, actual, func(a *model.Object, b indexquery.ListedObject) bool { return a.Key == b.Key && a.MD5 == b.MD5 }) {
 		reportViolation("P2: the listing at log index %d is %v; expected %d objects with other tags", logIndex, actual, len(expected))
 	}
 }

@@ -9,10 +9,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"photostore/internal/codec"
-	"photostore/internal/model"
-	"photostore/internal/ring"
-	"photostore/internal/wire"
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 // Path is a rarely taken branch of the product or of the fault schedule.
@@ -86,7 +86,7 @@ func (p Path) String() string { return pathDescriptions[p].name }
 
 func (s *simulation) countPath(path Path) { s.result.PathCounts[path]++ }
 
-func (o *oracle) countRejection(command *wire.Command, failure *model.Error) {
+func (o *oracle) countRejection(command *indexcmd.Command, failure *model.Error) {
 	switch isBlob := command.PutObject != nil || command.StageBlob != nil; {
 	case failure.Code == model.CodeConflict:
 		o.countPath(pathConflict)
@@ -124,7 +124,7 @@ func (s *simulation) writeTrace(format string, arguments ...any) {
 }
 
 // traceBatch prints the batch in CBOR's diagnostic notation, whose keys are the field numbers.
-func (s *simulation) traceBatch(logIndex model.LogIndex, batch *wire.Batch, result *wire.BatchResult) {
+func (s *simulation) traceBatch(logIndex model.LogIndex, batch *indexcmd.Batch, result *indexcmd.BatchResult) {
 	if s.trace != nil {
 		commands, _ := cbor.Diagnose(codec.Marshal(batch.Commands))
 		outcome, _ := cbor.Diagnose(codec.Marshal(result))

@@ -17,9 +17,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"photostore/internal/codec"
-	"photostore/internal/model"
-	"photostore/internal/wire"
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -137,8 +138,8 @@ func (s *simulation) formCluster() {
 	first := s.metaNodes[0].running
 	record, err := first.core.BeginBootstrap(reports[1:], model.EntryID{})
 	requireSuccess(err, "begin the bootstrap")
-	_, err = first.storage.CreateGroup(record, codec.Marshal(wire.Batch{Version: wire.BatchVersion, Cluster: 1, Commands: []wire.Command{{
-		Initialize: &wire.Initialize{PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: "id", Secret: "secret"}},
+	_, err = first.storage.CreateGroup(record, codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: 1, Commands: []indexcmd.Command{{
+		Initialize: &indexcmd.Initialize{PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: "id", Secret: "secret"}},
 	}}}))
 	requireSuccess(err, "create the group")
 	first.core.CompleteBootstrap(record)
@@ -150,7 +151,7 @@ func (s *simulation) formCluster() {
 	s.waitUntil(s.checkMembers)
 	s.runOperatorTask(func() error {
 		s.operator.observeState(s.findLeader().getView().State)
-		_, err := s.operator.Commit(context.Background(), wire.Command{CreateBucket: &model.Bucket{Name: bucketName}})
+		_, err := s.operator.Commit(context.Background(), indexcmd.Command{CreateBucket: &model.Bucket{Name: bucketName}})
 		return err
 	})
 }

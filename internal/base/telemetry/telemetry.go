@@ -1,0 +1,71 @@
+// Package telemetry serves a node's metrics, health checks and profiles over HTTP.
+package telemetry
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	maxScrapes    = 4
+)
+
+// Server answers /metrics, /livez and /readyz.
+type Server struct {
+	// Registry holds the Go runtime and process metrics, and takes the node's own.
+	Registry *prometheus.Registry
+	Address  net.Addr
+
+	server         http.Server
+	checkReadiness atomic.Pointer[func() error]
+}
+
+// Start listens on address. It also serves /debug/pprof/ if the address is a loopback address or
+// enableProfiles is set, since profiles are expensive and unauthenticated.
+func Start(address string, enableProfiles bool) (*Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for monitoring requests: %w", err)
+	}
+	s := &Server{Registry: prometheus.NewRegistry(), Address: listener.Addr()}
+	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.SetReadinessCheck(func() error { return errors.New("the node is starting") })
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	if enableProfiles || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	s.server = http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	go func() { _ = s.server.Serve(listener) }() // Serve retries temporary errors, and ends with Close.
+	return s, nil
+}
+
+// SetReadinessCheck makes /readyz answer 200 while check returns nil, and otherwise 503 with the error.
+func (s *Server) SetReadinessCheck(check func() error) { s.checkReadiness.Store(&check) }
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if err := (*s.checkReadiness.Load())(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+// Close stops the server.
+func (s *Server) Close() error { return s.server.Close() }

@@ -1,0 +1,246 @@
+// Package indexcmd defines the mutations of the index. A Batch is stored in the Raft log, so its
+// field numbers never change.
+package indexcmd
+
+import (
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// BatchVersion is the format version of a Batch.
+const BatchVersion = 1
+
+// Batch is one Raft proposal: the commands that one client had waiting. The commands are applied
+// in order, and each succeeds or fails by itself.
+//
+// A client resends the same bytes until it has the result. The state machine applies a
+// (Session, Sequence) at most once and returns the first result again (invariant I2).
+type Batch struct {
+	Version int             `cbor:"1,keyasint"`
+	Cluster model.ClusterID `cbor:"2,keyasint,omitempty"`
+	Lineage model.Lineage   `cbor:"3,keyasint,omitempty"`
+	// Session is drawn at random by each client. Sequence starts at 1. Batches of one session
+	// may arrive in any order.
+	Session  uint64 `cbor:"4,keyasint,omitempty"`
+	Sequence uint64 `cbor:"5,keyasint,omitempty"`
+	// AckedSequence is the sequence up to which the client needs no result any more. The state
+	// machine drops those results and never applies those sequences.
+	AckedSequence uint64 `cbor:"6,keyasint,omitempty"`
+	// Generation is the newest generation that the client knew. A batch below the floor is refused,
+	// which lets the state machine drop a session whose batches are all below the floor.
+	Generation model.Generation `cbor:"7,keyasint,omitempty"`
+	// KnownIndex is the newest log index that the client knew before it checked that its own
+	// clients were still connected. A command whose key or bucket was changed after KnownIndex by
+	// another batch fails with model.CodeConflict (invariant I6).
+	KnownIndex model.LogIndex `cbor:"8,keyasint,omitempty"`
+	// Time is the client's clock in milliseconds since the Unix epoch. It only sets timestamps.
+	Time     int64     `cbor:"9,keyasint,omitempty"`
+	Commands []Command `cbor:"10,keyasint"`
+}
+
+// BatchResult is the state machine's answer to a Batch.
+type BatchResult struct {
+	// Error refuses the whole batch: model.CodeWrongCluster, or model.CodeOutcomeUnknown for a batch
+	// that is below the floor or already acknowledged, of which an earlier copy may have been applied.
+	Error   *model.Error    `cbor:"1,keyasint,omitempty"`
+	Results []CommandResult `cbor:"2,keyasint,omitempty"`
+}
+
+// Command is one mutation of the index. Exactly one field is set.
+type Command struct {
+	PutObject      *PutObject      `cbor:"1,keyasint,omitempty"`
+	DeleteObject   *DeleteObject   `cbor:"2,keyasint,omitempty"`
+	UpdateObject   *UpdateObject   `cbor:"3,keyasint,omitempty"`
+	CreateUpload   *CreateUpload   `cbor:"4,keyasint,omitempty"`
+	StageBlob      *StageBlob      `cbor:"5,keyasint,omitempty"`
+	PutPart        *PutPart        `cbor:"6,keyasint,omitempty"`
+	CompleteUpload *CompleteUpload `cbor:"7,keyasint,omitempty"`
+	AbortUpload    *UploadRef      `cbor:"8,keyasint,omitempty"`
+
+	CreateBucket *model.Bucket   `cbor:"9,keyasint,omitempty"`
+	UpdateBucket *UpdateBucket   `cbor:"10,keyasint,omitempty"`
+	DeleteBucket *model.BucketID `cbor:"11,keyasint,omitempty"`
+
+	Initialize      *Initialize      `cbor:"12,keyasint,omitempty"`
+	CreateAccessKey *model.AccessKey `cbor:"13,keyasint,omitempty"`
+	// RevokeAccessKey is the ID of the key to remove.
+	RevokeAccessKey *string         `cbor:"14,keyasint,omitempty"`
+	UpdateSettings  *UpdateSettings `cbor:"15,keyasint,omitempty"`
+	MapChange       *ring.Change    `cbor:"16,keyasint,omitempty"`
+	Housekeeping    *Housekeeping   `cbor:"17,keyasint,omitempty"`
+	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
+}
+
+// CommandResult is the outcome of one Command. A command that fails changes nothing.
+type CommandResult struct {
+	Error *model.Error `cbor:"1,keyasint,omitempty"`
+	// Version, IsNullVersion and IsDeleteMarker describe the version that was written, updated or
+	// removed. Version is zero if a delete found nothing to remove.
+	Version        model.VersionID `cbor:"2,keyasint,omitempty"`
+	IsNullVersion  bool            `cbor:"3,keyasint,omitempty"`
+	IsDeleteMarker bool            `cbor:"4,keyasint,omitempty"`
+	// ModifiedAt is the timestamp of the version or part that was written.
+	ModifiedAt int64 `cbor:"5,keyasint,omitempty"`
+	// Upload is set by CreateUpload.
+	Upload model.UploadID `cbor:"6,keyasint,omitempty"`
+}
+
+// ObjectKey names a key in one creation of a bucket.
+type ObjectKey struct {
+	_      struct{} `cbor:",toarray"`
+	Bucket model.BucketID
+	Key    string
+}
+
+// GetObjectKey returns the key whose versions the command changes, if there is one.
+func (c *Command) GetObjectKey() (ObjectKey, bool) {
+	switch {
+	case c.PutObject != nil:
+		return ObjectKey{Bucket: c.PutObject.Bucket, Key: c.PutObject.Object.Key}, true
+	case c.DeleteObject != nil:
+		return c.DeleteObject.Target, true
+	case c.UpdateObject != nil:
+		return c.UpdateObject.Target, true
+	case c.RewriteObject != nil:
+		return c.RewriteObject.Target, true
+	case c.CompleteUpload != nil:
+		return c.CompleteUpload.Upload.Target, true
+	}
+	return ObjectKey{}, false
+}
+
+// Placement proves that a blob is durable on its partition's owners (invariant I1).
+type Placement struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch model.Epoch
+	Acks  []model.Ack
+}
+
+// Condition is evaluated against the newest version of a key when the command is applied.
+type Condition struct {
+	// IfMatch is an entity tag without quotes, or "*" for any object. A write fails with
+	// model.CodeNoSuchKey if there is no object, and model.CodePreconditionFailed if the tag differs.
+	IfMatch string `cbor:"1,keyasint,omitempty"`
+	// IfAbsent requires that there is no object.
+	IfAbsent bool `cbor:"2,keyasint,omitempty"`
+	// IfVersion, unless zero, requires that version, so that a copy onto its source undoes no write.
+	IfVersion model.VersionID `cbor:"3,keyasint,omitempty"`
+}
+
+// PutObject commits a new version.
+type PutObject struct {
+	Bucket model.BucketID `cbor:"1,keyasint"`
+	Object model.Object   `cbor:"2,keyasint"`
+	// Placement belongs to the last blob of Object. Without it that blob is staged like the others.
+	Placement *Placement `cbor:"3,keyasint,omitempty"`
+	// Upload is the internal upload under which blobs were staged, or zero. The command ends it.
+	Upload    model.UploadID `cbor:"4,keyasint,omitempty"`
+	Condition Condition      `cbor:"5,keyasint,omitzero"`
+}
+
+// DeleteObject removes the given version. With model.LatestVersion it removes the object or adds
+// a delete marker, as the bucket's versioning state requires. A missing key is no error.
+type DeleteObject struct {
+	Target    ObjectKey       `cbor:"1,keyasint"`
+	Version   model.VersionID `cbor:"2,keyasint,omitempty"`
+	Condition Condition       `cbor:"3,keyasint,omitzero"`
+}
+
+// UpdateObject replaces the given attributes of an existing version.
+type UpdateObject struct {
+	Target   ObjectKey       `cbor:"1,keyasint"`
+	Version  model.VersionID `cbor:"2,keyasint,omitempty"`
+	SetTags  bool            `cbor:"3,keyasint,omitempty"`
+	Tags     []model.Pair    `cbor:"4,keyasint,omitempty"`
+	IsPublic *bool           `cbor:"5,keyasint,omitempty"`
+}
+
+// RewriteObject replaces the current null version by one with the same blobs and other attributes.
+// It is a copy of an object onto itself that moves no bytes. While versioning is enabled, two
+// versions would share the blobs, so it fails with model.CodeUnavailable.
+type RewriteObject struct {
+	Target     ObjectKey        `cbor:"1,keyasint"`
+	Attributes model.Attributes `cbor:"2,keyasint,omitzero"`
+	Condition  Condition        `cbor:"3,keyasint,omitzero"`
+}
+
+// UploadRef names an upload.
+type UploadRef struct {
+	_      struct{} `cbor:",toarray"`
+	Target ObjectKey
+	ID     model.UploadID
+}
+
+// CreateUpload starts an upload.
+type CreateUpload struct {
+	Bucket model.BucketID `cbor:"1,keyasint"`
+	Upload model.Upload   `cbor:"2,keyasint"`
+}
+
+// StageBlob enters a blob into the index under an upload, and postpones the upload's expiry.
+// With a nil Placement it only postpones the expiry.
+type StageBlob struct {
+	Upload    UploadRef     `cbor:"1,keyasint"`
+	Blob      model.BlobRef `cbor:"2,keyasint"`
+	Placement *Placement    `cbor:"3,keyasint,omitempty"`
+}
+
+// PutPart adds or replaces a part of a multipart upload.
+type PutPart struct {
+	Upload UploadRef  `cbor:"1,keyasint"`
+	Part   model.Part `cbor:"2,keyasint"`
+	// Placement belongs to the last blob of Part. The other blobs are staged under Upload.
+	Placement *Placement `cbor:"3,keyasint,omitempty"`
+}
+
+// CompleteUpload links parts into a new version and ends the upload. The state machine takes the
+// blobs from the parts in Object.Parts. It fails with model.CodeInvalidPart if one was replaced.
+type CompleteUpload struct {
+	Upload UploadRef    `cbor:"1,keyasint"`
+	Object model.Object `cbor:"2,keyasint"`
+	// Revisions has the model.Part.Revision of each entry of Object.Parts.
+	Revisions []uint64  `cbor:"3,keyasint"`
+	Condition Condition `cbor:"4,keyasint,omitzero"`
+}
+
+// UpdateBucket replaces the given settings of a bucket.
+type UpdateBucket struct {
+	Bucket model.BucketID `cbor:"1,keyasint"`
+	// Versioning is unchanged if it is model.VersioningOff.
+	Versioning   model.Versioning      `cbor:"2,keyasint,omitempty"`
+	SetLifecycle bool                  `cbor:"3,keyasint,omitempty"`
+	Lifecycle    []model.LifecycleRule `cbor:"4,keyasint,omitempty"`
+	// DocumentKind, unless empty, names the document to replace. An empty Document removes it.
+	DocumentKind model.DocumentKind `cbor:"5,keyasint,omitempty"`
+	Document     []byte             `cbor:"6,keyasint,omitempty"`
+}
+
+// Initialize is the first command of a cluster. Its batch has no session and carries the new
+// cluster ID.
+type Initialize struct {
+	PartitionCount int             `cbor:"1,keyasint"`
+	ReplicaCount   int             `cbor:"2,keyasint"`
+	Settings       model.Settings  `cbor:"3,keyasint"`
+	AccessKey      model.AccessKey `cbor:"4,keyasint"`
+}
+
+// UpdateSettings replaces the fields of model.Settings that are not nil.
+type UpdateSettings struct {
+	RepairDelay              *time.Duration `cbor:"1,keyasint,omitempty"`
+	GCGrace                  *time.Duration `cbor:"2,keyasint,omitempty"`
+	UploadExpiry             *time.Duration `cbor:"3,keyasint,omitempty"`
+	BackgroundBytesPerSecond *int64         `cbor:"4,keyasint,omitempty"`
+	BackgroundPaused         *bool          `cbor:"5,keyasint,omitempty"`
+	CollectionEnabled        *bool          `cbor:"6,keyasint,omitempty"`
+	IndexFull                *bool          `cbor:"7,keyasint,omitempty"`
+}
+
+// Validate returns the reason why the cluster cannot be created, or nil.
+func (i *Initialize) Validate() error {
+	if _, err := ring.NewMap(i.PartitionCount, i.ReplicaCount); err != nil {
+		return err
+	}
+	return i.Settings.Validate()
+}

@@ -1,0 +1,197 @@
+// Package indexquery defines the reads of the index and their results.
+package indexquery
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// Query is one linearizable read of the index. Exactly one field is set.
+type Query struct {
+	Resolve        *ResolveQuery     `cbor:"1,keyasint,omitempty"`
+	ListObjects    *ListObjectsQuery `cbor:"2,keyasint,omitempty"`
+	ListUploads    *ListUploadsQuery `cbor:"3,keyasint,omitempty"`
+	ListParts      *ListPartsQuery   `cbor:"4,keyasint,omitempty"`
+	ListBuckets    bool              `cbor:"5,keyasint,omitempty"`
+	ListAccessKeys bool              `cbor:"6,keyasint,omitempty"`
+	Settings       bool              `cbor:"7,keyasint,omitempty"`
+	// MapSince asks for the changes to the placement map after an epoch. Zero asks for all of it.
+	MapSince  *model.Epoch    `cbor:"8,keyasint,omitempty"`
+	Partition *PartitionQuery `cbor:"9,keyasint,omitempty"`
+	Deletions *DeletionsQuery `cbor:"10,keyasint,omitempty"`
+	Manifests *ManifestsQuery `cbor:"11,keyasint,omitempty"`
+}
+
+// QueryResult answers a Query with an error or with the fields that belong to it.
+type QueryResult struct {
+	Error *model.Error `cbor:"1,keyasint,omitempty"`
+	// Object, Bucket and AccessKey answer Resolve. Each is nil if it does not exist.
+	Object    *model.Object    `cbor:"2,keyasint,omitempty"`
+	Bucket    *model.Bucket    `cbor:"3,keyasint,omitempty"`
+	AccessKey *model.AccessKey `cbor:"4,keyasint,omitempty"`
+
+	Objects *ObjectPage `cbor:"5,keyasint,omitempty"`
+	Uploads *UploadPage `cbor:"6,keyasint,omitempty"`
+	Parts   *PartPage   `cbor:"7,keyasint,omitempty"`
+	// Buckets are sorted by name, and AccessKeys, which have no secrets, by ID.
+	Buckets    []model.Bucket    `cbor:"8,keyasint,omitempty"`
+	AccessKeys []model.AccessKey `cbor:"9,keyasint,omitempty"`
+	Settings   *model.Settings   `cbor:"10,keyasint,omitempty"`
+	Map        *ring.Delta       `cbor:"11,keyasint,omitempty"`
+	Partition  *PartitionPage    `cbor:"12,keyasint,omitempty"`
+	Deletions  *DeletionPage     `cbor:"13,keyasint,omitempty"`
+	Manifests  *ManifestPage     `cbor:"14,keyasint,omitempty"`
+}
+
+// ResolveQuery is the lookup with which every S3 request begins. Empty names are not looked up.
+type ResolveQuery struct {
+	Bucket string `cbor:"1,keyasint,omitempty"`
+	Key    string `cbor:"2,keyasint,omitempty"`
+	// Version selects a version of Key. The answer may be a delete marker.
+	Version model.VersionID `cbor:"3,keyasint,omitempty"`
+	// IncludeConfig asks for the bucket and the access key too.
+	IncludeConfig bool   `cbor:"4,keyasint,omitempty"`
+	AccessKeyID   string `cbor:"5,keyasint,omitempty"`
+}
+
+// ListRange selects one page of a bucket's keys in byte order.
+type ListRange struct {
+	Bucket    model.BucketID `cbor:"1,keyasint"`
+	Prefix    string         `cbor:"2,keyasint,omitempty"`
+	Delimiter string         `cbor:"3,keyasint,omitempty"`
+	// After is the key or common prefix after which the page starts. A common prefix that is
+	// not greater than After is skipped with all its keys.
+	After string `cbor:"4,keyasint,omitempty"`
+	// Limit counts entries and common prefixes, up to model.MaxListCount.
+	Limit int `cbor:"5,keyasint,omitempty"`
+}
+
+// ListObjectsQuery lists the current objects, or all versions and delete markers, newest first.
+type ListObjectsQuery struct {
+	Range       ListRange `cbor:"1,keyasint"`
+	AllVersions bool      `cbor:"2,keyasint,omitempty"`
+	// AfterVersion, unless zero, starts the page at the versions of Range.After that are older.
+	AfterVersion model.VersionID `cbor:"3,keyasint,omitempty"`
+}
+
+// ListedObject is the part of a manifest that a listing shows.
+type ListedObject struct {
+	_              struct{} `cbor:",toarray"`
+	Key            string
+	Version        model.VersionID
+	IsNullVersion  bool
+	IsDeleteMarker bool
+	IsLatest       bool
+	ModifiedAt     int64
+	Size           int64
+	MD5            [16]byte
+	PartCount      int
+}
+
+// ObjectPage answers a ListObjectsQuery. If IsTruncated is set, NextKey and NextVersion are the
+// After and AfterVersion of the next page.
+type ObjectPage struct {
+	Objects        []ListedObject  `cbor:"1,keyasint,omitempty"`
+	CommonPrefixes []string        `cbor:"2,keyasint,omitempty"`
+	IsTruncated    bool            `cbor:"3,keyasint,omitempty"`
+	NextKey        string          `cbor:"4,keyasint,omitempty"`
+	NextVersion    model.VersionID `cbor:"5,keyasint,omitempty"`
+}
+
+// ListUploadsQuery lists the multipart uploads in progress by key, oldest first.
+type ListUploadsQuery struct {
+	Range ListRange `cbor:"1,keyasint"`
+	// AfterUpload, unless zero, starts the page at the uploads of Range.After that are newer.
+	AfterUpload model.UploadID `cbor:"2,keyasint,omitempty"`
+}
+
+// UploadPage answers a ListUploadsQuery.
+type UploadPage struct {
+	Uploads        []model.Upload `cbor:"1,keyasint,omitempty"`
+	CommonPrefixes []string       `cbor:"2,keyasint,omitempty"`
+	IsTruncated    bool           `cbor:"3,keyasint,omitempty"`
+	NextKey        string         `cbor:"4,keyasint,omitempty"`
+	NextUpload     model.UploadID `cbor:"5,keyasint,omitempty"`
+}
+
+// ListPartsQuery reads a multipart upload and up to Limit of its parts, which may be all 10,000.
+// It fails with model.CodeNoSuchUpload.
+type ListPartsQuery struct {
+	Upload      indexcmd.UploadRef `cbor:"1,keyasint"`
+	AfterNumber int                `cbor:"2,keyasint,omitempty"`
+	Limit       int                `cbor:"3,keyasint,omitempty"`
+}
+
+// PartPage answers a ListPartsQuery. The parts have no blobs. A completed upload has no parts.
+type PartPage struct {
+	Upload      model.Upload `cbor:"1,keyasint"`
+	Parts       []model.Part `cbor:"2,keyasint,omitempty"`
+	IsTruncated bool         `cbor:"3,keyasint,omitempty"`
+}
+
+// PartitionQuery reads a partition's record and up to Limit of its staged, live and doomed blobs,
+// in ID order from From, inclusive.
+type PartitionQuery struct {
+	Partition model.PartitionID `cbor:"1,keyasint,omitempty"`
+	From      model.BlobID      `cbor:"2,keyasint"`
+	Limit     int               `cbor:"3,keyasint,omitempty"`
+	// IncludeDigest asks for the digest of the blobs before From. It costs a scan of those after.
+	IncludeDigest bool `cbor:"4,keyasint,omitempty"`
+	// IncludeOtherNodes asks for PartitionPage.OtherNodes.
+	IncludeOtherNodes bool `cbor:"5,keyasint,omitempty"`
+}
+
+// PartitionPage answers a PartitionQuery.
+type PartitionPage struct {
+	Record       ring.Partition  `cbor:"1,keyasint"`
+	DigestBefore model.Digest    `cbor:"2,keyasint"`
+	Blobs        []model.BlobRef `cbor:"3,keyasint,omitempty"`
+	// Next is the From of the next page, or nil at the end of the partition.
+	Next *model.BlobID `cbor:"4,keyasint,omitempty"`
+	// Holders are the owners and former owners, in the order in which reads try them.
+	Holders []*ring.Node `cbor:"5,keyasint,omitempty"`
+	// OtherNodes are the live nodes that are not holders, newest first.
+	OtherNodes []*ring.Node `cbor:"6,keyasint,omitempty"`
+}
+
+// DeletionsQuery reads the blobs of some partitions that left the index during one generation.
+// Such a blob is below the floor and never returns. The list is final once the generation is over.
+type DeletionsQuery struct {
+	Generation model.Generation `cbor:"1,keyasint,omitempty"`
+	// Partitions are in ascending order.
+	Partitions []model.PartitionID `cbor:"2,keyasint,omitempty"`
+	// After is the last blob of the previous page.
+	After *model.BlobID `cbor:"3,keyasint,omitempty"`
+	Limit int           `cbor:"4,keyasint,omitempty"`
+}
+
+// DeletionPage answers a DeletionsQuery.
+type DeletionPage struct {
+	Blobs       []model.BlobID `cbor:"1,keyasint,omitempty"`
+	IsTruncated bool           `cbor:"2,keyasint,omitempty"`
+	// IsExpired means that the generation's list has been dropped. The caller compares digests.
+	IsExpired bool `cbor:"3,keyasint,omitempty"`
+}
+
+// ManifestsQuery walks the versions of all buckets, for an audit.
+type ManifestsQuery struct {
+	// Cursor is empty, or the Next of the previous page.
+	Cursor []byte `cbor:"1,keyasint,omitempty"`
+	Limit  int    `cbor:"2,keyasint,omitempty"`
+}
+
+// Manifest is one version, other than a delete marker, and its blobs.
+type Manifest struct {
+	_       struct{} `cbor:",toarray"`
+	Bucket  string
+	Key     string
+	Version model.VersionID
+	Blobs   []model.BlobRef
+}
+
+// ManifestPage answers a ManifestsQuery. Next is empty on the last page.
+type ManifestPage struct {
+	Manifests []Manifest `cbor:"1,keyasint,omitempty"`
+	Next      []byte     `cbor:"2,keyasint,omitempty"`
+}

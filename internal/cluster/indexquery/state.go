@@ -1,0 +1,24 @@
+package indexquery
+
+import "photostore/internal/cluster/model"
+
+// State describes the view of the index from which a metadata node answered. It tells the caller
+// whether its cached map, buckets and access keys are out of date.
+type State struct {
+	Cluster model.ClusterID `cbor:"1,keyasint,omitempty"`
+	Lineage model.Lineage   `cbor:"2,keyasint,omitempty"`
+	// Index is the last applied log index in the view.
+	Index      model.LogIndex   `cbor:"3,keyasint,omitempty"`
+	Epoch      model.Epoch      `cbor:"4,keyasint,omitempty"`
+	Generation model.Generation `cbor:"5,keyasint,omitempty"`
+	// Floor is the lowest generation in which a blob may still enter the index (invariant I4).
+	Floor model.Generation `cbor:"6,keyasint,omitempty"`
+	// ConfigVersion increases with every change to a bucket or an access key.
+	ConfigVersion uint64 `cbor:"7,keyasint,omitempty"`
+
+	// Leader and Members are addresses. They are routing hints and not part of the view.
+	Leader  string   `cbor:"8,keyasint,omitempty"`
+	Members []string `cbor:"9,keyasint,omitempty"`
+	// Witness is a log position that is known to be committed (invariant I8).
+	Witness model.Witness `cbor:"10,keyasint,omitzero"`
+}

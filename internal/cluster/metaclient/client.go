@@ -1,0 +1,135 @@
+// Package metaclient is the client of the metadata group. It batches lookups and commits, follows
+// the leader and the membership, and caches the placement map, buckets and access keys.
+package metaclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// requestTimeout bounds every call, so that a gateway without a metadata majority answers
+	// within 5 s (promise P4). It spans several elections.
+	requestTimeout = 4 * time.Second
+
+	maxLookupsPerBatch = 512
+	maxBatchesInFlight = 16
+	// lookupOverlapDelay and commitOverlapDelay are how long a batch is awaited before the next
+	// one is sent beside it. They bound the rate of messages that one client sends to a slow group.
+	lookupOverlapDelay = 2 * time.Millisecond
+	commitOverlapDelay = 4 * time.Millisecond
+	// A large group sends twice the messages for each batch, so it gets fewer and larger batches.
+	// journal/fleet.md has the measurements.
+	largeGroupLookupOverlapDelay = 4 * time.Millisecond
+	largeGroupCommitOverlapDelay = 25 * time.Millisecond
+	// The commands for a hot key yield to other gateways for keyHoldFactor round trips, within these
+	// bounds. The batch of a gateway that keeps losing grows, and so takes longer than one round trip.
+	keyHoldFactor   = 3
+	minKeyHoldDelay = 5 * time.Millisecond
+	maxKeyHoldDelay = 50 * time.Millisecond
+)
+
+// Config configures a Client.
+type Config struct {
+	// Addresses are some of the metadata nodes. The client learns the others.
+	Addresses   []string
+	Credentials *rpc.Credentials
+	// FollowMap keeps GetMap and GetState current in the background.
+	FollowMap bool
+	// IsBackground marks a client for which no user waits. It asks a further member only after
+	// backgroundHedgeDelay, so that a thousand such clients do not overload a late or new leader.
+	IsBackground bool
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport *rpc.Client
+	router    *router
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
+	// hedgeFloor is a lower bound on every hedge delay and on the interval between leader checks.
+	hedgeFloor time.Duration
+
+	// state is replaced under stateMutex.
+	state      atomic.Pointer[indexquery.State]
+	stateMutex sync.Mutex
+	config     atomic.Pointer[configCache]
+	placement  atomic.Pointer[cachedMap]
+	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
+	mapOutdated chan struct{}
+
+	lookups      batcher[indexquery.ResolveQuery, *wire.ReadResponse]
+	mapRefreshes batcher[struct{}, *cachedMap]
+
+	session        uint64
+	commits        commitQueue
+	commitPipeline pipeline
+
+	lookupBatchSizes, commitBatchSizes prometheus.Histogram
+	conflicts                          prometheus.Counter
+}
+
+// New returns a client that connects on first use. The caller closes it.
+func New(config Config) *Client {
+	metrics := promauto.With(config.Metrics)
+	newSizeHistogram := func(name, help string) prometheus.Histogram {
+		return metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(1, 4, 6)})
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{
+		transport:        rpc.NewClient(config.Credentials),
+		router:           newRouter(config.Addresses),
+		stop:             stop,
+		mapOutdated:      make(chan struct{}, 1),
+		session:          rand.Uint64() | 1,
+		commits:          commitQueue{blocked: map[indexcmd.ObjectKey][]*proposal{}},
+		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size", "Distinct lookups in each batch sent to a metadata node."),
+		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
+		conflicts: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
+		}),
+	}
+	if config.IsBackground {
+		c.hedgeFloor = backgroundHedgeDelay
+	}
+	c.state.Store(&indexquery.State{})
+	c.config.Store(&configCache{})
+	c.placement.Store(&cachedMap{})
+	c.commitPipeline = newPipeline(c.router.selectByGroupSize(commitOverlapDelay, largeGroupCommitOverlapDelay), maxBatchesInFlight)
+	c.lookups.pipeline = newPipeline(c.router.selectByGroupSize(lookupOverlapDelay, largeGroupLookupOverlapDelay), maxBatchesInFlight)
+	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
+	c.mapRefreshes.pipeline = newPipeline(func() time.Duration { return 0 }, 1)
+	c.mapRefreshes.maxItemCount, c.mapRefreshes.send = maxLookupsPerBatch, c.fetchMap
+
+	c.workers.Go(func() { c.lookups.run(ctx) })
+	c.workers.Go(func() { c.mapRefreshes.run(ctx) })
+	c.workers.Go(func() { c.runCommits(ctx) })
+	if config.FollowMap {
+		c.workers.Go(func() { c.followMap(ctx) })
+		c.workers.Go(func() { c.probeMembers(ctx) })
+	}
+	return c
+}
+
+// Close stops the client. No call is in progress or follows.
+func (c *Client) Close() {
+	c.stop()
+	c.transport.Close()
+	c.workers.Wait()
+}
+
+// GetTransport returns the client's connection pool, for calls to particular nodes.
+func (c *Client) GetTransport() *rpc.Client { return c.transport }

@@ -1,0 +1,164 @@
+package metaclient
+
+import (
+	"slices"
+	"sync"
+
+	"photostore/internal/cluster/indexcmd"
+)
+
+const (
+	// maxBatchWeight bounds a batch to a few megabytes. An ordinary command weighs 1.
+	maxBatchWeight = 512
+	// maxQueuedProposals bounds the commands that wait to be sent (invariant I9).
+	maxQueuedProposals = 1 << 16
+)
+
+// proposal is one command on its way to the leader.
+type proposal struct {
+	command indexcmd.Command
+	// checkClient reports an error once nobody waits for the command.
+	checkClient func() error
+	// result is set before done is closed.
+	done   chan struct{}
+	result indexcmd.CommandResult
+}
+
+func (p *proposal) complete(result indexcmd.CommandResult) {
+	p.result = result
+	close(p.done)
+}
+
+func (p *proposal) computeWeight() int {
+	const itemsPerWeight, bytesPerWeight = 64, 4096
+	switch command := p.command; {
+	case command.PutObject != nil:
+		return 1 + len(command.PutObject.Object.Blobs)/itemsPerWeight
+	case command.PutPart != nil:
+		return 1 + len(command.PutPart.Part.Blobs)/itemsPerWeight
+	case command.CompleteUpload != nil:
+		return 1 + len(command.CompleteUpload.Revisions)/itemsPerWeight
+	case command.UpdateBucket != nil:
+		return 1 + len(command.UpdateBucket.Lifecycle) + len(command.UpdateBucket.Document)/bytesPerWeight
+	}
+	return 1
+}
+
+// commitQueue orders a session's proposals into numbered batches. It performs no I/O.
+//
+// A key is in at most one batch in flight. A second batch would conflict with the first under
+// invariant I6, whereas commands in one batch do not conflict with each other. So the commands for
+// a hot key wait for its batch and then travel together.
+type commitQueue struct {
+	mutex sync.Mutex
+	ready []*proposal
+	// blocked has an entry for each key that is in flight, with the proposals that wait for it.
+	blocked map[indexcmd.ObjectKey][]*proposal
+	// waitingCount counts the proposals in ready and blocked.
+	waitingCount int
+	lastSequence uint64
+	// openSequences are the batches in flight, in ascending order.
+	openSequences []uint64
+}
+
+// commitBatch is a set of proposals that holds its sequence and its keys until they are released.
+type commitBatch struct {
+	sequence, ackedSequence uint64
+	proposals               []*proposal
+	keys                    map[indexcmd.ObjectKey]struct{}
+}
+
+// add reports false, and adds nothing, if the queue is full.
+func (q *commitQueue) add(proposals []*proposal) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.waitingCount+len(proposals) > maxQueuedProposals {
+		return false
+	}
+	q.waitingCount += len(proposals)
+	for _, added := range proposals {
+		if !q.blockIfKeyInFlight(added) {
+			q.ready = append(q.ready, added)
+		}
+	}
+	return true
+}
+
+func (q *commitQueue) blockIfKeyInFlight(pending *proposal) bool {
+	key, _ := pending.command.GetObjectKey() // The zero key is never in flight.
+	waiting, isInFlight := q.blocked[key]
+	if isInFlight {
+		q.blocked[key] = append(waiting, pending)
+	}
+	return isInFlight
+}
+
+// takeBatch returns nil if no proposal can be sent now.
+func (q *commitQueue) takeBatch() (batch *commitBatch, hasMore bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch = &commitBatch{keys: map[indexcmd.ObjectKey]struct{}{}}
+	takenCount := 0
+	for weight := 0; takenCount < len(q.ready) && weight < maxBatchWeight; takenCount++ {
+		next := q.ready[takenCount]
+		if q.blockIfKeyInFlight(next) {
+			continue
+		}
+		if key, hasKey := next.command.GetObjectKey(); hasKey {
+			batch.keys[key] = struct{}{}
+		}
+		batch.proposals = append(batch.proposals, next)
+		weight += next.computeWeight()
+	}
+	q.ready = slices.Delete(q.ready, 0, takenCount)
+	if len(batch.proposals) == 0 {
+		return nil, false
+	}
+	for key := range batch.keys {
+		q.blocked[key] = nil
+	}
+	q.waitingCount -= len(batch.proposals)
+	q.lastSequence++
+	q.openSequences = append(q.openSequences, q.lastSequence)
+	batch.sequence, batch.ackedSequence = q.lastSequence, q.openSequences[0]-1
+	return batch, len(q.ready) > 0
+}
+
+// finishBatch releases the batch's sequence and queues the proposals that are sent again.
+//
+// It also releases the keys, except those that were written and have more proposals waiting,
+// which it returns. Sending those at once would win every race against another gateway's retry.
+func (q *commitQueue) finishBatch(batch *commitBatch, retries []*proposal) (heldKeys []indexcmd.ObjectKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.openSequences = slices.DeleteFunc(q.openSequences, func(sequence uint64) bool { return sequence == batch.sequence })
+	q.waitingCount += len(retries)
+	q.ready = append(q.ready, retries...)
+	for _, retry := range retries {
+		if key, hasKey := retry.command.GetObjectKey(); hasKey {
+			q.unblockKey(key)
+		}
+	}
+	for key := range batch.keys {
+		if len(q.blocked[key]) > 0 {
+			heldKeys = append(heldKeys, key)
+		} else {
+			delete(q.blocked, key)
+		}
+	}
+	return heldKeys
+}
+
+// releaseKeys lets the proposals for keys that finishBatch returned be sent.
+func (q *commitQueue) releaseKeys(keys []indexcmd.ObjectKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, key := range keys {
+		q.unblockKey(key)
+	}
+}
+
+func (q *commitQueue) unblockKey(key indexcmd.ObjectKey) {
+	q.ready = append(q.ready, q.blocked[key]...)
+	delete(q.blocked, key)
+}

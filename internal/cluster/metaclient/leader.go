@@ -1,0 +1,77 @@
+package metaclient
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+)
+
+// leaderCheckInterval is how often the group is asked for its leader while a call is unanswered.
+// A frozen leader reports no error, so only the other members can tell that it was replaced.
+const leaderCheckInterval = 100 * time.Millisecond
+
+// CallLeader calls method on the Raft leader and follows leader changes, until ctx ends or the
+// request timeout passes. The method must tolerate repetition. A failure is
+// model.CodeOutcomeUnknown if any attempt may have taken effect.
+func CallLeader[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var response *Response
+	_, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
+		response, err = method.Call(ctx, c.transport, address, request)
+		return err
+	})
+	return response, err
+}
+
+// retryOnLeader repeats call until a leader has answered it. isRepeated reports whether an
+// attempt before the last may have taken effect.
+func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Context, address string) error) (isRepeated bool, err error) {
+	for retryDelay := time.Duration(0); ; retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay) {
+		leader, leaderCtx := c.router.getLeader()
+		if leader != "" {
+			err = c.callWhileLeader(ctx, leaderCtx, func(ctx context.Context) error { return call(ctx, leader) })
+			switch model.CodeOf(err) {
+			case model.CodeOutcomeUnknown:
+				isRepeated = true
+			case model.CodeNotLeader, model.CodeUnavailable, model.CodeOverloaded:
+			default:
+				return isRepeated, err
+			}
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-leaderCtx.Done():
+		case <-ctx.Done():
+		}
+		if leaderCtx.Err() == nil {
+			if _, refreshError := c.RefreshState(ctx); err == nil {
+				err = refreshError
+			}
+		}
+		if ctx.Err() != nil {
+			code := model.CodeUnavailable
+			if isRepeated {
+				code = model.CodeOutcomeUnknown
+			}
+			return isRepeated, model.Errorf(code, "no metadata leader answered in time: %v", err)
+		}
+	}
+}
+
+// callWhileLeader runs call and cancels it when leaderCtx ends.
+func (c *Client) callWhileLeader(ctx, leaderCtx context.Context, call func(ctx context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leaderCtx, cancel)()
+	interval := max(leaderCheckInterval, c.hedgeFloor)
+	watcher := time.AfterFunc(interval, func() {
+		// Only the routing hints in the answer matter.
+		wait.Repeat(ctx, interval, func() { _, _ = c.RefreshState(ctx) })
+	})
+	defer watcher.Stop()
+	return call(ctx)
+}

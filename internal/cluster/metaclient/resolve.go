@@ -1,0 +1,126 @@
+package metaclient
+
+import (
+	"context"
+	"sync"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// Resolution is what an S3 request needs from the index, from one linearizable view. A field is
+// nil if the record does not exist or was not asked for. The records are shared and immutable.
+type Resolution struct {
+	AccessKey *model.AccessKey
+	Bucket    *model.Bucket
+	// Object may be a delete marker.
+	Object *model.Object
+}
+
+// configCache holds the buckets and access keys that were read at one configuration version.
+// It holds only records that exist, so the index bounds its size.
+type configCache struct {
+	lineage    model.Lineage
+	version    uint64
+	buckets    sync.Map
+	accessKeys sync.Map
+}
+
+func (c *configCache) isCurrent(state *indexquery.State) bool {
+	return c.lineage == state.Lineage && c.version == state.ConfigVersion
+}
+
+// Resolve looks up an access key, a bucket and a version of a key. Any of the names may be empty.
+// The lookup is never skipped. The bucket and the access key come from a cache only if the
+// lookup's own view has the cache's configuration version.
+func (c *Client) Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (Resolution, error) {
+	query := indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version}
+	cache := c.config.Load()
+	cachedKey, hasKey := loadRecord[model.AccessKey](&cache.accessKeys, accessKeyID)
+	cachedBucket, hasBucket := loadRecord[model.Bucket](&cache.buckets, bucket)
+	if hasKey && hasBucket {
+		result, state, err := c.lookUp(ctx, query)
+		if err != nil {
+			return Resolution{}, err
+		}
+		if cache.isCurrent(state) {
+			return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object}, nil
+		}
+	}
+
+	query.IncludeConfig, query.AccessKeyID = true, accessKeyID
+	result, state, err := c.lookUp(ctx, query)
+	if err != nil {
+		return Resolution{}, err
+	}
+	cache = c.getConfigCache(state)
+	return Resolution{
+		AccessKey: storeRecord(&cache.accessKeys, accessKeyID, result.AccessKey),
+		Bucket:    storeRecord(&cache.buckets, bucket, result.Bucket),
+		Object:    result.Object,
+	}, nil
+}
+
+// getConfigCache returns the cache for the configuration version of state. The client keeps it
+// unless it already has a newer one.
+func (c *Client) getConfigCache(state *indexquery.State) *configCache {
+	current := c.config.Load()
+	if current.isCurrent(state) {
+		return current
+	}
+	created := &configCache{lineage: state.Lineage, version: state.ConfigVersion}
+	if state.Lineage != current.lineage || state.ConfigVersion > current.version {
+		c.config.CompareAndSwap(current, created)
+	}
+	return created
+}
+
+// loadRecord reports true for the empty name, which needs no record.
+func loadRecord[Record any](records *sync.Map, name string) (*Record, bool) {
+	if name == "" {
+		return nil, true
+	}
+	value, _ := records.Load(name)
+	record, isCached := value.(*Record)
+	return record, isCached
+}
+
+// storeRecord returns the first record that was stored under name.
+func storeRecord[Record any](records *sync.Map, name string, record *Record) *Record {
+	if record == nil {
+		return nil
+	}
+	stored, _ := records.LoadOrStore(name, record)
+	return stored.(*Record)
+}
+
+func (c *Client) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
+	response, index, err := c.lookups.submit(ctx, query)
+	if err != nil {
+		return nil, nil, err
+	}
+	result := &response.Results[index]
+	if result.Error != nil {
+		return nil, nil, result.Error
+	}
+	return result, &response.State, nil
+}
+
+func (c *Client) sendLookups(ctx context.Context, lookups []indexquery.ResolveQuery) (*wire.ReadResponse, error) {
+	queries := make([]indexquery.Query, len(lookups))
+	for index := range lookups {
+		queries[index].Resolve = &lookups[index]
+	}
+	c.lookupBatchSizes.Observe(float64(len(queries)))
+	return c.read(ctx, queries, minLookupHedgeDelay)
+}
+
+// RefreshState returns the state of a view that is at least as new as the call.
+func (c *Client) RefreshState(ctx context.Context) (indexquery.State, error) {
+	_, state, err := c.lookUp(ctx, indexquery.ResolveQuery{})
+	if err != nil {
+		return indexquery.State{}, err
+	}
+	return *state, nil
+}

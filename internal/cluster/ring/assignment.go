@@ -1,0 +1,91 @@
+package ring
+
+import (
+	"iter"
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// Duty is what a data node has to do about a partition. The values travel between nodes.
+type Duty uint8
+
+// The duties.
+const (
+	// DutyNone means that the node is no holder. Its copies are garbage once invariant I5 allows.
+	DutyNone Duty = iota
+	// DutyRetain is a former owner's: keep the copies and serve reads.
+	DutyRetain
+	// DutyDeferred is a substitute's: take writes, and do not backfill yet.
+	DutyDeferred
+	// DutyBackfill is an unconfirmed owner's: pull what is missing, then confirm.
+	DutyBackfill
+	// DutyConfirmed is a confirmed owner's.
+	DutyConfirmed
+)
+
+// AssignedPartition is one entry of an Assignment.
+type AssignedPartition struct {
+	_         struct{} `cbor:",toarray"`
+	Partition model.PartitionID
+	Duty      Duty
+	// Since is Owner.Since, or zero for a former owner.
+	Since model.Epoch
+	// IsRepair marks a DutyBackfill of a partition that lacks a live copy. It precedes rebalancing.
+	IsRepair bool
+}
+
+// Assignment is the part of the map that concerns one data node. It schedules work; a deletion
+// or a confirmation rests on a linearizable read of the partition's record.
+type Assignment struct {
+	Header Header `cbor:"1,keyasint"`
+	Node   Node   `cbor:"2,keyasint"`
+	// Partitions has every duty other than DutyNone, in partition order.
+	Partitions []AssignedPartition `cbor:"3,keyasint,omitempty"`
+}
+
+// BuildAssignment returns the assignment of a node of this map. candidates is m.Partitions(), or a
+// subsequence of it that includes every partition that the node holds.
+func (m *Map) BuildAssignment(node *Node, candidates iter.Seq[*Partition]) *Assignment {
+	assignment := &Assignment{Header: m.header, Node: *node}
+	for partition := range candidates {
+		if partition.IsHolder(node.ID) {
+			assignment.Partitions = append(assignment.Partitions, m.GetAssignedPartition(partition, node.ID))
+		}
+	}
+	return assignment
+}
+
+// GetAssignedPartition returns the node's duty in one partition.
+func (m *Map) GetAssignedPartition(partition *Partition, node model.NodeID) AssignedPartition {
+	assigned := AssignedPartition{Partition: partition.ID}
+	owner := partition.FindOwner(node)
+	if owner == nil {
+		if slices.Contains(partition.FormerOwners, node) {
+			assigned.Duty = DutyRetain
+		}
+		return assigned
+	}
+	assigned.Since = owner.Since
+	switch {
+	case m.IsConfirmed(*owner):
+		assigned.Duty = DutyConfirmed
+	case owner.SubstituteFor != 0:
+		assigned.Duty = DutyDeferred
+	default:
+		assigned.Duty = DutyBackfill
+		assigned.IsRepair = len(partition.FormerOwners) == 0 || m.CountDownHolders(partition) > 0
+	}
+	return assigned
+}
+
+// CountDownHolders returns how many owners and former owners of the partition are down.
+func (m *Map) CountDownHolders(partition *Partition) int {
+	count := 0
+	for _, id := range partition.ListHolders() {
+		if m.GetNode(id).Health.IsDown {
+			count++
+		}
+	}
+	return count
+}

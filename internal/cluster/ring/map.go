@@ -1,0 +1,206 @@
+// Package ring defines the placement map: which data nodes hold each partition of the
+// consistent-hash ring. It performs no I/O, and equal inputs give equal results on every node.
+package ring
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// MaxReplicaCount bounds N, the number of owners of a partition.
+	MaxReplicaCount = 8
+	// chunkSize is the number of partitions that a change copies together. At 65,536 partitions a
+	// change of one partition copies 4 KiB of chunk pointers and 1 KiB of partition pointers.
+	chunkSize = 128
+)
+
+type chunk struct {
+	// version is the highest Partition.Version in the chunk.
+	version    model.Epoch
+	partitions []*Partition
+}
+
+// Map is one epoch of the placement map. It is immutable and safe for concurrent use. A change
+// returns a new Map that shares every unchanged chunk of partitions with the old one.
+type Map struct {
+	header Header
+	// nodes[id-1] is the node with that ID.
+	nodes  []*Node
+	chunks []*chunk
+}
+
+// NewMap returns the map of a new cluster, at epoch 1 and without nodes.
+func NewMap(partitionCount, replicaCount int) (*Map, error) {
+	if partitionCount < 1 || partitionCount > model.MaxPartitionCount || bits.OnesCount(uint(partitionCount)) != 1 {
+		return nil, model.Errorf(model.CodeInvalidArgument, "partition count %d is not a power of two from 1 to %d", partitionCount, model.MaxPartitionCount)
+	}
+	if replicaCount < 1 || replicaCount > MaxReplicaCount {
+		return nil, model.Errorf(model.CodeInvalidArgument, "replica count %d is outside the range 1 to %d", replicaCount, MaxReplicaCount)
+	}
+	partitions := make([]*Partition, partitionCount)
+	for index := range partitions {
+		partitions[index] = &Partition{ID: model.PartitionID(index)}
+	}
+	created := &Map{header: Header{Epoch: 1, PartitionCount: partitionCount, ReplicaCount: replicaCount}}
+	for group := range slices.Chunk(partitions, chunkSize) {
+		created.chunks = append(created.chunks, &chunk{partitions: group})
+	}
+	return created, nil
+}
+
+// Epoch returns the version of the map.
+func (m *Map) Epoch() model.Epoch { return m.header.Epoch }
+
+// PartitionCount returns the number of partitions.
+func (m *Map) PartitionCount() int { return m.header.PartitionCount }
+
+// ReplicaCount returns N.
+func (m *Map) ReplicaCount() int { return m.header.ReplicaCount }
+
+// MaxNodeID returns the highest ID that has been assigned, for sizing a slice indexed by node ID.
+func (m *Map) MaxNodeID() model.NodeID { return model.NodeID(len(m.nodes)) }
+
+// GetNode returns the node with the given ID, or nil. It is never nil for a partition's holder.
+func (m *Map) GetNode(id model.NodeID) *Node {
+	if id == 0 || id > m.MaxNodeID() || m.nodes[id-1].State == nodeForgotten {
+		return nil
+	}
+	return m.nodes[id-1]
+}
+
+// Nodes yields the nodes in ID order.
+func (m *Map) Nodes() iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		for _, node := range m.nodes {
+			if node.State != nodeForgotten && !yield(node) {
+				return
+			}
+		}
+	}
+}
+
+// SumCopiedBytes returns the total of Node.CopiedBytes, forgotten nodes included.
+func (m *Map) SumCopiedBytes() (total int64) {
+	for _, node := range m.nodes {
+		total += node.CopiedBytes
+	}
+	return total
+}
+
+// FindNodeByName returns the node that holds the name now, or nil.
+func (m *Map) FindNodeByName(name string) *Node {
+	return m.findNode(func(node *Node) bool { return node.Name == name && node.State != NodeReplaced })
+}
+
+// FindNodeByDisk returns the node that has the given disk, or nil.
+func (m *Map) FindNodeByDisk(disk model.DiskID) *Node {
+	return m.findNode(func(node *Node) bool { return node.Disk == disk })
+}
+
+func (m *Map) findNode(matches func(*Node) bool) *Node {
+	for node := range m.Nodes() {
+		if matches(node) {
+			return node
+		}
+	}
+	return nil
+}
+
+// HasPartition reports whether id is below the partition count.
+func (m *Map) HasPartition(id model.PartitionID) bool { return int(id) < m.header.PartitionCount }
+
+// GetPartition returns the record of a partition for which HasPartition is true.
+func (m *Map) GetPartition(id model.PartitionID) *Partition {
+	return m.chunks[id/chunkSize].partitions[id%chunkSize]
+}
+
+// LocateBlob returns the record of the partition that contains the blob.
+func (m *Map) LocateBlob(id model.BlobID) *Partition {
+	return m.GetPartition(id.Partition(m.header.PartitionCount))
+}
+
+// Partitions yields every partition in ID order.
+func (m *Map) Partitions() iter.Seq[*Partition] {
+	return func(yield func(*Partition) bool) {
+		for _, group := range m.chunks {
+			for _, partition := range group.partitions {
+				if !yield(partition) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// PartitionsChangedSince yields the partitions whose record changed after epoch, in ID order.
+func (m *Map) PartitionsChangedSince(epoch model.Epoch) iter.Seq[*Partition] {
+	return func(yield func(*Partition) bool) {
+		for _, group := range m.chunks {
+			if group.version <= epoch {
+				continue
+			}
+			for _, partition := range group.partitions {
+				if partition.Version > epoch && !yield(partition) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// draft builds the successor of a map. It copies a chunk, or the node list, at the first write.
+type draft struct {
+	*Map
+	base           *Map
+	hasCopiedNodes bool
+	isChanged      bool
+}
+
+func newDraft(base *Map, epoch model.Epoch) *draft {
+	next := &Map{header: base.header, nodes: base.nodes, chunks: slices.Clone(base.chunks)}
+	next.header.Epoch = epoch
+	return &draft{Map: next, base: base}
+}
+
+// putNode stores a record whose ID is at most MaxNodeID()+1.
+func (d *draft) putNode(node *Node) {
+	if !d.hasCopiedNodes {
+		d.nodes, d.hasCopiedNodes = slices.Clone(d.nodes), true
+	}
+	if node.ID > d.MaxNodeID() {
+		d.nodes = append(d.nodes, nil)
+	}
+	d.nodes[node.ID-1], d.isChanged = node, true
+}
+
+func (d *draft) putPartition(partition *Partition) {
+	index := partition.ID / chunkSize
+	group := d.chunks[index]
+	if group == d.base.chunks[index] {
+		group = &chunk{version: group.version, partitions: slices.Clone(group.partitions)}
+		d.chunks[index] = group
+	}
+	group.version = max(group.version, partition.Version)
+	group.partitions[partition.ID%chunkSize], d.isChanged = partition, true
+}
+
+// editNode stores and returns a mutable copy of the record.
+func (d *draft) editNode(node *Node) *Node {
+	edited := *node
+	edited.Version = d.Epoch()
+	d.putNode(&edited)
+	return &edited
+}
+
+// editPartition stores and returns a mutable copy of the record.
+func (d *draft) editPartition(partition *Partition) *Partition {
+	edited := *partition
+	edited.Owners, edited.FormerOwners = slices.Clone(partition.Owners), slices.Clone(partition.FormerOwners)
+	edited.Version = d.Epoch()
+	d.putPartition(&edited)
+	return &edited
+}

@@ -1,0 +1,143 @@
+package ring
+
+import "photostore/internal/cluster/model"
+
+// CheckRegistration returns the reason why Change.Register would skip the registration, or nil.
+//
+// A process at the address of a registered node proves that the node's earlier process has ended.
+// At another address it proves nothing, so it may take over a disk ID or a name only from a node
+// that is down. That stops a cloned disk or a mistyped name from evicting a live node.
+func (m *Map) CheckRegistration(registration *Registration) error {
+	if err := registration.validate(); err != nil {
+		return err
+	}
+	sameDisk, sameName := m.FindNodeByDisk(registration.Disk), m.FindNodeByName(registration.Name)
+	for _, other := range []*Node{sameDisk, sameName} {
+		if other != nil && !other.Health.IsDown && other.Address != registration.Address {
+			return model.Errorf(model.CodeConflict, "data node %q at %s is running with the same name or disk ID as %q at %s: stop it, or use another name and data directory",
+				other.Name, other.Address, registration.Name, registration.Address)
+		}
+	}
+	if sameDisk == nil && len(m.nodes) >= MaxNodeCount && m.countNodes(func(*Node) bool { return true }) >= MaxNodeCount {
+		return model.Errorf(model.CodeInvalidRequest, "the cluster has reached the limit of %d data nodes: forget retired nodes first", MaxNodeCount)
+	}
+	return nil
+}
+
+func (m *Map) countNodes(matches func(*Node) bool) int {
+	count := 0
+	for node := range m.Nodes() {
+		if matches(node) {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *draft) registerNodes(registrations []Registration) {
+	for _, registration := range registrations {
+		if d.CheckRegistration(&registration) == nil {
+			d.registerNode(registration)
+		}
+	}
+}
+
+func (d *draft) registerNode(registration Registration) {
+	node := d.FindNodeByDisk(registration.Disk)
+	if node == nil {
+		node = &Node{Registration: registration, ID: d.MaxNodeID() + 1}
+	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
+		return
+	}
+	if other := d.FindNodeByName(registration.Name); other != nil && other.ID != node.ID {
+		other = d.editNode(other)
+		other.State, other.Health = NodeReplaced, Health{IsDown: true, IsDead: true}
+	}
+	node = d.editNode(node)
+	registration.Weight = node.Weight
+	node.Registration, node.Health = registration, Health{}
+	node.Incarnation++
+	if node.State == NodeReplaced {
+		node.State = NodeActive
+	}
+}
+
+func (d *draft) setHealth(changes []HealthChange) {
+	hasRecovery := false
+	for _, change := range changes {
+		node := d.GetNode(change.Node)
+		if node == nil || node.Incarnation != change.Incarnation || node.State == NodeReplaced || node.Health == change.Health {
+			continue
+		}
+		hasRecovery = hasRecovery || node.Health.IsDown && !change.Health.IsDown
+		d.editNode(node).Health = change.Health
+	}
+	if hasRecovery {
+		for partition := range d.base.Partitions() {
+			d.releaseFormerOwners(partition)
+		}
+	}
+}
+
+func (d *draft) visitNodes(ids []model.NodeID, visit func(*Node) error) error {
+	for _, id := range ids {
+		node := d.GetNode(id)
+		if node == nil {
+			return model.Errorf(model.CodeNotFound, "no data node has ID %d", id)
+		}
+		if err := visit(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *draft) retireNode(node *Node) error {
+	if node.State != NodeActive {
+		return nil
+	}
+	d.editNode(node).State = NodeRetiring
+	if remaining := d.countNodes((*Node).IsMember); remaining < d.ReplicaCount() {
+		return model.Errorf(model.CodeInvalidRequest, "retiring %s would leave %d data nodes for %d replicas: add a node first", node.Name, remaining, d.ReplicaCount())
+	}
+	return nil
+}
+
+func (d *draft) cancelRetirement(node *Node) error {
+	if node.State == NodeRetiring || node.State == NodeRetired {
+		d.editNode(node).State = NodeActive
+	}
+	return nil
+}
+
+func (d *draft) finishRetirement(node *Node) error {
+	if node.State != NodeRetiring {
+		return nil
+	}
+	d.editNode(node).State = NodeRetired
+	return d.checkHoldsNothing(node)
+}
+
+func (d *draft) setWeight(node *Node, weight uint32) error {
+	if node.Weight != weight {
+		d.editNode(node).Weight = weight
+	}
+	return validateWeight(weight)
+}
+
+func (d *draft) forgetNode(node *Node) error {
+	if !node.Health.IsDown {
+		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first", node.Name)
+	}
+	d.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: d.Epoch(), CopiedBytes: node.CopiedBytes})
+	return d.checkHoldsNothing(node)
+}
+
+func (d *draft) checkHoldsNothing(node *Node) error {
+	for partition := range d.Partitions() {
+		if partition.IsHolder(node.ID) {
+			return model.Errorf(model.CodeInvalidRequest, "data node %s still holds partition %d: retire it and wait until it is drained", node.Name, partition.ID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package ring
+
+import "photostore/internal/cluster/model"
+
+// NodeState is the membership state of a data node. The values are stored.
+type NodeState uint8
+
+// The membership states.
+const (
+	// NodeActive claims vnodes in proportion to its weight.
+	NodeActive NodeState = iota
+	// NodeRetiring is being drained. It still serves reads.
+	NodeRetiring
+	// NodeRetired is in no partition and is safe to switch off.
+	NodeRetired
+	// NodeReplaced lost its name to another disk. It is down and dead until its disk registers again.
+	NodeReplaced
+	// nodeForgotten is a tombstone, which keeps the ID from being reused.
+	nodeForgotten
+)
+
+// Limits on a Registration.
+const (
+	// MaxWeight keeps the product of a weight and a vnode count far from overflow.
+	MaxWeight = 1 << 30
+	// MaxNodeCount bounds the nodes that are not forgotten.
+	MaxNodeCount = 10_000
+	maxLabelSize = 255
+)
+
+// Registration is what a data node's process states about itself.
+type Registration struct {
+	// Disk is the node's identity. An empty disk is a new node, whatever its name or address.
+	Disk model.DiskID `cbor:"1,keyasint"`
+	// StartID is drawn at random by each start of the process. A new value gets a new incarnation.
+	StartID uint64 `cbor:"2,keyasint"`
+	Name    string `cbor:"3,keyasint"`
+	Address string `cbor:"4,keyasint"`
+	Host    string `cbor:"5,keyasint,omitempty"`
+	Rack    string `cbor:"6,keyasint,omitempty"`
+	// Weight is the node's relative share, by default its capacity in GiB. Only the first
+	// registration of a disk sets it; later Change.SetWeight does.
+	Weight uint32 `cbor:"7,keyasint,omitempty"`
+}
+
+// Health is the controller's verdict on a node.
+type Health struct {
+	// IsDown means that heartbeats have stopped or that the disk has failed.
+	IsDown bool `cbor:"1,keyasint,omitempty"`
+	// IsDead means that the node is down and is being replaced in its partitions.
+	IsDead bool `cbor:"2,keyasint,omitempty"`
+	IsFull bool `cbor:"3,keyasint,omitempty"`
+	IsSlow bool `cbor:"4,keyasint,omitempty"`
+	// DownSince is in milliseconds since the Unix epoch. It carries the repair delay across a
+	// leader change, and decides nothing but the start of repair.
+	DownSince int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// Node is a data node's record. A Node that came from a Map is immutable.
+type Node struct {
+	Registration
+	ID          model.NodeID      `cbor:"8,keyasint"`
+	Incarnation model.Incarnation `cbor:"9,keyasint,omitempty"`
+	State       NodeState         `cbor:"10,keyasint,omitempty"`
+	Health      Health            `cbor:"11,keyasint,omitzero"`
+	// Version is the epoch at which this record last changed.
+	Version model.Epoch `cbor:"12,keyasint"`
+	// CopiedBytes is the highest Confirm.CopiedBytes. It outlives the node's process and the leader.
+	CopiedBytes int64 `cbor:"13,keyasint,omitempty"`
+}
+
+// CanStore reports whether a write to the node is expected to succeed.
+func (n *Node) CanStore() bool { return !n.Health.IsDown && !n.Health.IsFull }
+
+// IsMember reports whether the node keeps a share of the ring, even if it is briefly down.
+func (n *Node) IsMember() bool { return n.State == NodeActive && !n.Health.IsDead }
+
+// FormatState returns the one word that describes the node to an operator.
+func (n *Node) FormatState() string {
+	switch {
+	case n.State == NodeRetired:
+		return "retired"
+	case n.State == NodeReplaced:
+		return "replaced"
+	case n.Health.IsDead:
+		return "dead"
+	case n.Health.IsDown:
+		return "down"
+	case n.State == NodeRetiring:
+		return "retiring"
+	case n.Health.IsFull:
+		return "full"
+	case n.Health.IsSlow:
+		return "slow"
+	}
+	return "up"
+}
+
+func (r *Registration) validate() error {
+	if r.Disk == 0 || r.StartID == 0 || r.Name == "" || r.Address == "" {
+		return model.Errorf(model.CodeInvalidArgument, "registration of data node %q needs a disk ID, a start ID, a name and an address", r.Name)
+	}
+	if size := max(len(r.Name), len(r.Address), len(r.Host), len(r.Rack)); size > maxLabelSize {
+		return model.Errorf(model.CodeInvalidArgument, "a data node's name, address, host or rack has %d bytes; the limit is %d", size, maxLabelSize)
+	}
+	return validateWeight(r.Weight)
+}
+
+func validateWeight(weight uint32) error {
+	if weight < 1 || weight > MaxWeight {
+		return model.Errorf(model.CodeInvalidArgument, "weight %d is outside the range 1 to %d", weight, MaxWeight)
+	}
+	return nil
+}

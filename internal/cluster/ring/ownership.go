@@ -1,0 +1,131 @@
+package ring
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// IsConfirmed reports whether the owner has shown, in its current incarnation, that it holds every
+// blob of its partition.
+func (m *Map) IsConfirmed(owner Owner) bool {
+	return owner.Confirmed == m.GetNode(owner.Node).Incarnation
+}
+
+// CountVerifiedCopies returns the number of owners that are live and confirmed.
+func (m *Map) CountVerifiedCopies(partition *Partition) int {
+	count := 0
+	for _, owner := range partition.Owners {
+		if m.IsConfirmed(owner) && !m.GetNode(owner.Node).Health.IsDown {
+			count++
+		}
+	}
+	return count
+}
+
+// releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
+func (d *draft) releaseFormerOwners(partition *Partition) {
+	if len(partition.FormerOwners) == 0 || d.CountVerifiedCopies(partition) < d.ReplicaCount() {
+		return
+	}
+	partition = d.editPartition(partition)
+	partition.FormerOwners = nil
+	for index := range partition.Owners {
+		partition.Owners[index].SubstituteFor = 0
+	}
+}
+
+func (d *draft) isMoveValid(move Move) bool {
+	if !d.HasPartition(move.Partition) || len(move.Owners) != d.ReplicaCount() {
+		return false
+	}
+	partition := d.GetPartition(move.Partition)
+	for index, claim := range move.Owners {
+		node := d.GetNode(claim.Node)
+		isRepeated := slices.ContainsFunc(move.Owners[:index], func(other Claim) bool { return other.Node == claim.Node })
+		if node == nil || isRepeated {
+			return false
+		}
+		if partition.FindOwner(claim.Node) == nil && node.State != NodeActive && node.State != NodeRetiring {
+			return false
+		}
+	}
+	return partition.ChangedEpoch == move.ChangedEpoch
+}
+
+func (d *draft) moveOwners(moves []Move, isPartitionEmpty func(model.PartitionID) bool) {
+	for _, move := range moves {
+		if !d.isMoveValid(move) {
+			continue
+		}
+		previous := d.GetPartition(move.Partition)
+		partition := d.editPartition(previous)
+		partition.Owners = make([]Owner, len(move.Owners))
+		for index, claim := range move.Owners {
+			owner := Owner{Node: claim.Node, Since: d.Epoch()}
+			if kept := previous.FindOwner(claim.Node); kept != nil {
+				owner = *kept
+			} else {
+				partition.ChangedEpoch = d.Epoch()
+			}
+			partition.Owners[index] = owner
+		}
+		if isPartitionEmpty(partition.ID) {
+			partition.FormerOwners = nil
+			for index, owner := range partition.Owners {
+				partition.Owners[index].Confirmed = d.GetNode(owner.Node).Incarnation
+				partition.Owners[index].SubstituteFor = 0
+			}
+			continue
+		}
+		// A replaced owner stays a holder even if it never confirmed: it has the blobs that it acknowledged.
+		partition.FormerOwners = slices.DeleteFunc(previous.ListHolders(), func(id model.NodeID) bool { return partition.FindOwner(id) != nil })
+		for index, claim := range move.Owners {
+			partition.Owners[index].SubstituteFor = 0
+			if slices.Contains(partition.FormerOwners, claim.SubstituteFor) {
+				partition.Owners[index].SubstituteFor = claim.SubstituteFor
+			}
+		}
+	}
+}
+
+func (d *draft) confirmPartitions(confirm *Confirm) error {
+	node := d.GetNode(confirm.Node)
+	if node == nil || node.Incarnation != confirm.Incarnation {
+		return model.Errorf(model.CodeStalePlacement, "incarnation %d of data node %d is not current", confirm.Incarnation, confirm.Node)
+	}
+	if confirm.CopiedBytes > node.CopiedBytes {
+		d.editNode(node).CopiedBytes = confirm.CopiedBytes
+	}
+	for _, confirmation := range confirm.Partitions {
+		partition, owner := d.findOwner(confirmation.Partition, confirm.Node)
+		if owner == nil || confirmation.Epoch < owner.Since || owner.Confirmed == confirm.Incarnation {
+			continue
+		}
+		partition = d.editPartition(partition)
+		partition.FindOwner(confirm.Node).Confirmed = confirm.Incarnation
+		d.releaseFormerOwners(partition)
+	}
+	return nil
+}
+
+func (d *draft) revokeConfirmations(loss *Loss) {
+	for _, id := range loss.Partitions {
+		partition, owner := d.findOwner(id, loss.Node)
+		if owner == nil {
+			continue
+		}
+		partition = d.editPartition(partition)
+		partition.ChangedEpoch = d.Epoch()
+		owner = partition.FindOwner(loss.Node)
+		owner.Confirmed, owner.Since = 0, d.Epoch()
+	}
+}
+
+func (m *Map) findOwner(id model.PartitionID, node model.NodeID) (*Partition, *Owner) {
+	if !m.HasPartition(id) {
+		return nil, nil
+	}
+	partition := m.GetPartition(id)
+	return partition, partition.FindOwner(node)
+}

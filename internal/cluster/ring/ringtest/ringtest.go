@@ -1,0 +1,56 @@
+// Package ringtest builds placement maps for tests.
+package ringtest
+
+import (
+	"fmt"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// NewRegistration returns the first start of node "data-<number>", with weight 100 and no labels.
+func NewRegistration(number int) ring.Registration {
+	name := fmt.Sprintf("data-%d", number)
+	return ring.Registration{Disk: model.DiskID(number), StartID: 1, Name: name, Address: name + ":1", Weight: 100}
+}
+
+// NewRegistrations returns NewRegistration for each number from first to last.
+func NewRegistrations(first, last int) []ring.Registration {
+	var registrations []ring.Registration
+	for number := first; number <= last; number++ {
+		registrations = append(registrations, NewRegistration(number))
+	}
+	return registrations
+}
+
+// NewMap returns a map with the given nodes and no owners.
+func NewMap(t require.TestingT, partitionCount, replicaCount int, registrations []ring.Registration) *ring.Map {
+	placement, err := ring.NewMap(partitionCount, replicaCount)
+	require.NoError(t, err)
+	return ApplyChange(t, placement, ring.Change{Register: registrations})
+}
+
+// ApplyChange applies a change that must succeed, as if every partition held blobs.
+func ApplyChange(t require.TestingT, placement *ring.Map, change ring.Change) *ring.Map {
+	next, err := placement.Apply(&change, func(model.PartitionID) bool { return false })
+	require.NoError(t, err)
+	return next
+}
+
+// ApplyMovesToEmpty applies moves as if no partition held blobs, so that they complete at once.
+func ApplyMovesToEmpty(t require.TestingT, placement *ring.Map, moves ...ring.Move) *ring.Map {
+	next, err := placement.Apply(&ring.Change{Moves: moves}, func(model.PartitionID) bool { return true })
+	require.NoError(t, err)
+	return next
+}
+
+// NewMove returns a move of the partition to the given owners.
+func NewMove(placement *ring.Map, partition model.PartitionID, owners ...model.NodeID) ring.Move {
+	move := ring.Move{Partition: partition, ChangedEpoch: placement.GetPartition(partition).ChangedEpoch}
+	for _, id := range owners {
+		move.Owners = append(move.Owners, ring.Claim{Node: id})
+	}
+	return move
+}

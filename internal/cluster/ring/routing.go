@@ -1,0 +1,101 @@
+package ring
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// minPreferredDivisor sets the share of partitions, 1/32, below which writes also go to slow and
+// retiring nodes, because the remaining partitions would concentrate the load on too few disks.
+const minPreferredDivisor = 32
+
+// Writability ranks a partition as the destination of a new blob.
+type Writability uint8
+
+// The ranks, from worst to best.
+const (
+	// Unwritable has no owners, or one that is down or full.
+	Unwritable Writability = iota
+	// Degraded has an owner that is slow or retiring.
+	Degraded
+	// Writable has no such owner.
+	Writable
+)
+
+// GetWritability ranks the partition by the worst of its owners.
+func (m *Map) GetWritability(partition *Partition) Writability {
+	if len(partition.Owners) == 0 {
+		return Unwritable
+	}
+	rank := Writable
+	for _, owner := range partition.Owners {
+		node := m.GetNode(owner.Node)
+		if !node.CanStore() {
+			return Unwritable
+		}
+		if node.Health.IsSlow || node.State != NodeActive {
+			rank = Degraded
+		}
+	}
+	return rank
+}
+
+// ListWritablePartitions returns the partitions from which a gateway draws blob IDs. It includes
+// the Degraded ones only if too few are Writable. It scans the whole map.
+func (m *Map) ListWritablePartitions() []model.PartitionID {
+	var byRank [Writable + 1][]model.PartitionID
+	for partition := range m.Partitions() {
+		rank := m.GetWritability(partition)
+		byRank[rank] = append(byRank[rank], partition.ID)
+	}
+	if len(byRank[Writable])*minPreferredDivisor >= m.PartitionCount() {
+		return byRank[Writable]
+	}
+	return append(byRank[Writable], byRank[Degraded]...)
+}
+
+// AppendReadOrder appends the partition's holders to nodes in the order in which reads try them:
+// confirmed owners, the other owners, former owners (invariant I3), and last those that are down,
+// because that verdict may be out of date. The first confirmedCount are equally good.
+func (m *Map) AppendReadOrder(nodes []*Node, partition *Partition) (order []*Node, confirmedCount int) {
+	start := len(nodes)
+	for _, isConfirmed := range []bool{true, false} {
+		for _, owner := range partition.Owners {
+			if m.IsConfirmed(owner) == isConfirmed {
+				nodes = append(nodes, m.GetNode(owner.Node))
+			}
+		}
+	}
+	for _, id := range partition.FormerOwners {
+		nodes = append(nodes, m.GetNode(id))
+	}
+	rankDown := func(node *Node) int {
+		if node.Health.IsDown {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes[start:], func(a, b *Node) int { return rankDown(a) - rankDown(b) })
+	return nodes, m.CountVerifiedCopies(partition)
+}
+
+// CheckAcks enforces invariant I1: acks must be exactly the current owners of the blob's partition
+// in their current incarnations, chosen from a map no older than the partition's ChangedEpoch.
+// An error has model.CodeStalePlacement.
+func (m *Map) CheckAcks(blob model.BlobID, acks []model.Ack, epoch model.Epoch) error {
+	partition := m.LocateBlob(blob)
+	if epoch < partition.ChangedEpoch || epoch > m.Epoch() {
+		return model.Errorf(model.CodeStalePlacement, "blob %s was placed at epoch %d; partition %d accepts epochs %d to %d", blob, epoch, partition.ID, partition.ChangedEpoch, m.Epoch())
+	}
+	if len(partition.Owners) == 0 || len(acks) != len(partition.Owners) {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has %d acknowledgements; partition %d has %d owners", blob, len(acks), partition.ID, len(partition.Owners))
+	}
+	for _, owner := range partition.Owners {
+		node := m.GetNode(owner.Node)
+		if !slices.Contains(acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
+			return model.Errorf(model.CodeStalePlacement, "blob %s has no acknowledgement from incarnation %d of %s, an owner of partition %d", blob, node.Incarnation, node.Name, partition.ID)
+		}
+	}
+	return nil
+}

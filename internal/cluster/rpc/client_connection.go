@@ -1,0 +1,243 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// connectTimeout ends a dial before TCP's growing retransmission delay would slow the
+	// recovery from a partition.
+	connectTimeout = 2 * time.Second
+	// maxSilentTicks is how long a peer that owes an answer may send nothing, not even a
+	// keepalive. It detects a power loss, a partition and a frozen process alike.
+	maxSilentTicks = 5
+	// maxIdleTicks is how long an unused connection stays open.
+	maxIdleTicks = 300
+	// maxPendingCalls bounds the calls that wait for an answer on one connection (I9).
+	maxPendingCalls = 1 << 14
+)
+
+var (
+	errSilentPeer     = fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*watchdogInterval)
+	errIdleConnection = errors.New("the connection was idle")
+)
+
+// completion receives the outcome of a call: an encoded response, which is valid only until it
+// returns, and a payload, which it owns; or an error.
+type completion func(message []byte, payload *buffer.Buffer, err error)
+
+// call is a request that waits for its answer. Whoever removes it from clientConnection.calls
+// completes it.
+type call struct {
+	frame    outgoingFrame
+	complete completion
+	// stopWatching detaches the call from its context. It is nil if the context cannot end.
+	stopWatching func() bool
+}
+
+// clientConnection is one connection from its dial to its close. It is never reopened.
+type clientConnection struct {
+	address   string
+	ctx       context.Context
+	cancel    context.CancelFunc
+	queue     *sendQueue
+	transport socket
+	callCount atomic.Int32
+	// replaceableAt is nil while the connection is open or being dialed.
+	replaceableAt atomic.Pointer[time.Time]
+
+	mutex       sync.Mutex
+	calls       map[uint64]*call
+	lastCallID  uint64
+	isConnected bool
+	closeCause  error
+	// receivedBytesAtSend is transport.receivedBytes at the latest request. While the two are
+	// equal, the peer owes a sign of life.
+	receivedBytesAtSend uint64
+	receivedBytesAtTick uint64
+	silentTicks         int
+	idleTicks           int
+}
+
+func newClientConnection(ctx context.Context, address string) *clientConnection {
+	connection := &clientConnection{address: address, queue: newSendQueue(), calls: map[uint64]*call{}}
+	connection.ctx, connection.cancel = context.WithCancel(ctx)
+	return connection
+}
+
+func (c *clientConnection) isReplaceable() bool {
+	replaceableAt := c.replaceableAt.Load()
+	return replaceableAt != nil && !time.Now().Before(*replaceableAt)
+}
+
+// run dials, and then moves frames until the connection is closed.
+func (c *clientConnection) run(credentials *Credentials) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	connection, err := dialer.DialContext(c.ctx, "tcp", c.address)
+	if err != nil {
+		c.close(err)
+		return
+	}
+	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
+	c.transport.Conn = connection
+	stream := tls.Client(&c.transport, credentials.config)
+	if err := stream.Handshake(); err != nil {
+		c.close(fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err))
+		return
+	}
+	c.mutex.Lock()
+	c.isConnected = true
+	c.mutex.Unlock()
+
+	var writer sync.WaitGroup
+	writer.Go(func() { c.close(c.queue.writeFrames(stream, &c.transport)) })
+	c.close(c.readFrames(stream))
+	writer.Wait()
+}
+
+func (c *clientConnection) readFrames(stream *tls.Conn) error {
+	reader := frameReader{source: stream}
+	for {
+		frame, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		switch pending := c.removeCall(frame.callID); {
+		case pending == nil:
+			frame.payload.Release()
+		case frame.kind == kindResponse:
+			pending.complete(frame.message, frame.payload, nil)
+		default:
+			pending.complete(nil, nil, decodeError(frame.message))
+		}
+		frame.head.Release()
+	}
+}
+
+// send queues a request. A call without a completion is one-way. After an error, pending is
+// released and is never completed.
+func (c *clientConnection) send(ctx context.Context, pending *call) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closeCause != nil {
+		pending.frame.release()
+		return c.describeFailure(false, c.closeCause)
+	}
+	if len(c.calls) >= maxPendingCalls {
+		pending.frame.release()
+		return model.Errorf(model.CodeOverloaded, "%d calls to %s wait for an answer", len(c.calls), c.address)
+	}
+	c.lastCallID++
+	id := c.lastCallID
+	if pending.complete != nil {
+		pending.frame.setCallID(id)
+	}
+	if err := c.queue.push(&pending.frame); err != nil {
+		return model.Errorf(model.CodeOverloaded, "request to %s: %v", c.address, err)
+	}
+	c.receivedBytesAtSend, c.idleTicks = c.transport.receivedBytes.Load(), 0
+	if pending.complete == nil {
+		return nil
+	}
+	c.calls[id] = pending
+	c.callCount.Add(1)
+	if ctx.Done() != nil {
+		pending.stopWatching = context.AfterFunc(ctx, func() {
+			if c.removeCall(id) != nil {
+				c.failCall(pending, ctx.Err())
+			}
+		})
+	}
+	return nil
+}
+
+// removeCall returns the call with the given ID, or nil if it has already been removed.
+func (c *clientConnection) removeCall(id uint64) *call {
+	c.mutex.Lock()
+	pending := c.calls[id]
+	delete(c.calls, id)
+	c.mutex.Unlock()
+	if pending != nil {
+		c.detachCall(pending)
+	}
+	return pending
+}
+
+func (c *clientConnection) detachCall(pending *call) {
+	c.callCount.Add(-1)
+	if pending.stopWatching != nil {
+		pending.stopWatching()
+	}
+}
+
+func (c *clientConnection) failCall(pending *call, cause error) {
+	pending.complete(nil, nil, c.describeFailure(!c.queue.withdraw(&pending.frame), cause))
+}
+
+// describeFailure returns an error that has a class and also matches cause.
+func (c *clientConnection) describeFailure(wasSent bool, cause error) error {
+	if wasSent {
+		return fmt.Errorf("%w: %w", model.Errorf(model.CodeOutcomeUnknown, "no answer from %s", c.address), cause)
+	}
+	return fmt.Errorf("%w: %w", model.Errorf(model.CodeUnavailable, "request not sent to %s", c.address), cause)
+}
+
+// close fails every pending call. Only the first cause counts.
+func (c *clientConnection) close(cause error) {
+	c.mutex.Lock()
+	calls := c.markClosed(cause)
+	c.mutex.Unlock()
+	for _, pending := range calls {
+		c.detachCall(pending)
+		c.failCall(pending, cause)
+	}
+}
+
+// markClosed returns the calls that were pending. The caller holds the mutex.
+func (c *clientConnection) markClosed(cause error) map[uint64]*call {
+	if c.closeCause != nil {
+		return nil
+	}
+	replaceableAt := time.Now()
+	if !c.isConnected {
+		replaceableAt = replaceableAt.Add(redialDelay)
+	}
+	c.replaceableAt.Store(&replaceableAt)
+	calls := c.calls
+	c.closeCause, c.calls = cause, nil
+	c.queue.close()
+	c.cancel()
+	return calls
+}
+
+// checkLiveness runs once for each watchdog tick.
+func (c *clientConnection) checkLiveness() {
+	c.mutex.Lock()
+	receivedBytes := c.transport.receivedBytes.Load()
+	isWaiting := len(c.calls) > 0 || receivedBytes == c.receivedBytesAtSend || !c.isConnected
+	if isWaiting && receivedBytes == c.receivedBytesAtTick {
+		c.silentTicks++
+		c.queue.pushKeepalive()
+	} else {
+		c.silentTicks = 0
+	}
+	c.receivedBytesAtTick = receivedBytes
+	if c.idleTicks++; c.idleTicks > maxIdleTicks && len(c.calls) == 0 {
+		c.markClosed(errIdleConnection)
+	}
+	isSilent := c.silentTicks >= maxSilentTicks
+	c.mutex.Unlock()
+	if isSilent {
+		c.close(errSilentPeer)
+	}
+}

@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+
+	"photostore/internal/base/buffer"
+)
+
+const (
+	// maxQueuedBytes and maxQueuedFrames bound what a peer that does not read can pin (I9).
+	maxQueuedBytes  = 256 << 20
+	maxQueuedFrames = 1 << 16
+	// recordSize is the most plaintext in a TLS record. Frames are packed into whole records.
+	recordSize = 16 << 10
+)
+
+var errQueueFull = errors.New("the send queue is full")
+
+// sendQueue holds the frames that wait for a connection's writing goroutine. Frames that are
+// queued during one write leave together in the next.
+type sendQueue struct {
+	mutex    sync.Mutex
+	nonEmpty sync.Cond
+	// frames[next:] wait. Withdrawn frames stay in place without their buffers.
+	frames []*outgoingFrame
+	next   int
+	// queuedBytes counts the waiting frames and the batch that is being written.
+	queuedBytes int
+	isClosed    bool
+}
+
+func newSendQueue() *sendQueue {
+	queue := &sendQueue{}
+	queue.nonEmpty.L = &queue.mutex
+	return queue
+}
+
+// push queues frame, or releases it and returns errQueueFull or net.ErrClosed. It never blocks.
+func (q *sendQueue) push(frame *outgoingFrame) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		frame.release()
+		return net.ErrClosed
+	}
+	// The byte limit spares small frames, so that an error can still be reported.
+	isLarge := frame.getSize() > initialHeadSize
+	if len(q.frames)-q.next >= maxQueuedFrames || isLarge && q.queuedBytes+frame.getSize() > maxQueuedBytes {
+		frame.release()
+		return errQueueFull
+	}
+	q.frames = append(q.frames, frame)
+	q.queuedBytes += frame.getSize()
+	q.nonEmpty.Signal()
+	return nil
+}
+
+func (q *sendQueue) pushKeepalive() {
+	frame, _ := encodeFrame(kindKeepalive, "", nil, nil)
+	_ = q.push(&frame) // A full queue has traffic to send, which serves as well.
+}
+
+// withdraw releases a queued frame, and reports whether it was in time: no byte was or will be sent.
+func (q *sendQueue) withdraw(frame *outgoingFrame) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if frame.head == nil {
+		return false
+	}
+	q.queuedBytes -= frame.getSize()
+	frame.release()
+	return true
+}
+
+func (q *sendQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.queuedBytes == 0
+}
+
+// close stops the writing goroutine. Waiting frames can still be withdrawn.
+func (q *sendQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	q.frames, q.next = nil, 0
+	q.nonEmpty.Signal()
+}
+
+// takeBatch accounts for the writtenBytes of the previous batch, waits for frames, and moves
+// about socketBufferSize of them to batch. It returns no frame once the queue is closed.
+func (q *sendQueue) takeBatch(batch []outgoingFrame, writtenBytes int) (_ []outgoingFrame, size int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.queuedBytes -= writtenBytes
+	for len(batch) == 0 && !q.isClosed {
+		if len(q.frames) == 0 {
+			q.nonEmpty.Wait()
+			// Runnable goroutines that are about to send join this batch.
+			q.mutex.Unlock()
+			runtime.Gosched()
+			q.mutex.Lock()
+		}
+		for ; q.next < len(q.frames) && size < socketBufferSize; q.next++ {
+			if frame := q.frames[q.next]; frame.head != nil {
+				batch, size = append(batch, *frame), size+frame.getSize()
+				*frame = outgoingFrame{}
+			}
+		}
+		if q.next >= len(q.frames)/2 {
+			remaining := copy(q.frames, q.frames[q.next:])
+			clear(q.frames[remaining:])
+			q.frames, q.next = q.frames[:remaining], 0
+		}
+	}
+	return batch, size
+}
+
+// writeFrames writes batches until the queue is closed or a write fails.
+func (q *sendQueue) writeFrames(stream *tls.Conn, transport *socket) error {
+	var batch []outgoingFrame
+	var size int
+	for {
+		if batch, size = q.takeBatch(batch[:0], size); len(batch) == 0 {
+			return net.ErrClosed
+		}
+		transport.beginBatch(size)
+		if err := errors.Join(writeBatch(stream, batch, size), transport.endBatch()); err != nil {
+			return err
+		}
+	}
+}
+
+// writeBatch encrypts and releases the frames. Small parts are copied to share a record, and
+// large parts are encrypted from where they are.
+func writeBatch(stream *tls.Conn, batch []outgoingFrame, size int) error {
+	recordBuffer := buffer.Get(min(size, recordSize))
+	defer recordBuffer.Release()
+	record := recordBuffer.Bytes[:0]
+	var err error
+	write := func(data []byte) {
+		if err == nil && len(data) > 0 {
+			_, err = stream.Write(data)
+		}
+	}
+	appendPart := func(part []byte) {
+		if room := recordSize - len(record); len(part) > room {
+			write(append(record, part[:room]...))
+			part, record = part[room:], record[:0]
+			direct := len(part) - len(part)%recordSize
+			write(part[:direct])
+			part = part[direct:]
+		}
+		record = append(record, part...)
+	}
+	for index := range batch {
+		frame := &batch[index]
+		appendPart(frame.head.Bytes)
+		if frame.payload != nil {
+			appendPart(frame.payload.Bytes)
+		}
+		frame.release()
+	}
+	write(record)
+	return err
+}

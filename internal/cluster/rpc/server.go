@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/base/wait"
+)
+
+const (
+	// acceptRetryDelay follows a failed accept, such as for lack of file descriptors.
+	acceptRetryDelay  = 50 * time.Millisecond
+	drainPollInterval = 5 * time.Millisecond
+)
+
+// handler decodes and serves one request. It owns the frame's payload.
+type handler func(frame incomingFrame, connection *serverConnection)
+
+// Server answers calls. Register every method before Serve.
+type Server struct {
+	credentials *Credentials
+	logger      *slog.Logger
+	handlers    map[string]handler
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	isDraining  atomic.Bool
+
+	mutex       sync.Mutex
+	connections map[*serverConnection]struct{}
+}
+
+// NewServer returns a server without methods. The caller ends it with Shutdown or Close.
+func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
+	server := &Server{
+		credentials: credentials,
+		logger:      logger,
+		handlers:    map[string]handler{},
+		connections: map[*serverConnection]struct{}{},
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.goroutines.Go(func() {
+		wait.Repeat(server.ctx, watchdogInterval, func() {
+			for _, connection := range server.listConnections() {
+				connection.checkLiveness()
+			}
+		})
+	})
+	return server
+}
+
+// Serve accepts connections until the server is closed, and then closes listener and returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	if !s.startGoroutine(nil, func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	}) {
+		return listener.Close()
+	}
+	for {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			connection := newServerConnection(s, accepted)
+			if !s.startGoroutine(connection, connection.run) {
+				_ = accepted.Close()
+			}
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// startGoroutine runs function unless the server is closed, and tracks connection, which may be
+// nil, meanwhile.
+func (s *Server) startGoroutine(connection *serverConnection, function func()) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	if connection != nil {
+		s.connections[connection] = struct{}{}
+	}
+	s.goroutines.Go(func() {
+		function()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, connection)
+	})
+	return true
+}
+
+func (s *Server) listConnections() []*serverConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}
+
+// Shutdown refuses new requests with CodeUnavailable, waits until the accepted ones have been
+// answered or ctx ends, and closes the server.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.isDraining.Store(true)
+	for ctx.Err() == nil && slices.ContainsFunc(s.listConnections(), (*serverConnection).isBusy) {
+		time.Sleep(drainPollInterval)
+	}
+	s.Close()
+}
+
+// Close drops all connections, cancels the handlers' contexts and waits for their goroutines.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}

@@ -1,0 +1,141 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// maxActiveRequests bounds the unanswered requests of one connection (I9).
+	maxActiveRequests = 1 << 13
+	// maxStalledTicks is how long a client may leave its responses unread.
+	maxStalledTicks = 15
+)
+
+// serverConnection is an accepted connection. TCP keepalives, which Go enables by default, end
+// it if the client's machine disappears while it is idle.
+type serverConnection struct {
+	server         *Server
+	ctx            context.Context
+	cancel         context.CancelFunc
+	queue          *sendQueue
+	transport      socket
+	activeRequests atomic.Int32
+
+	// Only the watchdog uses these.
+	receivedBytesAtTick uint64
+	sentBytesAtTick     uint64
+	stalledTicks        int
+}
+
+func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
+	connection := &serverConnection{server: server, queue: newSendQueue(), transport: socket{Conn: accepted}}
+	connection.ctx, connection.cancel = context.WithCancel(server.ctx)
+	return connection
+}
+
+func (c *serverConnection) run() {
+	defer c.cancel()
+	context.AfterFunc(c.ctx, func() {
+		c.queue.close()
+		_ = c.transport.Close()
+	})
+	stream := tls.Server(&c.transport, c.server.credentials.config)
+	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
+	err := stream.Handshake()
+	timeout.Stop()
+	if err == nil {
+		c.server.goroutines.Go(func() {
+			defer c.cancel()
+			_ = c.queue.writeFrames(stream, &c.transport) // The reader reports the failure.
+		})
+		err = c.readFrames(stream)
+	}
+	c.server.logger.Debug("connection ended", "peer", c.transport.RemoteAddr(), "error", err)
+}
+
+func (c *serverConnection) readFrames(stream *tls.Conn) error {
+	reader := frameReader{source: stream}
+	for {
+		frame, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		if frame.kind == kindRequest {
+			c.dispatchRequest(frame)
+		}
+		frame.head.Release()
+	}
+}
+
+func (c *serverConnection) dispatchRequest(frame incomingFrame) {
+	activeRequests := c.activeRequests.Add(1)
+	serve := c.server.handlers[string(frame.method)]
+	var refusal error
+	switch {
+	case serve == nil:
+		refusal = model.Errorf(model.CodeUnavailable, "%s does not serve the method %q", c.transport.LocalAddr(), frame.method)
+	case c.server.isDraining.Load():
+		refusal = model.Errorf(model.CodeUnavailable, "%s is shutting down", c.transport.LocalAddr())
+	case activeRequests > maxActiveRequests:
+		refusal = model.Errorf(model.CodeOverloaded, "%s has %d unanswered requests from this client", c.transport.LocalAddr(), maxActiveRequests)
+	default:
+		serve(frame, c)
+		return
+	}
+	frame.payload.Release()
+	c.respond(frame.callID, nil, nil, refusal)
+}
+
+// respond ends an active request with either a response and its payload, or an error.
+func (c *serverConnection) respond(callID uint64, response any, payload *buffer.Buffer, err error) {
+	defer c.activeRequests.Add(-1)
+	if callID == oneWayCallID {
+		return
+	}
+	if err == nil {
+		if err = c.queueAnswer(kindResponse, callID, response, payload); err == nil {
+			return
+		}
+		err = model.Errorf(model.CodeOutcomeUnknown, "the response was dropped: %v", err)
+	}
+	if errors.Is(c.queueAnswer(kindError, callID, model.ClassifyError(err), nil), errQueueFull) {
+		c.cancel()
+	}
+}
+
+func (c *serverConnection) queueAnswer(kind frameKind, callID uint64, message any, payload *buffer.Buffer) error {
+	frame, err := encodeFrame(kind, "", message, payload)
+	if err != nil {
+		return err
+	}
+	frame.setCallID(callID)
+	return c.queue.push(&frame)
+}
+
+func (c *serverConnection) isBusy() bool { return c.activeRequests.Load() > 0 || !c.queue.isEmpty() }
+
+// checkLiveness runs once for each watchdog tick. It answers traffic that got no other answer
+// with a keepalive, and drops a client that does not read.
+func (c *serverConnection) checkLiveness() {
+	receivedBytes, sentBytes := c.transport.receivedBytes.Load(), c.transport.sentBytes.Load()
+	switch {
+	case sentBytes != c.sentBytesAtTick:
+		c.stalledTicks = 0
+	case !c.queue.isEmpty():
+		if c.stalledTicks++; c.stalledTicks >= maxStalledTicks {
+			c.cancel()
+		}
+	case receivedBytes != c.receivedBytesAtTick:
+		c.queue.pushKeepalive()
+	}
+	c.receivedBytesAtTick, c.sentBytesAtTick = receivedBytes, sentBytes
+}

@@ -1,0 +1,73 @@
+package rpc
+
+import (
+	"net"
+	"sync/atomic"
+
+	"photostore/internal/base/buffer"
+)
+
+// socketBufferSize is the most that one system call writes. It fits a core's L2 cache.
+const socketBufferSize = 256 << 10
+
+// socket sits between crypto/tls and the kernel. TLS writes each record of 16 KiB with one system
+// call; socket writes many records with one. It holds a pooled buffer only during a batch, so an
+// idle connection has none.
+type socket struct {
+	net.Conn
+
+	// receivedBytes and sentBytes let the watchdog see progress.
+	receivedBytes atomic.Uint64
+	sentBytes     atomic.Uint64
+
+	// unsent is not nil between beginBatch and endBatch. TLS may also write an alert from the
+	// reading goroutine, but it serializes its writes, and unsent is taken for each use.
+	unsent atomic.Pointer[buffer.Buffer]
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	count, err := s.Conn.Read(destination)
+	s.receivedBytes.Add(uint64(count))
+	return count, err
+}
+
+// beginBatch buffers writes, of about size bytes in total, until endBatch.
+func (s *socket) beginBatch(size int) {
+	const recordOverhead = 64
+	unsent := buffer.Get(min(size+size/256+recordOverhead, socketBufferSize))
+	unsent.Bytes = unsent.Bytes[:0]
+	s.unsent.Store(unsent)
+}
+
+func (s *socket) Write(record []byte) (int, error) {
+	unsent := s.unsent.Swap(nil)
+	if unsent == nil {
+		return s.send(record)
+	}
+	defer s.unsent.Store(unsent)
+	if len(unsent.Bytes)+len(record) > socketBufferSize {
+		if _, err := s.send(unsent.Bytes); err != nil {
+			return 0, err
+		}
+		unsent.Bytes = unsent.Bytes[:0]
+	}
+	unsent.Bytes = append(unsent.Bytes, record...)
+	return len(record), nil
+}
+
+func (s *socket) endBatch() error {
+	unsent := s.unsent.Swap(nil)
+	if unsent == nil {
+		// A fatal alert is being written.
+		return net.ErrClosed
+	}
+	defer unsent.Release()
+	_, err := s.send(unsent.Bytes)
+	return err
+}
+
+func (s *socket) send(data []byte) (int, error) {
+	count, err := s.Conn.Write(data)
+	s.sentBytes.Add(uint64(count))
+	return count, err
+}

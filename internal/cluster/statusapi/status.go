@@ -1,0 +1,189 @@
+// Package statusapi defines the cluster status that the leader reports, and its JSON form.
+package statusapi
+
+import (
+	"photostore/internal/cluster/model"
+)
+
+// Safety summarizes the redundancy of the stored data.
+type Safety string
+
+// The levels of safety.
+const (
+	// SafetySafe means that every partition has N live copies and every metadata node is up.
+	SafetySafe Safety = "safe"
+	// SafetyDegraded means that everything is readable, with less redundancy than configured.
+	SafetyDegraded Safety = "degraded"
+	// SafetyUnavailable means that some partition has no verified live copy, or that none is writable.
+	SafetyUnavailable Safety = "unavailable"
+)
+
+// Status is the leader's report on the cluster. Its JSON form is the output of `status --json`,
+// and the JSON names are also the CBOR keys.
+type Status struct {
+	// Leader is the name of the metadata leader.
+	Leader string      `json:"leader"`
+	Epoch  model.Epoch `json:"epoch"`
+	// IsSettled means that no move or repair is planned or running.
+	IsSettled bool `json:"settled"`
+	// CopiedBytes is the total that backfill has copied.
+	CopiedBytes int64 `json:"copied_bytes"`
+
+	// Safety, FailuresTolerated and Advice are derived from the other fields by controller.Summarize.
+	Safety            Safety            `json:"safety"`
+	FailuresTolerated FailuresTolerated `json:"failures_tolerated"`
+	Advice            []Advice          `json:"advice"`
+
+	ReplicaCount int             `json:"replicas"`
+	Partitions   PartitionCounts `json:"partitions"`
+	Spread       Spread          `json:"spread"`
+	Movement     Movement        `json:"movement"`
+	Settings     SettingsStatus  `json:"settings"`
+	// Traffic combines the gateways' reports.
+	Traffic Traffic `json:"traffic"`
+
+	DataNodes []DataNodeStatus `json:"data_nodes"`
+	MetaNodes []MetaNodeStatus `json:"meta_nodes"`
+	Gateways  []GatewayStatus  `json:"gateways"`
+}
+
+// FailuresTolerated counts the further node failures, in the worst case, after which every object
+// is still readable.
+type FailuresTolerated struct {
+	DataNodes int `json:"data_nodes"`
+	MetaNodes int `json:"meta_nodes"`
+}
+
+// Advice is a problem and what the operator does about it.
+type Advice struct {
+	Problem string `json:"problem"`
+	Remedy  string `json:"remedy"`
+	// DelaysMoves means that the problem can hold up a retirement or a rebalance.
+	DelaysMoves bool `json:"delays_moves"`
+}
+
+// PartitionCounts classifies the partitions.
+type PartitionCounts struct {
+	Total    int `json:"total"`
+	Writable int `json:"writable"`
+	// ByCopyCount[k] counts the partitions of which every blob is known to have k live copies.
+	ByCopyCount []int `json:"by_copy_count"`
+}
+
+// CountUnderReplicated returns the number of partitions with fewer than N verified live copies.
+func (c PartitionCounts) CountUnderReplicated() int {
+	return c.Total - c.ByCopyCount[len(c.ByCopyCount)-1]
+}
+
+// Spread says how evenly the members are filled. A ratio compares a node with its target share.
+type Spread struct {
+	// FailureDomain is "rack", "host" or "node", or empty while there are fewer than N members.
+	FailureDomain      string  `json:"failure_domain"`
+	FailureDomainCount int     `json:"failure_domain_count"`
+	FullestNode        string  `json:"fullest_node"`
+	MaxBytesRatio      float64 `json:"max_bytes_ratio"`
+	MaxVnodeRatio      float64 `json:"max_vnode_ratio"`
+}
+
+// Movement describes the outstanding work in vnodes.
+type Movement struct {
+	// PlannedVnodes have no new owner yet; RunningVnodes are being copied or verified.
+	PlannedVnodes int `json:"planned_vnodes"`
+	RunningVnodes int `json:"running_vnodes"`
+	// RepairVnodes are the planned and running vnodes that restore redundancy.
+	RepairVnodes int `json:"repair_vnodes"`
+	// DeferredVnodes belong to substitutes for nodes that are expected back.
+	DeferredVnodes int   `json:"deferred_vnodes"`
+	RemainingBytes int64 `json:"remaining_bytes"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	// RemainingSeconds is an estimate, or zero if there is none.
+	RemainingSeconds int64 `json:"remaining_seconds"`
+}
+
+// SettingsStatus shows model.Settings.
+type SettingsStatus struct {
+	RepairDelaySeconds       float64 `json:"repair_delay_seconds"`
+	GCGraceSeconds           float64 `json:"gc_grace_seconds"`
+	BackgroundBytesPerSecond int64   `json:"background_bytes_per_second"`
+	BackgroundPaused         bool    `json:"background_paused"`
+	CollectionEnabled        bool    `json:"collection_enabled"`
+	IndexFull                bool    `json:"index_full"`
+}
+
+// DataNodeStatus describes a data node. Usage is as of its last heartbeat to this leader.
+type DataNodeStatus struct {
+	Name string `json:"name"`
+	// State is "up", "slow", "full", "down", "dead", "retiring", "retired" or "replaced".
+	State      string `json:"state"`
+	VnodeCount int    `json:"vnodes"`
+	BlobCount  int64  `json:"blobs"`
+	BlobBytes  int64  `json:"bytes"`
+
+	ID           model.NodeID      `json:"id"`
+	Incarnation  model.Incarnation `json:"incarnation"`
+	Address      string            `json:"address"`
+	Host         string            `json:"host"`
+	Rack         string            `json:"rack"`
+	Weight       uint32            `json:"weight"`
+	TargetVnodes float64           `json:"target_vnodes"`
+	// UnconfirmedVnodes are those of VnodeCount that the node has yet to copy or verify.
+	UnconfirmedVnodes int `json:"unconfirmed_vnodes"`
+	// RetainedVnodes counts the partitions in which the node is a former owner.
+	RetainedVnodes int   `json:"retained_vnodes"`
+	BacklogCount   int   `json:"backlog"`
+	CapacityBytes  int64 `json:"capacity_bytes"`
+	FreeBytes      int64 `json:"free_bytes"`
+	CopiedBytes    int64 `json:"copied_bytes"`
+	// IsRetiring holds until the node is retired, whatever its health.
+	IsRetiring bool `json:"retiring"`
+	// IsStalled means that the node's backfill has stopped making progress.
+	IsStalled bool `json:"stalled"`
+	// RepairInSeconds is the rest of the repair delay of a node that is down.
+	RepairInSeconds int64     `json:"repair_in_seconds,omitempty"`
+	DiskError       string    `json:"disk_error,omitempty"`
+	Blockers        []Blocker `json:"blockers,omitempty"`
+}
+
+// MetaNodeStatus describes a member of the Raft group.
+type MetaNodeStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Role is "leader", "follower" or "learner".
+	Role string `json:"role"`
+	IsUp bool   `json:"up"`
+	// LagEntries is the number of log entries by which the member trails the leader.
+	LagEntries uint64 `json:"lag_entries"`
+}
+
+// GatewayStatus describes a gateway that has recently contacted the leader.
+type GatewayStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	IsUp    bool   `json:"up"`
+	// Traffic is zero while the gateway is down.
+	Traffic Traffic `json:"traffic"`
+}
+
+// Preview is what the controller would move after a change, including moves planned before it.
+type Preview struct {
+	MovedVnodes int `json:"moved_vnodes"`
+	TotalVnodes int `json:"total_vnodes"`
+	// MovedBytes is an estimate from the mean size of a vnode.
+	MovedBytes int64         `json:"moved_bytes"`
+	Nodes      []NodePreview `json:"nodes"`
+}
+
+// NodePreview describes a node whose vnode count would change.
+type NodePreview struct {
+	Name          string `json:"name"`
+	VnodesBefore  int    `json:"vnodes_before"`
+	VnodesAfter   int    `json:"vnodes_after"`
+	BytesAfter    int64  `json:"bytes_after"`
+	CapacityBytes int64  `json:"capacity_bytes"`
+}
+
+// Blocker says why a data node cannot confirm a partition.
+type Blocker struct {
+	Partition model.PartitionID `cbor:"1,keyasint" json:"partition"`
+	Reason    string            `cbor:"2,keyasint" json:"reason"`
+}

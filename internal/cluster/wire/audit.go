@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+)
+
+// MaxAuditCount bounds the blobs in one request or response of an audit.
+const MaxAuditCount = 10_000
+
+// The methods with which fsck reads a data node's disk. Each fails with CodeWrongCluster for
+// another disk ID.
+var (
+	// MethodCheckCopies reports the state of the node's copies of some blobs.
+	MethodCheckCopies = rpc.Method[CheckCopiesRequest, CheckCopiesResponse]{Name: "audit.check", Lane: rpc.LaneBackground}
+	// MethodListCopies lists what the node stores in a range of partitions, whether it should or not.
+	MethodListCopies = rpc.Method[ListCopiesRequest, ListCopiesResponse]{Name: "audit.list", Lane: rpc.LaneBackground}
+	// MethodReadCopyName returns the bucket and key that are stored with a blob (I10).
+	MethodReadCopyName = rpc.Method[ReadCopyNameRequest, ReadCopyNameResponse]{Name: "audit.name", Lane: rpc.LaneBackground}
+)
+
+// CopyState is the state of one node's copy of a blob.
+type CopyState uint8
+
+// The states of a copy.
+const (
+	CopyMissing CopyState = iota
+	CopyPresent
+	CopyCorrupt
+)
+
+// CheckCopiesRequest names up to MaxAuditCount blobs.
+type CheckCopiesRequest struct {
+	DiskID model.DiskID    `cbor:"1,keyasint"`
+	Blobs  []model.BlobRef `cbor:"2,keyasint"`
+	// Deep asks the node to read and verify every byte.
+	Deep bool `cbor:"3,keyasint,omitempty"`
+}
+
+// CheckCopiesResponse has the states of the first blobs of the request, at least one. The caller
+// asks again for the others.
+type CheckCopiesResponse struct {
+	States []CopyState `cbor:"1,keyasint"`
+}
+
+// CopyPosition is a position in the order of a node's copies: by partition, then by ID.
+type CopyPosition struct {
+	Partition model.PartitionID `cbor:"1,keyasint,omitempty"`
+	ID        model.BlobID      `cbor:"2,keyasint"`
+}
+
+// ListCopiesRequest selects the copies from From, inclusive, in the partitions below EndPartition.
+type ListCopiesRequest struct {
+	DiskID       model.DiskID      `cbor:"1,keyasint"`
+	From         CopyPosition      `cbor:"2,keyasint"`
+	EndPartition model.PartitionID `cbor:"3,keyasint"`
+}
+
+// ListCopiesResponse is one page of copies. Next is the From of the next page, or nil.
+type ListCopiesResponse struct {
+	Blobs []model.BlobRef `cbor:"1,keyasint,omitempty"`
+	Next  *CopyPosition   `cbor:"2,keyasint,omitempty"`
+}
+
+// ReadCopyNameRequest names a stored blob.
+type ReadCopyNameRequest struct {
+	DiskID model.DiskID `cbor:"1,keyasint"`
+	ID     model.BlobID `cbor:"2,keyasint"`
+}
+
+// ReadCopyNameResponse names the object for which a blob was written.
+type ReadCopyNameResponse struct {
+	Bucket string `cbor:"1,keyasint,omitempty"`
+	Key    string `cbor:"2,keyasint,omitempty"`
+}

@@ -1,0 +1,33 @@
+package wire
+
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+)
+
+// MethodFetchBlobs copies whole blobs between data nodes. The response's payload is the concatenation
+// of the blobs that were read without an error. It fails with CodeOverloaded while the source has
+// no background budget.
+var MethodFetchBlobs = rpc.Method[FetchBlobsRequest, FetchBlobsResponse]{Name: "blob.fetch", Lane: rpc.LaneBackground}
+
+// MaxFetchCount bounds the blobs of a FetchBlobsRequest. Their total size is at most model.MaxBlobSize.
+const MaxFetchCount = 512
+
+// FetchBlobsRequest names blobs as the index describes them.
+type FetchBlobsRequest struct {
+	DiskID model.DiskID    `cbor:"1,keyasint"`
+	Blobs  []model.BlobRef `cbor:"2,keyasint"`
+}
+
+// FetchBlobsResponse has one result for each requested blob, in order.
+type FetchBlobsResponse struct {
+	Results []FetchResult `cbor:"1,keyasint"`
+}
+
+// FetchResult is the name under which a blob was stored, or the class of the error that reading it gave.
+type FetchResult struct {
+	_      struct{} `cbor:",toarray"`
+	Code   model.Code
+	Bucket string
+	Key    string
+}

@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+)
+
+// BulkPayloadSize is the payload size from which a foreground blob call belongs in rpc.LaneBulk.
+const BulkPayloadSize = 64 << 10
+
+var (
+	// MethodPutBlob stores the request's payload, and answers once it is durable. It fails with
+	// CodeWrongCluster for another disk ID, CodeStalePlacement for a generation below the floor,
+	// CodeBlobCorrupt for a wrong CRC, CodeDiskFull, CodeOverloaded or CodeUnavailable.
+	MethodPutBlob = rpc.Method[PutBlobRequest, PutBlobResponse]{Name: "blob.put"}
+	// MethodGetBlob returns verified bytes of a blob as the response's payload. It fails with
+	// CodeBlobMissing, CodeBlobCorrupt, CodeWrongCluster, CodeOverloaded or CodeUnavailable.
+	MethodGetBlob = rpc.Method[GetBlobRequest, rpc.Empty]{Name: "blob.get"}
+)
+
+// blobHeaderSize covers the disk ID, blob ID and CRC that begin both requests.
+const blobHeaderSize = 8 + 16 + 4
+
+// PutBlobRequest describes the payload of a MethodPutBlob call.
+type PutBlobRequest struct {
+	// DiskID is the disk that the placement map expects at the address.
+	DiskID model.DiskID
+	ID     model.BlobID
+	CRC    uint32
+	// Bucket and Key name the object, and are stored with the blob (I10).
+	Bucket string
+	Key    string
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (r *PutBlobRequest) AppendBinary(data []byte) ([]byte, error) {
+	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
+	data = binary.BigEndian.AppendUint16(data, uint16(len(r.Bucket)))
+	return append(append(data, r.Bucket...), r.Key...), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *PutBlobRequest) UnmarshalBinary(data []byte) error {
+	if len(data) < blobHeaderSize+2 {
+		return describeSizeError(r, data)
+	}
+	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
+	bucketSize, names := int(binary.BigEndian.Uint16(data[blobHeaderSize:])), string(data[blobHeaderSize+2:])
+	if bucketSize > len(names) {
+		return describeSizeError(r, data)
+	}
+	r.Bucket, r.Key = names[:bucketSize], names[bucketSize:]
+	return nil
+}
+
+// PutBlobResponse acknowledges a durable blob.
+type PutBlobResponse struct {
+	Ack model.Ack
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (r *PutBlobResponse) AppendBinary(data []byte) ([]byte, error) {
+	data = binary.BigEndian.AppendUint32(data, uint32(r.Ack.Node))
+	return binary.BigEndian.AppendUint32(data, uint32(r.Ack.Incarnation)), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *PutBlobResponse) UnmarshalBinary(data []byte) error {
+	if len(data) != 8 {
+		return describeSizeError(r, data)
+	}
+	r.Ack.Node = model.NodeID(binary.BigEndian.Uint32(data))
+	r.Ack.Incarnation = model.Incarnation(binary.BigEndian.Uint32(data[4:]))
+	return nil
+}
+
+// GetBlobRequest selects a range of a blob.
+type GetBlobRequest struct {
+	// DiskID is the disk that the placement map expects at the address.
+	DiskID model.DiskID
+	ID     model.BlobID
+	// CRC is the checksum of the whole blob in the index. A copy with another one is corrupt.
+	CRC    uint32
+	Offset uint32
+	Length uint32
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (r *GetBlobRequest) AppendBinary(data []byte) ([]byte, error) {
+	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, r.Offset), r.Length), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *GetBlobRequest) UnmarshalBinary(data []byte) error {
+	if len(data) != blobHeaderSize+8 {
+		return describeSizeError(r, data)
+	}
+	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
+	r.Offset, r.Length = binary.BigEndian.Uint32(data[blobHeaderSize:]), binary.BigEndian.Uint32(data[blobHeaderSize+4:])
+	return nil
+}
+
+func appendBlobHeader(data []byte, disk model.DiskID, id model.BlobID, crc uint32) []byte {
+	data = binary.BigEndian.AppendUint64(data, uint64(disk))
+	return binary.BigEndian.AppendUint32(append(data, id[:]...), crc)
+}
+
+func parseBlobHeader(data []byte) (disk model.DiskID, id model.BlobID, crc uint32) {
+	return model.DiskID(binary.BigEndian.Uint64(data)), model.BlobID(data[8:24]), binary.BigEndian.Uint32(data[24:])
+}
+
+func describeSizeError(message any, data []byte) error {
+	return fmt.Errorf("%d bytes are not a valid %T", len(data), message)
+}

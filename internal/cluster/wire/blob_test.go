@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"encoding"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+type binaryMessage interface {
+	encoding.BinaryAppender
+	encoding.BinaryUnmarshaler
+}
+
+func TestBlobMessagesSurviveEncoding(t *testing.T) {
+	for original, decoded := range map[binaryMessage]binaryMessage{
+		&PutBlobRequest{DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Bucket: "photos", Key: "a/\xff"}: &PutBlobRequest{},
+		&PutBlobResponse{Ack: model.Ack{Node: 1, Incarnation: 2}}:                                       &PutBlobResponse{},
+		&GetBlobRequest{DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Offset: 5, Length: 6}:            &GetBlobRequest{},
+	} {
+		data, err := original.AppendBinary(nil)
+		require.NoError(t, err)
+		require.NoError(t, decoded.UnmarshalBinary(data))
+		require.Equal(t, original, decoded)
+	}
+}
+
+func FuzzBlobMessages(f *testing.F) {
+	for _, size := range []int{0, 8, blobHeaderSize + 2, blobHeaderSize + 8} {
+		f.Add(make([]byte, size))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, message := range []binaryMessage{&PutBlobRequest{}, &PutBlobResponse{}, &GetBlobRequest{}} {
+			if message.UnmarshalBinary(data) == nil {
+				encoded, err := message.AppendBinary(nil)
+				require.NoError(t, err)
+				require.Equal(t, data, encoded)
+			}
+		}
+	})
+}

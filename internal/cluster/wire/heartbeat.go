@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+)
+
+// MethodHeartbeat is answered by the metadata leader.
+var MethodHeartbeat = rpc.Method[HeartbeatRequest, HeartbeatReply]{Name: "cluster.heartbeat", Lane: rpc.LaneControl}
+
+// MaxBlockerCount bounds NodeReport.Blockers.
+const MaxBlockerCount = 4
+
+// HeartbeatRequest goes from a data node to the metadata leader, outside the Raft log. It also
+// registers the node: the leader proposes the registration if the map lacks its StartID.
+type HeartbeatRequest struct {
+	// Cluster is the cluster to which the disk belongs, or zero for a new disk. Another cluster
+	// answers with model.CodeWrongCluster.
+	Cluster      model.ClusterID   `cbor:"1,keyasint,omitempty"`
+	Registration ring.Registration `cbor:"2,keyasint"`
+	// Lineage and AssignmentEpoch identify the last assignment that this process received.
+	Lineage         model.Lineage `cbor:"3,keyasint,omitempty"`
+	AssignmentEpoch model.Epoch   `cbor:"4,keyasint,omitempty"`
+	Report          NodeReport    `cbor:"5,keyasint,omitzero"`
+}
+
+// NodeReport is a data node's usage, health and background work.
+type NodeReport struct {
+	// BlobCount and BlobBytes cover the stored blobs that are not deleted.
+	BlobCount     int64 `cbor:"1,keyasint,omitempty"`
+	BlobBytes     int64 `cbor:"2,keyasint,omitempty"`
+	CapacityBytes int64 `cbor:"3,keyasint,omitempty"`
+	FreeBytes     int64 `cbor:"4,keyasint,omitempty"`
+	// CopiedBytes is what backfill has copied to this disk in total.
+	CopiedBytes int64 `cbor:"5,keyasint,omitempty"`
+
+	IsFull bool `cbor:"6,keyasint,omitempty"`
+	IsSlow bool `cbor:"7,keyasint,omitempty"`
+	// DiskError, unless empty, is why the disk has failed. Its partitions are repaired at once.
+	DiskError string `cbor:"8,keyasint,omitempty"`
+
+	// BacklogCount is the number of partitions that wait for backfill or for the deletion of
+	// copies that the node no longer holds, as of AssignmentEpoch.
+	BacklogCount int                 `cbor:"9,keyasint,omitempty"`
+	Blockers     []statusapi.Blocker `cbor:"10,keyasint,omitempty"`
+}
+
+// HeartbeatReply answers a HeartbeatRequest. Its view is the leader's and is not linearizable.
+type HeartbeatReply struct {
+	State    indexquery.State `cbor:"1,keyasint"`
+	Settings model.Settings   `cbor:"2,keyasint"`
+	// Assignment is nil until the registration is committed, and while the assignment is unchanged.
+	// The node adopts the ID and the incarnation in it.
+	Assignment *ring.Assignment `cbor:"3,keyasint,omitempty"`
+	// Interval is the delay before the next heartbeat.
+	Interval time.Duration `cbor:"4,keyasint"`
+}

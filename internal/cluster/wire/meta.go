@@ -1,0 +1,50 @@
+// Package wire defines the RPC methods between nodes, and the messages that are never stored.
+package wire
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+)
+
+// The methods through which clients use the index.
+var (
+	// MethodRead is answered by any member, after a ReadIndex round that began after it arrived.
+	MethodRead = rpc.Method[ReadRequest, ReadResponse]{Name: "index.read"}
+	// MethodCommit is answered by the leader, after the batch has been applied.
+	MethodCommit = rpc.Method[CommitRequest, CommitResponse]{Name: "index.commit"}
+	// MethodInitialize creates a cluster. It is sent to one of the empty metadata nodes.
+	MethodInitialize = rpc.Method[InitializeRequest, rpc.Empty]{Name: "index.initialize"}
+)
+
+// ReadRequest is a set of queries that are answered from one view.
+type ReadRequest struct {
+	// Witness is the newest one that the client has seen (invariant I8).
+	Witness model.Witness      `cbor:"1,keyasint,omitzero"`
+	Queries []indexquery.Query `cbor:"2,keyasint,omitempty"`
+}
+
+// ReadResponse has one result for each query.
+type ReadResponse struct {
+	State   indexquery.State         `cbor:"1,keyasint"`
+	Results []indexquery.QueryResult `cbor:"2,keyasint,omitempty"`
+}
+
+// CommitRequest carries an encoded Batch.
+type CommitRequest struct {
+	Witness model.Witness `cbor:"1,keyasint,omitzero"`
+	Batch   []byte        `cbor:"2,keyasint"`
+}
+
+// CommitResponse carries an encoded BatchResult, and a state that includes the batch.
+type CommitResponse struct {
+	State  indexquery.State `cbor:"1,keyasint"`
+	Result []byte           `cbor:"2,keyasint"`
+}
+
+// InitializeRequest names the first members of a new cluster and its first command.
+type InitializeRequest struct {
+	Addresses []string            `cbor:"1,keyasint"`
+	Command   indexcmd.Initialize `cbor:"2,keyasint"`
+}

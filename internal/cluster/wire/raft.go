@@ -1,0 +1,166 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+)
+
+// The methods between the members of the metadata group.
+var (
+	// MethodRaftStep carries one Raft message and has no response.
+	MethodRaftStep = rpc.Method[RaftMessage, rpc.Empty]{Name: "raft.step", Lane: rpc.LaneControl}
+	// MethodRaftProbe exchanges reports.
+	MethodRaftProbe = rpc.Method[MemberReport, MemberReport]{Name: "raft.probe", Lane: rpc.LaneControl}
+	// MethodOpenCheckpoint creates a checkpoint of the index, or renews an earlier one.
+	MethodOpenCheckpoint = rpc.Method[OpenCheckpointRequest, Checkpoint]{Name: "raft.checkpoint.open", Lane: rpc.LaneBackground}
+	// MethodReadCheckpoint returns a range of a file as the response's payload.
+	MethodReadCheckpoint = rpc.Method[ReadCheckpointRequest, rpc.Empty]{Name: "raft.checkpoint.read", Lane: rpc.LaneBackground}
+	// MethodCloseCheckpoint deletes a checkpoint.
+	MethodCloseCheckpoint = rpc.Method[CheckpointID, rpc.Empty]{Name: "raft.checkpoint.close", Lane: rpc.LaneBackground}
+)
+
+// The methods that administer the metadata group. The leader answers all but MethodRestore.
+var (
+	// MethodListMembers returns the leader's view of the group.
+	MethodListMembers = rpc.Method[rpc.Empty, []MemberStatus]{Name: "raft.member.list"}
+	// MethodAddMember takes the address of an empty metadata node, and returns it as a learner.
+	MethodAddMember = rpc.Method[string, model.Member]{Name: "raft.member.add"}
+	// MethodRemoveMember takes the name of a member.
+	MethodRemoveMember = rpc.Method[string, rpc.Empty]{Name: "raft.member.remove"}
+	// MethodTransferLeadership takes the name of the successor, and returns once that member leads.
+	MethodTransferLeadership = rpc.Method[string, rpc.Empty]{Name: "raft.member.transfer"}
+	// MethodRequestChecksum returns the index at which every member computes its state checksum.
+	MethodRequestChecksum = rpc.Method[rpc.Empty, model.LogIndex]{Name: "raft.checksum"}
+	// MethodRestore creates a group from a backup. It is sent to one of the empty metadata nodes.
+	MethodRestore = rpc.Method[RestoreRequest, rpc.Empty]{Name: "raft.restore"}
+)
+
+// RaftMessage is a Raft message and the address at which its sender takes the response.
+type RaftMessage struct {
+	SenderAddress string
+	Message       *raftpb.Message
+}
+
+// AppendBinary appends the length of the address, the address and the message.
+func (m *RaftMessage) AppendBinary(data []byte) ([]byte, error) {
+	data = append(binary.AppendUvarint(data, uint64(len(m.SenderAddress))), m.SenderAddress...)
+	return proto.MarshalOptions{}.MarshalAppend(data, m.Message)
+}
+
+// UnmarshalBinary is the inverse of AppendBinary.
+func (m *RaftMessage) UnmarshalBinary(data []byte) error {
+	length, offset := binary.Uvarint(data)
+	if offset <= 0 || length > uint64(len(data)-offset) {
+		return errors.New("the sender address of a Raft message is truncated")
+	}
+	data = data[offset:]
+	m.SenderAddress, m.Message = string(data[:length]), &raftpb.Message{}
+	return proto.Unmarshal(data[length:], m.Message)
+}
+
+// MemberReport is what a metadata node knows about itself and its group.
+type MemberReport struct {
+	// Group is zero while the node's state is empty.
+	Group uint64 `cbor:"1,keyasint,omitempty"`
+	ID    uint64 `cbor:"2,keyasint,omitempty"`
+	// IsNewID is set if ID was drawn by this process and no member list that it applied contains it.
+	IsNewID bool   `cbor:"3,keyasint,omitempty"`
+	Name    string `cbor:"4,keyasint,omitempty"`
+	Address string `cbor:"5,keyasint,omitempty"`
+
+	Term      uint64        `cbor:"6,keyasint,omitempty"`
+	LastEntry model.EntryID `cbor:"7,keyasint"`
+	// Floor is the newest entry that the node knows to be committed.
+	Floor   model.EntryID `cbor:"8,keyasint"`
+	Applied model.EntryID `cbor:"9,keyasint"`
+	// IsLeader is set if the node leads and has applied every entry of earlier terms.
+	IsLeader bool `cbor:"10,keyasint,omitempty"`
+
+	MembershipIndex uint64         `cbor:"11,keyasint,omitempty"`
+	Members         []model.Member `cbor:"12,keyasint,omitempty"`
+	// Acknowledged holds, for each of Members, the newest entry that it is known to have synced.
+	Acknowledged []model.EntryID `cbor:"13,keyasint,omitempty"`
+
+	IsStalled bool          `cbor:"14,keyasint,omitempty"`
+	IsDiskLow bool          `cbor:"15,keyasint,omitempty"`
+	Checksum  StateChecksum `cbor:"16,keyasint"`
+	// IsComputingChecksum is set while a newer checksum than Checksum is in progress.
+	IsComputingChecksum bool `cbor:"17,keyasint,omitempty"`
+}
+
+// StateChecksum is the checksum of a member's state after the log entry at Index.
+type StateChecksum struct {
+	Index uint64 `cbor:"1,keyasint,omitempty" json:"index"`
+	Value uint64 `cbor:"2,keyasint,omitempty" json:"value,string"`
+}
+
+// MemberStatus is the leader's view of one member.
+type MemberStatus struct {
+	model.Member
+	IsLeader    bool `cbor:"10,keyasint,omitempty" json:"leader"`
+	IsReachable bool `cbor:"11,keyasint,omitempty" json:"reachable"`
+	IsStalled   bool `cbor:"12,keyasint,omitempty" json:"disk_stalled"`
+	IsDiskLow   bool `cbor:"13,keyasint,omitempty" json:"disk_low"`
+	// HasDiverged is set if the member's checksum differs from the leader's at the same index.
+	HasDiverged bool `cbor:"14,keyasint,omitempty" json:"diverged"`
+	// LagEntries is the number of committed entries that the member has not stored.
+	LagEntries          uint64        `cbor:"15,keyasint,omitempty" json:"lag_entries"`
+	AppliedIndex        uint64        `cbor:"16,keyasint,omitempty" json:"applied_index"`
+	Checksum            StateChecksum `cbor:"17,keyasint" json:"checksum"`
+	IsComputingChecksum bool          `cbor:"18,keyasint,omitempty" json:"computing_checksum"`
+}
+
+// GetRole returns "leader", "follower" or "learner".
+func (s MemberStatus) GetRole() string {
+	switch {
+	case s.IsLeader:
+		return "leader"
+	case s.IsLearner:
+		return "learner"
+	}
+	return "follower"
+}
+
+// CheckpointID names a checkpoint on the member that created it.
+type CheckpointID uint64
+
+// OpenCheckpointRequest asks a member for a checkpoint.
+type OpenCheckpointRequest struct {
+	// ResumedID is returned again if the member still has it.
+	ResumedID CheckpointID `cbor:"1,keyasint,omitempty"`
+	// MustBeCurrent asks for a checkpoint that includes every acknowledged write.
+	MustBeCurrent bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Checkpoint describes a consistent copy of the index.
+type Checkpoint struct {
+	ID       CheckpointID          `cbor:"1,keyasint"`
+	Position model.AppliedPosition `cbor:"2,keyasint"`
+	Files    []CheckpointFile      `cbor:"3,keyasint"`
+}
+
+// CheckpointFile is one file of a checkpoint.
+type CheckpointFile struct {
+	Name string `cbor:"1,keyasint" json:"name"`
+	Size int64  `cbor:"2,keyasint" json:"size"`
+}
+
+// ReadCheckpointRequest names a range of a file in a checkpoint.
+type ReadCheckpointRequest struct {
+	ID     CheckpointID `cbor:"1,keyasint"`
+	Name   string       `cbor:"2,keyasint"`
+	Offset int64        `cbor:"3,keyasint"`
+	Length int          `cbor:"4,keyasint"`
+}
+
+// RestoreRequest names the members of the new group, and the backup on the receiver's host.
+type RestoreRequest struct {
+	Addresses []string `cbor:"1,keyasint"`
+	Directory string   `cbor:"2,keyasint"`
+}

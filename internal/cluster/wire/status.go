@@ -1,0 +1,15 @@
+package wire
+
+import (
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+)
+
+// The methods that the controller answers on the metadata leader.
+var (
+	// MethodGetStatus reports the state of the cluster.
+	MethodGetStatus = rpc.Method[rpc.Empty, statusapi.Status]{Name: "cluster.status"}
+	// MethodPreviewChange reports what a change would move, and changes nothing.
+	MethodPreviewChange = rpc.Method[ring.Change, statusapi.Preview]{Name: "cluster.preview"}
+)

@@ -1,0 +1,71 @@
+package blobstore
+
+import "photostore/internal/cluster/model"
+
+// Auditor checks blobs against the files on the disk, and so does not rely on the in-memory index
+// alone. It caches the files' sizes, so it serves one batch of checks on one goroutine.
+type Auditor struct {
+	store *Store
+	// fileSizes holds the size of each segment file that was looked up, or zero for a missing one.
+	fileSizes map[segmentNumber]int64
+}
+
+// NewAuditor returns an Auditor for one batch of checks.
+func (s *Store) NewAuditor() *Auditor {
+	return &Auditor{store: s, fileSizes: map[segmentNumber]int64{}}
+}
+
+// CheckBlob returns nil if the disk holds the blob that ref describes, and otherwise
+// CodeBlobMissing, CodeBlobCorrupt or CodeUnavailable. It checks that the segment file exists and
+// is long enough; with deep set, it also verifies every byte.
+func (a *Auditor) CheckBlob(ref model.BlobRef, deep bool) error {
+	e, err := a.store.findEntry(ref.ID)
+	if err != nil {
+		return err
+	}
+	isInFile := e.getEndOffset() <= a.getFileSize(e.segment)
+	if deep || !isInFile || e.isCorrupt() {
+		// Verify also follows a record that compaction has moved meanwhile.
+		err = a.store.Verify(ref.ID)
+	}
+	switch {
+	case !isInFile && model.CodeOf(err) == model.CodeBlobCorrupt:
+		return model.Errorf(model.CodeBlobMissing, "the file of blob %s is missing or truncated", ref.ID)
+	case err == nil && e.getRef() != ref:
+		return model.Errorf(model.CodeBlobCorrupt, "blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x", ref.ID, e.getSize(), e.crc, ref.Size, ref.CRC)
+	}
+	return err
+}
+
+func (a *Auditor) getFileSize(number segmentNumber) int64 {
+	size, found := a.fileSizes[number]
+	if !found {
+		if info, err := a.store.directory.statSegment(number); err == nil {
+			size = info.Size()
+		} else {
+			// A cached descriptor would hide that the file was removed.
+			a.store.readers.evict(number)
+		}
+		a.fileSizes[number] = size
+	}
+	return size
+}
+
+// checkActiveSegment handles the removal of the active segment's file by another program. Writes
+// through its open descriptor would still succeed, so it seals the segment and flags its blobs.
+func (s *Store) checkActiveSegment() {
+	s.mutex.RLock()
+	active := s.catalog.activeSegment
+	s.mutex.RUnlock()
+	if active == nil {
+		return
+	}
+	if _, err := s.directory.statSegment(active.number); !isNotExist(err) {
+		return
+	}
+	s.sealSegment(active)
+	auditor := s.NewAuditor()
+	for _, e := range s.collectEntries(active.number) {
+		_ = auditor.CheckBlob(e.getRef(), false) // The check reports through OnCorrupt.
+	}
+}

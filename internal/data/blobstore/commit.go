@@ -1,0 +1,218 @@
+package blobstore
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// maxQueuedBytes and maxQueuedWrites bound the writes that wait for a commit.
+	maxQueuedBytes  = 512 << 20
+	maxQueuedWrites = 1 << 15
+	// maxBatchBytes bounds one write and its fsync, except that a batch holds at least one record.
+	maxBatchBytes = 8<<20 - 2*pageSize
+	// commitInterval spaces the fsyncs of concurrent small writes. An fsync costs far more CPU than a
+	// small record; journal/segment-writes.md has the measurements.
+	commitInterval = time.Millisecond
+)
+
+// writeRequest is a queued record.
+type writeRequest struct {
+	blob  Blob
+	table []byte
+	// source is set by compaction: the copy takes effect only if the index still refers to source.
+	source *entry
+	done   func(error)
+}
+
+func (r *writeRequest) getNameSize() int { return len(r.blob.Bucket) + len(r.blob.Key) }
+
+func (r *writeRequest) getRecordSize() int {
+	return computeRecordSize(len(r.blob.Data), r.getNameSize())
+}
+
+// commitQueue collects the writes that arrive during one fsync, so that they share the next.
+type commitQueue struct {
+	wakeup    chan struct{}
+	committer sync.WaitGroup
+
+	mutex       sync.Mutex
+	requests    []writeRequest
+	queuedBytes int
+	closed      bool
+}
+
+func (q *commitQueue) push(request writeRequest) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.closed {
+		return newClosedError()
+	}
+	if len(q.requests) >= maxQueuedWrites || q.queuedBytes >= maxQueuedBytes {
+		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes", len(q.requests), q.queuedBytes)
+	}
+	q.requests = append(q.requests, request)
+	q.queuedBytes += request.getRecordSize()
+	wait.Notify(q.wakeup)
+	return nil
+}
+
+// popBatch removes and returns the oldest requests, up to maxBatchBytes.
+func (q *commitQueue) popBatch() (batch []writeRequest, batchBytes int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for ; count < len(q.requests); count++ {
+		size := q.requests[count].getRecordSize()
+		if count > 0 && batchBytes+size > maxBatchBytes {
+			break
+		}
+		batchBytes += size
+	}
+	batch = slices.Clone(q.requests[:count])
+	q.requests = slices.Delete(q.requests, 0, count)
+	q.queuedBytes -= batchBytes
+	return batch, batchBytes
+}
+
+type queueSize struct{ count, bytes int }
+
+func (q *commitQueue) getSize() queueSize {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return queueSize{count: len(q.requests), bytes: q.queuedBytes}
+}
+
+// close refuses further writes and waits for the commit goroutine. It reports whether the queue was open.
+func (q *commitQueue) close() bool {
+	q.mutex.Lock()
+	wasOpen := !q.closed
+	q.closed = true
+	q.mutex.Unlock()
+	if wasOpen {
+		close(q.wakeup)
+		q.committer.Wait()
+	}
+	return wasOpen
+}
+
+// PutAsync queues a blob and calls done exactly once, with nil when the blob is durable. The store
+// reads blob.Data until then. done runs on the caller's goroutine or on the committing one, and must
+// not block. Storing an ID again replaces the earlier copy.
+//
+// The errors are CodeBlobCorrupt if blob.Data does not match blob.Ref, CodeInvalidArgument,
+// CodeOverloaded, CodeDiskFull, and CodeUnavailable for a failed disk. The record of a failed write
+// may appear after a restart.
+func (s *Store) PutAsync(blob Blob, done func(error)) {
+	request := writeRequest{blob: blob, done: done}
+	err := s.checkWrite(&request)
+	if err == nil {
+		err = s.queueWrite(request)
+	}
+	if err != nil {
+		done(err)
+	}
+}
+
+func (s *Store) checkWrite(request *writeRequest) error {
+	ref := request.blob.Ref
+	if size := len(request.blob.Data); size > model.MaxBlobSize {
+		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes; the limit is %d", ref.ID, size, model.MaxBlobSize)
+	}
+	if size := request.getNameSize(); size > maxNameSize {
+		return model.Errorf(model.CodeInvalidArgument, "bucket and key of blob %s have %d bytes; the limit is %d", ref.ID, size, maxNameSize)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	switch existing, found := s.catalog.findEntry(ref.ID); {
+	case s.failure != nil:
+		return s.failure
+	case s.catalog.partitionCount == 0:
+		return model.Errorf(model.CodeUnavailable, "the data directory has not joined a cluster")
+	case s.space.full:
+		return s.newFullError()
+	case found && existing.getRef() != ref:
+		return model.Errorf(model.CodeInvalidArgument, "blob %s is already stored with other content", ref.ID)
+	}
+	return nil
+}
+
+func (s *Store) queueWrite(request writeRequest) error {
+	var crc uint32
+	crc, request.table = computeBlockChecksums(request.blob.Data)
+	if ref, size := request.blob.Ref, len(request.blob.Data); crc != ref.CRC || size != int(ref.Size) {
+		return model.Errorf(model.CodeBlobCorrupt, "blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x", ref.ID, size, crc, ref.Size, ref.CRC)
+	}
+	return s.queue.push(request)
+}
+
+// runCommitLoop commits a write to an idle store at once. While small writes overlap, it starts at
+// most one commit in each commitInterval.
+func (s *Store) runCommitLoop() {
+	for range s.queue.wakeup {
+		for {
+			startTime := time.Now()
+			batch, backlog := s.commitNextBatch()
+			if batch.count == 0 {
+				break
+			}
+			if batch.count+backlog.count > 1 && batch.bytes+backlog.bytes < minDirectBytes {
+				time.Sleep(commitInterval - time.Since(startTime))
+			}
+		}
+	}
+}
+
+// CommitQueuedWrites commits batches until the queue is empty. With Options.ManualCommit it takes
+// the place of the commit goroutine.
+func (s *Store) CommitQueuedWrites() {
+	for {
+		if _, backlog := s.commitNextBatch(); backlog.count == 0 {
+			return
+		}
+	}
+}
+
+// commitNextBatch returns the size of the batch, and of the queue before the batch was acknowledged.
+func (s *Store) commitNextBatch() (committed, backlog queueSize) {
+	s.commitMutex.Lock()
+	batch, batchBytes := s.queue.popBatch()
+	var err error
+	if len(batch) > 0 {
+		err = s.commitBatch(batch)
+	}
+	s.commitMutex.Unlock()
+	backlog = s.queue.getSize()
+	for index := range batch {
+		batch[index].done(err)
+	}
+	return queueSize{count: len(batch), bytes: batchBytes}, backlog
+}
+
+// commitBatch makes the batch durable and then visible. The caller holds commitMutex.
+func (s *Store) commitBatch(batch []writeRequest) error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	entries, writtenBytes, err := s.appendBatch(batch)
+	if err != nil {
+		return s.classifyWriteError(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.catalog.addAllocatedBytes(s.writer.segment, writtenBytes)
+	for index, e := range entries {
+		if source := batch[index].source; source == nil || s.catalog.containsRecord(*source) {
+			s.catalog.putEntry(e)
+		} else {
+			s.catalog.discardRecord(e)
+		}
+	}
+	s.space.freeBytes -= writtenBytes
+	s.setFull(s.space.full || s.computeAvailableBytes() == 0)
+	return nil
+}

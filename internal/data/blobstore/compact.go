@@ -1,0 +1,297 @@
+package blobstore
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// stepBytes is the amount of I/O after which a step of compaction or scrub ends.
+	stepBytes = 1 << 20
+	// fullDiskStepBytes replaces stepBytes for copying on a full disk, and fits the smallest reserve.
+	fullDiskStepBytes = reserveUnit / 4
+	// maxHolesPerStep bounds the extents that one step deallocates.
+	maxHolesPerStep = 16
+	// A segment is copied when garbage is at least this percentage of it and at least minGarbageBytes.
+	garbagePercent         = 30
+	fullDiskGarbagePercent = 5
+	minGarbageBytes        = 64 << 10
+)
+
+// Progress is the result of one step of background work.
+type Progress struct {
+	// Bytes is the amount of blob data that the step read, by which the caller paces the work.
+	Bytes int64
+	// Done is set when compaction has no more work, or when a scrub pass is complete.
+	Done bool
+}
+
+// compaction is the copying of one segment's live records to the active segment.
+type compaction struct {
+	segment *segment
+	// remaining holds the records to copy, in ascending order of offset.
+	remaining []entry
+	// freedOffset is the end of the prefix that has been deallocated.
+	freedOffset int64
+	// skippedRecord is set once a corrupt record was left in the copied prefix.
+	skippedRecord bool
+}
+
+// CompactStep does one small step of returning the space of deleted blobs to the file system. In
+// order of preference it removes a segment without live records, deallocates large deleted records
+// in place, or copies live records out of a segment with much garbage. Call it until Done, and
+// again every few seconds: it performs no I/O when there is no work.
+func (s *Store) CompactStep() (Progress, error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	var progress Progress
+	err := s.runWithReserve(func() (err error) {
+		progress, err = s.runCompactionStep()
+		return err
+	})
+	return progress, err
+}
+
+func (s *Store) runCompactionStep() (Progress, error) {
+	// Removal needs no free space, so it precedes the deletion files, which do.
+	if seg := s.findChangedSegment(func(seg *segment) bool { return seg.liveCount == 0 && !seg.hasUnreadablePages }); seg != nil {
+		return Progress{}, s.removeSegment(seg)
+	}
+	if s.compaction != nil {
+		return s.copyRecords()
+	}
+	if err := s.syncDeletions(); err != nil {
+		return Progress{}, err
+	}
+	if seg := s.findChangedSegment(func(seg *segment) bool { return len(seg.pendingHoles) > 0 }); seg != nil {
+		return Progress{}, s.punchPendingHoles(seg)
+	}
+	if seg := s.selectSegmentToCopy(); seg != nil {
+		s.sealSegment(seg)
+		s.compaction = &compaction{segment: seg, remaining: s.collectEntries(seg.number)}
+		return Progress{}, nil
+	}
+	return Progress{Done: true}, s.updateReserveFile()
+}
+
+// findChangedSegment returns the oldest changed segment that satisfies the predicate, or nil.
+func (s *Store) findChangedSegment(predicate func(*segment) bool) *segment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var oldest *segment
+	for _, seg := range s.catalog.changedSegments {
+		if predicate(seg) && (oldest == nil || seg.number < oldest.number) {
+			oldest = seg
+		}
+	}
+	return oldest
+}
+
+// selectSegmentToCopy returns the segment with the highest share of garbage if copying it is worth
+// the I/O, and takes the segments without work out of changedSegments. A segment with a corrupt
+// record stays as it is until that record is replaced or deleted.
+func (s *Store) selectSegmentToCopy() *segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	minPercent := int64(garbagePercent)
+	if s.space.full {
+		minPercent = fullDiskGarbagePercent
+	}
+	var best *segment
+	for _, seg := range s.catalog.listChangedSegments() {
+		garbageBytes := seg.getGarbageBytes()
+		if seg.corruptCount == 0 && !seg.hasUnreadablePages && garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.allocatedBytes*minPercent {
+			if best == nil || garbageBytes*best.allocatedBytes > best.getGarbageBytes()*seg.allocatedBytes {
+				best = seg
+			}
+		} else if len(seg.unsyncedDeletions) == 0 {
+			delete(s.catalog.changedSegments, seg.number)
+		}
+	}
+	return best
+}
+
+func (s *Store) sealSegment(seg *segment) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if s.writer.segment == seg {
+		s.sealActiveSegment()
+	}
+}
+
+// collectEntries returns the live records of a sealed segment in ascending order of offset. It
+// reads the in-memory index, so the result does not depend on the segment's files being intact.
+func (s *Store) collectEntries(number segmentNumber) []entry {
+	var entries []entry
+	for _, id := range s.Partitions() {
+		s.mutex.RLock()
+		for _, e := range s.catalog.getEntries(id) {
+			if e.segment == number {
+				entries = append(entries, e)
+			}
+		}
+		s.mutex.RUnlock()
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
+	return entries
+}
+
+// removeSegment removes a segment, unless it is active and receives a record before it is sealed.
+func (s *Store) removeSegment(seg *segment) error {
+	s.sealSegment(seg)
+	s.mutex.RLock()
+	liveCount := seg.liveCount
+	s.mutex.RUnlock()
+	if liveCount > 0 {
+		return nil
+	}
+	if err := s.directory.removeFile(seg.number.formatFileName(segmentSuffix)); err != nil {
+		return err
+	}
+	s.readers.evict(seg.number)
+	if err := s.directory.sync(); err != nil {
+		return err
+	}
+	if s.compaction != nil && s.compaction.segment == seg {
+		s.compaction = nil
+	}
+	s.mutex.Lock()
+	s.catalog.addAllocatedBytes(seg, -seg.allocatedBytes)
+	delete(s.catalog.segments, seg.number)
+	delete(s.catalog.changedSegments, seg.number)
+	s.mutex.Unlock()
+	return errors.Join(s.directory.removeFile(seg.number.formatFileName(indexSuffix)), s.directory.removeFile(seg.number.formatFileName(deletionSuffix)))
+}
+
+func (s *Store) punchPendingHoles(seg *segment) error {
+	s.mutex.Lock()
+	holes := seg.pendingHoles[:min(len(seg.pendingHoles), maxHolesPerStep)]
+	seg.pendingHoles = seg.pendingHoles[len(holes):]
+	s.mutex.Unlock()
+	return s.punchHoles(seg, holes...)
+}
+
+// punchHoles deallocates the whole pages inside extents whose deletion is durable. On a file system
+// without holes the extents stay garbage, which copying reclaims.
+func (s *Store) punchHoles(seg *segment, holes ...extent) error {
+	if _, err := s.directory.statSegment(seg.number); isNotExist(err) {
+		return nil
+	}
+	file, err := s.directory.openForWriting(seg.number.formatFileName(segmentSuffix))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, hole := range holes {
+		hole = extent{start: roundUp(hole.start, pageSize), end: hole.end / pageSize * pageSize}
+		if hole.end <= hole.start {
+			continue
+		}
+		if err := punchHole(file, hole); errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.catalog.addAllocatedBytes(seg, -min(hole.end-hole.start, seg.getGarbageBytes()))
+		s.mutex.Unlock()
+	}
+	return nil
+}
+
+// copyRecords copies the next records of the current compaction through the commit queue.
+func (s *Store) copyRecords() (Progress, error) {
+	c := s.compaction
+	limitBytes := stepBytes
+	if s.Usage().Full {
+		limitBytes = fullDiskStepBytes
+		if err := s.freeCopiedPrefix(c); err != nil {
+			return Progress{}, err
+		}
+	}
+	count, copiedBytes := 0, 0
+	for ; count < len(c.remaining) && copiedBytes < limitBytes; count++ {
+		copiedBytes += c.remaining[count].getRecordSize()
+	}
+	buffer := s.buffers.get(copiedBytes)
+	defer s.buffers.put(buffer)
+	requests, err := s.readLiveRecords(c.remaining[:count], *buffer)
+	if err == nil {
+		err = s.commitCopies(requests)
+	}
+	if err != nil {
+		return Progress{}, err
+	}
+	if c.remaining = c.remaining[count:]; len(c.remaining) == 0 {
+		s.compaction = nil
+	}
+	return Progress{Bytes: int64(copiedBytes)}, nil
+}
+
+// freeCopiedPrefix deallocates the copied part of the segment, so that compaction of a full disk
+// needs free space for one step and not for a whole segment.
+func (s *Store) freeCopiedPrefix(c *compaction) error {
+	if len(c.remaining) == 0 || c.skippedRecord {
+		return nil
+	}
+	if err := s.syncDeletions(); err != nil {
+		return err
+	}
+	prefix := extent{start: c.freedOffset, end: int64(c.remaining[0].offset) / pageSize * pageSize}
+	c.freedOffset = prefix.end
+	return s.punchHoles(c.segment, prefix)
+}
+
+// readLiveRecords reads into buffer the sources that the index still refers to and that verify.
+func (s *Store) readLiveRecords(sources []entry, buffer []byte) ([]writeRequest, error) {
+	var requests []writeRequest
+	for index := range sources {
+		source := &sources[index]
+		record := buffer[:source.getRecordSize()]
+		buffer = buffer[len(record):]
+		err := s.readBlob(source.id, func(file io.ReaderAt, current entry) error {
+			if !current.isSameRecord(*source) {
+				return nil
+			}
+			blob, err := s.readRecord(file, current, record)
+			if err == nil {
+				requests = append(requests, writeRequest{blob: blob, source: source})
+			}
+			return err
+		})
+		switch model.CodeOf(err) {
+		case "", model.CodeBlobMissing:
+		case model.CodeBlobCorrupt:
+			s.compaction.skippedRecord = true
+		default:
+			return nil, err
+		}
+	}
+	return requests, nil
+}
+
+// commitCopies queues the requests, waits for all of them and returns the first error.
+func (s *Store) commitCopies(requests []writeRequest) error {
+	results := make([]error, len(requests))
+	var pending sync.WaitGroup
+	pending.Add(len(requests))
+	for index, request := range requests {
+		request.done = func(err error) {
+			results[index] = err
+			pending.Done()
+		}
+		if err := s.queueWrite(request); err != nil {
+			request.done(err)
+		}
+	}
+	if s.options.ManualCommit {
+		s.CommitQueuedWrites()
+	}
+	pending.Wait()
+	return cmp.Or(results...)
+}

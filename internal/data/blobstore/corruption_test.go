@@ -1,0 +1,248 @@
+package blobstore
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
+	var reported []model.BlobID
+	store := openStore(t, Options{FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) }})
+	blob := putBlobs(t, store, newBlobGenerator(1), 1, 4*blockSize)[0]
+	id, partition := blob.Ref.ID, blob.Ref.ID.Partition(testPartitionCount)
+	expectedDigest := store.DigestBelow(partition, math.MaxUint32)
+	flipRecordByte(t, store, id, headerSize+blockSize+100)
+
+	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 4*blockSize)))
+	requireCode(t, model.CodeBlobCorrupt, store.Get(id, blockSize, make([]byte, 1)))
+	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 2*blockSize)))
+	require.NoError(t, store.Get(id, 2*blockSize, make([]byte, 100)), "the other blocks stay readable")
+	require.Equal(t, []model.BlobID{id}, reported)
+	require.Equal(t, []Entry{{Ref: blob.Ref, Corrupt: true}}, store.List(partition, model.BlobID{}, 10))
+	require.NotEqual(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
+
+	require.NoError(t, putBlob(store, blob))
+	requireStored(t, store, blob)
+	require.Equal(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
+	require.Zero(t, store.Usage().CorruptBlobs)
+}
+
+func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	seenDigests := map[model.Digest]bool{}
+	blobs := putBlobs(t, store, newBlobGenerator(4), 50*testPartitionCount, 50)
+	for _, partition := range store.Partitions() {
+		seenDigests[store.DigestBelow(partition, math.MaxUint32)] = true
+	}
+	for _, blob := range blobs {
+		flipRecordByte(t, store, blob.Ref.ID, headerSize)
+		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
+		digest := store.DigestBelow(blob.Ref.ID.Partition(testPartitionCount), math.MaxUint32)
+		require.False(t, seenDigests[digest], "blob %s cancels the effect of earlier corrupt blobs", blob.Ref.ID)
+		seenDigests[digest] = true
+	}
+}
+
+func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	blob := putBlobs(t, store, newBlobGenerator(2), 1, 50)[0]
+	for offset := range computeRecordSize(50, len(blob.Bucket)+len(blob.Key)) {
+		flipRecordByte(t, store, blob.Ref.ID, offset)
+		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
+		flipRecordByte(t, store, blob.Ref.ID, offset)
+		require.NoError(t, store.Verify(blob.Ref.ID))
+		require.Zero(t, store.Usage().CorruptBlobs)
+	}
+}
+
+func TestScrubFindsCorruptionAndRemovedSegments(t *testing.T) {
+	store, generator := openStore(t, Options{FS: vfs.NewMem()}), newBlobGenerator(3)
+	requireStored(t, store, putBlobs(t, store, generator, 10, 100)...)
+	store.sealSegment(store.catalog.segments[1])
+	blobs := putBlobs(t, store, generator, 3000, 100)
+	require.Equal(t, store.catalog.liveBytes, runUntilDone(t, store.ScrubStep), "a pass reads each record once")
+	require.Zero(t, store.Usage().CorruptBlobs)
+
+	flipRecordByte(t, store, blobs[1234].Ref.ID, headerSize)
+	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
+	runUntilDone(t, store.ScrubStep)
+	require.EqualValues(t, 11, store.Usage().CorruptBlobs)
+}
+
+func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: fs})
+	blobs := putBlobs(t, store, newBlobGenerator(4), 20, 5000)
+	flipRecordByte(t, store, blobs[3].Ref.ID, 25)
+	flipRecordByte(t, store, blobs[9].Ref.ID, headerSize+7)
+	flipRecordByte(t, store, blobs[19].Ref.ID, headerSize+7)
+
+	store = openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})})
+	requireStored(t, store, slices.Concat(blobs[:3], blobs[4:9], blobs[10:19])...)
+	require.EqualValues(t, 1, store.Usage().CorruptBlobs)
+	requireCode(t, model.CodeBlobMissing, store.Verify(blobs[3].Ref.ID))
+	requireCode(t, model.CodeBlobCorrupt, store.Verify(blobs[9].Ref.ID))
+	requireCode(t, model.CodeBlobMissing, store.Verify(blobs[19].Ref.ID))
+}
+
+func TestRecoveryOfTruncatedSegment(t *testing.T) {
+	for _, keepIndexFile := range []bool{false, true} {
+		options, generator := Options{Directory: t.TempDir()}, newBlobGenerator(5)
+		store := openStore(t, options)
+		blobs := putBlobs(t, store, generator, 10, 5000)
+		torn, err := store.findEntry(blobs[7].Ref.ID)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+		require.NoError(t, os.Truncate(store.directory.getPath(torn.segment.formatFileName(segmentSuffix)), torn.getEndOffset()-1))
+		if !keepIndexFile {
+			require.NoError(t, store.directory.removeFile(torn.segment.formatFileName(indexSuffix)))
+		}
+
+		store = openStore(t, options)
+		require.EqualValues(t, 7, store.Usage().Blobs)
+		requireStored(t, store, append(blobs[:7], putBlobs(t, store, generator, 3, 5000)...)...)
+	}
+}
+
+func TestCorruptIndexFileIsRebuilt(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		store := openStore(t, options)
+		blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(6), 12, 300_000), 2)
+		require.NoError(t, store.Sync())
+		require.NoError(t, store.punchPendingHoles(store.catalog.segments[1]))
+		require.NoError(t, store.Close())
+		flipFileByte(t, store, segmentNumber(1).formatFileName(indexSuffix), 20)
+
+		store = openStore(t, options)
+		requireStored(t, store, blobs...)
+		require.EqualValues(t, len(blobs), store.Usage().Blobs)
+	})
+}
+
+func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
+	fs, generator := vfs.NewCrashableMem(), newBlobGenerator(7)
+	store := openStore(t, Options{FS: fs})
+	inner := putBlobs(t, store, generator, 1, 100)[0]
+	segmentBytes, err := store.directory.readFile(segmentNumber(1).formatFileName(segmentSuffix), nil)
+	require.NoError(t, err)
+	outer := Blob{Ref: model.BlobRef{ID: generator.generateID(1), Size: uint32(len(segmentBytes)), CRC: model.ComputeCRC(segmentBytes)}, Data: segmentBytes}
+	require.NoError(t, putBlob(store, outer))
+	require.NoError(t, store.Delete(inner.Ref.ID))
+	require.NoError(t, store.Sync())
+	flipRecordByte(t, store, outer.Ref.ID, 0)
+
+	require.Zero(t, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).Usage().Blobs)
+}
+
+// FuzzScanSegment overwrites part of a valid segment and truncates it. The scan must return every
+// intact record, and no other record as valid.
+func FuzzScanSegment(f *testing.F) {
+	var segment []byte
+	var entries []entry
+	generator := newBlobGenerator(8)
+	for _, size := range []int{10, 0, 300, 41, 1000} {
+		blob, address := generator.generateBlob(size), recordAddress{disk: 5, segment: 3, offset: uint32(len(segment))}
+		e := newEntry(blob.Ref, len(blob.Bucket)+len(blob.Key), address)
+		record := make([]byte, e.getRecordSize())
+		encodeRecord(record, &blob, nil, address)
+		segment, entries = append(append(segment, record...), make([]byte, size%7)...), append(entries, e)
+	}
+	f.Add([]byte{}, uint16(0), uint16(0))
+	f.Add([]byte(recordMagic), uint16(100), uint16(9))
+	f.Add(segment[:200], uint16(170), uint16(500))
+	f.Fuzz(func(t *testing.T, patch []byte, patchOffset, truncatedBytes uint16) {
+		content := slices.Clone(segment)
+		copy(content[int(patchOffset)%len(content):], patch)
+		content = content[:len(content)-int(truncatedBytes)%(len(content)+1)]
+		expected := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool {
+			end := e.getEndOffset()
+			return end > int64(len(content)) || !bytes.Equal(content[e.offset:end], segment[e.offset:end])
+		})
+		actual, err := scanSegment(bytes.NewReader(content), int64(len(content)), recordAddress{disk: 5, segment: 3})
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, slices.DeleteFunc(actual, entry.isCorrupt))
+
+		require.Len(t, decodeIndexFile(nil, 3, patch), len(patch)/indexEntrySize)
+		require.Subset(t, entries, applyDeletions(slices.Clone(entries), patch))
+	})
+}
+
+func TestAuditorChecksFilesAndNotOnlyTheIndex(t *testing.T) {
+	store := openStore(t, Options{Directory: t.TempDir()})
+	blobs := putBlobs(t, store, newBlobGenerator(9), 3, 5000)
+	requireStored(t, store, blobs...)
+	flipRecordByte(t, store, blobs[1].Ref.ID, headerSize)
+	require.NoError(t, os.Truncate(store.directory.getPath(segmentNumber(1).formatFileName(segmentSuffix)), 12_000))
+
+	auditor := store.NewAuditor()
+	require.NoError(t, auditor.CheckBlob(blobs[0].Ref, true))
+	require.NoError(t, auditor.CheckBlob(blobs[1].Ref, false))
+	requireCode(t, model.CodeBlobCorrupt, auditor.CheckBlob(blobs[1].Ref, true))
+	requireCode(t, model.CodeBlobMissing, auditor.CheckBlob(blobs[2].Ref, false))
+	blobs[0].Ref.CRC++
+	requireCode(t, model.CodeBlobCorrupt, auditor.CheckBlob(blobs[0].Ref, false))
+}
+
+func TestRemovedActiveSegmentIsReportedAndTakesNoMoreWrites(t *testing.T) {
+	options, generator := Options{Directory: t.TempDir()}, newBlobGenerator(10)
+	store := openStore(t, options)
+	putBlobs(t, store, generator, 3, 100)
+	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
+	require.NoError(t, store.CheckDisk())
+	require.EqualValues(t, 3, store.Usage().CorruptBlobs)
+	blobs := putBlobs(t, store, generator, 3, 100)
+	require.NoError(t, store.Close())
+	requireStored(t, openStore(t, options), blobs...)
+}
+
+// badPageFS fails every read of a segment that includes one offset.
+type badPageFS struct {
+	vfs.FS
+	offset int64
+}
+
+type badPageFile struct {
+	vfs.File
+	offset int64
+}
+
+func (f badPageFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return badPageFile{file, f.offset}, err
+}
+
+func (f badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= f.offset && f.offset < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: fs})
+	blobs := putBlobs(t, store, newBlobGenerator(4), 20, 50_000)
+	hidden, err := store.findEntry(blobs[3].Ref.ID)
+	require.NoError(t, err)
+
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	store = openStore(t, Options{FS: badPageFS{fs, int64(hidden.offset)}})
+	requireCode(t, model.CodeBlobMissing, store.Verify(hidden.id))
+	requireStored(t, store, slices.Concat(blobs[:2], blobs[4:])...)
+	for _, blob := range blobs {
+		require.NoError(t, store.Delete(blob.Ref.ID))
+	}
+	runUntilDone(t, store.CompactStep)
+	require.NoError(t, store.Close())
+
+	requireStored(t, openStore(t, Options{FS: fs}), blobs[3])
+}

@@ -1,0 +1,172 @@
+package blobstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	lockFileName     = "lock"
+	identityFileName = "identity"
+	reserveFileName  = "reserve"
+	scrubFileName    = "scrub"
+
+	segmentSuffix  = ".segment"
+	indexSuffix    = ".index"
+	deletionSuffix = ".deleted"
+
+	checksumSize = 4
+)
+
+// syncError wraps a failed fsync. The kernel may have dropped the dirty pages, so a retry that
+// succeeds proves nothing (invariant I9).
+type syncError struct{ error }
+
+func (e syncError) Unwrap() error { return e.error }
+
+func syncFile(file vfs.File) error {
+	if err := file.SyncData(); err != nil {
+		return syncError{err}
+	}
+	return nil
+}
+
+// directory is a locked data directory.
+type directory struct {
+	fs     vfs.FS
+	path   string
+	handle vfs.File
+	lock   io.Closer
+	// lockInode identifies the lock file, which is open and so keeps its number from being reused.
+	lockInode uint64
+}
+
+func openDirectory(fs vfs.FS, path string) (*directory, error) {
+	if err := createDirectory(fs, path); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", path, err)
+	}
+	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s (is another process using it?): %w", path, err)
+	}
+	lockInfo, err := fs.Stat(fs.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	handle, err := fs.OpenDir(path)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &directory{fs: fs, path: path, handle: handle, lock: lock, lockInode: getInode(lockInfo)}, nil
+}
+
+// createDirectory creates path and its missing ancestors, and makes their entries durable.
+func createDirectory(fs vfs.FS, path string) error {
+	parentPath := fs.PathDir(path)
+	if _, err := fs.Stat(path); err == nil || parentPath == path {
+		return nil
+	}
+	if err := createDirectory(fs, parentPath); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return fsync.SyncDirectory(fs, parentPath)
+}
+
+func (d *directory) close() error { return errors.Join(d.handle.Close(), d.lock.Close()) }
+
+func (d *directory) sync() error {
+	if err := d.handle.Sync(); err != nil {
+		return syncError{err}
+	}
+	return nil
+}
+
+func (d *directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+// openForWriting opens the named file, and creates it if it is missing.
+func (d *directory) openForWriting(name string) (vfs.File, error) {
+	return d.fs.OpenReadWrite(d.getPath(name), vfs.WriteCategoryUnspecified)
+}
+
+func (d *directory) statSegment(number segmentNumber) (vfs.FileInfo, error) {
+	return d.fs.Stat(d.getPath(number.formatFileName(segmentSuffix)))
+}
+
+// removeFile removes the named file if it exists.
+func (d *directory) removeFile(name string) error {
+	if err := d.fs.Remove(d.getPath(name)); err != nil && !isNotExist(err) {
+		return err
+	}
+	return nil
+}
+
+// readFile returns the content of the named file, in buffer if that is large enough.
+func (d *directory) readFile(name string, buffer []byte) ([]byte, error) {
+	file, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if int64(cap(buffer)) < info.Size() {
+		buffer = make([]byte, info.Size())
+	}
+	buffer = buffer[:info.Size()]
+	_, err = io.ReadFull(file, buffer)
+	return buffer, err
+}
+
+// writeChecksummedFile replaces the named file by content and its CRC-32C. With durable set, it
+// syncs the file, but not the directory.
+func (d *directory) writeChecksummedFile(name string, content []byte, durable bool) error {
+	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(binary.LittleEndian.AppendUint32(content, model.ComputeCRC(content)), 0)
+	if err == nil && durable {
+		err = syncFile(file)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// readChecksummedFile returns the content that writeChecksummedFile stored.
+func (d *directory) readChecksummedFile(name string, buffer []byte) ([]byte, error) {
+	data, err := d.readFile(name, buffer)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - checksumSize
+	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != model.ComputeCRC(data[:end]) {
+		return nil, fmt.Errorf("file %s does not match its checksum", d.getPath(name))
+	}
+	return data[:end], nil
+}
+
+// segmentNumber names a segment. Later segments have higher numbers.
+type segmentNumber uint32
+
+func (n segmentNumber) formatFileName(suffix string) string {
+	return fmt.Sprintf("%010d%s", n, suffix)
+}
+
+// parseFileName returns the segment number in name, if name has the given suffix.
+func parseFileName(name, suffix string) (segmentNumber, bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 32)
+	return segmentNumber(number), err == nil && segmentNumber(number).formatFileName(suffix) == name
+}

@@ -1,0 +1,79 @@
+package blobstore
+
+import (
+	"runtime"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"photostore/internal/cluster/model"
+)
+
+// minMappedEntries is the capacity from which a partition's entries live outside the Go heap. The
+// garbage collector lets the heap grow to a multiple of its live size, which would double the
+// memory of a large index.
+const minMappedEntries = 2048
+
+// partition holds entries sorted by ID. IDs begin with their generation, so a new blob is inserted
+// near the end.
+type partition struct {
+	// entries must not be referenced after the store's mutex is released, since reallocate unmaps them.
+	entries []entry
+	digest  model.Digest
+	// allocatedCount is the size of the array, of which entries may be a suffix.
+	allocatedCount int
+	// mapping backs entries, unless it is nil. cleanup unmaps it when the partition is unreachable.
+	mapping []byte
+	cleanup runtime.Cleanup
+}
+
+func searchEntries(entries []entry, id model.BlobID) (int, bool) {
+	return slices.BinarySearchFunc(entries, id, func(e entry, id model.BlobID) int { return compareIDs(&e.id, &id) })
+}
+
+// reallocate moves the entries to an array for slightly more than entryCount of them. The growth
+// factor of append would leave up to a quarter of the index unused.
+func (p *partition) reallocate(entryCount int) {
+	capacity := entryCount + entryCount/32 + 8
+	previous := *p
+	p.allocatedCount, p.mapping, p.cleanup = capacity, nil, runtime.Cleanup{}
+	if capacity >= minMappedEntries {
+		// If the kernel refuses another mapping, the result is nil and the heap serves instead.
+		p.mapping, _ = syscall.Mmap(-1, 0, capacity*int(unsafe.Sizeof(entry{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	}
+	if p.mapping == nil {
+		p.entries = make([]entry, 0, capacity)
+	} else {
+		p.entries = unsafe.Slice((*entry)(unsafe.Pointer(&p.mapping[0])), capacity)[:0]
+		p.cleanup = runtime.AddCleanup(p, unmapMemory, p.mapping)
+	}
+	p.entries = append(p.entries, previous.entries...)
+	if previous.mapping != nil {
+		previous.cleanup.Stop()
+		unmapMemory(previous.mapping)
+	}
+}
+
+// unmapMemory ignores a failure, which leaks the mapping and affects no data.
+func unmapMemory(mapping []byte) { _ = syscall.Munmap(mapping) }
+
+func (p *partition) insertEntry(index int, e entry) {
+	if len(p.entries) == cap(p.entries) {
+		p.reallocate(len(p.entries))
+	}
+	p.entries = slices.Insert(p.entries, index, e)
+}
+
+// removeEntry moves the shorter side, so deleting all blobs in either order of ID takes linear
+// time. It shrinks the array once half of it is unused.
+func (p *partition) removeEntry(index int) {
+	if index < len(p.entries)/2 {
+		copy(p.entries[1:], p.entries[:index])
+		p.entries = p.entries[1:]
+	} else {
+		p.entries = slices.Delete(p.entries, index, index+1)
+	}
+	if 2*len(p.entries) < p.allocatedCount-16 {
+		p.reallocate(len(p.entries))
+	}
+}

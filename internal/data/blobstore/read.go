@@ -1,0 +1,182 @@
+package blobstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"photostore/internal/cluster/model"
+)
+
+var errChecksumMismatch = errors.New("checksum mismatch")
+
+// Get fills destination with the blob's bytes from offset on, and verifies them (invariant I7). A
+// whole blob takes one system call and no copy. After an error, destination is undefined.
+//
+// It returns CodeBlobMissing, CodeBlobCorrupt, or CodeInvalidArgument for a range outside the blob.
+func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
+	return s.readBlob(id, func(file io.ReaderAt, e entry) error {
+		if offset < 0 || len(destination) > e.getSize()-offset {
+			return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s", offset, len(destination), e.getSize(), id)
+		}
+		if len(destination) == e.getSize() {
+			return readVerified(file, int64(e.offset)+headerSize, destination, 0, e.crc)
+		}
+		return s.readRange(file, e, offset, destination)
+	})
+}
+
+// GetName returns the bucket and key that were stored with a blob.
+func (s *Store) GetName(id model.BlobID) (bucket, key string, err error) {
+	err = s.readBlob(id, func(file io.ReaderAt, e entry) error {
+		buffer := make([]byte, e.getRecordSize()-e.getSize())
+		if err := readFull(file, int64(e.offset), buffer[:headerSize]); err != nil {
+			return err
+		}
+		if err := readFull(file, int64(e.offset)+headerSize+int64(e.getSize()), buffer[headerSize:]); err != nil {
+			return err
+		}
+		header, valid := decodeHeader(buffer, s.getAddress(e))
+		if valid {
+			bucket, key, valid = header.decodeTrailer(buffer[headerSize:])
+		}
+		if !valid {
+			return errChecksumMismatch
+		}
+		return nil
+	})
+	return bucket, key, err
+}
+
+// Verify reads and verifies a blob's whole record. Success clears the blob's corrupt flag, which a
+// transient read error may have set.
+func (s *Store) Verify(id model.BlobID) error {
+	return s.readBlob(id, func(file io.ReaderAt, e entry) error {
+		buffer := s.buffers.get(e.getRecordSize())
+		defer s.buffers.put(buffer)
+		_, err := s.readRecord(file, e, *buffer)
+		if err == nil && e.isCorrupt() {
+			s.setCorrupt(e, false)
+		}
+		return err
+	})
+}
+
+func (s *Store) getAddress(e entry) recordAddress {
+	return recordAddress{disk: s.diskID, segment: e.segment, offset: e.offset}
+}
+
+// readBlob calls read with the blob's current record. Reads hold no lock, so a record can be moved
+// or deleted during one: a failure counts as corruption only if the index still refers to the record.
+func (s *Store) readBlob(id model.BlobID, read func(io.ReaderAt, entry) error) error {
+	for {
+		e, err := s.findEntry(id)
+		if err != nil {
+			return err
+		}
+		reader, err := s.readers.acquire(e.segment)
+		if err == nil {
+			err = read(reader.File, e)
+			reader.release()
+		}
+		if model.CodeOf(err) != model.CodeInternal {
+			return err
+		}
+		if isResourceShortage(err) {
+			return model.Errorf(model.CodeUnavailable, "read blob %s: %v", id, err)
+		}
+		if s.setCorrupt(e, true) {
+			if !e.isCorrupt() {
+				s.reportCorruption(e, err)
+			}
+			return model.Errorf(model.CodeBlobCorrupt, "blob %s is corrupt: %v", id, err)
+		}
+	}
+}
+
+// setCorrupt sets the corrupt flag of e, and reports whether the index still refers to its record.
+func (s *Store) setCorrupt(e entry, corrupt bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.catalog.containsRecord(e) {
+		return false
+	}
+	e.packed &^= corruptFlag
+	if corrupt {
+		e.packed |= corruptFlag
+	}
+	s.catalog.putEntry(e)
+	return true
+}
+
+func (s *Store) reportCorruption(e entry, cause error) {
+	s.options.Logger.Error("stored blob is corrupt", "blob", e.id, "file", e.segment.formatFileName(segmentSuffix), "offset", e.offset, "error", cause)
+	if s.options.OnCorrupt != nil {
+		s.options.OnCorrupt(e.id)
+	}
+}
+
+// readRecord reads the record of e into buffer, which must have the record's size, and verifies it.
+func (s *Store) readRecord(file io.ReaderAt, e entry, buffer []byte) (Blob, error) {
+	if err := readFull(file, int64(e.offset), buffer); err != nil {
+		return Blob{}, err
+	}
+	blob, valid := decodeRecord(buffer, s.getAddress(e))
+	if !valid || blob.Ref != e.getRef() {
+		return Blob{}, errChecksumMismatch
+	}
+	return blob, nil
+}
+
+// readRange reads whole blocks straight into destination, and the partial blocks at either end
+// through a scratch buffer.
+func (s *Store) readRange(file io.ReaderAt, e entry, offset int, destination []byte) error {
+	size, dataOffset := e.getSize(), int64(e.offset)+headerSize
+	// Element i of checksums is the CRC-32C of the bytes before block i.
+	checksums := make([]byte, checksumSize+computeTableSize(size), 2*checksumSize+computeTableSize(size))
+	if err := readFull(file, dataOffset+int64(size), checksums[checksumSize:]); err != nil {
+		return err
+	}
+	checksums = binary.LittleEndian.AppendUint32(checksums, e.crc)
+	readBlocks := func(start int, buffer []byte) error {
+		seed := binary.LittleEndian.Uint32(checksums[start/blockSize*checksumSize:])
+		expected := binary.LittleEndian.Uint32(checksums[roundUp(start+len(buffer), blockSize)/blockSize*checksumSize:])
+		return readVerified(file, dataOffset+int64(start), buffer, seed, expected)
+	}
+	scratch := s.buffers.get(blockSize)
+	defer s.buffers.put(scratch)
+	for len(destination) > 0 {
+		length := len(destination) / blockSize * blockSize
+		var err error
+		if offset%blockSize == 0 && length > 0 {
+			err = readBlocks(offset, destination[:length])
+		} else {
+			blockStart := offset / blockSize * blockSize
+			block := (*scratch)[:min(blockSize, size-blockStart)]
+			err = readBlocks(blockStart, block)
+			length = copy(destination, block[offset-blockStart:])
+		}
+		if err != nil {
+			return err
+		}
+		offset, destination = offset+length, destination[length:]
+	}
+	return nil
+}
+
+func readVerified(file io.ReaderAt, offset int64, buffer []byte, seed, expected uint32) error {
+	if err := readFull(file, offset, buffer); err != nil {
+		return err
+	}
+	if updateCRC(seed, buffer) != expected {
+		return errChecksumMismatch
+	}
+	return nil
+}
+
+func readFull(file io.ReaderAt, offset int64, buffer []byte) error {
+	if length, err := file.ReadAt(buffer, offset); length < len(buffer) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package blobstore
+
+import (
+	"errors"
+	"maps"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// Writes stop while the file system has less than 1/headroomDivisor of its size free, or less
+	// than maxHeadroomBytes if that is smaller. Deletions and compaction use that space.
+	headroomDivisor  = 20
+	maxHeadroomBytes = 2 << 30
+	// A full disk takes writes again once 1/resumeDivisor of its capacity, or maxResumeBytes, is
+	// available, so that its state does not change with every write.
+	resumeDivisor  = 50
+	maxResumeBytes = 256 << 20
+	// The reserve file holds 1/reserveDivisor of the stored bytes, in multiples of reserveUnit and up
+	// to maxReserveBytes. It covers the case that another program uses up the headroom.
+	reserveDivisor      = 32
+	reserveUnit         = 256 << 10
+	maxReserveBytes     = 32 << 20
+	unknownReserveBytes = -1
+	// unlimitedBytes is the size of a file system that reports none.
+	unlimitedBytes = math.MaxInt64 / 2
+)
+
+// spaceState is the result of the last CheckDisk, less the bytes written since.
+type spaceState struct {
+	// totalBytes and freeBytes exclude the headroom.
+	totalBytes, freeBytes int64
+	full                  bool
+}
+
+// Usage describes the content and the state of a store.
+type Usage struct {
+	// Blobs and Bytes count the stored blobs, CorruptBlobs included.
+	Blobs, Bytes, CorruptBlobs int64
+	// FileBytes is the space that the segments take, of which GarbageBytes holds no stored blob.
+	FileBytes, GarbageBytes int64
+	// CapacityBytes and AvailableBytes exclude the headroom for compaction.
+	CapacityBytes, AvailableBytes int64
+	// Full is set while PutAsync reports CodeDiskFull.
+	Full bool
+	// Failure is set once the disk has failed. The store then only serves reads.
+	Failure error
+}
+
+// Usage returns the current usage. It performs no I/O.
+func (s *Store) Usage() Usage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Usage{
+		Blobs:          s.catalog.total.Count,
+		Bytes:          s.catalog.total.Bytes,
+		CorruptBlobs:   int64(s.catalog.corruptCount),
+		FileBytes:      s.catalog.allocatedBytes,
+		GarbageBytes:   max(0, s.catalog.allocatedBytes-s.catalog.liveBytes),
+		CapacityBytes:  s.computeCapacityBytes(),
+		AvailableBytes: s.computeAvailableBytes(),
+		Full:           s.space.full,
+		Failure:        s.failure,
+	}
+}
+
+func (s *Store) computeCapacityBytes() int64 {
+	if s.options.CapacityBytes > 0 {
+		return min(s.space.totalBytes, s.options.CapacityBytes)
+	}
+	return s.space.totalBytes
+}
+
+func (s *Store) computeAvailableBytes() int64 {
+	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.allocatedBytes))
+}
+
+// CheckDisk measures the free space, and fails the disk if the directory was wiped, replaced or
+// unmounted. It returns the disk's failure. Call it about once a second.
+func (s *Store) CheckDisk() error {
+	if err := s.checkDirectory(); err != nil {
+		return s.classifyWriteError(err)
+	}
+	s.checkActiveSegment()
+	totalBytes, freeBytes := int64(unlimitedBytes), int64(unlimitedBytes)
+	if usage, err := s.directory.fs.GetDiskUsage(s.directory.path); err == nil {
+		totalBytes, freeBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)
+	} else if !errors.Is(err, vfs.ErrUnsupported) {
+		return s.classifyWriteError(err)
+	}
+	headroomBytes := min(totalBytes/headroomDivisor, maxHeadroomBytes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.space.totalBytes, s.space.freeBytes = totalBytes-headroomBytes, freeBytes-headroomBytes
+	var requiredBytes int64
+	if s.space.full {
+		requiredBytes = min(s.computeCapacityBytes()/resumeDivisor, maxResumeBytes)
+	}
+	s.setFull(s.computeAvailableBytes() <= requiredBytes)
+	return s.failure
+}
+
+// setFull records whether the disk is full. The caller holds mutex.
+func (s *Store) setFull(full bool) {
+	if full == s.space.full {
+		return
+	}
+	s.space.full = full
+	s.options.Logger.Warn("disk state changed", "directory", s.options.Directory, "full", full)
+	if full {
+		// A full disk is compacted at a lower share of garbage, so every segment is a candidate again.
+		maps.Copy(s.catalog.changedSegments, s.catalog.segments)
+	}
+}
+
+func (s *Store) newFullError() error {
+	return model.Errorf(model.CodeDiskFull, "the disk of %s is full", s.options.Directory)
+}
+
+// classifyWriteError turns an I/O error into a classified one, and marks the disk as full or failed.
+func (s *Store) classifyWriteError(err error) error {
+	_, isSyncError := errors.AsType[syncError](err)
+	switch {
+	case isSyncError:
+		return s.failDisk(err)
+	case model.CodeOf(err) != model.CodeInternal:
+		return err
+	case isOutOfSpace(err):
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.setFull(true)
+		return s.newFullError()
+	case isResourceShortage(err):
+		return model.Errorf(model.CodeUnavailable, "write to %s: %v", s.options.Directory, err)
+	}
+	return s.failDisk(err)
+}
+
+// runWithReserve runs an operation that leads to free space. If the file system has no room for it,
+// it gives up the reserve file and runs the operation again. The caller holds maintenanceMutex.
+func (s *Store) runWithReserve(operation func() error) error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	err := s.classifyWriteError(operation())
+	if model.CodeOf(err) != model.CodeDiskFull || s.reserveFileBytes == 0 {
+		return err
+	}
+	if err := s.resizeReserveFile(0); err != nil {
+		return s.classifyWriteError(err)
+	}
+	return s.classifyWriteError(operation())
+}
+
+// updateReserveFile keeps the reserve file within a factor of two of its target size. The caller
+// holds maintenanceMutex.
+func (s *Store) updateReserveFile() error {
+	usage := s.Usage()
+	targetBytes := min(usage.Bytes/reserveDivisor/reserveUnit*reserveUnit, maxReserveBytes)
+	if usage.Full || (s.reserveFileBytes >= targetBytes/2 && s.reserveFileBytes <= targetBytes*2) {
+		return nil
+	}
+	return s.resizeReserveFile(targetBytes)
+}
+
+func (s *Store) resizeReserveFile(size int64) error {
+	if err := s.directory.removeFile(reserveFileName); err != nil {
+		return err
+	}
+	s.reserveFileBytes = size
+	if size == 0 {
+		return nil
+	}
+	file, err := s.directory.openForWriting(reserveFileName)
+	if err != nil {
+		return err
+	}
+	if err = file.Preallocate(0, size); errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,167 @@
+package blobstore
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
+	for name, shape := range map[string]struct{ count, size int }{"small": {3000, 4096}, "large": {32, 512 << 10}} {
+		t.Run(name, func(t *testing.T) {
+			runOnEachFileSystem(t, func(t *testing.T, options Options) {
+				options.minSegmentBytes = 4 << 20
+				store := openStore(t, options)
+				emptyBytes := measureDirectory(t, options)
+				blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
+				runUntilDone(t, store.CompactStep)
+				require.Less(t, measureDirectory(t, options), store.Usage().Bytes*3/2)
+				require.NoError(t, store.Close())
+
+				store = openStore(t, options)
+				requireStored(t, store, blobs...)
+				require.EqualValues(t, len(blobs), store.Usage().Blobs)
+				require.Zero(t, runUntilDone(t, store.CompactStep), "a restart creates no work")
+				for _, blob := range blobs {
+					require.NoError(t, store.Delete(blob.Ref.ID))
+				}
+				runUntilDone(t, store.CompactStep)
+				require.Equal(t, emptyBytes, measureDirectory(t, options))
+				require.Zero(t, store.Usage().FileBytes)
+			})
+		})
+	}
+}
+
+func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		// The store ends up full, so compaction also deallocates the prefix that it has copied.
+		options.CapacityBytes = 2 << 20
+		store := openStore(t, options)
+		blobs := deleteAllButEvery(t, store, fillStore(t, store, newBlobGenerator(2)), 2)
+		corrupt := blobs[5]
+		flipRecordByte(t, store, corrupt.Ref.ID, headerSize)
+		runUntilDone(t, store.CompactStep)
+		require.EqualValues(t, 1, store.Usage().CorruptBlobs)
+		flipRecordByte(t, store, corrupt.Ref.ID, headerSize)
+		requireStored(t, store, blobs...)
+
+		require.NoError(t, store.Delete(corrupt.Ref.ID))
+		runUntilDone(t, store.CompactStep)
+		require.NotContains(t, store.catalog.segments, segmentNumber(1))
+	})
+}
+
+// fillStore stores blobs until the store is full.
+func fillStore(t *testing.T, store *Store, generator blobGenerator) (blobs []Blob) {
+	t.Helper()
+	for {
+		blob := generator.generateBlob(30_000)
+		if err := putBlob(store, blob); err != nil {
+			requireCode(t, model.CodeDiskFull, err)
+			require.True(t, store.Usage().Full)
+			return blobs
+		}
+		blobs = append(blobs, blob)
+	}
+}
+
+func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		options.CapacityBytes = 4 << 20
+		store, generator := openStore(t, options), newBlobGenerator(3)
+		blobs := fillStore(t, store, generator)
+		require.NoError(t, store.Close())
+		store = openStore(t, options)
+		require.True(t, store.Usage().Full)
+		requireStored(t, store, blobs...)
+
+		// A fifth is less garbage than a disk with free space would compact.
+		deletedCount := len(blobs) / 5
+		for _, blob := range blobs[:deletedCount] {
+			require.NoError(t, store.Delete(blob.Ref.ID))
+		}
+		runUntilDone(t, store.CompactStep)
+		require.NoError(t, store.CheckDisk())
+		requireStored(t, store, append(blobs[deletedCount:], putBlobs(t, store, generator, 1, 100)...)...)
+	})
+}
+
+func TestWritesStopAtTheFileSystemHeadroom(t *testing.T) {
+	fs := vfs.NewMem()
+	store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(4)
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 20, AvailBytes: 6 << 20})
+	require.NoError(t, store.CheckDisk())
+	require.InDelta(t, 1<<20/30_000, len(fillStore(t, store, generator)), 1)
+}
+
+// After another program has filled the file system, only the reserve file can make room.
+func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
+	var outOfSpace atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && op.Path == "/data/"+reserveFileName {
+			outOfSpace.Store(false)
+		}
+		if op.Kind == errorfs.OpFileWriteAt && outOfSpace.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	store, generator := openStore(t, Options{FS: fs, Directory: "/data"}), newBlobGenerator(5)
+	blobs := putBlobs(t, store, generator, 100, 100_000)
+	runUntilDone(t, store.CompactStep)
+	require.Positive(t, store.reserveFileBytes)
+
+	outOfSpace.Store(true)
+	requireCode(t, model.CodeDiskFull, putBlob(store, generator.generateBlob(100)))
+	requireStored(t, store, blobs...)
+	blobs = deleteAllButEvery(t, store, blobs, 2)
+	runUntilDone(t, store.CompactStep)
+	require.Zero(t, store.Usage().GarbageBytes)
+	require.NoError(t, store.CheckDisk())
+	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
+}
+
+func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, syscall.ENOSPC} {
+		var failNextSync atomic.Bool
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && failNextSync.Swap(false) {
+				return cause
+			}
+			return nil
+		}))
+		store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(6)
+		blobs := putBlobs(t, store, generator, 3, 100)
+		failNextSync.Store(true)
+		for range 2 {
+			requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(100)))
+			require.ErrorContains(t, store.CheckDisk(), cause.Error())
+		}
+		require.EqualValues(t, 3, store.Usage().Blobs)
+		requireStored(t, store, blobs...)
+	}
+}
+
+func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
+	var failNextWrite atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && failNextWrite.Swap(false) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(7)
+	blobs := putBlobs(t, store, generator, 1, 100)
+	failNextWrite.Store(true)
+	requireCode(t, model.CodeDiskFull, putBlob(store, generator.generateBlob(100)))
+	require.NoError(t, store.CheckDisk())
+	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
+	require.Len(t, store.catalog.segments, 2)
+}

@@ -1,0 +1,157 @@
+// Package blobstore keeps the immutable blobs of one data node in append-only segment files.
+//
+// The segments are the only source of truth. Each record describes itself, so everything else can
+// be derived from them, and the write order follows from four rules:
+//
+//   - A blob enters the in-memory index, and its write succeeds, only after its record and the
+//     segment's directory entry are durable.
+//   - A segment's index file is written only after the segment is durable. It is a cache: if it is
+//     missing or invalid, Open scans the segment.
+//   - A deletion is recorded in a file beside its segment, and is durable before the record's space
+//     is deallocated.
+//   - A segment is removed durably before its deletion file is.
+//
+// docs/formats.md specifies the files. All methods are safe for concurrent use.
+package blobstore
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/cluster/model"
+)
+
+// Options configures a Store.
+type Options struct {
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// Directory is created and formatted if it holds no store.
+	Directory string
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+	// CapacityBytes limits the size of the segments. Zero leaves only the file system's limit.
+	CapacityBytes int64
+	// ManualCommit starts no commit goroutine, for deterministic simulation. Queued writes are then
+	// committed by the next CommitQueuedWrites, Sync, CompactStep or Close.
+	ManualCommit bool
+	// Random supplies the DiskID of a new directory. It defaults to crypto/rand.
+	Random io.Reader
+	// OnCorrupt, if set, is called on the reading goroutine when a read finds that a stored blob has
+	// become corrupt. It must not block.
+	OnCorrupt func(model.BlobID)
+
+	// minSegmentBytes replaces defaultMinSegmentBytes in tests.
+	minSegmentBytes int64
+}
+
+// Store is an open data directory.
+//
+// Lock order: maintenanceMutex, commitMutex, identityMutex, mutex. No I/O happens under mutex.
+type Store struct {
+	options   Options
+	diskID    model.DiskID
+	directory *directory
+	readers   *readerCache
+	buffers   bufferPool
+	queue     commitQueue
+
+	identityMutex sync.Mutex
+
+	// commitMutex guards writer.
+	commitMutex sync.Mutex
+	writer      segmentWriter
+
+	// maintenanceMutex serializes Sync, CompactStep and ScrubStep, and guards their state.
+	maintenanceMutex sync.Mutex
+	compaction       *compaction
+	scrubCursor      scrubCursor
+	reserveFileBytes int64
+
+	// mutex guards the fields below.
+	mutex    sync.RWMutex
+	identity Identity
+	catalog  catalog
+	space    spaceState
+	// failure is the first unrecoverable disk error. It is never cleared (invariant I9).
+	failure error
+}
+
+// Open locks the directory and recovers the store in it. It needs no free space, except to format a
+// new directory.
+func Open(options Options) (*Store, error) {
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Random == nil {
+		options.Random = rand.Reader
+	}
+	if options.minSegmentBytes == 0 {
+		options.minSegmentBytes = defaultMinSegmentBytes
+	}
+	directory, err := openDirectory(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{options: options, directory: directory, readers: newReaderCache(directory)}
+	if err := s.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), directory.close())
+	}
+	s.queue.wakeup = make(chan struct{}, 1)
+	if !options.ManualCommit {
+		s.queue.committer.Go(s.runCommitLoop)
+	}
+	return s, nil
+}
+
+// Close commits the queued writes and deletions and releases the directory. Later writes and reads
+// fail with CodeUnavailable.
+func (s *Store) Close() error {
+	if !s.queue.close() {
+		return nil
+	}
+	s.CommitQueuedWrites()
+	err := s.Sync()
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	s.sealActiveSegment()
+	s.readers.close()
+	s.mutex.Lock()
+	if s.failure == nil {
+		s.failure = newClosedError()
+	}
+	s.mutex.Unlock()
+	return errors.Join(err, s.directory.close())
+}
+
+func newClosedError() error {
+	return model.Errorf(model.CodeUnavailable, "the blob store is closed")
+}
+
+// getFailure returns the error that failed the disk, or nil.
+func (s *Store) getFailure() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.failure
+}
+
+// failDisk stops all further writes and returns the error that reports it.
+func (s *Store) failDisk(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure == nil {
+		s.failure = model.Errorf(model.CodeUnavailable, "the disk of %s has failed: %v", s.options.Directory, cause)
+		s.options.Logger.Error("disk failed; it takes no more writes", "directory", s.options.Directory, "error", cause)
+	}
+	return s.failure
+}

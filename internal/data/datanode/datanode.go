@@ -1,0 +1,204 @@
+// Package datanode is the server of one disk: it stores and serves blobs, sends heartbeats to the
+// metadata leader, and runs the reconcile loop.
+package datanode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/blobstore"
+	"photostore/internal/data/reconcile"
+)
+
+const (
+	// DefaultScrubInterval makes the scrub read a 40 TB disk at about 15 MB/s.
+	DefaultScrubInterval = 30 * 24 * time.Hour
+	// drainTimeout bounds the wait for accepted requests at shutdown.
+	drainTimeout = 5 * time.Second
+)
+
+// Config configures a data node.
+type Config struct {
+	Name          string
+	Directory     string
+	ListenAddress string
+	// AdvertiseAddress defaults to the address that the node listens on.
+	AdvertiseAddress string
+	MetaAddresses    []string
+	Credentials      *rpc.Credentials
+	// Host and Rack are the node's failure domains.
+	Host string
+	Rack string
+	// Weight is the node's share of the ring when it first joins. It defaults to its capacity in GiB.
+	Weight uint32
+	// CapacityBytes limits the stored data. Zero leaves only the file system's limit.
+	CapacityBytes int64
+	// ScrubInterval defaults to DefaultScrubInterval.
+	ScrubInterval time.Duration
+	// FS defaults to the operating system's file system.
+	FS     vfs.FS
+	Logger *slog.Logger
+	// Metrics and SetReadinessCheck may be nil.
+	Metrics           prometheus.Registerer
+	SetReadinessCheck func(check func() error)
+}
+
+// membership is what the node needs to know of the cluster in order to take a write.
+type membership struct {
+	ack   model.Ack
+	floor model.Generation
+}
+
+type node struct {
+	logger       *slog.Logger
+	registration ring.Registration
+	store        *blobstore.Store
+	meta         *metaclient.Client
+	budget       *reconcile.Budget
+	reconciler   *reconcile.Reconciler
+	maintainer   *reconcile.Maintainer
+	metrics      *metrics
+	monitor      diskMonitor
+
+	// membership is nil until this process is registered.
+	membership atomic.Pointer[membership]
+	// heartbeatError is the outcome of the last heartbeat.
+	heartbeatError atomic.Pointer[error]
+	reads          chan readRequest
+	// cachedReadCount is the number of consecutive small reads that were fast.
+	cachedReadCount atomic.Int32
+	// fetchSlots holds a token for each peer's fetch that is being served.
+	fetchSlots chan struct{}
+}
+
+// Run serves until ctx ends, and then answers the accepted requests and returns. A node whose disk
+// fails keeps running, so that it reports the failure and serves what it can still read.
+func Run(ctx context.Context, config Config) (err error) {
+	if len(config.MetaAddresses) == 0 {
+		return errors.New("a data node needs the address of at least one metadata node")
+	}
+	n := &node{
+		logger:     config.Logger,
+		budget:     reconcile.NewBudget(),
+		reads:      make(chan readRequest, maxQueuedReads),
+		fetchSlots: make(chan struct{}, maxConcurrentFetches),
+	}
+	n.store, err = blobstore.Open(blobstore.Options{
+		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes, OnCorrupt: n.handleCorruption,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for cluster traffic: %w", err)
+	}
+	n.registration = newRegistration(&config, n.store, listener.Addr())
+	n.meta = metaclient.New(metaclient.Config{Addresses: config.MetaAddresses, Credentials: config.Credentials, IsBackground: true})
+	defer n.meta.Close()
+	identity := n.store.Identity()
+	n.meta.ObserveState(indexquery.State{Cluster: identity.ClusterID, Lineage: identity.Lineage, Index: identity.HighestIndex, Witness: identity.Witness})
+	n.reconciler = reconcile.New(reconcile.Config{
+		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport()}, Budget: n.budget,
+		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Metrics: config.Metrics,
+	})
+	n.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
+		Store: n.store, Budget: n.budget, ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),
+		Clock: time.Now, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	n.metrics = newMetrics(config.Metrics, n.store, n.budget)
+	if config.SetReadinessCheck != nil {
+		config.SetReadinessCheck(n.checkReadiness)
+	}
+	n.logger.Info("data node started", "address", n.registration.Address, "disk", fmt.Sprintf("%016x", identity.DiskID), "blobs", n.store.Usage().Blobs)
+	return n.serve(ctx, rpc.NewServer(config.Credentials, config.Logger), listener)
+}
+
+func newRegistration(config *Config, store *blobstore.Store, listenAddress net.Addr) ring.Registration {
+	const gibibyte = 1 << 30
+	capacityWeight := uint32(min(max((store.Usage().CapacityBytes+gibibyte/2)/gibibyte, 1), ring.MaxWeight))
+	return ring.Registration{
+		Disk:    store.Identity().DiskID,
+		StartID: rand.Uint64() | 1,
+		Name:    config.Name,
+		Address: cmp.Or(config.AdvertiseAddress, listenAddress.String()),
+		Host:    config.Host,
+		Rack:    config.Rack,
+		Weight:  cmp.Or(config.Weight, capacityWeight),
+	}
+}
+
+func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Listener) error {
+	wire.MethodPutBlob.HandleInline(server, n.handlePut)
+	wire.MethodGetBlob.HandleInline(server, n.handleGet)
+	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
+	registerAuditHandlers(server, n.store)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var background, readers sync.WaitGroup
+	for _, run := range []func(context.Context){n.sendHeartbeats, n.monitorDisk, n.reconciler.Run, n.maintainer.Run} {
+		background.Go(func() { run(ctx) })
+	}
+	for range readerCount {
+		readers.Go(n.serveReads)
+	}
+	served := make(chan error, 1)
+	go func() {
+		served <- server.Serve(listener)
+		cancel()
+	}()
+
+	<-ctx.Done()
+	drainCtx, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancelDrain()
+	server.Shutdown(drainCtx)
+	close(n.reads)
+	readers.Wait()
+	background.Wait()
+	if err := n.reconciler.SaveCheckpoint(); err != nil {
+		n.logger.Warn("cannot save the progress of collection; the next start repeats it", "error", err)
+	}
+	return <-served
+}
+
+func (n *node) handleCorruption(id model.BlobID) {
+	n.metrics.corruptBlobs.Inc()
+	n.reconciler.ReportCorruption(id)
+	n.maintainer.RequestScrub()
+}
+
+func (n *node) checkReadiness() error {
+	if err := n.store.Usage().Failure; err != nil {
+		return err
+	}
+	if err := n.heartbeatError.Load(); err != nil && *err != nil {
+		return fmt.Errorf("the last heartbeat failed: %w", *err)
+	}
+	if n.membership.Load() == nil {
+		return n.newUnregisteredError()
+	}
+	return nil
+}
+
+func (n *node) newUnregisteredError() error {
+	return model.Errorf(model.CodeUnavailable, "data node %s has not registered with the metadata leader yet", n.registration.Name)
+}

@@ -1,0 +1,83 @@
+package datanode
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/reconcile"
+)
+
+const (
+	// maxConcurrentFetches bounds the disk queue and the memory that peers' backfills take.
+	maxConcurrentFetches = 4
+	// maxFetchDelay is how long a fetch waits for the budget before the peer is told to go elsewhere.
+	maxFetchDelay = 3 * time.Second
+	// fetchTimeout ends a fetch from a peer that runs but whose disk hangs.
+	fetchTimeout = 30 * time.Second
+)
+
+// peers implements reconcile.Peers over the transport.
+type peers struct {
+	client *rpc.Client
+}
+
+func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	outcomes := make(chan reconcile.FetchOutcome, len(fetches))
+	for index := range fetches {
+		fetch := &fetches[index]
+		wire.MethodFetchBlobs.Start(ctx, p.client, fetch.Address, &fetch.Request, nil, func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
+			outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
+		})
+	}
+	for range fetches {
+		deliver(<-outcomes)
+	}
+}
+
+func (n *node) handleFetch(request *wire.FetchBlobsRequest, payload *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse]) {
+	payload.Release()
+	go func() {
+		response, data, err := n.serveFetch(responder.Context(), request)
+		responder.Respond(response, data, err)
+		data.Release()
+	}()
+}
+
+func (n *node) serveFetch(ctx context.Context, request *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
+	if err := n.checkDiskID(request.DiskID); err != nil {
+		return nil, nil, err
+	}
+	if !n.acquireFetchSlot(ctx) {
+		return nil, nil, model.Errorf(model.CodeOverloaded, "data node %s has used up its background budget", n.registration.Name)
+	}
+	defer func() { <-n.fetchSlots }()
+
+	start := time.Now()
+	response, data, err := reconcile.ServeFetch(n.store, request.Blobs)
+	n.budget.ChargeServing(start, time.Now(), int64(data.Len()))
+	n.metrics.servedBackfillBytes.Add(float64(data.Len()))
+	return response, data, err
+}
+
+// acquireFetchSlot waits for a slot and for the budget, and reports whether it got both in time.
+func (n *node) acquireFetchSlot(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxFetchDelay)
+	defer cancel()
+	select {
+	case n.fetchSlots <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	if wait.Sleep(ctx, n.budget.GetServingDelay(time.Now())) != nil {
+		<-n.fetchSlots
+		return false
+	}
+	return true
+}

@@ -1,0 +1,268 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// Each Confirm is an epoch that every gateway fetches, so confirmations wait for each other.
+	maxConfirmationDelay = time.Second
+	maxConfirmationCount = 8192
+	// The delay before another attempt to copy a partition doubles between these bounds.
+	minBackfillRetryDelay = 250 * time.Millisecond
+	maxBackfillRetryDelay = 30 * time.Second
+	// minSearchDelay lets the nodes that a restored map lacks register before all nodes are searched.
+	minSearchDelay = 5 * time.Second
+)
+
+// backfillTask brings one partition, of which the node is an unconfirmed owner, up to date.
+type backfillTask struct {
+	scan
+	assigned ring.AssignedPartition
+	// firstEpoch is that of the first view. Blobs that were committed after it have this node's
+	// acknowledgement (I1), so the scan may pass over them.
+	firstEpoch model.Epoch
+	isDone     bool
+	// pending is the work that the last page showed and the budget did not allow.
+	pending allowance
+
+	// firstFailure is the first blob that this attempt could not copy, and the start of the next.
+	firstFailure *model.BlobID
+	blocker      string
+	retryAt      time.Time
+	retryDelay   time.Duration
+	// unavailable holds the blobs that every holder has reported missing. One that is still in the
+	// index and still missing at the next attempt is lost; otherwise it was purged meanwhile.
+	unavailable map[model.BlobID]struct{}
+}
+
+type backfillState struct {
+	// tasks has an entry for each DutyBackfill of the assignment, also after it is done.
+	tasks map[model.PartitionID]*backfillTask
+	// queue holds the tasks that are not done, most urgent first.
+	queue         []*backfillTask
+	confirmations []ring.Confirmation
+	confirmAt     time.Time
+	pacer         pacer
+	// peerRetryAt says until when a peer that failed is left out.
+	peerRetryAt map[model.NodeID]time.Time
+}
+
+// planBackfill matches the tasks to a new assignment. A task starts again when Since changes.
+func (r *Reconciler) planBackfill() {
+	b := &r.backfill
+	previous := b.tasks
+	b.tasks, b.queue = map[model.PartitionID]*backfillTask{}, nil
+	for _, assigned := range r.assignment.Partitions {
+		if assigned.Duty != ring.DutyBackfill {
+			continue
+		}
+		task := previous[assigned.Partition]
+		if task == nil || task.assigned.Since != assigned.Since {
+			from := r.checkpoint.SweptFloor
+			if !r.hasBlobs(assigned.Partition, 0, from) {
+				from = 0
+			}
+			task = &backfillTask{scan: r.newScan(assigned.Partition, from, unboundedGeneration, true)}
+		}
+		task.assigned, b.tasks[assigned.Partition] = assigned, task
+		if !task.isDone {
+			b.queue = append(b.queue, task)
+		}
+	}
+	slices.SortStableFunc(b.queue, func(a, b *backfillTask) int {
+		if a.assigned.IsRepair == b.assigned.IsRepair {
+			return cmp.Compare(a.assigned.Since, b.assigned.Since)
+		}
+		if a.assigned.IsRepair {
+			return -1
+		}
+		return 1
+	})
+}
+
+// scheduleBackfill includes in next the time at which backfill has work.
+func (r *Reconciler) scheduleBackfill(next *alarm) {
+	b := &r.backfill
+	if len(b.confirmations) > 0 {
+		next.include(b.confirmAt)
+	}
+	for _, task := range b.queue {
+		switch {
+		case task.pending.isEmpty():
+			next.include(task.retryAt)
+		case !r.settings.BackgroundPaused:
+			next.include(r.Budget.getReadyTime(&b.pacer))
+		}
+	}
+}
+
+// selectBackfills returns the most urgent tasks that fit one read of the index. Tasks that are not
+// known to need bytes run without a budget, so that a restarted node confirms even during a pause.
+func (r *Reconciler) selectBackfills(available allowance) (tasks []*backfillTask, scans []*scan) {
+	now, rowCount := r.Clock(), 0
+	for _, task := range r.backfill.queue {
+		if len(tasks) == maxScansPerRead || rowCount >= maxRowsPerRead {
+			break
+		}
+		if now.Before(task.retryAt) || task.isProbing && r.hasUnreadDeletions() || !task.pending.isEmpty() && available.isEmpty() {
+			continue
+		}
+		available.bytes, available.blobs = available.bytes-task.pending.bytes, available.blobs-task.pending.blobs
+		tasks, scans, rowCount = append(tasks, task), append(scans, &task.scan), rowCount+task.pageSize
+	}
+	return tasks, scans
+}
+
+// backfillPartitions advances the most urgent tasks by one page each, as far as the budget allows.
+func (r *Reconciler) backfillPartitions(ctx context.Context) error {
+	b := &r.backfill
+	start := r.Clock()
+	var available allowance
+	if !r.settings.BackgroundPaused && !start.Before(r.Budget.getReadyTime(&b.pacer)) {
+		available = r.Budget.getAllowance()
+	}
+	tasks, scans := r.selectBackfills(available)
+	if len(tasks) == 0 {
+		return nil
+	}
+	v, comparisons, err := r.compareScans(ctx, scans)
+	if err != nil {
+		return err
+	}
+	var pulls []*pull
+	for index, task := range tasks {
+		result := &comparisons[index]
+		task.firstEpoch = cmp.Or(task.firstEpoch, v.state.Epoch)
+		if result.owner == nil {
+			task.isDone = true
+			continue
+		}
+		pulls = append(pulls, r.planPulls(task, result, &available)...)
+	}
+	if len(pulls) > 0 {
+		copiedBytes := r.copyBlobs(ctx, pulls)
+		r.Budget.charge(&b.pacer, start, r.Clock(), copiedBytes)
+	}
+	for _, p := range pulls {
+		r.recordPull(p)
+	}
+	for index, task := range tasks {
+		if !task.isDone && task.pending.isEmpty() {
+			r.advanceBackfill(task, comparisons[index].next)
+		}
+	}
+	b.queue = slices.DeleteFunc(b.queue, func(task *backfillTask) bool { return task.isDone })
+	return nil
+}
+
+// planPulls returns the page's missing blobs that fit available, and leaves the task at the first
+// that does not. The next step lists it again, since it may have been purged by then.
+func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available *allowance) []*pull {
+	var pulls []*pull
+	sources, equalCount := listSources(result.page, r.assignment.Node.ID)
+	task.pending = allowance{}
+	for _, ref := range result.missing {
+		if !available.isEmpty() {
+			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1
+			pulls = append(pulls, &pull{task: task, ref: ref, sources: rotateSources(sources, equalCount, ref.ID)})
+			continue
+		}
+		if task.pending.blobs == 0 {
+			task.from, task.pageSize = ref.ID, min(max(task.pageSize/2, 2*len(pulls), minPageSize), maxPageSize)
+		}
+		task.pending.bytes, task.pending.blobs = task.pending.bytes+max(1, int64(ref.Size)), task.pending.blobs+1
+	}
+	return pulls
+}
+
+// recordPull notes in the pull's task whether the blob keeps the partition from being confirmed.
+func (r *Reconciler) recordPull(p *pull) {
+	task, id := p.task, p.ref.ID
+	if p.isStored {
+		return
+	}
+	if p.err == nil {
+		if _, wasUnavailable := task.unavailable[id]; wasUnavailable {
+			r.Logger.Error("blob is lost: every holder reports it missing; fsck names its object", "blob", id, "partition", task.partition)
+			r.metrics.lostBlobs.Inc()
+			return
+		}
+		if task.unavailable == nil {
+			task.unavailable = map[model.BlobID]struct{}{}
+		}
+		task.unavailable[id] = struct{}{}
+		p.err = model.Errorf(model.CodeBlobMissing, "every holder reports it missing")
+	}
+	if task.firstFailure == nil {
+		task.firstFailure, task.blocker = &id, fmt.Sprintf("cannot copy blob %s: %v", id, p.err)
+	}
+}
+
+// advanceBackfill moves a task to its next page, its next attempt or its confirmation.
+func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
+	b := &r.backfill
+	switch {
+	case next != nil:
+		task.advance(*next)
+	case task.firstFailure != nil:
+		task.retryDelay = min(max(2*task.retryDelay, minBackfillRetryDelay), maxBackfillRetryDelay)
+		// Collection is off after a restore, whose map does not know where blobs have moved since.
+		if task.includesOtherNodes = !r.settings.CollectionEnabled; task.includesOtherNodes {
+			task.retryDelay = max(task.retryDelay, minSearchDelay)
+		}
+		task.from, task.firstFailure, task.retryAt = *task.firstFailure, nil, r.Clock().Add(task.retryDelay)
+	default:
+		if len(b.confirmations) == 0 {
+			b.confirmAt = r.Clock().Add(maxConfirmationDelay)
+		}
+		task.isDone, task.unavailable = true, nil
+		b.confirmations = append(b.confirmations, ring.Confirmation{Partition: task.partition, Epoch: task.firstEpoch})
+	}
+}
+
+// confirmPartitions commits the confirmations once they are due. Every blob that the store lists
+// is durable, so no fsync is needed.
+func (r *Reconciler) confirmPartitions(ctx context.Context) error {
+	b := &r.backfill
+	isDue := len(b.queue) == 0 || len(b.confirmations) >= maxConfirmationCount || !r.Clock().Before(b.confirmAt)
+	if len(b.confirmations) == 0 || !isDue {
+		return nil
+	}
+	node := &r.assignment.Node
+	confirm := &ring.Confirm{Node: node.ID, Incarnation: node.Incarnation, Partitions: slices.Clip(b.confirmations), CopiedBytes: r.checkpoint.CopiedBytes}
+	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}}); err != nil {
+		return fmt.Errorf("confirm %d partitions: %w", len(b.confirmations), err)
+	}
+	r.metrics.confirmedPartitions.Add(float64(len(b.confirmations)))
+	b.confirmations = nil
+	return nil
+}
+
+func (r *Reconciler) listBlockers() []statusapi.Blocker {
+	var blockers []statusapi.Blocker
+	for _, task := range r.backfill.queue {
+		reason := task.blocker
+		if r.settings.BackgroundPaused && !task.pending.isEmpty() {
+			reason = "background traffic is paused"
+		} else if r.lastError != nil {
+			reason = r.lastError.Error()
+		}
+		if reason != "" {
+			if blockers = append(blockers, statusapi.Blocker{Partition: task.partition, Reason: reason}); len(blockers) == wire.MaxBlockerCount {
+				break
+			}
+		}
+	}
+	return blockers
+}

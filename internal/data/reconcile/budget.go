@@ -1,0 +1,155 @@
+package reconcile
+
+import (
+	"sync"
+	"time"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// While clients use the node, each background activity runs for a share of the time between
+	// these bounds. The lower one guarantees that repair ends.
+	minShare       = 1.0 / 16
+	maxShare       = 1.0 / 2
+	shareIncrement = 1.0 / 16
+	// Reads count as slowed when their mean latency exceeds the baseline by this factor and this
+	// margin, and writes when theirs exceeds slowWriteLatency.
+	slowReadFactor   = 1.25
+	slowReadMargin   = time.Millisecond
+	slowWriteLatency = 60 * time.Millisecond
+	// maxRest bounds the rest after one step, whose duration may have been a peer's timeout.
+	maxRest = time.Second
+
+	// One backfill step copies at most this much at a share of 1, and under an operator's cap
+	// at most what the cap allows in cappedStepDuration.
+	maxStepBytes       = 64 << 20
+	maxStepBlobs       = 4096
+	cappedStepDuration = 250 * time.Millisecond
+)
+
+// ForegroundSample summarizes the clients' requests of about one second.
+type ForegroundSample struct {
+	ReadCount, WriteCount     int64
+	ReadLatency, WriteLatency time.Duration
+}
+
+// allowance is an amount of copying. The last blob may exceed it.
+type allowance struct {
+	bytes int64
+	blobs int
+}
+
+func (a allowance) isEmpty() bool { return a.bytes <= 0 || a.blobs <= 0 }
+
+// pacer spaces the steps of one background activity.
+type pacer struct {
+	chargedAt, readyAt time.Time
+	// bytesPerSecond is the cap from which readyAt follows. Another cap makes readyAt void: one large
+	// blob under a low cap costs hours, which must not outlast that cap.
+	bytesPerSecond int64
+}
+
+// Budget decides how fast background work runs. It hands out time and not bytes, so it needs no
+// knowledge of the disk: after each step, an activity rests in proportion to the step's duration.
+// The share is halved when the clients' latency rises, and otherwise grows by a constant. The
+// operator's cap applies on top of it, to each activity. A Budget is safe for concurrent use.
+type Budget struct {
+	mutex sync.Mutex
+	share float64
+	// baseline is the mean latency of reads in the samples without background work.
+	baseline       time.Duration
+	wasCharged     bool
+	bytesPerSecond int64
+	isPaused       bool
+	serving        pacer
+}
+
+// NewBudget returns a budget without a cap.
+func NewBudget() *Budget { return &Budget{share: maxShare} }
+
+// SetLimits adopts the operator's cap and pause.
+func (b *Budget) SetLimits(settings model.Settings) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.bytesPerSecond, b.isPaused = settings.BackgroundBytesPerSecond, settings.BackgroundPaused
+}
+
+// ObserveForeground adapts the share to a sample, whose latencies are means.
+func (b *Budget) ObserveForeground(sample ForegroundSample) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isSlowed := sample.ReadLatency > time.Duration(slowReadFactor*float64(b.baseline))+slowReadMargin || sample.WriteLatency > slowWriteLatency
+	switch {
+	case sample.ReadCount+sample.WriteCount == 0:
+		b.share = min(2*b.share, 1)
+	case isSlowed && b.wasCharged:
+		b.share = max(min(b.share, maxShare)/2, minShare)
+	default:
+		b.share = min(b.share+shareIncrement, maxShare)
+	}
+	// At the lowest share, the latency is as near to the baseline as this node can observe.
+	if sample.ReadCount > 0 && (!b.wasCharged || b.share == minShare) {
+		b.baseline += (sample.ReadLatency - b.baseline) / 8
+	}
+	b.wasCharged = false
+}
+
+// GetShare returns the fraction of the time for which a background activity may run.
+func (b *Budget) GetShare() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.share
+}
+
+// GetServingDelay returns how long a peer's fetch has to wait.
+func (b *Budget) GetServingDelay(now time.Time) time.Duration {
+	return max(0, b.getReadyTime(&b.serving).Sub(now))
+}
+
+// getReadyTime returns when the activity may take its next step.
+func (b *Budget) getReadyTime(p *pacer) time.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if p.bytesPerSecond != b.bytesPerSecond {
+		return p.chargedAt
+	}
+	return p.readyAt
+}
+
+// ChargeServing accounts for a peer's fetch that read bytes between start and end.
+func (b *Budget) ChargeServing(start, end time.Time, bytes int64) {
+	b.charge(&b.serving, start, end, bytes)
+}
+
+func (b *Budget) charge(p *pacer, start, end time.Time, bytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.wasCharged = true
+	busy := end.Sub(start)
+	period := busy + min(time.Duration(float64(busy)*(1/b.share-1)), maxRest)
+	if b.bytesPerSecond > 0 {
+		period = max(period, time.Duration(float64(bytes)/float64(b.bytesPerSecond)*float64(time.Second)))
+	}
+	// Concurrent steps add up.
+	if p.readyAt.Before(start) || p.bytesPerSecond != b.bytesPerSecond {
+		p.readyAt = start
+	}
+	p.chargedAt, p.readyAt, p.bytesPerSecond = end, p.readyAt.Add(period), b.bytesPerSecond
+}
+
+func (b *Budget) getAllowance() allowance {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	available := allowance{bytes: int64(maxStepBytes * b.share), blobs: int(maxStepBlobs * b.share)}
+	if b.bytesPerSecond > 0 {
+		available.bytes = min(available.bytes, 1+int64(float64(b.bytesPerSecond)*cappedStepDuration.Seconds()))
+	}
+	return available
+}
+
+func (b *Budget) isPausedNow() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isPaused
+}

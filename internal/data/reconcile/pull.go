@@ -1,0 +1,216 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/blobstore"
+)
+
+const (
+	// peerRetryDelay keeps an unreachable peer from costing every step a timeout.
+	peerRetryDelay = 5 * time.Second
+	// fetchBytes is the usual limit of one fetch. Smaller fetches let reading, sending and writing overlap.
+	fetchBytes = 4 << 20
+)
+
+// Fetch is one request to a peer.
+type Fetch struct {
+	Address string
+	Request wire.FetchBlobsRequest
+}
+
+// FetchOutcome answers the Fetch with the given index. The receiver owns Payload.
+type FetchOutcome struct {
+	Index    int
+	Response *wire.FetchBlobsResponse
+	Payload  *buffer.Buffer
+	Err      error
+}
+
+// Peers are the other data nodes.
+type Peers interface {
+	// FetchAll runs the fetches concurrently. It calls deliver once for each, in any order and on
+	// the caller's goroutine, and returns after the last.
+	FetchAll(ctx context.Context, fetches []Fetch, deliver func(FetchOutcome))
+}
+
+// pull is the copy of one blob to this node.
+type pull struct {
+	task *backfillTask
+	ref  model.BlobRef
+	// sources are the holders that have not been asked yet, best first.
+	sources  []*ring.Node
+	isStored bool
+	// err is the last failure other than a holder's answer that it lacks the blob.
+	err error
+}
+
+// listSources returns the other holders in read order, of which the first equalCount are live
+// and confirmed. The page's other nodes follow them.
+func listSources(page *indexquery.PartitionPage, self model.NodeID) (sources []*ring.Node, equalCount int) {
+	for _, holder := range page.Holders {
+		if holder.ID == self {
+			continue
+		}
+		if owner := page.Record.FindOwner(holder.ID); owner != nil && owner.Confirmed == holder.Incarnation && !holder.Health.IsDown {
+			equalCount++
+		}
+		sources = append(sources, holder)
+	}
+	return append(sources, page.OtherNodes...), equalCount
+}
+
+// rotateSources spreads a partition's blobs over its equally good sources.
+func rotateSources(sources []*ring.Node, equalCount int, id model.BlobID) []*ring.Node {
+	first := int(id[len(id)-1]) % max(1, equalCount)
+	if first == 0 {
+		return sources
+	}
+	return slices.Concat(sources[first:equalCount], sources[:first], sources[equalCount:])
+}
+
+// copyBlobs asks one source after the other for each blob until it is durable on this disk, and
+// returns the bytes that were copied.
+func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
+	isFull := r.Store.Usage().Full
+	var remaining []*pull
+	for _, p := range pulls {
+		// A copy that was flagged after a transient read error may be the only one.
+		switch p.err = r.Store.Verify(p.ref.ID); {
+		case p.err == nil:
+			if stored, _ := r.Store.Stat(p.ref.ID); stored == p.ref {
+				p.isStored = true
+			} else {
+				p.err = model.Errorf(model.CodeBlobCorrupt, "the stored copy has another size or checksum than the index")
+			}
+			continue
+		case isFull:
+			p.err = model.Errorf(model.CodeDiskFull, "this node's disk is full")
+			continue
+		case model.CodeOf(p.err) == model.CodeBlobMissing:
+			p.err = nil
+		}
+		remaining = append(remaining, p)
+	}
+	var copiedBytes int64
+	for {
+		fetches, groups := r.planFetches(remaining)
+		if len(fetches) == 0 {
+			break
+		}
+		var writes sync.WaitGroup
+		r.Peers.FetchAll(ctx, fetches, func(outcome FetchOutcome) { r.storeFetched(groups[outcome.Index], outcome, &writes) })
+		// Without a commit goroutine, Sync commits the writes. They report their own errors.
+		_ = r.Store.Sync()
+		writes.Wait()
+		remaining = slices.DeleteFunc(remaining, func(p *pull) bool {
+			if p.isStored {
+				copiedBytes += int64(p.ref.Size)
+				r.metrics.copiedBlobs.Inc()
+			}
+			return p.isStored
+		})
+	}
+	r.checkpoint.CopiedBytes += copiedBytes
+	r.metrics.copiedBytes.Add(float64(copiedBytes))
+	return copiedBytes
+}
+
+// fetchGroup is the pulls of one Fetch.
+type fetchGroup struct {
+	source *ring.Node
+	pulls  []*pull
+	bytes  int
+}
+
+// planFetches takes the next usable source of each pull, and groups the pulls by source.
+func (r *Reconciler) planFetches(pulls []*pull) (fetches []Fetch, groups []*fetchGroup) {
+	now := r.Clock()
+	openGroups := map[model.NodeID]int{}
+	for _, p := range pulls {
+		for len(p.sources) > 0 && now.Before(r.backfill.peerRetryAt[p.sources[0].ID]) {
+			p.err, p.sources = fmt.Errorf("%s is unreachable", p.sources[0].Name), p.sources[1:]
+		}
+		if len(p.sources) == 0 {
+			continue
+		}
+		source := p.sources[0]
+		p.sources = p.sources[1:]
+		index, isOpen := openGroups[source.ID]
+		if !isOpen || len(groups[index].pulls) == wire.MaxFetchCount || groups[index].bytes+int(p.ref.Size) > fetchBytes {
+			index, openGroups[source.ID] = len(groups), len(groups)
+			groups = append(groups, &fetchGroup{source: source})
+			fetches = append(fetches, Fetch{Address: source.Address, Request: wire.FetchBlobsRequest{DiskID: source.Disk}})
+		}
+		groups[index].pulls, groups[index].bytes = append(groups[index].pulls, p), groups[index].bytes+int(p.ref.Size)
+		fetches[index].Request.Blobs = append(fetches[index].Request.Blobs, p.ref)
+	}
+	return fetches, groups
+}
+
+// storeFetched queues the writes of a fetch's blobs. The store checks each against the checksum
+// from the index, so a peer cannot spread a bad copy.
+func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, writes *sync.WaitGroup) {
+	defer outcome.Payload.Release()
+	err := outcome.Err
+	if err == nil {
+		err = checkFetched(group.pulls, outcome)
+	}
+	if err != nil {
+		if model.CodeOf(err) != model.CodeOverloaded {
+			r.backfill.peerRetryAt[group.source.ID] = r.Clock().Add(peerRetryDelay)
+		}
+		for _, p := range group.pulls {
+			p.err = fmt.Errorf("%s: %w", group.source.Name, err)
+		}
+		return
+	}
+	var data []byte
+	if outcome.Payload != nil {
+		data = outcome.Payload.Bytes
+	}
+	for index, result := range outcome.Response.Results {
+		p := group.pulls[index]
+		if result.Code != "" {
+			if result.Code != model.CodeBlobMissing {
+				p.err = model.Errorf(result.Code, "%s cannot read its copy: %s", group.source.Name, result.Code)
+			}
+			continue
+		}
+		blob := blobstore.Blob{Ref: p.ref, Bucket: result.Bucket, Key: result.Key, Data: data[:p.ref.Size]}
+		data = data[p.ref.Size:]
+		writes.Add(1)
+		outcome.Payload.Retain()
+		r.Store.PutAsync(blob, func(err error) {
+			p.isStored, p.err = err == nil, err
+			outcome.Payload.Release()
+			writes.Done()
+		})
+	}
+}
+
+func checkFetched(pulls []*pull, outcome FetchOutcome) error {
+	results := outcome.Response.Results
+	if len(results) != len(pulls) {
+		return fmt.Errorf("the response has %d results for %d blobs", len(results), len(pulls))
+	}
+	expectedBytes := 0
+	for index, result := range results {
+		if result.Code == "" {
+			expectedBytes += int(pulls[index].ref.Size)
+		}
+	}
+	if outcome.Payload.Len() != expectedBytes {
+		return fmt.Errorf("the response has %d bytes; expected %d", outcome.Payload.Len(), expectedBytes)
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/blobstore"
+)
+
+var errCollectionDisabled = errors.New("collection is disabled")
+
+// view is one linearizable read of the index that has passed checkView.
+type view struct {
+	state             indexquery.State
+	isDeletionAllowed bool
+	results           []indexquery.QueryResult
+}
+
+// checkView returns an error unless the node may act on a view with the given state (I10). The view
+// must also be as new as the assignment, so that it includes the node's current incarnation.
+func checkView(state indexquery.State, seen blobstore.Identity, assignmentEpoch model.Epoch) error {
+	switch {
+	case state.Cluster != seen.ClusterID:
+		return model.Errorf(model.CodeWrongCluster, "the index belongs to cluster %016x and this disk to %016x", state.Cluster, seen.ClusterID)
+	case state.Lineage != seen.Lineage:
+		return model.Errorf(model.CodeWrongCluster, "the index has lineage %d and this node's assignment %d", state.Lineage, seen.Lineage)
+	case state.Index < seen.HighestIndex || state.Epoch < assignmentEpoch:
+		return model.Errorf(model.CodeUnavailable, "the index is at log index %d and epoch %d, but this node has seen log index %d and epoch %d",
+			state.Index, state.Epoch, seen.HighestIndex, assignmentEpoch)
+	}
+	return nil
+}
+
+// checkResults returns an error unless every query has a complete answer. An absent page must
+// never be taken for an empty one.
+func checkResults(queries []indexquery.Query, results []indexquery.QueryResult) error {
+	if len(results) != len(queries) {
+		return fmt.Errorf("the index answered %d of %d queries", len(results), len(queries))
+	}
+	for index, result := range results {
+		query := &queries[index]
+		if result.Error != nil {
+			return result.Error
+		}
+		if query.Settings && result.Settings == nil || query.Deletions != nil && result.Deletions == nil ||
+			query.Partition != nil && (result.Partition == nil || result.Partition.Record.ID != query.Partition.Partition) {
+			return fmt.Errorf("the answer to query %d of %d lacks the requested page", index, len(queries))
+		}
+	}
+	return nil
+}
+
+// readView answers queries, and reads the collection setting from the same view.
+func (r *Reconciler) readView(ctx context.Context, queries []indexquery.Query) (*view, error) {
+	queries = append(slices.Clip(queries), indexquery.Query{Settings: true})
+	results, state, err := r.Index.QueryAll(ctx, queries)
+	if err == nil {
+		err = errors.Join(checkView(state, r.checkpoint, r.assignment.Header.Epoch), checkResults(queries, results))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the index: %w", err)
+	}
+	r.recordState(state)
+	last := len(results) - 1
+	return &view{state: state, isDeletionAllowed: results[last].Settings.CollectionEnabled, results: results[:last]}, nil
+}
+
+// deleteBlobs is the only place that deletes. The caller has shown from v that each blob is
+// absent from the index, or that the node is not a holder of it.
+func (r *Reconciler) deleteBlobs(v *view, ids []model.BlobID, reason string) error {
+	if !v.isDeletionAllowed || len(ids) == 0 {
+		return nil
+	}
+	var stored []model.BlobID
+	for _, id := range ids {
+		if _, err := r.Store.Stat(id); err == nil && id.Generation() < v.state.Floor {
+			stored = append(stored, id)
+		}
+	}
+	r.metrics.deletedBlobs.WithLabelValues(reason).Add(float64(len(stored)))
+	return r.Store.Delete(stored...)
+}

@@ -1,0 +1,153 @@
+package dataclient
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+)
+
+// entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
+const entryOverhead = 256
+
+// blobCache holds verified blobs. It needs no invalidation, because a blob is immutable and every
+// request looks its manifest up first.
+//
+// An entry keeps the pooled buffer into which its blob was received, and eviction returns that
+// buffer to the pool, so a miss costs no copy and makes no garbage. Eviction follows SIEVE (Zhang
+// et al., NSDI 2024): a hit only sets a flag, and a blob that is read once leaves soon.
+type blobCache struct {
+	capacity     int64
+	hits, misses prometheus.Counter
+
+	mutex   sync.RWMutex
+	entries map[model.BlobID]*cacheEntry
+	loads   map[model.BlobID]*blobLoad
+	size    int64
+	// queue is the sentinel of a circular list: queue.newer is the oldest entry. hand is the next
+	// candidate for eviction, or the sentinel.
+	queue cacheEntry
+	hand  *cacheEntry
+}
+
+type cacheEntry struct {
+	id           model.BlobID
+	data         *buffer.Buffer
+	isVisited    atomic.Bool
+	older, newer *cacheEntry
+}
+
+// blobLoad is a fetch that concurrent misses share.
+type blobLoad struct {
+	// waiterCount is guarded by blobCache.mutex. data has one reference for each waiter.
+	waiterCount int
+	done        sync.WaitGroup
+	data        *buffer.Buffer
+	err         error
+}
+
+func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
+	lookups := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_gateway_cache_lookups_total", Help: "Lookups in the blob cache. One that joins another's fetch is a hit.",
+	}, []string{"result"})
+	cache := &blobCache{
+		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
+		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
+	}
+	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_cache_bytes", Help: "Memory held by the blob cache."}, func() float64 {
+		cache.mutex.RLock()
+		defer cache.mutex.RUnlock()
+		return float64(cache.size)
+	})
+	return cache
+}
+
+// getBlob returns a reference to a whole blob. On a miss it calls fetch if shouldLoad is set, and
+// otherwise returns nil. A failed fetch is not cached.
+func (c *blobCache) getBlob(blob model.BlobRef, shouldLoad bool, fetch func() (*buffer.Buffer, error)) (*buffer.Buffer, error) {
+	c.mutex.RLock()
+	data := c.retainEntry(blob.ID)
+	c.mutex.RUnlock()
+	if data != nil {
+		return data, nil
+	}
+	if !shouldLoad {
+		c.misses.Inc()
+		return nil, nil
+	}
+
+	c.mutex.Lock()
+	if data := c.retainEntry(blob.ID); data != nil {
+		c.mutex.Unlock()
+		return data, nil
+	}
+	if load := c.loads[blob.ID]; load != nil {
+		load.waiterCount++
+		c.mutex.Unlock()
+		c.hits.Inc()
+		load.done.Wait()
+		return load.data, load.err
+	}
+	load := &blobLoad{}
+	load.done.Add(1)
+	c.loads[blob.ID] = load
+	c.mutex.Unlock()
+
+	c.misses.Inc()
+	load.data, load.err = fetch()
+	c.finishLoad(blob.ID, load)
+	return load.data, load.err
+}
+
+func (c *blobCache) retainEntry(id model.BlobID) *buffer.Buffer {
+	entry := c.entries[id]
+	if entry == nil {
+		return nil
+	}
+	c.hits.Inc()
+	entry.isVisited.Store(true)
+	return entry.data.Retain()
+}
+
+func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
+	defer load.done.Done()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.loads, id)
+	if load.err != nil {
+		return
+	}
+	for range load.waiterCount {
+		load.data.Retain()
+	}
+	size := computeEntrySize(load.data)
+	if size > c.capacity {
+		return
+	}
+	for c.size+size > c.capacity {
+		c.evictEntry()
+	}
+	entry := &cacheEntry{id: id, data: load.data.Retain(), older: c.queue.older, newer: &c.queue}
+	entry.older.newer, c.queue.older = entry, entry
+	c.entries[id] = entry
+	c.size += size
+}
+
+// evictEntry removes the first unvisited entry from the hand onwards. The cache is not empty.
+func (c *blobCache) evictEntry() {
+	for c.hand == &c.queue || c.hand.isVisited.Swap(false) {
+		c.hand = c.hand.newer
+	}
+	victim := c.hand
+	c.hand, victim.older.newer, victim.newer.older = victim.newer, victim.newer, victim.older
+	delete(c.entries, victim.id)
+	c.size -= computeEntrySize(victim.data)
+	victim.data.Release()
+}
+
+func computeEntrySize(data *buffer.Buffer) int64 { return int64(cap(data.Bytes)) + entryOverhead }

@@ -1,0 +1,87 @@
+package dataclient
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// maxPartitionDraws finds a partition without suspect owners with probability 0.96 even if only
+// one in twenty qualifies, as with three suspect nodes of six.
+const maxPartitionDraws = 64
+
+// writableSet caches the result of ring.Map.ListWritablePartitions for one map.
+type writableSet struct {
+	placement  *ring.Map
+	partitions []model.PartitionID
+}
+
+func (c *Client) listWritablePartitions(placement *ring.Map) []model.PartitionID {
+	if cached := c.writable.Load(); cached.placement == placement {
+		return cached.partitions
+	}
+	c.writableMutex.Lock()
+	defer c.writableMutex.Unlock()
+	if c.writable.Load().placement != placement {
+		c.writable.Store(&writableSet{placement, placement.ListWritablePartitions()})
+	}
+	return c.writable.Load().partitions
+}
+
+// choosePartition draws a writable partition with as few suspect owners as it can find, and none
+// in excluded. It returns nil if there is none.
+func (c *Client) choosePartition(placement *ring.Map, excluded []model.NodeID) (chosen *ring.Partition, suspectCount int) {
+	partitions := c.listWritablePartitions(placement)
+	if len(partitions) == 0 {
+		return nil, 0
+	}
+	now := c.writes.getTime()
+	for range maxPartitionDraws {
+		candidate := placement.GetPartition(partitions[rand.IntN(len(partitions))])
+		count, isExcluded := 0, false
+		for _, owner := range candidate.Owners {
+			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
+			if c.writes.getHealth(owner.Node).isSuspect(now) {
+				count++
+			}
+		}
+		if !isExcluded && (chosen == nil || count < suspectCount) {
+			if chosen, suspectCount = candidate, count; count == 0 {
+				break
+			}
+		}
+	}
+	return chosen, suspectCount
+}
+
+// appendReplicas appends the holders of a blob to nodes, the best first.
+//
+// Each blob prefers one of its confirmed owners, so that the owners' page caches hold different
+// blobs. The preference yields to an owner with less than half as many calls pending, which
+// spreads a hot blob and relieves a slow node. Suspect nodes come last.
+func (c *Client) appendReplicas(nodes []*ring.Node, placement *ring.Map, id model.BlobID, now time.Duration) []*ring.Node {
+	nodes, confirmedCount := placement.AppendReadOrder(nodes, placement.LocateBlob(id))
+	if confirmedCount > 1 {
+		countPending := func(index int) int32 { return c.reads.getHealth(nodes[index].ID).pendingCount.Load() }
+		best := int(id[len(id)-1]) % confirmedCount
+		alternative := (best + 1 + rand.IntN(confirmedCount-1)) % confirmedCount
+		if countPending(best) > 2*(countPending(alternative)+1) {
+			best, alternative = alternative, best
+		}
+		first, second := nodes[best], nodes[alternative]
+		nodes[0], nodes[best] = first, nodes[0]
+		secondIndex := slices.Index(nodes, second)
+		nodes[1], nodes[secondIndex] = second, nodes[1]
+	}
+	rankSuspect := func(node *ring.Node) int {
+		if node.Health.IsDown || c.reads.getHealth(node.ID).isSuspect(now) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(left, right *ring.Node) int { return rankSuspect(left) - rankSuspect(right) })
+	return nodes
+}

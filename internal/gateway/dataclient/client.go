@@ -1,0 +1,104 @@
+// Package dataclient writes blobs to the owners of a partition and reads them from the best
+// replica. It routes around failed and late data nodes before the placement map reports them.
+package dataclient
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+// retryDelay separates attempts that can only succeed after a change to the map or to a node.
+const retryDelay = 25 * time.Millisecond
+
+// MapSource provides the placement map and the write generation. *metaclient.Client implements it.
+type MapSource interface {
+	// GetMap returns the cached map, or nil.
+	GetMap() *ring.Map
+	// RefreshMap returns a map that is at least as new as the call, and also refreshes the state.
+	RefreshMap(ctx context.Context) (*ring.Map, error)
+	GetState() indexquery.State
+}
+
+// Config configures a Client.
+type Config struct {
+	Maps      MapSource
+	Transport *rpc.Client
+	// CacheBytes bounds the blob cache. Zero turns it off.
+	CacheBytes int64
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	maps      MapSource
+	transport *rpc.Client
+	// cache is nil if it is turned off.
+	cache *blobCache
+	// A node can be healthy for reads and not for writes, so each has its own tracker.
+	reads, writes *healthTracker
+
+	// writable is replaced under writableMutex.
+	writable      atomic.Pointer[writableSet]
+	writableMutex sync.Mutex
+}
+
+// New returns a client. It starts no goroutine, and the caller keeps ownership of the transport.
+func New(config Config) *Client {
+	metrics := promauto.With(config.Metrics)
+	hedges := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_gateway_blob_hedges_total", Help: "Blob reads and writes that were repeated elsewhere because a data node was late.",
+	}, []string{"operation"})
+	failures := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
+	}, []string{"operation"})
+	client := &Client{
+		maps:      config.Maps,
+		transport: config.Transport,
+		reads:     newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read")),
+		writes:    newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write")),
+	}
+	if config.CacheBytes > 0 {
+		client.cache = newBlobCache(config.CacheBytes, metrics)
+	}
+	client.writable.Store(&writableSet{})
+	return client
+}
+
+func (c *Client) getMap(ctx context.Context) (*ring.Map, error) {
+	if placement := c.maps.GetMap(); placement != nil {
+		return placement, nil
+	}
+	return c.maps.RefreshMap(ctx)
+}
+
+// refreshMapAfterDelay waits for retryDelay and returns a current map.
+func (c *Client) refreshMapAfterDelay(ctx context.Context) (*ring.Map, error) {
+	if wait.Sleep(ctx, retryDelay) != nil {
+		return nil, describeCancellation(ctx)
+	}
+	return c.maps.RefreshMap(ctx)
+}
+
+func describeCancellation(ctx context.Context) error {
+	return model.Errorf(model.CodeUnavailable, "the request ended while it waited for a data node: %v", context.Cause(ctx))
+}
+
+func chooseLane(payloadSize int) rpc.Lane {
+	if payloadSize >= wire.BulkPayloadSize {
+		return rpc.LaneBulk
+	}
+	return rpc.LaneSmall
+}

@@ -1,0 +1,184 @@
+package dataclient
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+func TestServesWhileHalfOfTheNodesFailBeforeTheMapKnows(t *testing.T) {
+	for name, injectFault := range map[string]func(*testing.T, *fakeCluster, model.NodeID){
+		"killed": func(_ *testing.T, cluster *fakeCluster, id model.NodeID) { cluster.nodes[id].server.Close() },
+		"frozen": func(t *testing.T, cluster *fakeCluster, id model.NodeID) { cluster.freezeNode(t, id) },
+		"failing": func(_ *testing.T, cluster *fakeCluster, id model.NodeID) {
+			cluster.nodes[id].failure.Store(model.Errorf(model.CodeUnavailable, "the disk has failed"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startFakeCluster(t, 6)
+			client := cluster.newClient(0)
+			var blobs []model.BlobRef
+			for range 50 {
+				blobs = append(blobs, cluster.writeText(t, client, "hello"))
+			}
+			injectFault(t, cluster, 1)
+			injectFault(t, cluster, 2)
+			for _, blob := range blobs {
+				requireText(t, client, blob, 1, "ell")
+			}
+			injectFault(t, cluster, 3)
+			for range 50 {
+				requireText(t, client, cluster.writeText(t, client, "world"), 0, "world")
+			}
+		})
+	}
+}
+
+func TestAvoidsAFrozenNodeUntilItAnswers(t *testing.T) {
+	cluster := startFakeCluster(t, 6)
+	client := cluster.newClient(0)
+	resume := cluster.freezeNode(t, 1)
+	for range 200 {
+		cluster.writeText(t, client, "hello")
+	}
+	frozenCallCount := cluster.nodes[1].callCount.Load()
+	assert.Less(t, frozenCallCount, int64(20), "half of all partitions include the node")
+	resume()
+	for deadline := time.Now().Add(time.Minute); cluster.nodes[1].callCount.Load() < frozenCallCount+50; {
+		require.True(t, time.Now().Before(deadline), "the node is still avoided")
+		cluster.writeText(t, client, "hello")
+	}
+}
+
+func TestHedgesStayWithinTheirBudgetUnlessANodeIsFrozen(t *testing.T) {
+	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "test"})
+	tracker := newHealthTracker(counter, counter)
+	const size, writeCount = 2 << 20, 1000
+	hedgeCount := 0
+	for range writeCount {
+		if tracker.allowHedge(size, false) {
+			hedgeCount++
+		}
+		tracker.recordSuccess(size, time.Second)
+	}
+	assert.InDelta(t, writeCount/hedgeBudgetDivisor+maxHedgeBudget/size, hedgeCount, 3)
+	assert.True(t, tracker.allowHedge(size, true))
+}
+
+func TestReadsTheOnlyIntactReplicaAndReportsWhenThereIsNone(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	client := cluster.newClient(0)
+	blob := cluster.writeText(t, client, "hello")
+	cluster.nodes[1].blobs.Store(blob.ID, []byte("jello"))
+	cluster.nodes[2].blobs.Delete(blob.ID)
+	for range 10 {
+		requireText(t, client, blob, 0, "hello")
+	}
+	cluster.nodes[3].blobs.Store(blob.ID, []byte("cello"))
+	_, err := client.ReadBlob(t.Context(), blob, 0, 5)
+	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+}
+
+func TestFindsABlobThatMovedSinceTheCachedMap(t *testing.T) {
+	cluster := startFakeCluster(t, 2*testReplicaCount)
+	client := cluster.newClient(0)
+	blob := cluster.writeText(t, client, "hello")
+	partition := cluster.GetMap().LocateBlob(blob.ID)
+	var newOwners []model.NodeID
+	for id, node := range cluster.nodes {
+		node.blobs.Delete(blob.ID)
+		if !slices.Contains(partition.ListHolders(), id) {
+			newOwners = append(newOwners, id)
+			node.blobs.Store(blob.ID, []byte("hello"))
+		}
+	}
+	cluster.movePartition(t, partition, newOwners)
+	requireText(t, client, blob, 0, "hello")
+}
+
+func TestWaitsForAWritablePartition(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	client := cluster.newClient(0)
+	setFull := func(isFull bool) {
+		cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: isFull}}}})
+	}
+	setFull(true)
+	cluster.cached.Store(cluster.current.Load())
+	_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+	assert.ErrorContains(t, err, "1 have a full disk")
+
+	setFull(false)
+	cluster.writeText(t, client, "hello")
+}
+
+func TestPassesOverloadOnWithoutRepeatedWrites(t *testing.T) {
+	cluster := startFakeCluster(t, 12)
+	for _, node := range cluster.nodes {
+		node.failure.Store(model.Errorf(model.CodeOverloaded, "the queue is full"))
+	}
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
+	assert.LessOrEqual(t, cluster.countCalls(), int64(maxActiveAttempts*testReplicaCount))
+}
+
+func TestServesWholeBlobsAndRangesFromTheCache(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	client := cluster.newClient(1 << 20)
+	blob := cluster.writeText(t, client, "hello")
+	requireText(t, client, blob, 0, "hello")
+	for _, node := range cluster.nodes {
+		node.server.Close()
+	}
+	requireText(t, client, blob, 0, "hello")
+	requireText(t, client, blob, 3, "lo")
+}
+
+func TestRefusesAWriteAfterOneRefreshWhenTheDisksAreFull(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
+	cluster.cached.Store(cluster.current.Load())
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	assert.ErrorContains(t, err, "1 have a full disk")
+	assert.EqualValues(t, 1, cluster.refreshCount.Load())
+}
+
+// Each new client has to find the frozen nodes by itself, which can take it four attempts.
+func TestFirstWriteOfAClientGetsPastThreeFrozenNodes(t *testing.T) {
+	cluster := startFakeCluster(t, 6)
+	for id := range model.NodeID(3) {
+		cluster.freezeNode(t, id+1)
+	}
+	var writers errgroup.Group
+	for range 40 {
+		client := cluster.newClient(0)
+		writers.Go(func() error {
+			_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+}
+
+func TestWriteErrorDoesNotCountRetiredNodes(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	registration := cluster.current.Load().GetNode(1).Registration
+	registration.Name, registration.Disk = "spare", 99
+	cluster.applyChange(t, ring.Change{Register: []ring.Registration{registration}})
+	spare := []model.NodeID{testReplicaCount + 1}
+	cluster.applyChange(t, ring.Change{Retire: spare})
+	cluster.applyChange(t, ring.Change{FinishRetirement: spare})
+	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
+	cluster.cached.Store(cluster.current.Load())
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	assert.ErrorContains(t, err, "2 can store data")
+}

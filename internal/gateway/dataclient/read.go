@@ -1,0 +1,161 @@
+package dataclient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	readTimeout = 4 * time.Second
+	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.
+	maxReadRounds = 3
+
+	// A read is late after readHedgeFactor times the typical latency for its size, within these bounds.
+	readHedgeFactor   = 4
+	minReadHedgeDelay = 10 * time.Millisecond
+	maxReadHedgeDelay = 100 * time.Millisecond
+
+	// rangePromotionDivisor bounds the extra bytes that ranged reads fetch for the cache to a quarter.
+	rangePromotionDivisor = 4
+)
+
+// Extent is a verified range of a blob. Its bytes are shared and must not be modified.
+type Extent struct {
+	Bytes  []byte
+	buffer *buffer.Buffer
+}
+
+// Release ends the use of Bytes. It does nothing for the zero Extent.
+func (e Extent) Release() { e.buffer.Release() }
+
+// ReadBlob returns length bytes of a blob from offset, verified (invariant I7). If no replica is
+// readable, it fails with model.CodeUnavailable or model.CodeOverloaded.
+func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, offset, length int) (Extent, error) {
+	if c.cache != nil {
+		// A range loads its whole blob with a probability proportional to its length, so that hot
+		// blobs enter the cache and cold ones cost little more than their ranges.
+		shouldLoad := length == int(blob.Size) || rand.IntN(rangePromotionDivisor*int(blob.Size)) < length
+		whole, err := c.cache.getBlob(blob, shouldLoad, func() (*buffer.Buffer, error) {
+			// Other requests may wait for this fetch, so it outlives its own request.
+			return c.fetchRange(context.WithoutCancel(ctx), blob, 0, int(blob.Size))
+		})
+		if err != nil {
+			return Extent{}, err
+		}
+		if whole != nil {
+			return Extent{whole.Bytes[offset : offset+length], whole}, nil
+		}
+	}
+	data, err := c.fetchRange(ctx, blob, offset, length)
+	if err != nil {
+		return Extent{}, err
+	}
+	return Extent{data.Bytes, data}, nil
+}
+
+// fetchRange refreshes the map if every holder fails, because the blob may have moved.
+func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, offset, length int) (*buffer.Buffer, error) {
+	placement, err := c.getMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deadline := c.reads.getTime() + readTimeout
+	for round := 1; ; round++ {
+		data, readErr := c.readFromHolders(ctx, placement, blob, offset, length, deadline)
+		if readErr == nil {
+			return data, nil
+		}
+		if model.CodeOf(readErr) == model.CodeOverloaded {
+			return nil, readErr
+		}
+		if round == maxReadRounds || c.reads.getTime() >= deadline {
+			return nil, model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob.ID, readErr)
+		}
+		if placement, err = c.refreshMapAfterDelay(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+type readOutcome struct {
+	call *nodeCall
+	data *buffer.Buffer
+	err  error
+}
+
+// readFromHolders asks the best holder, and the next one whenever a call fails or is late.
+func (c *Client) readFromHolders(
+	ctx context.Context, placement *ring.Map, blob model.BlobRef, offset, length int, deadline time.Duration,
+) (*buffer.Buffer, error) {
+	var storage [2 * ring.MaxReplicaCount]*ring.Node
+	nodes := c.appendReplicas(storage[:0], placement, blob.ID, c.reads.getTime())
+	calls := make([]nodeCall, 0, len(nodes))
+	outcomes := make(chan readOutcome, len(nodes))
+	hedgeDelay := min(max(readHedgeFactor*c.reads.getTypicalLatency(length), minReadHedgeDelay), maxReadHedgeDelay)
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+
+	var lastErr error
+	for failedCount, shouldStart := 0, true; failedCount < len(nodes); {
+		if shouldStart && len(calls) < len(nodes) {
+			calls = calls[:len(calls)+1]
+			c.startRead(&calls[len(calls)-1], nodes[len(calls)-1], blob, offset, length, outcomes)
+		}
+		select {
+		case outcome := <-outcomes:
+			if outcome.err == nil {
+				outcome.err = verifyRange(outcome.data, blob, length)
+			}
+			if outcome.err == nil {
+				c.reads.recordSuccess(length, c.reads.getTime()-outcome.call.startedAt)
+				return outcome.data, nil
+			}
+			outcome.data.Release()
+			failedCount, shouldStart, lastErr = failedCount+1, true, fmt.Errorf("%s: %w", outcome.call.node.Name, outcome.err)
+		case <-timer.C:
+			now, newest := c.reads.getTime(), &calls[len(calls)-1]
+			if now >= deadline {
+				return nil, fmt.Errorf("no holder answered within %s", readTimeout)
+			}
+			shouldStart = newest.markLate() && len(calls) < len(nodes) && c.reads.allowHedge(length, newest.isNodeSilent(now))
+		case <-ctx.Done():
+			return nil, describeCancellation(ctx)
+		}
+		timer.Reset(hedgeDelay)
+	}
+	if lastErr == nil {
+		return nil, fmt.Errorf("its partition has no holder at epoch %d", placement.Epoch())
+	}
+	return nil, lastErr
+}
+
+// startRead sends one outcome. The payload of an outcome that nobody receives is garbage collected.
+func (c *Client) startRead(call *nodeCall, node *ring.Node, blob model.BlobRef, offset, length int, outcomes chan<- readOutcome) {
+	c.reads.beginCall(call, node, c.reads.getTime())
+	request := wire.GetBlobRequest{DiskID: node.Disk, ID: blob.ID, CRC: blob.CRC, Offset: uint32(offset), Length: uint32(length)}
+	wire.MethodGetBlob.WithLane(chooseLane(length)).Start(context.Background(), c.transport, node.Address, &request, nil,
+		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
+			c.reads.endCall(call, err)
+			outcomes <- readOutcome{call, data, err}
+		})
+}
+
+// verifyRange checks a whole blob against the index. For a part of a blob, the data node has
+// checked the covering blocks, and TLS protects them in transit.
+func verifyRange(data *buffer.Buffer, blob model.BlobRef, length int) error {
+	if data.Len() != length {
+		return model.Errorf(model.CodeBlobCorrupt, "received %d bytes instead of %d", data.Len(), length)
+	}
+	if length == int(blob.Size) && model.ComputeCRC(data.Bytes) != blob.CRC {
+		return model.Errorf(model.CodeBlobCorrupt, "the received bytes do not have the CRC %08x", blob.CRC)
+	}
+	return nil
+}

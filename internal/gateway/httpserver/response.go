@@ -1,0 +1,199 @@
+package httpserver
+
+import (
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"photostore/internal/base/buffer"
+)
+
+const (
+	// maxBufferedSize is the most that is copied so that a header and a body leave in one system
+	// call. A longer body without a Content-Length is chunked.
+	maxBufferedSize = 64 << 10
+	// typicalHeaderSize is the room that a buffer has for the header. A longer one reallocates.
+	typicalHeaderSize = 1 << 10
+)
+
+// response is the http.ResponseWriter of a connection, reused for each request. The header is
+// encoded with the first bytes that are sent, so it must not change after WriteHeader.
+type response struct {
+	socket net.Conn
+	header http.Header
+	// date is the Date header for the second dateSeconds.
+	date        []byte
+	dateSeconds int64
+	exchangeState
+}
+
+type exchangeState struct {
+	request *http.Request
+	body    requestBody
+	status  int
+	// declaredSize is the Content-Length, or negative.
+	declaredSize, writtenSize int64
+	// pending is the start of a body of unknown length.
+	pending                            []byte
+	isHeaderSent, isChunked, isClosing bool
+	err                                error
+}
+
+func (r *response) begin(request *http.Request) {
+	clear(r.header)
+	r.exchangeState = exchangeState{request: request, body: newRequestBody(request, r), isClosing: request.Close}
+	if request.Body != http.NoBody {
+		request.Body = &r.body
+	}
+}
+
+func (r *response) Header() http.Header { return r.header }
+
+func (r *response) WriteHeader(status int) {
+	switch {
+	case r.status != 0:
+	case status == http.StatusContinue:
+		r.body.needsContinue = false
+		r.sendBytes([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	default:
+		r.status, r.declaredSize = status, -1
+		if values := r.header["Content-Length"]; len(values) == 1 {
+			if size, err := strconv.ParseInt(values[0], 10, 64); err == nil {
+				r.declaredSize = size
+			}
+		}
+	}
+}
+
+func (r *response) hasBody() bool {
+	return r.request.Method != http.MethodHead && r.status != http.StatusNoContent && r.status != http.StatusNotModified
+}
+
+func (r *response) Write(data []byte) (int, error) {
+	r.WriteHeader(http.StatusOK)
+	if !r.hasBody() || len(data) == 0 {
+		return len(data), r.err
+	}
+	if r.declaredSize >= 0 && r.writtenSize+int64(len(data)) > r.declaredSize {
+		return 0, http.ErrContentLength
+	}
+	r.writtenSize += int64(len(data))
+	if r.declaredSize < 0 && !r.isHeaderSent && r.writtenSize <= maxBufferedSize {
+		r.pending = append(r.pending, data...)
+		return len(data), nil
+	}
+	if !r.isHeaderSent && r.declaredSize < 0 {
+		r.Flush()
+	}
+	r.sendBody(data)
+	if r.err != nil {
+		return 0, r.err
+	}
+	return len(data), nil
+}
+
+// Flush implements http.Flusher.
+func (r *response) Flush() {
+	r.WriteHeader(http.StatusOK)
+	if !r.isHeaderSent {
+		r.sendBody(r.pending)
+	}
+}
+
+// finish completes the response and reports whether the connection can take another request.
+func (r *response) finish() bool {
+	r.WriteHeader(http.StatusOK)
+	if !r.isHeaderSent && r.declaredSize < 0 && r.hasBody() {
+		r.declaredSize = r.writtenSize
+		r.header["Content-Length"] = []string{strconv.Itoa(len(r.pending))}
+	}
+	r.Flush()
+	if r.isChunked {
+		r.sendBytes([]byte("0\r\n\r\n"))
+	}
+	isReusable := r.err == nil && !r.isClosing && (!r.hasBody() || r.writtenSize >= r.declaredSize)
+	r.exchangeState = exchangeState{}
+	return isReusable
+}
+
+// sendBody sends data, after the header if that has not been sent.
+func (r *response) sendBody(data []byte) {
+	copiedSize := len(data)
+	if copiedSize > maxBufferedSize {
+		copiedSize = 0
+	}
+	pooled := buffer.Get(typicalHeaderSize + copiedSize)
+	defer pooled.Release()
+	output := pooled.Bytes[:0]
+	if !r.isHeaderSent {
+		output = r.appendHeader(output)
+	}
+	hasChunk := r.isChunked && len(data) > 0
+	if hasChunk {
+		output = append(strconv.AppendInt(output, int64(len(data)), 16), "\r\n"...)
+	}
+	if copiedSize < len(data) {
+		r.sendBytes(output)
+		r.sendBytes(data)
+		output = output[:0]
+	}
+	output = append(output, data[:copiedSize]...)
+	if hasChunk {
+		output = append(output, "\r\n"...)
+	}
+	r.sendBytes(output)
+}
+
+func (r *response) sendBytes(data []byte) {
+	if r.err == nil && len(data) > 0 {
+		_, r.err = r.socket.Write(data)
+	}
+}
+
+// appendHeader decides how the body is framed and whether the connection stays open.
+func (r *response) appendHeader(output []byte) []byte {
+	r.isHeaderSent = true
+	isUnframed := r.declaredSize < 0 && r.hasBody()
+	r.isChunked = isUnframed && r.request.ProtoMinor > 0
+	_, asksToClose := r.header["Connection"]
+	r.isClosing = r.isClosing || asksToClose || isUnframed && !r.isChunked || !r.body.discardRest()
+
+	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(r.status), 10)
+	output = append(append(append(output, ' '), http.StatusText(r.status)...), "\r\n"...)
+	switch {
+	case r.isClosing && !asksToClose:
+		output = append(output, "Connection: close\r\n"...)
+	case !r.isClosing && r.request.ProtoMinor == 0:
+		output = append(output, "Connection: keep-alive\r\n"...)
+	}
+	if r.isChunked {
+		output = append(output, "Transfer-Encoding: chunked\r\n"...)
+	}
+	for name, values := range r.header {
+		for _, value := range values {
+			output = appendField(output, name, value)
+		}
+	}
+	if now := time.Now(); now.Unix() != r.dateSeconds {
+		r.dateSeconds, r.date = now.Unix(), now.UTC().AppendFormat(r.date[:0], http.TimeFormat)
+	}
+	return append(append(append(output, "Date: "...), r.date...), "\r\n\r\n"...)
+}
+
+// appendField replaces line breaks, so that a client's text cannot add a field. It drops a field
+// whose name would end early.
+func appendField(output []byte, name, value string) []byte {
+	if strings.IndexByte(name, ':') >= 0 {
+		return output
+	}
+	start := len(output)
+	output = append(append(append(output, name...), ": "...), value...)
+	for index, character := range output[start:] {
+		if character == '\r' || character == '\n' {
+			output[start+index] = ' '
+		}
+	}
+	return append(output, "\r\n"...)
+}

@@ -1,0 +1,82 @@
+package objects
+
+import (
+	"context"
+	"io"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// Payload is the body of an object or a part.
+type Payload struct {
+	// Reader is read until io.EOF before anything becomes visible. Its errors are returned unchanged.
+	Reader io.Reader
+	// Size is the exact length in bytes, or -1 if it is unknown.
+	Size int64
+	// MaxSize bounds a payload of unknown length. A longer one fails with model.CodeEntityTooLarge.
+	MaxSize           int64
+	ChecksumAlgorithm model.ChecksumAlgorithm
+	// Verify, unless nil, is called after io.EOF and before the commit. Its error is returned unchanged.
+	Verify func(Digests) error
+}
+
+// PutRequest describes a new version of a key.
+type PutRequest struct {
+	Bucket     *model.Bucket
+	Key        string
+	Attributes model.Attributes
+	Condition  indexcmd.Condition
+	Payload    Payload
+}
+
+// PartRequest describes a part of a multipart upload.
+type PartRequest struct {
+	Bucket  *model.Bucket
+	Key     string
+	Upload  model.UploadID
+	Number  int
+	Payload Payload
+}
+
+// Put stores and commits a version (promise P1), and returns its manifest. After any error other
+// than model.CodeOutcomeUnknown, the key is unchanged.
+func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, error) {
+	var object model.Object
+	upload := transfer{store: s, bucket: request.Bucket, key: request.Key, payload: request.Payload}
+	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		object = model.Object{
+			Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
+			Attributes: request.Attributes, Blobs: blobs,
+		}
+		return indexcmd.Command{PutObject: &indexcmd.PutObject{
+			Bucket: request.Bucket.ID, Object: object, Placement: placement, Upload: upload.uploadID, Condition: request.Condition,
+		}}
+	})
+	if err != nil {
+		if upload.uploadID != 0 {
+			err = upload.abandonInternalUpload(ctx, err)
+		}
+		return nil, err
+	}
+	object.Version, object.IsNullVersion, object.ModifiedAt = result.Version, result.IsNullVersion, result.ModifiedAt
+	return &object, nil
+}
+
+// PutPart stores and commits a part, which replaces any earlier part with its number.
+func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, error) {
+	if request.Upload == 0 {
+		return nil, model.Errorf(model.CodeNoSuchUpload, "the upload ID is zero")
+	}
+	var part model.Part
+	upload := transfer{store: s, bucket: request.Bucket, key: request.Key, payload: request.Payload, uploadID: request.Upload}
+	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		part = model.Part{Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum, Blobs: blobs}
+		return indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	part.ModifiedAt = result.ModifiedAt
+	return &part, nil
+}

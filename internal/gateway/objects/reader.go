@@ -1,0 +1,157 @@
+package objects
+
+import (
+	"context"
+	"io"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/dataclient"
+)
+
+// Reader streams a range of one version of an object. It returns only verified bytes (invariant
+// I7), and reads later blobs ahead. It is not safe for concurrent use.
+type Reader struct {
+	// ctx belongs to the request, which the reader does not outlive.
+	ctx    context.Context
+	blobs  Blobs
+	memory reservation
+
+	// unrequested are the blobs for which no fetch has started. The range covers unrequestedSize
+	// bytes of them, from offset in the first.
+	unrequested     []model.BlobRef
+	offset          int64
+	unrequestedSize int64
+	// fetches are in the order of the object.
+	fetches []chan fetchOutcome
+	current dataclient.Extent
+	unread  []byte
+	err     error
+}
+
+type fetchOutcome struct {
+	extent dataclient.Extent
+	err    error
+}
+
+// OpenReader returns a reader for length bytes of object from offset. The first blob of the range
+// has been read and verified on return, so an unreadable object of one blob fails here. The caller
+// closes the reader. A copy passes it to Put or PutPart.
+func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
+	if offset < 0 || length < 0 || length > object.Size-offset {
+		return nil, model.Errorf(model.CodeInvalidArgument, "%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
+	}
+	reader := &Reader{ctx: ctx, blobs: s.blobs, unrequestedSize: length}
+	if length == 0 {
+		return reader, nil
+	}
+	var largestSize, startOffset int64
+	for index, blob := range object.Blobs {
+		endOffset := startOffset + int64(blob.Size)
+		if startOffset <= offset && offset < endOffset {
+			reader.unrequested, reader.offset = object.Blobs[index:], offset-startOffset
+		}
+		if startOffset < offset+length && offset < endOffset {
+			// A range may hold its whole blob, if that came from the cache.
+			largestSize = max(largestSize, int64(blob.Size))
+		}
+		startOffset = endOffset
+	}
+	if startOffset != object.Size {
+		return nil, model.Errorf(model.CodeInternal, "the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
+	}
+	var err error
+	if reader.memory, err = s.reserveMemory(ctx, largestSize); err != nil {
+		return nil, err
+	}
+	if reader.advanceBlob(); reader.err != nil {
+		reader.Close()
+		return nil, reader.err
+	}
+	return reader, nil
+}
+
+// takeNextRange removes the first unrequested blob and returns the range to read from it.
+func (r *Reader) takeNextRange() (blob model.BlobRef, offset, length int) {
+	blob, offset = r.unrequested[0], int(r.offset)
+	length = int(min(int64(blob.Size)-r.offset, r.unrequestedSize))
+	r.unrequested, r.offset, r.unrequestedSize = r.unrequested[1:], 0, r.unrequestedSize-int64(length)
+	return blob, offset, length
+}
+
+// advanceBlob replaces the current blob with the next, or sets r.err.
+func (r *Reader) advanceBlob() {
+	r.current.Release()
+	r.current = dataclient.Extent{}
+	switch {
+	case len(r.fetches) > 0:
+		next := r.fetches[0]
+		r.fetches = r.fetches[1:]
+		r.startReadAhead()
+		outcome := <-next
+		r.current, r.err = outcome.extent, outcome.err
+	case r.unrequestedSize > 0:
+		blob, offset, length := r.takeNextRange()
+		r.startReadAhead()
+		r.current, r.err = r.blobs.ReadBlob(r.ctx, blob, offset, length)
+	default:
+		r.err = io.EOF
+	}
+	r.unread = r.current.Bytes
+}
+
+// startReadAhead fetches as many blobs after the current one as the reservation can hold.
+func (r *Reader) startReadAhead() {
+	for r.unrequestedSize > 0 && (1+len(r.fetches) < r.memory.blobCount || r.memory.tryGrow()) {
+		blob, offset, length := r.takeNextRange()
+		outcome := make(chan fetchOutcome, 1)
+		r.fetches = append(r.fetches, outcome)
+		go func() {
+			extent, err := r.blobs.ReadBlob(r.ctx, blob, offset, length)
+			outcome <- fetchOutcome{extent, err}
+		}()
+	}
+}
+
+// fillUnread reports whether there are unread bytes.
+func (r *Reader) fillUnread() bool {
+	for len(r.unread) == 0 && r.err == nil {
+		r.advanceBlob()
+	}
+	return len(r.unread) > 0
+}
+
+func (r *Reader) Read(target []byte) (int, error) {
+	if !r.fillUnread() {
+		return 0, r.err
+	}
+	count := copy(target, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+// WriteTo writes the rest of the range without copying it. After an error, an HTTP handler must
+// abort its connection, so that the client sees a short body.
+func (r *Reader) WriteTo(writer io.Writer) (writtenSize int64, err error) {
+	for r.fillUnread() {
+		count, err := writer.Write(r.unread)
+		r.unread, writtenSize = r.unread[count:], writtenSize+int64(count)
+		if err != nil {
+			return writtenSize, err
+		}
+	}
+	if r.err == io.EOF { //nolint:errorlint // An error that wraps io.EOF reports a broken connection.
+		return writtenSize, nil
+	}
+	return writtenSize, r.err
+}
+
+// Close waits for the fetches in flight and releases the reader's memory. It returns nil.
+func (r *Reader) Close() error {
+	for _, outcome := range r.fetches {
+		(<-outcome).extent.Release()
+	}
+	r.current.Release()
+	r.memory.releaseMemory()
+	r.fetches, r.current, r.unread, r.unrequestedSize = nil, dataclient.Extent{}, nil, 0
+	return nil
+}

@@ -1,0 +1,261 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"io"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/gateway/dataclient"
+)
+
+// fakeCluster is an Index and a Blobs in memory. It refuses a manifest with an unstaged blob.
+type fakeCluster struct {
+	mutex                      sync.Mutex
+	blobs                      map[model.BlobID][]byte
+	indexed                    map[model.BlobID]bool
+	generation                 model.Generation
+	staleCount                 int
+	committedCount, abortCount int
+	renewalCount               int
+}
+
+func newFakeStore() (*Store, *fakeCluster) {
+	cluster := &fakeCluster{blobs: map[model.BlobID][]byte{}, indexed: map[model.BlobID]bool{}}
+	return NewStore(cluster, cluster, MinMemoryBytes), cluster
+}
+
+func (c *fakeCluster) WriteBlob(_ context.Context, _, _ string, data *buffer.Buffer) (dataclient.StoredBlob, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ref := model.BlobRef{Size: uint32(data.Len())}
+	rand.Read(ref.ID[:])
+	c.blobs[ref.ID] = slices.Clone(data.Bytes)
+	return dataclient.StoredBlob{Ref: ref}, nil
+}
+
+func (c *fakeCluster) ReadBlob(_ context.Context, blob model.BlobRef, offset, length int) (dataclient.Extent, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.blobs[blob.ID] == nil {
+		return dataclient.Extent{}, model.Errorf(model.CodeUnavailable, "no replica is readable")
+	}
+	return dataclient.Extent{Bytes: c.blobs[blob.ID][offset : offset+length]}, nil
+}
+
+func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) { return nil, nil }
+
+func (c *fakeCluster) GetState() indexquery.State {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return indexquery.State{Generation: c.generation}
+}
+
+func (c *fakeCluster) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var blobs []model.BlobRef
+	switch {
+	case command.CreateUpload != nil:
+		return indexcmd.CommandResult{Upload: 7}, nil
+	case command.AbortUpload != nil:
+		c.abortCount++
+		return indexcmd.CommandResult{}, nil
+	case c.staleCount > 0:
+		c.staleCount--
+		return indexcmd.CommandResult{}, model.Errorf(model.CodeStalePlacement, "the owners changed")
+	case command.StageBlob != nil && command.StageBlob.Placement == nil:
+		c.renewalCount++
+		return indexcmd.CommandResult{}, nil
+	case command.StageBlob != nil:
+		c.indexed[command.StageBlob.Blob.ID] = true
+		return indexcmd.CommandResult{}, nil
+	case command.PutPart != nil:
+		blobs = command.PutPart.Part.Blobs
+	default:
+		blobs = command.PutObject.Object.Blobs
+	}
+	for index, blob := range blobs {
+		if isLast := index == len(blobs)-1; c.indexed[blob.ID] == isLast {
+			return indexcmd.CommandResult{}, errors.New("every blob but the last must be staged")
+		}
+	}
+	c.committedCount++
+	return indexcmd.CommandResult{Version: 1}, nil
+}
+
+func generateBytes(size int) []byte {
+	data := make([]byte, size)
+	_, _ = mathrand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+func putPayload(t *testing.T, store *Store, payload Payload) (*model.Object, error) {
+	return store.Put(t.Context(), PutRequest{Bucket: &model.Bucket{ID: 1, Name: "photos"}, Key: "key", Payload: payload})
+}
+
+func putBytes(t *testing.T, store *Store, data []byte) *model.Object {
+	object, err := putPayload(t, store, Payload{Reader: bytes.NewReader(data), Size: int64(len(data))})
+	require.NoError(t, err)
+	return object
+}
+
+func requireRange(t *testing.T, store *Store, object *model.Object, offset int, expected []byte) {
+	reader, err := store.OpenReader(t.Context(), object, int64(offset), int64(len(expected)))
+	require.NoError(t, err)
+	defer reader.Close()
+	var actual bytes.Buffer
+	_, err = reader.WriteTo(&actual)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual.Bytes()), "%d bytes from offset %d", len(expected), offset)
+}
+
+func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
+	source := generateBytes(5*model.MaxBlobSize + 3)
+	for _, size := range []int{0, 1, hashSliceSize + 1, model.MaxBlobSize, model.MaxBlobSize + 1, len(source)} {
+		data := source[:size]
+		expectedChecksum := sha256.Sum256(data)
+		for _, declaredSize := range []int64{int64(size), -1} {
+			store, _ := newFakeStore()
+			object, err := putPayload(t, store, Payload{
+				Reader: iotest.HalfReader(bytes.NewReader(data)), Size: declaredSize, MaxSize: 5 << 30, ChecksumAlgorithm: model.ChecksumSHA256,
+			})
+			require.NoError(t, err)
+			assert.Len(t, object.Blobs, (size+model.MaxBlobSize-1)/model.MaxBlobSize)
+			assert.Equal(t, md5.Sum(data), object.MD5)
+			assert.Equal(t, expectedChecksum[:], object.Checksum.Value)
+			requireRange(t, store, object, 0, data)
+			assert.Zero(t, store.GetMemoryUtilization())
+		}
+	}
+}
+
+func TestReadsRangesAcrossBlobs(t *testing.T) {
+	store, _ := newFakeStore()
+	data := generateBytes(2*model.MaxBlobSize + 10)
+	object := putBytes(t, store, data)
+	boundaries := []int{0, 1, model.MaxBlobSize - 1, model.MaxBlobSize, 2*model.MaxBlobSize + 1, len(data)}
+	for index, start := range boundaries {
+		for _, end := range boundaries[index:] {
+			requireRange(t, store, object, start, data[start:end])
+		}
+	}
+	_, err := store.OpenReader(t.Context(), object, 1, object.Size)
+	assert.Equal(t, model.CodeInvalidArgument, model.CodeOf(err))
+}
+
+func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
+	store, _ := newFakeStore()
+	data := generateBytes(6 * model.MaxBlobSize)
+	source := putBytes(t, store, data)
+	reader, err := store.OpenReader(t.Context(), source, 0, source.Size)
+	require.NoError(t, err)
+	defer reader.Close()
+	part, err := store.PutPart(t.Context(), PartRequest{Bucket: &model.Bucket{ID: 1}, Upload: 3, Number: 1, Payload: Payload{Reader: reader, Size: source.Size}})
+	require.NoError(t, err)
+	requireRange(t, store, &model.Object{Size: part.Size, Blobs: part.Blobs}, 0, data)
+}
+
+func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
+	refusal := model.Errorf("BadDigest", "the digest differs")
+	for _, size := range []int64{5, model.MaxBlobSize + 5} {
+		data := generateBytes(int(size))
+		for name, testCase := range map[string]struct {
+			payload  Payload
+			expected model.Code
+		}{
+			"error after the last byte": {Payload{Reader: io.MultiReader(bytes.NewReader(data), iotest.ErrReader(refusal)), Size: size}, refusal.Code},
+			"failed verification":       {Payload{Reader: bytes.NewReader(data), Size: size, Verify: func(Digests) error { return refusal }}, refusal.Code},
+			"short":                     {Payload{Reader: bytes.NewReader(data), Size: size + 1}, model.CodeIncompleteBody},
+			"above the limit":           {Payload{Reader: bytes.NewReader(data), Size: -1, MaxSize: size - 1}, model.CodeEntityTooLarge},
+		} {
+			store, cluster := newFakeStore()
+			_, err := putPayload(t, store, testCase.payload)
+			assert.Equal(t, testCase.expected, model.CodeOf(err), name)
+			assert.Zero(t, store.GetMemoryUtilization(), name)
+			require.Eventually(t, func() bool {
+				cluster.mutex.Lock()
+				defer cluster.mutex.Unlock()
+				return cluster.committedCount == 0 && cluster.abortCount == int(size/model.MaxBlobSize)
+			}, 10*time.Second, time.Millisecond, name)
+		}
+	}
+}
+
+func TestWritesAgainAfterAStalePlacement(t *testing.T) {
+	store, cluster := newFakeStore()
+	data := generateBytes(model.MaxBlobSize + 1)
+	cluster.staleCount = 3
+	requireRange(t, store, putBytes(t, store, data), 0, data)
+	assert.Len(t, cluster.blobs, 2+3)
+
+	cluster.staleCount = maxPlacementAttempts
+	_, err := putPayload(t, store, Payload{Reader: bytes.NewReader(data[:1]), Size: 1})
+	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+}
+
+// generationAdvancer is an empty reader that starts the next generation.
+type generationAdvancer struct{ cluster *fakeCluster }
+
+func (a generationAdvancer) Read([]byte) (int, error) {
+	a.cluster.mutex.Lock()
+	defer a.cluster.mutex.Unlock()
+	a.cluster.generation++
+	return 0, io.EOF
+}
+
+func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
+	store, cluster := newFakeStore()
+	data := generateBytes(model.MaxBlobSize + 30)
+	split := model.MaxBlobSize + 10
+	slowReader := io.MultiReader(bytes.NewReader(data[:split]), generationAdvancer{cluster}, bytes.NewReader(data[split:]))
+	_, err := putPayload(t, store, Payload{Reader: slowReader, Size: int64(len(data))})
+	require.NoError(t, err)
+	assert.Equal(t, 1, cluster.renewalCount)
+}
+
+func TestAnUnreadableBlobEndsTheStreamWithAnError(t *testing.T) {
+	store, cluster := newFakeStore()
+	object := putBytes(t, store, generateBytes(2*model.MaxBlobSize+1))
+	delete(cluster.blobs, object.Blobs[1].ID)
+
+	reader, err := store.OpenReader(t.Context(), object, 0, object.Size)
+	require.NoError(t, err)
+	writtenSize, err := reader.WriteTo(io.Discard)
+	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+	assert.EqualValues(t, model.MaxBlobSize, writtenSize)
+	require.NoError(t, reader.Close())
+
+	_, err = store.OpenReader(t.Context(), object, model.MaxBlobSize, 1)
+	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err), "the first blob is read before the status line")
+	assert.Zero(t, store.GetMemoryUtilization())
+}
+
+func TestChecksumsMatchTheValuesOfS3(t *testing.T) {
+	for algorithm, expected := range map[model.ChecksumAlgorithm]string{
+		model.ChecksumCRC32: "NhCmhg==", model.ChecksumCRC32C: "mnG7TA==", model.ChecksumCRC64NVME: "M3eFcAZSQlc=",
+		model.ChecksumSHA1: "qvTGHdzF6KLavt4PO0gs2a6pQ00=",
+	} {
+		checksum := NewChecksumHash(algorithm)
+		checksum.Write([]byte("hello"))
+		assert.Equal(t, expected, base64.StdEncoding.EncodeToString(checksum.Sum(nil)))
+	}
+}

@@ -1,0 +1,272 @@
+package objects
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/dataclient"
+)
+
+// maxPlacementAttempts bounds the writes of one blob whose partition changes owners before each commit.
+const maxPlacementAttempts = 8
+
+// transfer is one upload of a payload. Every blob but the last is staged under an upload as soon
+// as it is durable, which protects it from collection however long the client takes (invariant
+// I4). The last blob travels with the final command, so an ordinary photo costs one commit.
+type transfer struct {
+	store   *Store
+	bucket  *model.Bucket
+	key     string
+	payload Payload
+	// uploadID is zero until a PUT needs its internal upload.
+	uploadID model.UploadID
+	// renewedGeneration is the generation in which the upload's expiry was last postponed.
+	renewedGeneration model.Generation
+
+	memory   reservation
+	digester *digester
+	// lookahead holds the byte that showed that another blob follows.
+	lookahead []byte
+	// staging has the blobs in flight, oldest first. They follow those in staged.
+	staging []chan stageOutcome
+	staged  []model.BlobRef
+}
+
+type stageOutcome struct {
+	blob model.BlobRef
+	err  error
+}
+
+// pendingBlob is a blob's buffer, which the digester may still be reading.
+type pendingBlob struct {
+	data    *buffer.Buffer
+	hashing sync.WaitGroup
+}
+
+func (b *pendingBlob) releaseBuffer() {
+	b.hashing.Wait()
+	b.data.Release()
+}
+
+// commandBuilder returns the final command. placement belongs to the last blob, if there is one.
+type commandBuilder func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
+
+func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuilder) (result indexcmd.CommandResult, err error) {
+	if t.memory, err = t.store.reserveMemory(ctx, min(t.getSizeLimit(), model.MaxBlobSize)); err != nil {
+		return result, err
+	}
+	t.digester = newDigester(t.payload.ChecksumAlgorithm)
+	defer t.releaseResources()
+
+	for {
+		blob := &pendingBlob{}
+		isLast, err := t.receiveBlob(ctx, blob)
+		if err == nil && isLast {
+			defer blob.releaseBuffer()
+			return t.commitLastBlob(ctx, blob.data, buildCommand)
+		}
+		if err == nil {
+			err = t.ensureUpload(ctx)
+		}
+		if err != nil {
+			blob.releaseBuffer()
+			return result, err
+		}
+		t.startStaging(ctx, blob)
+		if len(t.staging) >= t.memory.blobCount && !t.memory.tryGrow() {
+			if err := t.awaitOldestBlob(); err != nil {
+				return result, err
+			}
+		}
+	}
+}
+
+func (t *transfer) releaseResources() {
+	t.digester.stopWorker()
+	for _, outcome := range t.staging {
+		<-outcome
+	}
+	t.memory.releaseMemory()
+}
+
+func (t *transfer) getSizeLimit() int64 {
+	if t.payload.Size >= 0 {
+		return t.payload.Size
+	}
+	return t.payload.MaxSize
+}
+
+// receiveBlob fills blob.data, which is empty only if the payload is. isLast means that the
+// payload's reader has returned io.EOF.
+func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast bool, err error) {
+	remainingSize := t.getSizeLimit() - t.digester.size
+	blob.data = buffer.Get(int(min(remainingSize, model.MaxBlobSize)))
+	data := blob.data.Bytes
+	filledSize, hashedSize := copy(data, t.lookahead), 0
+	for filledSize < len(data) && err == nil {
+		var count int
+		count, err = t.payload.Reader.Read(data[filledSize:min(len(data), filledSize+hashSliceSize)])
+		if filledSize += count; filledSize-hashedSize >= hashSliceSize {
+			t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
+			hashedSize = filledSize
+		}
+		if err == nil && len(t.staged)+len(t.staging) > 0 {
+			err = t.renewUpload(ctx)
+		}
+	}
+	t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
+	blob.data.Bytes = data[:filledSize]
+	if err == nil {
+		t.lookahead = make([]byte, 1)
+		err = readByte(t.payload.Reader, t.lookahead)
+	}
+	isLast = err == io.EOF //nolint:errorlint // An error that wraps io.EOF reports a truncated payload.
+	switch {
+	case err == nil && t.digester.size == t.getSizeLimit():
+		return false, model.Errorf(model.CodeEntityTooLarge, "The body is longer than %d bytes.", t.getSizeLimit())
+	case isLast && t.digester.size < t.payload.Size:
+		return false, model.Errorf(model.CodeIncompleteBody, "The body has %d of the declared %d bytes.", t.digester.size, t.payload.Size)
+	case isLast:
+		return true, nil
+	}
+	return false, err
+}
+
+// readByte fills target, which has length 1. io.ReadFull would drop an error that came with the byte.
+func readByte(reader io.Reader, target []byte) error {
+	for {
+		count, err := reader.Read(target)
+		if count == 1 && (err == nil || err == io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (t *transfer) getUploadRef() indexcmd.UploadRef {
+	return indexcmd.UploadRef{Target: indexcmd.ObjectKey{Bucket: t.bucket.ID, Key: t.key}, ID: t.uploadID}
+}
+
+func (t *transfer) ensureUpload(ctx context.Context) error {
+	if t.uploadID != 0 {
+		return nil
+	}
+	result, err := t.store.index.Commit(ctx, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+		Bucket: t.bucket.ID, Upload: model.Upload{Key: t.key, IsInternal: true},
+	}})
+	t.uploadID = result.Upload
+	return err
+}
+
+// renewUpload postpones the upload's expiry once in each generation, so that a client may take
+// longer than the grace period to send one blob.
+func (t *transfer) renewUpload(ctx context.Context) error {
+	generation := t.store.index.GetState().Generation
+	if generation == t.renewedGeneration {
+		return nil
+	}
+	t.renewedGeneration = generation
+	_, err := t.store.index.Commit(ctx, indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef()}})
+	return err
+}
+
+// abandonInternalUpload frees the staged blobs of a failed PUT early, and returns the error for
+// the client. The index orders the abort with a commit of unknown outcome: whichever comes second
+// finds no upload. If the abort is lost, the upload expires.
+func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error {
+	ctx = metaclient.WithClientCheck(context.WithoutCancel(ctx), func() error { return nil })
+	abort := indexcmd.Command{AbortUpload: new(t.getUploadRef())}
+	go func() { _, _ = t.store.index.Commit(ctx, abort) }()
+	if model.CodeOf(cause) == model.CodeNoSuchUpload {
+		return model.Errorf(model.CodeUnavailable, "the upload was idle for too long, or its bucket was deleted")
+	}
+	return cause
+}
+
+// startStaging takes ownership of blob.
+func (t *transfer) startStaging(ctx context.Context, blob *pendingBlob) {
+	outcome := make(chan stageOutcome, 1)
+	t.staging, t.renewedGeneration = append(t.staging, outcome), t.store.index.GetState().Generation
+	go func() {
+		var staged model.BlobRef
+		_, err := t.writeAndCommit(ctx, blob.data, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+			staged = stored.Ref
+			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef(), Blob: stored.Ref, Placement: &stored.Placement}}, nil
+		})
+		blob.releaseBuffer()
+		outcome <- stageOutcome{staged, err}
+	}()
+}
+
+func (t *transfer) awaitOldestBlob() error {
+	outcome := <-t.staging[0]
+	t.staging, t.staged = t.staging[1:], append(t.staged, outcome.blob)
+	return outcome.err
+}
+
+// commitLastBlob writes the last blob while the digester finishes. If Payload.Verify then fails,
+// the blob is an orphan.
+func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder) (indexcmd.CommandResult, error) {
+	var digests *Digests
+	buildVerifiedCommand := func(placement *indexcmd.Placement, last ...model.BlobRef) (indexcmd.Command, error) {
+		for len(t.staging) > 0 {
+			if err := t.awaitOldestBlob(); err != nil {
+				return indexcmd.Command{}, err
+			}
+		}
+		if digests == nil {
+			digests = new(t.digester.computeDigests())
+			if t.payload.Verify != nil {
+				if err := t.payload.Verify(*digests); err != nil {
+					return indexcmd.Command{}, err
+				}
+			}
+		}
+		return buildCommand(*digests, slices.Concat(t.staged, last), placement), nil
+	}
+	if data.Len() > 0 {
+		return t.writeAndCommit(ctx, data, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+			return buildVerifiedCommand(&stored.Placement, stored.Ref)
+		})
+	}
+	command, err := buildVerifiedCommand(nil)
+	if err != nil {
+		return indexcmd.CommandResult{}, err
+	}
+	return t.store.index.Commit(ctx, command)
+}
+
+// writeAndCommit writes data again under a new ID while the index rejects its placement
+// (invariants I1 and I4).
+func (t *transfer) writeAndCommit(
+	ctx context.Context, data *buffer.Buffer, buildCommand func(dataclient.StoredBlob) (indexcmd.Command, error),
+) (indexcmd.CommandResult, error) {
+	for attempt := 1; ; attempt++ {
+		stored, err := t.store.blobs.WriteBlob(ctx, t.bucket.Name, t.key, data)
+		if err != nil {
+			return indexcmd.CommandResult{}, err
+		}
+		command, err := buildCommand(stored)
+		if err != nil {
+			return indexcmd.CommandResult{}, err
+		}
+		result, err := t.store.index.Commit(ctx, command)
+		if model.CodeOf(err) != model.CodeStalePlacement {
+			return result, err
+		}
+		if attempt == maxPlacementAttempts {
+			return result, model.Errorf(model.CodeUnavailable, "the index rejected %d placements of a blob: %v", attempt, err)
+		}
+		if _, err := t.store.index.RefreshMap(ctx); err != nil {
+			return result, err
+		}
+	}
+}

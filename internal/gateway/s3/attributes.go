@@ -1,0 +1,133 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+)
+
+const (
+	// maxMetadataSize bounds the names and values of the user metadata, as in S3.
+	maxMetadataSize = 2 << 10
+	// maxContentHeadersSize bounds the values of the content headers together.
+	maxContentHeadersSize = 6 << 10
+	defaultContentType    = "binary/octet-stream"
+)
+
+// getContentHeaderName returns the canonical name of a standard header that is stored with an
+// object, or "" for any other name.
+func getContentHeaderName(name string) string {
+	for _, canonicalName := range [...]string{"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires"} {
+		if len(name) == len(canonicalName) && strings.EqualFold(name, canonicalName) {
+			return canonicalName
+		}
+	}
+	return ""
+}
+
+// parseAttributes collects what a request attaches to an object.
+func parseAttributes(header http.Header) (attributes model.Attributes, err error) {
+	if attributes.Headers, err = parseStoredHeaders(header); err != nil {
+		return attributes, err
+	}
+	if values := header["X-Amz-Tagging"]; values != nil {
+		if attributes.Tags, err = parseTagHeader(values[0]); err != nil {
+			return attributes, err
+		}
+	}
+	if values := header["X-Amz-Acl"]; values != nil {
+		attributes.IsPublic, err = parseCannedACL(values[0])
+	}
+	return attributes, err
+}
+
+func parseStoredHeaders(header http.Header) ([]model.Pair, error) {
+	var stored []model.Pair
+	var metadataSize, contentHeadersSize int
+	for name, values := range header {
+		metadataName, isMetadata := strings.CutPrefix(name, "X-Amz-Meta-")
+		if !isMetadata && getContentHeaderName(name) == "" {
+			continue
+		}
+		value := strings.Join(values, ",")
+		if err := validateHeader(name, value); err != nil {
+			return nil, err
+		}
+		if name == "Content-Encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		if isMetadata {
+			metadataSize += len(metadataName) + len(value)
+		} else if contentHeadersSize += len(value); value == "" {
+			continue
+		}
+		stored = append(stored, model.Pair{Name: strings.ToLower(name), Value: value})
+	}
+	if metadataSize > maxMetadataSize {
+		return nil, model.Errorf(apierror.MetadataTooLarge, "the user metadata has %d bytes, and the limit is %d", metadataSize, maxMetadataSize)
+	}
+	if contentHeadersSize > maxContentHeadersSize {
+		return nil, model.Errorf(apierror.MetadataTooLarge, "the content headers have %d bytes, and the limit is %d", contentHeadersSize, maxContentHeadersSize)
+	}
+	slices.SortFunc(stored, comparePairNames)
+	return stored, nil
+}
+
+func comparePairNames(left, right model.Pair) int { return strings.Compare(left.Name, right.Name) }
+
+// validateHeader checks text from a form or a query string that will be sent as a response header.
+func validateHeader(name, value string) error {
+	isInvalidInName := func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) }
+	isInvalidInValue := func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }
+	if strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(value, isInvalidInValue) {
+		return model.Errorf(model.CodeInvalidArgument, "the name or value of %.64q contains a character that an HTTP header cannot carry", name)
+	}
+	return nil
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
+func removeChunkedEncoding(encodings string) string {
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
+		return strings.TrimSpace(encoding) == "aws-chunked"
+	})
+	return strings.TrimSpace(strings.Join(kept, ","))
+}
+
+// setStoredHeaders returns an object's content headers and user metadata.
+func (r *response) setStoredHeaders(attributes *model.Attributes) {
+	contentType := defaultContentType
+	for _, header := range attributes.Headers {
+		switch name := getContentHeaderName(header.Name); name {
+		case "Content-Type":
+			contentType = header.Value
+		case "":
+			r.setHeader(header.Name, header.Value)
+		default:
+			r.setHeader(name, header.Value)
+		}
+	}
+	r.setHeader("Content-Type", contentType)
+}
+
+// parseHeaderOverrides returns the headers that the response-* query parameters ask for.
+func (r *request) parseHeaderOverrides() ([]model.Pair, error) {
+	var overrides []model.Pair
+	for _, parameter := range r.query {
+		suffix, isOverride := strings.CutPrefix(parameter.Name, "response-")
+		name := getContentHeaderName(suffix)
+		if !isOverride || name == "" {
+			continue
+		}
+		if r.signature == nil {
+			return nil, model.Errorf(model.CodeInvalidRequest, "an anonymous request cannot use %s", parameter.Name)
+		}
+		if err := validateHeader(parameter.Name, parameter.Value); err != nil {
+			return nil, err
+		}
+		overrides = append(overrides, model.Pair{Name: name, Value: parameter.Value})
+	}
+	return overrides, nil
+}

@@ -1,0 +1,161 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/xmldoc"
+	"photostore/internal/gateway/sigv4"
+)
+
+const (
+	// maxPayloadSize bounds one PUT, part or copy, as in S3.
+	maxPayloadSize = 5 << 30
+	// maxSettingsSize bounds the XML of an ACL, a tag set, or a bucket's location or versioning.
+	maxSettingsSize = 64 << 10
+	// maxListDocumentSize bounds the XML that lists 1,000 keys to delete or 10,000 parts to complete.
+	maxListDocumentSize = 4 << 20
+	// maxDocumentMemory bounds the documents of all requests in progress (invariant I9).
+	maxDocumentMemory = 64 << 20
+	documentTimeout   = time.Minute
+)
+
+// expectedDigests are the digests that a client sent for a payload.
+type expectedDigests struct {
+	md5      []byte
+	checksum model.Checksum
+	// trailer, unless nil, supplies the value of checksum at the end of the payload.
+	trailer *sigv4.Body
+}
+
+func (e *expectedDigests) verifyDigests(actual objects.Digests) (err error) {
+	if e.md5 != nil && !bytes.Equal(e.md5, actual.MD5[:]) {
+		return model.Errorf(apierror.BadDigest, "the MD5 digest of the body differs from Content-MD5")
+	}
+	if e.trailer != nil {
+		if e.checksum.Value, err = decodeChecksum(e.checksum.Algorithm, e.trailer.GetTrailer()); err != nil {
+			return err
+		}
+	}
+	if e.checksum.Value != nil && !bytes.Equal(e.checksum.Value, actual.Checksum.Value) {
+		return newChecksumMismatchError(e.checksum.Algorithm)
+	}
+	return nil
+}
+
+// parseExpectedDigests reads Content-MD5 and the checksum header.
+func parseExpectedDigests(header http.Header) (expected expectedDigests, err error) {
+	if values, isPresent := header["Content-Md5"]; isPresent {
+		if expected.md5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(expected.md5) != md5.Size {
+			return expected, model.Errorf(apierror.InvalidDigest, "Content-MD5 must be %d bytes in base64, not %.64q", md5.Size, values[0])
+		}
+	}
+	algorithm, text, err := findChecksumHeader(header)
+	if err != nil || algorithm == model.ChecksumNone {
+		return expected, err
+	}
+	expected.checksum.Algorithm = algorithm
+	expected.checksum.Value, err = decodeChecksum(algorithm, text)
+	return expected, err
+}
+
+// openPayload prepares to read and verify the request's body. It reads nothing, so a client that
+// sent "Expect: 100-continue" has not been told to send the body yet.
+func (r *request) openPayload(maxSize int64) (objects.Payload, error) {
+	body, err := sigv4.NewBody(r.Request, r.signature)
+	if err != nil {
+		return objects.Payload{}, err
+	}
+	expected, err := parseExpectedDigests(r.Header)
+	if err != nil {
+		return objects.Payload{}, err
+	}
+	if body.TrailerName != "" {
+		if expected.checksum.Algorithm != model.ChecksumNone {
+			return objects.Payload{}, model.Errorf(model.CodeInvalidRequest, "the request has both a checksum header and a checksum trailer")
+		}
+		expected.trailer = body
+		if expected.checksum.Algorithm, err = parseChecksumAlgorithm(strings.TrimPrefix(body.TrailerName, "x-amz-checksum-")); err != nil {
+			return objects.Payload{}, err
+		}
+	}
+	if body.Size > maxSize {
+		return objects.Payload{}, model.Errorf(model.CodeEntityTooLarge, "the body has %d bytes, and the limit is %d", body.Size, maxSize)
+	}
+	// net/http omits the interim response for an empty body, and botocore then misreads the next response.
+	if r.ContentLength == 0 && strings.EqualFold(r.getHeader("Expect"), "100-continue") {
+		r.writer.WriteHeader(http.StatusContinue)
+	}
+	return objects.Payload{Reader: body, Size: body.Size, MaxSize: maxSize, ChecksumAlgorithm: expected.checksum.Algorithm, Verify: expected.verifyDigests}, nil
+}
+
+// openObjectPayload is openPayload for an object or a part. A request that declares no body at all
+// is a mistake, and must not replace an object by an empty one.
+func (r *request) openObjectPayload() (objects.Payload, error) {
+	if r.ContentLength == 0 && r.Header["Content-Length"] == nil {
+		return objects.Payload{}, model.Errorf(apierror.MissingContentLength, "an upload needs Content-Length or Transfer-Encoding")
+	}
+	return r.openPayload(maxPayloadSize)
+}
+
+// readDocument returns the verified body of a request that carries settings and not object bytes.
+func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
+	payload, err := r.openPayload(maxSize)
+	if model.CodeOf(err) == model.CodeEntityTooLarge {
+		return nil, newDocumentSizeError(maxSize)
+	} else if err != nil {
+		return nil, err
+	}
+	reader := documentReader{source: payload.Reader, request: r, memory: h.documentMemory, deadline: time.Now().Add(documentTimeout)}
+	data, err := io.ReadAll(io.LimitReader(reader, maxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(data)) > maxSize {
+		return nil, newDocumentSizeError(maxSize)
+	}
+	return data, payload.Verify(objects.Digests{MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data)})
+}
+
+// documentReader charges bytes to the gateway's limit as they arrive, so a declared length costs
+// nothing, and its deadline keeps a slow client from holding them.
+type documentReader struct {
+	source   io.Reader
+	request  *request
+	memory   *semaphore.Weighted
+	deadline time.Time
+}
+
+func (d documentReader) Read(buffer []byte) (int, error) {
+	count, err := d.source.Read(buffer)
+	if time.Now().After(d.deadline) {
+		return 0, model.Errorf(sigv4.CodeRequestTimeout, "the request document did not arrive within %s", documentTimeout)
+	}
+	if !d.memory.TryAcquire(int64(count)) {
+		return 0, model.Errorf(model.CodeOverloaded, "the gateway holds %d bytes of request documents, which is its limit", maxDocumentMemory)
+	}
+	d.request.documentSize += int64(count)
+	return count, err
+}
+
+func newDocumentSizeError(maxSize int64) error {
+	return model.Errorf(apierror.MaxMessageLengthExceeded, "the request document exceeds the limit of %d bytes", maxSize)
+}
+
+func (h *Handler) readXML(r *request, maxSize int64, document any) error {
+	data, err := h.readDocument(r, maxSize)
+	if err != nil {
+		return err
+	}
+	return xmldoc.Parse(data, document)
+}

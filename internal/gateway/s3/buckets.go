@@ -1,0 +1,231 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/cors"
+	"photostore/internal/gateway/s3/lifecycle"
+	"photostore/internal/gateway/s3/policy"
+	"photostore/internal/gateway/s3/xmldoc"
+)
+
+const (
+	// region is reported for every bucket. Signatures for any region are accepted.
+	region             = "us-east-1"
+	maxBucketListCount = 10000
+)
+
+// ValidateBucketName applies the naming rules of S3.
+func ValidateBucketName(name string) error {
+	isValid := len(name) >= 3 && len(name) <= maxBucketNameSize
+	for label := range strings.SplitSeq(name, ".") {
+		isValid = isValid && label != "" && label[0] != '-' && label[len(label)-1] != '-' &&
+			!strings.ContainsFunc(label, func(c rune) bool { return (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' })
+	}
+	if isValid && strings.Count(name, ".") == 3 {
+		_, err := netip.ParseAddr(name)
+		isValid = err != nil
+	}
+	if !isValid {
+		return model.Errorf(apierror.InvalidBucketName, "the bucket name %.64q must be a DNS name of 3 to %d lower-case letters, digits, hyphens and dots, and not an IP address", name, maxBucketNameSize)
+	}
+	return nil
+}
+
+func (h *Handler) listBuckets(r *request) error {
+	limit, err := parseCount("max-buckets", r.query.GetValue("max-buckets"), maxBucketListCount, maxBucketListCount)
+	if err != nil {
+		return err
+	}
+	result, _, err := h.index.Query(r.Context(), indexquery.Query{ListBuckets: true})
+	if err != nil {
+		return err
+	}
+	prefix, lastName := r.query.GetValue("prefix"), r.query.GetValue("continuation-token")
+	document := xmldoc.NewBuilder("ListAllMyBucketsResult", 0)
+	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><Buckets>")
+	isTruncated := false
+	for _, bucket := range result.Buckets {
+		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, prefix) || !r.hasRight(bucket.Name, model.RightRead|model.RightWrite) {
+			continue
+		}
+		if isTruncated = limit == 0; isTruncated {
+			break
+		}
+		limit, lastName = limit-1, bucket.Name
+		document.Open("Bucket")
+		document.AddText("Name", bucket.Name)
+		document.AddTime("CreationDate", bucket.CreatedAt)
+		document.Close("Bucket")
+	}
+	document.Close("Buckets")
+	if isTruncated {
+		document.AddText("ContinuationToken", lastName)
+	}
+	document.AddOptionalText("Prefix", prefix)
+	return r.writeDocument(document)
+}
+
+func (h *Handler) createBucket(r *request) error {
+	isPublic, err := parseCannedACL(r.getHeader("X-Amz-Acl"))
+	if err != nil {
+		return err
+	}
+	data, err := h.readDocument(r, maxSettingsSize)
+	if err != nil {
+		return err
+	}
+	var configuration struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		Other              *xmldoc.Unsupported `xml:",any"`
+	}
+	if len(data) > 0 {
+		if err := xmldoc.Parse(data, &configuration); err != nil {
+			return err
+		}
+	}
+	bucket := &model.Bucket{Name: r.bucketName, Creator: r.accessKey.ID}
+	if isPublic {
+		bucket.Documents = map[model.DocumentKind][]byte{model.DocumentACL: []byte(publicRead)}
+	}
+	err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
+	if model.CodeOf(err) == model.CodeBucketExists {
+		// In us-east-1, S3 answers a repeated creation with 200 and replaces the ACL. Here the ACL
+		// never changes by this route, so a request for another one gets the other regions' answer.
+		hasSameACL := r.bucket != nil && isPublic == (r.bucket.Documents[model.DocumentACL] != nil)
+		if location := configuration.LocationConstraint; !hasSameACL || location != "" && location != region {
+			return model.Errorf(apierror.BucketAlreadyOwnedByYou, "the bucket %q already exists", r.bucketName)
+		}
+	} else if err != nil {
+		return err
+	}
+	r.setHeader("Location", "/"+r.bucketName)
+	return r.writeStatus(http.StatusOK)
+}
+
+func (h *Handler) deleteBucket(r *request) error {
+	if err := h.commitCommand(r, indexcmd.Command{DeleteBucket: new(r.bucket.ID)}); err != nil {
+		return err
+	}
+	return r.writeStatus(http.StatusNoContent)
+}
+
+func (h *Handler) headBucket(r *request) error {
+	r.setHeader("x-amz-bucket-region", region)
+	return r.writeStatus(http.StatusOK)
+}
+
+func (h *Handler) getLocation(r *request) error {
+	// An empty constraint means us-east-1.
+	return r.writeDocument(xmldoc.NewBuilder("LocationConstraint", 0))
+}
+
+func (h *Handler) getVersioning(r *request) error {
+	document := xmldoc.NewBuilder("VersioningConfiguration", 0)
+	switch r.bucket.Versioning {
+	case model.VersioningEnabled:
+		document.AddText("Status", "Enabled")
+	case model.VersioningSuspended:
+		document.AddText("Status", "Suspended")
+	}
+	return r.writeDocument(document)
+}
+
+func (h *Handler) putVersioning(r *request) error {
+	var configuration struct {
+		XMLName           xml.Name `xml:"VersioningConfiguration"`
+		Status, MfaDelete string
+		Other             *xmldoc.Unsupported `xml:",any"`
+	}
+	if err := h.readXML(r, maxSettingsSize, &configuration); err != nil {
+		return err
+	}
+	update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID}
+	switch {
+	case configuration.MfaDelete == "Enabled":
+		return apierror.Unsupported("MfaDelete")
+	case configuration.Status == "Enabled":
+		update.Versioning = model.VersioningEnabled
+	case configuration.Status == "Suspended":
+		update.Versioning = model.VersioningSuspended
+	default:
+		return model.Errorf(apierror.MalformedXML, "the versioning Status must be Enabled or Suspended, not %.64q", configuration.Status)
+	}
+	return h.updateBucket(r, update, http.StatusOK)
+}
+
+func (h *Handler) putPolicy(r *request) error {
+	data, err := h.readDocument(r, policy.MaxSize)
+	if err != nil {
+		return err
+	}
+	if _, err := policy.Parse(data, r.bucketName); err != nil {
+		return err
+	}
+	return h.storeDocument(r, model.DocumentPolicy, data, http.StatusNoContent)
+}
+
+func (h *Handler) putCORS(r *request) error {
+	data, err := h.readDocument(r, cors.MaxSize)
+	if err != nil {
+		return err
+	}
+	if _, err := cors.Parse(data); err != nil {
+		return err
+	}
+	return h.storeDocument(r, model.DocumentCORS, data, http.StatusOK)
+}
+
+func (h *Handler) putLifecycle(r *request) error {
+	data, err := h.readDocument(r, lifecycle.MaxSize)
+	if err != nil {
+		return err
+	}
+	update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, SetLifecycle: true, DocumentKind: model.DocumentLifecycle}
+	if update.Lifecycle, update.Document, err = lifecycle.Parse(data); err != nil {
+		return err
+	}
+	return h.updateBucket(r, update, http.StatusOK)
+}
+
+// getDocument returns the operation that reads a bucket document, or fails with missingCode.
+func getDocument(kind model.DocumentKind, missingCode model.Code) step {
+	contentType := "application/xml"
+	if kind == model.DocumentPolicy {
+		contentType = "application/json"
+	}
+	return func(_ *Handler, r *request) error {
+		document := r.bucket.Documents[kind]
+		if document == nil {
+			return model.Errorf(missingCode, "the bucket %q has no %s configuration", r.bucketName, kind)
+		}
+		r.writeBody(http.StatusOK, contentType, document)
+		return nil
+	}
+}
+
+func deleteDocument(kind model.DocumentKind) step {
+	return func(h *Handler, r *request) error {
+		update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: kind, SetLifecycle: kind == model.DocumentLifecycle}
+		return h.updateBucket(r, update, http.StatusNoContent)
+	}
+}
+
+func (h *Handler) storeDocument(r *request, kind model.DocumentKind, document []byte, status int) error {
+	return h.updateBucket(r, &indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: kind, Document: document}, status)
+}
+
+func (h *Handler) updateBucket(r *request, update *indexcmd.UpdateBucket, status int) error {
+	if err := h.commitCommand(r, indexcmd.Command{UpdateBucket: update}); err != nil {
+		return err
+	}
+	return r.writeStatus(status)
+}

@@ -1,0 +1,186 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"encoding/xml"
+	"slices"
+	"strconv"
+	"strings"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/xmldoc"
+)
+
+// partList is the body of CompleteMultipartUpload.
+type partList struct {
+	XMLName xml.Name `xml:"CompleteMultipartUpload"`
+	Parts   []struct {
+		PartNumber int
+		ETag       string
+		// Checksums are the elements ChecksumCRC32, ChecksumSHA256 and so on.
+		Checksums []struct {
+			XMLName xml.Name
+			Value   string `xml:",chardata"`
+		} `xml:",any"`
+	} `xml:"Part"`
+}
+
+// computeMD5 validates the list and returns the digest of its parts' digests.
+func (l *partList) computeMD5() ([md5.Size]byte, error) {
+	if count := len(l.Parts); count == 0 || count > maxPartCount {
+		return [md5.Size]byte{}, model.Errorf(apierror.MalformedXML, "CompleteMultipartUpload takes 1 to %d parts, not %d", maxPartCount, count)
+	}
+	var joined []byte
+	for index, part := range l.Parts {
+		if index > 0 && part.PartNumber <= l.Parts[index-1].PartNumber {
+			return [md5.Size]byte{}, model.Errorf(apierror.InvalidPartOrder, "part %d follows part %d, but the numbers must ascend", part.PartNumber, l.Parts[index-1].PartNumber)
+		}
+		// A malformed tag matches no stored part, which selectParts reports.
+		joined, _ = hex.AppendDecode(joined, []byte(unquoteETag(part.ETag)))
+	}
+	return md5.Sum(joined), nil
+}
+
+// selectParts returns the stored parts that the list names. stored is in ascending order.
+func (l *partList) selectParts(stored []model.Part) ([]model.Part, error) {
+	selected := make([]model.Part, len(l.Parts))
+	for index, listed := range l.Parts {
+		position, isStored := slices.BinarySearchFunc(stored, listed.PartNumber, func(part model.Part, number int) int { return part.Number - number })
+		if !isStored || unquoteETag(listed.ETag) != hex.EncodeToString(stored[position].MD5[:]) {
+			return nil, model.Errorf(model.CodeInvalidPart, "the upload has no part %d with the ETag %.64q", listed.PartNumber, listed.ETag)
+		}
+		part := stored[position]
+		for _, checksum := range listed.Checksums {
+			name, isChecksum := strings.CutPrefix(checksum.XMLName.Local, "Checksum")
+			if isChecksum && checksum.Value != "" && (name != describeChecksum(part.Checksum.Algorithm).name || checksum.Value != formatChecksum(part.Checksum, 0)) {
+				return nil, model.Errorf(model.CodeInvalidPart, "part %d does not have the listed %.64s checksum", part.Number, name)
+			}
+		}
+		selected[index] = part
+	}
+	for _, part := range selected[:len(selected)-1] {
+		if part.Size < minPartSize {
+			return nil, model.Errorf(apierror.EntityTooSmall, "part %d has %d bytes, and every part but the last needs %d", part.Number, part.Size, minPartSize)
+		}
+	}
+	return selected, nil
+}
+
+// assembleObject fills in the size, parts and checksum of command.Object, and the parts' revisions.
+func assembleObject(command *indexcmd.CompleteUpload, parts []model.Part, checksumKind model.Checksum) error {
+	object := &command.Object
+	for _, part := range parts {
+		summary := model.PartSummary{Number: part.Number, Size: part.Size}
+		if checksumKind.Algorithm != model.ChecksumNone {
+			if part.Checksum.Algorithm != checksumKind.Algorithm {
+				return model.Errorf(model.CodeInvalidRequest, "part %d has no %s checksum", part.Number, describeChecksum(checksumKind.Algorithm).name)
+			}
+			summary.Checksum = part.Checksum.Value
+		}
+		object.Size += part.Size
+		object.Parts = append(object.Parts, summary)
+		command.Revisions = append(command.Revisions, part.Revision)
+	}
+	if checksumKind.Algorithm != model.ChecksumNone {
+		object.Checksum = combineChecksums(checksumKind, object.Parts)
+	}
+	return nil
+}
+
+// objectClaims are the headers of CompleteMultipartUpload that describe the assembled object.
+type objectClaims struct {
+	algorithm                    model.ChecksumAlgorithm
+	checksum, checksumType, size string
+}
+
+// takeObjectClaims removes the checksum header, which does not describe the request's body.
+func (r *request) takeObjectClaims() (claims objectClaims, err error) {
+	claims.checksumType, claims.size = r.getHeader("X-Amz-Checksum-Type"), r.getHeader("X-Amz-Mp-Object-Size")
+	claims.algorithm, claims.checksum, err = findChecksumHeader(r.Header)
+	r.Header.Del(describeChecksum(claims.algorithm).header)
+	return claims, err
+}
+
+// getChecksumKind lets a claim choose the checksum of an upload that was created without one.
+func (c objectClaims) getChecksumKind(upload *model.Upload) model.Checksum {
+	if upload.Checksum.Algorithm != model.ChecksumNone || c.algorithm == model.ChecksumNone {
+		return upload.Checksum
+	}
+	isComposite := describeChecksum(c.algorithm).polynomial == 0 || c.checksumType == "COMPOSITE" || strings.Contains(c.checksum, "-")
+	return model.Checksum{Algorithm: c.algorithm, IsComposite: isComposite}
+}
+
+func (c objectClaims) verifyObject(object *model.Object) error {
+	checksum := object.Checksum
+	switch {
+	case c.size != "" && c.size != strconv.FormatInt(object.Size, 10):
+		return model.Errorf(model.CodeInvalidRequest, "the parts have %d bytes, but x-amz-mp-object-size is %.64q", object.Size, c.size)
+	case c.checksumType != "" && checksum.Value != nil && c.checksumType != formatChecksumType(checksum):
+		return model.Errorf(apierror.BadDigest, "the upload's checksum type is %s, not %.64q", formatChecksumType(checksum), c.checksumType)
+	case c.algorithm == model.ChecksumNone:
+		return nil
+	case c.algorithm != checksum.Algorithm, c.checksum != formatChecksum(checksum, object.PartCount) && c.checksum != formatChecksum(checksum, 0):
+		return newChecksumMismatchError(c.algorithm)
+	}
+	return nil
+}
+
+// completeUpload links the parts in one command. A repeated request gets the first answer and has
+// no effect, even if the object has been deleted since.
+func (h *Handler) completeUpload(r *request) error {
+	command := &indexcmd.CompleteUpload{Upload: r.getUploadRef()}
+	claims, err := r.takeObjectClaims()
+	if err != nil {
+		return err
+	}
+	if command.Condition, err = r.parseWriteCondition(); err != nil {
+		return err
+	}
+	var list partList
+	if err := h.readXML(r, maxListDocumentSize, &list); err != nil {
+		return err
+	}
+	object := &command.Object
+	if object.MD5, err = list.computeMD5(); err != nil {
+		return err
+	}
+	page, err := h.queryParts(r, partRange{limit: maxPartCount})
+	if err != nil {
+		return err
+	}
+	if completed := page.Upload.Completed; completed != nil {
+		if completed.MD5 != object.MD5 {
+			return model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed with other parts", formatID(page.Upload.ID))
+		}
+		return r.writeCompletion(completed)
+	}
+	parts, err := list.selectParts(page.Parts)
+	if err != nil {
+		return err
+	}
+	object.Key, object.Attributes, object.PartCount = r.key, page.Upload.Attributes, len(parts)
+	if err := assembleObject(command, parts, claims.getChecksumKind(&page.Upload)); err != nil {
+		return err
+	}
+	if err := claims.verifyObject(object); err != nil {
+		return err
+	}
+	result, err := h.index.Commit(r.Context(), indexcmd.Command{CompleteUpload: command})
+	if err != nil {
+		return err
+	}
+	object.Version, object.IsNullVersion, object.ModifiedAt = result.Version, result.IsNullVersion, result.ModifiedAt
+	return r.writeCompletion(object)
+}
+
+func (r *request) writeCompletion(object *model.Object) error {
+	r.describeNewVersion(object)
+	document := xmldoc.NewBuilder("CompleteMultipartUploadResult", 0)
+	r.addObjectLocation(document, formatETag(object.MD5, object.PartCount))
+	addChecksum(document, object.Checksum, object.PartCount)
+	addChecksumType(document, object.Checksum)
+	return r.writeDocument(document)
+}

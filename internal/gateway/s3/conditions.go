@@ -1,0 +1,83 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+)
+
+// readConditions are the values of the conditional headers of a download or a copy's source.
+type readConditions struct {
+	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
+}
+
+// evaluate follows RFC 9110: an entity tag condition outranks the date condition of the same kind,
+// and a date that does not parse is ignored.
+func (c readConditions) evaluate(object *model.Object) (isModified bool, err error) {
+	if c.ifMatch != "" {
+		if !matchETagList(c.ifMatch, object) {
+			return false, model.Errorf(model.CodePreconditionFailed, "the object's ETag is not in If-Match")
+		}
+	} else if isNewer, isValid := isModifiedSince(object, c.ifUnmodifiedSince); isValid && isNewer {
+		return false, model.Errorf(model.CodePreconditionFailed, "the object was modified after If-Unmodified-Since")
+	}
+	if c.ifNoneMatch != "" {
+		// If-None-Match compares weakly. Proxies that compress a response weaken its tag.
+		return !matchETagList(strings.ReplaceAll(c.ifNoneMatch, "W/", ""), object), nil
+	}
+	isNewer, isValid := isModifiedSince(object, c.ifModifiedSince)
+	return isNewer || !isValid, nil
+}
+
+// isModifiedSince compares whole seconds, which is the resolution of Last-Modified.
+func isModifiedSince(object *model.Object, date string) (isNewer, isValid bool) {
+	if date == "" {
+		return false, false
+	}
+	limit, err := http.ParseTime(date)
+	return object.ModifiedAt/1000 > limit.Unix(), err == nil
+}
+
+func matchETagList(list string, object *model.Object) bool {
+	tag := object.FormatETag()
+	for candidate := range strings.SplitSeq(list, ",") {
+		if candidate = unquoteETag(candidate); candidate == tag || candidate == "*" {
+			return true
+		}
+	}
+	return false
+}
+
+func unquoteETag(tag string) string { return strings.Trim(tag, "\" \t") }
+
+// maxETagSize exceeds the length of every entity tag that the store issues.
+const maxETagSize = 64
+
+// parseIfMatch returns the one entity tag, or *, that a write or a delete requires.
+func parseIfMatch(text string) (string, error) {
+	tag := unquoteETag(text)
+	if strings.Contains(tag, ",") {
+		return "", apierror.Unsupported("a list of entity tags in the If-Match of a write")
+	}
+	if tag == "" && text != "" || len(tag) > maxETagSize {
+		return "", model.Errorf(model.CodePreconditionFailed, "If-Match %.64q is not the ETag of any object", text)
+	}
+	return tag, nil
+}
+
+// parseWriteCondition returns the condition that the index evaluates at commit.
+func (r *request) parseWriteCondition() (condition indexcmd.Condition, err error) {
+	if r.getHeader("If-Unmodified-Since") != "" {
+		return condition, apierror.Unsupported("If-Unmodified-Since on a write")
+	}
+	if text := r.getHeader("If-None-Match"); text != "" {
+		if condition.IfAbsent = unquoteETag(text) == "*"; !condition.IfAbsent {
+			return condition, apierror.Unsupported("an If-None-Match other than * on a write")
+		}
+	}
+	condition.IfMatch, err = parseIfMatch(r.getHeader("If-Match"))
+	return condition, err
+}

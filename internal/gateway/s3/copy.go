@@ -1,0 +1,186 @@
+package s3
+
+import (
+	"cmp"
+	"net/url"
+	"strings"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/xmldoc"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+// copySource is the version from which a copy reads.
+type copySource struct {
+	bucket *model.Bucket
+	object *model.Object
+	// isLatest means that the request named no version.
+	isLatest bool
+}
+
+func (r *request) isCopy() bool { return r.Header[copySourceHeader] != nil }
+
+// parseCopySource splits off the version first, and then decodes the path once.
+func parseCopySource(text string) (bucket, key string, version model.VersionID, err error) {
+	rawPath, versionText, hasVersion := strings.Cut(text, "?versionId=")
+	path, err := url.PathUnescape(rawPath)
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || key == "" {
+		return "", "", 0, model.Errorf(model.CodeInvalidArgument, "x-amz-copy-source must be a URL-encoded BUCKET/KEY, not %.200q", text)
+	}
+	if ValidateBucketName(bucket) != nil {
+		return "", "", 0, newNoSuchBucketError(bucket)
+	}
+	if hasVersion {
+		if version, err = parseVersionID(versionText); err != nil {
+			return "", "", 0, err
+		}
+	}
+	return bucket, key, version, validateKey(key)
+}
+
+func (h *Handler) resolveCopySource(r *request) (copySource, error) {
+	bucketName, key, version, err := parseCopySource(r.getHeader(copySourceHeader))
+	if err != nil {
+		return copySource{}, err
+	}
+	resolution, err := h.index.Resolve(r.Context(), "", bucketName, key, version)
+	if err != nil {
+		return copySource{}, err
+	}
+	source := copySource{bucket: resolution.Bucket, object: resolution.Object, isLatest: version == model.LatestVersion}
+	if source.bucket == nil {
+		return source, newNoSuchBucketError(bucketName)
+	}
+	if err := h.authorizeRead(r, source.bucket, key, version, source.object); err != nil {
+		return source, err
+	}
+	if err := checkExists(source.object, key, version); model.CodeOf(err) == model.CodeMethodNotAllowed {
+		return source, model.Errorf(model.CodeInvalidRequest, "the source of a copy cannot be a delete marker")
+	} else if err != nil {
+		return source, err
+	}
+	isModified, err := readConditions{
+		ifMatch:           r.getHeader(copySourceHeader + "-If-Match"),
+		ifNoneMatch:       r.getHeader(copySourceHeader + "-If-None-Match"),
+		ifModifiedSince:   r.getHeader(copySourceHeader + "-If-Modified-Since"),
+		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
+	}.evaluate(source.object)
+	if err == nil && !isModified {
+		err = model.Errorf(model.CodePreconditionFailed, "the source fails x-amz-copy-source-if-none-match or x-amz-copy-source-if-modified-since")
+	}
+	r.setVersionHeader("x-amz-copy-source-version-id", source.bucket, source.object.Version, source.object.IsNullVersion)
+	return source, err
+}
+
+func (h *Handler) openCopySource(r *request, source copySource, selected byteRange) (*objects.Reader, error) {
+	if selected.length > maxPayloadSize {
+		return nil, model.Errorf(model.CodeInvalidRequest, "the copy has %d bytes, and the limit for one request is %d: use UploadPartCopy", selected.length, int64(maxPayloadSize))
+	}
+	return h.objects.OpenReader(r.Context(), source.object, selected.offset, selected.length)
+}
+
+// parseDirective reports whether a copy takes an attribute from the request and not from the source.
+func (r *request) parseDirective(header string) (isReplaced bool, err error) {
+	switch directive := r.getHeader(header); directive {
+	case "", "COPY", "REPLACE":
+		return directive == "REPLACE", nil
+	default:
+		return false, model.Errorf(model.CodeInvalidArgument, "%s must be COPY or REPLACE, not %.64q", strings.ToLower(header), directive)
+	}
+}
+
+// copyObject completes put, which holds the request's attributes and condition, from the source.
+func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
+	replacesHeaders, err := r.parseDirective("X-Amz-Metadata-Directive")
+	if err != nil {
+		return err
+	}
+	replacesTags, err := r.parseDirective("X-Amz-Tagging-Directive")
+	if err != nil {
+		return err
+	}
+	algorithm, err := parseChecksumAlgorithm(r.getHeader("X-Amz-Checksum-Algorithm"))
+	if err != nil {
+		return err
+	}
+	source, err := h.resolveCopySource(r)
+	if err != nil {
+		return err
+	}
+	if source.bucket.ID == r.bucket.ID && source.object.Key == r.key && source.isLatest {
+		if !replacesHeaders && !replacesTags && algorithm == model.ChecksumNone && r.getHeader("X-Amz-Storage-Class") == "" {
+			return model.Errorf(model.CodeInvalidRequest, "a copy of an object onto itself must replace its metadata, tags or checksum")
+		}
+		put.Condition.IfVersion = source.object.Version
+	}
+	if !replacesHeaders {
+		put.Attributes.Headers = source.object.Attributes.Headers
+	}
+	// A public object's tags are not public.
+	if !replacesTags {
+		put.Attributes.Tags = nil
+		if r.hasRight(source.bucket.Name, model.RightRead) {
+			put.Attributes.Tags = source.object.Attributes.Tags
+		}
+	}
+	object, err := h.storeCopy(r, put, source, cmp.Or(algorithm, source.object.Checksum.Algorithm))
+	if err != nil {
+		return err
+	}
+	r.describeNewVersion(object)
+	document := buildCopyResult("CopyObjectResult", object.MD5, object.PartCount, object.ModifiedAt, object.Checksum)
+	addChecksumType(document, object.Checksum)
+	return r.writeDocument(document)
+}
+
+// storeCopy writes new blobs, unless the copy replaces its own source and keeps its checksum.
+func (h *Handler) storeCopy(r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm) (*model.Object, error) {
+	replacesSource := put.Condition.IfVersion != 0 && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
+	if replacesSource && algorithm == source.object.Checksum.Algorithm {
+		result, err := h.index.Commit(r.Context(), indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition}})
+		object := *source.object
+		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
+		return &object, err
+	}
+	reader, err := h.openCopySource(r, source, byteRange{length: source.object.Size})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	put.Payload = objects.Payload{Reader: reader, Size: source.object.Size, ChecksumAlgorithm: algorithm}
+	return h.objects.Put(r.Context(), put)
+}
+
+func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model.ChecksumAlgorithm) error {
+	source, err := h.resolveCopySource(r)
+	if err != nil {
+		return err
+	}
+	selected, err := parseCopyRange(r.getHeader(copySourceHeader+"-Range"), source.object.Size)
+	if err != nil {
+		return err
+	}
+	reader, err := h.openCopySource(r, source, selected)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	part.Payload = objects.Payload{Reader: reader, Size: selected.length, ChecksumAlgorithm: algorithm}
+	stored, err := h.objects.PutPart(r.Context(), part)
+	if err != nil {
+		return err
+	}
+	return r.writeDocument(buildCopyResult("CopyPartResult", stored.MD5, 0, stored.ModifiedAt, stored.Checksum))
+}
+
+func buildCopyResult(root string, digest [16]byte, partCount int, modifiedAt int64, checksum model.Checksum) *xmldoc.Builder {
+	document := xmldoc.NewBuilder(root, 0)
+	document.AddText("ETag", formatETag(digest, partCount))
+	document.AddTime("LastModified", modifiedAt)
+	addChecksum(document, checksum, partCount)
+	return document
+}

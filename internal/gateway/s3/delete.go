@@ -1,0 +1,122 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/xmldoc"
+)
+
+const maxDeleteCount = 1000
+
+func (h *Handler) deleteObject(r *request) error {
+	condition, err := r.parseWriteCondition()
+	if err != nil {
+		return err
+	}
+	if condition.IfAbsent {
+		return apierror.Unsupported("If-None-Match on a delete")
+	}
+	result, err := h.index.Commit(r.Context(), indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}})
+	if err != nil {
+		return err
+	}
+	if result.IsDeleteMarker {
+		r.setHeader(deleteMarkerHeader, "true")
+		r.setHeader(versionHeader, formatVersionID(result.Version, result.IsNullVersion))
+	} else if r.version != model.LatestVersion {
+		r.setHeader(versionHeader, r.query.GetValue("versionId"))
+	}
+	return r.writeStatus(http.StatusNoContent)
+}
+
+// deleteList is the body of DeleteObjects.
+type deleteList struct {
+	XMLName xml.Name      `xml:"Delete"`
+	Entries []deleteEntry `xml:"Object"`
+	Quiet   bool
+}
+
+type deleteEntry struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	ETag      string
+	Other     *xmldoc.Unsupported `xml:",any"`
+}
+
+func (e *deleteEntry) buildCommand(bucket model.BucketID) (command *indexcmd.DeleteObject, err error) {
+	command = &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: bucket, Key: e.Key}}
+	if e.Key == "" {
+		return nil, model.Errorf(model.CodeInvalidArgument, "the key is empty")
+	}
+	if e.VersionID != "" {
+		if command.Version, err = parseVersionID(e.VersionID); err != nil {
+			return nil, model.Errorf(model.CodeNoSuchVersion, "%s", err)
+		}
+	}
+	if command.Condition.IfMatch, err = parseIfMatch(e.ETag); err != nil {
+		return nil, err
+	}
+	return command, validateKey(e.Key)
+}
+
+func (h *Handler) deleteObjects(r *request) error {
+	var list deleteList
+	if err := h.readXML(r, maxListDocumentSize, &list); err != nil {
+		return err
+	}
+	if count := len(list.Entries); count == 0 || count > maxDeleteCount {
+		return model.Errorf(apierror.MalformedXML, "DeleteObjects takes 1 to %d keys, not %d", maxDeleteCount, count)
+	}
+	document := xmldoc.NewBuilder("DeleteResult", 0)
+	commands := make([]indexcmd.Command, 0, len(list.Entries))
+	validEntries := list.Entries[:0]
+	for _, entry := range list.Entries {
+		if command, err := entry.buildCommand(r.bucket.ID); err != nil {
+			entry.addError(document, err)
+		} else {
+			commands, validEntries = append(commands, indexcmd.Command{DeleteObject: command}), append(validEntries, entry)
+		}
+	}
+	results, err := h.index.CommitAll(r.Context(), commands)
+	if err != nil {
+		return err
+	}
+	for index, result := range results {
+		if result.Error == nil {
+			if !list.Quiet {
+				validEntries[index].addResult(document, result)
+			}
+			continue
+		}
+		// Clients retry a failed request, but many never read the errors in a 200.
+		if _, status := apierror.Classify(result.Error); status >= http.StatusInternalServerError {
+			return result.Error
+		}
+		validEntries[index].addError(document, result.Error)
+	}
+	return r.writeDocument(document)
+}
+
+func (e *deleteEntry) addResult(document *xmldoc.Builder, result indexcmd.CommandResult) {
+	document.Open("Deleted")
+	document.AddText("Key", e.Key)
+	document.AddOptionalText("VersionId", e.VersionID)
+	if result.IsDeleteMarker {
+		document.AddBool("DeleteMarker", true)
+		document.AddText("DeleteMarkerVersionId", formatVersionID(result.Version, result.IsNullVersion))
+	}
+	document.Close("Deleted")
+}
+
+func (e *deleteEntry) addError(document *xmldoc.Builder, err error) {
+	document.Open("Error")
+	document.AddText("Key", e.Key)
+	document.AddOptionalText("VersionId", e.VersionID)
+	document.AddText("Code", string(model.CodeOf(err)))
+	document.AddText("Message", err.Error())
+	document.Close("Error")
+}

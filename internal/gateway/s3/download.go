@@ -1,0 +1,239 @@
+package s3
+
+import (
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/xmldoc"
+)
+
+const (
+	versionHeader      = "x-amz-version-id"
+	deleteMarkerHeader = "x-amz-delete-marker"
+)
+
+// checkExists returns the error for a version that is missing or a delete marker.
+func checkExists(object *model.Object, key string, version model.VersionID) error {
+	switch {
+	case object != nil && !object.IsDeleteMarker:
+		return nil
+	case version == model.LatestVersion:
+		return model.Errorf(model.CodeNoSuchKey, "the key %q does not exist", key)
+	case object == nil:
+		return model.Errorf(model.CodeNoSuchVersion, "the key %q has no such version", key)
+	default:
+		return model.Errorf(model.CodeMethodNotAllowed, "this version of the key %q is a delete marker", key)
+	}
+}
+
+// requireObject names the version that the lookup found, and fails unless it is an object.
+func (r *request) requireObject() error {
+	if r.object != nil {
+		r.setVersionHeader(versionHeader, r.bucket, r.object.Version, r.object.IsNullVersion)
+		if r.object.IsDeleteMarker {
+			r.setHeader(deleteMarkerHeader, "true")
+		}
+	}
+	return checkExists(r.object, r.key, r.version)
+}
+
+// evaluateReadConditions answers with status 304 itself, and then returns false.
+func (r *request) evaluateReadConditions() (isModified bool, err error) {
+	isModified, err = readConditions{
+		ifMatch:           r.getHeader("If-Match"),
+		ifNoneMatch:       r.getHeader("If-None-Match"),
+		ifModifiedSince:   r.getHeader("If-Modified-Since"),
+		ifUnmodifiedSince: r.getHeader("If-Unmodified-Since"),
+	}.evaluate(r.object)
+	if isModified || err != nil {
+		return isModified, err
+	}
+	r.setValidators(r.object)
+	for _, header := range r.object.Attributes.Headers {
+		if name := getContentHeaderName(header.Name); name == "Cache-Control" || name == "Expires" {
+			r.setHeader(name, header.Value)
+		}
+	}
+	return false, r.writeStatus(http.StatusNotModified)
+}
+
+func (r *response) setValidators(object *model.Object) {
+	r.setHeader("ETag", formatETag(object.MD5, object.PartCount))
+	r.setTimeHeader("Last-Modified", object.ModifiedAt)
+}
+
+// selection is the part of an object that a download asks for.
+type selection struct {
+	byteRange
+	// checksum covers exactly the range, or has no value.
+	checksum model.Checksum
+	isPart   bool
+}
+
+func (r *request) selectBytes() (selected selection, err error) {
+	rangeText := r.getHeader("Range")
+	if _, selected.isPart = r.query.FindValue("partNumber"); selected.isPart {
+		number, err := r.parsePartNumber()
+		if err != nil {
+			return selected, err
+		}
+		if rangeText != "" {
+			return selected, model.Errorf(model.CodeInvalidRequest, "the request has both Range and partNumber")
+		}
+		selected.byteRange, selected.checksum, err = locatePart(r.object, number)
+		return selected, err
+	}
+	// A client that resumes a download of an older version gets the whole new one (promise P3).
+	if validator := r.getHeader("If-Range"); validator != "" && unquoteETag(validator) != r.object.FormatETag() &&
+		validator != time.UnixMilli(r.object.ModifiedAt).UTC().Format(http.TimeFormat) {
+		rangeText = ""
+	}
+	if selected.byteRange, err = parseRange(rangeText, r.object.Size); err != nil {
+		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(r.object.Size, 10))
+	} else if selected.length == r.object.Size {
+		selected.checksum = r.object.Checksum
+	}
+	return selected, err
+}
+
+// getObject serves GET and HEAD.
+func (h *Handler) getObject(r *request) error {
+	overrides, err := r.parseHeaderOverrides()
+	if err != nil {
+		return err
+	}
+	if err := r.requireObject(); err != nil {
+		return err
+	}
+	if isModified, err := r.evaluateReadConditions(); !isModified {
+		return err
+	}
+	selected, err := r.selectBytes()
+	if err != nil {
+		return err
+	}
+	var reader *objects.Reader
+	if r.Method == http.MethodGet && selected.length > 0 {
+		// The first blob is verified before the status line (invariant I7).
+		if reader, err = h.objects.OpenReader(r.Context(), r.object, selected.offset, selected.length); err != nil {
+			return err
+		}
+		defer reader.Close()
+	}
+	r.writeObjectHeaders(selected, overrides)
+	if reader == nil {
+		return nil
+	}
+	if _, err := reader.WriteTo(r.writer); err != nil {
+		if model.CodeOf(err) != model.CodeInternal {
+			h.logRequestFailure(r, slog.LevelError, err)
+		}
+		// Closing the connection short of Content-Length is the only way left to report the error.
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair) {
+	object := r.object
+	r.setValidators(object)
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setCountHeader("Content-Length", selected.length)
+	r.setStoredHeaders(&object.Attributes)
+	for _, override := range overrides {
+		r.setHeader(override.Name, override.Value)
+	}
+	if tagCount := len(object.Attributes.Tags); tagCount > 0 && r.hasRight(r.bucketName, model.RightRead) {
+		r.setCountHeader("x-amz-tagging-count", int64(tagCount))
+	}
+	if r.version == model.LatestVersion {
+		r.setExpirationHeader(object)
+	}
+	partCount := object.PartCount
+	if selected.isPart && partCount > 0 {
+		r.setCountHeader("x-amz-mp-parts-count", int64(partCount))
+		partCount = 0
+	}
+	if strings.EqualFold(r.getHeader("X-Amz-Checksum-Mode"), "ENABLED") {
+		r.setChecksumHeaders(selected.checksum, partCount)
+	}
+	status := http.StatusOK
+	if selected.isPartial {
+		status = http.StatusPartialContent
+		r.setHeader("Content-Range", selected.formatContentRange(object.Size))
+	}
+	r.writer.WriteHeader(status)
+}
+
+func (h *Handler) getObjectAttributes(r *request) error {
+	if err := r.requireObject(); err != nil {
+		return err
+	}
+	if isModified, err := r.evaluateReadConditions(); !isModified {
+		return err
+	}
+	object := r.object
+	document := xmldoc.NewBuilder("GetObjectAttributesResponse", 0)
+	isAdded := map[string]bool{}
+	for name := range strings.SplitSeq(strings.Join(r.Header["X-Amz-Object-Attributes"], ","), ",") {
+		if name = strings.TrimSpace(name); isAdded[name] {
+			continue
+		}
+		isAdded[name] = true
+		switch name {
+		case "ETag":
+			document.AddText(name, object.FormatETag())
+		case "ObjectSize":
+			document.AddInteger(name, object.Size)
+		case "StorageClass":
+			document.AddText(name, "STANDARD")
+		case "Checksum":
+			if object.Checksum.Value != nil {
+				document.Open(name)
+				addChecksum(document, object.Checksum, object.PartCount)
+				addChecksumType(document, object.Checksum)
+				document.Close(name)
+			}
+		case "ObjectParts":
+			if err := r.addObjectParts(document); err != nil {
+				return err
+			}
+		default:
+			return model.Errorf(model.CodeInvalidArgument, "x-amz-object-attributes names the unknown attribute %.64q", name)
+		}
+	}
+	r.setTimeHeader("Last-Modified", object.ModifiedAt)
+	return r.writeDocument(document)
+}
+
+func (r *request) addObjectParts(document *xmldoc.Builder) error {
+	page, err := parsePartRange(r.getHeader("X-Amz-Max-Parts"), r.getHeader("X-Amz-Part-Number-Marker"))
+	if err != nil || r.object.PartCount == 0 {
+		return err
+	}
+	document.Open("ObjectParts")
+	document.AddInteger("PartsCount", int64(r.object.PartCount))
+	lastNumber, count, isTruncated := page.afterNumber, 0, false
+	for _, part := range r.object.Parts {
+		if part.Number <= lastNumber {
+			continue
+		}
+		if isTruncated = count == page.limit; isTruncated {
+			break
+		}
+		lastNumber, count = part.Number, count+1
+		document.Open("Part")
+		document.AddInteger("PartNumber", int64(part.Number))
+		document.AddInteger("Size", part.Size)
+		addChecksum(document, model.Checksum{Algorithm: r.object.Checksum.Algorithm, Value: part.Checksum}, 0)
+		document.Close("Part")
+	}
+	page.addMarkers(document, lastNumber, isTruncated)
+	document.Close("ObjectParts")
+	return nil
+}

@@ -1,0 +1,229 @@
+// Package s3 serves the S3 API over HTTP: it routes and authorizes requests, and translates them
+// into commands and queries for the index and transfers for the object store.
+//
+// Every request begins with one linearizable lookup of its access key, bucket and object. A revoked
+// key or a private object therefore takes effect at once on every gateway (promises P2 and P4).
+package s3
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/xmldoc"
+	"photostore/internal/gateway/sigv4"
+)
+
+// Index reads and changes metadata. *metaclient.Client implements it and documents the methods.
+type Index interface {
+	Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (metaclient.Resolution, error)
+	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
+	Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error)
+	CommitAll(ctx context.Context, commands []indexcmd.Command) ([]indexcmd.CommandResult, error)
+}
+
+// Config holds the dependencies of a Handler.
+type Config struct {
+	Index   Index
+	Objects *objects.Store
+	// Domain, unless empty, makes the host BUCKET.Domain address that bucket.
+	Domain  string
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Handler is the http.Handler of the S3 API. It must not be mounted on an http.ServeMux, which
+// redirects keys that contain "//" or "..".
+type Handler struct {
+	index        Index
+	objects      *objects.Store
+	domainSuffix string
+	logger       *slog.Logger
+	errorCount   *prometheus.CounterVec
+
+	operations     operationTable
+	verifier       *sigv4.Verifier
+	settings       settingsCache
+	documentMemory *semaphore.Weighted
+	// unavailableLog samples the 503 responses, of which an outage causes one for every request.
+	unavailableLog rate.Sometimes
+}
+
+// NewHandler returns a Handler.
+func NewHandler(config Config) *Handler {
+	handler := &Handler{
+		index:          config.Index,
+		objects:        config.Objects,
+		logger:         config.Logger,
+		operations:     newOperationTable(),
+		verifier:       sigv4.NewVerifier(),
+		documentMemory: semaphore.NewWeighted(maxDocumentMemory),
+		unavailableLog: rate.Sometimes{Interval: time.Second},
+		errorCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "photostore_s3_errors_total",
+			Help: "S3 error responses by operation and error code.",
+		}, []string{"operation", "code"}),
+	}
+	if config.Domain != "" {
+		handler.domainSuffix = "." + strings.ToLower(config.Domain)
+	}
+	return handler
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	r := &request{Request: httpRequest, response: response{writer: writer}}
+	r.requestID = formatID(rand.Uint64())
+	r.setHeader("x-amz-request-id", r.requestID)
+	defer func() {
+		h.documentMemory.Release(r.documentSize)
+		r.Body.Close() // The verifier may have buffered it.
+	}()
+	if err := h.serveRequest(r); err != nil {
+		h.writeError(r, err)
+	}
+}
+
+func (h *Handler) serveRequest(r *request) (err error) {
+	if err = r.parseTarget(h.domainSuffix); err != nil {
+		return err
+	}
+	if r.Method == http.MethodOptions {
+		return h.servePreflight(r)
+	}
+	if r.operation, err = h.operations.findOperation(r); err != nil {
+		return err
+	}
+	if r.signature, err = sigv4.ParseRequest(r.Request); err != nil {
+		return err
+	}
+	if err = h.resolveRequest(r); err != nil {
+		return err
+	}
+	if r.signature != nil {
+		if err = h.verifySignature(r); err != nil {
+			return err
+		}
+	}
+	if err = checkHeaders(r.Header); err != nil {
+		return err
+	}
+	if r.bucket == nil && r.bucketName != "" && !r.operation.createsBucket {
+		return newNoSuchBucketError(r.bucketName)
+	}
+	if err = r.operation.authorize(h, r); err != nil {
+		return err
+	}
+	return r.operation.serve(h, r)
+}
+
+// resolveRequest looks up the records that the request names, and sets the CORS headers, which
+// error responses carry too.
+func (h *Handler) resolveRequest(r *request) error {
+	var accessKeyID, key string
+	if r.signature != nil {
+		accessKeyID = r.signature.AccessKeyID
+	}
+	if r.operation.readsObject {
+		key = r.key
+	}
+	if len(accessKeyID) > maxAccessKeyIDSize {
+		return newUnknownAccessKeyError(accessKeyID)
+	}
+	resolution, err := h.index.Resolve(r.Context(), accessKeyID, r.bucketName, key, r.version)
+	if err != nil {
+		return err
+	}
+	r.accessKey, r.bucket, r.object = resolution.AccessKey, resolution.Bucket, resolution.Object
+	if r.bucket != nil {
+		method := cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method)
+		h.settings.getSettings(r.bucket).cors.SetHeaders(r.writer.Header(), r.getHeader("Origin"), method, "")
+	}
+	if r.signature != nil && r.accessKey == nil {
+		return newUnknownAccessKeyError(accessKeyID)
+	}
+	return nil
+}
+
+func (h *Handler) verifySignature(r *request) error {
+	var hostBucket string
+	if r.isVirtualHost {
+		hostBucket = r.bucketName
+	}
+	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
+		return err
+	}
+	return r.moveQueryToHeaders()
+}
+
+func (h *Handler) writeError(r *request, err error) {
+	code, status := apierror.Classify(err)
+	operationName := "Unknown"
+	if r.operation != nil {
+		operationName = r.operation.name
+	}
+	h.errorCount.WithLabelValues(operationName, string(code)).Inc()
+	switch status {
+	case http.StatusInternalServerError:
+		h.logRequestFailure(r, slog.LevelError, err)
+	case http.StatusServiceUnavailable:
+		h.unavailableLog.Do(func() { h.logRequestFailure(r, slog.LevelWarn, err) })
+	default:
+		h.logRequestFailure(r, slog.LevelDebug, err)
+	}
+	document := xmldoc.NewUnqualifiedBuilder("Error")
+	document.AddText("Code", string(code))
+	document.AddText("Message", err.Error())
+	// The escaped path is printable ASCII, so the document is valid XML 1.0 whatever the key is.
+	document.AddText("Resource", r.URL.EscapedPath())
+	document.AddText("RequestId", r.requestID)
+	r.writeBody(status, "application/xml", document.Finish())
+}
+
+func (h *Handler) logRequestFailure(r *request, level slog.Level, err error) {
+	h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.requestID, "method", r.Method, "bucket", r.bucketName, "key", r.key, "error", err)
+}
+
+func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {
+	_, err := h.index.Commit(r.Context(), command)
+	return err
+}
+
+// formatID returns a request, version or upload ID as 16 hexadecimal digits.
+func formatID[ID ~uint64](id ID) string {
+	var digits [32]byte
+	padded := strconv.AppendUint(append(digits[:0], "0000000000000000"...), uint64(id), 16)
+	return string(padded[len(padded)-16:])
+}
+
+// parseID is the inverse of formatID. It returns zero, which is no valid ID, for any other text.
+func parseID[ID ~uint64](text string) ID {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || len(text) != 16 {
+		return 0
+	}
+	return ID(id)
+}
+
+func newNoSuchBucketError(name string) error {
+	return model.Errorf(model.CodeNoSuchBucket, "the bucket %.64q does not exist", name)
+}
+
+func newUnknownAccessKeyError(id string) error {
+	return model.Errorf(apierror.InvalidAccessKeyID, "the access key %.64q does not exist or has been revoked", id)
+}

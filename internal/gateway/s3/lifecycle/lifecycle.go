@@ -1,0 +1,175 @@
+// Package lifecycle translates a bucket's lifecycle configuration into the rules that the index applies.
+package lifecycle
+
+import (
+	"crypto/rand"
+	"encoding/xml"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/xmldoc"
+)
+
+// The limits of a configuration.
+const (
+	MaxSize       = 256 << 10
+	maxRuleCount  = 1000
+	maxRuleIDSize = 255
+	// maxDayCount is about 100 years, which keeps every expiry time within a time.Duration.
+	maxDayCount = 36600
+)
+
+type configuration struct {
+	XMLName xml.Name            `xml:"LifecycleConfiguration"`
+	Rules   []rule              `xml:"Rule"`
+	Other   *xmldoc.Unsupported `xml:",any"`
+}
+
+type rule struct {
+	ID     string
+	Status string
+	// Prefix is the older form of Filter.
+	Prefix *string
+	Filter *struct {
+		predicates
+		And *predicates
+	}
+	Expiration *struct {
+		Days                      *int
+		Date                      *string
+		ExpiredObjectDeleteMarker *bool
+		Other                     *xmldoc.Unsupported `xml:",any"`
+	}
+	NoncurrentVersionExpiration *struct {
+		NoncurrentDays          int
+		NewerNoncurrentVersions int                 `xml:",omitempty"`
+		Other                   *xmldoc.Unsupported `xml:",any"`
+	}
+	AbortIncompleteMultipartUpload *struct {
+		DaysAfterInitiation int
+		Other               *xmldoc.Unsupported `xml:",any"`
+	}
+	Other *xmldoc.Unsupported `xml:",any"`
+}
+
+type predicates struct {
+	Prefix                *string
+	Tags                  []struct{ Key, Value string } `xml:"Tag"`
+	ObjectSizeGreaterThan *int64
+	ObjectSizeLessThan    *int64
+	Other                 *xmldoc.Unsupported `xml:",any"`
+}
+
+// Parse validates a lifecycle configuration. It returns the rules, and the document to return to
+// clients, in which every rule has an ID.
+func Parse(data []byte) ([]model.LifecycleRule, []byte, error) {
+	var document configuration
+	if err := xmldoc.Parse(data, &document); err != nil {
+		return nil, nil, err
+	}
+	if count := len(document.Rules); count == 0 || count > maxRuleCount {
+		return nil, nil, model.Errorf(apierror.MalformedXML, "a lifecycle configuration needs 1 to %d rules, not %d", maxRuleCount, count)
+	}
+	rules := make([]model.LifecycleRule, len(document.Rules))
+	seenIDs := map[string]bool{}
+	for index := range document.Rules {
+		entry := &document.Rules[index]
+		if entry.ID == "" {
+			entry.ID = rand.Text()
+		}
+		if len(entry.ID) > maxRuleIDSize || seenIDs[entry.ID] {
+			return nil, nil, model.Errorf(model.CodeInvalidArgument, "the rule ID %.64q must be unique and at most %d bytes", entry.ID, maxRuleIDSize)
+		}
+		seenIDs[entry.ID] = true
+		if entry.Status != "Enabled" && entry.Status != "Disabled" {
+			return nil, nil, model.Errorf(apierror.MalformedXML, "the Status of rule %q must be Enabled or Disabled", entry.ID)
+		}
+		rules[index] = model.LifecycleRule{ID: entry.ID, IsEnabled: entry.Status == "Enabled"}
+		if err := entry.convertFilter(&rules[index]); err != nil {
+			return nil, nil, err
+		}
+		if err := entry.convertActions(&rules[index]); err != nil {
+			return nil, nil, err
+		}
+	}
+	normalized, err := xml.Marshal(&document)
+	return rules, normalized, err
+}
+
+func (r *rule) convertFilter(converted *model.LifecycleRule) error {
+	filter := predicates{Prefix: r.Prefix}
+	if r.Filter != nil {
+		filter = r.Filter.predicates
+		hasPredicate := filter.Prefix != nil && *filter.Prefix != "" || len(filter.Tags) > 0 ||
+			filter.ObjectSizeGreaterThan != nil || filter.ObjectSizeLessThan != nil
+		if r.Prefix != nil && *r.Prefix != "" || r.Filter.And != nil && hasPredicate {
+			return model.Errorf(apierror.MalformedXML, "rule %q must have all its predicates in one of Prefix, Filter and And", r.ID)
+		}
+		if r.Filter.And != nil {
+			filter = *r.Filter.And
+		}
+	}
+	if filter.Prefix != nil {
+		converted.Prefix = *filter.Prefix
+	}
+	for _, tag := range filter.Tags {
+		converted.Tags = append(converted.Tags, model.Pair{Name: tag.Key, Value: tag.Value})
+	}
+	converted.SizeGreaterThan, converted.SizeLessThan = filter.ObjectSizeGreaterThan, filter.ObjectSizeLessThan
+	return nil
+}
+
+func (r *rule) convertActions(converted *model.LifecycleRule) error {
+	if r.Expiration == nil && r.NoncurrentVersionExpiration == nil && r.AbortIncompleteMultipartUpload == nil {
+		return model.Errorf(model.CodeInvalidRequest, "rule %q has no action", r.ID)
+	}
+	var dayCounts []int
+	if r.Expiration != nil {
+		if err := r.convertExpiration(converted); err != nil {
+			return err
+		}
+		if r.Expiration.Days != nil {
+			dayCounts = append(dayCounts, *r.Expiration.Days)
+		}
+	}
+	if action := r.NoncurrentVersionExpiration; action != nil {
+		if action.NewerNoncurrentVersions < 0 {
+			return model.Errorf(model.CodeInvalidArgument, "NewerNoncurrentVersions in rule %q is negative", r.ID)
+		}
+		converted.NoncurrentDays, converted.NewerNoncurrentVersions = action.NoncurrentDays, action.NewerNoncurrentVersions
+		dayCounts = append(dayCounts, action.NoncurrentDays)
+	}
+	if action := r.AbortIncompleteMultipartUpload; action != nil {
+		converted.AbortUploadDays = action.DaysAfterInitiation
+		dayCounts = append(dayCounts, action.DaysAfterInitiation)
+	}
+	for _, dayCount := range dayCounts {
+		if dayCount < 1 || dayCount > maxDayCount {
+			return model.Errorf(model.CodeInvalidArgument, "a number of days in rule %q is %d and must be 1 to %d", r.ID, dayCount, maxDayCount)
+		}
+	}
+	filtersContent := len(converted.Tags) > 0 || converted.SizeGreaterThan != nil || converted.SizeLessThan != nil
+	if filtersContent && (converted.AbortUploadDays > 0 || converted.ExpiresDeleteMarkers) {
+		return model.Errorf(model.CodeInvalidRequest, "rule %q cannot select uploads or delete markers by tag or size", r.ID)
+	}
+	return nil
+}
+
+func (r *rule) convertExpiration(converted *model.LifecycleRule) error {
+	action := r.Expiration
+	converted.ExpiresDeleteMarkers = action.ExpiredObjectDeleteMarker != nil && *action.ExpiredObjectDeleteMarker
+	switch {
+	case action.Days != nil && action.Date == nil && !converted.ExpiresDeleteMarkers:
+		converted.ExpirationDays = *action.Days
+	case action.Days == nil && action.Date != nil && !converted.ExpiresDeleteMarkers:
+		date, err := time.Parse(time.RFC3339, *action.Date)
+		if err != nil || date.Unix() <= 0 || !date.Equal(date.Truncate(24*time.Hour)) {
+			return model.Errorf(model.CodeInvalidArgument, "the Date %.64q in rule %q must be midnight UTC in ISO 8601 format", *action.Date, r.ID)
+		}
+		converted.ExpirationDate = date.UnixMilli()
+	case action.Days != nil || action.Date != nil || action.ExpiredObjectDeleteMarker == nil:
+		return model.Errorf(apierror.MalformedXML, "the Expiration in rule %q needs exactly one of Days, Date and ExpiredObjectDeleteMarker", r.ID)
+	}
+	return nil
+}

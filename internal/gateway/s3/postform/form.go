@@ -1,0 +1,104 @@
+// Package postform parses the form of a browser upload and checks it against its POST policy.
+package postform
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"math"
+	"mime"
+	"mime/multipart"
+	"strings"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+)
+
+// MaxFieldsSize bounds the bytes of a form that precede the file, which are read before the
+// signature can be verified. The parser reads up to 4 KiB ahead, so 60 KiB always fit.
+const MaxFieldsSize = 64 << 10
+
+// Form is a browser upload whose file has not been read yet.
+type Form struct {
+	// Fields are the fields that precede the file, by lower-case name. S3 ignores the later ones.
+	Fields   map[string]string
+	FileName string
+
+	file             io.Reader
+	size             int64
+	minSize, maxSize int64
+}
+
+// Parse reads a multipart/form-data body up to the start of the field named "file".
+func Parse(contentType string, body io.Reader) (*Form, error) {
+	mediaType, parameters, err := mime.ParseMediaType(contentType)
+	if err != nil || mediaType != "multipart/form-data" {
+		return nil, model.Errorf(apierror.MalformedPOSTRequest, "the Content-Type of a POST to a bucket must be multipart/form-data, not %.100q", contentType)
+	}
+	// The multipart reader asks for 4 KiB at a time, which would be one system call each.
+	limited := &io.LimitedReader{R: bufio.NewReaderSize(body, 64<<10), N: MaxFieldsSize}
+	form := &Form{Fields: map[string]string{}, maxSize: math.MaxInt64}
+	switch err := form.readFields(multipart.NewReader(limited, parameters["boundary"])); {
+	case err == nil:
+		limited.N = math.MaxInt64
+		return form, nil
+	case limited.N == 0:
+		return nil, model.Errorf(apierror.MaxPostPreDataLengthExceeded, "the form fields before the file exceed %d bytes", MaxFieldsSize)
+	default:
+		return nil, model.Errorf(apierror.MalformedPOSTRequest, "the form is not valid: %.200s", err)
+	}
+}
+
+func (f *Form) readFields(reader *multipart.Reader) error {
+	for {
+		part, err := reader.NextRawPart()
+		if errors.Is(err, io.EOF) {
+			return errors.New(`it has no field named "file"`)
+		} else if err != nil {
+			return err
+		}
+		name := strings.ToLower(part.FormName())
+		if name == "file" {
+			fileName := part.FileName()
+			f.file, f.FileName = part, fileName[strings.LastIndexByte(fileName, '\\')+1:]
+			return nil
+		}
+		value, err := io.ReadAll(part)
+		if err != nil {
+			return err
+		}
+		if previous, isRepeated := f.Fields[name]; isRepeated && previous != string(value) {
+			return errors.New("it has two values for the field " + name)
+		}
+		f.Fields[name] = string(value)
+	}
+}
+
+// GetKey returns the object key that the form names.
+func (f *Form) GetKey() (string, error) {
+	template := f.Fields["key"]
+	if len(template) > model.MaxKeySize {
+		return "", model.Errorf(apierror.KeyTooLong, "the form field key has %d bytes, and the limit is %d", len(template), model.MaxKeySize)
+	}
+	key := strings.ReplaceAll(template, "${filename}", f.FileName)
+	if key == "" {
+		return "", model.Errorf(model.CodeInvalidArgument, "the form needs a field named key before the file")
+	}
+	return key, nil
+}
+
+// Read reads the file. It fails instead of ending if the size is outside the policy's range.
+func (f *Form) Read(buffer []byte) (int, error) {
+	count, err := f.file.Read(buffer)
+	f.size += int64(count)
+	isComplete := errors.Is(err, io.EOF)
+	switch {
+	case f.size > f.maxSize:
+		return 0, model.Errorf(model.CodeEntityTooLarge, "the file exceeds the policy's maximum of %d bytes", f.maxSize)
+	case isComplete && f.size < f.minSize:
+		return 0, model.Errorf(apierror.EntityTooSmall, "the file has %d bytes, and the policy's minimum is %d", f.size, f.minSize)
+	case err != nil && !isComplete:
+		return 0, model.Errorf(model.CodeIncompleteBody, "the form ended within the file: %.200s", err)
+	}
+	return count, err
+}

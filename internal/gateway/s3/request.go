@@ -1,0 +1,209 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/sigv4"
+)
+
+const (
+	maxBucketNameSize  = 63
+	maxAccessKeyIDSize = 128
+)
+
+// request is one S3 request, what the index holds about it, and its response.
+type request struct {
+	*http.Request
+	response
+
+	requestID     string
+	bucketName    string
+	key           string
+	version       model.VersionID
+	isVirtualHost bool
+	query         sigv4.Query
+	operation     *operation
+
+	// signature and accessKey are nil for an anonymous request.
+	signature *sigv4.Signature
+	accessKey *model.AccessKey
+	// bucket is not nil once an operation runs, except in ListBuckets and CreateBucket.
+	bucket *model.Bucket
+	// object is set only if operation.readsObject. It may be nil or a delete marker.
+	object *model.Object
+
+	// documentSize is the request's share of Handler.documentMemory.
+	documentSize int64
+}
+
+// parseTarget takes the bucket, key and version from the URL. The path is never cleaned.
+func (r *request) parseTarget(domainSuffix string) (err error) {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	if domainSuffix != "" {
+		host, _, _ := strings.Cut(strings.ToLower(r.Host), ":")
+		r.bucketName, r.isVirtualHost = strings.CutSuffix(host, domainSuffix)
+	}
+	if r.isVirtualHost {
+		r.key = path
+	} else {
+		r.bucketName, r.key, _ = strings.Cut(path, "/")
+	}
+	if r.bucketName != "" || r.key != "" {
+		if err := ValidateBucketName(r.bucketName); err != nil {
+			if r.Method == http.MethodPut && r.key == "" {
+				return err
+			}
+			return newNoSuchBucketError(r.bucketName)
+		}
+	}
+	if err = validateKey(r.key); err != nil {
+		return err
+	}
+	if r.query, err = sigv4.ParseQuery(r.URL.RawQuery); err != nil {
+		return err
+	}
+	if text, isPresent := r.query.FindValue("versionId"); isPresent {
+		r.version, err = parseVersionID(text)
+	}
+	return err
+}
+
+func validateKey(key string) error {
+	if len(key) > model.MaxKeySize {
+		return model.Errorf(apierror.KeyTooLong, "the key has %d bytes, and the limit is %d", len(key), model.MaxKeySize)
+	}
+	if !utf8.ValidString(key) {
+		return model.Errorf(apierror.InvalidURI, "the key %.200q is not valid UTF-8", key)
+	}
+	return nil
+}
+
+func parseVersionID(text string) (model.VersionID, error) {
+	if text == "null" {
+		return model.NullVersion, nil
+	}
+	version := parseID[model.VersionID](text)
+	if version == model.LatestVersion || version == model.NullVersion {
+		return 0, model.Errorf(model.CodeInvalidArgument, "the version ID %.64q is not valid", text)
+	}
+	return version, nil
+}
+
+func formatVersionID(version model.VersionID, isNull bool) string {
+	if isNull {
+		return "null"
+	}
+	return formatID(version)
+}
+
+func (r *request) getTarget() indexcmd.ObjectKey {
+	return indexcmd.ObjectKey{Bucket: r.bucket.ID, Key: r.key}
+}
+
+// getHeader is http.Header.Get for a name that is already in canonical form.
+func (r *request) getHeader(canonicalName string) string {
+	if values := r.Header[canonicalName]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// moveQueryToHeaders restores the headers that a presigner moved into the query string.
+// The signature covers them.
+func (r *request) moveQueryToHeaders() error {
+	for _, parameter := range r.query {
+		if !hasPrefixFold(parameter.Name, "x-amz-") {
+			continue
+		}
+		if err := validateHeader(parameter.Name, parameter.Value); err != nil {
+			return err
+		}
+		name := http.CanonicalHeaderKey(parameter.Name)
+		// The JavaScript SDK signs the checksum of an empty body into a URL for any body.
+		if name == "X-Amz-Checksum-Crc32" && parameter.Value == "AAAAAA==" {
+			continue
+		}
+		if values, isPresent := r.Header[name]; isPresent && strings.Join(values, ",") != parameter.Value {
+			return model.Errorf(model.CodeInvalidArgument, "the header and the query parameter %.64q differ", parameter.Name)
+		}
+		r.Header[name] = []string{parameter.Value}
+	}
+	return nil
+}
+
+// checkHeaders refuses a request that asks for something the store would not do.
+func checkHeaders(header http.Header) error {
+	for name, values := range header {
+		feature, isAmazonHeader := strings.CutPrefix(name, "X-Amz-")
+		if !isAmazonHeader {
+			continue
+		}
+		if isUnsupportedFeature(feature, values[0]) {
+			return apierror.Unsupported("the header %.64q with this value", strings.ToLower(name))
+		}
+		if (feature == "Expected-Bucket-Owner" || feature == "Source-Expected-Bucket-Owner") && values[0] != ownerID {
+			return model.Errorf(apierror.AccessDenied, "the bucket's owner is %q, not %.64q", ownerID, values[0])
+		}
+	}
+	return nil
+}
+
+func isUnsupportedFeature(feature, value string) bool {
+	switch feature {
+	case "Date", "Content-Sha256":
+		return false
+	case "Storage-Class":
+		return value != "STANDARD" && value != ""
+	case "Bucket-Object-Lock-Enabled":
+		return !strings.EqualFold(value, "false")
+	case "Object-Ownership":
+		return value == "BucketOwnerEnforced"
+	case "Website-Redirect-Location", "Write-Offset-Bytes", "Mfa":
+		return true
+	}
+	for _, prefix := range [...]string{"Server-Side-Encryption", "Copy-Source-Server-Side", "Object-Lock-", "Grant-", "If-Match-", "Rename-"} {
+		if strings.HasPrefix(feature, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasPrefixFold(text, prefix string) bool {
+	return len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix)
+}
+
+// parseCount parses a non-negative integer and caps it at limit. Empty text gives defaultCount.
+func parseCount(name, text string, defaultCount, limit int) (int, error) {
+	if text == "" {
+		return defaultCount, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, model.Errorf(model.CodeInvalidArgument, "%s must be a non-negative 32-bit integer, not %.64q", name, text)
+	}
+	return min(int(count), limit), nil
+}
+
+// escapeKey percent-encodes every byte but the unreserved characters and the slash.
+func escapeKey(key string) string {
+	return sigv4.EscapeURI(key, true)
+}
+
+// getObjectURL returns the URL of the request's key, in the request's addressing style.
+func (r *request) getObjectURL() string {
+	location := "http://" + r.Host + "/"
+	if r.TLS != nil {
+		location = "https://" + r.Host + "/"
+	}
+	if !r.isVirtualHost {
+		location += r.bucketName + "/"
+	}
+	return location + escapeKey(r.key)
+}

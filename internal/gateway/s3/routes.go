@@ -1,0 +1,159 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/policy"
+)
+
+// level is the kind of resource that a URL names.
+type level uint8
+
+const (
+	serviceLevel level = iota
+	bucketLevel
+	objectLevel
+)
+
+// route selects an operation. subresource is a query parameter, or empty.
+type route struct {
+	level       level
+	method      string
+	subresource string
+}
+
+type step func(*Handler, *request) error
+
+type operation struct {
+	name      string
+	authorize step
+	serve     step
+	// parameters are the query parameters that the operation takes besides its subresource.
+	parameters []string
+	// readsObject includes the object in the request's lookup.
+	readsObject   bool
+	createsBucket bool
+}
+
+type operationTable map[route]*operation
+
+func newOperationTable() operationTable {
+	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+	reader, writer, owner := requireRight(model.RightRead), requireRight(model.RightWrite), requireRight(model.RightOwner)
+	// Clients probe a bucket and resume their uploads whichever right they hold.
+	member := requireRight(model.RightRead | model.RightWrite)
+	lister := requireRightOrGrant(model.RightRead, policy.ListBucket)
+	version := []string{"versionId"}
+	listing := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
+
+	return operationTable{
+		{serviceLevel, get, ""}: {name: "ListBuckets", authorize: requireSignature, serve: (*Handler).listBuckets,
+			parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+
+		{bucketLevel, put, ""}:  {name: "CreateBucket", authorize: owner, serve: (*Handler).createBucket, createsBucket: true},
+		{bucketLevel, del, ""}:  {name: "DeleteBucket", authorize: owner, serve: (*Handler).deleteBucket},
+		{bucketLevel, head, ""}: {name: "HeadBucket", authorize: requireRightOrGrant(model.RightRead|model.RightWrite, policy.ListBucket), serve: (*Handler).headBucket},
+		{bucketLevel, post, ""}: {name: "PostObject", authorize: refuseSignature, serve: (*Handler).postObject},
+		{bucketLevel, get, ""}: {name: "ListObjects", authorize: lister, serve: (*Handler).listObjectsV1,
+			parameters: listing("max-keys", "marker")},
+		{bucketLevel, get, "list-type"}: {name: "ListObjectsV2", authorize: lister, serve: (*Handler).listObjectsV2,
+			parameters: listing("max-keys", "continuation-token", "start-after", "fetch-owner")},
+		{bucketLevel, get, "versions"}: {name: "ListObjectVersions", authorize: reader, serve: (*Handler).listVersions,
+			parameters: listing("max-keys", "key-marker", "version-id-marker")},
+		{bucketLevel, get, "uploads"}: {name: "ListMultipartUploads", authorize: member, serve: (*Handler).listUploads,
+			parameters: listing("max-uploads", "key-marker", "upload-id-marker")},
+		{bucketLevel, post, "delete"}: {name: "DeleteObjects", authorize: writer, serve: (*Handler).deleteObjects},
+
+		{bucketLevel, get, "location"}:   {name: "GetBucketLocation", authorize: requireRightOrGrant(model.RightRead|model.RightWrite, policy.GetBucketLocation), serve: (*Handler).getLocation},
+		{bucketLevel, get, "versioning"}: {name: "GetBucketVersioning", authorize: member, serve: (*Handler).getVersioning},
+		{bucketLevel, put, "versioning"}: {name: "PutBucketVersioning", authorize: owner, serve: (*Handler).putVersioning},
+		{bucketLevel, get, "acl"}:        {name: "GetBucketAcl", authorize: owner, serve: (*Handler).getBucketACL},
+		{bucketLevel, put, "acl"}:        {name: "PutBucketAcl", authorize: owner, serve: (*Handler).putBucketACL},
+		{bucketLevel, get, "policy"}:     {name: "GetBucketPolicy", authorize: owner, serve: getDocument(model.DocumentPolicy, apierror.NoSuchBucketPolicy)},
+		{bucketLevel, put, "policy"}:     {name: "PutBucketPolicy", authorize: owner, serve: (*Handler).putPolicy},
+		{bucketLevel, del, "policy"}:     {name: "DeleteBucketPolicy", authorize: owner, serve: deleteDocument(model.DocumentPolicy)},
+		{bucketLevel, get, "cors"}:       {name: "GetBucketCors", authorize: owner, serve: getDocument(model.DocumentCORS, apierror.NoSuchCORSConfiguration)},
+		{bucketLevel, put, "cors"}:       {name: "PutBucketCors", authorize: owner, serve: (*Handler).putCORS},
+		{bucketLevel, del, "cors"}:       {name: "DeleteBucketCors", authorize: owner, serve: deleteDocument(model.DocumentCORS)},
+		{bucketLevel, get, "lifecycle"}:  {name: "GetBucketLifecycle", authorize: owner, serve: getDocument(model.DocumentLifecycle, apierror.NoSuchLifecycleConfiguration)},
+		{bucketLevel, put, "lifecycle"}:  {name: "PutBucketLifecycle", authorize: owner, serve: (*Handler).putLifecycle},
+		{bucketLevel, del, "lifecycle"}:  {name: "DeleteBucketLifecycle", authorize: owner, serve: deleteDocument(model.DocumentLifecycle)},
+		{bucketLevel, get, "tagging"}:    {name: "GetBucketTagging", authorize: owner, serve: getDocument(model.DocumentTags, apierror.NoSuchTagSet)},
+		{bucketLevel, put, "tagging"}:    {name: "PutBucketTagging", authorize: owner, serve: (*Handler).putBucketTags},
+		{bucketLevel, del, "tagging"}:    {name: "DeleteBucketTagging", authorize: owner, serve: deleteDocument(model.DocumentTags)},
+
+		{objectLevel, get, ""}:  {name: "GetObject", authorize: requireReadableObject, serve: (*Handler).getObject, readsObject: true},
+		{objectLevel, head, ""}: {name: "HeadObject", authorize: requireReadableObject, serve: (*Handler).getObject, readsObject: true},
+		{objectLevel, put, ""}:  {name: "PutObject", authorize: writer, serve: (*Handler).putObject},
+		{objectLevel, del, ""}:  {name: "DeleteObject", authorize: writer, serve: (*Handler).deleteObject, parameters: version},
+
+		{objectLevel, get, "attributes"}: {name: "GetObjectAttributes", authorize: reader, serve: (*Handler).getObjectAttributes, parameters: version, readsObject: true},
+		{objectLevel, get, "acl"}:        {name: "GetObjectAcl", authorize: reader, serve: (*Handler).getObjectACL, parameters: version, readsObject: true},
+		{objectLevel, put, "acl"}:        {name: "PutObjectAcl", authorize: writer, serve: (*Handler).putObjectACL, parameters: version},
+		{objectLevel, get, "tagging"}:    {name: "GetObjectTagging", authorize: reader, serve: (*Handler).getObjectTags, parameters: version, readsObject: true},
+		{objectLevel, put, "tagging"}:    {name: "PutObjectTagging", authorize: writer, serve: (*Handler).putObjectTags, parameters: version},
+		{objectLevel, del, "tagging"}:    {name: "DeleteObjectTagging", authorize: writer, serve: (*Handler).deleteObjectTags, parameters: version},
+
+		{objectLevel, post, "uploads"}:  {name: "CreateMultipartUpload", authorize: writer, serve: (*Handler).createUpload},
+		{objectLevel, put, "uploadId"}:  {name: "UploadPart", authorize: writer, serve: (*Handler).uploadPart, parameters: []string{"partNumber"}},
+		{objectLevel, post, "uploadId"}: {name: "CompleteMultipartUpload", authorize: writer, serve: (*Handler).completeUpload},
+		{objectLevel, del, "uploadId"}:  {name: "AbortMultipartUpload", authorize: writer, serve: (*Handler).abortUpload},
+		{objectLevel, get, "uploadId"}:  {name: "ListParts", authorize: member, serve: (*Handler).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
+	}
+}
+
+// findOperation never falls through: a query parameter that the operation does not take is
+// refused, so that PUT ?retention, or a subresource that S3 adds later, overwrites no object.
+// Only a download may carry unknown parameters, which applications add to bypass caches.
+func (t operationTable) findOperation(r *request) (*operation, error) {
+	selected := route{level: objectLevel, method: r.Method}
+	if r.bucketName == "" {
+		selected.level = serviceLevel
+	} else if r.key == "" {
+		selected.level = bucketLevel
+	}
+	for _, parameter := range r.query {
+		if candidate := (route{selected.level, r.Method, parameter.Name}); parameter.Name != "" && t[candidate] != nil {
+			selected = candidate
+			break
+		}
+	}
+	found := t[selected]
+	isDownload := found != nil && found.readsObject && selected.subresource == ""
+	for _, parameter := range r.query {
+		switch name := parameter.Name; {
+		case name == selected.subresource, isProtocolParameter(name):
+		case isDownload && !isObjectSubresource(name):
+		case found == nil || !slices.Contains(found.parameters, name):
+			return nil, apierror.Unsupported("%.16s with the query parameter %.64q", r.Method, name)
+		}
+	}
+	if found == nil && selected.level == serviceLevel && r.Method == http.MethodPost {
+		return nil, apierror.Unsupported("the IAM or STS API")
+	}
+	if found == nil {
+		return nil, model.Errorf(model.CodeMethodNotAllowed, "the method %.16s is not allowed on this resource", r.Method)
+	}
+	return found, nil
+}
+
+// isProtocolParameter reports whether a query parameter belongs to a presigned URL or to an SDK.
+func isProtocolParameter(name string) bool {
+	switch name {
+	case "", "AWSAccessKeyId", "Signature", "Expires", "content-type", "content-md5":
+		return true
+	}
+	return hasPrefixFold(name, "x-")
+}
+
+func isObjectSubresource(name string) bool {
+	switch name {
+	case "acl", "attributes", "encryption", "legal-hold", "restore", "retention", "select", "tagging", "torrent", "uploadId", "uploads":
+		return true
+	}
+	return strings.HasPrefix(name, "annotation")
+}

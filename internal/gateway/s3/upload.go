@@ -1,0 +1,179 @@
+package s3
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/lifecycle"
+	"photostore/internal/gateway/s3/postform"
+	"photostore/internal/gateway/s3/xmldoc"
+	"photostore/internal/gateway/sigv4"
+)
+
+// putObject serves PutObject and CopyObject.
+func (h *Handler) putObject(r *request) (err error) {
+	put := objects.PutRequest{Bucket: r.bucket, Key: r.key}
+	if put.Attributes, err = parseAttributes(r.Header); err != nil {
+		return err
+	}
+	if put.Condition, err = r.parseWriteCondition(); err != nil {
+		return err
+	}
+	if r.isCopy() {
+		return h.copyObject(r, put)
+	}
+	if put.Payload, err = r.openObjectPayload(); err != nil {
+		return err
+	}
+	if _, err := h.storeObject(r, put); err != nil {
+		return err
+	}
+	return r.writeStatus(http.StatusOK)
+}
+
+// storeObject commits an upload and describes the new version in the response headers.
+func (h *Handler) storeObject(r *request, put objects.PutRequest) (*model.Object, error) {
+	object, err := h.objects.Put(r.Context(), put)
+	if err != nil {
+		return nil, err
+	}
+	r.setHeader("ETag", formatETag(object.MD5, 0))
+	r.setChecksumHeaders(object.Checksum, 0)
+	r.describeNewVersion(object)
+	return object, nil
+}
+
+// describeNewVersion omits the ID of the null version, as S3 does after a write.
+func (r *request) describeNewVersion(object *model.Object) {
+	if !object.IsNullVersion {
+		r.setHeader(versionHeader, formatID(object.Version))
+	}
+	r.setExpirationHeader(object)
+}
+
+func (r *request) setExpirationHeader(object *model.Object) {
+	if expiration := lifecycle.FormatExpiration(r.bucket.Lifecycle, object); expiration != "" {
+		r.setHeader("x-amz-expiration", expiration)
+	}
+}
+
+// postObject serves a browser upload. The form's fields take the place of the request's headers.
+func (h *Handler) postObject(r *request) error {
+	body, err := sigv4.NewBody(r.Request, nil)
+	if err != nil {
+		return err
+	}
+	form, err := postform.Parse(r.getHeader("Content-Type"), body)
+	if err != nil {
+		return err
+	}
+	if r.key, err = form.GetKey(); err != nil {
+		return err
+	}
+	if err := validateKey(r.key); err != nil {
+		return err
+	}
+	if err := h.authorizeForm(r, form); err != nil {
+		return err
+	}
+	put, err := r.convertForm(form)
+	if err != nil {
+		return err
+	}
+	object, err := h.storeObject(r, put)
+	if err != nil {
+		return err
+	}
+	return r.writeFormResult(form.Fields, formatETag(object.MD5, 0))
+}
+
+func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {
+	if r.signature, err = sigv4.ParseForm(form.Fields); err != nil {
+		return err
+	}
+	if r.signature == nil {
+		return r.newAccessDeniedError(r.bucketName)
+	}
+	if err := h.resolveRequest(r); err != nil {
+		return err
+	}
+	if err := h.verifier.VerifyPolicy(r.signature, r.accessKey.Secret, form.Fields["policy"]); err != nil {
+		return err
+	}
+	if r.bucket == nil {
+		return newNoSuchBucketError(r.bucketName)
+	}
+	if !r.hasRight(r.bucketName, model.RightWrite) {
+		return r.newAccessDeniedError(r.bucketName)
+	}
+	return form.CheckPolicy(r.bucketName, r.key, time.Now())
+}
+
+func (r *request) convertForm(form *postform.Form) (put objects.PutRequest, err error) {
+	header := http.Header{}
+	for name, value := range form.Fields {
+		if name == "acl" {
+			name = "x-amz-acl"
+		}
+		if strings.HasPrefix(name, "x-amz-") {
+			if err := validateHeader(name, value); err != nil {
+				return put, err
+			}
+		}
+		header.Set(name, value)
+	}
+	if err := checkHeaders(header); err != nil {
+		return put, err
+	}
+	put.Bucket, put.Key = r.bucket, r.key
+	if put.Attributes, err = parseAttributes(header); err != nil {
+		return put, err
+	}
+	if document, hasTags := form.Fields["tagging"]; hasTags {
+		if put.Attributes.Tags, err = parseTagDocument([]byte(document), maxObjectTagCount); err != nil {
+			return put, err
+		}
+	}
+	expected, err := parseExpectedDigests(header)
+	put.Payload = objects.Payload{Reader: form, Size: -1, MaxSize: maxPayloadSize, ChecksumAlgorithm: expected.checksum.Algorithm, Verify: expected.verifyDigests}
+	if r.ContentLength >= 0 {
+		put.Payload.MaxSize = min(r.ContentLength, maxPayloadSize)
+	}
+	return put, err
+}
+
+func (r *request) writeFormResult(fields map[string]string, etag string) error {
+	redirect, hasRedirect := fields["success_action_redirect"]
+	if !hasRedirect {
+		redirect = fields["redirect"]
+	}
+	if target, err := url.Parse(redirect); err == nil && (target.Scheme == "http" || target.Scheme == "https") {
+		result := "bucket=" + r.bucketName + "&key=" + url.QueryEscape(r.key) + "&etag=" + url.QueryEscape(etag)
+		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+result, "&")
+		r.setHeader("Location", target.String())
+		return r.writeStatus(http.StatusSeeOther)
+	}
+	r.setHeader("Location", r.getObjectURL())
+	switch fields["success_action_status"] {
+	case "200":
+		return r.writeStatus(http.StatusOK)
+	case "201":
+		document := xmldoc.NewUnqualifiedBuilder("PostResponse")
+		r.addObjectLocation(document, etag)
+		r.writeBody(http.StatusCreated, "application/xml", document.Finish())
+		return nil
+	default:
+		return r.writeStatus(http.StatusNoContent)
+	}
+}
+
+func (r *request) addObjectLocation(document *xmldoc.Builder, etag string) {
+	document.AddText("Location", r.getObjectURL())
+	document.AddText("Bucket", r.bucketName)
+	document.AddText("Key", r.key)
+	document.AddText("ETag", etag)
+}

@@ -1,0 +1,54 @@
+package xmldoc
+
+import (
+	"encoding/xml"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/apierror"
+)
+
+type testDocument struct {
+	XMLName xml.Name `xml:"Root"`
+	Key     []string
+	Time    time.Time
+	Other   *Unsupported `xml:",any"`
+}
+
+func FuzzTextSurvivesRoundTrip(f *testing.F) {
+	f.Add("a&b<c>]]>\"'\r\n\t ä", uint32(1007))
+	f.Add("</Key><Key>injected", uint32(0))
+	f.Fuzz(func(t *testing.T, text string, milliseconds uint32) {
+		isOutsideXML := func(c rune) bool { return c < ' ' && !strings.ContainsRune("\t\r\n", c) || c == 0xfffe || c == 0xffff }
+		if !utf8.ValidString(text) || strings.ContainsFunc(text, isOutsideXML) {
+			t.Skip("XML 1.0 cannot carry the text")
+		}
+		builder := NewBuilder("Root", 0)
+		builder.AddText("Key", text)
+		builder.AddTime("Time", int64(milliseconds))
+		var parsed testDocument
+		require.NoError(t, Parse(builder.Finish(), &parsed))
+		require.Equal(t, []string{text}, parsed.Key)
+		require.Equal(t, int64(milliseconds), parsed.Time.UnixMilli())
+	})
+}
+
+func TestParseRefusesBadDocuments(t *testing.T) {
+	for document, expectedCode := range map[string]model.Code{
+		"":                           apierror.MalformedXML,
+		"<Root><Key>a</Root>":        apierror.MalformedXML,
+		"<Root><Key>a</Key>":         apierror.MalformedXML,
+		"<Other/>":                   apierror.MalformedXML,
+		"<Root><Transition/></Root>": apierror.NotImplemented,
+		`<!DOCTYPE Root [<!ENTITY e "x">]><Root><Key>&e;</Key></Root>`:                                apierror.MalformedXML,
+		"<Root>" + strings.Repeat("<Key>", maxDepth) + strings.Repeat("</Key>", maxDepth) + "</Root>": apierror.MalformedXML,
+		"<Root>" + strings.Repeat("<Key/>", maxElementCount) + "</Root>":                              apierror.MalformedXML,
+	} {
+		require.Equal(t, expectedCode, model.CodeOf(Parse([]byte(document), &testDocument{})), "%.60s", document)
+	}
+}

@@ -1,0 +1,70 @@
+package sigv4
+
+import (
+	"net/url"
+	"strings"
+
+	"photostore/internal/cluster/model"
+)
+
+// Query is a decoded query string, in the order of the request.
+type Query []model.Pair
+
+// ParseQuery decodes every parameter. url.ParseQuery would drop those that contain a semicolon.
+func ParseQuery(rawQuery string) (Query, error) {
+	var query Query
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		if parameter == "" {
+			continue
+		}
+		rawName, rawValue, _ := strings.Cut(parameter, "=")
+		name, nameErr := url.QueryUnescape(rawName)
+		value, valueErr := url.QueryUnescape(rawValue)
+		if nameErr != nil || valueErr != nil {
+			return nil, model.Errorf(model.CodeInvalidArgument, "The query parameter %.64q has an invalid percent-encoding.", rawName)
+		}
+		query = append(query, model.Pair{Name: name, Value: value})
+	}
+	return query, nil
+}
+
+// FindValue returns the first value of the named parameter, and whether there is one.
+func (q Query) FindValue(name string) (string, bool) {
+	for _, parameter := range q {
+		if parameter.Name == name {
+			return parameter.Value, true
+		}
+	}
+	return "", false
+}
+
+// GetValue is FindValue with the empty string for a missing parameter.
+func (q Query) GetValue(name string) string {
+	value, _ := q.FindValue(name)
+	return value
+}
+
+func (q Query) hasParameter(name string) bool {
+	_, isPresent := q.FindValue(name)
+	return isPresent
+}
+
+// EscapeURI percent-encodes every byte but the unreserved characters and, if keepsSlash is set, the slash.
+func EscapeURI(text string, keepsSlash bool) string {
+	const hexDigits = "0123456789ABCDEF"
+	var escaped []byte
+	copiedLength := 0
+	for index := range len(text) {
+		switch char := text[index]; {
+		case 'a' <= char && char <= 'z', 'A' <= char && char <= 'Z', '0' <= char && char <= '9':
+		case char == '-', char == '_', char == '.', char == '~', char == '/' && keepsSlash:
+		default:
+			escaped = append(append(escaped, text[copiedLength:index]...), '%', hexDigits[char>>4], hexDigits[char&15])
+			copiedLength = index + 1
+		}
+	}
+	if copiedLength == 0 {
+		return text
+	}
+	return string(escaped) + text[copiedLength:]
+}

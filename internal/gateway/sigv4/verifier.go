@@ -1,0 +1,179 @@
+package sigv4
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	contentSHA256Header = "X-Amz-Content-Sha256"
+	unsignedPayload     = "UNSIGNED-PAYLOAD"
+	emptySHA256         = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+
+	// maxCachedKeyCount bounds the signing key cache, which is emptied when it is full.
+	maxCachedKeyCount = 4096
+	// maxBufferedBodySize bounds one body that is read to verify its request's signature, and
+	// maxBufferedBytes bounds all of them together.
+	maxBufferedBodySize = 32 << 20
+	maxBufferedBytes    = 4 * maxBufferedBodySize
+)
+
+// Verifier checks signatures. It is safe for concurrent use.
+type Verifier struct {
+	mutex         sync.RWMutex
+	keys          map[keyName]*signingKey
+	bufferedBytes *semaphore.Weighted
+}
+
+type keyName struct{ secret, scope string }
+
+// NewVerifier returns a Verifier with an empty signing key cache.
+func NewVerifier() *Verifier {
+	return &Verifier{keys: map[keyName]*signingKey{}, bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
+}
+
+// Verify checks that signature, the result of ParseRequest, was made with secret and is valid at
+// the time now. hostBucket is the bucket that a virtual-host URL names, or empty. The request's
+// URL and headers must be as received.
+//
+// Verify reads the body only if the signature depends on it; it then replaces request.Body, which
+// the caller must close whatever the outcome.
+func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, hostBucket string, now time.Time) error {
+	if err := signature.checkTime(now); err != nil {
+		return err
+	}
+	if signature.isVersion2 {
+		return verifyRequestV2(request, signature, secret, hostBucket)
+	}
+	if err := checkSignedHeaders(request.Header, signature.signedHeaders); err != nil {
+		return err
+	}
+
+	key := v.getSigningKey(secret, signature.scope)
+	payloadHash := getSignedPayloadHash(request, signature)
+	if payloadHash == "" {
+		// Before version 8, curl sends no x-amz-content-sha256. It signs the hash of the body with
+		// --data-binary, and the hash of the empty string otherwise, even with --upload-file.
+		if key.matchesRequest(request, signature, emptySHA256) {
+			signature.key = key
+			return nil
+		}
+		var err error
+		if payloadHash, err = v.bufferAndHashBody(request); err != nil {
+			return err
+		}
+	}
+	if !key.matchesRequest(request, signature, payloadHash) {
+		return newMismatchError("request")
+	}
+	signature.key = key
+	return nil
+}
+
+// VerifyPolicy checks that signature, the result of ParseForm, was made with secret over policy,
+// which is the form's field as sent, in base64. The caller checks the policy's expiration.
+func (v *Verifier) VerifyPolicy(signature *Signature, secret, policy string) error {
+	if signature.isVersion2 && matchesV2(secret, policy, signature.value) {
+		return nil
+	}
+	if !signature.isVersion2 && v.getSigningKey(secret, signature.scope).matchesMessage(policy, signature.value) {
+		return nil
+	}
+	return newMismatchError("policy")
+}
+
+func newMismatchError(subject string) error {
+	return model.Errorf(CodeSignatureDoesNotMatch, "The %s signature differs from the calculated one. Check the secret access key and the signing method.", subject)
+}
+
+func (v *Verifier) getSigningKey(secret, scope string) *signingKey {
+	v.mutex.RLock()
+	key := v.keys[keyName{secret, scope}]
+	v.mutex.RUnlock()
+	if key != nil {
+		return key
+	}
+	key = deriveSigningKey(secret, scope)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.keys) >= maxCachedKeyCount {
+		clear(v.keys)
+	}
+	v.keys[keyName{secret, strings.Clone(scope)}] = key
+	return key
+}
+
+// getSignedPayloadHash returns the last line of the canonical request, or "" if none is declared.
+func getSignedPayloadHash(request *http.Request, signature *Signature) string {
+	if !signature.IsPresigned {
+		return request.Header.Get(contentSHA256Header)
+	}
+	if payloadHash := signature.query.GetValue(contentSHA256Header); payloadHash != "" {
+		return payloadHash
+	}
+	return unsignedPayload
+}
+
+// bufferedBody returns its share of Verifier.bufferedBytes when it is closed.
+type bufferedBody struct {
+	io.Reader
+	release func()
+}
+
+func (b bufferedBody) Close() error {
+	b.release()
+	return nil
+}
+
+// bufferAndHashBody holds the body in memory until it is closed, so that no handler acts on a
+// request whose signature has not been verified.
+func (v *Verifier) bufferAndHashBody(request *http.Request) (string, error) {
+	size := request.ContentLength
+	if size < 0 || size > maxBufferedBodySize {
+		return "", model.Errorf(CodeSignatureDoesNotMatch,
+			"The signature differs from the calculated one. A signed body of unknown length or over %d bytes requires x-amz-content-sha256.", maxBufferedBodySize)
+	}
+	if !v.bufferedBytes.TryAcquire(size) {
+		return "", model.Errorf(model.CodeOverloaded, "Too many requests without x-amz-content-sha256 are in progress.")
+	}
+	body, source := make([]byte, size), request.Body
+	request.Body = bufferedBody{bytes.NewReader(body), sync.OnceFunc(func() { v.bufferedBytes.Release(size) })}
+	if _, err := io.ReadFull(source, body); err != nil {
+		return "", classifyReadError(err)
+	}
+	digest := sha256.Sum256(body)
+	return hex.EncodeToString(digest[:]), nil
+}
+
+// checkSignedHeaders refuses a request to which anyone could have added an x-amz-* header.
+func checkSignedHeaders(header http.Header, signedHeaders string) error {
+	if !containsName(signedHeaders, "host") {
+		return model.Errorf(CodeAccessDenied, "The Host header must be signed.")
+	}
+	for name := range header {
+		// The signature covers the payload hash by itself, and CloudFront adds X-Amz-Cf-Id.
+		if strings.HasPrefix(name, "X-Amz-") && name != contentSHA256Header && name != "X-Amz-Cf-Id" && !containsName(signedHeaders, name) {
+			return model.Errorf(CodeAccessDenied, "The header %s is present in the request but is not signed.", strings.ToLower(name))
+		}
+	}
+	return nil
+}
+
+func containsName(signedHeaders, name string) bool {
+	for signedName := range strings.SplitSeq(signedHeaders, ";") {
+		if len(signedName) == len(name) && strings.EqualFold(signedName, name) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,124 @@
+package sigv4
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"photostore/internal/cluster/model"
+)
+
+func (s *Signature) parseHeaderV2(parameters string, header http.Header) error {
+	s.isVersion2 = true
+	s.AccessKeyID, s.value, _ = strings.Cut(parameters, ":")
+	if s.AccessKeyID == "" || s.value == "" {
+		return model.Errorf(model.CodeInvalidArgument, "The Authorization header must have the format AWS ACCESS_KEY_ID:SIGNATURE.")
+	}
+	return s.parseRequestTime(header)
+}
+
+func (s *Signature) parsePresignedV2() error {
+	s.isVersion2 = true
+	s.AccessKeyID, s.value = s.query.GetValue("AWSAccessKeyId"), s.query.GetValue("Signature")
+	seconds, err := strconv.ParseInt(s.query.GetValue("Expires"), 10, 48)
+	if err != nil || s.AccessKeyID == "" || s.value == "" {
+		return model.Errorf(CodeAccessDenied, "A presigned URL must have AWSAccessKeyId, Signature and a numeric Expires.")
+	}
+	s.expiresAt = time.Unix(seconds, 0)
+	return nil
+}
+
+func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBucket string) error {
+	date := request.Header.Get("Date")
+	if signature.IsPresigned {
+		date = signature.query.GetValue("Expires")
+	} else if request.Header.Get("X-Amz-Date") != "" {
+		date = ""
+	}
+	headerLines, err := formatHeaderLinesV2(request.Header, signature.query)
+	if err != nil {
+		return err
+	}
+	prefix := string(appendLines(nil, request.Method, request.Header.Get("Content-Md5"), request.Header.Get("Content-Type"), date)) + headerLines
+	path := getRawPath(request)
+	if hostBucket != "" {
+		path = "/" + hostBucket + path
+	}
+	subresources := formatSubresourcesV2(signature.query)
+	if matchesV2(secret, prefix+path+subresources, signature.value) {
+		return nil
+	}
+	// botocore requests "/bucket" but signs "/bucket/".
+	if strings.Count(path, "/") == 1 && matchesV2(secret, prefix+path+"/"+subresources, signature.value) {
+		return nil
+	}
+	return newMismatchError("request")
+}
+
+func matchesV2(secret, message, expected string) bool {
+	mac := hmac.New(sha1.New, []byte(secret))
+	mac.Write([]byte(message))
+	return hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(expected))
+}
+
+// formatHeaderLinesV2 includes the x-amz-* headers that a presigner moved into the query string.
+func formatHeaderLinesV2(header http.Header, query Query) (string, error) {
+	values := map[string]string{}
+	for name, headerValues := range header {
+		if strings.HasPrefix(name, "X-Amz-") {
+			values[strings.ToLower(name)] = strings.Join(headerValues, ",")
+		}
+	}
+	for _, parameter := range query {
+		name := strings.ToLower(parameter.Name)
+		if !strings.HasPrefix(name, "x-amz-") {
+			continue
+		}
+		if value, isPresent := values[name]; isPresent && value != parameter.Value {
+			return "", model.Errorf(CodeAccessDenied, "The request has two different values for %.64q.", name)
+		}
+		if strings.ContainsAny(name, ":\n") || strings.Contains(parameter.Value, "\n") {
+			return "", model.Errorf(model.CodeInvalidArgument, "The query parameter %.64q is not a valid header.", name)
+		}
+		values[name] = parameter.Value
+	}
+	var lines []byte
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		lines = appendLines(lines, name+":"+values[name])
+	}
+	return string(lines), nil
+}
+
+func formatSubresourcesV2(query Query) string {
+	var subresources []string
+	for _, parameter := range slices.SortedFunc(slices.Values(query), comparePairs) {
+		switch {
+		case !isSubresourceV2(parameter.Name):
+		case parameter.Value == "":
+			subresources = append(subresources, parameter.Name)
+		default:
+			subresources = append(subresources, parameter.Name+"="+parameter.Value)
+		}
+	}
+	if len(subresources) == 0 {
+		return ""
+	}
+	return "?" + strings.Join(subresources, "&")
+}
+
+// isSubresourceV2 reports whether Version 2 signs the query parameter.
+func isSubresourceV2(name string) bool {
+	switch name {
+	case "accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging", "metrics",
+		"notification", "object-lock", "partNumber", "policy", "replication", "requestPayment", "restore", "select",
+		"select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website":
+		return true
+	}
+	return strings.HasPrefix(name, "response-")
+}

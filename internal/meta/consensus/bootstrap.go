@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
+)
+
+const (
+	// peerStartTimeout allows for a node that was started just before the command that names it.
+	peerStartTimeout  = adminTimeout * 3 / 4
+	startPollInterval = 50 * time.Millisecond
+)
+
+// Bootstrap creates a group from the running, empty nodes at addresses, which include this one. It
+// applies firstProposal, and returns its result when all members vote.
+func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal []byte) (result []byte, err error) {
+	err = n.createGroup(ctx, addresses, model.EntryID{}, func(record replica.Record) (err error) {
+		result, err = n.storage.CreateGroup(record, firstProposal)
+		return err
+	})
+	return result, err
+}
+
+// Restore is Bootstrap with the backup in directory as the first state.
+func (n *Node) Restore(ctx context.Context, addresses []string, directory string) error {
+	// Copying the backup can take an hour, so the members are checked before it as well as after.
+	if _, err := n.collectPeerReports(ctx, addresses); err != nil {
+		return err
+	}
+	if !n.stagedMutex.TryLock() {
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s is already restoring a backup", n.config.Name)
+	}
+	defer n.stagedMutex.Unlock()
+	var backup replica.Record
+	position, err := checkpoint.StageBackup(ctx, n.config.FS, directory, n.storage.GetStagedDirectory())
+	if err == nil {
+		backup, err = replica.DecodeRecord(position)
+	}
+	if err != nil {
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %v", n.config.Name, err)
+	}
+	return n.createGroup(ctx, addresses, backup.Applied, n.storage.RestoreGroup)
+}
+
+func (n *Node) createGroup(ctx context.Context, addresses []string, base model.EntryID, storeState func(replica.Record) error) error {
+	return n.runAsWorker(ctx, func(ctx context.Context) error {
+		peers, err := n.collectPeerReports(ctx, addresses)
+		if err != nil {
+			return err
+		}
+		record, err := queryCore(n, func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, base) })
+		if err != nil {
+			return err
+		}
+		if err := storeState(record); err != nil {
+			n.stop(err)
+			return err
+		}
+		if err := n.updateCore(func(core *replica.Core) { core.CompleteBootstrap(record) }); err != nil {
+			return err
+		}
+		if _, err := n.waitForStatus(ctx, func(status Status) bool { return status.Leader != "" && status.LearnerCount == 0 }); err != nil {
+			return model.Errorf(model.CodeOutcomeUnknown, "the cluster exists, but not all members vote yet; see 'photostore member list': %v", err)
+		}
+		return nil
+	})
+}
+
+// collectPeerReports returns the reports of the empty nodes at addresses, except for this node's.
+func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
+	var reports []wire.MemberReport
+	for _, address := range addresses {
+		report, err := n.requestReport(ctx, address)
+		if err == nil {
+			err = replica.CheckEmpty(*report)
+		}
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, *report)
+	}
+	ownIndex := slices.IndexFunc(reports, func(report wire.MemberReport) bool {
+		return report.Name == n.config.Name && report.Address == n.config.Address
+	})
+	if ownIndex < 0 {
+		return nil, model.Errorf(model.CodeInvalidArgument, "the addresses %v do not include %s at %s", addresses, n.config.Name, n.config.Address)
+	}
+	return slices.Delete(reports, ownIndex, ownIndex+1), nil
+}
+
+// requestReport probes a node that an operator has named. It probes the advertised address too,
+// because that is the one which the group will use.
+func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberReport, error) {
+	own, err := queryCore(n, func(core *replica.Core) (wire.MemberReport, error) { return core.GetReport(), nil })
+	if err != nil {
+		return nil, err
+	}
+	report, err := CallStartingNode(ctx, n.client, wire.MethodRaftProbe, address, &own, peerStartTimeout)
+	if err != nil {
+		return nil, model.Errorf(model.CodeInvalidRequest, "no metadata node answers at %s: %v", address, err)
+	}
+	if report.Address != address {
+		if advertised, err := wire.MethodRaftProbe.Call(ctx, n.client, report.Address, &own); err != nil || advertised.ID != report.ID {
+			return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s does not answer at its advertised address %s", report.Name, address, report.Address)
+		}
+	}
+	return report, nil
+}
+
+// CallStartingNode repeats a call while the node at address does not accept it, for up to timeout.
+func CallStartingNode[Request, Response any](
+	ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response], address string, request *Request, timeout time.Duration,
+) (*Response, error) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(startPollInterval) {
+		response, err := method.Call(ctx, client, address, request)
+		if model.CodeOf(err) != model.CodeUnavailable || ctx.Err() != nil || time.Now().After(deadline) {
+			return response, err
+		}
+	}
+}

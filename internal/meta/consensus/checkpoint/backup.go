@@ -1,0 +1,133 @@
+package checkpoint
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/crc64nvme"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// A backup is a directory with the checkpoint's files in filesDirectory. The manifest is written
+// last, so a backup without it is incomplete.
+const (
+	backupVersion  = 1
+	manifestName   = "backup.json"
+	filesDirectory = "index"
+)
+
+// Backup is the manifest of a backup.
+type Backup struct {
+	Version   int       `json:"version"`
+	CreatedAt time.Time `json:"created_at"`
+	// Index and Record are the applied position of the checkpoint.
+	Index  model.LogIndex `json:"log_index"`
+	Record []byte         `json:"raft_record"`
+	Files  []BackupFile   `json:"files"`
+}
+
+// BackupFile is one file of a backup.
+type BackupFile struct {
+	wire.CheckpointFile
+	CRC64NVME uint64 `json:"crc64nvme,string"`
+}
+
+// WriteBackup writes a backup to directory, which must be empty or absent, from the first of
+// addresses that provides a checkpoint. If mustBeCurrent is set, the backup includes every write
+// that was acknowledged before the call.
+func (r Receiver) WriteBackup(ctx context.Context, addresses []string, directory string, mustBeCurrent bool) (*Backup, error) {
+	if names, err := r.FS.List(directory); len(names) > 0 {
+		return nil, fmt.Errorf("backup directory %s is not empty", directory)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var failures error
+	for _, address := range addresses {
+		createdAt := time.Now().UTC()
+		checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address, &wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		if err := r.download(ctx, address, checkpoint, r.FS.PathJoin(directory, filesDirectory)); err != nil {
+			return nil, fmt.Errorf("the backup in %s is incomplete: %w", directory, err)
+		}
+		return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
+	}
+	return nil, fmt.Errorf("no metadata node provided a checkpoint: %w", failures)
+}
+
+func writeManifest(ctx context.Context, fileSystem vfs.FS, directory string, checkpoint *wire.Checkpoint, createdAt time.Time) (*Backup, error) {
+	backup := &Backup{Version: backupVersion, CreatedAt: createdAt, Index: checkpoint.Position.Index, Record: checkpoint.Position.Record}
+	for _, file := range checkpoint.Files {
+		checksum, err := computeChecksum(ctx, fileSystem, fileSystem.PathJoin(directory, filesDirectory), file)
+		if err != nil {
+			return nil, err
+		}
+		backup.Files = append(backup.Files, BackupFile{CheckpointFile: file, CRC64NVME: checksum})
+	}
+	manifest, err := json.MarshalIndent(backup, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return backup, errors.Join(writeFile(fileSystem, fileSystem.PathJoin(directory, manifestName), manifest), syncParent(fileSystem, directory))
+}
+
+// StageBackup copies the backup in directory to stagedDirectory and verifies the copy.
+func StageBackup(ctx context.Context, fileSystem vfs.FS, directory, stagedDirectory string) (model.AppliedPosition, error) {
+	backup, err := readManifest(fileSystem, directory)
+	if err != nil {
+		return model.AppliedPosition{}, err
+	}
+	if err := Discard(fileSystem, stagedDirectory); err != nil {
+		return model.AppliedPosition{}, err
+	}
+	var files []wire.CheckpointFile
+	for _, file := range backup.Files {
+		files = append(files, file.CheckpointFile)
+	}
+	if err := copyFiles(ctx, newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory)), files, fileSystem, stagedDirectory); err != nil {
+		return model.AppliedPosition{}, err
+	}
+	for _, file := range backup.Files {
+		checksum, err := computeChecksum(ctx, fileSystem, stagedDirectory, file.CheckpointFile)
+		if err != nil {
+			return model.AppliedPosition{}, err
+		}
+		if checksum != file.CRC64NVME {
+			return model.AppliedPosition{}, fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d", file.Name, checksum, file.CRC64NVME)
+		}
+	}
+	return model.AppliedPosition{Index: backup.Index, Record: backup.Record}, nil
+}
+
+func readManifest(fileSystem vfs.FS, directory string) (*Backup, error) {
+	manifest, err := readFile(fileSystem, fileSystem.PathJoin(directory, manifestName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a complete backup: %w", directory, err)
+	}
+	var backup Backup
+	if err := json.Unmarshal(manifest, &backup); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", manifestName, err)
+	}
+	if backup.Version != backupVersion {
+		return nil, fmt.Errorf("the backup has format version %d, expected %d", backup.Version, backupVersion)
+	}
+	if backup.Index == 0 || len(backup.Files) == 0 {
+		return nil, fmt.Errorf("%s lacks log_index or files", manifestName)
+	}
+	return &backup, nil
+}
+
+func computeChecksum(ctx context.Context, fileSystem vfs.FS, directory string, file wire.CheckpointFile) (uint64, error) {
+	hash := crc64nvme.New()
+	err := copyChunks(ctx, newLocalReader(fileSystem, directory), file, hash)
+	return hash.Sum64(), err
+}

@@ -1,0 +1,187 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/rpc/rpctest"
+	"photostore/internal/cluster/wire"
+)
+
+// testServer serves checkpoints whose content depends on their index, which counts the creations.
+type testServer struct {
+	source    *Source
+	address   string
+	client    *rpc.Client
+	readBytes atomic.Int64
+}
+
+func buildFiles(index model.LogIndex) map[string][]byte {
+	files := map[string][]byte{}
+	for number, size := range []int{0, 10, chunkBytes + 1, 20} {
+		data := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(index), byte(number)}).Read(data)
+		files[fmt.Sprint("file-", number)] = data
+	}
+	return files
+}
+
+func startTestServer(t *testing.T) *testServer {
+	disk, server := vfs.NewMem(), &testServer{}
+	var index model.LogIndex
+	var err error
+	server.source, err = NewSource(disk, "checkpoints", func(directory string) (model.AppliedPosition, error) {
+		index++
+		require.NoError(t, disk.MkdirAll(directory, directoryMode))
+		for name, data := range buildFiles(index) {
+			require.NoError(t, writeFile(disk, disk.PathJoin(directory, name), data))
+		}
+		return model.AppliedPosition{Index: index}, nil
+	})
+	require.NoError(t, err)
+	credentials := rpctest.NewCredentials(t)
+	server.client = rpctest.NewClient(t, credentials)
+	_, server.address = rpctest.StartServer(t, credentials, func(rpcServer *rpc.Server) {
+		wire.MethodOpenCheckpoint.Handle(rpcServer, func(_ context.Context, request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
+			return server.source.Open(request.ResumedID)
+		})
+		wire.MethodReadCheckpoint.HandleInline(rpcServer, func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+			chunk, err := server.source.Read(request)
+			server.readBytes.Add(int64(chunk.Len()))
+			responder.Respond(nil, chunk, err)
+		})
+	})
+	return server
+}
+
+func (s *testServer) newReceiver(fileSystem vfs.FS) Receiver {
+	vfs.Root(fileSystem).(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * chunkBytes})
+	return Receiver{FS: fileSystem, Client: s.client, BytesPerSecond: 1 << 40}
+}
+
+func requireFiles(t *testing.T, fileSystem vfs.FS, directory string, index model.LogIndex) {
+	t.Helper()
+	names, err := fileSystem.List(directory)
+	require.NoError(t, err)
+	expected := buildFiles(index)
+	require.Len(t, names, len(expected))
+	for name, data := range expected {
+		stored, err := readFile(fileSystem, fileSystem.PathJoin(directory, name))
+		require.NoError(t, err)
+		require.True(t, string(data) == string(stored), "content of %s", name)
+	}
+}
+
+func TestFetchResumesAfterCrashAtEachStep(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewCrashableMem()
+	random := rand.New(rand.NewPCG(1, 1))
+	var crashedDisks []*vfs.MemFS
+	observed := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))
+	first, err := server.newReceiver(observed).Fetch(t.Context(), server.address, "staged")
+	require.NoError(t, err)
+	requireFiles(t, disk.CrashClone(vfs.CrashCloneCfg{}), "staged", 1)
+	totalBytes := server.readBytes.Load()
+
+	resumedCount := 0
+	for _, crashed := range crashedDisks {
+		server.readBytes.Store(0)
+		fetched, err := server.newReceiver(crashed).Fetch(t.Context(), server.address, "staged")
+		require.NoError(t, err)
+		requireFiles(t, crashed, "staged", fetched.Position.Index)
+		if server.readBytes.Load() < totalBytes {
+			resumedCount++
+		}
+	}
+	require.Greater(t, resumedCount, len(crashedDisks)/4)
+
+	// Once the checkpoint is gone, no file of it may be mixed into the next one.
+	require.NoError(t, server.source.Close(first.ID))
+	require.NoError(t, writeFile(disk, getIDPath("staged"), fmt.Append(nil, first.ID)))
+	fetched, err := server.newReceiver(disk).Fetch(t.Context(), server.address, "staged")
+	require.NoError(t, err)
+	require.NotEqual(t, first.ID, fetched.ID)
+	requireFiles(t, disk, "staged", fetched.Position.Index)
+}
+
+func TestSourceBoundsCheckpointsAndReads(t *testing.T) {
+	source := startTestServer(t).source
+	oldest, err := source.Open(0)
+	require.NoError(t, err)
+	for _, request := range []wire.ReadCheckpointRequest{
+		{Name: "../absent", Length: 1},
+		{Name: "file-2", Length: chunkBytes + 1},
+		{Name: "file-1", Offset: 5, Length: 6},
+		{Name: "file-1", Offset: -1, Length: 1},
+	} {
+		request.ID = oldest.ID
+		_, err := source.Read(&request)
+		require.Error(t, err, "%+v", request)
+	}
+	for range maxCheckpointCount {
+		_, err := source.Open(0)
+		require.NoError(t, err)
+	}
+	_, err = source.Read(&wire.ReadCheckpointRequest{ID: oldest.ID, Name: "file-1", Length: 1})
+	require.Equal(t, model.CodeNotFound, model.CodeOf(err))
+
+	for _, lease := range source.leases {
+		lease.usedAt = lease.usedAt.Add(-2 * idleTimeout)
+	}
+	require.NoError(t, source.CloseExpired())
+	names, err := source.fileSystem.List(source.directory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
+
+func TestDamagedBackupIsRefused(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewMem()
+	writeBackup := func() error {
+		_, err := server.newReceiver(disk).WriteBackup(t.Context(), []string{server.address}, "backup", true)
+		return err
+	}
+	require.NoError(t, writeBackup())
+	require.ErrorContains(t, writeBackup(), "is not empty")
+	position, err := StageBackup(t.Context(), disk, "backup", "staged")
+	require.NoError(t, err)
+	requireFiles(t, disk, "staged", position.Index)
+
+	for _, damage := range []struct{ path, content, expected string }{
+		{"backup/index/file-1", "0123456789", "is corrupt"},
+		{"backup/index/file-1", "short", "unexpected EOF"},
+		{"backup/backup.json", `{"version":1,"log_index":1,"files":[{"name":"../x"}]}`, "outside its directory"},
+		{"backup/backup.json", `{"version":1}`, "lacks log_index"},
+		{"backup/backup.json", `{"version":2}`, "format version 2"},
+		{"backup/backup.json", `{`, "parse backup.json"},
+	} {
+		require.NoError(t, writeFile(disk, damage.path, []byte(damage.content)))
+		_, err := StageBackup(t.Context(), disk, "backup", "staged")
+		require.ErrorContains(t, err, damage.expected)
+	}
+}
+
+func TestFetchThatDoesNotFitWritesNothing(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewMem()
+	receiver := server.newReceiver(disk)
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: chunkBytes})
+	for range 2 {
+		_, err := receiver.Fetch(t.Context(), server.address, "staged")
+		require.Equal(t, model.CodeDiskFull, model.CodeOf(err))
+	}
+	require.Zero(t, server.readBytes.Load())
+	require.Len(t, server.source.leases, 1)
+}

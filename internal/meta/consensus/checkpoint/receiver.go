@@ -1,0 +1,82 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+// DefaultBytesPerSecond copies a 300 GB index in under an hour, and leaves most of a disk's and a
+// network's bandwidth to the requests.
+const DefaultBytesPerSecond = 100 << 20
+
+// Receiver copies a member's checkpoints to a local directory.
+type Receiver struct {
+	FS             vfs.FS
+	Client         *rpc.Client
+	BytesPerSecond int
+}
+
+// Fetch copies a checkpoint of the member at address to directory. If an earlier call was
+// interrupted, also by a crash, and the member still has that checkpoint, complete files are kept.
+func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.Checkpoint, error) {
+	// The ID file exists while directory holds only files of that checkpoint.
+	idPath := getIDPath(directory)
+	idText, err := readFile(r.FS, idPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// A missing ID parses as zero, which names no checkpoint.
+	resumedID, _ := strconv.ParseUint(string(idText), 10, 64)
+	checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address, &wire.OpenCheckpointRequest{ResumedID: wire.CheckpointID(resumedID)})
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint.ID != wire.CheckpointID(resumedID) {
+		if err := Discard(r.FS, directory); err != nil {
+			return nil, err
+		}
+		if err := writeFile(r.FS, idPath, strconv.AppendUint(nil, uint64(checkpoint.ID), 10)); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.download(ctx, address, checkpoint, directory); err != nil {
+		return nil, err
+	}
+	// An install may change the files, so they must not be resumed after it has begun.
+	return checkpoint, errors.Join(r.FS.Remove(idPath), syncParent(r.FS, idPath))
+}
+
+// Discard durably deletes what Fetch has left in and beside directory.
+func Discard(fileSystem vfs.FS, directory string) error {
+	return errors.Join(fileSystem.RemoveAll(getIDPath(directory)), fileSystem.RemoveAll(directory), syncParent(fileSystem, directory))
+}
+
+func getIDPath(directory string) string { return directory + ".id" }
+
+// download copies checkpoint, and then lets the member delete it.
+func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {
+	limiter := rate.NewLimiter(rate.Limit(r.BytesPerSecond), chunkBytes)
+	read := func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error) {
+		if err := limiter.WaitN(ctx, length); err != nil {
+			return nil, err
+		}
+		request := &wire.ReadCheckpointRequest{ID: checkpoint.ID, Name: name, Offset: offset, Length: length}
+		_, chunk, err := wire.MethodReadCheckpoint.CallWithPayload(ctx, r.Client, address, request, nil)
+		return chunk, err
+	}
+	if err := copyFiles(ctx, read, checkpoint.Files, r.FS, directory); err != nil {
+		return err
+	}
+	// If this call fails, the checkpoint expires.
+	_, _ = wire.MethodCloseCheckpoint.Call(ctx, r.Client, address, &checkpoint.ID)
+	return nil
+}

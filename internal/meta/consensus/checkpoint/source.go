@@ -1,0 +1,152 @@
+// Package checkpoint copies checkpoints of the index between processes, outside the Raft transport.
+// The receiver pulls, whether it is a member that needs a snapshot or the backup command.
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	chunkBytes = 1 << 20
+	// idleTimeout is how long an unused checkpoint waits for its receiver to resume. Until then it
+	// pins the disk space of the tables that compactions have replaced.
+	idleTimeout = 5 * time.Minute
+	// maxCheckpointCount allows every other member of the largest group and two backups at once.
+	maxCheckpointCount = 10
+)
+
+// Source holds the checkpoints that other processes are copying. It is safe for concurrent use.
+type Source struct {
+	fileSystem vfs.FS
+	directory  string
+	create     func(directory string) (model.AppliedPosition, error)
+
+	// createMutex allows one creation at a time.
+	createMutex sync.Mutex
+	mutex       sync.Mutex
+	leases      map[wire.CheckpointID]*lease
+}
+
+type lease struct {
+	checkpoint *wire.Checkpoint
+	usedAt     time.Time
+}
+
+// NewSource deletes the checkpoints that an earlier process left in directory. create writes a
+// checkpoint to a new directory.
+func NewSource(fileSystem vfs.FS, directory string, create func(directory string) (model.AppliedPosition, error)) (*Source, error) {
+	source := &Source{fileSystem: fileSystem, directory: directory, create: create, leases: map[wire.CheckpointID]*lease{}}
+	return source, errors.Join(fileSystem.RemoveAll(directory), fileSystem.MkdirAll(directory, directoryMode))
+}
+
+// Open returns the checkpoint resumedID if it still exists, and otherwise a new one.
+func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
+	if checkpoint := s.renewLease(resumedID); checkpoint != nil {
+		return checkpoint, nil
+	}
+	s.createMutex.Lock()
+	defer s.createMutex.Unlock()
+	if err := s.closeUnused(maxCheckpointCount - 1); err != nil {
+		return nil, err
+	}
+	checkpoint := &wire.Checkpoint{ID: wire.CheckpointID(rand.Uint64() | 1)}
+	directory := s.getDirectory(checkpoint.ID)
+	var err error
+	if checkpoint.Position, err = s.create(directory); err == nil {
+		checkpoint.Files, err = listFiles(s.fileSystem, directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.fileSystem.RemoveAll(directory))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leases[checkpoint.ID] = &lease{checkpoint: checkpoint, usedAt: time.Now()}
+	return checkpoint, nil
+}
+
+// Read returns the requested range.
+func (s *Source) Read(request *wire.ReadCheckpointRequest) (*buffer.Buffer, error) {
+	checkpoint := s.renewLease(request.ID)
+	if checkpoint == nil {
+		return nil, model.Errorf(model.CodeNotFound, "checkpoint %d has expired, or its member was restarted", request.ID)
+	}
+	isListed := slices.ContainsFunc(checkpoint.Files, func(file wire.CheckpointFile) bool { return file.Name == request.Name })
+	if !isListed || request.Offset < 0 || request.Length <= 0 || request.Length > chunkBytes {
+		return nil, model.Errorf(model.CodeInvalidArgument, "cannot read %d bytes at offset %d of %q in checkpoint %d",
+			request.Length, request.Offset, request.Name, request.ID)
+	}
+	return newLocalReader(s.fileSystem, s.getDirectory(request.ID))(context.Background(), request.Name, request.Offset, request.Length)
+}
+
+// Close deletes a checkpoint, if it exists.
+func (s *Source) Close(id wire.CheckpointID) error {
+	s.mutex.Lock()
+	delete(s.leases, id)
+	s.mutex.Unlock()
+	return s.fileSystem.RemoveAll(s.getDirectory(id))
+}
+
+// CloseExpired deletes the checkpoints that have not been used for idleTimeout.
+func (s *Source) CloseExpired() error { return s.closeUnused(maxCheckpointCount) }
+
+// closeUnused deletes the expired checkpoints, and the least recently used ones beyond keptCount.
+func (s *Source) closeUnused(keptCount int) error {
+	var leases []lease
+	s.mutex.Lock()
+	for _, lease := range s.leases {
+		leases = append(leases, *lease)
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(leases, func(a, b lease) int { return b.usedAt.Compare(a.usedAt) })
+	var err error
+	for index, lease := range leases {
+		if index >= keptCount || time.Since(lease.usedAt) > idleTimeout {
+			err = errors.Join(err, s.Close(lease.checkpoint.ID))
+		}
+	}
+	return err
+}
+
+func (s *Source) renewLease(id wire.CheckpointID) *wire.Checkpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lease := s.leases[id]
+	if lease == nil {
+		return nil
+	}
+	lease.usedAt = time.Now()
+	return lease.checkpoint
+}
+
+func (s *Source) getDirectory(id wire.CheckpointID) string {
+	return s.fileSystem.PathJoin(s.directory, strconv.FormatUint(uint64(id), 16))
+}
+
+func listFiles(fileSystem vfs.FS, directory string) ([]wire.CheckpointFile, error) {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	files := make([]wire.CheckpointFile, len(names))
+	for index, name := range names {
+		info, err := fileSystem.Stat(fileSystem.PathJoin(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		files[index] = wire.CheckpointFile{Name: name, Size: info.Size()}
+	}
+	return files, nil
+}

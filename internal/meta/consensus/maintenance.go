@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
+)
+
+const (
+	maintenanceInterval = time.Second
+
+	// The log grows for a member that is behind up to a tenth of the disk, and at most to
+	// maxLogBytes, which is over an hour of the peak write rate.
+	logDiskDivisor = 10
+	maxLogBytes    = 32 << 30
+
+	// The reserve keeps deletes and compactions working after new objects are refused. It is 2% of
+	// the disk, within these bounds.
+	reserveDiskDivisor = 50
+	minReserveBytes    = 512 << 20
+	maxReserveBytes    = 16 << 30
+)
+
+func (n *Node) runMaintenance() {
+	isDiskLow := false
+	wait.Repeat(n.ctx, maintenanceInterval, func() {
+		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
+		if err == nil {
+			isDiskLow = isBelowReserve(usage, n.config.ReserveBytes, isDiskLow)
+			err = n.truncateLog(usage, isDiskLow)
+		}
+		if err != nil {
+			n.stop(err)
+		} else if err := errors.Join(n.checkpoints.CloseExpired(), n.discardStaleSnapshot()); err != nil {
+			n.config.Logger.Warn("cannot delete an unused checkpoint", "error", err)
+		}
+	})
+}
+
+// isBelowReserve requires a quarter more than the reserve to end a shortage, so that one compaction
+// does not switch the state back and forth.
+func isBelowReserve(usage vfs.DiskUsage, reserveBytes uint64, wasBelow bool) bool {
+	if reserveBytes == 0 {
+		reserveBytes = min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes), maxReserveBytes, usage.TotalBytes/4)
+	}
+	if wasBelow {
+		reserveBytes += reserveBytes / 4
+	}
+	return usage.AvailBytes < reserveBytes
+}
+
+func (n *Node) truncateLog(usage vfs.DiskUsage, isDiskLow bool) error {
+	retainedIndex, err := queryCore(n, func(core *replica.Core) (uint64, error) {
+		core.SetDiskLow(isDiskLow)
+		return core.GetRetainedIndex(), nil
+	})
+	if err != nil {
+		return err
+	}
+	maxBytes := min(usage.TotalBytes/logDiskDivisor, maxLogBytes)
+	if isDiskLow {
+		maxBytes = 0
+	}
+	return n.storage.TruncateLog(retainedIndex, min(n.config.RetainedLogBytes, usage.TotalBytes/logDiskDivisor), maxBytes)
+}
+
+// discardStaleSnapshot deletes a partial snapshot that became unnecessary, because a leader with a
+// longer log was elected. Only a member that has caught up passes the read barrier.
+func (n *Node) discardStaleSnapshot() error {
+	directory := n.storage.GetStagedDirectory()
+	if _, err := n.config.FS.Stat(directory); err != nil || !n.stagedMutex.TryLock() {
+		return nil
+	}
+	defer n.stagedMutex.Unlock()
+	if n.CheckReady() != nil {
+		return nil
+	}
+	isInUse, err := queryCore(n, func(core *replica.Core) (bool, error) { return core.IsUsingStagedDirectory(), nil })
+	if isInUse || err != nil {
+		return nil
+	}
+	return checkpoint.Discard(n.config.FS, directory)
+}

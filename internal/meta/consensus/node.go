@@ -1,0 +1,348 @@
+// Package consensus runs one member of the metadata group: a replica.Core on a real clock, network
+// and disk.
+//
+// There is no event loop. The goroutine that has an input locks the core, passes the input and
+// dispatches the output, so a message or a read costs no hand-off between goroutines. Two workers
+// do the blocking work: one appends to the log, and one applies to the state machine.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
+)
+
+const (
+	// defaultRetainedLogBytes covers about a minute of the peak write rate.
+	defaultRetainedLogBytes = 256 << 20
+	// handoverTimeout bounds the wait for a successor in Close.
+	handoverTimeout = 2 * time.Second
+)
+
+var errClosed = errors.New("the metadata node is shutting down")
+
+// StateMachine is the state that the group replicates.
+type StateMachine = replica.StateMachine
+
+// Config configures a Node. It names no peers: they come from Bootstrap, or contact the node.
+type Config struct {
+	Name string
+	// Address is where the other members and the clients reach Server.
+	Address string
+	// Directory holds the log and the checkpoints. It is on the file system of the state machine.
+	Directory string
+	// FS defaults to the operating system's file system.
+	FS           vfs.FS
+	StateMachine StateMachine
+	// Server gets the raft.* methods. The caller starts it after Open and closes it after Close.
+	Server      *rpc.Server
+	Credentials *rpc.Credentials
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+
+	// RetainedLogBytes is how much of the log is kept when no member needs it. Zero means 256 MiB.
+	RetainedLogBytes uint64
+	// ReserveBytes is the free space below which the disk is nearly full. Zero derives it from the disk's size.
+	ReserveBytes uint64
+	// Prefetch, unless nil, gets committed proposals that wait for StateMachine.Apply, concurrently
+	// with every call of the state machine. It may miss some, and must not change the state.
+	Prefetch func([]model.Proposal)
+	// SnapshotBytesPerSecond limits the download of a snapshot. Zero means 100 MiB/s.
+	SnapshotBytesPerSecond int
+}
+
+// Status is a summary of a Node.
+type Status struct {
+	replica.Status
+	// Members holds the addresses of all members. It must not be modified.
+	Members []string
+}
+
+// Node is a running member. It is safe for concurrent use.
+type Node struct {
+	config      Config
+	client      *rpc.Client
+	storage     *replica.Storage
+	checkpoints *checkpoint.Source
+	metrics     *metrics
+	status      atomic.Pointer[Status]
+
+	// ctx ends, with its cause, when the node is closed or its disk fails.
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	core  *replica.Core
+	// roleChanged is closed and replaced when the leader, the term or the member list changes.
+	roleChanged chan struct{}
+	appends     *workQueue[replica.AppendTask]
+	applies     *workQueue[replica.ApplyTask]
+	// prefetches has those of applies that wait behind an earlier call of the state machine.
+	prefetches *workQueue[replica.ApplyTask]
+	// stopChecksum cancels the checksum in progress and waits for it.
+	stopChecksum func()
+
+	// stagedMutex is held while the staged directory is written.
+	stagedMutex sync.Mutex
+}
+
+// Open starts the member in config.Directory. An empty member waits for Bootstrap or for its group.
+func Open(config Config) (*Node, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, checkpoint.DefaultBytesPerSecond)
+	storage, err := replica.OpenStorage(config.FS, config.Directory, config.StateMachine, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	if err := storage.CheckOwner(config.Name, config.Address); err != nil {
+		return nil, errors.Join(err, storage.Close())
+	}
+	checkpoints, err := checkpoint.NewSource(config.FS, config.FS.PathJoin(config.Directory, "checkpoints"), storage.Checkpoint)
+	if err != nil {
+		return nil, errors.Join(err, storage.Close())
+	}
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	n := &Node{
+		config:       config,
+		client:       rpc.NewClient(config.Credentials),
+		storage:      storage,
+		checkpoints:  checkpoints,
+		core:         replica.NewCore(replica.Config{Name: config.Name, Address: config.Address, Random: random, Logger: config.Logger}, storage),
+		roleChanged:  make(chan struct{}),
+		appends:      newWorkQueue[replica.AppendTask](),
+		applies:      newWorkQueue[replica.ApplyTask](),
+		prefetches:   newWorkQueue[replica.ApplyTask](),
+		stopChecksum: func() {},
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.status.Store(&Status{})
+	n.metrics = newMetrics(config.Metrics, n)
+	n.registerHandlers(config.Server)
+	n.publishStatus()
+	n.workers.Go(func() { runQueue(n, n.appends, n.executeAppends) })
+	n.workers.Go(func() { runQueue(n, n.applies, n.executeApplies) })
+	n.workers.Go(func() { runQueue(n, n.prefetches, n.executePrefetches) })
+	n.workers.Go(n.runTicker)
+	n.workers.Go(n.runMaintenance)
+	return n, nil
+}
+
+// updateCore passes one input to the core and dispatches the output. It does nothing, and returns
+// an error, once the node has stopped.
+func (n *Node) updateCore(update func(*replica.Core)) error {
+	n.mutex.Lock()
+	if n.ctx.Err() != nil {
+		n.mutex.Unlock()
+		return n.newStoppedError(model.CodeUnavailable)
+	}
+	update(n.core)
+	output := n.core.TakeOutput()
+	// The status comes first, so that whoever receives a result finds a witness that covers it.
+	n.publishStatus()
+	n.appends.push(output.Appends)
+	n.applies.push(output.Applies)
+	n.queuePrefetches(output.Applies)
+	for _, envelope := range output.Messages {
+		n.sendMessage(envelope)
+	}
+	for _, member := range output.Probes {
+		report := n.core.GetReport()
+		n.workers.Go(func() { n.probeMember(member, &report) })
+	}
+	if output.FetchAddress != "" {
+		n.workers.Go(func() { n.fetchSnapshot(output.FetchAddress) })
+	}
+	n.mutex.Unlock()
+	for _, callback := range output.Callbacks {
+		callback()
+	}
+	return nil
+}
+
+// queryCore is updateCore for an input that has a result.
+func queryCore[Result any](n *Node, query func(*replica.Core) (Result, error)) (result Result, err error) {
+	stoppedErr := n.updateCore(func(core *replica.Core) { result, err = query(core) })
+	return result, cmp.Or(stoppedErr, err)
+}
+
+func (n *Node) publishStatus() {
+	previous, current := n.status.Load(), n.core.GetStatus()
+	if previous.Status == current {
+		return
+	}
+	status := &Status{Status: current, Members: previous.Members}
+	hasNewMembers := current.MembershipIndex != previous.MembershipIndex
+	if hasNewMembers {
+		status.Members = nil
+		for _, member := range n.core.GetMembers() {
+			status.Members = append(status.Members, member.Address)
+		}
+	}
+	n.status.Store(status)
+	if hasNewMembers || current.Leader != previous.Leader || current.IsLeader != previous.IsLeader || current.Term != previous.Term {
+		close(n.roleChanged)
+		n.roleChanged = make(chan struct{})
+	}
+}
+
+// GetStatus returns the current summary without locking.
+func (n *Node) GetStatus() Status { return *n.status.Load() }
+
+// waitForStatus returns the first status that satisfies isExpected, which may depend only on the
+// leader, the term and the member list.
+func (n *Node) waitForStatus(ctx context.Context, isExpected func(Status) bool) (Status, error) {
+	for {
+		n.mutex.Lock()
+		status, changed := n.GetStatus(), n.roleChanged
+		n.mutex.Unlock()
+		if isExpected(status) {
+			return status, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return status, ctx.Err()
+		case <-n.ctx.Done():
+			return status, n.newStoppedError(model.CodeUnavailable)
+		}
+	}
+}
+
+// WaitForLeadership returns when this member leads and has applied every entry of earlier terms.
+// The returned context ends with that leadership, or with ctx.
+func (n *Node) WaitForLeadership(ctx context.Context) (context.Context, error) {
+	elected, err := n.waitForStatus(ctx, func(status Status) bool { return status.IsLeader && n.ctx.Err() == nil })
+	if err != nil {
+		return nil, err
+	}
+	termCtx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		// Every error also ends the leadership.
+		_, _ = n.waitForStatus(ctx, func(status Status) bool { return !status.IsLeader || status.Term != elected.Term })
+	}()
+	return termCtx, nil
+}
+
+// Propose replicates data and returns the result of its application on this member, the leader.
+// After model.CodeOutcomeUnknown the proposal may still be applied. After any other error it is not.
+func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, model.LogIndex, error) {
+	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) { core.Propose(data, done) })
+}
+
+func (n *Node) awaitProposal(ctx context.Context, submit func(*replica.Core, replica.ProposalCallback)) ([]byte, model.LogIndex, error) {
+	type outcome struct {
+		result []byte
+		index  model.LogIndex
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	done := func(result []byte, index model.LogIndex, err error) { outcomes <- outcome{result, index, err} }
+	if err := n.updateCore(func(core *replica.Core) { submit(core, done) }); err != nil {
+		return nil, 0, err
+	}
+	select {
+	case outcome := <-outcomes:
+		return outcome.result, outcome.index, outcome.err
+	case <-ctx.Done():
+		return nil, 0, model.Errorf(model.CodeOutcomeUnknown, "the proposal was not applied in time: %v", ctx.Err())
+	case <-n.ctx.Done():
+		return nil, 0, n.newStoppedError(model.CodeOutcomeUnknown)
+	}
+}
+
+// ReadBarrier returns nil once this member's state machine reflects every proposal that completed,
+// on any member, before the call. It fails within about one second otherwise.
+func (n *Node) ReadBarrier(ctx context.Context) error {
+	outcomes := make(chan error, 1)
+	if err := n.updateCore(func(core *replica.Core) { core.Read(func(err error) { outcomes <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-outcomes:
+		return err
+	case <-ctx.Done():
+		return model.Errorf(model.CodeUnavailable, "the read was not confirmed in time: %v", ctx.Err())
+	case <-n.ctx.Done():
+		return n.newStoppedError(model.CodeUnavailable)
+	}
+}
+
+// CheckReady returns nil if this member can answer reads.
+func (n *Node) CheckReady() error { return n.ReadBarrier(n.ctx) }
+
+// ObserveWitness takes the newest committed entry that a client has seen (invariant I8).
+func (n *Node) ObserveWitness(witness model.Witness) {
+	if applied := n.status.Load().Witness; witness.Index > applied.Index || witness.Term > applied.Term {
+		// A stopped node casts no votes.
+		_ = n.updateCore(func(core *replica.Core) { core.ObserveWitness(witness) })
+	}
+}
+
+// CheckDiskSpace returns model.CodeDiskFull if the disk of any member is nearly full. Only the
+// leader knows about the other members.
+func (n *Node) CheckDiskSpace() error {
+	if name := n.status.Load().LowDiskMember; name != "" {
+		return model.Errorf(model.CodeDiskFull, "the disk of metadata node %s is nearly full", name)
+	}
+	return nil
+}
+
+// ListMembers returns the leader's view of the group, or nil if this member does not lead.
+func (n *Node) ListMembers() []statusapi.MetaNodeStatus {
+	members, _ := queryCore(n, (*replica.Core).ListMembers)
+	var statuses []statusapi.MetaNodeStatus
+	for _, member := range members {
+		statuses = append(statuses, statusapi.MetaNodeStatus{
+			Name: member.Name, Address: member.Address, Role: member.GetRole(), IsUp: member.IsReachable, LagEntries: member.LagEntries,
+		})
+	}
+	return statuses
+}
+
+// Done is closed when the node has stopped, because of Close or of a storage error.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns the reason why Done is closed.
+func (n *Node) Err() error { return context.Cause(n.ctx) }
+
+func (n *Node) newStoppedError(code model.Code) error {
+	return model.Errorf(code, "%s has stopped: %v", n.config.Name, n.Err())
+}
+
+// Close transfers leadership, if this member has it, and stops. The node does not use the state
+// machine afterwards.
+func (n *Node) Close() error {
+	isTransferring, _ := queryCore(n, func(core *replica.Core) (bool, error) { return core.StartDraining(), nil })
+	if isTransferring {
+		ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
+		defer cancel()
+		if _, err := n.waitForStatus(ctx, func(status Status) bool { return status.Leader != "" && status.Leader != n.config.Address }); err != nil {
+			n.config.Logger.Warn("stopping without a successor", "error", err)
+		}
+	}
+	// Under the lock, so that no worker starts after the stop.
+	n.mutex.Lock()
+	n.stop(errClosed)
+	n.mutex.Unlock()
+	n.workers.Wait()
+	n.client.Close()
+	return n.storage.Close()
+}

@@ -1,0 +1,235 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// MaxMemberCount is the size of the largest group.
+const MaxMemberCount = 9
+
+// BeginBootstrap suspends an empty core and returns the first record of a new group, for
+// Storage.CreateGroup or Storage.RestoreGroup. peers are the reports of the other members, and base
+// is the last entry of the backup, if there is one. This member is the sole voter, and the others
+// join as any learner does.
+func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Record, error) {
+	var members []model.Member
+	for _, report := range append([]wire.MemberReport{c.GetReport()}, peers...) {
+		err := CheckEmpty(report)
+		if err == nil {
+			members, err = appendLearner(members, report)
+		}
+		if err != nil {
+			return Record{}, err
+		}
+	}
+	members[0].IsLearner = false
+	c.node, c.recovery.isBootstrapping = nil, true
+	applied := model.EntryID{Term: base.Term + 1, Index: base.Index + 1}
+	return Record{Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members, IsForming: len(members) > 1}, nil
+}
+
+// CheckEmpty returns an error unless the sender of report has no state and no group has contacted it.
+func CheckEmpty(report wire.MemberReport) error {
+	if report.Group != 0 || report.Term != 0 || !report.IsNewID {
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s already belongs to a cluster; init and restore need empty nodes", report.Name, report.Address)
+	}
+	return nil
+}
+
+// CompleteBootstrap resumes the core after Storage has stored record.
+func (c *Core) CompleteBootstrap(record Record) {
+	c.recovery.isBootstrapping = false
+	c.lastEntry = record.Applied
+	c.setRecord(record)
+}
+
+func appendLearner(members []model.Member, report wire.MemberReport) ([]model.Member, error) {
+	for _, member := range members {
+		if member.Name == report.Name || member.Address == report.Address {
+			return nil, model.Errorf(model.CodeInvalidRequest, "node %q at %s has the name or the address of member %q at %s",
+				report.Name, report.Address, member.Name, member.Address)
+		}
+	}
+	if len(members) >= MaxMemberCount {
+		return nil, model.Errorf(model.CodeInvalidRequest, "a metadata group has at most %d members", MaxMemberCount)
+	}
+	return append(slices.Clone(members), NewLearner(report)), nil
+}
+
+// NewLearner returns the member that the sender of report becomes when it is added.
+func NewLearner(report wire.MemberReport) model.Member {
+	return model.Member{ID: report.ID, Name: report.Name, Address: report.Address, IsLearner: true}
+}
+
+func (c *Core) canJoin(report wire.MemberReport) bool {
+	return report.IsNewID && (report.Group == 0 || report.Group == c.record.Group)
+}
+
+// AddMember adds the node that sent report as a learner. The leader promotes it when it has caught
+// up. Adding a member again succeeds and changes nothing.
+func (c *Core) AddMember(report wire.MemberReport, done ProposalCallback) {
+	c.changeMembers(done, func() ([]model.Member, error) {
+		if findMemberByID(c.record.Members, report.ID) >= 0 {
+			return c.record.Members, nil
+		}
+		if !c.canJoin(report) {
+			return nil, model.Errorf(model.CodeInvalidRequest, "node %q at %s belongs to another cluster; start it on an empty directory", report.Name, report.Address)
+		}
+		return appendLearner(c.record.Members, report)
+	})
+}
+
+// RemoveMember removes the named member, unless the rest would have no reachable majority. A leader
+// that is asked to remove itself starts a transfer and fails with model.CodeNotLeader.
+func (c *Core) RemoveMember(name string, done ProposalCallback) {
+	c.changeMembers(done, func() ([]model.Member, error) {
+		index := findMemberByName(c.record.Members, name)
+		if index < 0 {
+			return nil, newNoMemberError(name)
+		}
+		members := slices.Delete(slices.Clone(c.record.Members), index, index+1)
+		reachable := slices.DeleteFunc(slices.Clone(members), func(member model.Member) bool { return !c.isReachable(member.ID) })
+		if countVoters(reachable) <= countVoters(members)/2 {
+			return nil, model.Errorf(model.CodeInvalidRequest, "without %q only %d of %d voters are reachable, which is no majority",
+				name, countVoters(reachable), countVoters(members))
+		}
+		if name != c.config.Name {
+			return members, nil
+		}
+		if err := c.TransferLeadership(""); err != nil {
+			return nil, err
+		}
+		return nil, c.newNotLeaderError()
+	})
+}
+
+// replaceMember admits the node that answers at the address of member under a new ID. The old ID
+// leaves in the same change: it will never vote again, so no majority becomes harder to reach.
+func (c *Core) replaceMember(member model.Member, report wire.MemberReport) {
+	index := findMemberByID(c.record.Members, member.ID)
+	if index < 0 || report.Name != member.Name || report.Address != member.Address || !c.canJoin(report) || !c.canChangeMembers() {
+		return
+	}
+	c.config.Logger.Warn("a member returned without its Raft state and rejoins as a learner", "member", member.Name)
+	members := slices.Clone(c.record.Members)
+	members[index] = NewLearner(report)
+	c.proposeMembers(members, ignoreResult)
+}
+
+// promoteLearner promotes one learner that holds everything that was committed a tick ago.
+func (c *Core) promoteLearner() {
+	for index, member := range c.record.Members {
+		if !member.IsLearner {
+			continue
+		}
+		peer, progress := c.getPeer(member.ID), c.node.Status().Progress[member.ID]
+		hasCaughtUp := progress.State == tracker.StateReplicate && peer.previousCommit > 0 && progress.Match >= peer.previousCommit
+		peer.previousCommit = c.state.Commit
+		if hasCaughtUp && c.isReachable(member.ID) && c.canChangeMembers() {
+			members := slices.Clone(c.record.Members)
+			members[index].IsLearner = false
+			c.proposeMembers(members, ignoreResult)
+		}
+	}
+}
+
+// canChangeMembers reports whether record holds the newest member list in the log.
+func (c *Core) canChangeMembers() bool {
+	return c.isEstablishedLeader() && c.proposals.membershipIndex <= c.record.Applied.Index
+}
+
+func (c *Core) changeMembers(done ProposalCallback, buildMembers func() ([]model.Member, error)) {
+	if c.role != raft.StateLeader {
+		c.failProposal(done, c.newNotLeaderError())
+	} else if !c.canChangeMembers() {
+		c.failProposal(done, model.Errorf(model.CodeUnavailable, "another membership change is in progress"))
+	} else if members, err := buildMembers(); err != nil {
+		c.failProposal(done, err)
+	} else {
+		c.proposeMembers(members, done)
+	}
+}
+
+func (c *Core) proposeMembers(members []model.Member, done ProposalCallback) {
+	if err := c.node.ProposeConfChange(encodeMembership(members)); err != nil {
+		c.failProposal(done, c.newNotLeaderError())
+		return
+	}
+	c.proposals.membershipIndex = c.lastEntry.Index + 1
+	c.proposals.appended = append(c.proposals.appended, proposal{index: c.proposals.membershipIndex, done: done})
+	c.collectReady()
+}
+
+// reconfigureRaft tells Raft the difference between previous and the applied member list. Additions
+// come first, because Raft refuses a configuration without voters.
+func (c *Core) reconfigureRaft(previous []model.Member) {
+	applyChange := func(changeType raftpb.ConfChangeType, id uint64) {
+		c.node.ApplyConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)})
+	}
+	for _, member := range c.record.Members {
+		switch {
+		case slices.Contains(previous, member):
+		case member.IsLearner:
+			applyChange(raftpb.ConfChangeAddLearnerNode, member.ID)
+		default:
+			applyChange(raftpb.ConfChangeAddNode, member.ID)
+		}
+	}
+	for _, member := range previous {
+		if findMemberByID(c.record.Members, member.ID) < 0 {
+			applyChange(raftpb.ConfChangeRemoveNode, member.ID)
+		}
+	}
+}
+
+// adoptMembership drops what this member knows about the nodes that have left.
+func (c *Core) adoptMembership() {
+	members := c.record.Members
+	c.config.Logger.Info("the metadata group changed", "members", members)
+	if findMemberByID(members, c.state.ID) >= 0 {
+		c.recovery.isNewID = false
+	}
+	maps.DeleteFunc(c.peers, func(id uint64, _ *peer) bool { return findMemberByID(members, id) < 0 })
+	maps.DeleteFunc(c.state.Acknowledged, func(id uint64, _ model.EntryID) bool { return findMemberByID(members, id) < 0 })
+	maps.DeleteFunc(c.senderAddresses, func(id uint64, _ string) bool { return id != c.leader })
+}
+
+func newNoMemberError(name string) error {
+	return model.Errorf(model.CodeNotFound, "the metadata group has no member named %q", name)
+}
+
+// ListMembers returns the leader's view of the group.
+func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
+	if c.role != raft.StateLeader {
+		return nil, c.newNotLeaderError()
+	}
+	progress := c.node.Status().Progress
+	statuses := make([]wire.MemberStatus, len(c.record.Members))
+	for index, member := range c.record.Members {
+		report := c.GetReport()
+		if member.ID != c.state.ID {
+			report = c.getPeer(member.ID).report
+		}
+		statuses[index] = wire.MemberStatus{
+			Member:              member,
+			IsLeader:            member.ID == c.state.ID,
+			IsReachable:         c.isReachable(member.ID),
+			IsStalled:           report.IsStalled,
+			IsDiskLow:           report.IsDiskLow,
+			HasDiverged:         c.hasDiverged(report.Checksum),
+			LagEntries:          c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
+			AppliedIndex:        report.Applied.Index,
+			Checksum:            report.Checksum,
+			IsComputingChecksum: report.IsComputingChecksum,
+		}
+	}
+	return statuses, nil
+}

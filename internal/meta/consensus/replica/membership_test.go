@@ -1,0 +1,77 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
+)
+
+func (c *cluster) addMember(report wire.MemberReport) error {
+	leader := c.waitForLeader()
+	return c.waitForOutcome(c.submit(leader, func(done replica.ProposalCallback) { leader.core.AddMember(report, done) }))
+}
+
+func (c *cluster) removeMember(name string) error {
+	leader := c.waitForLeader()
+	return c.waitForOutcome(c.submit(leader, func(done replica.ProposalCallback) { leader.core.RemoveMember(name, done) }))
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for range 2 {
+		require.NoError(t, c.addMember(c.addEmptyNode().core.GetReport()))
+		c.commit(2)
+		c.requireConverged()
+	}
+	require.Len(t, c.waitForLeader().core.GetMembers(), 5)
+
+	first, second := c.waitForLeader(), c.listFollowers()[3]
+	firstID := first.core.GetReport().ID
+	require.Equal(t, model.CodeNotLeader, model.CodeOf(c.removeMember(first.name)))
+	c.waitUntil("the leader has handed over", func() bool { return c.findLeader() != first })
+	require.NoError(t, c.removeMember(first.name))
+	require.NoError(t, c.removeMember(second.name))
+	c.commit(2)
+	c.requireConverged()
+	require.Len(t, c.waitForLeader().core.GetMembers(), 3)
+
+	c.waitUntil("the removed node has a new ID", func() bool { return first.core.GetReport().ID != firstID })
+	require.Error(t, c.waitForOutcome(c.startRead(first)))
+	require.NoError(t, c.addMember(first.core.GetReport()))
+	c.requireConverged()
+	require.NoError(t, c.waitForOutcome(c.startRead(first)))
+}
+
+func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	followers := c.listFollowers()
+	c.crash(followers[0])
+	c.runTicks(ticksPerSecond)
+	require.ErrorContains(t, c.removeMember(followers[1].name), "no majority")
+	require.Equal(t, model.CodeNotFound, model.CodeOf(c.removeMember("absent")))
+	require.ErrorContains(t, c.waitForLeader().core.TransferLeadership(followers[0].name), "cannot lead")
+	require.ErrorContains(t, c.addMember(newCluster(t, 2, 1).members[0].core.GetReport()), "another cluster")
+	namesake := c.addEmptyNode().core.GetReport()
+	namesake.Name = followers[1].name
+	require.ErrorContains(t, c.addMember(namesake), "has the name or the address")
+	_, err := c.members[3].core.BeginBootstrap([]wire.MemberReport{followers[1].core.GetReport()}, model.EntryID{})
+	require.ErrorContains(t, err, "already belongs to a cluster")
+
+	require.NoError(t, c.removeMember(followers[0].name))
+	require.NoError(t, c.addMember(c.members[3].core.GetReport()))
+	c.requireConverged()
+}
+
+func TestNewGroupTakesNoProposalUntilAllMembersVote(t *testing.T) {
+	c := bootstrapCluster(t, 1, 3)
+	c.members[2].isIsolated = true
+	c.runTicks(2 * ticksPerSecond)
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(c.waitForOutcome(c.startProposal(c.waitForLeader()))))
+	c.members[2].isIsolated = false
+	c.waitUntilSettled()
+	c.commit(1)
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// silenceTicks is the silence after which a leader or a follower is probed, and the time between
+	// two probes of a silent member.
+	silenceTicks = 3
+	// reportTicks is the time between the leader's probes of a healthy member.
+	reportTicks = ticksPerSecond
+)
+
+// peer is what this member knows about another. The times are values of Core.now.
+type peer struct {
+	heardAt, probedAt, reportedAt int
+	report                        wire.MemberReport
+	// previousCommit is the leader's commit index at the previous tick.
+	previousCommit uint64
+}
+
+func (c *Core) getPeer(id uint64) *peer {
+	if c.peers[id] == nil {
+		c.peers[id] = &peer{heardAt: -leaderTimeoutTicks, probedAt: -reportTicks}
+	}
+	return c.peers[id]
+}
+
+func (c *Core) isReachable(id uint64) bool {
+	return id == c.state.ID || c.now-c.getPeer(id).heardAt < leaderTimeoutTicks
+}
+
+// sendProbes probes every member while no leader is known. Otherwise a follower probes its leader
+// when it falls silent, and the leader probes everyone.
+func (c *Core) sendProbes() {
+	for _, member := range c.record.Members {
+		if member.Address == c.config.Address {
+			continue
+		}
+		peer := c.getPeer(member.ID)
+		isSilent := c.now-peer.heardAt >= silenceTicks
+		interval := silenceTicks
+		switch {
+		case c.leader == raft.None:
+		case isSilent && (c.role == raft.StateLeader || member.ID == c.leader):
+		case c.role == raft.StateLeader:
+			interval = reportTicks
+		default:
+			continue
+		}
+		if c.now-peer.probedAt >= interval {
+			peer.probedAt = c.now
+			c.output.Probes = append(c.output.Probes, member)
+		}
+	}
+}
+
+// GetReport describes this member.
+func (c *Core) GetReport() wire.MemberReport {
+	report := wire.MemberReport{
+		Group:               c.record.Group,
+		ID:                  c.state.ID,
+		IsNewID:             c.recovery.isNewID && !c.recovery.isBootstrapping,
+		Name:                c.config.Name,
+		Address:             c.config.Address,
+		Term:                c.state.Term,
+		LastEntry:           c.lastEntry,
+		Floor:               c.recovery.floor,
+		Applied:             c.record.Applied,
+		IsLeader:            c.isEstablishedLeader(),
+		MembershipIndex:     c.record.MembershipIndex,
+		Members:             c.record.Members,
+		IsStalled:           c.isStalled(),
+		IsDiskLow:           c.health.isDiskLow,
+		Checksum:            c.health.checksum,
+		IsComputingChecksum: c.health.startedChecksumIndex > c.health.checksum.Index,
+	}
+	for _, member := range c.record.Members {
+		report.Acknowledged = append(report.Acknowledged, c.state.Acknowledged[member.ID])
+	}
+	return report
+}
+
+// HandleProbe takes another member's report and returns this member's.
+func (c *Core) HandleProbe(report wire.MemberReport) wire.MemberReport {
+	c.learnFromReport(report)
+	return c.GetReport()
+}
+
+// HandleProbeReply takes the report of the node at the address of member.
+func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
+	c.learnFromReport(report)
+	if report.ID != member.ID {
+		c.replaceMember(member, report)
+	}
+}
+
+func (c *Core) learnFromReport(report wire.MemberReport) {
+	if report.Group != c.record.Group || report.Group == 0 {
+		return
+	}
+	ownIndex := findMemberByID(report.Members, c.state.ID)
+	isCurrentLeader := report.IsLeader && report.Term >= c.state.Term && report.MembershipIndex >= c.record.MembershipIndex
+	if ownIndex >= 0 && ownIndex < len(report.Acknowledged) {
+		c.checkAcknowledgement(report.Acknowledged[ownIndex])
+	} else if isCurrentLeader && !c.recovery.isNewID {
+		c.config.Logger.Warn("this node was removed from the metadata group; it stays idle until it is added again")
+		c.renewID()
+	}
+	c.raiseFloor(report.Floor)
+	if findMemberByID(c.record.Members, report.ID) < 0 {
+		return
+	}
+	peer := c.getPeer(report.ID)
+	peer.report, peer.reportedAt = report, c.now
+	// A member applies only what it has synced. This is the sole evidence about a leader.
+	c.noteAcknowledgement(report.ID, report.Applied)
+	c.notePeerLog(report.ID, report.LastEntry, report.IsStalled)
+	c.compareChecksum(report)
+}

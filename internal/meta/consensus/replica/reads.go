@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	readTimeoutTicks = ticksPerSecond
+	// roundRetryTicks is the wait for a lost round. Raft drops read requests without notice.
+	roundRetryTicks = 2
+	maxPendingReads = 1 << 16
+	// maxReadLagEntries is the apply lag beyond which a read is refused at once, as it is behind a
+	// stalled disk, so that the client asks another member.
+	maxReadLagEntries = 1 << 14
+)
+
+type pendingRead struct {
+	// round is the first round that began, or will begin, after the read arrived.
+	round uint64
+	// index is the commit index that the round returned.
+	index    uint64
+	deadline int
+	done     func(error)
+}
+
+// readQueue shares each ReadIndex round among all the reads that arrived before it began.
+type readQueue struct {
+	// unconfirmed waits for a round and confirmed for the state machine, both in arrival order.
+	unconfirmed, confirmed []pendingRead
+	lastRound              uint64
+	roundStartedAt         int
+	isRoundInFlight        bool
+	// contextBase makes the context of a round unique across restarts.
+	contextBase uint64
+}
+
+// Read calls done with nil once the state machine reflects every proposal that completed, on any
+// member, before this call. done receives an error after readTimeoutTicks at the latest.
+func (c *Core) Read(done func(error)) {
+	queue := &c.reads
+	read := pendingRead{round: queue.lastRound + 1, deadline: c.now + readTimeoutTicks, done: done}
+	if err := c.checkServing(); err != nil {
+		c.finishReads([]pendingRead{read}, err)
+	} else if len(queue.unconfirmed)+len(queue.confirmed) >= maxPendingReads {
+		c.finishReads([]pendingRead{read}, model.Errorf(model.CodeOverloaded, "%s has %d pending reads", c.config.Name, maxPendingReads))
+	} else {
+		queue.unconfirmed = append(queue.unconfirmed, read)
+	}
+}
+
+func (c *Core) startReadRound() {
+	queue := &c.reads
+	if len(queue.unconfirmed) == 0 || c.leader == raft.None || queue.isRoundInFlight && c.now-queue.roundStartedAt < roundRetryTicks {
+		return
+	}
+	// Raft lets a sole voter answer before it has committed an entry in its term, from a commit
+	// index that may be too low.
+	if c.role == raft.StateLeader && !c.isEstablishedLeader() {
+		return
+	}
+	queue.lastRound++
+	queue.roundStartedAt, queue.isRoundInFlight = c.now, true
+	context := binary.BigEndian.AppendUint64(nil, queue.contextBase+queue.lastRound)
+	if c.role == raft.StateLeader {
+		c.node.ReadIndex(context)
+		c.collectReady()
+		return
+	}
+	// Raft would forward the request without a term, which filterReadRequest needs.
+	c.sendMessage(&raftpb.Message{
+		Type:    raftpb.MsgReadIndex.Enum(),
+		From:    new(c.state.ID),
+		To:      new(c.leader),
+		Term:    new(c.state.Term),
+		Entries: []*raftpb.Entry{{Data: context}},
+	})
+}
+
+// filterReadRequest answers a follower's round at once if the follower and the leader are a
+// majority. The request proves that its sender was in the leader's term after the reads arrived,
+// which is all that a round of heartbeats would prove. That takes two messages instead of six.
+func (c *Core) filterReadRequest(message *raftpb.Message) bool {
+	if c.role != raft.StateLeader || message.GetTerm() != c.state.Term {
+		return false
+	}
+	voterCount := countVoters(c.record.Members)
+	if !c.isEstablishedLeader() {
+		return voterCount > 1
+	}
+	if voterCount > 3 || !isVoter(c.record.Members, message.GetFrom()) {
+		return true
+	}
+	c.sendMessage(&raftpb.Message{
+		Type:    raftpb.MsgReadIndexResp.Enum(),
+		From:    new(c.state.ID),
+		To:      message.From,
+		Term:    message.Term,
+		Index:   new(c.state.Commit),
+		Entries: message.GetEntries(),
+	})
+	return false
+}
+
+func (c *Core) confirmReads(state raft.ReadState) {
+	queue := &c.reads
+	round := binary.BigEndian.Uint64(state.RequestCtx) - queue.contextBase
+	if round > queue.lastRound {
+		return
+	}
+	if round == queue.lastRound {
+		queue.isRoundInFlight = false
+	}
+	reads := takeReads(&queue.unconfirmed, func(read pendingRead) bool { return read.round <= round })
+	if state.Index > c.record.Applied.Index+maxReadLagEntries || state.Index > c.record.Applied.Index && c.isStalled() {
+		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, state.Index-c.record.Applied.Index))
+		return
+	}
+	for _, read := range reads {
+		read.index = state.Index
+		queue.confirmed = append(queue.confirmed, read)
+	}
+	c.releaseReads()
+}
+
+func (c *Core) releaseReads() {
+	c.finishReads(takeReads(&c.reads.confirmed, func(read pendingRead) bool { return read.index <= c.record.Applied.Index }), nil)
+}
+
+func (c *Core) expireReads() {
+	isExpired := func(read pendingRead) bool { return read.deadline <= c.now }
+	if reads := takeReads(&c.reads.unconfirmed, isExpired); len(reads) > 0 {
+		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s cannot reach a majority of the metadata group", c.config.Name))
+	}
+	if reads := takeReads(&c.reads.confirmed, isExpired); len(reads) > 0 {
+		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s has not applied log entry %d yet", c.config.Name, reads[0].index))
+	}
+}
+
+// takeReads removes and returns the longest prefix of queue whose reads all match.
+func takeReads(queue *[]pendingRead, matches func(pendingRead) bool) []pendingRead {
+	count := 0
+	for count < len(*queue) && matches((*queue)[count]) {
+		count++
+	}
+	taken := (*queue)[:count]
+	*queue = (*queue)[count:]
+	return taken
+}
+
+func (c *Core) finishReads(reads []pendingRead, err error) {
+	if len(reads) == 0 {
+		return
+	}
+	c.output.Callbacks = append(c.output.Callbacks, func() {
+		for _, read := range reads {
+			read.done(err)
+		}
+	})
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// witnessWaitTicks is how long a restarted member collects witnesses if too few peers answer.
+	witnessWaitTicks = 3 * ticksPerSecond
+	// peerLogTicks is how long a peer's report of its log restricts this member's votes.
+	peerLogTicks = 2 * ticksPerSecond
+)
+
+// recoveryState implements invariant I8. A member cannot tell from its disk whether the disk is
+// old, so every start is treated as a possible rollback:
+//
+//  1. It takes no part in Raft until it has reports from a peer in every majority to which it
+//     belongs, or until witnessWaitTicks have passed. It then casts no vote in any term it knows of.
+//  2. If a peer holds an acknowledgement that its log contradicts, it takes a new ID. The leader
+//     replaces the old ID by the new one, as a learner. The log stays, as it is a valid prefix.
+//  3. It helps no candidate whose log ends before floor. Every honest majority contains a log
+//     that reaches floor, so this rule never blocks an honest restart.
+//  4. Until a leader that was elected after the start has replicated to it, it helps no candidate
+//     whose log ends before that of a reachable voter. That covers entries that were committed
+//     without any survivor knowing so.
+type recoveryState struct {
+	isVerifying bool
+	// isNewID is set from the drawing of an ID until a member list contains it. The leader admits
+	// only a new ID, so no ID is admitted twice.
+	isNewID bool
+	// isBootstrapping is set between BeginBootstrap and CompleteBootstrap.
+	isBootstrapping bool
+	// floor is the newest entry that this member, a peer or a witness knows to be committed.
+	floor model.EntryID
+	// acknowledged is the newest acknowledgement of this ID that a peer remembers.
+	acknowledged model.EntryID
+	// startTerm is the highest term that was known when this member began to take part in Raft.
+	startTerm uint64
+	// peerLogs holds the logs that voters reported while no leader was known.
+	peerLogs map[uint64]peerLog
+}
+
+type peerLog struct {
+	lastEntry  model.EntryID
+	reportedAt int
+}
+
+// startNodeIfReady applies rule 1.
+func (c *Core) startNodeIfReady() {
+	if c.node != nil || c.recovery.isBootstrapping || c.appends.count > 0 || c.applies.count > 0 {
+		return
+	}
+	if c.recovery.isVerifying && !c.hasConclusiveReports() {
+		if c.now < witnessWaitTicks {
+			return
+		}
+		c.config.Logger.Warn("too few members answered to rule out an old disk; relying on witnesses",
+			"last_index", c.lastEntry.Index, "witnessed_index", c.recovery.floor.Index)
+	}
+	c.recovery.isVerifying = false
+	term := max(c.state.Term, c.lastEntry.Term, c.recovery.floor.Term)
+	for _, peer := range c.peers {
+		term = max(term, peer.report.Term)
+	}
+	if term > c.state.Term || term > 0 && c.state.Vote == raft.None {
+		c.state.Term, c.state.Vote = term, c.state.ID
+	}
+	c.recovery.startTerm = term
+	c.startNode()
+	c.election.campaignAt = c.now + 2*staggerTicks + c.getCampaignDelay()
+	if countVoters(c.record.Members) == 1 && c.canCampaign() {
+		c.startCampaign()
+	}
+}
+
+// hasConclusiveReports reports whether this member and the silent voters are less than a majority.
+func (c *Core) hasConclusiveReports() bool {
+	silentCount := 0
+	for _, member := range c.record.Members {
+		if !member.IsLearner && member.ID != c.state.ID && c.getPeer(member.ID).report.ID != member.ID {
+			silentCount++
+		}
+	}
+	return silentCount == 0 || silentCount+1 <= countVoters(c.record.Members)/2
+}
+
+// renewID leaves Raft and returns under a new ID once the pending tasks have completed.
+func (c *Core) renewID() {
+	c.changeRole(raft.StateFollower, raft.None)
+	c.node = nil
+	c.state.ID = c.drawID()
+	c.recovery.isNewID, c.recovery.isVerifying, c.recovery.acknowledged = true, false, model.EntryID{}
+}
+
+// drawID avoids zero and the highest values, which Raft reserves.
+func (c *Core) drawID() uint64 { return 1 + c.config.Random.Uint64N(math.MaxInt64) }
+
+// noteAcknowledgement records the evidence for rule 2.
+func (c *Core) noteAcknowledgement(sender uint64, acknowledged model.EntryID) {
+	if !c.state.Acknowledged[sender].IsBefore(acknowledged) || findMemberByID(c.record.Members, sender) < 0 {
+		return
+	}
+	if c.state.Acknowledged == nil {
+		c.state.Acknowledged = map[uint64]model.EntryID{}
+	}
+	c.state.Acknowledged[sender] = acknowledged
+}
+
+// checkAcknowledgement applies rule 2. A member's term never decreases, and within one term its
+// log never loses an entry that it has acknowledged.
+func (c *Core) checkAcknowledgement(acknowledged model.EntryID) (isConsistent bool) {
+	if c.recovery.acknowledged.IsBefore(acknowledged) {
+		c.recovery.acknowledged = acknowledged
+	}
+	if !(model.EntryID{Term: c.state.Term, Index: c.lastEntry.Index}).IsBefore(acknowledged) {
+		return true
+	}
+	c.handleRollback()
+	return false
+}
+
+// checkResponse applies rule 2 to a log that is long enough but holds the entries of an earlier
+// leader: it then rejects an append that follows an entry which it has acknowledged in this term.
+func (c *Core) checkResponse(response *raftpb.Message) (isConsistent bool) {
+	acknowledged := c.recovery.acknowledged
+	if response.GetType() != raftpb.MsgAppResp || !response.GetReject() ||
+		response.GetTerm() != acknowledged.Term || response.GetIndex() > acknowledged.Index {
+		return true
+	}
+	c.handleRollback()
+	return false
+}
+
+func (c *Core) handleRollback() {
+	c.config.Logger.Warn("this disk has lost acknowledged log entries; rejoining as a learner under a new ID",
+		"term", c.state.Term, "last_index", c.lastEntry.Index,
+		"acknowledged_term", c.recovery.acknowledged.Term, "acknowledged_index", c.recovery.acknowledged.Index)
+	c.renewID()
+}
+
+// filterHeartbeat catches a rollback at which Raft would panic: a heartbeat's commit index never
+// exceeds what its receiver has acknowledged.
+//
+// Raft also commits up to that index without comparing logs. After a rollback that is safe only if
+// the log ends in the leader's term. Otherwise the commit index arrives with the next append.
+func (c *Core) filterHeartbeat(message *raftpb.Message) bool {
+	if message.GetTerm() == c.state.Term && !c.checkAcknowledgement(model.EntryID{Term: c.state.Term, Index: message.GetCommit()}) {
+		return false
+	}
+	if c.lastEntry.Term != message.GetTerm() {
+		message.Commit = nil
+	}
+	return true
+}
+
+// ObserveWitness takes the newest committed entry that a client has seen.
+func (c *Core) ObserveWitness(witness model.Witness) {
+	if witness.Group == c.record.Group && witness.Group != 0 {
+		c.raiseFloor(model.EntryID{Term: witness.Term, Index: uint64(witness.Index)})
+	}
+}
+
+func (c *Core) raiseFloor(committed model.EntryID) {
+	if !c.recovery.floor.IsBefore(committed) {
+		return
+	}
+	c.recovery.floor = committed
+	if c.node != nil && c.state.Term < committed.Term {
+		// Entering the newer term deposes any leader that does not know of the entry.
+		_ = c.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(committed.Term)})
+		c.collectReady()
+	}
+}
+
+// notePeerLog records the evidence for rule 4. A stalled voter cannot win, so its log is ignored.
+func (c *Core) notePeerLog(id uint64, lastEntry model.EntryID, isStalled bool) {
+	if c.leader != raft.None || isStalled || !isVoter(c.record.Members, id) {
+		return
+	}
+	if c.recovery.peerLogs == nil {
+		c.recovery.peerLogs = map[uint64]peerLog{}
+	}
+	c.recovery.peerLogs[id] = peerLog{lastEntry: lastEntry, reportedAt: c.now}
+}
+
+// isElectable applies rules 3 and 4 to a candidate whose log ends at lastEntry.
+func (c *Core) isElectable(lastEntry model.EntryID) bool {
+	if lastEntry.IsBefore(c.recovery.floor) {
+		return false
+	}
+	if c.record.Applied.Term > c.recovery.startTerm {
+		return true
+	}
+	for _, log := range c.recovery.peerLogs {
+		if c.now-log.reportedAt < peerLogTicks && lastEntry.IsBefore(log.lastEntry) {
+			return false
+		}
+	}
+	return true
+}

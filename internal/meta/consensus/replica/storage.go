@@ -1,0 +1,306 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/consensus/raftlog"
+)
+
+// AppendTask is a write to the log. Tasks are executed and completed in the order of their issue.
+type AppendTask struct {
+	// Install is set if the staged checkpoint replaces the state and the log.
+	Install *Record
+
+	state     raftlog.State
+	entries   []*raftpb.Entry
+	mustSync  bool
+	responses []*raftpb.Message
+}
+
+// ApplyTask holds committed entries. Tasks are executed and completed in the order of their issue.
+type ApplyTask struct{ message *raftpb.Message }
+
+// ApplyResult is the outcome of consecutive apply tasks.
+type ApplyResult struct {
+	// Checksums lists the state checksums to compute. The caller calls each Compute once, and passes
+	// the outcome to Core.CompleteChecksum.
+	Checksums []ChecksumTask
+
+	tasks   []ApplyTask
+	record  Record
+	results map[uint64][]byte
+}
+
+// ChecksumTask computes the checksum of the state at Index.
+type ChecksumTask struct {
+	Index   uint64
+	Compute func(ctx context.Context) (uint64, error)
+}
+
+// Storage executes the disk work of a Core. Its methods block, and any error is fatal to the
+// member. One Append, one Apply, one TruncateLog and any Checkpoint may run at the same time.
+type Storage struct {
+	log             *raftlog.Log
+	machine         StateMachine
+	stagedDirectory string
+	// installMutex is held exclusively while the state machine is replaced.
+	installMutex sync.RWMutex
+
+	initialState  raftlog.State
+	initialRecord Record
+}
+
+// OpenStorage opens the log below directory and aligns it with the state of machine.
+func OpenStorage(fileSystem vfs.FS, directory string, machine StateMachine, logger *slog.Logger) (*Storage, error) {
+	record, err := DecodeRecord(machine.GetPosition())
+	if err != nil {
+		return nil, err
+	}
+	log, state, err := raftlog.Open(fileSystem, fileSystem.PathJoin(directory, "log"), logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &Storage{
+		log:             log,
+		machine:         machine,
+		stagedDirectory: fileSystem.PathJoin(directory, "staged"),
+		initialState:    state,
+		initialRecord:   record,
+	}
+	if err := s.alignLog(logger); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return s, nil
+}
+
+// alignLog makes the log continue from the applied entry.
+func (s *Storage) alignLog(logger *slog.Logger) error {
+	applied := s.initialRecord.Applied
+	term, err := s.log.Term(applied.Index)
+	switch {
+	case applied.Index == 0:
+		// A member acknowledges nothing before its first snapshot, so it has no promise to keep.
+		s.initialState = raftlog.State{}
+	case errors.Is(err, raft.ErrCompacted):
+		logger.Warn("the index is older than the Raft log allows; rejoining under a new ID", "applied_index", applied.Index)
+		s.initialState = raftlog.State{Term: s.initialState.Term}
+	case err == nil && term == applied.Term:
+		return nil
+	case err != nil && !errors.Is(err, raft.ErrUnavailable):
+		return err
+	}
+	// The remaining case is a crash between the two steps of a snapshot install.
+	s.initialState.Commit = applied.Index
+	if err := s.log.Append(s.initialState, nil, false); err != nil {
+		return err
+	}
+	return s.log.Reset(applied)
+}
+
+// GetStagedDirectory returns the directory that receives a checkpoint before it is installed.
+func (s *Storage) GetStagedDirectory() string { return s.stagedDirectory }
+
+// GetLogSize returns the size of the log in bytes.
+func (s *Storage) GetLogSize() uint64 { return s.log.GetSize() }
+
+// Append executes tasks. Consecutive tasks share one write and one sync.
+func (s *Storage) Append(tasks []AppendTask) error {
+	var entries []*raftpb.Entry
+	mustSync := false
+	for index, task := range tasks {
+		if len(entries) > 0 && len(task.entries) > 0 {
+			entries = entries[:max(task.entries[0].GetIndex(), entries[0].GetIndex())-entries[0].GetIndex()]
+		}
+		entries = append(entries, task.entries...)
+		mustSync = mustSync || task.mustSync
+		if task.Install == nil && index < len(tasks)-1 {
+			continue
+		}
+		if err := s.log.Append(task.state, entries, mustSync); err != nil {
+			return err
+		}
+		entries, mustSync = nil, false
+		if task.Install != nil {
+			if err := s.installStaged(task.Install.Applied); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// installStaged replaces the state first and the log second. alignLog repeats the second step
+// after a crash.
+func (s *Storage) installStaged(applied model.EntryID) error {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	if err := s.machine.Install(s.stagedDirectory); err != nil {
+		return fmt.Errorf("install the snapshot at index %d: %w", applied.Index, err)
+	}
+	return s.log.Reset(applied)
+}
+
+// Apply applies the entries of tasks to the state machine, in as few calls as possible.
+func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
+	record, err := DecodeRecord(s.machine.GetPosition())
+	if err != nil {
+		return ApplyResult{}, err
+	}
+	result := ApplyResult{tasks: tasks, record: record, results: map[uint64][]byte{}}
+	var proposals []model.Proposal
+	for _, task := range tasks {
+		for _, entry := range task.message.GetEntries() {
+			index, data := entry.GetIndex(), entry.GetData()
+			if index != result.record.Applied.Index+1 {
+				return result, fmt.Errorf("log entry %d does not follow the applied index %d", index, result.record.Applied.Index)
+			}
+			result.record.Applied = model.EntryID{Term: entry.GetTerm(), Index: index}
+			switch {
+			case entry.GetType() == raftpb.EntryConfChangeV2:
+				result.record.MembershipIndex = index
+				result.record.Members, err = decodeMembership(entry)
+				result.record.IsForming = result.record.IsForming && countVoters(result.record.Members) < len(result.record.Members)
+			case len(data) == 0:
+			case data[0] == entryKindProposal:
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
+			case data[0] == entryKindChecksum:
+				if err = s.applyProposals(proposals, &result); err == nil {
+					result.Checksums = append(result.Checksums, ChecksumTask{Index: index, Compute: s.machine.PrepareChecksum()})
+				}
+				proposals = nil
+			default:
+				err = fmt.Errorf("entry kind %d needs a newer version of photostore", data[0])
+			}
+			if err != nil {
+				return result, fmt.Errorf("apply log entry %d: %w", index, err)
+			}
+		}
+	}
+	if uint64(s.machine.GetPosition().Index) < result.record.Applied.Index {
+		err = s.applyProposals(proposals, &result)
+	}
+	return result, err
+}
+
+// ListProposals returns the proposals among the entries of tasks.
+func ListProposals(tasks []ApplyTask) (proposals []model.Proposal) {
+	for _, task := range tasks {
+		for _, entry := range task.message.GetEntries() {
+			if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == entryKindProposal {
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data[1:]})
+			}
+		}
+	}
+	return proposals
+}
+
+func (s *Storage) applyProposals(proposals []model.Proposal, result *ApplyResult) error {
+	results, err := s.machine.Apply(proposals, result.record.encodePosition())
+	if err != nil {
+		return err
+	}
+	for index, proposal := range proposals {
+		result.results[uint64(proposal.Index)] = results[index]
+	}
+	return nil
+}
+
+// Checkpoint writes a consistent copy of the state to directory.
+func (s *Storage) Checkpoint(directory string) (model.AppliedPosition, error) {
+	s.installMutex.RLock()
+	defer s.installMutex.RUnlock()
+	return s.machine.Checkpoint(directory)
+}
+
+// TruncateLog removes old entries that the state machine has made durable. It keeps the newest
+// minBytes, and also the entries after retainedIndex as far as they fit in maxBytes.
+func (s *Storage) TruncateLog(retainedIndex, minBytes, maxBytes uint64) error {
+	s.installMutex.RLock()
+	defer s.installMutex.RUnlock()
+	size := s.log.GetSize()
+	// Each truncation syncs the state machine, so it must remove enough to be worth that.
+	minRemovedBytes := minBytes / 4
+	if size < minBytes+minRemovedBytes {
+		return nil
+	}
+	upperIndex, upperErr := s.log.FindTruncationIndex(minBytes)
+	lowerIndex, lowerErr := s.log.FindTruncationIndex(maxBytes)
+	worthwhileIndex, worthwhileErr := s.log.FindTruncationIndex(size - minRemovedBytes)
+	if err := errors.Join(upperErr, lowerErr, worthwhileErr); err != nil {
+		return err
+	}
+	index := min(max(retainedIndex, lowerIndex), upperIndex, uint64(s.machine.GetPosition().Index))
+	if index < worthwhileIndex {
+		return nil
+	}
+	if err := s.machine.Sync(); err != nil {
+		return err
+	}
+	return s.log.Truncate(index)
+}
+
+// CreateGroup stores the first state of a new group and returns the result of firstProposal.
+// record comes from Core.BeginBootstrap.
+func (s *Storage) CreateGroup(record Record, firstProposal []byte) (result []byte, err error) {
+	err = s.storeFirstState(record, func(position model.AppliedPosition) error {
+		results, err := s.machine.Apply([]model.Proposal{{Index: position.Index, Data: firstProposal}}, position)
+		if err == nil {
+			result = results[0]
+		}
+		return err
+	})
+	return result, err
+}
+
+// RestoreGroup makes the backup in the staged directory the first state of a new group.
+// record comes from Core.BeginBootstrap.
+func (s *Storage) RestoreGroup(record Record) error {
+	return s.storeFirstState(record, func(position model.AppliedPosition) error {
+		if err := s.machine.Install(s.stagedDirectory); err != nil {
+			return err
+		}
+		return s.machine.StartLineage(position)
+	})
+}
+
+// storeFirstState syncs the ID of the sole voter before the state that names it.
+func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPosition) error) error {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	if err := s.log.Append(raftlog.State{ID: record.buildConfState().GetVoters()[0]}, nil, true); err != nil {
+		return err
+	}
+	if err := writeState(record.encodePosition()); err != nil {
+		return err
+	}
+	if err := s.machine.Sync(); err != nil {
+		return err
+	}
+	return s.log.Reset(record.Applied)
+}
+
+// Close closes the log, but not the state machine.
+func (s *Storage) Close() error { return s.log.Close() }
+
+// CheckOwner returns an error if the directory belongs to a member with another name or address.
+// Its peers would not reach it there, and a copied directory would give two processes one ID.
+func (s *Storage) CheckOwner(name, address string) error {
+	index := findMemberByID(s.initialRecord.Members, s.initialState.ID)
+	if index < 0 {
+		return nil
+	}
+	if owner := s.initialRecord.Members[index]; owner.Name != name || owner.Address != address {
+		return fmt.Errorf("the directory belongs to member %q at %s, not to %q at %s; to move a member, remove it and add an empty node",
+			owner.Name, owner.Address, name, address)
+	}
+	return nil
+}

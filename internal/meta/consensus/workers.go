@@ -1,0 +1,186 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
+)
+
+const probeTimeout = time.Second
+
+// workQueue holds the tasks of one worker, under Node.mutex. The core bounds their number.
+type workQueue[Task any] struct {
+	tasks   []Task
+	wakeups chan struct{}
+	// runningCount is the number of tasks that the worker is executing.
+	runningCount int
+}
+
+func newWorkQueue[Task any]() *workQueue[Task] {
+	return &workQueue[Task]{wakeups: make(chan struct{}, 1)}
+}
+
+func (q *workQueue[Task]) push(tasks []Task) {
+	if len(tasks) == 0 {
+		return
+	}
+	q.tasks = append(q.tasks, tasks...)
+	wait.Notify(q.wakeups)
+}
+
+// runQueue passes all waiting tasks to one call of execute. A storage error is never retried
+// (invariant I9): it stops the node.
+func runQueue[Task any](n *Node, queue *workQueue[Task], execute func([]Task) error) {
+	for n.ctx.Err() == nil {
+		n.mutex.Lock()
+		tasks := queue.tasks
+		queue.tasks, queue.runningCount = nil, len(tasks)
+		n.mutex.Unlock()
+		if len(tasks) == 0 {
+			select {
+			case <-queue.wakeups:
+			case <-n.ctx.Done():
+			}
+		} else if err := execute(tasks); err != nil {
+			n.stop(err)
+		}
+	}
+}
+
+func (n *Node) executeAppends(tasks []replica.AppendTask) error {
+	for _, task := range tasks {
+		if task.Install != nil {
+			n.cancelChecksum()
+		}
+	}
+	start := time.Now()
+	if err := n.storage.Append(tasks); err != nil {
+		return err
+	}
+	n.metrics.appendSeconds.Observe(time.Since(start).Seconds())
+	return n.updateCore(func(core *replica.Core) { core.CompleteAppend(tasks) })
+}
+
+func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
+	start := time.Now()
+	result, err := n.storage.Apply(tasks)
+	for _, task := range result.Checksums {
+		n.startChecksum(task)
+	}
+	if err != nil {
+		return err
+	}
+	n.metrics.applySeconds.Observe(time.Since(start).Seconds())
+	return n.updateCore(func(core *replica.Core) { core.CompleteApply(result) })
+}
+
+// queuePrefetches lets the reads of waiting tasks overlap the writes of the running ones. That
+// decodes each proposal twice, so it only happens under a backlog.
+func (n *Node) queuePrefetches(tasks []replica.ApplyTask) {
+	// Prefetches that outnumber the waiting applies have been overtaken.
+	if len(n.prefetches.tasks) > len(n.applies.tasks) {
+		n.prefetches.tasks = nil
+	}
+	if n.config.Prefetch != nil && n.applies.runningCount > 1 {
+		n.prefetches.push(tasks)
+	}
+}
+
+func (n *Node) executePrefetches(tasks []replica.ApplyTask) error {
+	n.config.Prefetch(replica.ListProposals(tasks))
+	return nil
+}
+
+// startChecksum replaces the checksum in progress, so that at most one pins an old state.
+func (n *Node) startChecksum(task replica.ChecksumTask) {
+	n.cancelChecksum()
+	ctx, cancel := context.WithCancel(n.ctx)
+	finished := make(chan struct{})
+	n.mutex.Lock()
+	n.stopChecksum = func() {
+		cancel()
+		<-finished
+	}
+	n.mutex.Unlock()
+	n.workers.Go(func() {
+		defer close(finished)
+		value, err := task.Compute(ctx)
+		if err == nil {
+			// A stopped node reports no checksum.
+			_ = n.updateCore(func(core *replica.Core) { core.CompleteChecksum(wire.StateChecksum{Index: task.Index, Value: value}) })
+		} else if ctx.Err() == nil {
+			n.stop(fmt.Errorf("read the index for its checksum at log entry %d: %w", task.Index, err))
+		}
+	})
+}
+
+func (n *Node) cancelChecksum() {
+	n.mutex.Lock()
+	stopChecksum := n.stopChecksum
+	n.mutex.Unlock()
+	stopChecksum()
+}
+
+func (n *Node) runTicker() {
+	// updateCore fails only after n.ctx has ended.
+	wait.Repeat(n.ctx, replica.TickInterval, func() { _ = n.updateCore((*replica.Core).Tick) })
+}
+
+// sendMessage keeps entries out of the lane of the heartbeats, votes and read rounds.
+func (n *Node) sendMessage(envelope replica.Envelope) {
+	method := wire.MethodRaftStep
+	if envelope.Message.GetType() == raftpb.MsgApp {
+		method = method.WithLane(rpc.LaneSmall)
+	}
+	// Raft repeats what is lost.
+	_ = method.Send(n.client, envelope.Address, &wire.RaftMessage{SenderAddress: n.config.Address, Message: envelope.Message}, nil)
+}
+
+func (n *Node) probeMember(member model.Member, report *wire.MemberReport) {
+	ctx, cancel := context.WithTimeout(n.ctx, probeTimeout)
+	defer cancel()
+	reply, err := wire.MethodRaftProbe.Call(ctx, n.client, member.Address, report)
+	// A stopped node needs no reply.
+	_ = n.updateCore(func(core *replica.Core) {
+		if err == nil {
+			core.HandleProbeReply(member, *reply)
+		} else if ctx.Err() == nil {
+			core.HandleProbeRefusal(member)
+		}
+	})
+}
+
+func (n *Node) fetchSnapshot(address string) {
+	n.config.Logger.Info("fetching a snapshot", "source", address)
+	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, BytesPerSecond: n.config.SnapshotBytesPerSecond}
+	n.stagedMutex.Lock()
+	defer n.stagedMutex.Unlock()
+	var record replica.Record
+	fetched, err := receiver.Fetch(n.ctx, address, n.storage.GetStagedDirectory())
+	if err == nil {
+		record, err = replica.DecodeRecord(fetched.Position)
+	}
+	// A stopped node resumes the transfer after its restart.
+	_ = n.updateCore(func(core *replica.Core) { core.CompleteFetch(record, err) })
+}
+
+// runAsWorker runs work, which uses the storage, unless the node has stopped. Close waits for it.
+func (n *Node) runAsWorker(ctx context.Context, work func(context.Context) error) error {
+	if err := n.updateCore(func(*replica.Core) { n.workers.Add(1) }); err != nil {
+		return err
+	}
+	defer n.workers.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	return work(ctx)
+}

@@ -1,0 +1,128 @@
+// Package controller runs on the metadata leader. It registers data nodes, detects their failures,
+// and moves the placement map toward the planner's plan, a bounded number of vnodes at a time.
+//
+// It only edits owners. Data nodes copy and confirm, and the map keeps former owners until they
+// have (invariant I3), so no decision here can lose data, and a new leader needs only the map.
+package controller
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/planner"
+)
+
+const (
+	// StepInterval is the delay after a Step that returned no change.
+	StepInterval = 100 * time.Millisecond
+	// membershipDelay is how long the members must be unchanged before rebalancing starts. Nodes
+	// that join together then share one plan, and no vnode moves twice.
+	membershipDelay = 2 * time.Second
+)
+
+// View is the leader's applied state.
+type View struct {
+	State    indexquery.State
+	Map      *ring.Map
+	Settings model.Settings
+}
+
+// Controller is the decision logic for one term of leadership. It starts no goroutine, reads no
+// clock and performs no I/O. It is safe for concurrent use.
+type Controller struct {
+	monitor *monitor
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// members are the inputs of survey.plan, which is reused until they change or isPlanStale is set.
+	members          []*ring.Node
+	membersChangedAt time.Time
+	isPlanStale      bool
+	survey           *survey
+	// progress is indexed by node ID.
+	progress []progress
+	copyRate rateEstimator
+}
+
+// New returns a controller that has received no heartbeat.
+func New() *Controller { return &Controller{monitor: newMonitor()} }
+
+// HandleHeartbeat records a heartbeat, and queues the node's registration if the map lacks it.
+func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+	if request.Cluster != 0 && request.Cluster != view.State.Cluster {
+		return nil, model.Errorf(model.CodeWrongCluster, "the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
+			request.Registration.Name, request.Cluster, view.State.Cluster)
+	}
+	return c.monitor.recordHeartbeat(view, request)
+}
+
+// Step returns the next change to propose, or nil. The caller calls it again when the proposal has
+// ended, whatever its outcome, or after StepInterval.
+func (c *Controller) Step(now time.Time, view View) *ring.Change {
+	if change := c.monitor.detectChange(now, view); change != nil {
+		return change
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshSurvey(now, view.Map)
+	fleet := c.monitor.buildFleetReport(view.Map)
+	c.trackProgress(now, fleet, view.Settings.BackgroundPaused)
+	// A new leader changes no owner before it knows which nodes are up.
+	if !fleet.isComplete {
+		return nil
+	}
+	c.copyRate.addSample(now, fleet.copiedBytes)
+	if moves := listSubstitutions(c.survey); len(moves) > 0 {
+		c.isPlanStale = true
+		return &ring.Change{Moves: moves}
+	}
+	if moves := c.listPlannedMoves(now, view.Settings, fleet); len(moves) > 0 {
+		return &ring.Change{Moves: moves}
+	}
+	if drained := c.survey.listDrainedNodes(ring.NodeRetiring); len(drained) > 0 {
+		return &ring.Change{FinishRetirement: drained}
+	}
+	if drained := c.survey.listDrainedNodes(ring.NodeReplaced); len(drained) > 0 {
+		return &ring.Change{Forget: drained}
+	}
+	return nil
+}
+
+func (c *Controller) listPlannedMoves(now time.Time, settings model.Settings, fleet fleetReport) []ring.Move {
+	if len(c.survey.pending) == 0 {
+		return nil
+	}
+	lastKind := moveRebalance
+	if settings.BackgroundPaused || fleet.blobCount > 0 && now.Sub(c.membersChangedAt) < membershipDelay {
+		lastKind = moveRestore
+	}
+	dispatch := newDispatcher(c.survey, fleet, c.progress)
+	moves := dispatch.listMoves(lastKind)
+	c.isPlanStale = c.isPlanStale || dispatch.isOffPlan
+	return moves
+}
+
+// refreshSurvey brings the survey, and if necessary the plan, up to the given map.
+func (c *Controller) refreshSurvey(now time.Time, placement *ring.Map) {
+	if c.survey != nil && placement.Epoch() <= c.survey.placement.Epoch() {
+		return
+	}
+	members := planner.ListMembers(placement)
+	if !slices.EqualFunc(members, c.members, isEqualForPlanning) {
+		c.members, c.membersChangedAt, c.isPlanStale = members, now, true
+	}
+	if c.survey != nil && !c.isPlanStale {
+		c.survey = newSurvey(placement, c.survey.plan)
+		return
+	}
+	c.survey, c.isPlanStale = newSurvey(placement, planner.ComputePlan(placement)), false
+}
+
+func isEqualForPlanning(a, b *ring.Node) bool {
+	return a.ID == b.ID && a.Weight == b.Weight && a.Host == b.Host && a.Rack == b.Rack
+}

@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/planner"
+)
+
+const (
+	// maxMovesPerChange bounds a Raft entry to about 100 KiB.
+	maxMovesPerChange = 4096
+	// A node's window is the number of vnodes that it may have in flight: as many as add up to
+	// windowBytes, counting blobOverheadBytes for each blob, and at least minWindow. Small vnodes
+	// therefore do not wait for a heartbeat and two commits each.
+	windowBytes       = 256 << 20
+	blobOverheadBytes = 32 << 10
+	minWindow         = 4
+	// stallTimeout without a copied byte or a confirmation frees a node's window for other vnodes,
+	// until maxStalledWindows windows are outstanding.
+	stallTimeout      = time.Minute
+	maxStalledWindows = 4
+)
+
+// progress tracks whether a node's backfill advances.
+type progress struct {
+	copiedBytes   int64
+	backfillCount int
+	advancedAt    time.Time
+	// stalledThrough is the epoch of the last stall. Vnodes assigned up to it are outside the window.
+	stalledThrough model.Epoch
+	isStalled      bool
+}
+
+// trackProgress updates c.progress from the survey and the reports.
+func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bool) {
+	c.progress = append(c.progress, make([]progress, len(c.survey.nodes)-len(c.progress))...)
+	for node := range c.survey.placement.Nodes() {
+		state := &c.progress[node.ID]
+		copiedBytes, backfillCount := fleet.observations[node.ID].report.CopiedBytes, len(c.survey.nodes[node.ID].backfills)
+		switch {
+		case isPaused || state.backfillCount == 0 || backfillCount < state.backfillCount || copiedBytes != state.copiedBytes:
+			state.advancedAt, state.isStalled = now, false
+		case now.Sub(state.advancedAt) >= stallTimeout:
+			state.advancedAt, state.isStalled, state.stalledThrough = now, true, c.survey.placement.Epoch()
+		}
+		state.copiedBytes, state.backfillCount = copiedBytes, backfillCount
+	}
+}
+
+// inFlight counts the vnodes that one node has to backfill. Only total includes stalled ones.
+type inFlight struct{ total, active, repairs int }
+
+// dispatcher selects the pending moves that start in one change.
+type dispatcher struct {
+	*survey
+	window int
+	// inFlight is indexed by node ID.
+	inFlight []inFlight
+	// isRepairing means that a repair is in flight, which postpones retirement and rebalancing.
+	isRepairing bool
+	// isOffPlan means that a selected move deviates from the plan.
+	isOffPlan bool
+	selector  *ownerSelector
+}
+
+func newDispatcher(s *survey, fleet fleetReport, nodeProgress []progress) *dispatcher {
+	d := &dispatcher{survey: s, window: s.placement.PartitionCount(), inFlight: make([]inFlight, len(s.nodes)), selector: newOwnerSelector(s)}
+	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
+		vnodeCount := int64(s.placement.PartitionCount() * s.placement.ReplicaCount())
+		d.window = max(minWindow, int(windowBytes*vnodeCount/cost))
+	}
+	for node := range s.placement.Nodes() {
+		counts := &d.inFlight[node.ID]
+		for _, running := range s.nodes[node.ID].backfills {
+			counts.total++
+			if running.since <= nodeProgress[node.ID].stalledThrough {
+				continue
+			}
+			counts.active++
+			if running.isReplacement {
+				counts.repairs++
+				d.isRepairing = d.isRepairing || node.CanStore()
+			}
+		}
+	}
+	return d
+}
+
+// listMoves returns the moves to start, most urgent first. lastKind is the least urgent kind allowed.
+func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
+	var moves []ring.Move
+	for _, pending := range d.pending {
+		if len(moves) == maxMovesPerChange || pending.kind > lastKind || pending.kind >= moveRetire && d.isRepairing {
+			break
+		}
+		if claims := d.selectClaims(pending); claims != nil {
+			moves = append(moves, newMove(pending.partition, claims))
+			d.isRepairing = d.isRepairing || pending.kind == moveRepair
+		}
+	}
+	return moves
+}
+
+// selectClaims returns the partition's next owners and reserves their windows, or returns nil.
+// It prefers the planned owners. While one of those is busy or cannot store blobs, it takes a
+// single step toward them, and a repair may go to a node outside the plan.
+func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
+	partition := pending.partition
+	plannedIDs := d.plan.GetOwners(partition.ID)
+	planned := make([]ring.Claim, len(plannedIDs))
+	isAvailable := true
+	for position, id := range plannedIDs {
+		planned[position].Node = id
+		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placement.GetNode(id).CanStore())
+	}
+	if isAvailable && d.reserveWindows(pending, planned) {
+		return planned
+	}
+	for position, owner := range partition.Owners {
+		incoming := d.placement.GetNode(plannedIDs[position])
+		isUrgent := pending.kind != moveRepair || needsRepair(d.placement.GetNode(owner.Node))
+		if !isUrgent || slices.Contains(plannedIDs, owner.Node) || partition.FindOwner(incoming.ID) != nil || !incoming.CanStore() {
+			continue
+		}
+		claims := listCurrentClaims(d.placement, partition)
+		overlapLimit := max(d.countOverlaps(claims), d.countOverlaps(planned))
+		if claims[position] = planned[position]; d.countOverlaps(claims) <= overlapLimit && d.reserveWindows(pending, claims) {
+			return claims
+		}
+	}
+	if pending.kind == moveRepair && !isAvailable {
+		if claims := d.selector.replaceOwners(partition, needsRepair); d.reserveWindows(pending, claims) {
+			d.isOffPlan = true
+			return claims
+		}
+	}
+	return nil
+}
+
+// countOverlaps returns the number of failure domains that pairs of the claims have in common.
+func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
+	count := 0
+	for position, claim := range claims {
+		for _, other := range claims[:position] {
+			count += planner.CountSharedDomains(d.placement.GetNode(claim.Node), d.placement.GetNode(other.Node))
+		}
+	}
+	return count
+}
+
+// reserveWindows reports whether the claims change something and every node that they give work
+// has room for it, and if so counts the work. A repair competes only with other repairs.
+func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bool {
+	var receivers []*inFlight
+	for _, claim := range claims {
+		if owner := pending.partition.FindOwner(claim.Node); owner != nil && owner.SubstituteFor == claim.SubstituteFor {
+			continue
+		}
+		counts := &d.inFlight[claim.Node]
+		used := counts.active
+		if pending.kind == moveRepair {
+			used = counts.repairs
+		}
+		if pending.kind != moveRestore && (used >= d.window || counts.total-counts.active >= maxStalledWindows*d.window) {
+			return false
+		}
+		receivers = append(receivers, counts)
+	}
+	for _, counts := range receivers {
+		counts.total++
+		counts.active++
+		if pending.kind == moveRepair {
+			counts.repairs++
+		}
+	}
+	return len(receivers) > 0
+}

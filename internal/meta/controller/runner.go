@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+// proposalTimeout bounds the wait for one change. A change that takes effect later is harmless,
+// because each carries its preconditions.
+const proposalTimeout = 5 * time.Second
+
+// Cluster is the metadata leader as a Runner uses it. Its methods are called concurrently.
+type Cluster interface {
+	// GetView returns the locally applied state, whose Map is not nil. Every heartbeat calls it.
+	GetView() View
+	// ProposeChange returns nil once GetView reflects the change.
+	ProposeChange(ctx context.Context, change *ring.Change) error
+}
+
+// Runner drives a Controller with the real clock for one term of leadership.
+type Runner struct {
+	controller *Controller
+	cluster    Cluster
+	logger     *slog.Logger
+}
+
+// NewRunner returns a runner whose methods may be called before and during Run.
+func NewRunner(cluster Cluster, logger *slog.Logger) *Runner {
+	return &Runner{controller: New(), cluster: cluster, logger: logger}
+}
+
+// Run proposes the controller's changes, one at a time, until ctx ends.
+func (r *Runner) Run(ctx context.Context) {
+	ticker := time.NewTicker(StepInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		view := r.cluster.GetView()
+		if change := r.controller.Step(time.Now(), view); change != nil && r.proposeChange(ctx, view.Map, change) {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// proposeChange reports whether the map has advanced.
+func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ring.Change) bool {
+	proposalContext, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	if err := r.cluster.ProposeChange(proposalContext, change); err != nil {
+		if ctx.Err() == nil {
+			r.logger.Warn("map change failed", "error", err)
+		}
+		return false
+	}
+	after := r.cluster.GetView().Map
+	for node := range after.Nodes() {
+		if previous := before.GetNode(node.ID); previous == nil || previous.Incarnation != node.Incarnation || previous.State != node.State || previous.Health != node.Health {
+			r.logger.Info("data node changed", "data_node", node.Name, "id", node.ID, "incarnation", node.Incarnation, "state", node.FormatState(), "epoch", node.Version)
+		}
+	}
+	if len(change.Moves) > 0 {
+		r.logger.Debug("owners changed", "partitions", len(change.Moves), "epoch", after.Epoch())
+	}
+	return after.Epoch() > before.Epoch()
+}
+
+// HandleHeartbeat serves wire.MethodHeartbeat.
+func (r *Runner) HandleHeartbeat(request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+	return r.controller.HandleHeartbeat(r.cluster.GetView(), request)
+}
+
+// BuildStatus calls Controller.BuildStatus for the present.
+func (r *Runner) BuildStatus() *statusapi.Status {
+	return r.controller.BuildStatus(time.Now(), r.cluster.GetView())
+}
+
+// PreviewChange serves wire.MethodPreviewChange.
+func (r *Runner) PreviewChange(change *ring.Change) (*statusapi.Preview, error) {
+	return r.controller.PreviewChange(r.cluster.GetView(), change)
+}

@@ -1,0 +1,138 @@
+package controller
+
+import (
+	"math"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/planner"
+)
+
+// BuildStatus reports on the map and the data nodes. The caller adds the leader's name, the
+// metadata nodes and the gateways, and then calls Summarize.
+func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshSurvey(now, view.Map)
+	s, settings := c.survey, view.Settings
+	fleet := c.monitor.buildFleetReport(s.placement)
+	status := &statusapi.Status{
+		Epoch:        s.placement.Epoch(),
+		IsSettled:    s.isSettled() && fleet.isCurrent,
+		CopiedBytes:  fleet.copiedBytes,
+		ReplicaCount: s.placement.ReplicaCount(),
+		Partitions:   statusapi.PartitionCounts{Total: s.placement.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount},
+		Movement:     c.describeMovement(fleet),
+		Settings: statusapi.SettingsStatus{
+			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),
+			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
+			CollectionEnabled: settings.CollectionEnabled, IndexFull: settings.IndexFull,
+		},
+		DataNodes: []statusapi.DataNodeStatus{},
+		MetaNodes: []statusapi.MetaNodeStatus{},
+		Gateways:  []statusapi.GatewayStatus{},
+	}
+	for node := range s.placement.Nodes() {
+		described := c.describeNode(node, fleet.observations[node.ID])
+		if node.Health.IsDown && !node.Health.IsDead {
+			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(now)
+			described.RepairInSeconds = int64(math.Ceil(max(0, remaining.Seconds())))
+		}
+		status.DataNodes = append(status.DataNodes, described)
+	}
+	if s.plan != nil {
+		status.Spread = measureSpread(s.plan, status.DataNodes)
+	}
+	return status
+}
+
+func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.DataNodeStatus {
+	counts, report := c.survey.nodes[node.ID], seen.report
+	described := statusapi.DataNodeStatus{
+		Name: node.Name, State: node.FormatState(), VnodeCount: counts.owned, BlobCount: report.BlobCount, BlobBytes: report.BlobBytes,
+		ID: node.ID, Incarnation: node.Incarnation, Address: node.Address, Host: node.Host, Rack: node.Rack, Weight: node.Weight,
+		UnconfirmedVnodes: counts.unconfirmed, RetainedVnodes: counts.retained, BacklogCount: report.BacklogCount,
+		CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes, CopiedBytes: seen.getCopiedBytes(node),
+		IsRetiring: node.State == ring.NodeRetiring, IsStalled: int(node.ID) < len(c.progress) && c.progress[node.ID].isStalled,
+		DiskError: report.DiskError, Blockers: report.Blockers,
+	}
+	if c.survey.plan != nil {
+		described.TargetVnodes = c.survey.plan.GetTarget(node.ID)
+	}
+	return described
+}
+
+// estimateBytes returns the size of vnodeCount vnodes of mean size.
+func estimateBytes(placement *ring.Map, fleet fleetReport, vnodeCount int) int64 {
+	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(placement.PartitionCount()*placement.ReplicaCount()))
+}
+
+func (c *Controller) describeMovement(fleet fleetReport) statusapi.Movement {
+	s := c.survey
+	movement := statusapi.Movement{
+		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes, RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
+		RemainingBytes: estimateBytes(s.placement, fleet, s.plannedVnodes+s.copyingVnodes),
+	}
+	if rate := c.copyRate.getRate(); rate > 0 && movement.RemainingBytes > 0 {
+		movement.BytesPerSecond, movement.RemainingSeconds = rate, (movement.RemainingBytes+rate-1)/rate
+	}
+	return movement
+}
+
+func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusapi.Spread {
+	spread := statusapi.Spread{FailureDomain: plan.FailureDomain, FailureDomainCount: plan.FailureDomainCount}
+	var totalBytes, totalTarget float64
+	for _, node := range nodes {
+		// A node that has not reported to this leader has no capacity, and an unknown usage.
+		if node.TargetVnodes > 0 && node.CapacityBytes > 0 {
+			totalBytes, totalTarget = totalBytes+float64(node.BlobBytes), totalTarget+node.TargetVnodes
+		}
+	}
+	for _, node := range nodes {
+		if node.TargetVnodes == 0 {
+			continue
+		}
+		spread.MaxVnodeRatio = max(spread.MaxVnodeRatio, float64(node.VnodeCount)/node.TargetVnodes)
+		if totalBytes == 0 {
+			continue
+		}
+		if ratio := float64(node.BlobBytes) / (totalBytes * node.TargetVnodes / totalTarget); ratio > spread.MaxBytesRatio {
+			spread.MaxBytesRatio, spread.FullestNode = ratio, node.Name
+		}
+	}
+	return spread
+}
+
+// PreviewChange returns what would move after the change, or the error that would refuse it.
+func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.Preview, error) {
+	placement, err := view.Map.Apply(change, func(model.PartitionID) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	plan := planner.ComputePlan(placement)
+	if plan == nil {
+		return nil, model.Errorf(model.CodeInvalidRequest, "the cluster would have fewer than %d data nodes: add a node first", placement.ReplicaCount())
+	}
+	s, fleet := newSurvey(placement, plan), c.monitor.buildFleetReport(view.Map)
+	vnodesAfter := make([]int, len(s.nodes))
+	for partition := range placement.Partitions() {
+		for _, id := range plan.GetOwners(partition.ID) {
+			vnodesAfter[id]++
+		}
+	}
+	preview := &statusapi.Preview{
+		MovedVnodes: s.plannedVnodes, TotalVnodes: placement.PartitionCount() * placement.ReplicaCount(),
+		MovedBytes: estimateBytes(placement, fleet, s.plannedVnodes), Nodes: []statusapi.NodePreview{},
+	}
+	for node := range placement.Nodes() {
+		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {
+			preview.Nodes = append(preview.Nodes, statusapi.NodePreview{
+				Name: node.Name, VnodesBefore: before, VnodesAfter: after,
+				BytesAfter: estimateBytes(placement, fleet, after), CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
+			})
+		}
+	}
+	return preview, nil
+}

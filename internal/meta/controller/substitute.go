@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/planner"
+)
+
+const (
+	// When fewer than 1/minWritableDivisor of the partitions are writable, substitutes make
+	// 1/restoredWritableDivisor of them writable (promise P6). That is enough to spread the writes
+	// over all live nodes, and leaves the rest of the map untouched by a short outage.
+	minWritableDivisor      = 32
+	restoredWritableDivisor = 8
+)
+
+// ownerSelector chooses owners outside the plan, from the nodes that can store blobs now.
+type ownerSelector struct {
+	placement  *ring.Map
+	candidates []*ring.Node
+	// loads is indexed by node ID, and counts the vnodes that a node has yet to confirm.
+	loads []int
+}
+
+func newOwnerSelector(s *survey) *ownerSelector {
+	selector := &ownerSelector{placement: s.placement, loads: make([]int, len(s.nodes))}
+	for node := range s.placement.Nodes() {
+		if node.CanStore() && (node.State == ring.NodeActive || node.State == ring.NodeRetiring) {
+			selector.candidates = append(selector.candidates, node)
+			selector.loads[node.ID] = s.nodes[node.ID].unconfirmed
+		}
+	}
+	return selector
+}
+
+// selectOwner returns the best node for claims[position], or nil. It prefers an active node, then
+// the fewest failure domains in common with the other claims, then the lowest load for its weight.
+func (o *ownerSelector) selectOwner(claims []ring.Claim, position int) *ring.Node {
+	var best *ring.Node
+	var bestPenalty int
+	var bestLoad float64
+	for _, candidate := range o.candidates {
+		load := float64(o.loads[candidate.ID]+1) / float64(candidate.Weight)
+		if best != nil && bestPenalty == 0 && load >= bestLoad || slices.ContainsFunc(claims, func(claim ring.Claim) bool { return claim.Node == candidate.ID }) {
+			continue
+		}
+		penalty := 0
+		if candidate.State == ring.NodeRetiring {
+			penalty = 2 * ring.MaxReplicaCount
+		}
+		for index, claim := range claims {
+			if index != position {
+				penalty += planner.CountSharedDomains(candidate, o.placement.GetNode(claim.Node))
+			}
+		}
+		if best == nil || penalty < bestPenalty || penalty == bestPenalty && load < bestLoad {
+			best, bestPenalty, bestLoad = candidate, penalty, load
+		}
+	}
+	return best
+}
+
+func newMove(partition *ring.Partition, claims []ring.Claim) ring.Move {
+	return ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: claims}
+}
+
+// listCurrentClaims returns the partition's owners. A substitute for a node that is no longer
+// expected back becomes an ordinary owner.
+func listCurrentClaims(placement *ring.Map, partition *ring.Partition) []ring.Claim {
+	claims := make([]ring.Claim, len(partition.Owners))
+	for position, owner := range partition.Owners {
+		claims[position].Node = owner.Node
+		if isStillDeferred(placement, owner) {
+			claims[position].SubstituteFor = owner.SubstituteFor
+		}
+	}
+	return claims
+}
+
+// replaceOwners returns the partition's claims without the owners for which mustReplace holds, as
+// far as there are candidates. The replacement of a member is a substitute.
+func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace func(*ring.Node) bool) []ring.Claim {
+	claims := listCurrentClaims(o.placement, partition)
+	for position, claim := range claims {
+		node := o.placement.GetNode(claim.Node)
+		if !mustReplace(node) {
+			continue
+		}
+		replacement := o.selectOwner(claims, position)
+		if replacement == nil {
+			break
+		}
+		if claim.SubstituteFor == 0 && node.IsMember() {
+			claims[position].SubstituteFor = node.ID
+		}
+		claims[position].Node = replacement.ID
+		o.loads[replacement.ID]++
+	}
+	return claims
+}
+
+// listSubstitutions returns the moves that keep enough partitions writable, or nil. It changes
+// the partitions that need the fewest substitutes.
+func listSubstitutions(s *survey) []ring.Move {
+	placement := s.placement
+	if s.writableCount*minWritableDivisor >= placement.PartitionCount() {
+		return nil
+	}
+	selector := newOwnerSelector(s)
+	if len(selector.candidates) < placement.ReplicaCount() {
+		return nil
+	}
+	cannotStore := func(node *ring.Node) bool { return !node.CanStore() }
+	byUnavailableCount := make([][]model.PartitionID, placement.ReplicaCount()+1)
+	for partition := range placement.Partitions() {
+		count := 0
+		for _, owner := range partition.Owners {
+			if cannotStore(placement.GetNode(owner.Node)) {
+				count++
+			}
+		}
+		byUnavailableCount[count] = append(byUnavailableCount[count], partition.ID)
+	}
+	unwritable := slices.Concat(byUnavailableCount[1:]...)
+	moveCount := max(1, placement.PartitionCount()/restoredWritableDivisor-s.writableCount)
+	var moves []ring.Move
+	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
+		partition := placement.GetPartition(id)
+		moves = append(moves, newMove(partition, selector.replaceOwners(partition, cannotStore)))
+	}
+	return moves
+}

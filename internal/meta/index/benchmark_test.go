@@ -1,0 +1,106 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// newDiskFixture returns a fixture on the real file system, with the default cache.
+func newDiskFixture(b *testing.B) *fixture {
+	index, err := Open(Config{Directory: b.TempDir()})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, index.Close()) })
+	return initializeFixture(b, index, 1, 1024)
+}
+
+func getProcessorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkApply writes new keys. An operation is one object; cpu-ns/op includes compactions.
+func BenchmarkApply(b *testing.B) {
+	for _, batchSize := range []int{4, 256} {
+		b.Run(fmt.Sprint("batch of ", batchSize), func(b *testing.B) {
+			f := newDiskFixture(b)
+			bucket := f.createBucket(model.Bucket{Name: "photos"})
+			var proposals []model.Proposal
+			for sequence := range uint64(b.N/batchSize + 1) {
+				batch := f.buildBatch()
+				batch.Session, batch.Sequence, batch.AckedSequence = 1, sequence+1, sequence
+				for range batchSize {
+					batch.Commands = append(batch.Commands, f.buildPut(bucket, fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64())))
+				}
+				proposals = append(proposals, model.Proposal{Index: batch.KnownIndex + 1 + model.LogIndex(sequence), Data: codec.Marshal(batch)})
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			start := getProcessorTime(b)
+			for group := range slices.Chunk(proposals, 1) {
+				_, err := f.Apply(group, model.AppliedPosition{Index: group[0].Index})
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(getProcessorTime(b)-start)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkListPage reads the first page of a bucket in which a million entries precede or make
+// up that page. first-ns is the first read after the last write, and the others
+// follow the compaction that it may start.
+func BenchmarkListPage(b *testing.B) {
+	const keyCount = 1_000_000
+	formatName := func(number int) string { return fmt.Sprintf("%07d/photo.jpg", number) }
+	for _, scenario := range []struct {
+		name                  string
+		versioning            model.Versioning
+		delimiter             string
+		isDeleted, isShuffled bool
+	}{
+		{name: "plain"},
+		{name: "common prefixes", delimiter: "/"},
+		{name: "delete markers", versioning: model.VersioningEnabled, isDeleted: true},
+		{name: "deleted in order", isDeleted: true},
+		{name: "deleted at random", isDeleted: true, isShuffled: true},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			f := newDiskFixture(b)
+			bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: scenario.versioning})
+			f.commitMany(keyCount+model.MaxListCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatName(i)) })
+			if order := f.random.Perm(keyCount); scenario.isDeleted {
+				if !scenario.isShuffled {
+					slices.Sort(order)
+				}
+				f.commitMany(keyCount, func(i int) indexcmd.Command { return buildDelete(bucket, formatName(order[i]), model.LatestVersion) })
+			}
+			listPage := func() {
+				listRange := indexquery.ListRange{Bucket: bucket, Delimiter: scenario.delimiter, Limit: model.MaxListCount}
+				page := f.query(indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{Range: listRange}}).Objects
+				require.Equal(b, model.MaxListCount, len(page.Objects)+len(page.CommonPrefixes))
+			}
+			start := time.Now()
+			listPage()
+			firstDuration := time.Since(start)
+			for f.cancelCompaction.Load() != nil {
+				time.Sleep(time.Millisecond)
+			}
+			b.Logf("the compaction ended %v after the first read began", time.Since(start))
+			f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
+			for b.Loop() {
+				listPage()
+			}
+			b.ReportMetric(float64(firstDuration), "first-ns")
+		})
+	}
+}

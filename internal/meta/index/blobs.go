@@ -1,0 +1,164 @@
+package index
+
+import (
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// A blob has one row in tableBlob from its first commit until it is purged, and that row never
+// changes. Its state is where else it is named: it is staged while in tableStaged or in a part,
+// live while in a manifest, and doomed while in tableDoomed. It is always in exactly one of them.
+
+// blobsPerPurge bounds a row of tableDoomed, and roughly the work of one purge.
+const blobsPerPurge = 512
+
+// doomedRow is a row of tableDoomed: blobs that one batch released.
+type doomedRow struct {
+	_          struct{} `cbor:",toarray"`
+	Generation model.Generation
+	Uptime     time.Duration
+	Blobs      []model.BlobRef
+}
+
+func (t *transaction) checkIndexSpace() error {
+	if t.Settings.IndexFull {
+		return model.Errorf(model.CodeDiskFull, "a metadata disk is nearly full: the index takes only deletes")
+	}
+	return nil
+}
+
+// checkNewBlob enforces invariants I1, I2 and I4 for a blob that is to enter the index.
+func (t *transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Placement) error {
+	if blob.Size == 0 || blob.Size > model.MaxBlobSize {
+		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d", blob.ID, blob.Size, model.MaxBlobSize)
+	}
+	if generation := blob.ID.Generation(); generation < t.getFloor() || generation > t.Generation {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d", blob.ID, generation, t.getFloor(), t.Generation)
+	}
+	if t.newBlobs.mayContain(blob.ID) && !t.absentBlobs[blob.ID] && t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil {
+		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
+	}
+	return t.placement.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
+}
+
+func (t *transaction) insertBlob(blob model.BlobRef) {
+	partition := t.locateBlob(blob.ID)
+	t.setRow(encodeBlobKey(partition, blob.ID), appendBlobContent(make([]byte, 0, 8), blob))
+	delete(t.absentBlobs, blob.ID)
+	t.newBlobs.addBlob(blob.ID)
+	t.digests[partition].Add(blob.ID, blob.Size)
+	t.changedDigests = append(t.changedDigests, partition)
+}
+
+// linkBlobs hands the blobs of an object or a part over to it. The last blob is new if placement
+// is set, and all others must be staged under upload. It changes nothing if it fails.
+func (t *transaction) linkBlobs(upload model.UploadID, blobs []model.BlobRef, size int64, placement *indexcmd.Placement) error {
+	if err := t.checkIndexSpace(); err != nil {
+		return err
+	}
+	if err := validateBlobList(blobs, size); err != nil {
+		return err
+	}
+	staged := blobs
+	if placement != nil {
+		if len(blobs) == 0 {
+			return model.Errorf(model.CodeInvalidArgument, "the command has a placement but no blob")
+		}
+		staged = blobs[:len(blobs)-1]
+		if err := t.checkNewBlob(blobs[len(staged)], placement); err != nil {
+			return err
+		}
+	}
+	if err := t.checkStagedBlobs(upload, staged); err != nil {
+		return err
+	}
+	for _, blob := range staged {
+		t.deleteRow(encodeStagedKey(upload, blob.ID))
+	}
+	if placement != nil {
+		t.insertBlob(blobs[len(staged)])
+	}
+	return nil
+}
+
+func validateBlobList(blobs []model.BlobRef, size int64) error {
+	if len(blobs) > model.MaxBlobsPerObject {
+		return model.Errorf(model.CodeEntityTooLarge, "the object has %d blobs, expected at most %d", len(blobs), model.MaxBlobsPerObject)
+	}
+	var totalSize int64
+	for _, blob := range blobs {
+		totalSize += int64(blob.Size)
+	}
+	if totalSize != size {
+		return model.Errorf(model.CodeInvalidArgument, "the blobs have %d bytes, expected %d", totalSize, size)
+	}
+	return nil
+}
+
+func (t *transaction) checkStagedBlobs(upload model.UploadID, blobs []model.BlobRef) error {
+	seen := make(map[model.BlobID]bool, len(blobs))
+	for _, blob := range blobs {
+		key := encodeStagedKey(upload, blob.ID)
+		if value := t.get(key); value == nil || t.decodeBlob(key, value) != blob || seen[blob.ID] {
+			return model.Errorf(model.CodeInvalidRequest, "blob %s is not staged under upload %d, or is named twice", blob.ID, upload)
+		}
+		seen[blob.ID] = true
+	}
+	return nil
+}
+
+func (t *transaction) doomBlobs(blobs ...model.BlobRef) {
+	t.batch.doomedBlobs = append(t.batch.doomedBlobs, blobs...)
+}
+
+func (t *transaction) storeDoomedBlobs() {
+	for blobs := range slices.Chunk(t.batch.doomedBlobs, blobsPerPurge) {
+		t.setRecord(tableDoomed.encodeNumber(t.DoomedTail), doomedRow{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs})
+		t.DoomedTail++
+	}
+	t.batch.doomedBlobs = t.batch.doomedBlobs[:0]
+}
+
+// readPurgeableRow returns the head of tableDoomed if its grace period has ended, or nil.
+//
+// The floor alone guarantees the grace period, and that a purged blob never returns. The uptime
+// spreads the purge of one generation's blobs over a generation, at the rate of their deletion.
+func (s *state) readPurgeableRow(rows *rowReader) *doomedRow {
+	if s.DoomedHead == s.DoomedTail {
+		return nil
+	}
+	row := decodeRecord[doomedRow](rows, rows.get(tableDoomed.encodeNumber(s.DoomedHead)))
+	if row == nil || row.Generation >= s.getFloor() || s.Uptime-row.Uptime < s.Settings.GCGrace+s.getGenerationInterval() {
+		return nil
+	}
+	return row
+}
+
+func (t *transaction) purgeBlobs() {
+	for purgedCount := 0; purgedCount < blobsPerPurge; {
+		row := t.readPurgeableRow(&t.rowReader)
+		if row == nil {
+			return
+		}
+		for _, blob := range row.Blobs {
+			partition := t.locateBlob(blob.ID)
+			t.deleteRow(encodeBlobKey(partition, blob.ID))
+			t.setRow(encodeDeletionKey(t.Generation, partition, blob.ID), nil)
+			t.digests[partition].Remove(blob.ID, blob.Size)
+			t.changedDigests = append(t.changedDigests, partition)
+		}
+		t.deleteRow(tableDoomed.encodeNumber(t.DoomedHead))
+		t.DoomedHead++
+		purgedCount += len(row.Blobs)
+	}
+}
+
+func (t *transaction) storeDigests() {
+	slices.Sort(t.changedDigests)
+	for _, partition := range slices.Compact(t.changedDigests) {
+		t.setRow(tableDigest.encodeNumber(uint64(partition)), encodeDigest(t.digests[partition]))
+	}
+}

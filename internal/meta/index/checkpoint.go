@@ -1,0 +1,205 @@
+package index
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/minio/crc64nvme"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	markerName     = "database"
+	databasePrefix = "database-"
+	// restoreIDGap is skipped by a restore, so that it reuses no ID that was assigned after the backup.
+	restoreIDGap = 1 << 40
+)
+
+// openDirectory opens the database that the marker names, or creates the first one.
+func (x *Index) openDirectory() error {
+	fs, directory := x.config.FS, x.config.Directory
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	marker, name, err := atomicfs.LocateMarker(fs, directory, markerName)
+	if err != nil {
+		return err
+	}
+	x.marker = marker
+	if name != "" {
+		return x.switchDatabase(name, true)
+	}
+	if err := fsync.SyncDirectory(x.config.FS, fs.PathDir(directory)); err != nil {
+		return err
+	}
+	return x.switchDatabase(x.getNextDatabaseName(), false)
+}
+
+func (x *Index) getNextDatabaseName() string {
+	return fmt.Sprintf("%s%06d", databasePrefix, x.marker.NextIter())
+}
+
+// switchDatabase opens and loads a database, makes it the durable choice, and removes all others.
+func (x *Index) switchDatabase(name string, mustExist bool) error {
+	options := buildOptions(&x.config, x.cache)
+	options.ErrorIfNotExists = mustExist
+	database, err := pebble.Open(x.config.FS.PathJoin(x.config.Directory, name), options)
+	if err != nil {
+		return err
+	}
+	x.database, x.databaseName, x.rowCache = database, name, newRowCache(x.config.CacheBytes/rowCacheDivisor)
+	rows := rowReader{createIterator: database.NewIter}
+	loaded := loadState(&rows)
+	if rows.err == nil {
+		x.summaries = loadSummaries(&rows, &loaded.header, x.config.CacheBytes)
+	}
+	if err := rows.close(); err != nil {
+		return err
+	}
+	if name == x.getNextDatabaseName() {
+		if err := errors.Join(fsync.SyncDirectory(x.config.FS, x.config.Directory), x.marker.Move(name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(x.publishView(loaded), x.removeOtherDatabases())
+}
+
+func (x *Index) removeOtherDatabases() error {
+	fs := x.config.FS
+	names, err := fs.List(x.config.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, databasePrefix) && name != x.databaseName {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(x.config.Directory, name)))
+		}
+	}
+	return errors.Join(err, x.marker.RemoveObsolete())
+}
+
+func (x *Index) closeDatabase() (err error) {
+	if x.pinnedRows != nil {
+		err = x.pinnedRows.Close()
+	}
+	if x.database != nil {
+		err = errors.Join(err, x.database.Close())
+	}
+	x.database, x.pinnedRows = nil, nil
+	return err
+}
+
+// Sync implements consensus.StateMachine.
+func (x *Index) Sync() error {
+	return x.useDatabase(func() error { return x.database.LogData(nil, pebble.Sync) })
+}
+
+// Checkpoint implements consensus.StateMachine.
+func (x *Index) Checkpoint(directory string) (model.AppliedPosition, error) {
+	err := x.useDatabase(func() error { return x.database.Checkpoint(directory, pebble.WithFlushedWAL()) })
+	if err != nil {
+		return model.AppliedPosition{}, fmt.Errorf("create a checkpoint in %s: %w", directory, err)
+	}
+	return x.readCheckpointPosition(directory)
+}
+
+func (x *Index) readCheckpointPosition(directory string) (model.AppliedPosition, error) {
+	options := buildOptions(&x.config, x.cache)
+	options.ReadOnly, options.DisableTableStats = true, true
+	checkpoint, err := pebble.Open(directory, options)
+	if err != nil {
+		return model.AppliedPosition{}, fmt.Errorf("open the checkpoint in %s: %w", directory, err)
+	}
+	rows := rowReader{createIterator: checkpoint.NewIter}
+	var position model.AppliedPosition
+	if stored := decodeRecord[header](&rows, rows.get(tableHeader.encodePrefix())); stored != nil {
+		position = stored.Position
+	}
+	return position, errors.Join(rows.close(), checkpoint.Close())
+}
+
+// Install implements consensus.StateMachine. Reads wait for it.
+func (x *Index) Install(directory string) error {
+	x.lockDatabase()
+	defer x.databaseLock.Unlock()
+	if x.database == nil {
+		return errClosed
+	}
+	name := x.getNextDatabaseName()
+	err := x.config.FS.Rename(directory, x.config.FS.PathJoin(x.config.Directory, name))
+	if err == nil {
+		err = errors.Join(fsync.SyncDirectory(x.config.FS, x.config.FS.PathDir(directory)), x.closeDatabase())
+	}
+	if err == nil {
+		err = x.switchDatabase(name, true)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("install the checkpoint in %s: %w", directory, err), x.closeDatabase())
+	}
+	return nil
+}
+
+// StartLineage implements consensus.StateMachine. The new lineage is at least the current Unix
+// time in milliseconds, so that restoring one backup twice gives two lineages.
+func (x *Index) StartLineage(position model.AppliedPosition) error {
+	// Rows record log indexes, and one from the future would conflict with every command (I6).
+	if applied := x.GetPosition().Index; position.Index < applied {
+		return fmt.Errorf("start a lineage at log index %d: the backup has applied index %d", position.Index, applied)
+	}
+	err := x.runTransaction(position, func(t *transaction) {
+		t.Lineage = max(t.Lineage+1, model.Lineage(time.Now().UnixMilli()))
+		t.Settings.CollectionEnabled = false
+		if t.placement != nil {
+			t.storeMap(t.placement.RevokeAllConfirmations())
+		}
+		t.LastID += restoreIDGap
+		t.ConfigVersion++
+	})
+	if err != nil {
+		return err
+	}
+	return x.Sync()
+}
+
+// PrepareChecksum implements consensus.StateMachine. The checksum covers every row.
+func (x *Index) PrepareChecksum() func(ctx context.Context) (uint64, error) {
+	// A snapshot, unlike an iterator, lets compactions release files during a long scan.
+	var snapshot *pebble.Snapshot
+	err := x.useDatabase(func() error {
+		snapshot = x.database.NewSnapshot()
+		return nil
+	})
+	return func(ctx context.Context) (uint64, error) {
+		if err != nil {
+			return 0, err
+		}
+		checksum, err := computeChecksum(ctx, &rowReader{createIterator: snapshot.NewIter})
+		return checksum, errors.Join(err, snapshot.Close())
+	}
+}
+
+func computeChecksum(ctx context.Context, rows *rowReader) (uint64, error) {
+	const bytesPerIterator = 1 << 20
+	var checksum uint64
+	var chunk []byte
+	for next := []byte{0}; next != nil && rows.err == nil; {
+		rows.recordError(ctx.Err())
+		lower := next
+		next, chunk = nil, chunk[:0]
+		for key, value := range rows.scanRange(lower, nil) {
+			chunk = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
+			chunk = append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
+			if len(chunk) >= bytesPerIterator {
+				next = computeSuccessor(key)
+				break
+			}
+		}
+		checksum = crc64nvme.Update(checksum, chunk)
+	}
+	return checksum, rows.close()
+}

@@ -1,0 +1,69 @@
+package index
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexcmd.Initialize) error {
+	if cluster == 0 {
+		return model.Errorf(model.CodeInvalidArgument, "the cluster ID is zero")
+	}
+	placement, err := ring.NewMap(command.PartitionCount, command.ReplicaCount)
+	if err != nil {
+		return err
+	}
+	settings := command.Settings
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	if err := t.createAccessKey(command.AccessKey); err != nil {
+		return err
+	}
+	t.Cluster, t.Settings, t.WallTime = cluster, settings, t.batch.time
+	t.digests = make([]model.Digest, command.PartitionCount)
+	t.storeMap(placement)
+	return nil
+}
+
+func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
+	settings := t.Settings
+	assignIfSet(&settings.RepairDelay, command.RepairDelay)
+	assignIfSet(&settings.GCGrace, command.GCGrace)
+	assignIfSet(&settings.UploadExpiry, command.UploadExpiry)
+	assignIfSet(&settings.BackgroundBytesPerSecond, command.BackgroundBytesPerSecond)
+	assignIfSet(&settings.BackgroundPaused, command.BackgroundPaused)
+	assignIfSet(&settings.CollectionEnabled, command.CollectionEnabled)
+	assignIfSet(&settings.IndexFull, command.IndexFull)
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	t.Settings = settings
+	return nil
+}
+
+func assignIfSet[Value any](destination, source *Value) {
+	if source != nil {
+		*destination = *source
+	}
+}
+
+func (t *transaction) changeMap(change *ring.Change) error {
+	next, err := t.placement.Apply(change, func(partition model.PartitionID) bool { return t.digests[partition].Count == 0 })
+	if next != t.placement {
+		t.storeMap(next)
+	}
+	return err
+}
+
+func (t *transaction) storeMap(next *ring.Map) {
+	delta := next.DeltaSince(t.MapHeader.Epoch)
+	for _, node := range delta.Nodes {
+		t.setRecord(tableNode.encodeNumber(uint64(node.ID)), node)
+	}
+	for _, partition := range delta.Partitions {
+		t.setRecord(tablePartition.encodeNumber(uint64(partition.ID)), partition)
+	}
+	t.placement, t.MapHeader = next, delta.Header
+}

@@ -1,0 +1,54 @@
+package index
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"photostore/internal/base/pebblelog"
+)
+
+const (
+	// DefaultCacheBytes applies if Config.CacheBytes is zero.
+	DefaultCacheBytes = 1 << 30
+	maxMemTableBytes  = 64 << 20
+	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
+	blobFilterDivisor = 128
+	rowCacheDivisor   = 8
+	bloomBitsPerKey   = 10
+)
+
+// buildOptions returns the Pebble options of the index.
+func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
+	// Memtables are charged against the cache, so they take a fixed share of a small one.
+	memTableBytes := min(maxMemTableBytes, config.CacheBytes/8)
+	options := &pebble.Options{
+		FS:                          config.FS,
+		Cache:                       cache,
+		Logger:                      pebblelog.Logger{Target: config.Logger, Database: "index"},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		MemTableSize:                uint64(memTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       40,
+		LBaseMaxBytes:               8 * memTableBytes,
+		MaxOpenFiles:                16 << 10,
+		FlushDelayDeleteRange:       time.Minute,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
+	}
+	options.TargetFileSizes[0] = 4 << 20
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(block.MinLZCompression)
+	})
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	}
+	// The filters of the last level would not fit into the cache, and reading one costs far more
+	// than reading the data block that it saves.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	return options
+}

@@ -1,0 +1,74 @@
+package index
+
+import (
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// maxClockStep bounds the uptime that a leader change loses.
+	maxClockStep = time.Second
+	// deletionLogGenerations is how long a data node may be away and still catch up from the
+	// deletion log: two hours at the default grace period.
+	deletionLogGenerations = 8 * model.GenerationsPerGrace
+)
+
+// getClockStep returns how often the leader advances the clocks.
+func (s *state) getClockStep() time.Duration { return min(maxClockStep, s.getGenerationInterval()) }
+
+func (t *transaction) applyHousekeeping(command *indexcmd.Housekeeping) error {
+	switch {
+	case command.AdvanceClock != nil:
+		t.advanceClock(command.AdvanceClock)
+	case command.PurgeBlobs:
+		t.purgeBlobs()
+	case command.DropSession != 0:
+		t.dropSession(command.DropSession)
+	case command.ExpireUpload != nil:
+		if upload := t.readUpload(*command.ExpireUpload); upload != nil && t.isUploadExpired(upload) {
+			t.removeUpload(upload)
+		}
+	case command.ExpireVersion != nil:
+		expiry := command.ExpireVersion
+		// A conflict means that the rule has to be evaluated again, which the next scan does.
+		_, _ = t.deleteObject(&indexcmd.DeleteObject{Target: expiry.Target, Version: expiry.Version}, expiry.KnownIndex)
+	default:
+		return model.Errorf(model.CodeInvalidRequest, "the housekeeping command has no operation")
+	}
+	return nil
+}
+
+// advanceClock moves the uptime forward, and starts at most one new generation: however far the
+// uptime jumps, the floor passes a generation only after several further commits.
+//
+// The wall time never exceeds the leader's clock, and gains on the uptime only as far as a gateway's
+// clock agrees. One wrong clock therefore expires nothing early.
+func (t *transaction) advanceClock(command *indexcmd.AdvanceClock) {
+	if command.Uptime <= t.Uptime {
+		return
+	}
+	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
+	t.WallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime))
+	t.Uptime = command.Uptime
+	if t.Uptime-t.GenerationStart >= t.getGenerationInterval() {
+		t.Generation++
+		t.GenerationStart = t.Uptime
+		t.trimDeletionLog()
+	}
+}
+
+// trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.
+func (t *transaction) trimDeletionLog() {
+	if t.Generation-t.DeletionFloor < deletionLogGenerations+model.GenerationsPerGrace {
+		return
+	}
+	lower := tableDeletion.encodeNumber(uint64(t.DeletionFloor))
+	t.DeletionFloor += model.GenerationsPerGrace
+	upper := tableDeletion.encodeNumber(uint64(t.DeletionFloor))
+	for range t.scanRange(lower, upper) {
+		t.recordError(t.writes.DeleteRange(lower, upper, nil))
+		break
+	}
+}

@@ -1,0 +1,186 @@
+// Package index is the deterministic state machine of the metadata group: buckets, manifests,
+// uploads, the blob index and the placement map, stored in Pebble.
+//
+// Apply is the only writer. It runs the proposals of one call in one transaction, and then
+// publishes a view, from which any number of readers answer queries without waiting for it.
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// Config configures an Index. Only Directory is required.
+type Config struct {
+	Directory string
+	// FS is the operating system's file system if nil.
+	FS vfs.FS
+	// CacheBytes bounds the block cache, the row cache and the memtables together.
+	CacheBytes int64
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// Index is one member's copy of the index. It implements consensus.StateMachine.
+type Index struct {
+	config  Config
+	cache   *pebble.Cache
+	metrics *metrics
+	// marker names the subdirectory that holds the database.
+	marker *atomicfs.Marker
+
+	// databaseLock is held shared by every user of database, and exclusively to replace or close it.
+	databaseLock sync.RWMutex
+	// database is nil after Close.
+	database     *pebble.DB
+	databaseName string
+	summaries    *summaries
+	rowCache     *rowCache
+	// cancelCompaction is set while compactSpan has a compaction in progress.
+	cancelCompaction atomic.Pointer[context.CancelFunc]
+
+	// viewLock makes the replacement of pinnedRows and state one step.
+	viewLock sync.Mutex
+	// pinnedRows is an iterator that is only cloned. It sees the rows that belong to state.
+	pinnedRows *pebble.Iterator
+	state      atomic.Pointer[state]
+}
+
+var errClosed = model.Errorf(model.CodeUnavailable, "the index is closed")
+
+// Open opens the index in config.Directory, or creates an empty one.
+func Open(config Config) (*Index, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor)}
+	if err := index.openDirectory(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
+	}
+	index.metrics = registerMetrics(config.Metrics, index)
+	return index, nil
+}
+
+// Close waits for the reads in progress and releases the database. Later reads fail.
+func (x *Index) Close() error {
+	x.lockDatabase()
+	defer x.databaseLock.Unlock()
+	err := x.closeDatabase()
+	if x.marker != nil {
+		err = errors.Join(err, x.marker.Close())
+		x.marker = nil
+	}
+	if x.cache != nil {
+		x.cache.Unref()
+		x.cache = nil
+	}
+	return err
+}
+
+// GetState describes the newest view.
+func (x *Index) GetState() indexquery.State { return x.state.Load().describe() }
+
+// GetMap returns the placement map of the newest view, or nil before the cluster is initialized.
+func (x *Index) GetMap() *ring.Map { return x.state.Load().placement }
+
+// GetSettings returns the settings of the newest view.
+func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }
+
+// GetPosition implements consensus.StateMachine.
+func (x *Index) GetPosition() model.AppliedPosition { return x.state.Load().Position }
+
+// useDatabase runs operation while the database can be neither replaced nor closed.
+func (x *Index) useDatabase(operation func() error) error {
+	x.databaseLock.RLock()
+	defer x.databaseLock.RUnlock()
+	if x.database == nil {
+		return errClosed
+	}
+	return operation()
+}
+
+// publishView makes next and the rows that the database has now the newest view.
+func (x *Index) publishView(next *state) error {
+	rows, err := x.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	x.viewLock.Lock()
+	previous := x.pinnedRows
+	x.pinnedRows = rows
+	x.state.Store(next)
+	x.viewLock.Unlock()
+	if previous == nil {
+		return nil
+	}
+	return previous.Close()
+}
+
+// view is the index as of one applied position. It is not safe for concurrent use.
+type view struct {
+	*state
+	rowReader
+	rowCache    *rowCache
+	compactSpan func(start, end []byte)
+	// buffer is reused by readCachedCurrent.
+	buffer []byte
+}
+
+// readCachedCurrent is readCurrent through the row cache.
+func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *versionRow {
+	key := tableCurrent.appendObjectKey(v.buffer[:0], target)
+	entry, isCached := v.rowCache.get(key, v.Position.Index, key)
+	v.buffer = entry
+	value := entry[len(key):]
+	if !isCached {
+		if value = v.get(key); v.err == nil {
+			v.rowCache.fill(key, value, v.Position.Index)
+		}
+	}
+	if len(value) == 0 {
+		return nil
+	}
+	return v.decodeVersion(target.Key, value, tableCurrent)
+}
+
+// openView pins the newest view. The caller holds databaseLock and closes the view.
+func (x *Index) openView() *view {
+	x.viewLock.Lock()
+	defer x.viewLock.Unlock()
+	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
+	opened := &view{state: x.state.Load(), rowCache: x.rowCache, compactSpan: x.compactSpan, rowReader: rowReader{pointIterator: rows, err: err}}
+	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
+		if err != nil {
+			return nil, err
+		}
+		return rows.Clone(pebble.CloneOptions{IterOptions: options})
+	}
+	return opened
+}
+
+// readView runs read on the newest view. If it returns an error, the results of read are invalid.
+func (x *Index) readView(read func(*view)) error {
+	return x.useDatabase(func() error {
+		opened := x.openView()
+		read(opened)
+		if err := opened.close(); err != nil {
+			return fmt.Errorf("read the index: %w", err)
+		}
+		return nil
+	})
+}

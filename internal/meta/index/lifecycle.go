@@ -1,0 +1,180 @@
+package index
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// hasAge reports whether something from time start is dayCount days old at time now.
+// A dayCount of zero selects nothing.
+func hasAge(start int64, dayCount int, now int64) bool {
+	return dayCount > 0 && now >= model.ComputeExpiryTime(start, dayCount)
+}
+
+func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, now int64) bool {
+	return slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
+		return rule.IsEnabled && strings.HasPrefix(upload.Key, rule.Prefix) && hasAge(upload.CreatedAt, rule.AbortUploadDays, now)
+	})
+}
+
+// versionContext is what a rule needs to know about the other versions of a key.
+type versionContext struct {
+	// newerCount counts the newer versions, and successorTime is the timestamp of the oldest of them.
+	newerCount    int
+	successorTime int64
+	hasOlder      bool
+}
+
+func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
+	switch {
+	case !rule.MatchesObject(object):
+		return false
+	case context.newerCount > 0:
+		return context.newerCount > rule.NewerNoncurrentVersions && hasAge(context.successorTime, rule.NoncurrentDays, now)
+	case object.IsDeleteMarker:
+		return !context.hasOlder && (rule.ExpiresDeleteMarkers || hasAge(object.ModifiedAt, rule.ExpirationDays, now))
+	}
+	return hasAge(object.ModifiedAt, rule.ExpirationDays, now) || rule.ExpirationDate != 0 && now >= rule.ExpirationDate
+}
+
+func expiresVersions(rule model.LifecycleRule) bool {
+	return rule.IsEnabled && (rule.ExpirationDays > 0 || rule.ExpirationDate != 0 || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
+}
+
+// findRulePrefix returns the longest prefix of all keys that the bucket's rules can expire.
+func findRulePrefix(bucket *model.Bucket) (prefix string, hasRules bool) {
+	for _, rule := range bucket.Lifecycle {
+		if !expiresVersions(rule) {
+			continue
+		}
+		if !hasRules {
+			prefix, hasRules = rule.Prefix, true
+		}
+		for !strings.HasPrefix(rule.Prefix, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return prefix, hasRules
+}
+
+// lifecycleScan walks the versions of the buckets that have rules, a bounded number in each step.
+type lifecycleScan struct {
+	schedule      scanSchedule
+	configVersion uint64
+	// buckets remain to be scanned. The position is in the first.
+	buckets  []model.BucketID
+	position lifecyclePosition
+}
+
+// lifecyclePosition is the last version that was evaluated.
+type lifecyclePosition struct {
+	key     string
+	version model.VersionID
+	// context describes the next version of key. It was gathered from the view at knownIndex on, so
+	// an expiry that rests on it is void if the key has changed since.
+	context    versionContext
+	knownIndex model.LogIndex
+	// expiredVersion is the last noncurrent version of key whose expiry was planned, or zero.
+	expiredVersion model.VersionID
+}
+
+// seekCursor moves cursor to the next version to evaluate. An expiry of an earlier step changes the
+// key and so voids context. If it took effect, the key is evaluated again from its newest version.
+// Otherwise the key is left to the next scan, so that one with frequent writes cannot stop this one.
+func (p *lifecyclePosition) seekCursor(v *view, bucket model.BucketID, cursor *versionCursor) {
+	switch {
+	case p.expiredVersion == 0:
+		cursor.seekAfter(p.key, p.version)
+	case v.readHistory(indexcmd.ObjectKey{Bucket: bucket, Key: p.key}, p.expiredVersion) == nil:
+		cursor.seekKey(p.key)
+		*p = lifecyclePosition{}
+	default:
+		cursor.seekAfter(p.key, model.LatestVersion)
+	}
+}
+
+// chooseStart makes the first scan of a term begin at an arbitrary key. The position is not stored,
+// so if every term began at the first key, a scan that outlasts the terms would never reach the last.
+// The first keys of the table files are a sample of all keys, and the log index selects one.
+func (s *lifecycleScan) chooseStart(v *view, database *pebble.DB) {
+	levels, err := database.SSTables()
+	v.recordError(err)
+	var starts []indexcmd.ObjectKey
+	for _, file := range slices.Concat(levels...) {
+		if rowKey := file.Smallest.UserKey; len(rowKey) > numberKeySize && table(rowKey[0]) == tableCurrent {
+			start := decodeObjectKey(rowKey)
+			if bucket := v.bucketsByID[start.Bucket]; bucket != nil && slices.ContainsFunc(bucket.Lifecycle, expiresVersions) {
+				starts = append(starts, start)
+			}
+		}
+	}
+	if len(starts) == 0 {
+		return
+	}
+	start := starts[uint64(v.Position.Index)%uint64(len(starts))]
+	// configVersion stays zero, so a whole scan follows this partial one without a pause.
+	s.buckets = slices.DeleteFunc(slices.Sorted(maps.Keys(v.bucketsByID)), func(id model.BucketID) bool { return id < start.Bucket })
+	s.position = lifecyclePosition{key: start.Key, version: model.LatestVersion}
+}
+
+func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*indexcmd.Housekeeping) {
+	if !s.schedule.isRunning && s.configVersion != v.ConfigVersion {
+		s.schedule.startTime = elapsed
+	}
+	s.schedule.runStep(v, elapsed, func() bool {
+		if len(s.buckets) == 0 {
+			s.configVersion, s.buckets = v.ConfigVersion, slices.Sorted(maps.Keys(v.bucketsByID))
+		}
+		for budget := rowsPerScanStep; len(s.buckets) > 0; {
+			if bucket := v.bucketsByID[s.buckets[0]]; bucket != nil && !s.scanBucket(v, bucket, &budget, &steps) {
+				return false
+			}
+			s.buckets, s.position = s.buckets[1:], lifecyclePosition{}
+		}
+		return true
+	})
+	return steps
+}
+
+// scanBucket evaluates versions until the bucket ends, budget rows are read or steps is full.
+func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, steps *[]*indexcmd.Housekeeping) (isFinished bool) {
+	prefix, hasRules := findRulePrefix(bucket)
+	if !hasRules {
+		return true
+	}
+	cursor := v.openVersionCursor(bucket.ID, prefix, true)
+	defer cursor.close()
+	position := &s.position
+	position.seekCursor(v, bucket.ID, cursor)
+	for ; cursor.isValid(); *budget-- {
+		if *budget <= 0 || len(*steps) >= expiriesPerStep {
+			return false
+		}
+		row := cursor.readRow()
+		if row.Key != position.key {
+			*position = lifecyclePosition{key: row.Key, knownIndex: v.Position.Index}
+		}
+		cursor.advance()
+		context := position.context
+		context.hasOlder = cursor.isValid() && cursor.getKey() == row.Key
+		if slices.ContainsFunc(bucket.Lifecycle, func(rule model.LifecycleRule) bool {
+			return isVersionSelected(&rule, &row.Object, context, v.WallTime)
+		}) {
+			expiry := &indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}, KnownIndex: position.knownIndex}
+			if !row.isCurrent {
+				expiry.Version, position.expiredVersion = row.Version, row.Version
+			}
+			*steps = append(*steps, &indexcmd.Housekeeping{ExpireVersion: expiry})
+		}
+		position.version = row.Version
+		position.context = versionContext{newerCount: context.newerCount + 1, successorTime: row.ModifiedAt}
+	}
+	return true
+}

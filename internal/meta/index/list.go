@@ -1,0 +1,140 @@
+package index
+
+import (
+	"strings"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// pageEnd describes the common prefixes of a page and where the page ended.
+type pageEnd struct {
+	commonPrefixes []string
+	isTruncated    bool
+	// nextKey and nextID identify the last item of a truncated page. A common prefix has no ID.
+	nextKey string
+	nextID  uint64
+}
+
+// walkPage lists one page from the cursor's position. addEntry takes the entry at the cursor and
+// returns its version or upload ID. Each common prefix costs one seek, however many keys it has.
+func walkPage(cursor keyCursor, listRange *indexquery.ListRange, addEntry func() uint64) (end pageEnd) {
+	limit := min(listRange.Limit, model.MaxListCount)
+	var lastKey string
+	var lastID uint64
+	for itemCount := 0; limit > 0 && cursor.isValid(); {
+		key := cursor.getKey()
+		commonPrefix := findCommonPrefix(key, listRange)
+		if commonPrefix == "" || commonPrefix > listRange.After {
+			if itemCount == limit {
+				end.isTruncated, end.nextKey, end.nextID = true, lastKey, lastID
+				break
+			}
+			itemCount++
+			if commonPrefix == "" {
+				lastKey, lastID = key, addEntry()
+				cursor.advance()
+				continue
+			}
+			lastKey, lastID = commonPrefix, 0
+			end.commonPrefixes = append(end.commonPrefixes, commonPrefix)
+		}
+		next := computePrefixEnd([]byte(commonPrefix))
+		if next == nil {
+			break
+		}
+		cursor.seekKey(string(next))
+	}
+	return end
+}
+
+// findCommonPrefix returns the common prefix under which key is listed, or "" if there is none.
+func findCommonPrefix(key string, listRange *indexquery.ListRange) string {
+	offset := strings.Index(key[len(listRange.Prefix):], listRange.Delimiter)
+	if listRange.Delimiter == "" || offset < 0 {
+		return ""
+	}
+	return key[:len(listRange.Prefix)+offset+len(listRange.Delimiter)]
+}
+
+func (v *view) listObjects(query *indexquery.ListObjectsQuery) (*indexquery.ObjectPage, error) {
+	listRange := &query.Range
+	bucket, err := v.findBucket(listRange.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	cursor := v.openVersionCursor(bucket.ID, listRange.Prefix, query.AllVersions)
+	defer cursor.close()
+	afterVersion := query.AfterVersion
+	if afterVersion == model.NullVersion {
+		// If the null version is gone, its position is unknown, and the key's versions are repeated.
+		current := v.readCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: listRange.After})
+		if row := v.findVersion(bucket, listRange.After, current, model.NullVersion); row != nil {
+			afterVersion = row.Version
+		}
+	}
+	cursor.seekAfter(listRange.After, afterVersion)
+	page := new(indexquery.ObjectPage)
+	end := walkPage(cursor, listRange, func() uint64 {
+		object := cursor.readSummary()
+		page.Objects = append(page.Objects, object)
+		return uint64(object.Version)
+	})
+	page.CommonPrefixes, page.IsTruncated, page.NextKey = end.commonPrefixes, end.isTruncated, end.nextKey
+	if query.AllVersions {
+		page.NextVersion = model.VersionID(end.nextID)
+	}
+	return page, nil
+}
+
+func (v *view) listUploads(query *indexquery.ListUploadsQuery) (*indexquery.UploadPage, error) {
+	listRange := &query.Range
+	if _, err := v.findBucket(listRange.Bucket); err != nil {
+		return nil, err
+	}
+	cursor := v.openTableCursor(tableUpload, listRange.Bucket, listRange.Prefix)
+	defer cursor.close()
+	if query.AfterUpload == 0 {
+		cursor.seekKey(listRange.After + "\x00")
+	} else {
+		cursor.seekAfterSuffix(listRange.After, uint64(query.AfterUpload))
+	}
+	page := new(indexquery.UploadPage)
+	end := walkPage(&cursor, listRange, func() uint64 {
+		row := decodeRecord[uploadRow](&v.rowReader, cursor.getValue())
+		if row == nil {
+			return 0
+		}
+		page.Uploads = append(page.Uploads, row.Upload)
+		return uint64(row.Upload.ID)
+	})
+	page.CommonPrefixes, page.IsTruncated = end.commonPrefixes, end.isTruncated
+	page.NextKey, page.NextUpload = end.nextKey, model.UploadID(end.nextID)
+	return page, nil
+}
+
+func (v *view) listParts(query *indexquery.ListPartsQuery) (*indexquery.PartPage, error) {
+	upload, err := v.findUpload(&v.rowReader, query.Upload)
+	if err != nil {
+		return nil, err
+	}
+	if upload.Upload.IsInternal {
+		return nil, errNoSuchUpload
+	}
+	page := &indexquery.PartPage{Upload: upload.Upload}
+	if query.Limit <= 0 {
+		return page, nil
+	}
+	id := query.Upload.ID
+	first := min(max(query.AfterNumber, 0), maxPartNumber) + 1
+	for _, value := range v.scanRange(encodePartKey(id, first), encodePartKey(id, maxPartNumber+2)) {
+		if page.IsTruncated = len(page.Parts) == query.Limit; page.IsTruncated {
+			break
+		}
+		part := decodeRecord[model.Part](&v.rowReader, value)
+		part.Blobs = nil
+		page.Parts = append(page.Parts, *part)
+	}
+	return page, nil
+}

@@ -1,0 +1,225 @@
+package index
+
+import (
+	"encoding/binary"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+func (t *transaction) putObject(command *indexcmd.PutObject) (result indexcmd.CommandResult, err error) {
+	object := &command.Object
+	key, err := t.openKey(indexcmd.ObjectKey{Bucket: command.Bucket, Key: object.Key}, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if object.IsDeleteMarker {
+		return result, model.Errorf(model.CodeInvalidArgument, "PutObject cannot write a delete marker")
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	var upload *uploadRow
+	if command.Upload != 0 {
+		if upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload}); err != nil {
+			return result, err
+		}
+		if !upload.Upload.IsInternal {
+			return result, errNoSuchUpload
+		}
+	}
+	if err := t.linkBlobs(command.Upload, object.Blobs, object.Size, command.Placement); err != nil {
+		return result, err
+	}
+	if upload != nil {
+		t.removeUpload(upload)
+	}
+	return t.addVersion(key, object), nil
+}
+
+// checkCondition evaluates a condition against a version, which is nil if there is no object.
+func checkCondition(condition indexcmd.Condition, row *versionRow) error {
+	switch {
+	case row == nil && (condition.IfMatch != "" || condition.IfVersion != 0):
+		return errNoSuchKey
+	case row == nil:
+		return nil
+	case condition.IfAbsent:
+		return model.Errorf(model.CodePreconditionFailed, "the key already exists")
+	case condition.IfMatch != "" && condition.IfMatch != "*" && condition.IfMatch != row.FormatETag():
+		return model.Errorf(model.CodePreconditionFailed, "the object's entity tag does not match If-Match")
+	case condition.IfVersion != 0 && condition.IfVersion != row.Version:
+		return model.Errorf(model.CodePreconditionFailed, "the object was replaced during the request")
+	}
+	return nil
+}
+
+var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
+
+// addVersion makes object, which may be a delete marker, the newest version of the key. It assigns
+// the object's version and timestamp.
+func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
+	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.batch.time
+	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
+	var replaced *versionRow
+	if object.IsNullVersion {
+		replaced = t.findVersion(key.bucket, key.Key, key.current, model.NullVersion)
+	}
+	if replaced != nil {
+		t.doomBlobs(replaced.Blobs...)
+		if !replaced.isCurrent {
+			t.deleteHistoryRow(key.ObjectKey, replaced)
+		}
+	}
+	if key.current != nil && key.current != replaced {
+		t.setHistoryRow(key.ObjectKey, key.current)
+	}
+	row := &versionRow{Object: *object, writtenIndex: t.batch.index}
+	if object.IsDeleteMarker {
+		t.setHistoryRow(key.ObjectKey, row)
+		t.replaceCurrentRow(key, nil)
+	} else {
+		t.replaceCurrentRow(key, row)
+		t.batch.writtenKeys[key.ObjectKey] = struct{}{}
+		t.GatewayTime = t.batch.time
+	}
+	return describeVersion(object)
+}
+
+func describeVersion(object *model.Object) indexcmd.CommandResult {
+	return indexcmd.CommandResult{
+		Version:        object.Version,
+		IsNullVersion:  object.IsNullVersion,
+		IsDeleteMarker: object.IsDeleteMarker,
+		ModifiedAt:     object.ModifiedAt,
+	}
+}
+
+// replaceCurrentRow writes the key's row in tableCurrent, or removes it if row is nil.
+func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
+	t.currentRows[key.ObjectKey] = row
+	rowKey := tableCurrent.encodeObjectKey(key.ObjectKey)
+	var value []byte
+	if row != nil {
+		row.isCurrent, value = true, row.encode()
+		t.setRow(rowKey, value)
+	} else if key.current != nil {
+		t.deleteRow(rowKey)
+	}
+	t.rowCache.write(rowKey, value, t.Position.Index)
+}
+
+func (t *transaction) setHistoryRow(target indexcmd.ObjectKey, row *versionRow) {
+	t.setRow(encodeHistoryKey(target, row.Version), row.encode())
+	if row.IsNullVersion {
+		t.setRow(tableNullVersion.encodeObjectKey(target), binary.AppendUvarint(nil, uint64(row.Version)))
+	}
+}
+
+func (t *transaction) deleteHistoryRow(target indexcmd.ObjectKey, row *versionRow) {
+	t.deleteRow(encodeHistoryKey(target, row.Version))
+	if row.IsNullVersion {
+		t.deleteRow(tableNullVersion.encodeObjectKey(target))
+	}
+}
+
+func (t *transaction) deleteObject(command *indexcmd.DeleteObject, knownIndex model.LogIndex) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, knownIndex)
+	if err != nil {
+		return result, err
+	}
+	addsMarker := command.Version == model.LatestVersion && key.bucket.Versioning != model.VersioningOff
+	isConditional := command.Condition != indexcmd.Condition{}
+	var row *versionRow
+	if !addsMarker || isConditional {
+		row = t.findVersion(key.bucket, key.Key, key.current, command.Version)
+	}
+	if row != nil && isConditional {
+		if row.IsDeleteMarker && addsMarker {
+			return result, model.Errorf(model.CodePreconditionFailed, "the newest version is a delete marker")
+		}
+		if err := checkCondition(command.Condition, row); err != nil {
+			return result, err
+		}
+	}
+	// A delete that finds nothing is a change too: a late write must not land after it.
+	t.recordKeyChange(key.ObjectKey)
+	switch {
+	case addsMarker && (row != nil || !isConditional):
+		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil
+	case row == nil:
+		return result, nil
+	}
+	t.removeVersion(key, row)
+	result = describeVersion(&row.Object)
+	result.ModifiedAt = 0
+	return result, nil
+}
+
+// removeVersion removes one version for good. If it was the newest, the next one takes over.
+func (t *transaction) removeVersion(key keyState, row *versionRow) {
+	t.doomBlobs(row.Blobs...)
+	if !row.isCurrent {
+		t.deleteHistoryRow(key.ObjectKey, row)
+		if key.current != nil {
+			return
+		}
+	}
+	next := t.findVersion(key.bucket, key.Key, nil, model.LatestVersion)
+	if next == nil || next.IsDeleteMarker {
+		t.replaceCurrentRow(key, nil)
+		return
+	}
+	t.deleteHistoryRow(key.ObjectKey, next)
+	t.replaceCurrentRow(key, next)
+	t.batch.writtenKeys[key.ObjectKey] = struct{}{}
+}
+
+func (t *transaction) updateObject(command *indexcmd.UpdateObject) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	row := t.findVersion(key.bucket, key.Key, key.current, command.Version)
+	switch {
+	case command.Version == model.LatestVersion && key.current == nil:
+		return result, errNoSuchKey
+	case row == nil:
+		return result, model.Errorf(model.CodeNoSuchVersion, "the version does not exist")
+	case row.IsDeleteMarker:
+		return result, model.Errorf(model.CodeMethodNotAllowed, "the version is a delete marker")
+	}
+	if command.SetTags {
+		row.Attributes.Tags = command.Tags
+	}
+	if command.IsPublic != nil {
+		row.Attributes.IsPublic = *command.IsPublic
+	}
+	if row.isCurrent {
+		t.replaceCurrentRow(key, row)
+	} else {
+		t.setHistoryRow(key.ObjectKey, row)
+	}
+	t.recordKeyChange(key.ObjectKey)
+	return describeVersion(&row.Object), nil
+}
+
+func (t *transaction) rewriteObject(command *indexcmd.RewriteObject) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if key.current == nil {
+		return result, errNoSuchKey
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
+		return result, model.Errorf(model.CodeUnavailable, "the bucket's versioning state changed during the request")
+	}
+	object, replaced := key.current.Object, *key.current
+	// The blobs pass to the new version, so the replaced one has none to doom.
+	object.Attributes, replaced.Blobs, key.current = command.Attributes, nil, &replaced
+	return t.addVersion(key, &object), nil
+}

@@ -1,0 +1,87 @@
+package index
+
+import (
+	"maps"
+	"slices"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// Read answers the queries from one view, which the returned State describes. It runs concurrently
+// with Apply and other reads. The results may share immutable values with the index.
+func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+	results := make([]indexquery.QueryResult, len(queries))
+	var described indexquery.State
+	err := x.readView(func(v *view) {
+		described = v.describe()
+		for i := range queries {
+			if err := v.answerQuery(&queries[i], &results[i]); err != nil {
+				results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
+			}
+		}
+	})
+	if err != nil {
+		return nil, indexquery.State{}, err
+	}
+	x.metrics.queries.Add(float64(len(queries)))
+	return results, described, nil
+}
+
+func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResult) (err error) {
+	switch {
+	case v.Cluster == 0:
+		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
+	case query.Resolve != nil:
+		v.resolveNames(query.Resolve, result)
+	case query.ListObjects != nil:
+		result.Objects, err = v.listObjects(query.ListObjects)
+	case query.ListUploads != nil:
+		result.Uploads, err = v.listUploads(query.ListUploads)
+	case query.ListParts != nil:
+		result.Parts, err = v.listParts(query.ListParts)
+	case query.ListBuckets:
+		result.Buckets = copySortedValues(v.bucketsByName)
+	case query.ListAccessKeys:
+		result.AccessKeys = copySortedValues(v.accessKeys)
+		for i := range result.AccessKeys {
+			result.AccessKeys[i].Secret = ""
+		}
+	case query.Settings:
+		result.Settings = &v.Settings
+	case query.MapSince != nil:
+		result.Map = v.placement.DeltaSince(*query.MapSince)
+	case query.Partition != nil:
+		result.Partition, err = v.readPartition(query.Partition)
+	case query.Deletions != nil:
+		result.Deletions, err = v.readDeletions(query.Deletions)
+	case query.Manifests != nil:
+		result.Manifests, err = v.readManifests(query.Manifests)
+	default:
+		err = model.Errorf(model.CodeInvalidRequest, "the query has no operation")
+	}
+	return err
+}
+
+func (v *view) resolveNames(query *indexquery.ResolveQuery, result *indexquery.QueryResult) {
+	bucket := v.bucketsByName[query.Bucket]
+	if query.IncludeConfig {
+		result.Bucket, result.AccessKey = bucket, v.accessKeys[query.AccessKeyID]
+	}
+	if bucket == nil || query.Key == "" {
+		return
+	}
+	current := v.readCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
+	if row := v.findVersion(bucket, query.Key, current, query.Version); row != nil {
+		result.Object = &row.Object
+	}
+}
+
+// copySortedValues returns copies of the records in the order of their names.
+func copySortedValues[Record any](records map[string]*Record) (sorted []Record) {
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		sorted = append(sorted, *records[name])
+	}
+	return sorted
+}

@@ -1,0 +1,120 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	cacheSetBytes = 2048 - 24
+	// maxCacheEntryBytes keeps one large manifest from evicting a whole set.
+	maxCacheEntryBytes = cacheSetBytes / 2
+	// cacheEntryHeaderBytes holds the size of the entry and of its key, 16 bits each.
+	cacheEntryHeaderBytes = 4
+)
+
+// rowCache keeps recently read and written rows of tableCurrent, and the absence of such rows. A
+// hot row costs its own size here, against a whole block in Pebble's cache, and a hit saves a seek
+// in every level. The cache holds no pointers, so the garbage collector does not scan it.
+//
+// Apply writes through before it publishes a view, and stamps each set that it touches with the
+// new log index. A set is therefore right for every view that is at least as new as its stamp.
+// A reader with an older view neither reads nor fills the set.
+type rowCache struct {
+	seed maphash.Seed
+	sets []cacheSet
+}
+
+// cacheSet packs its entries in order of last use, newest first.
+type cacheSet struct {
+	mutex        sync.Mutex
+	writtenIndex model.LogIndex
+	size         int
+	data         [cacheSetBytes]byte
+}
+
+func newRowCache(byteCount int64) *rowCache {
+	return &rowCache{seed: maphash.MakeSeed(), sets: make([]cacheSet, max(1, byteCount/cacheSetBytes))}
+}
+
+func (c *rowCache) lockSet(key []byte) *cacheSet {
+	set := &c.sets[maphash.Bytes(c.seed, key)%uint64(len(c.sets))]
+	set.mutex.Lock()
+	return set
+}
+
+// get appends the row's value as of viewIndex to buffer. An absent row has an empty value.
+func (c *rowCache) get(key []byte, viewIndex model.LogIndex, buffer []byte) (value []byte, isCached bool) {
+	set := c.lockSet(key)
+	defer set.mutex.Unlock()
+	start, end := set.findEntry(key)
+	if start == end || viewIndex < set.writtenIndex {
+		return buffer, false
+	}
+	value = append(buffer, set.data[start+cacheEntryHeaderBytes+len(key):end]...)
+	if start > 0 {
+		set.replaceEntry(start, end, key, value[len(buffer):])
+	}
+	return value, true
+}
+
+// fill stores a value that was read from the view at viewIndex.
+func (c *rowCache) fill(key, value []byte, viewIndex model.LogIndex) {
+	set := c.lockSet(key)
+	defer set.mutex.Unlock()
+	if viewIndex >= set.writtenIndex {
+		start, end := set.findEntry(key)
+		set.replaceEntry(start, end, key, value)
+	}
+}
+
+// write stores a value that the view at index will be the first to show.
+func (c *rowCache) write(key, value []byte, index model.LogIndex) {
+	set := c.lockSet(key)
+	defer set.mutex.Unlock()
+	set.writtenIndex = index
+	start, end := set.findEntry(key)
+	set.replaceEntry(start, end, key, value)
+}
+
+func (s *cacheSet) getEntryEnd(start int) int {
+	return start + int(binary.LittleEndian.Uint16(s.data[start:]))
+}
+
+// findEntry returns the range of the key's entry, or the empty range after the last entry.
+func (s *cacheSet) findEntry(key []byte) (start, end int) {
+	for ; start < s.size; start = end {
+		end = s.getEntryEnd(start)
+		keySize := int(binary.LittleEndian.Uint16(s.data[start+2:]))
+		if bytes.Equal(key, s.data[start+cacheEntryHeaderBytes:][:keySize]) {
+			return start, end
+		}
+	}
+	return s.size, s.size
+}
+
+// replaceEntry removes the entry from start to end, and inserts the row at the front if it fits.
+func (s *cacheSet) replaceEntry(start, end int, key, value []byte) {
+	entrySize := cacheEntryHeaderBytes + len(key) + len(value)
+	if entrySize != end-start {
+		s.size = start + copy(s.data[start:], s.data[end:s.size])
+		if entrySize > maxCacheEntryBytes {
+			return
+		}
+		// Evict the entries that no longer fit.
+		start = 0
+		for start < s.size && s.getEntryEnd(start)+entrySize <= cacheSetBytes {
+			start = s.getEntryEnd(start)
+		}
+		s.size = start + entrySize
+	}
+	copy(s.data[entrySize:], s.data[:start])
+	binary.LittleEndian.PutUint16(s.data[:], uint16(entrySize))
+	binary.LittleEndian.PutUint16(s.data[2:], uint16(len(key)))
+	copy(s.data[cacheEntryHeaderBytes:], key)
+	copy(s.data[cacheEntryHeaderBytes+len(key):], value)
+}

@@ -1,0 +1,168 @@
+package index
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// formatVersion is the version of the tables and their encodings.
+const formatVersion = 1
+
+// header is the one row of tableHeader. Every Apply rewrites it.
+type header struct {
+	Format   int                   `cbor:"1,keyasint"`
+	Position model.AppliedPosition `cbor:"2,keyasint"`
+	// Cluster is zero until Initialize has been applied.
+	Cluster   model.ClusterID `cbor:"3,keyasint,omitempty"`
+	Lineage   model.Lineage   `cbor:"4,keyasint,omitempty"`
+	Settings  model.Settings  `cbor:"5,keyasint"`
+	MapHeader ring.Header     `cbor:"6,keyasint"`
+	// LastID is the last number that was assigned to a bucket, version, upload or part revision.
+	LastID        uint64 `cbor:"7,keyasint,omitempty"`
+	ConfigVersion uint64 `cbor:"8,keyasint,omitempty"`
+
+	// Uptime never advances faster than real time. GenerationStart is its value at the last
+	// increment of Generation.
+	Uptime          time.Duration    `cbor:"9,keyasint,omitempty"`
+	GenerationStart time.Duration    `cbor:"10,keyasint,omitempty"`
+	Generation      model.Generation `cbor:"11,keyasint,omitempty"`
+	// WallTime is the time by which lifecycle rules are evaluated, and GatewayTime the timestamp
+	// of the last object, both in milliseconds since the Unix epoch. See advanceClock.
+	WallTime    int64 `cbor:"12,keyasint,omitempty"`
+	GatewayTime int64 `cbor:"13,keyasint,omitempty"`
+
+	// The rows of tableDoomed are numbered from DoomedHead to before DoomedTail, so finding the
+	// head of the queue never steps over removed rows.
+	DoomedHead uint64 `cbor:"14,keyasint,omitempty"`
+	DoomedTail uint64 `cbor:"15,keyasint,omitempty"`
+	// DeletionFloor is the oldest generation that the deletion log still covers.
+	DeletionFloor model.Generation `cbor:"16,keyasint,omitempty"`
+}
+
+// state is the part of the index that is also held in memory. Its size does not depend on the
+// number of objects. A copy shares only immutable values with the original.
+type state struct {
+	header
+	// placement is nil until Initialize has been applied.
+	placement *ring.Map
+	*catalog
+}
+
+func (s *state) getFloor() model.Generation {
+	return max(s.Generation, model.GenerationsPerGrace) - model.GenerationsPerGrace
+}
+
+func (s *state) getGenerationInterval() time.Duration {
+	return s.Settings.GCGrace / model.GenerationsPerGrace
+}
+
+func (s *state) locateBlob(id model.BlobID) model.PartitionID {
+	return id.Partition(s.MapHeader.PartitionCount)
+}
+
+func (s *state) describe() indexquery.State {
+	return indexquery.State{
+		Cluster:       s.Cluster,
+		Lineage:       s.Lineage,
+		Index:         s.Position.Index,
+		Epoch:         s.MapHeader.Epoch,
+		Generation:    s.Generation,
+		Floor:         s.getFloor(),
+		ConfigVersion: s.ConfigVersion,
+	}
+}
+
+// catalog holds the buckets and the access keys. It is replaced, never modified, once published.
+type catalog struct {
+	bucketsByName map[string]*model.Bucket
+	bucketsByID   map[model.BucketID]*model.Bucket
+	accessKeys    map[string]*model.AccessKey
+}
+
+func (c *catalog) clone() *catalog {
+	return &catalog{maps.Clone(c.bucketsByName), maps.Clone(c.bucketsByID), maps.Clone(c.accessKeys)}
+}
+
+func (c *catalog) addBucket(bucket *model.Bucket) {
+	c.bucketsByName[bucket.Name] = bucket
+	c.bucketsByID[bucket.ID] = bucket
+}
+
+func (c *catalog) findBucket(id model.BucketID) (*model.Bucket, error) {
+	if bucket := c.bucketsByID[id]; bucket != nil {
+		return bucket, nil
+	}
+	return nil, model.Errorf(model.CodeNoSuchBucket, "the bucket does not exist")
+}
+
+// loadState reads the state from its rows. An empty database gives an uninitialized state.
+func loadState(rows *rowReader) *state {
+	loaded := &state{
+		header:  header{Format: formatVersion},
+		catalog: &catalog{map[string]*model.Bucket{}, map[model.BucketID]*model.Bucket{}, map[string]*model.AccessKey{}},
+	}
+	if stored := decodeRecord[header](rows, rows.get(tableHeader.encodePrefix())); stored != nil {
+		loaded.header = *stored
+	}
+	if loaded.Format != formatVersion {
+		rows.recordError(fmt.Errorf("the index has format %d, expected %d", loaded.Format, formatVersion))
+	}
+	if loaded.Cluster == 0 || rows.err != nil {
+		return loaded
+	}
+	for _, bucket := range loadRecords[model.Bucket](rows, tableBucket) {
+		loaded.addBucket(bucket)
+	}
+	for _, key := range loadRecords[model.AccessKey](rows, tableAccessKey) {
+		loaded.accessKeys[key.ID] = key
+	}
+	placement, err := ring.LoadMap(&ring.Delta{
+		Header:     loaded.MapHeader,
+		Nodes:      loadRecords[ring.Node](rows, tableNode),
+		Partitions: loadRecords[ring.Partition](rows, tablePartition),
+	})
+	rows.recordError(err)
+	loaded.placement = placement
+	return loaded
+}
+
+func loadRecords[Record any](rows *rowReader, source table) (records []*Record) {
+	for _, value := range rows.scanPrefix(source.encodePrefix()) {
+		records = append(records, decodeRecord[Record](rows, value))
+	}
+	return records
+}
+
+// summaries are what only Apply reads from memory, and modifies in place.
+type summaries struct {
+	// digests is indexed by partition.
+	digests []model.Digest
+	// changeIndexes is indexed by changeSlot.
+	changeIndexes []model.LogIndex
+	sessions      map[uint64]*session
+	newBlobs      *blobFilter
+}
+
+func loadSummaries(rows *rowReader, stored *header, cacheBytes int64) *summaries {
+	loaded := &summaries{
+		digests:       make([]model.Digest, stored.MapHeader.PartitionCount),
+		changeIndexes: make([]model.LogIndex, changeSlotCount),
+		sessions:      map[uint64]*session{},
+	}
+	firstEmptyGeneration := stored.Generation
+	for key, value := range rows.scanPrefix(tableDigest.encodePrefix()) {
+		loaded.digests[decodeNumber(key)] = rows.decodeDigest(value)
+		firstEmptyGeneration = stored.Generation + 1
+	}
+	loaded.newBlobs = newBlobFilter(cacheBytes/blobFilterDivisor, firstEmptyGeneration)
+	for key, value := range rows.scanPrefix(tableChange.encodePrefix()) {
+		index, _ := rows.decodeUvarint(value)
+		loaded.changeIndexes[decodeNumber(key)] = model.LogIndex(index)
+	}
+	return loaded
+}

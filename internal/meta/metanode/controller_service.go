@@ -1,0 +1,68 @@
+package metanode
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/controller"
+)
+
+func (n *node) registerControllerHandlers(server *rpc.Server) {
+	handleOnLeader(n, server, wire.MethodHeartbeat, func(_ context.Context, runner *controller.Runner, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+		return runner.HandleHeartbeat(request)
+	})
+	handleOnLeader(n, server, wire.MethodPreviewChange, func(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {
+		return runner.PreviewChange(change)
+	})
+	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, func(_ context.Context, _ *controller.Runner, report *statusapi.GatewayStatus) (*rpc.Empty, error) {
+		n.gateways.recordReport(*report, time.Now())
+		return nil, nil
+	})
+	handleOnLeader(n, server, wire.MethodGetStatus, func(ctx context.Context, runner *controller.Runner, _ *rpc.Empty) (*statusapi.Status, error) {
+		return n.buildStatus(ctx, runner)
+	})
+}
+
+// handleOnLeader serves a method while this node runs the controller, and refuses it otherwise.
+func handleOnLeader[Request, Response any](
+	n *node, server *rpc.Server, method rpc.Method[Request, Response],
+	serve func(context.Context, *controller.Runner, *Request) (*Response, error),
+) {
+	method.Handle(server, func(ctx context.Context, request *Request) (*Response, error) {
+		runner := n.controller.Load()
+		if runner == nil {
+			return nil, model.Errorf(model.CodeNotLeader, "this metadata node is not the leader")
+		}
+		return serve(ctx, runner, request)
+	})
+}
+
+func (n *node) buildStatus(ctx context.Context, runner *controller.Runner) (*statusapi.Status, error) {
+	// A leader that was replaced without noticing must not report.
+	if err := n.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	status := runner.BuildStatus()
+	status.Leader = n.group.GetStatus().LeaderName
+	status.MetaNodes = n.group.ListMembers()
+	status.Gateways = n.gateways.listGateways(time.Now())
+	controller.Summarize(status)
+	return status, nil
+}
+
+// GetView implements controller.Cluster.
+func (n *node) GetView() controller.View {
+	return controller.View{State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings()}
+}
+
+// ProposeChange implements controller.Cluster.
+func (n *node) ProposeChange(ctx context.Context, change *ring.Change) error {
+	_, err := n.client.Commit(ctx, indexcmd.Command{MapChange: change})
+	return err
+}

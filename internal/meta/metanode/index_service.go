@@ -1,0 +1,101 @@
+package metanode
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// commitTimeout bounds a handler whose client has given up.
+	commitTimeout = 5 * time.Second
+	// initializeTimeout bounds the wait for all first members to vote.
+	initializeTimeout = time.Minute
+	// maxBlobsPerResponse keeps a batch of lookups of very large objects below rpc.MaxMessageSize.
+	maxBlobsPerResponse = 16 * model.MaxBlobsPerObject
+)
+
+func (n *node) registerIndexHandlers(server *rpc.Server) {
+	wire.MethodRead.Handle(server, n.handleRead)
+	wire.MethodCommit.Handle(server, n.handleCommit)
+	wire.MethodInitialize.Handle(server, n.handleInitialize)
+}
+
+func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+	n.group.ObserveWitness(request.Witness)
+	if err := n.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	results, state, err := n.index.Read(request.Queries)
+	if err != nil {
+		return nil, err
+	}
+	limitResponseSize(results)
+	return &wire.ReadResponse{State: n.addGroupStatus(state), Results: results}, nil
+}
+
+// limitResponseSize refuses the lookups whose manifests do not fit into the response.
+func limitResponseSize(results []indexquery.QueryResult) {
+	blobCount := 0
+	for index := range results {
+		object := results[index].Object
+		switch {
+		case object == nil:
+		case blobCount+len(object.Blobs)+len(object.Parts) > maxBlobsPerResponse:
+			results[index] = indexquery.QueryResult{Error: model.Errorf(model.CodeOverloaded, "too many very large objects were requested at once")}
+		default:
+			blobCount += len(object.Blobs) + len(object.Parts)
+		}
+	}
+}
+
+func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	n.group.ObserveWitness(request.Witness)
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	result, _, err := n.group.Propose(ctx, request.Batch)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.CommitResponse{State: n.addGroupStatus(n.index.GetState()), Result: result}, nil
+}
+
+func (n *node) handleInitialize(ctx context.Context, request *wire.InitializeRequest) (*rpc.Empty, error) {
+	// A Raft group cannot be created twice, so the command is checked before the group exists.
+	if err := request.Command.Validate(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, initializeTimeout)
+	defer cancel()
+	encoded, err := n.group.Bootstrap(ctx, request.Addresses, codec.Marshal(indexcmd.Batch{
+		Version: indexcmd.BatchVersion, Cluster: model.ClusterID(rand.Uint64() | 1), Time: time.Now().UnixMilli(),
+		Commands: []indexcmd.Command{{Initialize: &request.Command}},
+	}))
+	if err != nil {
+		return nil, err
+	}
+	var result indexcmd.BatchResult
+	switch err := codec.Unmarshal(encoded, &result); {
+	case err != nil:
+		return nil, err
+	case result.Error != nil:
+		return nil, result.Error
+	case result.Results[0].Error != nil:
+		return nil, result.Results[0].Error
+	}
+	return nil, nil
+}
+
+// addGroupStatus adds the routing hints and the witness to a state of the index.
+func (n *node) addGroupStatus(state indexquery.State) indexquery.State {
+	status := n.group.GetStatus()
+	state.Leader, state.Members, state.Witness = status.Leader, status.Members, status.Witness
+	return state
+}

@@ -1,0 +1,80 @@
+package metanode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/meta/controller"
+	"photostore/internal/meta/index"
+)
+
+const housekeepingInterval = 100 * time.Millisecond
+
+// runLeaderDuties runs a new controller and a new housekeeper for each term that this node leads.
+func (n *node) runLeaderDuties(ctx context.Context) {
+	for ctx.Err() == nil {
+		termCtx, err := n.group.WaitForLeadership(ctx)
+		if err != nil {
+			return
+		}
+		// The duties start from the whole committed state, which a new leader may not have applied.
+		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil {
+			time.Sleep(housekeepingInterval)
+			continue
+		}
+		runner := controller.NewRunner(n, n.logger)
+		n.controller.Store(runner)
+		var duties sync.WaitGroup
+		duties.Go(func() { runner.Run(termCtx) })
+		duties.Go(func() { n.runHousekeeping(termCtx) })
+		<-termCtx.Done()
+		n.controller.Store(nil)
+		duties.Wait()
+	}
+}
+
+func (n *node) runHousekeeping(ctx context.Context) {
+	housekeeper := index.NewHousekeeper(n.index)
+	start := time.Now()
+	ticks := time.Tick(housekeepingInterval)
+	for ctx.Err() == nil {
+		commands := housekeeper.Plan(time.Since(start), time.Now())
+		if update := n.planIndexFull(); update != nil {
+			commands = append(commands, indexcmd.Command{UpdateSettings: update})
+		}
+		if len(commands) > 0 && n.commitHousekeeping(ctx, commands) {
+			continue
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// commitHousekeeping reports whether every command succeeded.
+func (n *node) commitHousekeeping(ctx context.Context, commands []indexcmd.Command) bool {
+	results, err := n.client.CommitAll(ctx, commands)
+	for _, result := range results {
+		if result.Error != nil {
+			err = result.Error
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		n.logger.Warn("housekeeping command failed", "error", err)
+	}
+	return err == nil
+}
+
+// planIndexFull returns the update that makes Settings.IndexFull match the members' disks, or nil.
+func (n *node) planIndexFull() *indexcmd.UpdateSettings {
+	shortage := n.group.CheckDiskSpace()
+	isFull := shortage != nil
+	if isFull == n.index.GetSettings().IndexFull {
+		return nil
+	}
+	n.logger.Warn("metadata disk space changed", "refuses_new_objects", isFull, "cause", shortage)
+	return &indexcmd.UpdateSettings{IndexFull: &isFull}
+}

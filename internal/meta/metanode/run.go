@@ -1,0 +1,115 @@
+// Package metanode is the metadata server. It serves the index through the Raft group and, while
+// it leads the group, runs the placement controller and the index's housekeeping.
+package metanode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/meta/consensus"
+	"photostore/internal/meta/controller"
+	"photostore/internal/meta/index"
+)
+
+// drainTimeout bounds the wait for requests in progress when the node stops.
+const drainTimeout = 2 * time.Second
+
+// Config configures a metadata node. It names no peers: they come from init or member add.
+type Config struct {
+	Name             string
+	Directory        string
+	ListenAddress    string
+	AdvertiseAddress string
+	Credentials      *rpc.Credentials
+	// CacheBytes is index.Config.CacheBytes.
+	CacheBytes int64
+	// ReserveBytes is consensus.Config.ReserveBytes.
+	ReserveBytes      uint64
+	Logger            *slog.Logger
+	Metrics           prometheus.Registerer
+	SetReadinessCheck func(func() error)
+}
+
+type node struct {
+	index  *index.Index
+	group  *consensus.Node
+	logger *slog.Logger
+	// client commits the leader's own commands, by the same path as any other client's.
+	client *metaclient.Client
+	// controller is nil unless this node leads the group.
+	controller atomic.Pointer[controller.Runner]
+	gateways   gatewayRegistry
+}
+
+// Run serves until ctx ends or the disk fails. A leader hands over before it returns.
+func Run(ctx context.Context, config Config) (err error) {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	indexDirectory, raftDirectory := filepath.Join(config.Directory, "index"), filepath.Join(config.Directory, "raft")
+	n := &node{logger: config.Logger}
+	n.index, err = index.Open(index.Config{
+		Directory: indexDirectory, FS: vfs.Default,
+		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("open the index in %s: %w", config.Directory, err)
+	}
+	defer func() { err = errors.Join(err, n.index.Close()) }()
+
+	server := rpc.NewServer(config.Credentials, config.Logger)
+	n.group, err = consensus.Open(consensus.Config{
+		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
+		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("open the Raft log in %s: %w", config.Directory, err)
+	}
+	// The index and the log hold the secret access keys.
+	if err := errors.Join(os.Chmod(indexDirectory, 0o700), os.Chmod(raftDirectory, 0o700)); err != nil {
+		return errors.Join(err, n.group.Close())
+	}
+	n.client = metaclient.New(metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials})
+	defer n.client.Close()
+	n.registerIndexHandlers(server)
+	n.registerControllerHandlers(server)
+	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load))
+	config.SetReadinessCheck(n.group.CheckReady)
+
+	ctx, stop := context.WithCancelCause(ctx)
+	var workers sync.WaitGroup
+	workers.Go(func() { n.runLeaderDuties(ctx) })
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	config.Logger.Info("metadata node started", "address", config.AdvertiseAddress)
+	select {
+	case <-ctx.Done():
+	case <-n.group.Done():
+		err = n.group.Err()
+	case err = <-served:
+	}
+	stop(err)
+	workers.Wait()
+
+	err = errors.Join(err, n.group.Close())
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	server.Shutdown(drainCtx)
+	return err
+}

@@ -1,0 +1,207 @@
+package planner
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+const (
+	// vacant marks a slot without an owner, and a search without a result.
+	vacant = -1
+	// sampleCount is the number of random receivers that are tried before all members are scanned.
+	sampleCount = 16
+)
+
+// layout is a plan under construction. A slot is one vnode: partition*replicaCount + position.
+type layout struct {
+	*topology
+	replicaCount int
+	// slots holds member indexes, or vacant.
+	slots []int32
+	// isCopied marks the slots whose owner already holds the data, so that a change costs a copy.
+	isCopied []bool
+	// vnodeCounts is indexed by member.
+	vnodeCounts []int
+	random      *rand.Rand
+}
+
+// newLayout keeps the current owners that are members and respect the failure domains.
+func newLayout(placement *ring.Map, domains *topology) *layout {
+	slotCount := placement.PartitionCount() * placement.ReplicaCount()
+	l := &layout{
+		topology:     domains,
+		replicaCount: placement.ReplicaCount(),
+		slots:        slices.Repeat([]int32{vacant}, slotCount),
+		isCopied:     make([]bool, slotCount),
+		vnodeCounts:  make([]int, len(domains.members)),
+		random:       rand.New(rand.NewPCG(uint64(placement.Epoch()), uint64(len(domains.members)))),
+	}
+	memberIndexes := slices.Repeat([]int32{vacant}, int(placement.MaxNodeID())+1)
+	for index, candidate := range domains.members {
+		memberIndexes[candidate.node.ID] = int32(index)
+	}
+	for partition := range placement.Partitions() {
+		for position, owner := range partition.Owners {
+			// A substitute stands for the member that it replaces until that one is dead.
+			index := memberIndexes[owner.SubstituteFor]
+			if index == vacant || partition.FindOwner(owner.SubstituteFor) != nil {
+				index = memberIndexes[owner.Node]
+			}
+			if slot := l.getFirstSlot(partition.ID) + position; index != vacant {
+				l.setOwner(slot, index)
+				l.isCopied[slot] = owner.Confirmed != 0 || owner.SubstituteFor != 0 || len(partition.FormerOwners) == 0
+			}
+		}
+	}
+	for partition := range placement.Partitions() {
+		l.removeConflicts(l.getFirstSlot(partition.ID))
+	}
+	return l
+}
+
+func (l *layout) getFirstSlot(partition model.PartitionID) int {
+	return int(partition) * l.replicaCount
+}
+
+func (l *layout) getSurplus(index int32) float64 {
+	return float64(l.vnodeCounts[index]) - l.members[index].target
+}
+
+func (l *layout) setOwner(slot int, index int32) {
+	if previous := l.slots[slot]; previous != vacant {
+		l.vnodeCounts[previous]--
+	}
+	if index != vacant {
+		l.vnodeCounts[index]++
+	}
+	l.slots[slot], l.isCopied[slot] = index, false
+}
+
+// isAllowed reports whether the member may take the slot, given the partition's other owners.
+func (l *layout) isAllowed(slot int, index int32) bool {
+	candidate := &l.members[index]
+	first := slot - slot%l.replicaCount
+	rackOwners, hostOwners := 0, 0
+	for position, other := range l.slots[first : first+l.replicaCount] {
+		if first+position == slot || other == vacant || l.members[other].rack != candidate.rack {
+			continue
+		}
+		if other == index {
+			return false
+		}
+		rackOwners++
+		if l.members[other].host == candidate.host {
+			hostOwners++
+		}
+	}
+	return rackOwners < l.rackLimit && hostOwners < l.hostLimit
+}
+
+// removeConflicts vacates slots of one partition, fullest owner first, until it respects the limits.
+func (l *layout) removeConflicts(firstSlot int) {
+	for {
+		worst := vacant
+		for slot := firstSlot; slot < firstSlot+l.replicaCount; slot++ {
+			index := l.slots[slot]
+			if index != vacant && !l.isAllowed(slot, index) && (worst == vacant || l.getSurplus(index) > l.getSurplus(l.slots[worst])) {
+				worst = slot
+			}
+		}
+		if worst == vacant {
+			return
+		}
+		l.setOwner(worst, vacant)
+	}
+}
+
+// balance fills the vacancies and brings every member within one vnode of its target.
+func (l *layout) balance() {
+	lower, upper := l.listBounds()
+	order := l.random.Perm(len(l.slots))
+	receivers := l.listReceivers(lower)
+	for _, slot := range order {
+		if l.slots[slot] == vacant {
+			index := l.takeReceiver(slot, &receivers, lower)
+			if index == vacant {
+				index = l.findEmptiest(slot, nil)
+			}
+			l.setOwner(slot, index)
+		}
+	}
+	// Each pair is a donor's minimum and a receiver's maximum. The first fixes two members per move.
+	for _, bounds := range [][2][]int{{upper, lower}, {lower, lower}, {upper, upper}} {
+		l.moveDirectly(order, bounds[0], bounds[1])
+	}
+	l.moveAlongChains(lower)
+	l.moveAlongChains(upper)
+}
+
+// listReceivers returns one entry for each vnode that a member lacks to reach its limit.
+func (l *layout) listReceivers(limits []int) []int32 {
+	var receivers []int32
+	for index, limit := range limits {
+		for range limit - l.vnodeCounts[index] {
+			receivers = append(receivers, int32(index))
+		}
+	}
+	return receivers
+}
+
+// takeReceiver returns a member below its limit that may take the slot, or vacant.
+func (l *layout) takeReceiver(slot int, receivers *[]int32, limits []int) int32 {
+	for attempt := 0; attempt < sampleCount && len(*receivers) > 0; {
+		entries := *receivers
+		position := l.random.IntN(len(entries))
+		index := entries[position]
+		isBelowLimit := l.vnodeCounts[index] < limits[index]
+		if isBelowLimit && !l.isAllowed(slot, index) {
+			attempt++
+			continue
+		}
+		entries[position] = entries[len(entries)-1]
+		*receivers = entries[:len(entries)-1]
+		if isBelowLimit {
+			return index
+		}
+	}
+	if len(*receivers) == 0 {
+		return vacant
+	}
+	return l.findEmptiest(slot, limits)
+}
+
+// findEmptiest returns the member that is furthest below its target among those that may take the
+// slot and, unless limits is nil, are below their limit. It returns vacant if there is none.
+func (l *layout) findEmptiest(slot int, limits []int) int32 {
+	best := int32(vacant)
+	for index := range int32(len(l.members)) {
+		if limits != nil && l.vnodeCounts[index] >= limits[index] {
+			continue
+		}
+		if (best == vacant || l.getSurplus(index) < l.getSurplus(best)) && l.isAllowed(slot, index) {
+			best = index
+		}
+	}
+	return best
+}
+
+// moveDirectly moves vnodes from members above donorLimits to members below receiverLimits,
+// beginning with the vnodes that have not been copied yet.
+func (l *layout) moveDirectly(order []int, donorLimits, receiverLimits []int) {
+	receivers := l.listReceivers(receiverLimits)
+	for _, isCopied := range []bool{false, true} {
+		for _, slot := range order {
+			if len(receivers) == 0 {
+				return
+			}
+			if donor := l.slots[slot]; l.isCopied[slot] == isCopied && l.vnodeCounts[donor] > donorLimits[donor] {
+				if index := l.takeReceiver(slot, &receivers, receiverLimits); index != vacant {
+					l.setOwner(slot, index)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,87 @@
+// Package planner computes which nodes should own each partition. It performs no I/O, and equal
+// maps give equal plans.
+//
+// A plan starts from the current owners and changes as few as it can, so that every partition
+// respects the failure domains and every member is within one vnode of its target:
+//
+//  1. Owners that left, or that exceed a domain's limit, are removed.
+//  2. Each vacancy goes to a random member below its target. Randomness gives every node many
+//     different peers, so that all of them share in its repair.
+//  3. Vnodes move directly from members above their target to members below it.
+//  4. Where the domains forbid every direct move, vnodes move along a chain of members.
+package planner
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// Plan is the intended owners of every partition. It is immutable.
+type Plan struct {
+	replicaCount int
+	// owners has replicaCount entries for each partition.
+	owners []model.NodeID
+	// targets is indexed by node ID.
+	targets []float64
+	// FailureDomain is the largest unit, "rack", "host" or "node", of which a partition's owners
+	// occupy more than one. FailureDomainCount is the number of those units.
+	FailureDomain      string
+	FailureDomainCount int
+}
+
+// GetOwners returns the intended owners of a partition.
+func (p *Plan) GetOwners(partition model.PartitionID) []model.NodeID {
+	return p.owners[int(partition)*p.replicaCount:][:p.replicaCount]
+}
+
+// GetTarget returns the node's ideal vnode count, which is zero unless it is a member.
+func (p *Plan) GetTarget(node model.NodeID) float64 {
+	if int(node) >= len(p.targets) {
+		return 0
+	}
+	return p.targets[node]
+}
+
+// ListMembers returns the nodes among which a plan divides the ring. Retiring nodes are included
+// only if failures have left fewer than N others.
+func ListMembers(placement *ring.Map) []*ring.Node {
+	var members, retiring []*ring.Node
+	for node := range placement.Nodes() {
+		if node.IsMember() {
+			members = append(members, node)
+		} else if node.State == ring.NodeRetiring && !node.Health.IsDead {
+			retiring = append(retiring, node)
+		}
+	}
+	shortage := max(0, placement.ReplicaCount()-len(members))
+	return append(members, retiring[:min(shortage, len(retiring))]...)
+}
+
+// ComputePlan returns the plan for the map, or nil if it has fewer than N members.
+func ComputePlan(placement *ring.Map) *Plan {
+	nodes := ListMembers(placement)
+	if len(nodes) < placement.ReplicaCount() {
+		return nil
+	}
+	draft := newLayout(placement, newTopology(nodes, placement.PartitionCount(), placement.ReplicaCount()))
+	draft.balance()
+
+	plan := &Plan{replicaCount: placement.ReplicaCount(), owners: make([]model.NodeID, len(draft.slots)), targets: make([]float64, placement.MaxNodeID()+1)}
+	for slot, index := range draft.slots {
+		plan.owners[slot] = nodes[index].ID
+	}
+	for _, planned := range draft.members {
+		plan.targets[planned.node.ID] = planned.target
+	}
+	switch hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" }); {
+	case hasRacks && draft.rackCount > 1:
+		plan.FailureDomain, plan.FailureDomainCount = "rack", draft.rackCount
+	case draft.hostCount > 1:
+		plan.FailureDomain, plan.FailureDomainCount = "host", draft.hostCount
+	default:
+		plan.FailureDomain, plan.FailureDomainCount = "node", len(nodes)
+	}
+	return plan
+}

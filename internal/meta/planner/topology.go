@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"math"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// member is a node that takes part in a plan. rack and host are indexes of failure domains.
+type member struct {
+	node       *ring.Node
+	rack, host int
+	// target is the member's ideal vnode count.
+	target float64
+}
+
+// domain is a rack, a host or a single member in the tree of failure domains.
+type domain struct {
+	children []*domain
+	// member is set in a leaf.
+	member *member
+	weight float64
+	// ownerLimit is the largest number of one partition's owners that the domain may contain.
+	ownerLimit int
+}
+
+// topology arranges the members into racks and hosts. A host without a rack label is a rack of its
+// own. rackLimit and hostLimit are 1 where N such domains exist, and otherwise the smallest number
+// of owners per domain with which a partition still has N owners.
+type topology struct {
+	members              []member
+	rackLimit, hostLimit int
+	rackCount, hostCount int
+}
+
+// domainKey identifies a rack or a host.
+type domainKey struct {
+	rack, host string
+	node       model.NodeID
+}
+
+func getHostKey(node *ring.Node) domainKey {
+	if node.Host == "" {
+		return domainKey{rack: node.Rack, node: node.ID}
+	}
+	return domainKey{rack: node.Rack, host: node.Host}
+}
+
+func getRackKey(node *ring.Node) domainKey {
+	if node.Rack == "" {
+		return getHostKey(node)
+	}
+	return domainKey{rack: node.Rack}
+}
+
+// CountSharedDomains returns 2 for nodes on one host, 1 for other nodes in one rack, and else 0.
+func CountSharedDomains(a, b *ring.Node) int {
+	switch {
+	case getHostKey(a) == getHostKey(b):
+		return 2
+	case getRackKey(a) == getRackKey(b):
+		return 1
+	}
+	return 0
+}
+
+// newTopology needs at least replicaCount nodes.
+func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology {
+	result := &topology{members: make([]member, len(nodes))}
+	root := &domain{}
+	var hosts []*domain
+	rackIndexes, hostIndexes := map[domainKey]int{}, map[domainKey]int{}
+	for index, node := range nodes {
+		rack, exists := rackIndexes[getRackKey(node)]
+		if !exists {
+			rack = len(root.children)
+			rackIndexes[getRackKey(node)] = rack
+			root.children = append(root.children, &domain{})
+		}
+		host, exists := hostIndexes[getHostKey(node)]
+		if !exists {
+			host = len(hosts)
+			hostIndexes[getHostKey(node)] = host
+			hosts = append(hosts, &domain{})
+			root.children[rack].children = append(root.children[rack].children, hosts[host])
+		}
+		result.members[index] = member{node: node, rack: rack, host: host}
+		hosts[host].children = append(hosts[host].children, &domain{member: &result.members[index], weight: float64(node.Weight), ownerLimit: 1})
+	}
+	result.hostLimit, result.hostCount = limitDomains(hosts, replicaCount), len(hosts)
+	result.rackLimit, result.rackCount = limitDomains(root.children, replicaCount), len(root.children)
+	root.distributeVnodes(float64(partitionCount*replicaCount), float64(partitionCount))
+	return result
+}
+
+// limitDomains sets the weights and owner limits of one level of the tree from the level below,
+// and returns the smallest uniform limit that leaves room for replicaCount owners.
+func limitDomains(level []*domain, replicaCount int) int {
+	for _, parent := range level {
+		for _, child := range parent.children {
+			parent.weight += child.weight
+			parent.ownerLimit += child.ownerLimit
+		}
+	}
+	limit := 0
+	for ownerCount := 0; ownerCount < replicaCount; {
+		limit++
+		ownerCount = 0
+		for _, parent := range level {
+			ownerCount += min(limit, parent.ownerLimit)
+		}
+	}
+	for _, parent := range level {
+		parent.ownerLimit = min(limit, parent.ownerLimit)
+	}
+	return limit
+}
+
+// distributeVnodes divides vnodeCount among the children by weight. A child whose share exceeds
+// its owner limit in every partition is capped, and the others divide the excess.
+func (d *domain) distributeVnodes(vnodeCount, partitionCount float64) {
+	if d.member != nil {
+		d.member.target = vnodeCount
+		return
+	}
+	for remaining := d.children; len(remaining) > 0; {
+		totalWeight := 0.0
+		for _, child := range remaining {
+			totalWeight += child.weight
+		}
+		vnodesPerWeight := vnodeCount / totalWeight
+		var uncapped []*domain
+		for _, child := range remaining {
+			if limit := float64(child.ownerLimit) * partitionCount; child.weight*vnodesPerWeight > limit {
+				child.distributeVnodes(limit, partitionCount)
+				vnodeCount -= limit
+			} else {
+				uncapped = append(uncapped, child)
+			}
+		}
+		if len(uncapped) == len(remaining) {
+			for _, child := range uncapped {
+				child.distributeVnodes(child.weight*vnodesPerWeight, partitionCount)
+			}
+			return
+		}
+		remaining = uncapped
+	}
+}
+
+// roundingTolerance keeps a target that is an integer but for rounding errors from being widened.
+const roundingTolerance = 1e-6
+
+// listBounds returns each member's target rounded down and rounded up.
+func (t *topology) listBounds() (lower, upper []int) {
+	for _, candidate := range t.members {
+		lower = append(lower, int(math.Floor(candidate.target+roundingTolerance)))
+		upper = append(upper, int(math.Ceil(candidate.target-roundingTolerance)))
+	}
+	return lower, upper
+}

@@ -1,0 +1,186 @@
+package fsck
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// manifestBatchSize is the number of manifests and blobs that are checked together. It gives each
+	// of 330 nodes a few hundred blobs in one call.
+	manifestBatchSize = 50_000
+	// lookupGroupSize bounds the single-row queries in one call to the index.
+	lookupGroupSize = 500
+)
+
+// checkedObject is a manifest and what the nodes hold of it.
+type checkedObject struct {
+	manifest *indexquery.Manifest
+	blobs    []blobCopies
+}
+
+// checkManifests reads the next batch of manifests while it checks the previous one.
+func (a *audit) checkManifests(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	batches := make(chan []indexquery.Manifest)
+	group.Go(func() error {
+		defer close(batches)
+		return a.readManifests(ctx, batches)
+	})
+	group.Go(func() error {
+		for batch := range batches {
+			if err := a.checkManifestBatch(ctx, batch); err != nil {
+				return err
+			}
+			a.reportProgress()
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (a *audit) readManifests(ctx context.Context, batches chan<- []indexquery.Manifest) error {
+	var batch []indexquery.Manifest
+	var cursor []byte
+	for batchSize := 0; ; {
+		result, _, err := a.runQuery(ctx, indexquery.Query{Manifests: &indexquery.ManifestsQuery{Cursor: cursor, Limit: wire.MaxAuditCount}})
+		if err != nil {
+			return err
+		}
+		cursor = result.Manifests.Next
+		for _, manifest := range result.Manifests.Manifests {
+			batch, batchSize = append(batch, manifest), batchSize+max(1, len(manifest.Blobs))
+		}
+		if batchSize >= manifestBatchSize || len(cursor) == 0 {
+			select {
+			case batches <- batch:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			batch, batchSize = nil, 0
+		}
+		if len(cursor) == 0 {
+			return nil
+		}
+	}
+}
+
+func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.Manifest) error {
+	objects := make([]checkedObject, len(manifests))
+	var blobs []*blobCopies
+	for index := range manifests {
+		object := checkedObject{manifest: &manifests[index], blobs: make([]blobCopies, len(manifests[index].Blobs))}
+		for blobIndex, ref := range object.manifest.Blobs {
+			object.blobs[blobIndex].ref = ref
+			blobs = append(blobs, &object.blobs[blobIndex])
+		}
+		objects[index] = object
+	}
+	placement, err := a.checkHolders(ctx, blobs)
+	if err != nil {
+		return err
+	}
+	a.report.Objects += int64(len(objects))
+	a.blobCount += int64(len(blobs))
+	for _, blob := range blobs {
+		a.referencedCopies += int64(blob.countState(wire.CopyPresent) + blob.countState(wire.CopyCorrupt))
+	}
+	suspects := slices.DeleteFunc(objects, func(object checkedObject) bool {
+		return !slices.ContainsFunc(object.blobs, func(blob blobCopies) bool {
+			return blob.countState(wire.CopyPresent) < placement.ReplicaCount() || blob.countState(wire.CopyCorrupt) > 0
+		})
+	})
+	return a.recordExistingObjects(ctx, placement, suspects)
+}
+
+// checkHolders sets the holders of each blob and the states of their copies.
+//
+// A holder never deletes a copy of an indexed blob (invariant I5), so a shortage of copies is real
+// if the holders were the same before and after they were asked. Otherwise the blob is checked again.
+func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Map, error) {
+	placement, err := a.index.RefreshMap(ctx)
+	for err == nil && len(blobs) > 0 {
+		for _, blob := range blobs {
+			blob.nodes = placement.LocateBlob(blob.ref.ID).ListHolders()
+		}
+		a.nodes.checkCopies(ctx, placement, blobs, a.options.Deep)
+		previous := placement
+		if placement, err = a.index.RefreshMap(ctx); err != nil {
+			break
+		}
+		var moved []*blobCopies
+		for _, blob := range blobs {
+			before, after := previous.LocateBlob(blob.ref.ID), placement.LocateBlob(blob.ref.ID)
+			if blob.countState(wire.CopyPresent) < placement.ReplicaCount() && !slices.Equal(before.ListHolders(), after.ListHolders()) {
+				moved = append(moved, blob)
+			}
+		}
+		blobs = moved
+	}
+	return placement, err
+}
+
+// recordExistingObjects records the faults of the suspects that are still in the index. The others
+// were deleted during the check, and may have been collected.
+func (a *audit) recordExistingObjects(ctx context.Context, placement *ring.Map, suspects []checkedObject) error {
+	queries := make([]indexquery.Query, len(suspects))
+	for index, suspect := range suspects {
+		queries[index].Resolve = &indexquery.ResolveQuery{Bucket: suspect.manifest.Bucket, Key: suspect.manifest.Key, Version: suspect.manifest.Version}
+	}
+	return a.runQueries(ctx, queries, lookupGroupSize, func(index int, result *indexquery.QueryResult) error {
+		if result.Error != nil {
+			return result.Error
+		}
+		if result.Object != nil && result.Object.Version == suspects[index].manifest.Version {
+			a.recordObject(placement, suspects[index])
+		}
+		return nil
+	})
+}
+
+func (a *audit) recordObject(placement *ring.Map, object checkedObject) {
+	kinds := map[Kind]bool{}
+	addFinding := func(kind Kind, blob *blobCopies, nodes []model.NodeID) {
+		kinds[kind] = true
+		if a.reserveFinding(kind) {
+			a.report.Findings = append(a.report.Findings, Finding{
+				Kind: kind, Bucket: object.manifest.Bucket, Key: object.manifest.Key,
+				Blob: blob.ref.ID.String(), Nodes: getNodeNames(placement, nodes),
+			})
+		}
+	}
+	for index := range object.blobs {
+		blob := &object.blobs[index]
+		if nodes := blob.selectNodes(func(state wire.CopyState) bool { return state == wire.CopyCorrupt }); len(nodes) > 0 {
+			a.report.Corrupt += int64(len(nodes))
+			addFinding(KindCorrupt, blob, nodes)
+		}
+		if blob.countState(wire.CopyPresent) < placement.ReplicaCount() {
+			addFinding(classifyShortage(placement, blob), blob, blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
+		}
+	}
+	if kinds[KindDangling] {
+		a.report.Dangling++
+	} else if kinds[KindUnderReplicated] {
+		a.report.UnderReplicated++
+	}
+}
+
+// classifyShortage classifies a blob with fewer than N valid copies. A node that did not answer may
+// still hold one, unless its disk has been replaced.
+func classifyShortage(placement *ring.Map, blob *blobCopies) Kind {
+	for index, state := range blob.states {
+		node := placement.GetNode(blob.nodes[index])
+		if state == wire.CopyPresent || (state == copyUnknown && node != nil && node.State != ring.NodeReplaced) {
+			return KindUnderReplicated
+		}
+	}
+	return KindDangling
+}

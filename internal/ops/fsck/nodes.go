@@ -1,0 +1,170 @@
+package fsck
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// callTimeout covers a node whose disk hangs. The transport detects a dead node sooner.
+	callTimeout = time.Minute
+	// A node that is not known to be down is called again every retryDelay within retryWindow.
+	retryWindow = time.Second
+	retryDelay  = 300 * time.Millisecond
+)
+
+// copyUnknown is the state of a copy on a node that did not answer.
+const copyUnknown wire.CopyState = 255
+
+// nodeClient calls data nodes, and stops calling one that has failed to answer.
+type nodeClient struct {
+	transport *rpc.Client
+	mutex     sync.Mutex
+	failures  map[model.NodeID]nodeFailure
+}
+
+type nodeFailure struct {
+	node *ring.Node
+	err  error
+}
+
+func newNodeClient(transport *rpc.Client) *nodeClient {
+	return &nodeClient{transport: transport, failures: map[model.NodeID]nodeFailure{}}
+}
+
+// callNode returns the node's response, or nil if it gives none.
+func callNode[Request, Response any](ctx context.Context, c *nodeClient, node *ring.Node, method rpc.Method[Request, Response], request *Request) *Response {
+	c.mutex.Lock()
+	failure, hasFailed := c.failures[node.ID]
+	c.mutex.Unlock()
+	// A node that has restarted since its failure is tried again.
+	if hasFailed && failure.node.Incarnation >= node.Incarnation {
+		return nil
+	}
+	for startTime := time.Now(); ; {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := method.Call(callContext, c.transport, node.Address, request)
+		cancel()
+		if code := model.CodeOf(err); err == nil || code == model.CodeBlobMissing || code == model.CodeBlobCorrupt {
+			return response
+		}
+		if time.Since(startTime) > retryWindow || node.Health.IsDown || wait.Sleep(ctx, retryDelay) != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.failures[node.ID] = nodeFailure{node: node, err: err}
+			return nil
+		}
+	}
+}
+
+// describeFailures leaves out the replaced nodes, whose names belong to other disks now.
+func (c *nodeClient) describeFailures() map[string]string {
+	descriptions := map[string]string{}
+	for _, failure := range c.failures {
+		if failure.node.State != ring.NodeReplaced {
+			descriptions[failure.node.Name] = failure.err.Error()
+		}
+	}
+	return descriptions
+}
+
+// blobCopies is a blob, some nodes, and the state of the copy on each of them.
+type blobCopies struct {
+	ref    model.BlobRef
+	nodes  []model.NodeID
+	states []wire.CopyState
+}
+
+// selectNodes returns the nodes whose copy satisfies the predicate.
+func (b *blobCopies) selectNodes(predicate func(wire.CopyState) bool) []model.NodeID {
+	var selected []model.NodeID
+	for index, state := range b.states {
+		if predicate(state) {
+			selected = append(selected, b.nodes[index])
+		}
+	}
+	return selected
+}
+
+func (b *blobCopies) countState(expected wire.CopyState) int {
+	count := 0
+	for _, state := range b.states {
+		if state == expected {
+			count++
+		}
+	}
+	return count
+}
+
+func isStored(state wire.CopyState) bool {
+	return state == wire.CopyPresent || state == wire.CopyCorrupt
+}
+
+// checkCopies sets the states of the blobs. It asks all nodes in parallel, one call at a time each.
+func (c *nodeClient) checkCopies(ctx context.Context, placement *ring.Map, blobs []*blobCopies, deep bool) {
+	refs, states := map[model.NodeID][]model.BlobRef{}, map[model.NodeID][]*wire.CopyState{}
+	for _, blob := range blobs {
+		blob.states = make([]wire.CopyState, len(blob.nodes))
+		for index, id := range blob.nodes {
+			blob.states[index] = copyUnknown
+			refs[id], states[id] = append(refs[id], blob.ref), append(states[id], &blob.states[index])
+		}
+	}
+	var calls sync.WaitGroup
+	for id := range refs {
+		if node := placement.GetNode(id); node != nil {
+			calls.Go(func() { c.checkCopiesOnNode(ctx, node, refs[id], states[id], deep) })
+		}
+	}
+	calls.Wait()
+}
+
+func (c *nodeClient) checkCopiesOnNode(ctx context.Context, node *ring.Node, refs []model.BlobRef, states []*wire.CopyState, deep bool) {
+	for len(refs) > 0 {
+		request := &wire.CheckCopiesRequest{DiskID: node.Disk, Blobs: refs[:min(len(refs), wire.MaxAuditCount)], Deep: deep}
+		response := callNode(ctx, c, node, wire.MethodCheckCopies, request)
+		if response == nil {
+			return
+		}
+		for index, state := range response.States {
+			*states[index] = state
+		}
+		refs, states = refs[len(response.States):], states[len(response.States):]
+	}
+}
+
+// listCopies passes to visit each page of the node's copies in a range of partitions.
+func (c *nodeClient) listCopies(ctx context.Context, node *ring.Node, partitions partitionRange, visit func([]model.BlobRef) error) error {
+	for from := (&wire.CopyPosition{Partition: partitions.start}); from != nil; {
+		response := callNode(ctx, c, node, wire.MethodListCopies, &wire.ListCopiesRequest{DiskID: node.Disk, From: *from, EndPartition: partitions.end})
+		if response == nil {
+			return nil
+		}
+		if err := visit(response.Blobs); err != nil {
+			return err
+		}
+		from = response.Next
+	}
+	return nil
+}
+
+// readName returns the bucket and key from the first copy that has them, or empty strings.
+func (c *nodeClient) readName(ctx context.Context, placement *ring.Map, blob *blobCopies) (bucket, key string) {
+	for _, id := range blob.nodes {
+		node := placement.GetNode(id)
+		if node == nil {
+			continue
+		}
+		if name := callNode(ctx, c, node, wire.MethodReadCopyName, &wire.ReadCopyNameRequest{DiskID: node.Disk, ID: blob.ref.ID}); name != nil {
+			return name.Bucket, name.Key
+		}
+	}
+	return "", ""
+}
