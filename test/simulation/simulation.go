@@ -139,7 +139,7 @@ func (s *simulation) formCluster() {
 	record, err := first.core.BeginBootstrap(reports[1:], model.EntryID{})
 	requireSuccess(err, "begin the bootstrap")
 	_, err = first.storage.CreateGroup(record, codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: 1, Commands: []indexcmd.Command{{
-		Initialize: &indexcmd.Initialize{PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: "id", Secret: "secret"}},
+		Initialize: &indexcmd.Initialize{Format: model.NewestFormat, PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: "id", Secret: "secret"}},
 	}}}))
 	requireSuccess(err, "create the group")
 	first.core.CompleteBootstrap(record)

@@ -71,6 +71,8 @@ type Command struct {
 	MapChange       *ring.Change    `cbor:"16,keyasint,omitempty"`
 	Housekeeping    *Housekeeping   `cbor:"17,keyasint,omitempty"`
 	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
+	// UpgradeFormat raises the cluster's format. Only the leader proposes it.
+	UpgradeFormat model.Format `cbor:"19,keyasint,omitempty"`
 }
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing.
@@ -224,6 +226,8 @@ type Initialize struct {
 	ReplicaCount   int             `cbor:"2,keyasint"`
 	Settings       model.Settings  `cbor:"3,keyasint"`
 	AccessKey      model.AccessKey `cbor:"4,keyasint"`
+	// Format is zero in a log of release 0.1.0.
+	Format model.Format `cbor:"5,keyasint,omitempty"`
 }
 
 // UpdateSettings replaces the fields of model.Settings that are not nil.

@@ -15,6 +15,8 @@ type State struct {
 	Floor model.Generation `cbor:"6,keyasint,omitempty"`
 	// ConfigVersion increases with every change to a bucket or an access key.
 	ConfigVersion uint64 `cbor:"7,keyasint,omitempty"`
+	// Format is zero in the answer of a member of release 0.1.0.
+	Format model.Format `cbor:"11,keyasint,omitempty"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

@@ -198,6 +198,8 @@ func (t *transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.changeMap(command.MapChange)
 	case command.Housekeeping != nil:
 		err = t.applyHousekeeping(command.Housekeeping)
+	case command.UpgradeFormat != 0:
+		err = t.upgradeFormat(command.UpgradeFormat)
 	case command.Initialize != nil:
 		err = model.Errorf(model.CodeInvalidRequest, "the cluster is already initialized")
 	default:

@@ -24,7 +24,7 @@ func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexc
 	t.Cluster, t.Settings, t.WallTime = cluster, settings, t.batch.time
 	t.digests = make([]model.Digest, command.PartitionCount)
 	t.storeMap(placement)
-	return nil
+	return t.upgradeFormat(command.Format)
 }
 
 func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {

@@ -58,6 +58,7 @@ func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount i
 	f := &fixture{TB: t, Index: index, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)}
 	f.housekeeper = NewHousekeeper(f.Index)
 	f.requireCommit(indexcmd.Command{Initialize: &indexcmd.Initialize{
+		Format:         model.NewestFormat,
 		PartitionCount: partitionCount, ReplicaCount: 1,
 		Settings:  model.Settings{GCGrace: testGrace, UploadExpiry: 365 * 24 * time.Hour, CollectionEnabled: true},
 		AccessKey: model.AccessKey{ID: "root", Secret: "secret"},

@@ -10,12 +10,9 @@ import (
 	"photostore/internal/cluster/ring"
 )
 
-// formatVersion is the version of the tables and their encodings.
-const formatVersion = 1
-
 // header is the one row of tableHeader. Every Apply rewrites it.
 type header struct {
-	Format   int                   `cbor:"1,keyasint"`
+	Format   model.Format          `cbor:"1,keyasint"`
 	Position model.AppliedPosition `cbor:"2,keyasint"`
 	// Cluster is zero until Initialize has been applied.
 	Cluster   model.ClusterID `cbor:"3,keyasint,omitempty"`
@@ -74,6 +71,7 @@ func (s *state) describe() indexquery.State {
 		Generation:    s.Generation,
 		Floor:         s.getFloor(),
 		ConfigVersion: s.ConfigVersion,
+		Format:        s.Format,
 	}
 }
 
@@ -103,14 +101,14 @@ func (c *catalog) findBucket(id model.BucketID) (*model.Bucket, error) {
 // loadState reads the state from its rows. An empty database gives an uninitialized state.
 func loadState(rows *rowReader) *state {
 	loaded := &state{
-		header:  header{Format: formatVersion},
+		header:  header{Format: model.Format1},
 		catalog: &catalog{map[string]*model.Bucket{}, map[model.BucketID]*model.Bucket{}, map[string]*model.AccessKey{}},
 	}
 	if stored := decodeRecord[header](rows, rows.get(tableHeader.encodePrefix())); stored != nil {
 		loaded.header = *stored
 	}
-	if loaded.Format != formatVersion {
-		rows.recordError(fmt.Errorf("the index has format %d, expected %d", loaded.Format, formatVersion))
+	if loaded.Format < model.Format1 || loaded.Format > model.NewestFormat {
+		rows.recordError(fmt.Errorf("the index has format %d, expected at most %d", loaded.Format, model.NewestFormat))
 	}
 	if loaded.Cluster == 0 || rows.err != nil {
 		return loaded

@@ -72,6 +72,7 @@ func (n *node) handleInitialize(ctx context.Context, request *wire.InitializeReq
 	if err := request.Command.Validate(); err != nil {
 		return nil, err
 	}
+	request.Command.Format = model.NewestFormat
 	ctx, cancel := context.WithTimeout(ctx, initializeTimeout)
 	defer cancel()
 	encoded, err := n.group.Bootstrap(ctx, request.Addresses, codec.Marshal(indexcmd.Batch{

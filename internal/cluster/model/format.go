@@ -1,0 +1,17 @@
+package model
+
+// Format is the replicated version of everything that a cluster stores and exchanges.
+//
+// A cluster keeps its format while its processes are upgraded one at a time. Until the leader has
+// raised it, no process may store or send what the older release would misread, and the state
+// machine must give the older release's result for every command. The values are stored.
+type Format int
+
+const (
+	// Format1 is the format of release 0.1.0.
+	Format1 Format = 1
+	// Format2 is the format of release 0.2.0.
+	Format2 Format = 2
+	// NewestFormat is the format of a new cluster.
+	NewestFormat = Format2
+)

@@ -1,0 +1,12 @@
+package index
+
+import "photostore/internal/cluster/model"
+
+// upgradeFormat raises the cluster's format. Repeating it changes nothing.
+func (t *transaction) upgradeFormat(format model.Format) error {
+	if format > model.NewestFormat {
+		return model.Errorf(model.CodeInvalidArgument, "the format is %d, expected at most %d", format, model.NewestFormat)
+	}
+	t.Format = max(t.Format, format)
+	return nil
+}
