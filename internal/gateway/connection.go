@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -14,8 +13,6 @@ import (
 const (
 	// progressSize is the number of bytes over which a client's speed is measured.
 	progressSize = 256 << 10
-	// maxUnblockedBodySize, with the largest header, fits the initial receive window of 64 KiB.
-	maxUnblockedBodySize = 16 << 10
 )
 
 var errClientGone = errors.New("the client has closed its connection")
@@ -114,25 +111,6 @@ func (c *connection) checkConnected() error {
 		return errClientGone
 	}
 	return nil
-}
-
-// getMaxRequestAge bounds how long ago the client sent a request whose header has just been read.
-//
-// The request follows the last bytes that the gateway sent or, if there are none, the connection's
-// start. The arrival of its own last bytes counts only if they cannot have waited for buffer space.
-func (c *connection) getMaxRequestAge(bodySize int64) time.Duration {
-	var info *unix.TCPInfo
-	if err := c.useDescriptor(func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	}); err != nil {
-		return math.MaxInt64
-	}
-	milliseconds := info.Last_data_sent
-	if bodySize >= 0 && bodySize <= maxUnblockedBodySize {
-		milliseconds = info.Last_data_recv
-	}
-	return time.Duration(milliseconds) * time.Millisecond
 }
 
 func (c *connection) useDescriptor(use func(descriptor int) error) error {

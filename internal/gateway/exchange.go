@@ -21,6 +21,8 @@ type exchange struct {
 	status     int
 	sentSize   int64
 	body       requestBody
+	// requester is nil unless the request is a mutation.
+	requester *requester
 }
 
 func (e *exchange) releaseSlot() {
@@ -74,7 +76,11 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	b.exchange.releaseSlot()
 	connection.readWait.beginWait(now)
 	count, err := b.ReadCloser.Read(buffer)
-	connection.readWait.endWait(connection.table.clock.getUptime(), count)
+	endedAt := connection.table.clock.getUptime()
+	connection.readWait.endWait(endedAt, count)
+	if b.exchange.requester != nil {
+		b.exchange.requester.recordClientWait(endedAt - now)
+	}
 	b.receivedSize += int64(count)
 	b.isFinished = err != nil
 	if err == io.EOF {

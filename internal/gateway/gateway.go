@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	store := objects.NewStore(index, blobs, config.MemoryBytes)
 	handler := s3.NewHandler(s3.Config{Index: index, Objects: store, Domain: config.Domain, Logger: config.Logger, Metrics: config.Metrics})
-	s3Server, err := openServer(config, handler, store.GetMemoryUtilization)
+	s3Server, err := openServer(config, handler.ServeRequest, store.GetMemoryUtilization)
 	if err != nil {
 		return err
 	}

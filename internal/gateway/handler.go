@@ -6,13 +6,15 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 
 	"photostore/internal/cluster/metaclient"
 )
 
 const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
 	`<Error><Code>SlowDown</Code><Message>The gateway is overloaded. Reduce the request rate.</Message></Error>`
+
+// requestHandler serves one admitted request.
+type requestHandler func(http.ResponseWriter, *http.Request, metaclient.Requester)
 
 type connectionKey struct{}
 
@@ -32,7 +34,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	current := &exchange{ResponseWriter: writer, connection: ctx.Value(connectionKey{}).(*connection), gate: s.readGate}
 	if isMutation {
 		current.gate = s.writeGate
-		request = request.WithContext(metaclient.WithClientCheck(ctx, s.newClientCheck(current.connection, request, startedAt)))
+		current.requester = s.newRequester(current.connection, request, startedAt)
 	}
 	current.connection.beginRequest()
 	defer func() {
@@ -62,22 +64,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if hasBody {
 		request.Body = &current.body
 	}
-	s.handler.ServeHTTP(current, request)
-}
-
-// newClientCheck returns a function that fails if the client of a mutation may have given up
-// (invariant I6). Nothing has been written for the request yet.
-func (s *server) newClientCheck(client *connection, request *http.Request, startedAt uptime) func() error {
-	pauseCount := s.pauses.beginRequest(startedAt, func() time.Duration { return client.getMaxRequestAge(request.ContentLength) })
-	return func() error {
-		err := client.checkConnected()
-		if err == nil {
-			err = s.pauses.checkRequest(pauseCount, s.clock.getUptime())
-		}
-		if err != nil {
-			s.metrics.droppedMutations.Inc()
-		}
-		return err
+	if isMutation {
+		s.handler(current, request, current.requester)
+	} else {
+		s.handler(current, request, metaclient.NoRequester)
 	}
 }
 

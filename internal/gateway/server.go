@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +25,7 @@ const (
 	readTargetDelay  = 15 * time.Millisecond
 	writeTargetDelay = 75 * time.Millisecond
 
-	monitorInterval = 100 * time.Millisecond
+	monitorInterval = minStall / 2
 	// slowScanInterval separates scans for stalled clients while no resource is scarce, and checks
 	// of the certificate files.
 	slowScanInterval = time.Second
@@ -40,7 +39,7 @@ const (
 // server accepts HTTP and HTTPS connections and protects an S3 handler from its clients.
 type server struct {
 	config               Config
-	handler              http.Handler
+	handler              requestHandler
 	getMemoryUtilization func() float64
 
 	clock               clock
@@ -56,7 +55,7 @@ type server struct {
 }
 
 // openServer opens the listeners, which serveUntilDrained closes.
-func openServer(config Config, handler http.Handler, getMemoryUtilization func() float64) (*server, error) {
+func openServer(config Config, handler requestHandler, getMemoryUtilization func() float64) (*server, error) {
 	s := &server{
 		config: config, handler: handler, getMemoryUtilization: getMemoryUtilization,
 		clock:     clock{origin: time.Now()},

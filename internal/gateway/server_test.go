@@ -23,6 +23,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/metaclient"
 )
 
 const (
@@ -46,7 +48,10 @@ func startServer(t *testing.T, config Config, handler http.HandlerFunc) *testSer
 	require.NoError(t, config.applyDefaults())
 	started := &testServer{}
 	var err error
-	started.server, err = openServer(config, handler, func() float64 {
+	serveRequest := func(writer http.ResponseWriter, request *http.Request, _ metaclient.Requester) {
+		handler(writer, request)
+	}
+	started.server, err = openServer(config, serveRequest, func() float64 {
 		if started.isMemoryScarce.Load() {
 			return 1
 		}
@@ -172,9 +177,7 @@ func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
 func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
 	var detector pauseDetector
 	const pausedAt, resumedAt = time.Second, time.Second + minPause
-	beginRequest := func(now uptime, age time.Duration) int {
-		return detector.beginRequest(now, func() time.Duration { return age })
-	}
+	beginRequest := detector.beginRequest
 	early := beginRequest(0, time.Hour)
 	assert.NoError(t, detector.checkRequest(early, pausedAt))
 	assert.Error(t, detector.checkRequest(early, resumedAt), "started before the pause, and the monitor has not run")

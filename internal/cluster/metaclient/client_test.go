@@ -100,13 +100,13 @@ func TestConflictIsRetriedWithNewerIndexOnlyWhileClientIsConnected(t *testing.T)
 		knownIndexes <- decodeBatch(t, encoded).KnownIndex
 		return newBatchResult(indexcmd.CommandResult{Error: model.Errorf(model.CodeConflict, "changed")}), nil
 	}
-	ctx := WithClientCheck(t.Context(), func() error {
+	requester := &fakeRequester{checkConnected: func() error {
 		if len(knownIndexes) == 2 {
 			return errors.New("disconnected")
 		}
 		return nil
-	})
-	_, err := startFakeGroup(t, group).Commit(ctx, newDeleteProposal("a").command)
+	}}
+	_, err := startFakeGroup(t, group).CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 	require.Len(t, knownIndexes, 2)
 	require.Equal(t, []model.LogIndex{10, 11}, []model.LogIndex{<-knownIndexes, <-knownIndexes})
@@ -211,3 +211,11 @@ func TestReadNeverJoinsBatchThatWasSent(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+type fakeRequester struct {
+	checkConnected func() error
+	timing         RequestTiming
+}
+
+func (r *fakeRequester) CheckConnected() error    { return r.checkConnected() }
+func (r *fakeRequester) GetTiming() RequestTiming { return r.timing }

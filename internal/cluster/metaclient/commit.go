@@ -10,20 +10,15 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-type clientCheckKey struct{}
-
-// WithClientCheck returns a context under which a command is only proposed while check returns
-// nil. The client notes the newest log index that it knows, calls check, and then sends the
-// command, and it repeats these steps after a conflict (invariant I6). check is called on another
-// goroutine, possibly after Commit has returned, and must not block.
-func WithClientCheck(ctx context.Context, check func() error) context.Context {
-	return context.WithValue(ctx, clientCheckKey{}, check)
-}
-
 // Commit applies command to the index exactly once and returns its result. After any error other
 // than model.CodeOutcomeUnknown, the command has had no effect and never will.
 func (c *Client) Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
-	results, err := c.CommitAll(ctx, []indexcmd.Command{command})
+	return c.CommitFor(ctx, NoRequester, command)
+}
+
+// CommitFor is Commit for a command that requester may abandon (invariant I6).
+func (c *Client) CommitFor(ctx context.Context, requester Requester, command indexcmd.Command) (indexcmd.CommandResult, error) {
+	results, err := c.CommitAllFor(ctx, requester, []indexcmd.Command{command})
 	if err != nil {
 		return indexcmd.CommandResult{}, err
 	}
@@ -36,6 +31,13 @@ func (c *Client) Commit(ctx context.Context, command indexcmd.Command) (indexcmd
 // CommitAll commits independent commands, in no particular order. Each result may hold an error
 // of its own. The commands stay in use after model.CodeOutcomeUnknown.
 func (c *Client) CommitAll(ctx context.Context, commands []indexcmd.Command) ([]indexcmd.CommandResult, error) {
+	return c.CommitAllFor(ctx, NoRequester, commands)
+}
+
+// CommitAllFor is CommitAll for commands that requester may abandon (invariant I6).
+func (c *Client) CommitAllFor(
+	ctx context.Context, requester Requester, commands []indexcmd.Command,
+) ([]indexcmd.CommandResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if c.GetState().Cluster == 0 {
@@ -43,14 +45,11 @@ func (c *Client) CommitAll(ctx context.Context, commands []indexcmd.Command) ([]
 			return nil, err
 		}
 	}
-	checkClient := ctx.Err
-	if check, hasCheck := ctx.Value(clientCheckKey{}).(func() error); hasCheck {
-		checkClient = func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return check()
+	checkClient := func() error {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
+		return requester.CheckConnected()
 	}
 	proposals := make([]*proposal, len(commands))
 	for index, command := range commands {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 )
 
@@ -23,6 +24,7 @@ type Payload struct {
 
 // PutRequest describes a new version of a key.
 type PutRequest struct {
+	Requester  metaclient.Requester
 	Bucket     *model.Bucket
 	Key        string
 	Attributes model.Attributes
@@ -32,18 +34,19 @@ type PutRequest struct {
 
 // PartRequest describes a part of a multipart upload.
 type PartRequest struct {
-	Bucket  *model.Bucket
-	Key     string
-	Upload  model.UploadID
-	Number  int
-	Payload Payload
+	Requester metaclient.Requester
+	Bucket    *model.Bucket
+	Key       string
+	Upload    model.UploadID
+	Number    int
+	Payload   Payload
 }
 
 // Put stores and commits a version (promise P1), and returns its manifest. After any error other
 // than model.CodeOutcomeUnknown, the key is unchanged.
 func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, error) {
 	var object model.Object
-	upload := transfer{store: s, bucket: request.Bucket, key: request.Key, payload: request.Payload}
+	upload := transfer{store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload}
 	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 		object = model.Object{
 			Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
@@ -69,7 +72,7 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 		return nil, model.Errorf(model.CodeNoSuchUpload, "the upload ID is zero")
 	}
 	var part model.Part
-	upload := transfer{store: s, bucket: request.Bucket, key: request.Key, payload: request.Payload, uploadID: request.Upload}
+	upload := transfer{store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload, uploadID: request.Upload}
 	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 		part = model.Part{Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum, Blobs: blobs}
 		return indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement}}

@@ -9,6 +9,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/gateway/admission"
@@ -32,7 +33,7 @@ const (
 
 // Index commits to the metadata group. *metaclient.Client implements it.
 type Index interface {
-	Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error)
+	CommitFor(ctx context.Context, requester metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error)
 	RefreshMap(ctx context.Context) (*ring.Map, error)
 	GetState() indexquery.State
 }

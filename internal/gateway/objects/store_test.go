@@ -22,6 +22,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/gateway/dataclient"
@@ -69,7 +70,7 @@ func (c *fakeCluster) GetState() indexquery.State {
 	return indexquery.State{Generation: c.generation}
 }
 
-func (c *fakeCluster) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
+func (c *fakeCluster) CommitFor(_ context.Context, _ metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var blobs []model.BlobRef

@@ -20,10 +20,11 @@ const maxPlacementAttempts = 8
 // as it is durable, which protects it from collection however long the client takes (invariant
 // I4). The last blob travels with the final command, so an ordinary photo costs one commit.
 type transfer struct {
-	store   *Store
-	bucket  *model.Bucket
-	key     string
-	payload Payload
+	store     *Store
+	requester metaclient.Requester
+	bucket    *model.Bucket
+	key       string
+	payload   Payload
 	// uploadID is zero until a PUT needs its internal upload.
 	uploadID model.UploadID
 	// renewedGeneration is the generation in which the upload's expiry was last postponed.
@@ -159,7 +160,7 @@ func (t *transfer) ensureUpload(ctx context.Context) error {
 	if t.uploadID != 0 {
 		return nil
 	}
-	result, err := t.store.index.Commit(ctx, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+	result, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
 		Bucket: t.bucket.ID, Upload: model.Upload{Key: t.key, IsInternal: true},
 	}})
 	t.uploadID = result.Upload
@@ -174,7 +175,7 @@ func (t *transfer) renewUpload(ctx context.Context) error {
 		return nil
 	}
 	t.renewedGeneration = generation
-	_, err := t.store.index.Commit(ctx, indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef()}})
+	_, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef()}})
 	return err
 }
 
@@ -182,9 +183,8 @@ func (t *transfer) renewUpload(ctx context.Context) error {
 // the client. The index orders the abort with a commit of unknown outcome: whichever comes second
 // finds no upload. If the abort is lost, the upload expires.
 func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error {
-	ctx = metaclient.WithClientCheck(context.WithoutCancel(ctx), func() error { return nil })
 	abort := indexcmd.Command{AbortUpload: new(t.getUploadRef())}
-	go func() { _, _ = t.store.index.Commit(ctx, abort) }()
+	go func() { _, _ = t.store.index.CommitFor(context.WithoutCancel(ctx), metaclient.NoRequester, abort) }()
 	if model.CodeOf(cause) == model.CodeNoSuchUpload {
 		return model.Errorf(model.CodeUnavailable, "the upload was idle for too long, or its bucket was deleted")
 	}
@@ -241,7 +241,7 @@ func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buil
 	if err != nil {
 		return indexcmd.CommandResult{}, err
 	}
-	return t.store.index.Commit(ctx, command)
+	return t.store.index.CommitFor(ctx, t.requester, command)
 }
 
 // writeAndCommit writes data again under a new ID while the index rejects its placement
@@ -258,7 +258,7 @@ func (t *transfer) writeAndCommit(
 		if err != nil {
 			return indexcmd.CommandResult{}, err
 		}
-		result, err := t.store.index.Commit(ctx, command)
+		result, err := t.store.index.CommitFor(ctx, t.requester, command)
 		if model.CodeOf(err) != model.CodeStalePlacement {
 			return result, err
 		}

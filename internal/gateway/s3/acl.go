@@ -121,7 +121,7 @@ func (h *Handler) putObjectACL(r *request) error {
 
 func (h *Handler) updateObject(r *request, update indexcmd.UpdateObject, status int) error {
 	update.Target, update.Version = r.getTarget(), r.version
-	result, err := h.index.Commit(r.Context(), indexcmd.Command{UpdateObject: &update})
+	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{UpdateObject: &update})
 	if err != nil {
 		return err
 	}

@@ -168,7 +168,7 @@ func (h *Handler) completeUpload(r *request) error {
 	if err := claims.verifyObject(object); err != nil {
 		return err
 	}
-	result, err := h.index.Commit(r.Context(), indexcmd.Command{CompleteUpload: command})
+	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CompleteUpload: command})
 	if err != nil {
 		return err
 	}

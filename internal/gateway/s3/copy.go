@@ -141,7 +141,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 func (h *Handler) storeCopy(r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm) (*model.Object, error) {
 	replacesSource := put.Condition.IfVersion != 0 && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
 	if replacesSource && algorithm == source.object.Checksum.Algorithm {
-		result, err := h.index.Commit(r.Context(), indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition}})
+		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition}})
 		object := *source.object
 		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
 		return &object, err

@@ -20,7 +20,7 @@ func (h *Handler) deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return apierror.Unsupported("If-None-Match on a delete")
 	}
-	result, err := h.index.Commit(r.Context(), indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}})
+	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}})
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (h *Handler) deleteObjects(r *request) error {
 			commands, validEntries = append(commands, indexcmd.Command{DeleteObject: command}), append(validEntries, entry)
 		}
 	}
-	results, err := h.index.CommitAll(r.Context(), commands)
+	results, err := h.index.CommitAllFor(r.Context(), r.requester, commands)
 	if err != nil {
 		return err
 	}

@@ -34,8 +34,10 @@ import (
 type Index interface {
 	Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (metaclient.Resolution, error)
 	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
-	Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error)
-	CommitAll(ctx context.Context, commands []indexcmd.Command) ([]indexcmd.CommandResult, error)
+	CommitFor(ctx context.Context, requester metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error)
+	CommitAllFor(
+		ctx context.Context, requester metaclient.Requester, commands []indexcmd.Command,
+	) ([]indexcmd.CommandResult, error)
 }
 
 // Config holds the dependencies of a Handler.
@@ -48,7 +50,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Handler is the http.Handler of the S3 API. It must not be mounted on an http.ServeMux, which
+// Handler serves the S3 API. Its requests must not pass through an http.ServeMux, which
 // redirects keys that contain "//" or "..".
 type Handler struct {
 	index        Index
@@ -86,8 +88,9 @@ func NewHandler(config Config) *Handler {
 	return handler
 }
 
-func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	r := &request{Request: httpRequest, response: response{writer: writer}}
+// ServeRequest answers one request. Its changes are committed on behalf of requester (invariant I6).
+func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Request, requester metaclient.Requester) {
+	r := &request{Request: httpRequest, response: response{writer: writer}, requester: requester}
 	r.requestID = formatID(rand.Uint64())
 	r.setHeader("x-amz-request-id", r.requestID)
 	defer func() {
@@ -200,7 +203,7 @@ func (h *Handler) logRequestFailure(r *request, level slog.Level, err error) {
 }
 
 func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {
-	_, err := h.index.Commit(r.Context(), command)
+	_, err := h.index.CommitFor(r.Context(), r.requester, command)
 	return err
 }
 

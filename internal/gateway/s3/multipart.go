@@ -55,7 +55,7 @@ func (h *Handler) createUpload(r *request) (err error) {
 	if upload.Checksum, err = r.parseUploadChecksum(); err != nil {
 		return err
 	}
-	result, err := h.index.Commit(r.Context(), indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}})
+	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}})
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (h *Handler) queryOpenUpload(r *request, page partRange) (*indexquery.PartP
 
 // uploadPart serves UploadPart and UploadPartCopy.
 func (h *Handler) uploadPart(r *request) (err error) {
-	part := objects.PartRequest{Bucket: r.bucket, Key: r.key, Upload: r.getUploadRef().ID}
+	part := objects.PartRequest{Requester: r.requester, Bucket: r.bucket, Key: r.key, Upload: r.getUploadRef().ID}
 	if part.Number, err = r.parsePartNumber(); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/sigv4"
@@ -22,6 +23,7 @@ type request struct {
 	*http.Request
 	response
 
+	requester     metaclient.Requester
 	requestID     string
 	bucketName    string
 	key           string

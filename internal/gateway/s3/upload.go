@@ -16,7 +16,7 @@ import (
 
 // putObject serves PutObject and CopyObject.
 func (h *Handler) putObject(r *request) (err error) {
-	put := objects.PutRequest{Bucket: r.bucket, Key: r.key}
+	put := objects.PutRequest{Requester: r.requester, Bucket: r.bucket, Key: r.key}
 	if put.Attributes, err = parseAttributes(r.Header); err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (r *request) convertForm(form *postform.Form) (put objects.PutRequest, err 
 	if err := checkHeaders(header); err != nil {
 		return put, err
 	}
-	put.Bucket, put.Key = r.bucket, r.key
+	put.Requester, put.Bucket, put.Key = r.requester, r.bucket, r.key
 	if put.Attributes, err = parseAttributes(header); err != nil {
 		return put, err
 	}

@@ -1,0 +1,29 @@
+package metaclient
+
+import "time"
+
+// Requester is the S3 client on whose behalf a command is committed (invariant I6).
+type Requester interface {
+	// CheckConnected fails if the client may have left. It is called on another goroutine, possibly
+	// after the commit has returned, and must not block.
+	CheckConnected() error
+	// GetTiming describes the request as far as it has been read. It is safe for concurrent use.
+	GetTiming() RequestTiming
+}
+
+// RequestTiming locates a request on the gateway's monotonic clock.
+type RequestTiming struct {
+	// ArrivedAt is a time by which the client had begun to send the request.
+	ArrivedAt time.Time
+	// DelayStart is the earliest time from which the client may have waited for the store: the end
+	// of the request, or earlier if the gateway left its bytes unread.
+	DelayStart time.Time
+}
+
+// NoRequester is the Requester of a command that no S3 client can abandon.
+var NoRequester Requester = noRequester{}
+
+type noRequester struct{}
+
+func (noRequester) CheckConnected() error    { return nil }
+func (noRequester) GetTiming() RequestTiming { return RequestTiming{} }
