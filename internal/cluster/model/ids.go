@@ -34,6 +34,8 @@ type (
 const (
 	// MaxBlobSize is the largest blob in bytes. An ordinary photo is one blob.
 	MaxBlobSize = 8 << 20
+	// MaxDescriptorSize is the largest descriptor that a data node stores beside a blob, in bytes.
+	MaxDescriptorSize = 24 << 10
 	// MaxPartitionCount is the number of ring positions. A partition count is a power of two
 	// that does not exceed it.
 	MaxPartitionCount = 1 << 16

@@ -17,6 +17,9 @@ var (
 	MethodListCopies = rpc.Method[ListCopiesRequest, ListCopiesResponse]{Name: "audit.list", Lane: rpc.LaneBackground}
 	// MethodReadCopyName returns the bucket and key that are stored with a blob (I10).
 	MethodReadCopyName = rpc.Method[ReadCopyNameRequest, ReadCopyNameResponse]{Name: "audit.name", Lane: rpc.LaneBackground}
+	// MethodListRecords is MethodListCopies with each copy's name and descriptor, which it reads from
+	// the disk. A page may be short although Next is set.
+	MethodListRecords = rpc.Method[ListCopiesRequest, ListRecordsResponse]{Name: "audit.records", Lane: rpc.LaneBackground}
 )
 
 // CopyState is the state of one node's copy of a blob.
@@ -60,6 +63,24 @@ type ListCopiesRequest struct {
 type ListCopiesResponse struct {
 	Blobs []model.BlobRef `cbor:"1,keyasint,omitempty"`
 	Next  *CopyPosition   `cbor:"2,keyasint,omitempty"`
+}
+
+// StoredRecord describes one copy of a blob.
+type StoredRecord struct {
+	Ref model.BlobRef `cbor:"1,keyasint"`
+	// Bucket is empty if this copy's name and descriptor are unreadable. Another copy may have them.
+	Bucket string `cbor:"2,keyasint,omitempty"`
+	Key    string `cbor:"3,keyasint,omitempty"`
+	// Descriptor is empty for a blob that was written without one.
+	Descriptor []byte `cbor:"4,keyasint,omitempty"`
+	// IsCorrupt is set if the copy is known to be damaged. The listing does not verify its data.
+	IsCorrupt bool `cbor:"5,keyasint,omitempty"`
+}
+
+// ListRecordsResponse is one page of records. Next is the From of the next page, or nil.
+type ListRecordsResponse struct {
+	Records []StoredRecord `cbor:"1,keyasint,omitempty"`
+	Next    *CopyPosition  `cbor:"2,keyasint,omitempty"`
 }
 
 // ReadCopyNameRequest names a stored blob.

@@ -22,9 +22,12 @@ type FetchBlobsRequest struct {
 // FetchBlobsResponse has one result for each requested blob, in order.
 type FetchBlobsResponse struct {
 	Results []FetchResult `cbor:"1,keyasint"`
+	// Descriptors holds the blobs' descriptors by their index in Results.
+	Descriptors map[int][]byte `cbor:"2,keyasint,omitempty"`
 }
 
-// FetchResult is the name under which a blob was stored, or the class of the error that reading it gave.
+// FetchResult is the name under which a blob was stored, or the class of the error that reading it
+// gave. An empty Bucket without a Code means intact bytes whose name and descriptor are unreadable.
 type FetchResult struct {
 	_      struct{} `cbor:",toarray"`
 	Code   model.Code

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -33,11 +34,22 @@ type PutBlobRequest struct {
 	// Bucket and Key name the object, and are stored with the blob (I10).
 	Bucket string
 	Key    string
+	// Descriptor is stored with the blob, and has at most model.MaxDescriptorSize bytes. It must be
+	// empty while the cluster has format 1, whose data nodes refuse a request with one.
+	Descriptor []byte
 }
+
+// putVersion2Marker replaces the bucket's length in a request with a descriptor. It exceeds the
+// size of any request, so a data node that does not know it refuses the request.
+const putVersion2Marker = 0xff02
 
 // AppendBinary implements encoding.BinaryAppender.
 func (r *PutBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
+	if len(r.Descriptor) > 0 {
+		data = binary.BigEndian.AppendUint16(data, putVersion2Marker)
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(r.Descriptor))), r.Descriptor...)
+	}
 	data = binary.BigEndian.AppendUint16(data, uint16(len(r.Bucket)))
 	return append(append(data, r.Bucket...), r.Key...), nil
 }
@@ -48,7 +60,16 @@ func (r *PutBlobRequest) UnmarshalBinary(data []byte) error {
 		return describeSizeError(r, data)
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
-	bucketSize, names := int(binary.BigEndian.Uint16(data[blobHeaderSize:])), string(data[blobHeaderSize+2:])
+	rest := data[blobHeaderSize:]
+	if len(rest) >= 6 && binary.BigEndian.Uint16(rest) == putVersion2Marker {
+		descriptorSize := int(binary.BigEndian.Uint32(rest[2:]))
+		rest = rest[6:]
+		if descriptorSize == 0 || descriptorSize+2 > len(rest) {
+			return describeSizeError(r, data)
+		}
+		r.Descriptor, rest = bytes.Clone(rest[:descriptorSize]), rest[descriptorSize:]
+	}
+	bucketSize, names := int(binary.BigEndian.Uint16(rest)), string(rest[2:])
 	if bucketSize > len(names) {
 		return describeSizeError(r, data)
 	}

@@ -17,6 +17,7 @@ type binaryMessage interface {
 func TestBlobMessagesSurviveEncoding(t *testing.T) {
 	for original, decoded := range map[binaryMessage]binaryMessage{
 		&PutBlobRequest{DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Bucket: "photos", Key: "a/\xff"}: &PutBlobRequest{},
+		&PutBlobRequest{DiskID: 1, Bucket: "photos", Key: "a", Descriptor: []byte{0, 1}}:                &PutBlobRequest{},
 		&PutBlobResponse{Ack: model.Ack{Node: 1, Incarnation: 2}}:                                       &PutBlobResponse{},
 		&GetBlobRequest{DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Offset: 5, Length: 6}:            &GetBlobRequest{},
 	} {
@@ -31,6 +32,7 @@ func FuzzBlobMessages(f *testing.F) {
 	for _, size := range []int{0, 8, blobHeaderSize + 2, blobHeaderSize + 8} {
 		f.Add(make([]byte, size))
 	}
+	f.Add(append(make([]byte, blobHeaderSize), 0xff, 2, 0, 0, 0, 1, 7, 0, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, message := range []binaryMessage{&PutBlobRequest{}, &PutBlobResponse{}, &GetBlobRequest{}} {
 			if message.UnmarshalBinary(data) == nil {

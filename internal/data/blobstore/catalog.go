@@ -17,19 +17,22 @@ type entry struct {
 	segment segmentNumber
 	offset  uint32
 	crc     uint32
-	// packed holds the blob's size in bits 0 to 23, the size of its names in units of nameUnit in
-	// bits 24 to 30, and corruptFlag.
+	// packed holds the blob's size in bits 0 to 23, the size class of its label in bits 24 to 30,
+	// and corruptFlag.
 	packed uint32
 }
 
-const corruptFlag = 1 << 31
+const (
+	labelClassShift = 24
+	corruptFlag     = 1 << 31
+)
 
-func newEntry(ref model.BlobRef, nameSize int, address recordAddress) entry {
-	nameUnits := uint32(roundUp(nameSize, nameUnit) / nameUnit)
-	return entry{id: ref.ID, segment: address.segment, offset: address.offset, crc: ref.CRC, packed: nameUnits<<24 | ref.Size}
+func newEntry(ref model.BlobRef, labelSize int, address recordAddress) entry {
+	packed := uint32(computeLabelClass(labelSize))<<labelClassShift | ref.Size
+	return entry{id: ref.ID, segment: address.segment, offset: address.offset, crc: ref.CRC, packed: packed}
 }
 
-func (e entry) getSize() int    { return int(e.packed & (1<<24 - 1)) }
+func (e entry) getSize() int    { return int(e.packed & (1<<labelClassShift - 1)) }
 func (e entry) isCorrupt() bool { return e.packed&corruptFlag != 0 }
 
 func (e entry) getRef() model.BlobRef {
@@ -37,7 +40,7 @@ func (e entry) getRef() model.BlobRef {
 }
 
 func (e entry) getRecordSize() int {
-	return computeRecordSize(e.getSize(), int(e.packed&^corruptFlag>>24)*nameUnit)
+	return computeRecordSize(e.getSize(), computePaddedLabelSize(int(e.packed>>labelClassShift&maxLabelClass)))
 }
 
 func (e entry) getEndOffset() int64 { return int64(e.offset) + int64(e.getRecordSize()) }

@@ -29,12 +29,6 @@ type writeRequest struct {
 	done   func(error)
 }
 
-func (r *writeRequest) getNameSize() int { return len(r.blob.Bucket) + len(r.blob.Key) }
-
-func (r *writeRequest) getRecordSize() int {
-	return computeRecordSize(len(r.blob.Data), r.getNameSize())
-}
-
 // commitQueue collects the writes that arrive during one fsync, so that they share the next.
 type commitQueue struct {
 	wakeup    chan struct{}
@@ -56,7 +50,7 @@ func (q *commitQueue) push(request writeRequest) error {
 		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes", len(q.requests), q.queuedBytes)
 	}
 	q.requests = append(q.requests, request)
-	q.queuedBytes += request.getRecordSize()
+	q.queuedBytes += request.blob.getRecordSize()
 	wait.Notify(q.wakeup)
 	return nil
 }
@@ -67,7 +61,7 @@ func (q *commitQueue) popBatch() (batch []writeRequest, batchBytes int) {
 	defer q.mutex.Unlock()
 	count := 0
 	for ; count < len(q.requests); count++ {
-		size := q.requests[count].getRecordSize()
+		size := q.requests[count].blob.getRecordSize()
 		if count > 0 && batchBytes+size > maxBatchBytes {
 			break
 		}
@@ -101,7 +95,8 @@ func (q *commitQueue) close() bool {
 }
 
 // PutAsync queues a blob and calls done exactly once, with nil when the blob is durable. The store
-// reads blob.Data until then. done runs on the caller's goroutine or on the committing one, and must
+// reads blob.Data and blob.Descriptor until then.
+// done runs on the caller's goroutine or on the committing one, and must
 // not block. Storing an ID again replaces the earlier copy.
 //
 // The errors are CodeBlobCorrupt if blob.Data does not match blob.Ref, CodeInvalidArgument,
@@ -123,8 +118,12 @@ func (s *Store) checkWrite(request *writeRequest) error {
 	if size := len(request.blob.Data); size > model.MaxBlobSize {
 		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes; the limit is %d", ref.ID, size, model.MaxBlobSize)
 	}
-	if size := request.getNameSize(); size > maxNameSize {
+	if size := len(request.blob.Bucket) + len(request.blob.Key); size > maxNameSize {
 		return model.Errorf(model.CodeInvalidArgument, "bucket and key of blob %s have %d bytes; the limit is %d", ref.ID, size, maxNameSize)
+	}
+	if size := len(request.blob.Descriptor); size > model.MaxDescriptorSize {
+		return model.Errorf(model.CodeInvalidArgument, "the descriptor of blob %s has %d bytes; the limit is %d",
+			ref.ID, size, model.MaxDescriptorSize)
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -197,6 +196,11 @@ func (s *Store) commitNextBatch() (committed, backlog queueSize) {
 func (s *Store) commitBatch(batch []writeRequest) error {
 	if err := s.getFailure(); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(batch, func(r writeRequest) bool { return r.blob.getRecordVersion() == recordVersion2 }) {
+		if err := s.raiseDirectoryVersion(directoryVersion2); err != nil {
+			return s.classifyWriteError(err)
+		}
 	}
 	entries, writtenBytes, err := s.appendBatch(batch)
 	if err != nil {

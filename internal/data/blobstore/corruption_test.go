@@ -55,7 +55,7 @@ func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
 func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	blob := putBlobs(t, store, newBlobGenerator(2), 1, 50)[0]
-	for offset := range computeRecordSize(50, len(blob.Bucket)+len(blob.Key)) {
+	for offset := range blob.getRecordSize() {
 		flipRecordByte(t, store, blob.Ref.ID, offset)
 		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
 		flipRecordByte(t, store, blob.Ref.ID, offset)
@@ -151,7 +151,7 @@ func FuzzScanSegment(f *testing.F) {
 	generator := newBlobGenerator(8)
 	for _, size := range []int{10, 0, 300, 41, 1000} {
 		blob, address := generator.generateBlob(size), recordAddress{disk: 5, segment: 3, offset: uint32(len(segment))}
-		e := newEntry(blob.Ref, len(blob.Bucket)+len(blob.Key), address)
+		e := newEntry(blob.Ref, blob.getLabelSize(), address)
 		record := make([]byte, e.getRecordSize())
 		encodeRecord(record, &blob, nil, address)
 		segment, entries = append(append(segment, record...), make([]byte, size%7)...), append(entries, e)

@@ -38,7 +38,12 @@ func (g blobGenerator) generateBlob(size int) Blob {
 	data := make([]byte, size)
 	_, _ = g.source.Read(data)
 	ref := model.BlobRef{ID: g.generateID(model.Generation(g.IntN(4))), Size: uint32(size), CRC: model.ComputeCRC(data)}
-	return Blob{Ref: ref, Bucket: "photos", Key: fmt.Sprintf("user/%d.jpg", g.IntN(1e9)), Data: data}
+	blob := Blob{Ref: ref, Bucket: "photos", Key: fmt.Sprintf("user/%d.jpg", g.IntN(1e9)), Data: data}
+	// Half of the blobs have a descriptor, so that every test covers both record versions.
+	if ref.CRC%2 == 1 {
+		blob.Descriptor = []byte(ref.ID.String()[24:])
+	}
+	return blob
 }
 
 // openStore opens a store that has joined a cluster, and closes it when the test ends.
@@ -105,9 +110,10 @@ func requireStored(t testing.TB, store *Store, blobs ...Blob) {
 		data, err := readWholeBlob(store, blob)
 		require.NoError(t, err)
 		require.True(t, string(blob.Data) == string(data), "blob %s has other content", blob.Ref.ID)
-		bucket, key, err := store.GetName(blob.Ref.ID)
+		label, err := store.GetLabel(blob.Ref.ID)
 		require.NoError(t, err)
-		require.Equal(t, blob.Bucket+"/"+blob.Key, bucket+"/"+key)
+		blob.Data = nil
+		require.Equal(t, blob, label)
 	}
 }
 

@@ -11,8 +11,12 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// formatVersion is the version of the directory layout and of every file in it.
-const formatVersion = 1
+// The versions of the directory layout. A directory keeps version 1, which the program of cluster
+// format 1 can open, until its first record of version 2.
+const (
+	directoryVersion1 = 1
+	directoryVersion2 = 2
+)
 
 // Identity binds a directory to a cluster (invariant I10). Only DiskID is set in a new directory.
 type Identity struct {
@@ -60,13 +64,27 @@ func (s *Store) SaveIdentity(identity Identity) error {
 	if err := checkIdentityChange(current, identity); err != nil {
 		return err
 	}
-	if err := s.directory.writeIdentity(identity); err != nil {
+	if err := s.directory.writeIdentity(identityFile{Version: s.directoryVersion, Identity: identity}); err != nil {
 		return s.classifyWriteError(err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.identity = identity
 	s.catalog.partitionCount = identity.PartitionCount
+	return nil
+}
+
+// raiseDirectoryVersion makes the programs that do not know version refuse the directory.
+func (s *Store) raiseDirectoryVersion(version int) error {
+	if s.directoryVersion >= version {
+		return nil
+	}
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	if err := s.directory.writeIdentity(identityFile{Version: version, Identity: s.Identity()}); err != nil {
+		return err
+	}
+	s.directoryVersion = version
 	return nil
 }
 
@@ -79,7 +97,7 @@ func (s *Store) checkDirectory() error {
 		return err
 	}
 	stored, err := s.directory.readIdentity()
-	if err == nil && (stored != s.Identity() || getInode(lockInfo) != s.directory.lockInode) {
+	if err == nil && (stored.Identity != s.Identity() || getInode(lockInfo) != s.directory.lockInode) {
 		return errors.New("another program has replaced the directory's files")
 	}
 	return err
@@ -99,10 +117,9 @@ func checkIdentityChange(current, next Identity) error {
 	return nil
 }
 
-func (d *directory) writeIdentity(identity Identity) error {
+func (d *directory) writeIdentity(file identityFile) error {
 	const temporaryName = identityFileName + ".new"
-	content := codec.Marshal(identityFile{Version: formatVersion, Identity: identity})
-	if err := d.writeChecksummedFile(temporaryName, content, true); err != nil {
+	if err := d.writeChecksummedFile(temporaryName, codec.Marshal(file), true); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(d.getPath(temporaryName), d.getPath(identityFileName)); err != nil {
@@ -111,27 +128,26 @@ func (d *directory) writeIdentity(identity Identity) error {
 	return d.sync()
 }
 
-func (d *directory) readIdentity() (Identity, error) {
-	content, err := d.readChecksummedFile(identityFileName, nil)
-	if err != nil {
-		return Identity{}, err
-	}
+func (d *directory) readIdentity() (identityFile, error) {
 	var file identityFile
-	if err := codec.Unmarshal(content, &file); err != nil {
-		return Identity{}, err
+	content, err := d.readChecksummedFile(identityFileName, nil)
+	if err == nil {
+		err = codec.Unmarshal(content, &file)
 	}
-	if file.Version != formatVersion {
-		return Identity{}, fmt.Errorf("the directory has format version %d, and this program reads only version %d", file.Version, formatVersion)
+	if err == nil && file.Version != directoryVersion1 && file.Version != directoryVersion2 {
+		err = fmt.Errorf("the directory has format version %d, and this program reads versions %d to %d",
+			file.Version, directoryVersion1, directoryVersion2)
 	}
-	return file.Identity, nil
+	return file, err
 }
 
 // createIdentity formats the directory under a new DiskID, which is never zero.
-func (d *directory) createIdentity(random io.Reader) (Identity, error) {
+func (d *directory) createIdentity(random io.Reader) (identityFile, error) {
 	var entropy [8]byte
 	if _, err := io.ReadFull(random, entropy[:]); err != nil {
-		return Identity{}, fmt.Errorf("generate DiskID: %w", err)
+		return identityFile{}, fmt.Errorf("generate DiskID: %w", err)
 	}
-	identity := Identity{DiskID: model.DiskID(max(1, binary.LittleEndian.Uint64(entropy[:])))}
-	return identity, d.writeIdentity(identity)
+	diskID := model.DiskID(max(1, binary.LittleEndian.Uint64(entropy[:])))
+	file := identityFile{Version: directoryVersion1, Identity: Identity{DiskID: diskID}}
+	return file, d.writeIdentity(file)
 }

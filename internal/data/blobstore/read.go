@@ -26,8 +26,8 @@ func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
 	})
 }
 
-// GetName returns the bucket and key that were stored with a blob.
-func (s *Store) GetName(id model.BlobID) (bucket, key string, err error) {
+// GetLabel returns a blob without its Data: the bucket, key and descriptor that were stored with it.
+func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 	err = s.readBlob(id, func(file io.ReaderAt, e entry) error {
 		buffer := make([]byte, e.getRecordSize()-e.getSize())
 		if err := readFull(file, int64(e.offset), buffer[:headerSize]); err != nil {
@@ -38,14 +38,14 @@ func (s *Store) GetName(id model.BlobID) (bucket, key string, err error) {
 		}
 		header, valid := decodeHeader(buffer, s.getAddress(e))
 		if valid {
-			bucket, key, valid = header.decodeTrailer(buffer[headerSize:])
+			blob, valid = header.decodeTrailer(buffer[headerSize:])
 		}
 		if !valid {
 			return errChecksumMismatch
 		}
 		return nil
 	})
-	return bucket, key, err
+	return blob, err
 }
 
 // Verify reads and verifies a blob's whole record. Success clears the blob's corrupt flag, which a

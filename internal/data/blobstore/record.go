@@ -8,25 +8,81 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// A record is a header, the blob's bytes and a trailer of block checksums, bucket and key.
+// A record is a header, the blob's bytes and a trailer of block checksums and the label. The label
+// is the bucket, the key and, in version 2, the descriptor. docs/formats.md has the layout.
 const (
-	recordMagic = "\xb1PS\x01"
-	headerSize  = 40
+	recordMagic = "\xb1PS"
+	// A record without a descriptor has version 1, which the program of cluster format 1 reads.
+	recordVersion1 = 1
+	recordVersion2 = 2
+
+	versionOffset    = 3
+	headerCRCOffset  = 4
+	idOffset         = 8
+	sizeOffset       = 24
+	dataCRCOffset    = 28
+	labelSizeOffset  = 32
+	trailerCRCOffset = 36
+	headerSize       = 40
+
+	// nameLengthsSize covers the lengths of bucket and key. Version 1 has them at labelSizeOffset,
+	// and version 2 at the start of the label.
+	nameLengthsSize = 4
 	// blockSize is the unit in which a range is verified.
-	blockSize = 64 << 10
-	// nameUnit is the padding of bucket and key, which lets an index entry hold their size in 7 bits.
-	nameUnit      = 16
-	maxNameSize   = 127 * nameUnit
-	maxRecordSize = headerSize + model.MaxBlobSize + checksumSize*model.MaxBlobSize/blockSize + maxNameSize
+	blockSize     = 64 << 10
+	maxRecordSize = headerSize + model.MaxBlobSize + checksumSize*model.MaxBlobSize/blockSize + maxLabelSize
 )
+
+// A label is padded to one of 128 size classes, so that an entry holds its size in 7 bits. The
+// classes up to maxNameSize are multiples of smallLabelUnit, and the others add largeLabelUnit each.
+const (
+	smallLabelUnit     = 16
+	largeLabelUnit     = 1024
+	maxSmallLabelClass = 96
+	maxLabelClass      = 127
+	maxNameSize        = maxSmallLabelClass * smallLabelUnit
+	maxLabelSize       = maxNameSize + (maxLabelClass-maxSmallLabelClass)*largeLabelUnit
+
+	// This does not compile unless the largest name and descriptor fit in a label.
+	_ = uint(maxLabelSize - nameLengthsSize - maxNameSize - model.MaxDescriptorSize)
+)
+
+func computeLabelClass(labelSize int) int {
+	if labelSize <= maxNameSize {
+		return roundUp(labelSize, smallLabelUnit) / smallLabelUnit
+	}
+	return maxSmallLabelClass + roundUp(labelSize-maxNameSize, largeLabelUnit)/largeLabelUnit
+}
+
+func computePaddedLabelSize(class int) int {
+	return min(class, maxSmallLabelClass)*smallLabelUnit + max(0, class-maxSmallLabelClass)*largeLabelUnit
+}
 
 // Blob is the content of one record.
 type Blob struct {
 	Ref model.BlobRef
 	// Bucket and Key name the object for which the blob was written (invariant I10).
 	Bucket, Key string
-	Data        []byte
+	// Descriptor is opaque to the store, and has at most model.MaxDescriptorSize bytes.
+	Descriptor []byte
+	Data       []byte
 }
+
+func (b *Blob) getRecordVersion() byte {
+	if len(b.Descriptor) == 0 {
+		return recordVersion1
+	}
+	return recordVersion2
+}
+
+func (b *Blob) getLabelSize() int {
+	if b.getRecordVersion() == recordVersion1 {
+		return len(b.Bucket) + len(b.Key)
+	}
+	return nameLengthsSize + len(b.Bucket) + len(b.Key) + len(b.Descriptor)
+}
+
+func (b *Blob) getRecordSize() int { return computeRecordSize(len(b.Data), b.getLabelSize()) }
 
 // recordAddress is the position of a record. The header's checksum covers it, so a copy of a record
 // inside another blob's bytes is never taken for a record.
@@ -37,9 +93,12 @@ type recordAddress struct {
 }
 
 type recordHeader struct {
-	ref                 model.BlobRef
-	bucketSize, keySize int
-	trailerCRC          uint32
+	version   byte
+	ref       model.BlobRef
+	labelSize int
+	// bucketSize is set in version 1 only.
+	bucketSize int
+	trailerCRC uint32
 }
 
 func updateCRC(crc uint32, data []byte) uint32 {
@@ -60,79 +119,113 @@ func computeBlockChecksums(data []byte) (crc uint32, table []byte) {
 
 func computeTableSize(dataSize int) int { return max(0, dataSize-1) / blockSize * checksumSize }
 
-func computeRecordSize(dataSize, nameSize int) int {
-	return headerSize + dataSize + computeTableSize(dataSize) + roundUp(nameSize, nameUnit)
+func computeRecordSize(dataSize, labelSize int) int {
+	return headerSize + dataSize + computeTableSize(dataSize) + computePaddedLabelSize(computeLabelClass(labelSize))
 }
 
 func roundUp[Integer int | int64](value, unit Integer) Integer {
 	return (value + unit - 1) / unit * unit
 }
 
-// computeHeaderCRC returns the checksum of the header's fields and of its address. It is seeded by
-// the address, which avoids a second buffer.
+// computeHeaderCRC returns the checksum of the header's fields. Its address and version seed it,
+// which avoids a second buffer.
 func computeHeaderCRC(header []byte, address recordAddress) uint32 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	position := uint64(address.segment)<<32 | uint64(address.offset)
-	return updateCRC(uint32((position^uint64(address.disk))*oddMultiplier>>32), header[8:headerSize])
+	seed := uint32((position ^ uint64(address.disk)) * oddMultiplier >> 32)
+	return updateCRC(seed+uint32(header[versionOffset]-recordVersion1), header[idOffset:headerSize])
 }
 
-// encodeRecord fills record, whose length must be the result of computeRecordSize.
+// encodeRecord fills record, whose length must be the result of blob.getRecordSize.
 func encodeRecord(record []byte, blob *Blob, table []byte, address recordAddress) {
 	trailer := record[headerSize+copy(record[headerSize:], blob.Data):]
 	length := copy(trailer, table)
+	nameLengths := record[labelSizeOffset:]
+	if blob.getRecordVersion() == recordVersion2 {
+		binary.LittleEndian.PutUint32(record[labelSizeOffset:], uint32(blob.getLabelSize()))
+		nameLengths = trailer[length:]
+		length += nameLengthsSize
+	}
+	binary.LittleEndian.PutUint16(nameLengths, uint16(len(blob.Bucket)))
+	binary.LittleEndian.PutUint16(nameLengths[2:], uint16(len(blob.Key)))
 	length += copy(trailer[length:], blob.Bucket)
 	length += copy(trailer[length:], blob.Key)
+	length += copy(trailer[length:], blob.Descriptor)
 	clear(trailer[length:])
 
 	copy(record, recordMagic)
-	copy(record[8:], blob.Ref.ID[:])
-	binary.LittleEndian.PutUint32(record[24:], blob.Ref.Size)
-	binary.LittleEndian.PutUint32(record[28:], blob.Ref.CRC)
-	binary.LittleEndian.PutUint16(record[32:], uint16(len(blob.Bucket)))
-	binary.LittleEndian.PutUint16(record[34:], uint16(len(blob.Key)))
-	binary.LittleEndian.PutUint32(record[36:], model.ComputeCRC(trailer))
-	binary.LittleEndian.PutUint32(record[4:], computeHeaderCRC(record, address))
+	record[versionOffset] = blob.getRecordVersion()
+	copy(record[idOffset:], blob.Ref.ID[:])
+	binary.LittleEndian.PutUint32(record[sizeOffset:], blob.Ref.Size)
+	binary.LittleEndian.PutUint32(record[dataCRCOffset:], blob.Ref.CRC)
+	binary.LittleEndian.PutUint32(record[trailerCRCOffset:], model.ComputeCRC(trailer))
+	binary.LittleEndian.PutUint32(record[headerCRCOffset:], computeHeaderCRC(record, address))
+}
+
+// decodeNameLengths returns the length of the bucket, and that of bucket and key together.
+func decodeNameLengths(data []byte) (bucketSize, nameSize int) {
+	bucketSize = int(binary.LittleEndian.Uint16(data))
+	return bucketSize, bucketSize + int(binary.LittleEndian.Uint16(data[2:]))
 }
 
 // decodeHeader reports whether data begins with a header that was written at address.
 func decodeHeader(data []byte, address recordAddress) (recordHeader, bool) {
 	if len(data) < headerSize || !bytes.HasPrefix(data, []byte(recordMagic)) ||
-		binary.LittleEndian.Uint32(data[4:]) != computeHeaderCRC(data, address) {
+		binary.LittleEndian.Uint32(data[headerCRCOffset:]) != computeHeaderCRC(data, address) {
 		return recordHeader{}, false
 	}
 	header := recordHeader{
+		version: data[versionOffset],
 		ref: model.BlobRef{
-			ID:   model.BlobID(data[8:]),
-			Size: binary.LittleEndian.Uint32(data[24:]),
-			CRC:  binary.LittleEndian.Uint32(data[28:]),
+			ID:   model.BlobID(data[idOffset:]),
+			Size: binary.LittleEndian.Uint32(data[sizeOffset:]),
+			CRC:  binary.LittleEndian.Uint32(data[dataCRCOffset:]),
 		},
-		bucketSize: int(binary.LittleEndian.Uint16(data[32:])),
-		keySize:    int(binary.LittleEndian.Uint16(data[34:])),
-		trailerCRC: binary.LittleEndian.Uint32(data[36:]),
+		trailerCRC: binary.LittleEndian.Uint32(data[trailerCRCOffset:]),
 	}
-	return header, header.ref.Size <= model.MaxBlobSize && header.getNameSize() <= maxNameSize
+	isLabelSizeValid := false
+	switch header.version {
+	case recordVersion1:
+		header.bucketSize, header.labelSize = decodeNameLengths(data[labelSizeOffset:])
+		isLabelSizeValid = header.labelSize <= maxNameSize
+	case recordVersion2:
+		header.labelSize = int(binary.LittleEndian.Uint32(data[labelSizeOffset:]))
+		isLabelSizeValid = header.labelSize > nameLengthsSize && header.labelSize <= maxLabelSize
+	}
+	return header, isLabelSizeValid && header.ref.Size <= model.MaxBlobSize
 }
 
-func (h recordHeader) getNameSize() int { return h.bucketSize + h.keySize }
+func (h recordHeader) getRecordSize() int { return computeRecordSize(int(h.ref.Size), h.labelSize) }
 
-func (h recordHeader) getRecordSize() int { return computeRecordSize(int(h.ref.Size), h.getNameSize()) }
-
-// decodeTrailer verifies the trailer of the header's record and returns the names in it.
-func (h recordHeader) decodeTrailer(trailer []byte) (bucket, key string, valid bool) {
+// decodeTrailer verifies the trailer of the header's record and returns the blob without its Data.
+// The result's Descriptor refers to trailer.
+func (h recordHeader) decodeTrailer(trailer []byte) (Blob, bool) {
 	if headerSize+int(h.ref.Size)+len(trailer) != h.getRecordSize() || model.ComputeCRC(trailer) != h.trailerCRC {
-		return "", "", false
+		return Blob{}, false
 	}
-	names := trailer[computeTableSize(int(h.ref.Size)):]
-	return string(names[:h.bucketSize]), string(names[h.bucketSize:h.getNameSize()]), true
+	blob := Blob{Ref: h.ref}
+	label := trailer[computeTableSize(int(h.ref.Size)):][:h.labelSize]
+	bucketSize, nameSize := h.bucketSize, h.labelSize
+	if h.version == recordVersion2 {
+		bucketSize, nameSize = decodeNameLengths(label)
+		label = label[nameLengthsSize:]
+		if nameSize >= len(label) {
+			return Blob{}, false
+		}
+		blob.Descriptor = label[nameSize:]
+	}
+	blob.Bucket, blob.Key = string(label[:bucketSize]), string(label[bucketSize:nameSize])
+	return blob, true
 }
 
-// decodeRecord verifies every byte of record. The result's Data refers to record.
+// decodeRecord verifies every byte of record. The result's Data and Descriptor refer to record.
 func decodeRecord(record []byte, address recordAddress) (Blob, bool) {
 	header, valid := decodeHeader(record, address)
 	if !valid || len(record) != header.getRecordSize() {
 		return Blob{}, false
 	}
 	data := record[headerSize:][:header.ref.Size]
-	bucket, key, valid := header.decodeTrailer(record[headerSize+len(data):])
-	return Blob{Ref: header.ref, Bucket: bucket, Key: key, Data: data}, valid && model.ComputeCRC(data) == header.ref.CRC
+	blob, valid := header.decodeTrailer(record[headerSize+len(data):])
+	blob.Data = data
+	return blob, valid && model.ComputeCRC(data) == header.ref.CRC
 }

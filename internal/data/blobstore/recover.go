@@ -27,13 +27,14 @@ func (s *Store) recoverState() error {
 			s.writer.lastNumber = number
 		}
 	}
-	s.identity, err = s.directory.readIdentity()
+	stored, err := s.directory.readIdentity()
 	if isNotExist(err) && len(numbers) == 0 {
-		s.identity, err = s.directory.createIdentity(s.options.Random)
+		stored, err = s.directory.createIdentity(s.options.Random)
 	}
 	if err != nil {
 		return fmt.Errorf("load identity (an empty directory joins as a new node): %w", err)
 	}
+	s.identity, s.directoryVersion = stored.Identity, stored.Version
 	s.diskID = s.identity.DiskID
 	s.catalog = newCatalog(s.identity.PartitionCount)
 	if err := s.removeStrayFiles(names, numbers); err != nil {

@@ -58,7 +58,7 @@ func scanSegment(file io.Reader, size int64, address recordAddress) ([]entry, er
 			if err != nil {
 				return nil, err
 			}
-			entries = append(entries, newEntry(header.ref, header.getNameSize(), address))
+			entries = append(entries, newEntry(header.ref, header.labelSize, address))
 			if _, valid := decodeRecord(record, address); valid {
 				advance, validCount = len(record), len(entries)
 			} else {

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -152,7 +153,7 @@ func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
 func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
 	var failNextWrite atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt && failNextWrite.Swap(false) {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, segmentSuffix) && failNextWrite.Swap(false) {
 			return syscall.ENOSPC
 		}
 		return nil

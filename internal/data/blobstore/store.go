@@ -61,7 +61,10 @@ type Store struct {
 	buffers   bufferPool
 	queue     commitQueue
 
+	// identityMutex serializes the uses of the identity file.
 	identityMutex sync.Mutex
+	// directoryVersion changes only under both commitMutex and identityMutex.
+	directoryVersion int
 
 	// commitMutex guards writer.
 	commitMutex sync.Mutex

@@ -55,11 +55,12 @@ func TestPutRejectsInvalidBlobs(t *testing.T) {
 		modify   func(*Blob)
 		expected model.Code
 	}{
-		"wrong checksum": {func(b *Blob) { b.Data[5]++ }, model.CodeBlobCorrupt},
-		"wrong size":     {func(b *Blob) { b.Ref.Size++ }, model.CodeBlobCorrupt},
-		"oversized blob": {func(b *Blob) { *b = generator.generateBlob(model.MaxBlobSize + 1) }, model.CodeInvalidArgument},
-		"oversized key":  {func(b *Blob) { b.Key = strings.Repeat("k", maxNameSize) }, model.CodeInvalidArgument},
-		"ID in use":      {func(b *Blob) { b.Ref.ID = stored.Ref.ID }, model.CodeInvalidArgument},
+		"wrong checksum":       {func(b *Blob) { b.Data[5]++ }, model.CodeBlobCorrupt},
+		"wrong size":           {func(b *Blob) { b.Ref.Size++ }, model.CodeBlobCorrupt},
+		"oversized blob":       {func(b *Blob) { *b = generator.generateBlob(model.MaxBlobSize + 1) }, model.CodeInvalidArgument},
+		"oversized key":        {func(b *Blob) { b.Key = strings.Repeat("k", maxNameSize) }, model.CodeInvalidArgument},
+		"oversized descriptor": {func(b *Blob) { b.Descriptor = make([]byte, model.MaxDescriptorSize+1) }, model.CodeInvalidArgument},
+		"ID in use":            {func(b *Blob) { b.Ref.ID = stored.Ref.ID }, model.CodeInvalidArgument},
 	} {
 		blob := generator.generateBlob(100)
 		testCase.modify(&blob)
@@ -139,8 +140,8 @@ func TestOpenRefusesSegmentsWithoutValidIdentity(t *testing.T) {
 	for expectedMessage, modify := range map[string]func(*testing.T, *Store){
 		"does not exist": func(t *testing.T, s *Store) { require.NoError(t, s.directory.removeFile(identityFileName)) },
 		"checksum":       func(t *testing.T, s *Store) { flipFileByte(t, s, identityFileName, 3) },
-		"format version 2": func(t *testing.T, s *Store) {
-			require.NoError(t, s.directory.writeChecksummedFile(identityFileName, codec.Marshal(identityFile{Version: 2}), true))
+		"format version 3": func(t *testing.T, s *Store) {
+			require.NoError(t, s.directory.writeChecksummedFile(identityFileName, codec.Marshal(identityFile{Version: 3}), true))
 		},
 	} {
 		options := Options{FS: vfs.NewMem(), Directory: "/data"}

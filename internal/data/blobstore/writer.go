@@ -59,9 +59,9 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 	for index := range batch {
 		request := &batch[index]
 		address := recordAddress{disk: s.diskID, segment: w.segment.number, offset: uint32(start) + uint32(position)}
-		record := (*buffer)[position:][:request.getRecordSize()]
+		record := (*buffer)[position:][:request.blob.getRecordSize()]
 		encodeRecord(record, &request.blob, request.table, address)
-		entries = append(entries, newEntry(request.blob.Ref, request.getNameSize(), address))
+		entries = append(entries, newEntry(request.blob.Ref, request.blob.getLabelSize(), address))
 		position += len(record)
 	}
 	clear((*buffer)[position:])
@@ -84,7 +84,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 func (w *segmentWriter) planWrite(batch []writeRequest, zeroFill bool) (file vfs.File, start, recordsEnd, writeEnd int64) {
 	batchBytes, largestRecordBytes := 0, 0
 	for index := range batch {
-		size := batch[index].getRecordSize()
+		size := batch[index].blob.getRecordSize()
 		batchBytes, largestRecordBytes = batchBytes+size, max(largestRecordBytes, size)
 	}
 	if largestRecordBytes >= minDirectBytes && w.directFile != nil {

@@ -10,8 +10,12 @@ import (
 	"photostore/internal/data/blobstore"
 )
 
-// maxCheckDuration is the time after which a data node answers a CheckCopies call in part.
-const maxCheckDuration = time.Second
+const (
+	// maxCheckDuration is the time after which a data node answers a call that reads the disk in part.
+	maxCheckDuration = time.Second
+	// maxPageLabelBytes is the size of the names and descriptors at which a page of records ends.
+	maxPageLabelBytes = 2 << 20
+)
 
 // auditServer is the data node's side of fsck.
 type auditServer struct{ store *blobstore.Store }
@@ -21,6 +25,7 @@ func registerAuditHandlers(server *rpc.Server, store *blobstore.Store) {
 	disk := auditServer{store: store}
 	wire.MethodCheckCopies.Handle(server, disk.checkCopies)
 	wire.MethodListCopies.Handle(server, disk.listCopies)
+	wire.MethodListRecords.Handle(server, disk.listRecords)
 	wire.MethodReadCopyName.Handle(server, disk.readCopyName)
 }
 
@@ -54,18 +59,57 @@ func (d auditServer) checkCopies(_ context.Context, request *wire.CheckCopiesReq
 	return response, nil
 }
 
+// listPage returns up to limit of the copies that request selects, and the position of the next one.
+func (d auditServer) listPage(request *wire.ListCopiesRequest, limit int) (page []blobstore.Entry, next *wire.CopyPosition) {
+	from := request.From.ID
+	for partition := request.From.Partition; partition < min(request.EndPartition, model.MaxPartitionCount); partition++ {
+		page = append(page, d.store.List(partition, from, limit+1-len(page))...)
+		if len(page) > limit {
+			return page[:limit], d.getPosition(page[limit])
+		}
+		from = model.BlobID{}
+	}
+	return page, nil
+}
+
+func (d auditServer) getPosition(entry blobstore.Entry) *wire.CopyPosition {
+	return &wire.CopyPosition{Partition: entry.Ref.ID.Partition(d.store.Identity().PartitionCount), ID: entry.Ref.ID}
+}
+
 func (d auditServer) listCopies(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListCopiesResponse, error) {
 	if err := d.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}
-	response := &wire.ListCopiesResponse{}
-	for position := request.From; position.Partition < min(request.EndPartition, model.MaxPartitionCount); position = (wire.CopyPosition{Partition: position.Partition + 1}) {
-		for _, entry := range d.store.List(position.Partition, position.ID, wire.MaxAuditCount+1-len(response.Blobs)) {
-			if len(response.Blobs) == wire.MaxAuditCount {
-				response.Next = &wire.CopyPosition{Partition: position.Partition, ID: entry.Ref.ID}
-				return response, nil
-			}
-			response.Blobs = append(response.Blobs, entry.Ref)
+	page, next := d.listPage(request, wire.MaxAuditCount)
+	response := &wire.ListCopiesResponse{Next: next}
+	for _, entry := range page {
+		response.Blobs = append(response.Blobs, entry.Ref)
+	}
+	return response, nil
+}
+
+func (d auditServer) listRecords(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListRecordsResponse, error) {
+	if err := d.checkDiskID(request.DiskID); err != nil {
+		return nil, err
+	}
+	page, next := d.listPage(request, wire.MaxAuditCount)
+	response, labelBytes, startTime := &wire.ListRecordsResponse{Next: next}, 0, time.Now()
+	for index, entry := range page {
+		if index > 0 && (labelBytes >= maxPageLabelBytes || time.Since(startTime) > maxCheckDuration) {
+			response.Next = d.getPosition(entry)
+			break
+		}
+		label, err := d.store.GetLabel(entry.Ref.ID)
+		switch model.CodeOf(err) {
+		case "", model.CodeBlobCorrupt:
+			response.Records = append(response.Records, wire.StoredRecord{
+				Ref: entry.Ref, Bucket: label.Bucket, Key: label.Key, Descriptor: label.Descriptor,
+				IsCorrupt: entry.Corrupt || err != nil,
+			})
+			labelBytes += len(label.Bucket) + len(label.Key) + len(label.Descriptor)
+		case model.CodeBlobMissing: // It was deleted after the listing.
+		default:
+			return nil, err
 		}
 	}
 	return response, nil
@@ -75,6 +119,6 @@ func (d auditServer) readCopyName(_ context.Context, request *wire.ReadCopyNameR
 	if err := d.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}
-	bucket, key, err := d.store.GetName(request.ID)
-	return &wire.ReadCopyNameResponse{Bucket: bucket, Key: key}, err
+	label, err := d.store.GetLabel(request.ID)
+	return &wire.ReadCopyNameResponse{Bucket: label.Bucket, Key: label.Key}, err
 }

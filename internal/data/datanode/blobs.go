@@ -67,7 +67,10 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 		respond(err)
 		return
 	}
-	blob := blobstore.Blob{Ref: model.BlobRef{ID: request.ID, Size: uint32(payload.Len()), CRC: request.CRC}, Bucket: request.Bucket, Key: request.Key}
+	blob := blobstore.Blob{
+		Ref:    model.BlobRef{ID: request.ID, Size: uint32(payload.Len()), CRC: request.CRC},
+		Bucket: request.Bucket, Key: request.Key, Descriptor: request.Descriptor,
+	}
 	if payload != nil {
 		blob.Data = payload.Bytes
 	}

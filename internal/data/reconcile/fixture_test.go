@@ -140,7 +140,7 @@ func (f *fixture) writeOrphan(size int) model.BlobRef {
 	partition := model.PartitionID(f.random.IntN(testPartitionCount))
 	ref := model.BlobRef{ID: model.NewBlobID(f.state.Generation, partition, testPartitionCount, entropy), Size: uint32(size), CRC: model.ComputeCRC(data)}
 	for _, owner := range f.placement.GetPartition(partition).Owners {
-		f.storeBlob(owner.Node, blobstore.Blob{Ref: ref, Bucket: "photos", Key: ref.ID.String(), Data: data})
+		f.storeBlob(owner.Node, blobstore.Blob{Ref: ref, Bucket: "photos", Key: ref.ID.String(), Descriptor: ref.ID[8:], Data: data})
 	}
 	return ref
 }
@@ -168,6 +168,12 @@ func (f *fixture) purgeBlobs(refs ...model.BlobRef) {
 func (f *fixture) corruptBlob(id model.NodeID, ref model.BlobRef) {
 	node, data := f.getNode(id), make([]byte, ref.Size)
 	require.NoError(f.t, node.store.Get(ref.ID, 0, data))
+	f.corruptBytes(id, data)
+}
+
+// corruptBytes flips a bit of the first occurrence of data in each file of a node.
+func (f *fixture) corruptBytes(id model.NodeID, data []byte) {
+	node := f.getNode(id)
 	names, err := node.fs.List("data")
 	require.NoError(f.t, err)
 	for _, name := range names {
@@ -247,9 +253,10 @@ func (f *fixture) requireConverged() {
 			}
 			for _, entry := range node.store.List(partition.ID, model.BlobID{}, len(f.blobs)+1) {
 				require.NoError(f.t, node.store.Verify(entry.Ref.ID))
-				_, key, err := node.store.GetName(entry.Ref.ID)
+				label, err := node.store.GetLabel(entry.Ref.ID)
 				require.NoError(f.t, err)
-				require.Equal(f.t, entry.Ref.ID.String(), key)
+				require.Equal(f.t, entry.Ref.ID.String(), label.Key)
+				require.Equal(f.t, entry.Ref.ID[8:], label.Descriptor)
 				stored = append(stored, entry.Ref)
 			}
 			require.Equal(f.t, expected, stored, "node %d, partition %d", node.id, partition.ID)

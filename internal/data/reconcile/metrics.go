@@ -16,6 +16,7 @@ type metrics struct {
 	copiedBlobs, copiedBytes, lostBlobs prometheus.Counter
 	listedRows, digestMismatches        prometheus.Counter
 	confirmedPartitions, failedSteps    prometheus.Counter
+	unlabeledBlobs                      prometheus.Counter
 	deletedBlobs                        *prometheus.CounterVec
 	backlog                             prometheus.Gauge
 }
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		copiedBlobs:         newCounter(factory, "photostore_backfill_blobs_total", "Blobs copied to this node."),
 		copiedBytes:         newCounter(factory, "photostore_backfill_bytes_total", "Bytes copied to this node."),
 		lostBlobs:           newCounter(factory, "photostore_lost_blobs_total", "Indexed blobs that every holder reported missing."),
+		unlabeledBlobs:      newCounter(factory, "photostore_backfill_unlabeled_blobs_total", "Blobs copied without their name and descriptor."),
 		listedRows:          newCounter(factory, "photostore_reconcile_rows_total", "Rows of the index that were compared with the disk."),
 		digestMismatches:    newCounter(factory, "photostore_reconcile_digest_mismatches_total", "Partitions that were listed in full because their digests differed."),
 		confirmedPartitions: newCounter(factory, "photostore_confirmed_partitions_total", "Partitions that this node has confirmed."),

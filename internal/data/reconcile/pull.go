@@ -48,8 +48,11 @@ type pull struct {
 	task *backfillTask
 	ref  model.BlobRef
 	// sources are the holders that have not been asked yet, best first.
-	sources  []*ring.Node
-	isStored bool
+	sources []*ring.Node
+	// deferredCount is the number of sources that were appended to sources again, because they have
+	// the blob's bytes without its label.
+	deferredCount int
+	isStored      bool
 	// err is the last failure other than a holder's answer that it lacks the blob.
 	err error
 }
@@ -186,8 +189,18 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 			}
 			continue
 		}
-		blob := blobstore.Blob{Ref: p.ref, Bucket: result.Bucket, Key: result.Key, Data: data[:p.ref.Size]}
+		blob := blobstore.Blob{
+			Ref: p.ref, Bucket: result.Bucket, Key: result.Key, Descriptor: outcome.Response.Descriptors[index], Data: data[:p.ref.Size],
+		}
 		data = data[p.ref.Size:]
+		if blob.Bucket == "" {
+			if len(p.sources) > p.deferredCount {
+				p.sources = append(slices.Clip(p.sources), group.source)
+				p.deferredCount++
+				continue
+			}
+			r.recoverLabel(&blob)
+		}
 		writes.Add(1)
 		outcome.Payload.Retain()
 		r.Store.PutAsync(blob, func(err error) {
@@ -196,6 +209,17 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 			writes.Done()
 		})
 	}
+}
+
+// recoverLabel handles a blob for which no source has a label. It takes the label of this node's
+// damaged copy if that is readable, and otherwise reports the loss.
+func (r *Reconciler) recoverLabel(blob *blobstore.Blob) {
+	if label, err := r.Store.GetLabel(blob.Ref.ID); err == nil && label.Bucket != "" {
+		blob.Bucket, blob.Key, blob.Descriptor = label.Bucket, label.Key, label.Descriptor
+		return
+	}
+	r.Logger.Error("no reachable copy of a blob has a readable name and descriptor; copying its bytes without them", "blob", blob.Ref.ID)
+	r.metrics.unlabeledBlobs.Inc()
 }
 
 func checkFetched(pulls []*pull, outcome FetchOutcome) error {

@@ -17,7 +17,7 @@ func ServeFetch(store *blobstore.Store, refs []model.BlobRef) (*wire.FetchBlobsR
 		return nil, nil, model.Errorf(model.CodeInvalidArgument, "a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",
 			len(refs), totalBytes, wire.MaxFetchCount, model.MaxBlobSize)
 	}
-	response := &wire.FetchBlobsResponse{Results: make([]wire.FetchResult, len(refs))}
+	response := &wire.FetchBlobsResponse{Results: make([]wire.FetchResult, len(refs)), Descriptors: map[int][]byte{}}
 	payload, offset := buffer.Get(totalBytes), 0
 	for index, ref := range refs {
 		result := &response.Results[index]
@@ -26,12 +26,31 @@ func ServeFetch(store *blobstore.Store, refs []model.BlobRef) (*wire.FetchBlobsR
 			result.Code = model.CodeBlobCorrupt
 			continue
 		}
-		if result.Code = model.CodeOf(store.Get(ref.ID, 0, payload.Bytes[offset:][:ref.Size])); result.Code == "" {
-			// Intact bytes are worth copying even if the name beside them is damaged.
-			result.Bucket, result.Key, _ = store.GetName(ref.ID)
+		var label blobstore.Blob
+		if err == nil {
+			label, err = readBlobAndLabel(store, ref.ID, payload.Bytes[offset:][:ref.Size])
+		}
+		*result = wire.FetchResult{Code: model.CodeOf(err), Bucket: label.Bucket, Key: label.Key}
+		if len(label.Descriptor) > 0 {
+			response.Descriptors[index] = label.Descriptor
+		}
+		if err == nil {
 			offset += int(ref.Size)
 		}
 	}
 	payload.Bytes = payload.Bytes[:offset]
 	return response, payload, nil
+}
+
+// readBlobAndLabel fills destination with a blob's bytes. It returns an empty label if only the
+// label is damaged, since the bytes may be the last intact ones.
+func readBlobAndLabel(store *blobstore.Store, id model.BlobID, destination []byte) (blobstore.Blob, error) {
+	if err := store.Get(id, 0, destination); err != nil {
+		return blobstore.Blob{}, err
+	}
+	label, err := store.GetLabel(id)
+	if model.CodeOf(err) == model.CodeBlobCorrupt {
+		return blobstore.Blob{}, nil
+	}
+	return label, err
 }
