@@ -54,7 +54,7 @@ func TestFsckReportsMissingCopies(t *testing.T) {
 	})
 	require.NoError(t, err)
 	bucket.PutRandomObject("empty", 0)
-	bucket.PutRandomObject("several-blobs", model.MaxBlobSize+1)
+	bucket.PutRandomObject("several-blobs", model.MaxContentSize+1)
 	reduced, lost := bucket.PutRandomObject("reduced", 5000), bucket.PutRandomObject("lost", 5000)
 	require.NoError(t, bucket.DeleteObject(t.Context(), "reduced"), "the version stays behind a delete marker")
 	require.Equal(t, harness.FsckReport{Objects: 4}, cluster.RunFsck("--deep"))

@@ -81,7 +81,7 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 
 func TestStalledDownloadsCannotExhaustTheTransferMemory(t *testing.T) {
 	cluster, bucket := startSmallCluster(t, harness.Options{}, "--transfer-memory=64MiB")
-	bucket.PutRandomObject("video", 2*model.MaxBlobSize)
+	bucket.PutRandomObject("video", 2*model.MaxContentSize)
 	photo := bucket.PutRandomObject("photo", 2<<20)
 	for range 8 {
 		sendWithoutReading(t, presignRequest(t, bucket, http.MethodGet, "video"), "")

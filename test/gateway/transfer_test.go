@@ -86,19 +86,19 @@ func TestStreamsFiveGibibytesInBoundedMemory(t *testing.T) {
 func TestUnreadableObjectGets503OrAShortBodyAndNever404(t *testing.T) {
 	cluster, bucket := startSmallCluster(t, harness.Options{})
 	photo := bucket.PutRandomObject("photo", 100<<10)
-	video := bucket.PutRandomObject("video", model.MaxBlobSize+100<<10)
+	video := bucket.PutRandomObject("video", model.MaxContentSize+100<<10)
 	intact := bucket.PutRandomObject("intact", 1000)
 	dataNodes := cluster.ListNames(harness.RoleData)
 	for _, name := range dataNodes {
 		cluster.CorruptBytes(name, photo[5000:5032])
-		cluster.CorruptBytes(name, video[model.MaxBlobSize+5000:][:32])
+		cluster.CorruptBytes(name, video[model.MaxContentSize+5000:][:32])
 	}
 	_, err := bucket.GetObject(t.Context(), "photo")
 	assert.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err))
 
 	received, err := io.ReadAll(sendRequest(t, presignRequest(t, bucket, http.MethodGet, "video")))
 	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	assert.True(t, bytes.HasPrefix(video[:model.MaxBlobSize], received), "only verified bytes were sent")
+	assert.True(t, bytes.HasPrefix(video[:model.MaxContentSize], received), "only verified bytes were sent")
 
 	cluster.Kill(dataNodes[1:]...)
 	bucket.RequireObject("intact", intact)
@@ -110,7 +110,7 @@ func TestUnreadableObjectGets503OrAShortBodyAndNever404(t *testing.T) {
 func TestDownloadDuringOverwriteAndCollectionGetsOneVersionOrAnError(t *testing.T) {
 	cluster, bucket := startSmallCluster(t, harness.Options{GCGrace: 5 * time.Second})
 	// The object exceeds the read-ahead and the socket buffers, so a stalled download needs later blobs.
-	original := bucket.PutRandomObject("video", 6*model.MaxBlobSize)
+	original := bucket.PutRandomObject("video", 6*model.MaxContentSize)
 	resumedEarly := sendRequest(t, presignRequest(t, bucket, http.MethodGet, "video"))
 	resumedLate := sendRequest(t, presignRequest(t, bucket, http.MethodGet, "video"))
 	replacement := bucket.PutRandomObject("video", 1000)
@@ -136,12 +136,12 @@ func TestDownloadDuringOverwriteAndCollectionGetsOneVersionOrAnError(t *testing.
 func TestUploadMayTakeLongerThanTheGracePeriod(t *testing.T) {
 	const grace = 4 * time.Second
 	_, bucket := startSmallCluster(t, harness.Options{GCGrace: grace})
-	content := make([]byte, model.MaxBlobSize+100)
+	content := make([]byte, model.MaxContentSize+100)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	reader, writer := io.Pipe()
 	go func() {
-		_, _ = writer.Write(content[:model.MaxBlobSize])
-		for _, value := range content[model.MaxBlobSize:] {
+		_, _ = writer.Write(content[:model.MaxContentSize])
+		for _, value := range content[model.MaxContentSize:] {
 			time.Sleep(5 * grace / 2 / 100)
 			_, _ = writer.Write([]byte{value})
 		}

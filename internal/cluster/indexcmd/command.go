@@ -73,6 +73,7 @@ type Command struct {
 	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
 	// UpgradeFormat raises the cluster's format. Only the leader proposes it.
 	UpgradeFormat model.Format `cbor:"19,keyasint,omitempty"`
+	AddDataKey    *AddDataKey  `cbor:"30,keyasint,omitempty"`
 }
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing.
@@ -205,6 +206,9 @@ type CompleteUpload struct {
 	// Revisions has the model.Part.Revision of each entry of Object.Parts.
 	Revisions []uint64  `cbor:"3,keyasint"`
 	Condition Condition `cbor:"4,keyasint,omitzero"`
+	// Placement, unless nil, belongs to the only blob of Object, which has no content and follows
+	// the parts' blobs. Its descriptor records the completion on the data disks. It needs model.Format2.
+	Placement *Placement `cbor:"10,keyasint,omitempty"`
 }
 
 // UpdateBucket replaces the given settings of a bucket.
@@ -247,4 +251,13 @@ func (i *Initialize) Validate() error {
 		return err
 	}
 	return i.Settings.Validate()
+}
+
+// AddDataKey stores a data key. It needs model.Format2, and changes nothing if the index has the key.
+type AddDataKey struct {
+	// Key has a Sequence only if it is imported from a data disk after a restore. Otherwise it gets
+	// the next one, and so begins to seal new blobs.
+	Key model.DataKey `cbor:"1,keyasint"`
+	// IfFirst makes the command change nothing if the index has any data key.
+	IfFirst bool `cbor:"2,keyasint,omitempty"`
 }

@@ -21,6 +21,7 @@ type Query struct {
 	Partition *PartitionQuery `cbor:"9,keyasint,omitempty"`
 	Deletions *DeletionsQuery `cbor:"10,keyasint,omitempty"`
 	Manifests *ManifestsQuery `cbor:"11,keyasint,omitempty"`
+	DataKeys  bool            `cbor:"20,keyasint,omitempty"`
 }
 
 // QueryResult answers a Query with an error or with the fields that belong to it.
@@ -42,6 +43,8 @@ type QueryResult struct {
 	Partition  *PartitionPage    `cbor:"12,keyasint,omitempty"`
 	Deletions  *DeletionPage     `cbor:"13,keyasint,omitempty"`
 	Manifests  *ManifestPage     `cbor:"14,keyasint,omitempty"`
+	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
+	DataKeys []model.DataKey `cbor:"20,keyasint,omitempty"`
 }
 
 // ResolveQuery is the lookup with which every S3 request begins. Empty names are not looked up.

@@ -17,6 +17,10 @@ type State struct {
 	ConfigVersion uint64 `cbor:"7,keyasint,omitempty"`
 	// Format is zero in the answer of a member of release 0.1.0.
 	Format model.Format `cbor:"11,keyasint,omitempty"`
+	// SealingKey is the data key for new blobs. It is zero until a gateway has created the first.
+	SealingKey model.DataKeyID `cbor:"20,keyasint,omitempty"`
+	// DataKeyCount never decreases within a lineage.
+	DataKeyCount int `cbor:"21,keyasint,omitempty"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

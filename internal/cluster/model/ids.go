@@ -32,10 +32,12 @@ type (
 )
 
 const (
-	// MaxBlobSize is the largest blob in bytes. An ordinary photo is one blob.
-	MaxBlobSize = 8 << 20
 	// MaxDescriptorSize is the largest descriptor that a data node stores beside a blob, in bytes.
 	MaxDescriptorSize = 24 << 10
+	// MaxContentSize is the largest number of a client's bytes in one blob. An ordinary photo is one blob.
+	MaxContentSize = 8 << 20
+	// MaxBlobSize is the largest stored blob in bytes: MaxContentSize and the tags that sealing adds.
+	MaxBlobSize = MaxContentSize + SealTagSize*(MaxContentSize/BlockContentSize+1)
 	// MaxPartitionCount is the number of ring positions. A partition count is a power of two
 	// that does not exceed it.
 	MaxPartitionCount = 1 << 16

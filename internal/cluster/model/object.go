@@ -49,6 +49,7 @@ type Object struct {
 	Blobs []BlobRef `cbor:"11,keyasint,omitempty"`
 	// Parts has PartCount entries, except in a listing.
 	Parts []PartSummary `cbor:"12,keyasint,omitempty"`
+	Seals Seals         `cbor:"13,keyasint,omitempty"`
 }
 
 // FormatETag returns the object's entity tag without quotes.
@@ -132,4 +133,5 @@ type Part struct {
 	MD5        [16]byte  `cbor:"5,keyasint"`
 	Checksum   Checksum  `cbor:"6,keyasint,omitzero"`
 	Blobs      []BlobRef `cbor:"7,keyasint,omitempty"`
+	Seals      Seals     `cbor:"8,keyasint,omitempty"`
 }

@@ -8,13 +8,17 @@ import (
 	"slices"
 )
 
-// manifestFormat is the first byte of an encoded manifest. docs/formats.md gives the layout.
-const manifestFormat = 1
+// The first byte of an encoded manifest is its format. docs/formats.md gives the layouts.
+const (
+	unsealedManifestFormat = 1
+	// sealedManifestFormat has a Seal after each blob.
+	sealedManifestFormat = 2
+)
 
 // The flags of an encoded manifest. Those of an ordinary photo fit into one byte.
 const (
 	flagNullVersion = 1 << iota
-	// flagSingleBlob means that the object has exactly one blob, which has the object's size.
+	// flagSingleBlob means that the object has exactly one blob, whose content has the object's size.
 	flagSingleBlob
 	flagChecksum
 	flagHeaders
@@ -37,7 +41,7 @@ var commonStrings = [...]string{
 
 // MarshalBinary encodes the key and the manifest. It is the form of an Object in every message.
 func (o *Object) MarshalBinary() ([]byte, error) {
-	const typicalManifestSize = 112
+	const typicalManifestSize = 128
 	data := make([]byte, 0, len(o.Key)+typicalManifestSize)
 	return o.AppendManifest(appendBytes(data, o.Key)), nil
 }
@@ -52,7 +56,11 @@ func (o *Object) UnmarshalBinary(data []byte) error {
 // AppendManifest appends the compact encoding of every field except Key.
 func (o *Object) AppendManifest(data []byte) []byte {
 	flags := o.computeFlags()
-	data = binary.AppendUvarint(append(data, manifestFormat), flags)
+	format := byte(unsealedManifestFormat)
+	if len(o.Seals) > 0 {
+		format = sealedManifestFormat
+	}
+	data = binary.AppendUvarint(append(data, format), flags)
 	data = binary.AppendUvarint(data, uint64(o.Version))
 	data = binary.AppendUvarint(data, uint64(o.ModifiedAt))
 	data = binary.AppendUvarint(data, uint64(o.Size))
@@ -70,13 +78,12 @@ func (o *Object) AppendManifest(data []byte) []byte {
 		data = appendPairs(data, o.Attributes.Tags)
 	}
 	if flags&flagSingleBlob != 0 {
-		data = binary.LittleEndian.AppendUint32(append(data, o.Blobs[0].ID[:]...), o.Blobs[0].CRC)
+		data = o.appendBlob(data, 0)
 	}
 	if flags&flagBlobList != 0 {
 		data = binary.AppendUvarint(data, uint64(len(o.Blobs)))
-		for _, blob := range o.Blobs {
-			data = binary.LittleEndian.AppendUint32(append(data, blob.ID[:]...), blob.CRC)
-			data = binary.AppendUvarint(data, uint64(blob.Size))
+		for index, blob := range o.Blobs {
+			data = binary.AppendUvarint(o.appendBlob(data, index), uint64(blob.Size))
 		}
 	}
 	if flags&flagParts != 0 {
@@ -89,13 +96,39 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	return data
 }
 
+// appendBlob appends the ID, the CRC and the seal, if the object has seals, of the blob at index.
+func (o *Object) appendBlob(data []byte, index int) []byte {
+	data = binary.LittleEndian.AppendUint32(append(data, o.Blobs[index].ID[:]...), o.Blobs[index].CRC)
+	if len(o.Seals) == 0 {
+		return data
+	}
+	return append(binary.LittleEndian.AppendUint32(data, uint32(o.Seals[index].Key)), o.Seals[index].Salt[:]...)
+}
+
+// readBlob reads the output of appendBlob. It adds the seal to o.Seals, and returns the blob without its size.
+func (o *Object) readBlob(reader *fieldReader, hasSeal bool) BlobRef {
+	blob := BlobRef{ID: BlobID(reader.readFixed(16)), CRC: reader.readUint32()}
+	if hasSeal {
+		o.Seals = append(o.Seals, Seal{Key: DataKeyID(reader.readUint32()), Salt: [16]byte(reader.readFixed(16))})
+	}
+	return blob
+}
+
+// computeSingleBlobSize returns the stored size of a first blob that holds the whole object.
+func (o *Object) computeSingleBlobSize() int64 {
+	if o.Seals.GetSeal(0).IsZero() {
+		return o.Size
+	}
+	return int64(ComputeSealedSize(int(o.Size)))
+}
+
 func (o *Object) computeFlags() (flags uint64) {
 	setFlag := func(flag uint64, isSet bool) {
 		if isSet {
 			flags |= flag
 		}
 	}
-	hasSingleBlob := len(o.Blobs) == 1 && int64(o.Blobs[0].Size) == o.Size
+	hasSingleBlob := len(o.Blobs) == 1 && int64(o.Blobs[0].Size) == o.computeSingleBlobSize()
 	setFlag(flagNullVersion, o.IsNullVersion)
 	setFlag(flagSingleBlob, hasSingleBlob)
 	setFlag(flagChecksum, o.Checksum.Algorithm != ChecksumNone || len(o.Checksum.Value) > 0)
@@ -117,9 +150,10 @@ func (o *Object) DecodeSummary(key string, data []byte) error {
 	return reader.err
 }
 
-func (o *Object) readSummary(key string, reader *fieldReader) (flags uint64) {
-	if format := reader.readFixed(1)[0]; format != manifestFormat {
-		reader.setError(fmt.Errorf("manifest format is %d, expected %d", format, manifestFormat))
+func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flags uint64) {
+	format = reader.readFixed(1)[0]
+	if format != unsealedManifestFormat && format != sealedManifestFormat {
+		reader.setError(fmt.Errorf("manifest format is %d, expected %d or %d", format, unsealedManifestFormat, sealedManifestFormat))
 	}
 	flags = reader.readBounded(flagLimit - 1)
 	*o = Object{
@@ -134,14 +168,15 @@ func (o *Object) readSummary(key string, reader *fieldReader) (flags uint64) {
 	if flags&flagParts != 0 {
 		o.PartCount = int(reader.readUvarint())
 	}
-	return flags
+	return format, flags
 }
 
 // DecodeManifest decodes the output of AppendManifest and keeps no reference to data.
 func (o *Object) DecodeManifest(key string, data []byte) error {
 	const minPartSize, minBlobSize = 3, 21
 	reader := fieldReader{data: data}
-	flags := o.readSummary(key, &reader)
+	format, flags := o.readSummary(key, &reader)
+	hasSeals := format == sealedManifestFormat
 	o.Attributes.IsPublic = flags&flagPublic != 0
 	o.Checksum.IsComposite = flags&flagCompositeChecksum != 0
 	if flags&flagChecksum != 0 {
@@ -155,11 +190,13 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 		o.Attributes.Tags = reader.readPairs()
 	}
 	if flags&flagSingleBlob != 0 {
-		o.Blobs = []BlobRef{{ID: BlobID(reader.readFixed(16)), CRC: reader.readUint32(), Size: uint32(o.Size)}}
-	}
-	if flags&flagBlobList != 0 {
+		o.Blobs = []BlobRef{o.readBlob(&reader, hasSeals)}
+		o.Blobs[0].Size = uint32(o.computeSingleBlobSize())
+	} else if flags&flagBlobList != 0 {
 		o.Blobs = readList(&reader, minBlobSize, func() BlobRef {
-			return BlobRef{ID: BlobID(reader.readFixed(16)), CRC: reader.readUint32(), Size: uint32(reader.readBounded(math.MaxUint32))}
+			blob := o.readBlob(&reader, hasSeals)
+			blob.Size = uint32(reader.readBounded(math.MaxUint32))
+			return blob
 		})
 	}
 	if flags&flagParts != 0 {

@@ -10,6 +10,8 @@ func listSampleObjects() []Object {
 	blob := BlobRef{ID: BlobID{1, 2, 3}, Size: 2_000_000, CRC: 0xdeadbeef}
 	return []Object{
 		{},
+		{Key: "sealed", Size: int64(ComputeContentSize(2_000_000)), Blobs: []BlobRef{blob}, Seals: Seals{{Key: 7, Salt: [16]byte{8}}}},
+		{Key: "partly sealed", Size: 1, Blobs: []BlobRef{blob, blob}, Seals: Seals{{}, {Key: 7, Salt: [16]byte{8}}}},
 		{Key: "marker", Version: 7, IsDeleteMarker: true, ModifiedAt: -1},
 		{
 			Key: "photo.jpg", Version: 1 << 33, IsNullVersion: true, ModifiedAt: 1_750_000_000_000, Size: 2_000_000, MD5: [16]byte{9},

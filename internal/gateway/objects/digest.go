@@ -66,7 +66,7 @@ func newDigester(algorithm model.ChecksumAlgorithm) *digester {
 func (d *digester) addBytes(data []byte, pending *sync.WaitGroup) {
 	d.size += int64(len(data))
 	if d.slices == nil && len(data) >= hashSliceSize {
-		slices := make(chan hashSlice, model.MaxBlobSize/hashSliceSize)
+		slices := make(chan hashSlice, model.MaxContentSize/hashSliceSize)
 		d.slices = slices
 		d.worker.Go(func() {
 			for slice := range slices {

@@ -21,7 +21,7 @@ const (
 	// guaranteed; the others are used while memory is plentiful.
 	maxBlobsInFlight = 4
 	// MinMemoryBytes is the smallest memory limit. It lets a copy read one blob and write another.
-	MinMemoryBytes = 2 * maxBlobsInFlight * model.MaxBlobSize
+	MinMemoryBytes = 2 * maxBlobsInFlight * model.MaxContentSize
 	// maxUnmeteredSize is the largest transfer that reserves no memory. It costs about as much as
 	// its connection, and connections are bounded.
 	maxUnmeteredSize = 32 << 10

@@ -130,8 +130,8 @@ func requireRange(t *testing.T, store *Store, object *model.Object, offset int, 
 }
 
 func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
-	source := generateBytes(5*model.MaxBlobSize + 3)
-	for _, size := range []int{0, 1, hashSliceSize + 1, model.MaxBlobSize, model.MaxBlobSize + 1, len(source)} {
+	source := generateBytes(5*model.MaxContentSize + 3)
+	for _, size := range []int{0, 1, hashSliceSize + 1, model.MaxContentSize, model.MaxContentSize + 1, len(source)} {
 		data := source[:size]
 		expectedChecksum := sha256.Sum256(data)
 		for _, declaredSize := range []int64{int64(size), -1} {
@@ -140,7 +140,7 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 				Reader: iotest.HalfReader(bytes.NewReader(data)), Size: declaredSize, MaxSize: 5 << 30, ChecksumAlgorithm: model.ChecksumSHA256,
 			})
 			require.NoError(t, err)
-			assert.Len(t, object.Blobs, (size+model.MaxBlobSize-1)/model.MaxBlobSize)
+			assert.Len(t, object.Blobs, (size+model.MaxContentSize-1)/model.MaxContentSize)
 			assert.Equal(t, md5.Sum(data), object.MD5)
 			assert.Equal(t, expectedChecksum[:], object.Checksum.Value)
 			requireRange(t, store, object, 0, data)
@@ -151,9 +151,9 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 
 func TestReadsRangesAcrossBlobs(t *testing.T) {
 	store, _ := newFakeStore()
-	data := generateBytes(2*model.MaxBlobSize + 10)
+	data := generateBytes(2*model.MaxContentSize + 10)
 	object := putBytes(t, store, data)
-	boundaries := []int{0, 1, model.MaxBlobSize - 1, model.MaxBlobSize, 2*model.MaxBlobSize + 1, len(data)}
+	boundaries := []int{0, 1, model.MaxContentSize - 1, model.MaxContentSize, 2*model.MaxContentSize + 1, len(data)}
 	for index, start := range boundaries {
 		for _, end := range boundaries[index:] {
 			requireRange(t, store, object, start, data[start:end])
@@ -165,7 +165,7 @@ func TestReadsRangesAcrossBlobs(t *testing.T) {
 
 func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
 	store, _ := newFakeStore()
-	data := generateBytes(6 * model.MaxBlobSize)
+	data := generateBytes(6 * model.MaxContentSize)
 	source := putBytes(t, store, data)
 	reader, err := store.OpenReader(t.Context(), source, 0, source.Size)
 	require.NoError(t, err)
@@ -177,7 +177,7 @@ func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
 
 func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 	refusal := model.Errorf("BadDigest", "the digest differs")
-	for _, size := range []int64{5, model.MaxBlobSize + 5} {
+	for _, size := range []int64{5, model.MaxContentSize + 5} {
 		data := generateBytes(int(size))
 		for name, testCase := range map[string]struct {
 			payload  Payload
@@ -195,7 +195,7 @@ func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 			require.Eventually(t, func() bool {
 				cluster.mutex.Lock()
 				defer cluster.mutex.Unlock()
-				return cluster.committedCount == 0 && cluster.abortCount == int(size/model.MaxBlobSize)
+				return cluster.committedCount == 0 && cluster.abortCount == int(size/model.MaxContentSize)
 			}, 10*time.Second, time.Millisecond, name)
 		}
 	}
@@ -203,7 +203,7 @@ func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 
 func TestWritesAgainAfterAStalePlacement(t *testing.T) {
 	store, cluster := newFakeStore()
-	data := generateBytes(model.MaxBlobSize + 1)
+	data := generateBytes(model.MaxContentSize + 1)
 	cluster.staleCount = 3
 	requireRange(t, store, putBytes(t, store, data), 0, data)
 	assert.Len(t, cluster.blobs, 2+3)
@@ -225,8 +225,8 @@ func (a generationAdvancer) Read([]byte) (int, error) {
 
 func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
 	store, cluster := newFakeStore()
-	data := generateBytes(model.MaxBlobSize + 30)
-	split := model.MaxBlobSize + 10
+	data := generateBytes(model.MaxContentSize + 30)
+	split := model.MaxContentSize + 10
 	slowReader := io.MultiReader(bytes.NewReader(data[:split]), generationAdvancer{cluster}, bytes.NewReader(data[split:]))
 	_, err := putPayload(t, store, Payload{Reader: slowReader, Size: int64(len(data))})
 	require.NoError(t, err)
@@ -235,17 +235,17 @@ func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
 
 func TestAnUnreadableBlobEndsTheStreamWithAnError(t *testing.T) {
 	store, cluster := newFakeStore()
-	object := putBytes(t, store, generateBytes(2*model.MaxBlobSize+1))
+	object := putBytes(t, store, generateBytes(2*model.MaxContentSize+1))
 	delete(cluster.blobs, object.Blobs[1].ID)
 
 	reader, err := store.OpenReader(t.Context(), object, 0, object.Size)
 	require.NoError(t, err)
 	writtenSize, err := reader.WriteTo(io.Discard)
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
-	assert.EqualValues(t, model.MaxBlobSize, writtenSize)
+	assert.EqualValues(t, model.MaxContentSize, writtenSize)
 	require.NoError(t, reader.Close())
 
-	_, err = store.OpenReader(t.Context(), object, model.MaxBlobSize, 1)
+	_, err = store.OpenReader(t.Context(), object, model.MaxContentSize, 1)
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err), "the first blob is read before the status line")
 	assert.Zero(t, store.GetMemoryUtilization())
 }

@@ -59,7 +59,7 @@ func (b *pendingBlob) releaseBuffer() {
 type commandBuilder func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
 
 func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuilder) (result indexcmd.CommandResult, err error) {
-	if t.memory, err = t.store.reserveMemory(ctx, min(t.getSizeLimit(), model.MaxBlobSize)); err != nil {
+	if t.memory, err = t.store.reserveMemory(ctx, min(t.getSizeLimit(), model.MaxContentSize)); err != nil {
 		return result, err
 	}
 	t.digester = newDigester(t.payload.ChecksumAlgorithm)
@@ -107,7 +107,7 @@ func (t *transfer) getSizeLimit() int64 {
 // payload's reader has returned io.EOF.
 func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast bool, err error) {
 	remainingSize := t.getSizeLimit() - t.digester.size
-	blob.data = buffer.Get(int(min(remainingSize, model.MaxBlobSize)))
+	blob.data = buffer.Get(int(min(remainingSize, model.MaxContentSize)))
 	data := blob.data.Bytes
 	filledSize, hashedSize := copy(data, t.lookahead), 0
 	for filledSize < len(data) && err == nil {

@@ -200,6 +200,8 @@ func (t *transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.applyHousekeeping(command.Housekeeping)
 	case command.UpgradeFormat != 0:
 		err = t.upgradeFormat(command.UpgradeFormat)
+	case command.AddDataKey != nil:
+		err = t.addDataKey(command.AddDataKey)
 	case command.Initialize != nil:
 		err = model.Errorf(model.CodeInvalidRequest, "the cluster is already initialized")
 	default:

@@ -72,7 +72,8 @@ func (a *auditor) auditVersions() {
 			a.check(uint64(row.Version) <= a.LastID && row.writtenIndex <= a.Position.Index, "version %d is from the future", row.Version)
 			a.check(bucket.Versioning != model.VersioningOff || row.isCurrent && row.IsNullVersion, "unversioned key %q has versions", row.Key)
 			a.check(!hasNull || !row.IsNullVersion, "key %q has two null versions", row.Key)
-			a.check(validateBlobList(row.Blobs, row.Size) == nil, "version %d differs in size from its blobs", row.Version)
+			a.check(validateBlobList(row.Blobs, row.Seals, row.Size) == nil, "version %d differs in size from its blobs", row.Version)
+			a.check(a.checkSeals(row.Seals) == nil, "version %d needs a data key that the index lacks", row.Version)
 			if row.IsNullVersion && !row.isCurrent {
 				found := a.readHistory(indexcmd.ObjectKey{Bucket: id, Key: row.Key}, model.NullVersion)
 				a.check(found != nil && found.Version == row.Version, "the null version of key %q cannot be found", row.Key)

@@ -55,11 +55,16 @@ func (t *transaction) insertBlob(blob model.BlobRef) {
 
 // linkBlobs hands the blobs of an object or a part over to it. The last blob is new if placement
 // is set, and all others must be staged under upload. It changes nothing if it fails.
-func (t *transaction) linkBlobs(upload model.UploadID, blobs []model.BlobRef, size int64, placement *indexcmd.Placement) error {
+func (t *transaction) linkBlobs(
+	upload model.UploadID, blobs []model.BlobRef, seals model.Seals, size int64, placement *indexcmd.Placement,
+) error {
 	if err := t.checkIndexSpace(); err != nil {
 		return err
 	}
-	if err := validateBlobList(blobs, size); err != nil {
+	if err := t.checkSeals(seals); err != nil {
+		return err
+	}
+	if err := validateBlobList(blobs, seals, size); err != nil {
 		return err
 	}
 	staged := blobs
@@ -84,13 +89,16 @@ func (t *transaction) linkBlobs(upload model.UploadID, blobs []model.BlobRef, si
 	return nil
 }
 
-func validateBlobList(blobs []model.BlobRef, size int64) error {
+func validateBlobList(blobs []model.BlobRef, seals model.Seals, size int64) error {
 	if len(blobs) > model.MaxBlobsPerObject {
 		return model.Errorf(model.CodeEntityTooLarge, "the object has %d blobs, expected at most %d", len(blobs), model.MaxBlobsPerObject)
 	}
+	if len(seals) > 0 && len(seals) != len(blobs) {
+		return model.Errorf(model.CodeInvalidArgument, "%d blobs have %d seals, expected as many or none", len(blobs), len(seals))
+	}
 	var totalSize int64
-	for _, blob := range blobs {
-		totalSize += int64(blob.Size)
+	for index, blob := range blobs {
+		totalSize += int64(seals.GetSeal(index).GetContentSize(blob))
 	}
 	if totalSize != size {
 		return model.Errorf(model.CodeInvalidArgument, "the blobs have %d bytes, expected %d", totalSize, size)

@@ -17,6 +17,7 @@ const (
 	tableHeader    table = 'H'
 	tableBucket    table = 'B'
 	tableAccessKey table = 'K'
+	tableDataKey   table = 'Y'
 	tableNode      table = 'N'
 	tablePartition table = 'P'
 	tableDigest    table = 'D'

@@ -133,7 +133,7 @@ func (v *view) listParts(query *indexquery.ListPartsQuery) (*indexquery.PartPage
 			break
 		}
 		part := decodeRecord[model.Part](&v.rowReader, value)
-		part.Blobs = nil
+		part.Blobs, part.Seals = nil, nil
 		page.Parts = append(page.Parts, *part)
 	}
 	return page, nil

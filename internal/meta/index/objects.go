@@ -28,7 +28,7 @@ func (t *transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 			return result, errNoSuchUpload
 		}
 	}
-	if err := t.linkBlobs(command.Upload, object.Blobs, object.Size, command.Placement); err != nil {
+	if err := t.linkBlobs(command.Upload, object.Blobs, object.Seals, object.Size, command.Placement); err != nil {
 		return result, err
 	}
 	if upload != nil {

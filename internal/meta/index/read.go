@@ -48,6 +48,8 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 		for i := range result.AccessKeys {
 			result.AccessKeys[i].Secret = ""
 		}
+	case query.DataKeys:
+		result.DataKeys = v.dataKeys.keys
 	case query.Settings:
 		result.Settings = &v.Settings
 	case query.MapSince != nil:

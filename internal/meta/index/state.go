@@ -48,6 +48,7 @@ type state struct {
 	// placement is nil until Initialize has been applied.
 	placement *ring.Map
 	*catalog
+	dataKeys dataKeySet
 }
 
 func (s *state) getFloor() model.Generation {
@@ -72,6 +73,8 @@ func (s *state) describe() indexquery.State {
 		Floor:         s.getFloor(),
 		ConfigVersion: s.ConfigVersion,
 		Format:        s.Format,
+		SealingKey:    s.dataKeys.getSealingKey(),
+		DataKeyCount:  len(s.dataKeys.keys),
 	}
 }
 
@@ -119,6 +122,7 @@ func loadState(rows *rowReader) *state {
 	for _, key := range loadRecords[model.AccessKey](rows, tableAccessKey) {
 		loaded.accessKeys[key.ID] = key
 	}
+	loaded.dataKeys = loadDataKeys(rows)
 	placement, err := ring.LoadMap(&ring.Delta{
 		Header:     loaded.MapHeader,
 		Nodes:      loadRecords[ring.Node](rows, tableNode),

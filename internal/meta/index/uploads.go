@@ -109,7 +109,7 @@ func (t *transaction) stageBlob(command *indexcmd.StageBlob) error {
 			return err
 		}
 		blobs := []model.BlobRef{command.Blob}
-		if err := t.linkBlobs(command.Upload.ID, blobs, int64(command.Blob.Size), command.Placement); err != nil {
+		if err := t.linkBlobs(command.Upload.ID, blobs, nil, int64(command.Blob.Size), command.Placement); err != nil {
 			return err
 		}
 		t.setRow(encodeStagedKey(command.Upload.ID, command.Blob.ID), appendBlobContent(nil, command.Blob))
@@ -142,7 +142,7 @@ func (t *transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	if err := upload.checkCapacity(); err != nil {
 		return result, err
 	}
-	if err := t.linkBlobs(command.Upload.ID, part.Blobs, part.Size, command.Placement); err != nil {
+	if err := t.linkBlobs(command.Upload.ID, part.Blobs, part.Seals, part.Size, command.Placement); err != nil {
 		return result, err
 	}
 	if command.Placement != nil {
@@ -178,7 +178,10 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err
 	}
-	if object.Blobs, err = t.collectPartBlobs(command); err != nil {
+	if object.Blobs, object.Seals, err = t.collectPartBlobs(command); err != nil {
+		return result, err
+	}
+	if err := t.linkCompletionBlob(command, &object); err != nil {
 		return result, err
 	}
 	for _, part := range object.Parts {
@@ -187,30 +190,32 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	t.removeUpload(upload)
 	object.Key, object.PartCount, object.IsDeleteMarker = key.Key, len(object.Parts), false
 	result = t.addVersion(key, &object)
-	object.Blobs = nil
+	object.Blobs, object.Seals = nil, nil
 	upload.Upload.Completed, upload.BlobCount = &object, 0
 	t.storeUpload(upload)
 	return result, nil
 }
 
 // collectPartBlobs returns the blobs of the parts that a CompleteUpload names, in order.
-func (t *transaction) collectPartBlobs(command *indexcmd.CompleteUpload) (blobs []model.BlobRef, err error) {
+func (t *transaction) collectPartBlobs(command *indexcmd.CompleteUpload) (blobs []model.BlobRef, seals model.Seals, err error) {
 	parts := command.Object.Parts
 	if len(parts) == 0 || len(parts) != len(command.Revisions) {
-		return nil, model.Errorf(model.CodeInvalidArgument, "the command has %d parts and %d revisions, expected the same positive count",
+		return nil, nil, model.Errorf(model.CodeInvalidArgument, "the command has %d parts and %d revisions, expected the same positive count",
 			len(parts), len(command.Revisions))
 	}
 	for i, summary := range parts {
 		if i > 0 && summary.Number <= parts[i-1].Number {
-			return nil, model.Errorf(model.CodeInvalidArgument, "part %d follows part %d, expected ascending order", summary.Number, parts[i-1].Number)
+			return nil, nil, model.Errorf(model.CodeInvalidArgument, "part %d follows part %d, expected ascending order", summary.Number, parts[i-1].Number)
 		}
 		part := decodeRecord[model.Part](&t.rowReader, t.get(encodePartKey(command.Upload.ID, summary.Number)))
 		if part == nil || part.Revision != command.Revisions[i] || part.Size != summary.Size {
-			return nil, model.Errorf(model.CodeInvalidPart, "part %d does not exist or was replaced", summary.Number)
+			return nil, nil, model.Errorf(model.CodeInvalidPart, "part %d does not exist or was replaced", summary.Number)
 		}
-		blobs = append(blobs, part.Blobs...)
+		for index, blob := range part.Blobs {
+			seals, blobs = seals.AppendSeal(len(blobs), part.Seals.GetSeal(index)), append(blobs, blob)
+		}
 	}
-	return blobs, validateBlobList(blobs, command.Object.Size)
+	return blobs, seals, validateBlobList(blobs, seals, command.Object.Size)
 }
 
 func (t *transaction) abortUpload(ref indexcmd.UploadRef) error {

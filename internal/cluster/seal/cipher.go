@@ -1,0 +1,162 @@
+// Package seal encrypts and authenticates blobs, their descriptors and data keys. It performs no I/O.
+//
+// A blob is sealed with the STREAM construction (Hoang, Reyhanitabar, Rogaway and Vizár, CRYPTO
+// 2015) over AES-256-GCM, as in Tink's AES-GCM-HKDF streaming AEAD:
+//
+//	blob key = HKDF-SHA-256(secret: data key, salt: 16 random bytes, info: "photostore blob key 1")
+//	nonce    = 7 zero bytes, the block's index (4 bytes, big-endian), its kind (1 byte)
+//	blob     = block 0, block 1, ...    each is up to 65,520 bytes of ciphertext and a 16-byte tag
+//
+// A blob key seals one content and one descriptor, so no nonce repeats. The manifest pins the salt,
+// the nonce pins a block's index, and the kind marks the last block. A block that opens is therefore
+// the block that the gateway wrote at that position of that blob, and a range needs no other check.
+//
+// For example, 100,000 bytes of content become blocks of 65,536 and 34,496 bytes. A read of content
+// bytes 70,000 to 70,099 fetches the second block, opens it, and takes its bytes 4,480 to 4,579.
+package seal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	blobKeyInfo = "photostore blob key 1"
+	keySize     = 32
+	nonceSize   = 12
+)
+
+// nonceKind is the last byte of a nonce.
+type nonceKind byte
+
+const (
+	kindInnerBlock nonceKind = iota
+	kindLastBlock
+	kindDescriptor
+)
+
+// Cipher seals or opens one blob. It is not safe for concurrent use.
+type Cipher struct {
+	seal        model.Seal
+	aead        cipher.AEAD
+	contentSize int
+	// nonce is a field because a local array would escape to the heap for each block.
+	nonce [nonceSize]byte
+}
+
+// GenerateCipher returns the cipher of a new blob with contentSize bytes. Sealing two different
+// contents or descriptors with it would reveal both.
+func GenerateCipher(key *model.DataKey, contentSize int) *Cipher {
+	seal := model.Seal{Key: key.ID}
+	rand.Read(seal.Salt[:])
+	return NewCipher(key, seal, contentSize)
+}
+
+// NewCipher returns the cipher that opens a blob with contentSize bytes. key is the one that seal names.
+func NewCipher(key *model.DataKey, seal model.Seal, contentSize int) *Cipher {
+	c := &Cipher{seal: seal, contentSize: contentSize}
+	c.aead = requireSuccess(cipher.NewGCM(deriveBlockCipher(key.Secret[:], c.seal.Salt[:], blobKeyInfo)))
+	return c
+}
+
+func deriveBlockCipher(secret, salt []byte, info string) cipher.Block {
+	return requireSuccess(aes.NewCipher(requireSuccess(hkdf.Key(sha256.New, secret, salt, info, keySize))))
+}
+
+// requireSuccess is for constructors that fail only for invalid sizes, which are constants here.
+func requireSuccess[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(fmt.Errorf("create a cipher: %w", err))
+	}
+	return value
+}
+
+// GetSeal returns what a manifest stores in order to open the blob.
+func (c *Cipher) GetSeal() model.Seal { return c.seal }
+
+func (c *Cipher) getLastIndex() int { return max(c.contentSize-1, 0) / model.BlockContentSize }
+
+func (c *Cipher) buildNonce(index int, kind nonceKind) []byte {
+	binary.BigEndian.PutUint32(c.nonce[nonceSize-5:], uint32(index))
+	c.nonce[nonceSize-1] = byte(kind)
+	return c.nonce[:]
+}
+
+func (c *Cipher) buildBlockNonce(index int) []byte {
+	if index == c.getLastIndex() {
+		return c.buildNonce(index, kindLastBlock)
+	}
+	return c.buildNonce(index, kindInnerBlock)
+}
+
+// SealBlock encrypts the content of the block at index where it is, and appends the tag. The
+// capacity of content must have room for the tag.
+func (c *Cipher) SealBlock(index int, content []byte) []byte {
+	return c.aead.Seal(content[:0:len(content)+model.SealTagSize], c.buildBlockNonce(index), content, nil)
+}
+
+// OpenBlock verifies and decrypts the block at index where it is, and returns its content. A caller
+// that receives each block directly behind the previous block's content never moves a byte.
+// It fails with model.CodeBlobCorrupt, and then leaves block unspecified.
+func (c *Cipher) OpenBlock(index int, block []byte) ([]byte, error) {
+	content, err := c.aead.Open(block[:0], c.buildBlockNonce(index), block, nil)
+	if err != nil {
+		return nil, model.Errorf(model.CodeBlobCorrupt, "block %d fails authentication under data key %s", index, c.seal.Key)
+	}
+	return content, nil
+}
+
+// Seal replaces the blob's whole content by the sealed blob, in the same memory. The capacity of
+// content must be at least model.ComputeSealedSize(len(content)).
+func (c *Cipher) Seal(content []byte) []byte {
+	if len(content) != c.contentSize {
+		panic(fmt.Sprintf("seal: the content has %d bytes, expected %d", len(content), c.contentSize))
+	}
+	sealed := content[:model.ComputeSealedSize(len(content))]
+	// Each block moves up by the tags before it, so the last one goes first.
+	for index := c.getLastIndex(); index >= 0; index-- {
+		start := index * model.BlockContentSize
+		source, block := content[start:min(start+model.BlockContentSize, len(content))], sealed[index*model.SealedBlockSize:]
+		c.SealBlock(index, block[:copy(block, source)])
+	}
+	return sealed
+}
+
+// Span is the range of a sealed blob whose blocks cover a range of its content.
+type Span struct {
+	Offset, Length int
+	// SkippedSize is the number of content bytes in the first block that precede the range.
+	SkippedSize int
+}
+
+// LocateRange returns the blocks that cover length bytes of content from offset.
+func (c *Cipher) LocateRange(offset, length int) Span {
+	firstIndex, lastIndex := offset/model.BlockContentSize, max(offset+length-1, offset)/model.BlockContentSize
+	start, end := firstIndex*model.SealedBlockSize, min((lastIndex+1)*model.SealedBlockSize, model.ComputeSealedSize(c.contentSize))
+	return Span{Offset: start, Length: end - start, SkippedSize: offset % model.BlockContentSize}
+}
+
+// Open replaces the blocks of span by their content, in the same memory. The content starts at
+// blocks[0] and includes the skipped bytes. It fails with model.CodeBlobCorrupt.
+func (c *Cipher) Open(span Span, blocks []byte) ([]byte, error) {
+	if len(blocks) != span.Length {
+		return nil, model.Errorf(model.CodeBlobCorrupt, "the sealed range has %d bytes, expected %d", len(blocks), span.Length)
+	}
+	contentSize := 0
+	for start := 0; start < len(blocks); start += model.SealedBlockSize {
+		block := blocks[start:min(start+model.SealedBlockSize, len(blocks))]
+		content, err := c.OpenBlock((span.Offset+start)/model.SealedBlockSize, block)
+		if err != nil {
+			return nil, err
+		}
+		contentSize += copy(blocks[contentSize:], content)
+	}
+	return blocks[:contentSize], nil
+}
