@@ -102,9 +102,13 @@ func New(config Config) *Client {
 			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
 		}),
 	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
+	}, func() float64 { return float64(c.transport.CountRelayedPeers()) })
 	if config.IsBackground {
 		c.hedgeFloor = backgroundHedgeDelay
 	}
+	c.transport.UseRelays(c.listRelays)
 	c.state.Store(&indexquery.State{})
 	c.config.Store(&configCache{})
 	c.placement.Store(&cachedMap{})

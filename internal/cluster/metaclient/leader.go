@@ -33,7 +33,10 @@ func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Contex
 	for retryDelay := time.Duration(0); ; retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay) {
 		leader, leaderCtx := c.router.getLeader()
 		if leader != "" {
-			err = c.callWhileLeader(ctx, leaderCtx, func(ctx context.Context) error { return call(ctx, leader) })
+			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error { return call(ctx, leader) })
+			if model.CodeOf(err) == model.CodeUnavailable {
+				c.transport.CheckRoute(leader)
+			}
 			switch model.CodeOf(err) {
 			case model.CodeOutcomeUnknown:
 				isRepeated = true
@@ -63,14 +66,16 @@ func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Contex
 }
 
 // callWhileLeader runs call and cancels it when leaderCtx ends.
-func (c *Client) callWhileLeader(ctx, leaderCtx context.Context, call func(ctx context.Context) error) error {
+func (c *Client) callWhileLeader(ctx, leaderCtx context.Context, leader string, call func(ctx context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leaderCtx, cancel)()
 	interval := max(leaderCheckInterval, c.hedgeFloor)
 	watcher := time.AfterFunc(interval, func() {
-		// Only the routing hints in the answer matter.
-		wait.Repeat(ctx, interval, func() { _, _ = c.RefreshState(ctx) })
+		wait.Repeat(ctx, interval, func() {
+			c.transport.CheckRoute(leader)
+			_, _ = c.RefreshState(ctx) // Only the routing hints in the answer matter.
+		})
 	})
 	defer watcher.Stop()
 	return call(ctx)

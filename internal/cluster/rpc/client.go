@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
 )
 
 // Lane selects a connection to a peer, so that one class of traffic does not wait behind another.
@@ -24,6 +26,8 @@ const (
 	// LaneBulk is for large foreground payloads. It spreads concurrent calls over several
 	// connections, because one connection encrypts on one core.
 	LaneBulk
+	// laneRouteCheck follows the lanes of the bulk connections.
+	laneRouteCheck = LaneBulk + bulkConnectionCount
 )
 
 const (
@@ -37,8 +41,8 @@ const (
 
 var errClientClosed = errors.New("the client is closed")
 
-// route is the key of a connection. Bulk connections use the lanes from LaneBulk upwards.
-type route struct {
+// connectionKey identifies a connection. Bulk connections use the lanes from LaneBulk upwards.
+type connectionKey struct {
 	address string
 	lane    Lane
 }
@@ -49,14 +53,15 @@ type Client struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+	routes      routeTable
 
 	mutex       sync.RWMutex
-	connections map[route]*clientConnection
+	connections map[connectionKey]*clientConnection
 }
 
 // NewClient returns an empty pool. The caller closes it.
 func NewClient(credentials *Credentials) *Client {
-	client := &Client{credentials: credentials, connections: map[route]*clientConnection{}}
+	client := &Client{credentials: credentials, connections: map[connectionKey]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(func() { wait.Repeat(client.ctx, watchdogInterval, client.checkConnections) })
 	return client
@@ -75,13 +80,60 @@ func (c *Client) Close() {
 	c.goroutines.Wait()
 }
 
+// startGoroutine runs function unless the client is closed. Close waits for it.
+func (c *Client) startGoroutine(function func()) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.ctx.Err() == nil {
+		c.goroutines.Go(function)
+	}
+}
+
+// target is where a request goes.
+type target struct {
+	address string
+	method  string
+	lane    Lane
+}
+
+// send queues a request on the route that the peer has now. complete is nil for a one-way request.
+func (c *Client) send(ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion) (Call, error) {
+	return c.sendThrough(ctx, c.routes.getRelays()[to.address], to, request, payload, complete)
+}
+
+// sendThrough wraps the request in a call to relay, unless relay is empty.
+func (c *Client) sendThrough(
+	ctx context.Context, relay string, to target, request any, payload *buffer.Buffer, complete completion,
+) (Call, error) {
+	if relay != "" {
+		request = &relayRequest{target: to, message: request}
+		to = target{address: relay, method: methodRelay.Name, lane: to.lane}
+	}
+	return c.sendDirectly(ctx, to, request, payload, complete)
+}
+
+func (c *Client) sendDirectly(ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion) (Call, error) {
+	connection := c.getConnection(to.address, to.lane)
+	if connection == nil {
+		return Call{}, model.Errorf(model.CodeUnavailable, "request not sent to %s: %v", to.address, errClientClosed)
+	}
+	if err := ctx.Err(); err != nil {
+		return Call{}, connection.describeFailure(false, err)
+	}
+	frame, err := encodeFrame(kindRequest, to.method, request, payload)
+	if err != nil {
+		return Call{}, err
+	}
+	return connection.send(ctx, &call{frame: frame, complete: complete})
+}
+
 // getConnection returns the connection for a call. It is closed if a dial has just failed, and
 // nil if the client is closed.
 func (c *Client) getConnection(address string, lane Lane) *clientConnection {
 	c.mutex.RLock()
-	key := route{address, lane}
+	key := connectionKey{address, lane}
 	if lane == LaneBulk {
-		key = c.selectBulkRoute(address)
+		key = c.selectBulkConnection(address)
 	}
 	connection := c.connections[key]
 	c.mutex.RUnlock()
@@ -102,12 +154,12 @@ func (c *Client) getConnection(address string, lane Lane) *clientConnection {
 	return connection
 }
 
-// selectBulkRoute returns the first bulk route without calls, or else the one with the fewest.
-func (c *Client) selectBulkRoute(address string) route {
-	var best route
+// selectBulkConnection returns the first bulk connection without calls, or else the one with the fewest.
+func (c *Client) selectBulkConnection(address string) connectionKey {
+	var best connectionKey
 	var fewestCalls int32
 	for lane := LaneBulk; lane < LaneBulk+bulkConnectionCount; lane++ {
-		key := route{address, lane}
+		key := connectionKey{address, lane}
 		connection := c.connections[key]
 		if connection == nil {
 			return key

@@ -28,6 +28,9 @@ const (
 )
 
 var (
+	// ErrWithdrawn is the cause of a call that Call.Withdraw has ended.
+	ErrWithdrawn = errors.New("the caller withdrew the request")
+
 	errSilentPeer     = fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*watchdogInterval)
 	errIdleConnection = errors.New("the connection was idle")
 )
@@ -61,8 +64,8 @@ type clientConnection struct {
 	lastCallID  uint64
 	isConnected bool
 	closeCause  error
-	// receivedBytesAtSend is transport.receivedBytes at the latest request. While the two are
-	// equal, the peer owes a sign of life.
+	// receivedBytesAtSend is transport.receivedBytes at the latest request. Equal values mean that
+	// no byte has arrived since then.
 	receivedBytesAtSend uint64
 	receivedBytesAtTick uint64
 	silentTicks         int
@@ -70,7 +73,7 @@ type clientConnection struct {
 }
 
 func newClientConnection(ctx context.Context, address string) *clientConnection {
-	connection := &clientConnection{address: address, queue: newSendQueue(), calls: map[uint64]*call{}}
+	connection := &clientConnection{address: address, queue: newSendQueue(&sendBudget{limitBytes: clientSendBudgetBytes}), calls: map[uint64]*call{}}
 	connection.ctx, connection.cancel = context.WithCancel(ctx)
 	return connection
 }
@@ -126,16 +129,16 @@ func (c *clientConnection) readFrames(stream *tls.Conn) error {
 
 // send queues a request. A call without a completion is one-way. After an error, pending is
 // released and is never completed.
-func (c *clientConnection) send(ctx context.Context, pending *call) error {
+func (c *clientConnection) send(ctx context.Context, pending *call) (Call, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closeCause != nil {
 		pending.frame.release()
-		return c.describeFailure(false, c.closeCause)
+		return Call{}, c.describeFailure(false, c.closeCause)
 	}
 	if len(c.calls) >= maxPendingCalls {
 		pending.frame.release()
-		return model.Errorf(model.CodeOverloaded, "%d calls to %s wait for an answer", len(c.calls), c.address)
+		return Call{}, model.Errorf(model.CodeOverloaded, "%d calls to %s wait for an answer", len(c.calls), c.address)
 	}
 	c.lastCallID++
 	id := c.lastCallID
@@ -143,11 +146,11 @@ func (c *clientConnection) send(ctx context.Context, pending *call) error {
 		pending.frame.setCallID(id)
 	}
 	if err := c.queue.push(&pending.frame); err != nil {
-		return model.Errorf(model.CodeOverloaded, "request to %s: %v", c.address, err)
+		return Call{}, model.Errorf(model.CodeOverloaded, "request to %s: %v", c.address, err)
 	}
 	c.receivedBytesAtSend, c.idleTicks = c.transport.receivedBytes.Load(), 0
 	if pending.complete == nil {
-		return nil
+		return Call{}, nil
 	}
 	c.calls[id] = pending
 	c.callCount.Add(1)
@@ -158,7 +161,33 @@ func (c *clientConnection) send(ctx context.Context, pending *call) error {
 			}
 		})
 	}
-	return nil
+	return Call{c, id}, nil
+}
+
+// Call refers to a call that Method.Start has begun. The zero value refers to none.
+type Call struct {
+	connection *clientConnection
+	id         uint64
+}
+
+// Withdraw fails the call with ErrWithdrawn, and releases its payload, if its request is still in
+// the send queue. A request that was sent keeps waiting for its answer.
+func (h Call) Withdraw() {
+	c := h.connection
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	pending := c.calls[h.id]
+	isWithdrawn := pending != nil && c.queue.withdraw(&pending.frame)
+	if isWithdrawn {
+		delete(c.calls, h.id)
+	}
+	c.mutex.Unlock()
+	if isWithdrawn {
+		c.detachCall(pending)
+		pending.complete(nil, nil, c.describeFailure(false, ErrWithdrawn))
+	}
 }
 
 // removeCall returns the call with the given ID, or nil if it has already been removed.

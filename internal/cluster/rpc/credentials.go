@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// protocolName is negotiated in the TLS handshake and carries the version of the frame format.
-	protocolName    = "photostore/1"
 	certificateName = "cluster.photostore.invalid"
 	// minSecretLength guards against a short password, which could be guessed offline from the
 	// public key that every handshake shows.
@@ -71,7 +69,7 @@ func NewCredentials(secrets string) (*Credentials, error) {
 	}
 	return &Credentials{config: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocolName},
+		NextProtos:                  []string{protocolName2, protocolName1},
 		Certificates:                certificates[:1],
 		ServerName:                  certificateName,
 		RootCAs:                     trusted,

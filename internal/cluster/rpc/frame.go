@@ -50,13 +50,7 @@ type outgoingFrame struct {
 // encodeFrame encodes a frame whose call ID is set later. message is nil for a keepalive.
 func encodeFrame(kind frameKind, method string, message any, payload *buffer.Buffer) (outgoingFrame, error) {
 	head := buffer.Get(initialHeadSize)
-	data := append(head.Bytes[:headerSize], method...)
-	var err error
-	if appender, ok := message.(encoding.BinaryAppender); ok {
-		data, err = appender.AppendBinary(data)
-	} else if message != nil {
-		data = append(data, codec.Marshal(message)...)
-	}
+	data, err := appendMessage(append(head.Bytes[:headerSize], method...), message)
 	messageSize := len(data) - headerSize - len(method)
 	if err == nil {
 		err = checkSizes(messageSize, payload.Len())
@@ -71,6 +65,17 @@ func encodeFrame(kind frameKind, method string, message any, payload *buffer.Buf
 	binary.BigEndian.PutUint32(data[14:], uint32(payload.Len()))
 	head.Bytes = data
 	return outgoingFrame{head: head, payload: payload.Retain()}, nil
+}
+
+// appendMessage appends the encoding of message, which may be nil.
+func appendMessage(data []byte, message any) ([]byte, error) {
+	switch typed := message.(type) {
+	case nil:
+		return data, nil
+	case encoding.BinaryAppender:
+		return typed.AppendBinary(data)
+	}
+	return append(data, codec.Marshal(message)...), nil
 }
 
 func checkSizes(messageSize, payloadSize int) error {

@@ -10,13 +10,8 @@ import (
 	"photostore/internal/base/buffer"
 )
 
-// rawMessage is encoded as itself.
-type rawMessage []byte
-
-func (m rawMessage) AppendBinary(data []byte) ([]byte, error) { return append(data, m...), nil }
-
 func marshalFrame(t testing.TB, kind frameKind, callID uint64, method string, message rawMessage, payload *buffer.Buffer) []byte {
-	frame, err := encodeFrame(kind, method, message, payload)
+	frame, err := encodeFrame(kind, method, &message, payload)
 	require.NoError(t, err)
 	defer frame.release()
 	frame.setCallID(callID)

@@ -56,8 +56,8 @@ func (m Method[Request, Response]) CallWithPayload(
 func (m Method[Request, Response]) Start(
 	ctx context.Context, client *Client, address string, request *Request, payload *buffer.Buffer,
 	complete func(*Response, *buffer.Buffer, error),
-) {
-	err := m.send(ctx, client, address, request, payload, func(message []byte, responsePayload *buffer.Buffer, err error) {
+) Call {
+	started, err := client.send(ctx, m.getTarget(address), request, payload, func(message []byte, responsePayload *buffer.Buffer, err error) {
 		if err != nil {
 			complete(nil, nil, err)
 			return
@@ -73,28 +73,17 @@ func (m Method[Request, Response]) Start(
 	if err != nil {
 		complete(nil, nil, err)
 	}
+	return started
 }
 
 // Send queues a request that gets no response, without blocking. A nil error does not promise delivery.
 func (m Method[Request, Response]) Send(client *Client, address string, request *Request, payload *buffer.Buffer) error {
-	return m.send(context.Background(), client, address, request, payload, nil)
+	_, err := client.send(context.Background(), m.getTarget(address), request, payload, nil)
+	return err
 }
 
-func (m Method[Request, Response]) send(
-	ctx context.Context, client *Client, address string, request *Request, payload *buffer.Buffer, complete completion,
-) error {
-	connection := client.getConnection(address, m.Lane)
-	if connection == nil {
-		return model.Errorf(model.CodeUnavailable, "request not sent to %s: %v", address, errClientClosed)
-	}
-	if err := ctx.Err(); err != nil {
-		return connection.describeFailure(false, err)
-	}
-	frame, err := encodeFrame(kindRequest, m.Name, request, payload)
-	if err != nil {
-		return err
-	}
-	return connection.send(ctx, &call{frame: frame, complete: complete})
+func (m Method[Request, Response]) getTarget(address string) target {
+	return target{address: address, method: m.Name, lane: m.Lane}
 }
 
 // Handle serves the method with a goroutine for each call. ctx ends when the connection closes,

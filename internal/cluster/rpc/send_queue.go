@@ -6,23 +6,37 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"photostore/internal/base/buffer"
 )
 
 const (
-	// maxQueuedBytes and maxQueuedFrames bound what a peer that does not read can pin (I9).
-	maxQueuedBytes  = 256 << 20
-	maxQueuedFrames = 1 << 16
+	// These bound what peers that do not read can pin (I9).
+	serverSendBudgetBytes = 256 << 20
+	clientSendBudgetBytes = 512 << 20
+	maxQueuedFrames       = 1 << 16
 	// recordSize is the most plaintext in a TLS record. Frames are packed into whole records.
 	recordSize = 16 << 10
 )
 
 var errQueueFull = errors.New("the send queue is full")
 
+// sendBudget counts the bytes in the queues that share it. All connections of a server share one.
+// A client's connections have one each, because its callers bound their own payloads.
+//
+// A queue may hold at most as many bytes as the budget has left. So one peer that does not read pins
+// half of the budget, k such peers pin k/(k+1) of it, and an empty queue still finds room.
+type sendBudget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
 // sendQueue holds the frames that wait for a connection's writing goroutine. Frames that are
 // queued during one write leave together in the next.
 type sendQueue struct {
+	budget *sendBudget
+
 	mutex    sync.Mutex
 	nonEmpty sync.Cond
 	// frames[next:] wait. Withdrawn frames stay in place without their buffers.
@@ -33,8 +47,8 @@ type sendQueue struct {
 	isClosed    bool
 }
 
-func newSendQueue() *sendQueue {
-	queue := &sendQueue{}
+func newSendQueue(budget *sendBudget) *sendQueue {
+	queue := &sendQueue{budget: budget}
 	queue.nonEmpty.L = &queue.mutex
 	return queue
 }
@@ -49,14 +63,23 @@ func (q *sendQueue) push(frame *outgoingFrame) error {
 	}
 	// The byte limit spares small frames, so that an error can still be reported.
 	isLarge := frame.getSize() > initialHeadSize
-	if len(q.frames)-q.next >= maxQueuedFrames || isLarge && q.queuedBytes+frame.getSize() > maxQueuedBytes {
+	exceedsBudget := int64(q.queuedBytes+frame.getSize()) > q.budget.limitBytes-q.budget.usedBytes.Load()
+	if len(q.frames)-q.next >= maxQueuedFrames || (isLarge && exceedsBudget) {
 		frame.release()
 		return errQueueFull
 	}
 	q.frames = append(q.frames, frame)
-	q.queuedBytes += frame.getSize()
+	q.addQueuedBytes(frame.getSize())
 	q.nonEmpty.Signal()
 	return nil
+}
+
+// addQueuedBytes does nothing after close, which has returned all bytes to the budget.
+func (q *sendQueue) addQueuedBytes(size int) {
+	if !q.isClosed {
+		q.queuedBytes += size
+		q.budget.usedBytes.Add(int64(size))
+	}
 }
 
 func (q *sendQueue) pushKeepalive() {
@@ -71,7 +94,7 @@ func (q *sendQueue) withdraw(frame *outgoingFrame) bool {
 	if frame.head == nil {
 		return false
 	}
-	q.queuedBytes -= frame.getSize()
+	q.addQueuedBytes(-frame.getSize())
 	frame.release()
 	return true
 }
@@ -86,6 +109,7 @@ func (q *sendQueue) isEmpty() bool {
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.addQueuedBytes(-q.queuedBytes)
 	q.isClosed = true
 	q.frames, q.next = nil, 0
 	q.nonEmpty.Signal()
@@ -96,7 +120,7 @@ func (q *sendQueue) close() {
 func (q *sendQueue) takeBatch(batch []outgoingFrame, writtenBytes int) (_ []outgoingFrame, size int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.queuedBytes -= writtenBytes
+	q.addQueuedBytes(-writtenBytes)
 	for len(batch) == 0 && !q.isClosed {
 		if len(q.frames) == 0 {
 			q.nonEmpty.Wait()

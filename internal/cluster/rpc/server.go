@@ -11,7 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
 )
 
 const (
@@ -32,19 +34,27 @@ type Server struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	isDraining  atomic.Bool
+	sendBudget  sendBudget
+
+	getRequiredFormat func() model.Format
+	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
 }
 
-// NewServer returns a server without methods. The caller ends it with Shutdown or Close.
+// NewServer returns a server that answers only pings. The caller ends it with Shutdown or Close.
 func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 	server := &Server{
 		credentials: credentials,
 		logger:      logger,
 		handlers:    map[string]handler{},
 		connections: map[*serverConnection]struct{}{},
+
+		sendBudget:        sendBudget{limitBytes: serverSendBudgetBytes},
+		getRequiredFormat: func() model.Format { return model.Format1 },
 	}
+	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) { responder.Respond(nil, nil, nil) })
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.goroutines.Go(func() {
 		wait.Repeat(server.ctx, watchdogInterval, func() {

@@ -29,6 +29,8 @@ type serverConnection struct {
 	queue          *sendQueue
 	transport      socket
 	activeRequests atomic.Int32
+	// peerFormat is set by the handshake.
+	peerFormat model.Format
 
 	// Only the watchdog uses these.
 	receivedBytesAtTick uint64
@@ -37,7 +39,7 @@ type serverConnection struct {
 }
 
 func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
-	connection := &serverConnection{server: server, queue: newSendQueue(), transport: socket{Conn: accepted}}
+	connection := &serverConnection{server: server, queue: newSendQueue(&server.sendBudget), transport: socket{Conn: accepted}}
 	connection.ctx, connection.cancel = context.WithCancel(server.ctx)
 	return connection
 }
@@ -53,6 +55,7 @@ func (c *serverConnection) run() {
 	err := stream.Handshake()
 	timeout.Stop()
 	if err == nil {
+		c.peerFormat = parsePeerFormat(stream.ConnectionState().NegotiatedProtocol)
 		c.server.goroutines.Go(func() {
 			defer c.cancel()
 			_ = c.queue.writeFrames(stream, &c.transport) // The reader reports the failure.
@@ -79,8 +82,9 @@ func (c *serverConnection) readFrames(stream *tls.Conn) error {
 func (c *serverConnection) dispatchRequest(frame incomingFrame) {
 	activeRequests := c.activeRequests.Add(1)
 	serve := c.server.handlers[string(frame.method)]
-	var refusal error
+	refusal := c.checkPeerFormat()
 	switch {
+	case refusal != nil:
 	case serve == nil:
 		refusal = model.Errorf(model.CodeUnavailable, "%s does not serve the method %q", c.transport.LocalAddr(), frame.method)
 	case c.server.isDraining.Load():

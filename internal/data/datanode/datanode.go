@@ -150,6 +150,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodPutBlob.HandleInline(server, n.handlePut)
 	wire.MethodGetBlob.HandleInline(server, n.handleGet)
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
+	server.ServeRelay(n.meta.GetTransport())
 	registerAuditHandlers(server, n.store)
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -29,6 +29,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
 		duties.Go(func() { n.runHousekeeping(termCtx) })
+		duties.Go(func() { n.runFormatUpgrade(termCtx) })
 		<-termCtx.Done()
 		n.controller.Store(nil)
 		duties.Wait()

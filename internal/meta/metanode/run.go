@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
@@ -46,6 +47,7 @@ type Config struct {
 type node struct {
 	index  *index.Index
 	group  *consensus.Node
+	server *rpc.Server
 	logger *slog.Logger
 	// client commits the leader's own commands, by the same path as any other client's.
 	client *metaclient.Client
@@ -87,6 +89,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	n.client = metaclient.New(metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials})
 	defer n.client.Close()
+	n.server = server
+	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
+	server.ServeRelay(n.client.GetTransport())
 	n.registerIndexHandlers(server)
 	n.registerControllerHandlers(server)
 	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load))

@@ -31,7 +31,12 @@ func StartServer(t testing.TB, credentials *rpc.Credentials, register func(*rpc.
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server = rpc.NewServer(credentials, slog.New(slog.DiscardHandler))
+	return ServeListener(t, credentials, listener, register), listener.Addr().String()
+}
+
+// ServeListener is StartServer on a given listener.
+func ServeListener(t testing.TB, credentials *rpc.Credentials, listener net.Listener, register func(*rpc.Server)) *rpc.Server {
+	server := rpc.NewServer(credentials, slog.New(slog.DiscardHandler))
 	register(server)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
@@ -39,5 +44,5 @@ func StartServer(t testing.TB, credentials *rpc.Credentials, register func(*rpc.
 		server.Close()
 		require.NoError(t, <-served)
 	})
-	return server, listener.Addr().String()
+	return server
 }

@@ -1,0 +1,34 @@
+package metaclient
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// maxRelayCandidates makes it unlikely that all candidates are in a rack that is cut off.
+const maxRelayCandidates = 4
+
+// listRelays returns nodes through which address may be reachable: other members for a member, and
+// live data nodes for a data node, so that blobs never load the metadata group.
+func (c *Client) listRelays(address string) []string {
+	candidates := slices.Clone(c.router.getAddresses())
+	if !slices.Contains(candidates, address) {
+		candidates = c.listLiveDataNodes()
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == address })
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return candidates[:min(len(candidates), maxRelayCandidates)]
+}
+
+func (c *Client) listLiveDataNodes() (addresses []string) {
+	placementMap := c.GetMap()
+	if placementMap == nil {
+		return nil
+	}
+	for node := range placementMap.Nodes() {
+		if node.IsMember() && !node.Health.IsDown {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}

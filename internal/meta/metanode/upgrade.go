@@ -1,0 +1,69 @@
+package metanode
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+)
+
+const (
+	upgradeCheckInterval = 500 * time.Millisecond
+	// quietUpgradeChecks is the number of consecutive checks that must find no obstacle. Every
+	// running process calls the leader several times in that period. Checks are counted, not timed,
+	// so a leader that was paused does not mistake its own silence for theirs.
+	quietUpgradeChecks = 20
+	upgradeLogInterval = time.Minute
+)
+
+// runFormatUpgrade raises the cluster's format once no process of an older release is left. The
+// members then refuse such a process, so one that was stopped meanwhile cannot misread anything.
+func (n *node) runFormatUpgrade(ctx context.Context) {
+	var loggedAt time.Time
+	for quietCount := 0; n.index.GetState().Format < model.NewestFormat; {
+		checkedAt := time.Now()
+		if wait.Sleep(ctx, upgradeCheckInterval) != nil {
+			return
+		}
+		quietCount++
+		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(), checkedAt, n.group.ListMembers(), n.index.GetMap())
+		if obstacle == nil && quietCount >= quietUpgradeChecks {
+			_, obstacle = n.client.Commit(ctx, indexcmd.Command{UpgradeFormat: model.NewestFormat})
+			if obstacle == nil {
+				n.logger.Info("raised the cluster's format", "format", model.NewestFormat)
+			}
+		}
+		if obstacle == nil {
+			continue
+		}
+		quietCount = 0
+		if time.Since(loggedAt) >= upgradeLogInterval {
+			n.logger.Info("the cluster keeps its format", "format", n.index.GetState().Format, "cause", obstacle)
+			loggedAt = time.Now()
+		}
+	}
+}
+
+// findUpgradeObstacle returns why a process of an older release may still be in use, or nil.
+func findUpgradeObstacle(outdated rpc.OutdatedCall, since time.Time, members []statusapi.MetaNodeStatus, placementMap *ring.Map) error {
+	if !outdated.Time.Before(since) {
+		return fmt.Errorf("a process of an older release called from %s", outdated.Peer)
+	}
+	for _, member := range members {
+		if !member.IsUp {
+			return fmt.Errorf("metadata node %s is down", member.Name)
+		}
+	}
+	for node := range placementMap.Nodes() {
+		if node.Health.IsDown && !node.Health.IsDead && node.State != ring.NodeRetired {
+			return fmt.Errorf("data node %s is down", node.Name)
+		}
+	}
+	return nil
+}
