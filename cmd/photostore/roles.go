@@ -125,7 +125,7 @@ type gatewayCommand struct {
 	TLSListen      string        `name:"tls-listen" placeholder:"HOST:PORT" help:"Address for S3 over HTTPS."`
 	TLSCertificate string        `name:"tls-certificate" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain. It is reloaded when it changes."`
 	TLSKey         string        `name:"tls-key" type:"existingfile" placeholder:"FILE" help:"PEM private key."`
-	Domain         string        `help:"Also accept virtual-host URLs of the form BUCKET.DOMAIN."`
+	Domain         string        `placeholder:"NAME,..." help:"Host names of the S3 endpoint. BUCKET.NAME then addresses a bucket."`
 	CacheSize      byteSize      `default:"512MiB" help:"Size of the blob cache. 0 turns it off."`
 	TransferMemory byteSize      `default:"${default_transfer_memory}" help:"Memory for blobs in transfer."`
 	MaxRequests    int           `default:"${default_max_requests}" help:"Most reads, and separately most writes, in progress."`

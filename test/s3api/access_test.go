@@ -132,3 +132,15 @@ func (c client) TestPublicReadByPolicy(_ *testing.T) {
 	c.send("DELETE", "?policy", "").expectStatus(204)
 	anonymous.send("GET", "public/a", "").expectError(403, "AccessDenied")
 }
+
+func (c client) TestWriteKeyCannotPublishExistingObject(_ *testing.T) {
+	c.putKeys("secret")
+	writer := c.withNewKey("--write", c.bucket)
+	writer.send("PUT", "own", "hello", "X-Amz-Acl: public-read").expectStatus(200)
+	writer.send("PUT", "secret?acl", "", "X-Amz-Acl: public-read").expectError(403, "AccessDenied")
+	writer.send("PUT", "secret?acl&versionId=null", c.send("GET", "own?acl", "").body).expectError(403, "AccessDenied")
+	writer.send("PUT", "secret", "", c.formatSourceHeader("secret"), "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Acl: public-read").
+		expectError(403, "AccessDenied")
+	c.withoutCredentials().send("GET", "secret", "").expectError(403, "AccessDenied")
+	writer.send("PUT", "own?acl", "", "X-Amz-Acl: private").expectStatus(200)
+}

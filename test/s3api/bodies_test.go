@@ -224,3 +224,13 @@ func (c client) TestOversizedBodyIsRefusedBeforeItIsRead(_ *testing.T) {
 		connection.readReply().expectError(400, limit.code)
 	}
 }
+
+func (c client) TestChunkFramingIsNeverStored(_ *testing.T) {
+	const body, unsigned = "5\r\nhello\r\n0\r\n\r\n", "X-Amz-Content-Sha256: UNSIGNED-PAYLOAD"
+	for _, header := range []string{"Content-Encoding: aws-chunked", "Content-Encoding: gzip, AWS-Chunked", "X-Amz-Decoded-Content-Length: 5"} {
+		c.send("PUT", "key", body, header, unsigned).expectError(400, "InvalidArgument")
+		c.send("PUT", "key", body, header).expectError(400, "InvalidArgument")
+		c.sendToURL("PUT", c.presignURL("PUT", "key"), body, "Content-Encoding: aws-chunked").expectError(400, "InvalidArgument")
+	}
+	c.send("GET", "key", "").expectError(404, "NoSuchKey")
+}

@@ -84,3 +84,41 @@ func (c client) TestOneConcurrentCreationSucceeds(t *testing.T) {
 		require.Equal(t, 1, successCount)
 	}
 }
+
+func (c client) TestEmptyConditionChangesNothing(_ *testing.T) {
+	c.putKeys("key", "source")
+	c.send("PUT", "key", "new", "If-Match: ").expectError(412, "PreconditionFailed")
+	c.send("PUT", "key", "new", "If-None-Match: ").expectError(501, "NotImplemented")
+	c.send("PUT", "key", "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-If-Match: ").expectError(412, "PreconditionFailed")
+	c.send("DELETE", "key", "", "If-Match: ").expectError(412, "PreconditionFailed")
+	deleteKey := func(elements string) reply {
+		return c.send("POST", "?delete", "<Delete><Object><Key>key</Key>"+elements+"</Object></Delete>")
+	}
+	deleteKey("<ETag></ETag>").expectTexts("Error/Code", "PreconditionFailed")
+	deleteKey("<VersionId/>").expectTexts("Error/Code", "NoSuchVersion")
+	deleteKey("<ETag>other</ETag><ETag/>").expectError(400, "MalformedXML")
+	deleteKey("<Key>source</Key>").expectError(400, "MalformedXML")
+	c.send("GET", "key", "").expectBody("key")
+}
+
+func (c client) TestDateInIfRangeSelectsWholeObject(_ *testing.T) {
+	c.send("PUT", "key", "hello").expectStatus(200)
+	lastModified := c.send("HEAD", "key", "").header.Get("Last-Modified")
+	c.send("GET", "key", "", "Range: bytes=3-", "If-Range: "+lastModified).expectStatus(200).expectBody("hello")
+}
+
+func (c client) TestNotModifiedCarriesOverrides(_ *testing.T) {
+	c.send("PUT", "key", "hello", "Cache-Control: public").expectStatus(200)
+	c.send("GET", "key?response-cache-control=private&response-expires=0", "", "If-None-Match: "+helloETag).
+		expectStatus(304).expectHeader("Cache-Control", "private").expectHeader("Expires", "0")
+}
+
+func (c client) TestConcurrentCreateBucketSucceeds(_ *testing.T) {
+	for range 5 {
+		c.bucket += "x"
+		for _, result := range c.sendConcurrently(8, func(sender client, _ int) reply { return sender.send("PUT", "", "") }) {
+			result.expectStatus(200)
+		}
+	}
+	c.send("PUT", "", "", "X-Amz-Acl: public-read").expectError(409, "BucketAlreadyOwnedByYou")
+}

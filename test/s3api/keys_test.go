@@ -69,3 +69,24 @@ func (c client) TestVirtualHostURL(t *testing.T) {
 	c.sendRequest(request).expectStatus(200)
 	c.send("GET", "directory/key", "").expectBody("hello")
 }
+
+func (c client) TestVirtualHostOfUnknownDomainIsRefused(t *testing.T) {
+	sendToHost := func(host, method, path string) reply {
+		request := newUnsignedRequest(t, method, c.endpoint+path, "")
+		request.Host = host
+		c.signRequest(request, "")
+		return c.sendRequest(request)
+	}
+	hostBucket, path := "photos."+c.bucket, "/"+c.bucket+"/a.jpg"
+	host := hostBucket + ".example.test"
+	sendToHost(host, "PUT", "/"+c.bucket+"/before").expectStatus(200)
+	sendToHost(virtualHostDomain, "PUT", "/"+hostBucket).expectStatus(200)
+
+	for _, spelling := range []string{host, strings.ToUpper(host) + ".:9000"} {
+		sendToHost(spelling, "PUT", path).expectError(400, "InvalidRequest")
+		sendToHost(spelling, "GET", "/").expectError(400, "InvalidRequest")
+	}
+	c.send("GET", "", "").expectTexts("Contents/Key", "before")
+	sendToHost(host, "PUT", "/"+hostBucket+"/a.jpg").expectStatus(200)
+	sendToHost(hostBucket+"."+virtualHostDomain+".", "GET", "/a.jpg").expectStatus(200)
+}

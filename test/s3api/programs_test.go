@@ -118,7 +118,7 @@ func (c client) TestCurl(t *testing.T) {
 	}
 	address := w.endpoint + "/" + w.bucket + "/photo.jpg"
 	for name, content := range w.photos {
-		runCurl("--upload-file", "photos/"+name, address)
+		runCurl("--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--upload-file", "photos/"+name, address)
 		require.True(t, content == runCurl(address), name)
 	}
 	runCurl("--request", "PUT", "--data-binary", "@photos/"+smallPhoto, address)

@@ -16,6 +16,8 @@ type Resolution struct {
 	Bucket    *model.Bucket
 	// Object may be a delete marker.
 	Object *model.Object
+	// State describes the view. It is not nil.
+	State *indexquery.State
 }
 
 // configCache holds the buckets and access keys that were read at one configuration version.
@@ -45,7 +47,7 @@ func (c *Client) Resolve(ctx context.Context, accessKeyID, bucket, key string, v
 			return Resolution{}, err
 		}
 		if cache.isCurrent(state) {
-			return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object}, nil
+			return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state}, nil
 		}
 	}
 
@@ -59,6 +61,7 @@ func (c *Client) Resolve(ctx context.Context, accessKeyID, bucket, key string, v
 		AccessKey: storeRecord(&cache.accessKeys, accessKeyID, result.AccessKey),
 		Bucket:    storeRecord(&cache.buckets, bucket, result.Bucket),
 		Object:    result.Object,
+		State:     state,
 	}, nil
 }
 

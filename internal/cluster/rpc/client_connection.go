@@ -95,7 +95,7 @@ func (c *clientConnection) run(credentials *Credentials) {
 	c.transport.Conn = connection
 	stream := tls.Client(&c.transport, credentials.config)
 	if err := stream.Handshake(); err != nil {
-		c.close(fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err))
+		c.close(credentials.explainHandshakeError(err))
 		return
 	}
 	c.mutex.Lock()

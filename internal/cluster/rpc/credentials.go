@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -26,6 +27,8 @@ const (
 // Credentials authenticate both ends of a connection as holders of the cluster secret.
 type Credentials struct {
 	config *tls.Config
+	// commentCertificates are what release 0.1.0 derives from the comments. None is trusted.
+	commentCertificates []*x509.Certificate
 }
 
 // GenerateSecret returns a random cluster secret.
@@ -46,28 +49,35 @@ func LoadCredentials(path string) (*Credentials, error) {
 
 // NewCredentials derives credentials from secrets, which has one secret on each line. The first
 // identifies this process and all are trusted, so a secret can be rotated by rolling restarts.
+// A line that starts with # is a comment.
 func NewCredentials(secrets string) (*Credentials, error) {
 	trusted := x509.NewCertPool()
 	var certificates []tls.Certificate
+	var commentCertificates []*x509.Certificate
 	for line := range strings.Lines(secrets) {
 		secret := strings.TrimSpace(line)
 		if secret == "" {
 			continue
 		}
-		if len(secret) < minSecretLength {
+		isComment := strings.HasPrefix(secret, "#")
+		if len(secret) < minSecretLength && !isComment {
 			return nil, fmt.Errorf("a secret has %d characters, and the minimum is %d", len(secret), minSecretLength)
 		}
 		certificate, err := deriveCertificate(secret)
 		if err != nil {
 			return nil, fmt.Errorf("derive a certificate: %w", err)
 		}
+		if isComment {
+			commentCertificates = append(commentCertificates, certificate.Leaf)
+			continue
+		}
 		certificates = append(certificates, certificate)
 		trusted.AddCert(certificate.Leaf)
 	}
 	if len(certificates) == 0 {
-		return nil, errors.New("the secret is empty")
+		return nil, errors.New("there is no secret: every line is empty or a comment, which starts with #")
 	}
-	return &Credentials{config: &tls.Config{
+	return &Credentials{commentCertificates: commentCertificates, config: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocolName2, protocolName1},
 		Certificates:                certificates[:1],
@@ -78,6 +88,16 @@ func NewCredentials(secrets string) (*Credentials, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}}, nil
+}
+
+// explainHandshakeError names the likely cause of a failed handshake with a server.
+func (c *Credentials) explainHandshakeError(err error) error {
+	rejection, isRejection := errors.AsType[*tls.CertificateVerificationError](err)
+	if isRejection && slices.ContainsFunc(c.commentCertificates, rejection.UnverifiedCertificates[0].Equal) {
+		return errors.New("TLS handshake: the peer runs release 0.1.0 and uses a # comment as its cluster secret; " +
+			"move the secret to the first line of its file and restart it")
+	}
+	return fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err)
 }
 
 // deriveCertificate returns the same self-signed certificate in every process that has secret.

@@ -150,16 +150,19 @@ func TestShutdownAnswersAcceptedCallsAndRefusesNewOnes(t *testing.T) {
 
 func TestOnlyHoldersOfATrustedSecretConnect(t *testing.T) {
 	old, next := rpc.GenerateSecret(), rpc.GenerateSecret()
+	const comment = "# The cluster secret. Keep this file private.\n"
 	for name, c := range map[string]struct {
 		server, client string
 		isAccepted     bool
 	}{
-		"other secret":            {old, next, false},
-		"client trusts both":      {old, old + "\n" + next, true},
-		"server has rotated":      {next + "\n" + old + "\n", old + "\n" + next, true},
-		"client is not trusted":   {old, next + "\n" + old, false},
-		"server is not trusted":   {next + "\n" + old, old, false},
-		"white space is stripped": {old, "\n " + old + "\r\n", true},
+		"comments":                 {"# one\n" + old, comment + old, true},
+		"only a comment in common": {comment + old, comment + next, false},
+		"other secret":             {old, next, false},
+		"client trusts both":       {old, old + "\n" + next, true},
+		"server has rotated":       {next + "\n" + old + "\n", old + "\n" + next, true},
+		"client is not trusted":    {old, next + "\n" + old, false},
+		"server is not trusted":    {next + "\n" + old, old, false},
+		"white space is stripped":  {old, "\n " + old + "\r\n", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			serverCredentials, err := rpc.NewCredentials(c.server)
@@ -171,7 +174,7 @@ func TestOnlyHoldersOfATrustedSecretConnect(t *testing.T) {
 			require.Equal(t, c.isAccepted, err == nil, "error: %v", err)
 		})
 	}
-	for _, secret := range []string{"", "\n", "password"} {
+	for _, secret := range []string{"", "\n", "password", comment} {
 		_, err := rpc.NewCredentials(secret)
 		require.Error(t, err)
 	}

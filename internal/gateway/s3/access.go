@@ -36,7 +36,7 @@ func (c *settingsCache) getSettings(bucket *model.Bucket) *bucketSettings {
 	// Stored documents are valid. A missing one fails to parse and leaves the zero value.
 	settings := &bucketSettings{source: weak.Make(bucket)}
 	settings.policy, _ = policy.Parse(bucket.Documents[model.DocumentPolicy], bucket.Name)
-	settings.cors, _ = cors.Parse(bucket.Documents[model.DocumentCORS])
+	settings.cors = cors.Load(bucket.Documents[model.DocumentCORS])
 	c.byBucketID.Store(bucket.ID, settings)
 	runtime.AddCleanup(bucket, func(id model.BucketID) { c.byBucketID.CompareAndDelete(id, settings) }, bucket.ID)
 	return settings

@@ -34,17 +34,19 @@ func parseCannedACL(name string) (isPublic bool, err error) {
 // parseACLDocument accepts the grants that equal the canned ACL private or public-read.
 func parseACLDocument(data []byte) (isPublic bool, err error) {
 	var document struct {
-		XMLName xml.Name `xml:"AccessControlPolicy"`
-		Grants  []struct {
-			Grantee    struct{ ID, URI string }
-			Permission string
-		} `xml:"AccessControlList>Grant"`
+		XMLName           xml.Name `xml:"AccessControlPolicy"`
+		AccessControlList struct {
+			Grants []struct {
+				Grantee    struct{ ID, URI string }
+				Permission string
+			} `xml:"Grant"`
+		}
 	}
 	if err := xmldoc.Parse(data, &document); err != nil {
 		return false, err
 	}
 	hasOwner := false
-	for _, grant := range document.Grants {
+	for _, grant := range document.AccessControlList.Grants {
 		switch {
 		case grant.Grantee.ID == ownerID && grant.Permission == "FULL_CONTROL":
 			hasOwner = true
@@ -115,6 +117,10 @@ func (h *Handler) putObjectACL(r *request) error {
 	isPublic, err := h.readACL(r)
 	if err != nil {
 		return err
+	}
+	// Whoever publishes an object can then read it.
+	if isPublic && !r.hasRight(r.bucketName, model.RightRead) {
+		return model.Errorf(apierror.AccessDenied, "the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
 	}
 	return h.updateObject(r, indexcmd.UpdateObject{IsPublic: &isPublic}, http.StatusOK)
 }

@@ -91,7 +91,7 @@ func validateHeader(name, value string) error {
 // removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
 func removeChunkedEncoding(encodings string) string {
 	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
-		return strings.TrimSpace(encoding) == "aws-chunked"
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
 	})
 	return strings.TrimSpace(strings.Join(kept, ","))
 }

@@ -25,7 +25,7 @@ const (
 	maxSettingsSize = 64 << 10
 	// maxListDocumentSize bounds the XML that lists 1,000 keys to delete or 10,000 parts to complete.
 	maxListDocumentSize = 4 << 20
-	// maxDocumentMemory bounds the documents of all requests in progress (invariant I9).
+	// maxDocumentMemory bounds the documents of all requests in progress, as text and decoded (invariant I9).
 	maxDocumentMemory = 64 << 20
 	documentTimeout   = time.Minute
 )
@@ -124,6 +124,9 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	if int64(len(data)) > maxSize {
 		return nil, newDocumentSizeError(maxSize)
 	}
+	if err := r.reserveDocumentMemory(h.documentMemory, xmldoc.EstimateMemory(data)); err != nil {
+		return nil, err
+	}
 	return data, payload.Verify(objects.Digests{MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data)})
 }
 
@@ -141,11 +144,19 @@ func (d documentReader) Read(buffer []byte) (int, error) {
 	if time.Now().After(d.deadline) {
 		return 0, model.Errorf(sigv4.CodeRequestTimeout, "the request document did not arrive within %s", documentTimeout)
 	}
-	if !d.memory.TryAcquire(int64(count)) {
-		return 0, model.Errorf(model.CodeOverloaded, "the gateway holds %d bytes of request documents, which is its limit", maxDocumentMemory)
+	if err := d.request.reserveDocumentMemory(d.memory, int64(count)); err != nil {
+		return 0, err
 	}
-	d.request.documentSize += int64(count)
 	return count, err
+}
+
+// reserveDocumentMemory takes size bytes of memory until the request ends.
+func (r *request) reserveDocumentMemory(memory *semaphore.Weighted, size int64) error {
+	if !memory.TryAcquire(size) {
+		return model.Errorf(model.CodeOverloaded, "the gateway holds its limit of %d bytes of request documents", maxDocumentMemory)
+	}
+	r.documentSize += size
+	return nil
 }
 
 func newDocumentSizeError(maxSize int64) error {

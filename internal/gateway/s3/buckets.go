@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/xml"
 	"net/http"
 	"net/netip"
@@ -98,17 +99,34 @@ func (h *Handler) createBucket(r *request) error {
 	}
 	err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
 	if model.CodeOf(err) == model.CodeBucketExists {
-		// In us-east-1, S3 answers a repeated creation with 200 and replaces the ACL. Here the ACL
-		// never changes by this route, so a request for another one gets the other regions' answer.
-		hasSameACL := r.bucket != nil && isPublic == (r.bucket.Documents[model.DocumentACL] != nil)
-		if location := configuration.LocationConstraint; !hasSameACL || location != "" && location != region {
-			return model.Errorf(apierror.BucketAlreadyOwnedByYou, "the bucket %q already exists", r.bucketName)
-		}
-	} else if err != nil {
+		err = h.checkRepeatedCreation(r, bucket, configuration.LocationConstraint)
+	}
+	if err != nil {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeStatus(http.StatusOK)
+}
+
+// checkRepeatedCreation decides the answer to CreateBucket for a bucket that exists.
+//
+// In us-east-1, S3 answers with 200 and replaces the ACL. Here a bucket never changes by this route,
+// so a request for other settings gets the other regions' answer.
+func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, location string) error {
+	// r.bucket predates the commit, and so misses a bucket that a concurrent request created.
+	resolution, err := h.index.Resolve(r.Context(), "", r.bucketName, "", model.LatestVersion)
+	if err != nil {
+		return err
+	}
+	if resolution.Bucket == nil {
+		return model.Errorf(model.CodeUnavailable, "the bucket %q was deleted during the request", r.bucketName)
+	}
+	hasSameACL := bytes.Equal(requested.Documents[model.DocumentACL], resolution.Bucket.Documents[model.DocumentACL])
+	hasSameRegion := location == "" || location == region
+	if !hasSameACL || !hasSameRegion {
+		return model.Errorf(apierror.BucketAlreadyOwnedByYou, "the bucket %q already exists", r.bucketName)
+	}
+	return nil
 }
 
 func (h *Handler) deleteBucket(r *request) error {

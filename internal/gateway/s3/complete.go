@@ -24,8 +24,8 @@ type partList struct {
 		Checksums []struct {
 			XMLName xml.Name
 			Value   string `xml:",chardata"`
-		} `xml:",any"`
-	} `xml:"Part"`
+		} `xml:",any" max:"16"`
+	} `xml:"Part" max:"10000"`
 }
 
 // computeMD5 validates the list and returns the digest of its parts' digests.

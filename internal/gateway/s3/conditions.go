@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
@@ -62,7 +63,7 @@ func parseIfMatch(text string) (string, error) {
 	if strings.Contains(tag, ",") {
 		return "", apierror.Unsupported("a list of entity tags in the If-Match of a write")
 	}
-	if tag == "" && text != "" || len(tag) > maxETagSize {
+	if tag == "" || len(tag) > maxETagSize {
 		return "", model.Errorf(model.CodePreconditionFailed, "If-Match %.64q is not the ETag of any object", text)
 	}
 	return tag, nil
@@ -70,14 +71,27 @@ func parseIfMatch(text string) (string, error) {
 
 // parseWriteCondition returns the condition that the index evaluates at commit.
 func (r *request) parseWriteCondition() (condition indexcmd.Condition, err error) {
-	if r.getHeader("If-Unmodified-Since") != "" {
+	if r.Header["If-Unmodified-Since"] != nil {
 		return condition, apierror.Unsupported("If-Unmodified-Since on a write")
 	}
-	if text := r.getHeader("If-None-Match"); text != "" {
-		if condition.IfAbsent = unquoteETag(text) == "*"; !condition.IfAbsent {
+	if text := r.getCondition("If-None-Match"); text != "" {
+		condition.IfAbsent = unquoteETag(text) == "*"
+		if !condition.IfAbsent {
 			return condition, apierror.Unsupported("an If-None-Match other than * on a write")
 		}
 	}
-	condition.IfMatch, err = parseIfMatch(r.getHeader("If-Match"))
+	if text := r.getCondition("If-Match"); text != "" {
+		condition.IfMatch, err = parseIfMatch(text)
+	}
 	return condition, err
+}
+
+// getCondition returns the entity tags in all lines of a header, or "" if there is no such header.
+// An empty header gives the empty entity tag, which no object has.
+func (r *request) getCondition(canonicalName string) string {
+	values := r.Header[canonicalName]
+	if values == nil {
+		return ""
+	}
+	return cmp.Or(strings.Join(values, ","), `""`)
 }

@@ -64,8 +64,8 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 		return source, err
 	}
 	isModified, err := readConditions{
-		ifMatch:           r.getHeader(copySourceHeader + "-If-Match"),
-		ifNoneMatch:       r.getHeader(copySourceHeader + "-If-None-Match"),
+		ifMatch:           r.getCondition(copySourceHeader + "-If-Match"),
+		ifNoneMatch:       r.getCondition(copySourceHeader + "-If-None-Match"),
 		ifModifiedSince:   r.getHeader(copySourceHeader + "-If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
 	}.evaluate(source.object)

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/xml"
+	"fmt"
 	"net/http"
 
 	"photostore/internal/cluster/indexcmd"
@@ -41,9 +42,10 @@ type deleteList struct {
 }
 
 type deleteEntry struct {
-	Key       string
-	VersionID string `xml:"VersionId"`
-	ETag      string
+	Key string
+	// An empty VersionId or ETag is an error. Were it taken as absent, the entry would delete more.
+	VersionID *string `xml:"VersionId"`
+	ETag      *string
 	Other     *xmldoc.Unsupported `xml:",any"`
 }
 
@@ -52,13 +54,15 @@ func (e *deleteEntry) buildCommand(bucket model.BucketID) (command *indexcmd.Del
 	if e.Key == "" {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the key is empty")
 	}
-	if e.VersionID != "" {
-		if command.Version, err = parseVersionID(e.VersionID); err != nil {
+	if e.VersionID != nil {
+		if command.Version, err = parseVersionID(*e.VersionID); err != nil {
 			return nil, model.Errorf(model.CodeNoSuchVersion, "%s", err)
 		}
 	}
-	if command.Condition.IfMatch, err = parseIfMatch(e.ETag); err != nil {
-		return nil, err
+	if e.ETag != nil {
+		if command.Condition.IfMatch, err = parseIfMatch(*e.ETag); err != nil {
+			return nil, err
+		}
 	}
 	return command, validateKey(e.Key)
 }
@@ -101,10 +105,17 @@ func (h *Handler) deleteObjects(r *request) error {
 	return r.writeDocument(document)
 }
 
+// addName truncates invalid values, so that the size of the response is bounded.
+func (e *deleteEntry) addName(document *xmldoc.Builder) {
+	document.AddText("Key", fmt.Sprintf("%.*s", model.MaxKeySize+1, e.Key))
+	if e.VersionID != nil {
+		document.AddText("VersionId", fmt.Sprintf("%.128s", *e.VersionID))
+	}
+}
+
 func (e *deleteEntry) addResult(document *xmldoc.Builder, result indexcmd.CommandResult) {
 	document.Open("Deleted")
-	document.AddText("Key", e.Key)
-	document.AddOptionalText("VersionId", e.VersionID)
+	e.addName(document)
 	if result.IsDeleteMarker {
 		document.AddBool("DeleteMarker", true)
 		document.AddText("DeleteMarkerVersionId", formatVersionID(result.Version, result.IsNullVersion))
@@ -114,8 +125,7 @@ func (e *deleteEntry) addResult(document *xmldoc.Builder, result indexcmd.Comman
 
 func (e *deleteEntry) addError(document *xmldoc.Builder, err error) {
 	document.Open("Error")
-	document.AddText("Key", e.Key)
-	document.AddOptionalText("VersionId", e.VersionID)
+	e.addName(document)
 	document.AddText("Code", string(model.CodeOf(err)))
 	document.AddText("Message", err.Error())
 	document.Close("Error")

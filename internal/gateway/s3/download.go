@@ -3,9 +3,9 @@ package s3
 import (
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
@@ -43,10 +43,10 @@ func (r *request) requireObject() error {
 }
 
 // evaluateReadConditions answers with status 304 itself, and then returns false.
-func (r *request) evaluateReadConditions() (isModified bool, err error) {
+func (r *request) evaluateReadConditions(overrides []model.Pair) (isModified bool, err error) {
 	isModified, err = readConditions{
-		ifMatch:           r.getHeader("If-Match"),
-		ifNoneMatch:       r.getHeader("If-None-Match"),
+		ifMatch:           r.getCondition("If-Match"),
+		ifNoneMatch:       r.getCondition("If-None-Match"),
 		ifModifiedSince:   r.getHeader("If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader("If-Unmodified-Since"),
 	}.evaluate(r.object)
@@ -54,7 +54,7 @@ func (r *request) evaluateReadConditions() (isModified bool, err error) {
 		return isModified, err
 	}
 	r.setValidators(r.object)
-	for _, header := range r.object.Attributes.Headers {
+	for _, header := range slices.Concat(r.object.Attributes.Headers, overrides) {
 		if name := getContentHeaderName(header.Name); name == "Cache-Control" || name == "Expires" {
 			r.setHeader(name, header.Value)
 		}
@@ -89,8 +89,8 @@ func (r *request) selectBytes() (selected selection, err error) {
 		return selected, err
 	}
 	// A client that resumes a download of an older version gets the whole new one (promise P3).
-	if validator := r.getHeader("If-Range"); validator != "" && unquoteETag(validator) != r.object.FormatETag() &&
-		validator != time.UnixMilli(r.object.ModifiedAt).UTC().Format(http.TimeFormat) {
+	// A date never matches, because two versions can be written in one second.
+	if validator := r.getCondition("If-Range"); validator != "" && unquoteETag(validator) != r.object.FormatETag() {
 		rangeText = ""
 	}
 	if selected.byteRange, err = parseRange(rangeText, r.object.Size); err != nil {
@@ -110,7 +110,7 @@ func (h *Handler) getObject(r *request) error {
 	if err := r.requireObject(); err != nil {
 		return err
 	}
-	if isModified, err := r.evaluateReadConditions(); !isModified {
+	if isModified, err := r.evaluateReadConditions(overrides); !isModified {
 		return err
 	}
 	selected, err := r.selectBytes()
@@ -174,7 +174,7 @@ func (h *Handler) getObjectAttributes(r *request) error {
 	if err := r.requireObject(); err != nil {
 		return err
 	}
-	if isModified, err := r.evaluateReadConditions(); !isModified {
+	if isModified, err := r.evaluateReadConditions(nil); !isModified {
 		return err
 	}
 	object := r.object

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,7 +43,7 @@ type Index interface {
 type Config struct {
 	Index   Index
 	Objects *objects.Store
-	// Domain, unless empty, makes the host BUCKET.Domain address that bucket.
+	// Domain lists host names, separated by commas. The host BUCKET.NAME addresses that bucket.
 	Domain  string
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -53,15 +52,16 @@ type Config struct {
 // Handler serves the S3 API. Its requests must not pass through an http.ServeMux, which
 // redirects keys that contain "//" or "..".
 type Handler struct {
-	index        Index
-	objects      *objects.Store
-	domainSuffix string
-	logger       *slog.Logger
-	errorCount   *prometheus.CounterVec
+	index      Index
+	objects    *objects.Store
+	domains    domainList
+	logger     *slog.Logger
+	errorCount *prometheus.CounterVec
 
 	operations     operationTable
 	verifier       *sigv4.Verifier
 	settings       settingsCache
+	hostBuckets    hostBucketCache
 	documentMemory *semaphore.Weighted
 	// unavailableLog samples the 503 responses, of which an outage causes one for every request.
 	unavailableLog rate.Sometimes
@@ -69,7 +69,8 @@ type Handler struct {
 
 // NewHandler returns a Handler.
 func NewHandler(config Config) *Handler {
-	handler := &Handler{
+	return &Handler{
+		domains:        parseDomainList(config.Domain),
 		index:          config.Index,
 		objects:        config.Objects,
 		logger:         config.Logger,
@@ -82,10 +83,6 @@ func NewHandler(config Config) *Handler {
 			Help: "S3 error responses by operation and error code.",
 		}, []string{"operation", "code"}),
 	}
-	if config.Domain != "" {
-		handler.domainSuffix = "." + strings.ToLower(config.Domain)
-	}
-	return handler
 }
 
 // ServeRequest answers one request. Its changes are committed on behalf of requester (invariant I6).
@@ -103,7 +100,7 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 }
 
 func (h *Handler) serveRequest(r *request) (err error) {
-	if err = r.parseTarget(h.domainSuffix); err != nil {
+	if err = r.parseTarget(h.domains); err != nil {
 		return err
 	}
 	if r.Method == http.MethodOptions {
@@ -116,6 +113,9 @@ func (h *Handler) serveRequest(r *request) (err error) {
 		return err
 	}
 	if err = h.resolveRequest(r); err != nil {
+		return err
+	}
+	if err = h.checkAddressing(r); err != nil {
 		return err
 	}
 	if r.signature != nil {
@@ -153,6 +153,7 @@ func (h *Handler) resolveRequest(r *request) error {
 		return err
 	}
 	r.accessKey, r.bucket, r.object = resolution.AccessKey, resolution.Bucket, resolution.Object
+	r.configVersion = configVersion{resolution.State.Lineage, resolution.State.ConfigVersion}
 	if r.bucket != nil {
 		method := cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method)
 		h.settings.getSettings(r.bucket).cors.SetHeaders(r.writer.Header(), r.getHeader("Origin"), method, "")

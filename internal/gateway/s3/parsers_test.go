@@ -55,7 +55,7 @@ func FuzzRequestDocuments(f *testing.F) {
 			for _, entry := range deletions.Entries {
 				if command, err := entry.buildCommand(1); err == nil {
 					require.NotEmpty(t, command.Target.Key)
-					require.Equal(t, entry.VersionID == "", command.Version == model.LatestVersion)
+					require.Equal(t, entry.VersionID == nil, command.Version == model.LatestVersion)
 				}
 			}
 		}
@@ -139,7 +139,7 @@ func TestRoutingNeverFallsThrough(t *testing.T) {
 		{"PATCH", "/bkt/key", string(model.CodeMethodNotAllowed)},
 	} {
 		r := &request{Request: httptest.NewRequest(example.method, example.target, nil)}
-		require.NoError(t, r.parseTarget(""))
+		require.NoError(t, r.parseTarget(nil))
 		found, err := table.findOperation(r)
 		actual := string(model.CodeOf(err))
 		if found != nil {
@@ -156,7 +156,7 @@ func TestVirtualHostNamesBucket(t *testing.T) {
 		"http://[::1]:9000/photos//a":              {"photos", "/a"},
 	} {
 		r := &request{Request: httptest.NewRequest(http.MethodGet, target, nil)}
-		require.NoError(t, r.parseTarget(".s3.example.com"))
+		require.NoError(t, r.parseTarget(domainList{"s3.example.com"}))
 		require.Equal(t, expected, [2]string{r.bucketName, r.key})
 	}
 }

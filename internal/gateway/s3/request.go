@@ -16,6 +16,8 @@ import (
 const (
 	maxBucketNameSize  = 63
 	maxAccessKeyIDSize = 128
+	// maxHostSize is the length of the longest DNS name.
+	maxHostSize = 253
 )
 
 // request is one S3 request, what the index holds about it, and its response.
@@ -31,6 +33,9 @@ type request struct {
 	isVirtualHost bool
 	query         sigv4.Query
 	operation     *operation
+	// unlistedHost is the host name, unless it is in or below the gateway's domains.
+	unlistedHost  string
+	configVersion configVersion
 
 	// signature and accessKey are nil for an anonymous request.
 	signature *sigv4.Signature
@@ -45,12 +50,14 @@ type request struct {
 }
 
 // parseTarget takes the bucket, key and version from the URL. The path is never cleaned.
-func (r *request) parseTarget(domainSuffix string) (err error) {
+func (r *request) parseTarget(domains domainList) (err error) {
 	path := strings.TrimPrefix(r.URL.Path, "/")
-	if domainSuffix != "" {
-		host, _, _ := strings.Cut(strings.ToLower(r.Host), ":")
-		r.bucketName, r.isVirtualHost = strings.CutSuffix(host, domainSuffix)
+	host := normalizeHost(r.Host)
+	hostBucket, isListed := domains.findBucket(host)
+	if !isListed && len(host) <= maxHostSize {
+		r.unlistedHost = host
 	}
+	r.bucketName, r.isVirtualHost = hostBucket, hostBucket != ""
 	if r.isVirtualHost {
 		r.key = path
 	} else {

@@ -33,14 +33,18 @@ func parseTagHeader(text string) ([]model.Pair, error) {
 
 func parseTagDocument(data []byte, maxCount int) ([]model.Pair, error) {
 	var document struct {
-		XMLName xml.Name                      `xml:"Tagging"`
-		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
+		XMLName xml.Name `xml:"Tagging"`
+		TagSet  struct {
+			Tags  []xmldoc.Tag        `xml:"Tag"`
+			Other *xmldoc.Unsupported `xml:",any"`
+		}
+		Other *xmldoc.Unsupported `xml:",any"`
 	}
 	if err := xmldoc.Parse(data, &document); err != nil {
 		return nil, err
 	}
 	var tags []model.Pair
-	for _, tag := range document.Tags {
+	for _, tag := range document.TagSet.Tags {
 		tags = append(tags, model.Pair{Name: tag.Key, Value: tag.Value})
 	}
 	return normalizeTags(tags, maxCount)

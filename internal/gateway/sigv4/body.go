@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -54,6 +55,10 @@ func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 		return nil, model.Errorf(model.CodeInvalidRequest, "x-amz-trailer requires x-amz-content-sha256 to be %s or %s.", streamingUnsignedTrailer, streamingSignedTrailer)
 	}
 
+	if !strings.HasPrefix(payloadHash, "STREAMING-") && announcesChunks(request) {
+		return nil, model.Errorf(model.CodeInvalidArgument, "An aws-chunked body requires a STREAMING value in x-amz-content-sha256.")
+	}
+
 	switch payloadHash {
 	case "", unsignedPayload:
 		return body, nil
@@ -82,6 +87,17 @@ func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 		body.Size = int64(size)
 	}
 	return body, nil
+}
+
+// announcesChunks reports whether the headers describe a body that contains chunk framing.
+func announcesChunks(request *http.Request) bool {
+	decodedLength := request.Header["X-Amz-Decoded-Content-Length"]
+	if decodedLength != nil && decodedLength[0] != strconv.FormatInt(request.ContentLength, 10) {
+		return true
+	}
+	return request.ContentLength != 0 && slices.ContainsFunc(request.Header["Content-Encoding"], func(encodings string) bool {
+		return strings.Contains(strings.ToLower(encodings), "aws-chunked")
+	})
 }
 
 // GetTrailer returns the value of the trailer TrailerName, after Read has returned io.EOF.

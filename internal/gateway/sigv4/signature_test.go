@@ -142,10 +142,14 @@ func TestVerifiesThePayloadHash(t *testing.T) {
 }
 
 func TestAcceptsAnUndeclaredPayloadHashAsCurlSignsIt(t *testing.T) {
-	for _, payloadHash := range []string{helloSHA256, emptySHA256} {
-		payload, _, err := verifyAndRead(signWithSDK(t, "/bucket/key", payloadHash, http.Header{}, false), "", getExampleTime())
-		require.NoError(t, err)
-		assert.Equal(t, "hello", payload)
+	payload, _, err := verifyAndRead(signWithSDK(t, "/bucket/key", helloSHA256, http.Header{}, false), "", getExampleTime())
+	require.NoError(t, err)
+	assert.Equal(t, "hello", payload)
+	for _, length := range []int64{5, -1} {
+		request := signWithSDK(t, "/bucket/key", emptySHA256, http.Header{}, false)
+		request.ContentLength = length
+		_, _, err = verifyAndRead(request, "", getExampleTime())
+		assert.Equal(t, CodeSignatureDoesNotMatch, model.CodeOf(err), "a signature over no body, and Content-Length %d", length)
 	}
 	request := signWithSDK(t, "/bucket/key", helloSHA256, http.Header{}, false)
 	request.Body = io.NopCloser(strings.NewReader("jello"))

@@ -65,6 +65,10 @@ func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, h
 		// Before version 8, curl sends no x-amz-content-sha256. It signs the hash of the body with
 		// --data-binary, and the hash of the empty string otherwise, even with --upload-file.
 		if key.matchesRequest(request, signature, emptySHA256) {
+			if request.ContentLength != 0 {
+				return model.Errorf(CodeSignatureDoesNotMatch, "The signature covers an empty body, but the request has one. "+
+					"Send x-amz-content-sha256 with the digest of the body or %s. With curl 7, use --data-binary.", unsignedPayload)
+			}
 			signature.key = key
 			return nil
 		}

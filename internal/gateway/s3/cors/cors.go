@@ -54,6 +54,14 @@ func Parse(data []byte) (Configuration, error) {
 	return configuration, nil
 }
 
+// Load decodes a configuration that was validated when it was stored. Empty data allows no origin.
+func Load(data []byte) (configuration Configuration) {
+	if xml.Unmarshal(data, &configuration) != nil {
+		return Configuration{}
+	}
+	return configuration
+}
+
 func (r *rule) validate() error {
 	if len(r.Origins) == 0 || len(r.Methods) == 0 {
 		return model.Errorf(apierror.MalformedXML, "a CORSRule needs AllowedOrigin and AllowedMethod")

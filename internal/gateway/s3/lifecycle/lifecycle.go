@@ -55,7 +55,7 @@ type rule struct {
 
 type predicates struct {
 	Prefix                *string
-	Tags                  []struct{ Key, Value string } `xml:"Tag"`
+	Tags                  []xmldoc.Tag `xml:"Tag"`
 	ObjectSizeGreaterThan *int64
 	ObjectSizeLessThan    *int64
 	Other                 *xmldoc.Unsupported `xml:",any"`
@@ -98,6 +98,9 @@ func Parse(data []byte) ([]model.LifecycleRule, []byte, error) {
 }
 
 func (r *rule) convertFilter(converted *model.LifecycleRule) error {
+	if r.Filter == nil && r.Prefix == nil {
+		return model.Errorf(apierror.MalformedXML, "rule %q needs Filter or Prefix; an empty Filter selects every object", r.ID)
+	}
 	filter := predicates{Prefix: r.Prefix}
 	if r.Filter != nil {
 		filter = r.Filter.predicates

@@ -30,15 +30,19 @@ func TestParseConvertsFilterAndActions(t *testing.T) {
 func TestParseRefusesRulesThatItWouldMisapply(t *testing.T) {
 	const expiration = "<Expiration><Days>1</Days></Expiration>"
 	for rule, expectedCode := range map[string]model.Code{
-		"<Filter><Suffix>.tmp</Suffix></Filter>" + expiration:                           apierror.NotImplemented,
-		"<Filter><And><And><Prefix>a</Prefix></And></And></Filter>" + expiration:        apierror.NotImplemented,
-		"<Transition><Days>1</Days></Transition>" + expiration:                          apierror.NotImplemented,
-		"<Prefix>a</Prefix><Filter><Prefix>b</Prefix></Filter>" + expiration:            apierror.MalformedXML,
-		"<Filter><Prefix>a</Prefix><And><Prefix>b</Prefix></And></Filter>" + expiration: apierror.MalformedXML,
-		"<Expiration><Days>1</Days><Date>2030-01-01T00:00:00Z</Date></Expiration>":      apierror.MalformedXML,
-		"<Expiration><Days>0</Days></Expiration>":                                       model.CodeInvalidArgument,
-		"<Expiration><Days>99999999999</Days></Expiration>":                             model.CodeInvalidArgument,
-		"<Expiration><Date>2030-01-01T01:00:00Z</Date></Expiration>":                    model.CodeInvalidArgument,
+		"<Filter><Suffix>.tmp</Suffix></Filter>" + expiration:                               apierror.NotImplemented,
+		"<Filter><And><And><Prefix>a</Prefix></And></And></Filter>" + expiration:            apierror.NotImplemented,
+		"<Transition><Days>1</Days></Transition>" + expiration:                              apierror.NotImplemented,
+		"<Prefix>a</Prefix><Filter><Prefix>b</Prefix></Filter>" + expiration:                apierror.MalformedXML,
+		"<Filter><Prefix>a</Prefix><And><Prefix>b</Prefix></And></Filter>" + expiration:     apierror.MalformedXML,
+		"<Filter/><Expiration><Days>1</Days><Date>2030-01-01T00:00:00Z</Date></Expiration>": apierror.MalformedXML,
+		"<Filter/><Expiration><Days>0</Days></Expiration>":                                  model.CodeInvalidArgument,
+		"<Filter/><Expiration><Days>99999999999</Days></Expiration>":                        model.CodeInvalidArgument,
+		"<Filter/><Expiration><Date>2030-01-01T01:00:00Z</Date></Expiration>":               model.CodeInvalidArgument,
+		expiration:                           apierror.MalformedXML,
+		"<Filter>tmp/</Filter>" + expiration: apierror.MalformedXML,
+		"<Filter><Prefix><Value>tmp/</Value></Prefix></Filter>" + expiration: apierror.MalformedXML,
+		"<Prefix>tmp/</Prefix><Prefix/>" + expiration:                        apierror.MalformedXML,
 		"<Prefix>a</Prefix>": model.CodeInvalidRequest,
 	} {
 		_, _, err := Parse(buildConfiguration(rule))

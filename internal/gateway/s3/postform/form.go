@@ -4,6 +4,7 @@ package postform
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"mime"
@@ -15,7 +16,7 @@ import (
 )
 
 // MaxFieldsSize bounds the bytes of a form that precede the file, which are read before the
-// signature can be verified. The parser reads up to 4 KiB ahead, so 60 KiB always fit.
+// signature can be verified, and those that follow it. The parser reads up to 4 KiB ahead, so 60 KiB always fit.
 const MaxFieldsSize = 64 << 10
 
 // Form is a browser upload whose file has not been read yet.
@@ -24,6 +25,9 @@ type Form struct {
 	Fields   map[string]string
 	FileName string
 
+	source *io.LimitedReader
+	parts  *multipart.Reader
+	// file is nil once it has been read.
 	file             io.Reader
 	size             int64
 	minSize, maxSize int64
@@ -36,9 +40,14 @@ func Parse(contentType string, body io.Reader) (*Form, error) {
 		return nil, model.Errorf(apierror.MalformedPOSTRequest, "the Content-Type of a POST to a bucket must be multipart/form-data, not %.100q", contentType)
 	}
 	// The multipart reader asks for 4 KiB at a time, which would be one system call each.
-	limited := &io.LimitedReader{R: bufio.NewReaderSize(body, 64<<10), N: MaxFieldsSize}
-	form := &Form{Fields: map[string]string{}, maxSize: math.MaxInt64}
-	switch err := form.readFields(multipart.NewReader(limited, parameters["boundary"])); {
+	buffered := bufio.NewReaderSize(body, 64<<10)
+	// It returns io.EOF for the closing boundary, but also for a body that ends after another
+	// boundary. With this suffix, the closing boundary is the only cause.
+	terminated := io.MultiReader(buffered, strings.NewReader("\r\n"), endOfBody{})
+	limited := &io.LimitedReader{R: terminated, N: MaxFieldsSize}
+	form := &Form{Fields: map[string]string{}, source: limited, maxSize: math.MaxInt64}
+	form.parts = multipart.NewReader(limited, parameters["boundary"])
+	switch err := form.readFields(); {
 	case err == nil:
 		limited.N = math.MaxInt64
 		return form, nil
@@ -49,9 +58,16 @@ func Parse(contentType string, body io.Reader) (*Form, error) {
 	}
 }
 
-func (f *Form) readFields(reader *multipart.Reader) error {
+var errEndOfBody = errors.New("the body has no closing boundary")
+
+// endOfBody is an io.Reader that fails with errEndOfBody.
+type endOfBody struct{}
+
+func (endOfBody) Read([]byte) (int, error) { return 0, errEndOfBody }
+
+func (f *Form) readFields() error {
 	for {
-		part, err := reader.NextRawPart()
+		part, err := f.parts.NextRawPart()
 		if errors.Is(err, io.EOF) {
 			return errors.New(`it has no field named "file"`)
 		} else if err != nil {
@@ -87,8 +103,12 @@ func (f *Form) GetKey() (string, error) {
 	return key, nil
 }
 
-// Read reads the file. It fails instead of ending if the size is outside the policy's range.
+// Read reads the file. It fails instead of ending if the size is outside the policy's range, or
+// the rest of the form is incomplete.
 func (f *Form) Read(buffer []byte) (int, error) {
+	if f.file == nil {
+		return 0, io.EOF
+	}
 	count, err := f.file.Read(buffer)
 	f.size += int64(count)
 	isComplete := errors.Is(err, io.EOF)
@@ -99,6 +119,29 @@ func (f *Form) Read(buffer []byte) (int, error) {
 		return 0, model.Errorf(apierror.EntityTooSmall, "the file has %d bytes, and the policy's minimum is %d", f.size, f.minSize)
 	case err != nil && !isComplete:
 		return 0, model.Errorf(model.CodeIncompleteBody, "the form ended within the file: %.200s", err)
+	case isComplete:
+		if err := f.discardRest(); err != nil {
+			return 0, model.Errorf(apierror.MalformedPOSTRequest, "the form is not valid after the file: %.200s", err)
+		}
+		f.file = nil
 	}
 	return count, err
+}
+
+// discardRest reads the fields after the file, the closing boundary and the rest of the body.
+func (f *Form) discardRest() (err error) {
+	f.source.N = MaxFieldsSize
+	for err == nil {
+		_, err = f.parts.NextRawPart()
+	}
+	if errors.Is(err, io.EOF) {
+		_, err = io.Copy(io.Discard, f.source)
+		if errors.Is(err, errEndOfBody) {
+			return nil
+		}
+	}
+	if f.source.N == 0 {
+		return fmt.Errorf("it exceeds %d bytes", MaxFieldsSize)
+	}
+	return err
 }

@@ -52,17 +52,24 @@ func TestFormIsCheckedAgainstPolicy(t *testing.T) {
 	require.Equal(t, "hello", string(content))
 
 	for body, expectedCode := range map[string]model.Code{
-		strings.Replace(valid, "image/jpeg", "image/jpeg, text/html", 1):                        apierror.AccessDenied,
-		strings.Replace(valid, "up/$", "other/$", 1):                                            apierror.AccessDenied,
-		buildForm(testPolicy, fields+buildField("acl", "public-read"), "hello"):                 apierror.AccessDenied,
-		buildForm(strings.Replace(testPolicy, "2030", "2028", 1), fields, "hello"):              apierror.AccessDenied,
-		buildForm(strings.Replace(testPolicy, "photos", "other", 1), fields, "hello"):           apierror.AccessDenied,
-		buildForm(strings.Replace(testPolicy, "starts-with", "matches", 1), fields, "hello"):    apierror.InvalidPolicyDocument,
-		buildForm(testPolicy, fields+buildField("key", "up/second"), "hello"):                   apierror.MalformedPOSTRequest,
-		buildForm(testPolicy, buildField("x-ignore-a", strings.Repeat("a", MaxFieldsSize)), ""): apierror.MaxPostPreDataLengthExceeded,
-		buildForm(testPolicy, fields, "hello world"):                                            model.CodeEntityTooLarge,
-		buildForm(testPolicy, fields, ""):                                                       apierror.EntityTooSmall,
-		strings.TrimSuffix(valid, "o\r\n--B--\r\n"):                                             model.CodeIncompleteBody,
+		strings.Replace(valid, "image/jpeg", "image/jpeg, text/html", 1):                              apierror.AccessDenied,
+		strings.Replace(valid, "up/$", "other/$", 1):                                                  apierror.AccessDenied,
+		buildForm(testPolicy, fields+buildField("acl", "public-read"), "hello"):                       apierror.AccessDenied,
+		buildForm(strings.Replace(testPolicy, "2030", "2028", 1), fields, "hello"):                    apierror.AccessDenied,
+		buildForm(strings.Replace(testPolicy, "photos", "other", 1), fields, "hello"):                 apierror.AccessDenied,
+		buildForm(strings.Replace(testPolicy, "starts-with", "matches", 1), fields, "hello"):          apierror.InvalidPolicyDocument,
+		buildForm(testPolicy, fields+buildField("key", "up/second"), "hello"):                         apierror.MalformedPOSTRequest,
+		buildForm(testPolicy, buildField("x-ignore-a", strings.Repeat("a", MaxFieldsSize)), ""):       apierror.MaxPostPreDataLengthExceeded,
+		buildForm(testPolicy, fields, "hello world"):                                                  model.CodeEntityTooLarge,
+		buildForm(testPolicy, fields, ""):                                                             apierror.EntityTooSmall,
+		strings.TrimSuffix(valid, "\r\n"):                                                             "",
+		strings.TrimSuffix(valid, "--B--\r\n") + buildField("submit", "Upload") + "--B--\r\nepilogue": "",
+		strings.TrimSuffix(valid, "--\r\n"):                                                           apierror.MalformedPOSTRequest,
+		strings.TrimSuffix(valid, "--\r\n") + "\r\n":                                                  apierror.MalformedPOSTRequest,
+		strings.TrimSuffix(valid, "--B--\r\n") + buildField("submit", "Upload"):                       apierror.MalformedPOSTRequest,
+		buildForm(testPolicy, fields, "a\r\n--B b"):                                                   apierror.MalformedPOSTRequest,
+		valid + strings.Repeat("a", 2*MaxFieldsSize):                                                  apierror.MalformedPOSTRequest,
+		strings.TrimSuffix(valid, "o\r\n--B--\r\n"):                                                   model.CodeIncompleteBody,
 	} {
 		_, _, err := submitForm(body)
 		require.Equal(t, expectedCode, model.CodeOf(err), "%.600s", body)

@@ -2,6 +2,7 @@ package xmldoc
 
 import (
 	"encoding/xml"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ type testDocument struct {
 	XMLName xml.Name `xml:"Root"`
 	Key     []string
 	Time    time.Time
+	Filter  *struct{ Prefix string }
 	Other   *Unsupported `xml:",any"`
 }
 
@@ -40,15 +42,33 @@ func FuzzTextSurvivesRoundTrip(f *testing.F) {
 
 func TestParseRefusesBadDocuments(t *testing.T) {
 	for document, expectedCode := range map[string]model.Code{
-		"":                           apierror.MalformedXML,
-		"<Root><Key>a</Root>":        apierror.MalformedXML,
-		"<Root><Key>a</Key>":         apierror.MalformedXML,
+		"":                                   apierror.MalformedXML,
+		"<Root><Key>a</Root>":                apierror.MalformedXML,
+		"<Root><Key>a</Key>":                 apierror.MalformedXML,
+		"<Root><Filter>tmp/</Filter></Root>": apierror.MalformedXML,
+		"<Root><Filter/><Filter/></Root>":    apierror.MalformedXML,
+		"<Root><Filter><Prefix>a</Prefix><Prefix/></Filter></Root>":        apierror.MalformedXML,
+		"<Root><Key>a<b/>c</Key></Root>":                                   apierror.MalformedXML,
+		"<Root>" + strings.Repeat("<Key/>", defaultMaxCount+1) + "</Root>": apierror.MalformedXML,
 		"<Other/>":                   apierror.MalformedXML,
 		"<Root><Transition/></Root>": apierror.NotImplemented,
-		`<!DOCTYPE Root [<!ENTITY e "x">]><Root><Key>&e;</Key></Root>`:                                apierror.MalformedXML,
-		"<Root>" + strings.Repeat("<Key>", maxDepth) + strings.Repeat("</Key>", maxDepth) + "</Root>": apierror.MalformedXML,
-		"<Root>" + strings.Repeat("<Key/>", maxElementCount) + "</Root>":                              apierror.MalformedXML,
+		`<!DOCTYPE Root [<!ENTITY e "x">]><Root><Key>&e;</Key></Root>`:                                             apierror.MalformedXML,
+		"<Root><Filter>" + strings.Repeat("<a>", maxDepth) + strings.Repeat("</a>", maxDepth) + "</Filter></Root>": apierror.MalformedXML,
+		"<Root><Filter>" + strings.Repeat("<a/>", maxElementCount) + "</Filter></Root>":                            apierror.MalformedXML,
 	} {
 		require.Equal(t, expectedCode, model.CodeOf(Parse([]byte(document), &testDocument{})), "%.60s", document)
+	}
+}
+
+func TestAttributesAreRefusedBeforeTheyAreDecoded(t *testing.T) {
+	for _, attribute := range []string{` a=""`, ` a=">"`, ` a='"'`, ` xmlns:a="b"`} {
+		for _, prefix := range []string{"<Root", "<Root> <Key", "<Root><Key/><Key", "<Root><!-- --><Key"} {
+			data := []byte(prefix + strings.Repeat(attribute, 300_000) + "/></Root>")
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			require.ErrorContains(t, Parse(data, &testDocument{}), "a tag exceeds")
+			runtime.ReadMemStats(&after)
+			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(data)))
+		}
 	}
 }
