@@ -2,16 +2,11 @@ package httpserver
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"runtime/debug"
-	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -33,20 +28,19 @@ const (
 )
 
 type connection struct {
-	server *Server
-	socket net.Conn
-	state  atomic.Int32
-	// limited is the source of reader. It has a limit only while a header is read.
-	limited io.LimitedReader
-	reader  *bufio.Reader
+	server   *Server
+	socket   net.Conn
+	state    atomic.Int32
+	recorder headerRecorder
+	reader   *bufio.Reader
 	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
 	idleDeadlineSetAt time.Time
 	response          response
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, limited: io.LimitedReader{R: socket, N: math.MaxInt64}}
-	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
+	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
+	c.reader = bufio.NewReaderSize(&c.recorder, readBufferSize)
 	c.response.socket, c.response.header = socket, http.Header{}
 	return c
 }
@@ -107,35 +101,6 @@ func (c *connection) awaitRequest() bool {
 		}
 		_, _ = c.reader.Discard(1)
 	}
-}
-
-// readRequest returns a request, or an error and the status that reports it.
-func (c *connection) readRequest() (*http.Request, int, error) {
-	buffered, _ := c.reader.Peek(c.reader.Buffered())
-	if !bytes.Contains(buffered, []byte("\r\n\r\n")) {
-		c.setReadTimeout(c.server.HeaderTimeout)
-	}
-	c.limited.N = c.server.MaxHeaderSize - int64(len(buffered))
-	request, err := http.ReadRequest(c.reader)
-	isAtLimit := c.limited.N <= 0
-	c.limited.N = math.MaxInt64
-	switch {
-	case err != nil && isAtLimit:
-		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes", c.server.MaxHeaderSize)
-	case err != nil:
-		return nil, http.StatusBadRequest, err
-	case request.ProtoMajor != 1:
-		return nil, http.StatusHTTPVersionNotSupported, errors.New("only HTTP/1.0 and HTTP/1.1 are supported")
-	case request.ProtoMinor > 0 && request.Host == "":
-		return nil, http.StatusBadRequest, errors.New("the Host header is missing")
-	}
-	// ReadRequest keeps such a name, which a proxy may have taken for a framing header.
-	for name := range request.Header {
-		if strings.Contains(name, " ") {
-			return nil, http.StatusBadRequest, fmt.Errorf("the header name %q contains a space", name)
-		}
-	}
-	return request, 0, nil
 }
 
 func (c *connection) refuseRequest(status int, cause error) {

@@ -32,7 +32,8 @@ type Server struct {
 	// first request. IdleTimeout bounds the wait for each later request.
 	HeaderTimeout time.Duration
 	IdleTimeout   time.Duration
-	MaxHeaderSize int64
+	// MaxHeaderSize is at least readBufferSize.
+	MaxHeaderSize int
 	Logger        *slog.Logger
 
 	connections sync.Map

@@ -148,6 +148,33 @@ func TestMalformedRequestIsRefusedAndEndsTheConnection(t *testing.T) {
 	}
 }
 
+func TestAmbiguousFramingEndsTheConnection(t *testing.T) {
+	const chunked, body = "Transfer-Encoding: chunked\r\n", "\r\n5\r\nphoto\r\n0\r\n\r\n"
+	// The padding makes the header exceed the read buffer.
+	for _, padding := range []string{"", "Padding: " + strings.Repeat("a", readBufferSize) + "\r\n"} {
+		for head, expectedStatus := range map[string]int{
+			"PUT / HTTP/1.1\r\nContent-Length: 0\r\n" + chunked:                  http.StatusOK,
+			"PUT / HTTP/1.1\r\n" + chunked + "content-LENGTH: 3\r\n":             http.StatusOK,
+			"PUT / HTTP/1.1\nContent-Length: 3\nTransfer-Encoding:\n chunked\n":  http.StatusOK,
+			"PUT / HTTP/1.0\r\n" + chunked:                                       http.StatusBadRequest,
+			"PUT / HTTP/1.0\r\nContent-Length: 0\r\ntransfer-encoding: gzip\r\n": http.StatusBadRequest,
+			"PUT / HTTP/1.1\r\nTransfer-Encoding: identity\r\n":                  http.StatusBadRequest,
+			"PUT / HTTP/1.1\r\n" + chunked + chunked:                             http.StatusBadRequest,
+			"PUT / HTTP/1.1\r\nContent-Length: +3\r\n":                           http.StatusBadRequest,
+		} {
+			client := connectClient(t, newServer(serveEcho))
+			fields := "Host: test\r\nConnection: keep-alive\r\n" + padding
+			response := client.sendRequest(head + fields + body + formatRequest("GET", "/", "", ""))
+			assert.Equal(t, expectedStatus, response.status, "%q", head)
+			assert.True(t, response.isClosing, "%q", head)
+			if expectedStatus == http.StatusOK {
+				assert.Equal(t, "photo", response.body)
+			}
+			client.requireClosed()
+		}
+	}
+}
+
 func TestHTTP10ConnectionStaysOpenOnlyOnRequest(t *testing.T) {
 	client := connectClient(t, newServer(serveEcho))
 	assert.Equal(t, "keep-alive", client.sendRequest("GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n").header.Get("Connection"))

@@ -1,0 +1,94 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/textproto"
+	"strings"
+)
+
+// headerRecorder is the source of a connection's buffered reader. While a header that did not
+// arrive in one piece is parsed, it limits the header's size and keeps a copy of its bytes.
+type headerRecorder struct {
+	source io.Reader
+	// maxSize is zero unless a header is being recorded.
+	maxSize  int
+	recorded []byte
+}
+
+func (r *headerRecorder) Read(data []byte) (int, error) {
+	if r.maxSize == 0 {
+		return r.source.Read(data)
+	}
+	if r.isAtLimit() {
+		return 0, io.EOF
+	}
+	count, err := r.source.Read(data[:min(len(data), r.maxSize-len(r.recorded))])
+	r.recorded = append(r.recorded, data[:count]...)
+	return count, err
+}
+
+func (r *headerRecorder) isAtLimit() bool { return r.maxSize > 0 && len(r.recorded) >= r.maxSize }
+
+// readRequest returns a request, or an error and the status that reports it.
+func (c *connection) readRequest() (*http.Request, int, error) {
+	// A complete header is parsed without a refill of the buffer, so received stays valid.
+	received, _ := c.reader.Peek(c.reader.Buffered())
+	isComplete := bytes.Contains(received, []byte("\r\n\r\n"))
+	if !isComplete {
+		c.setReadTimeout(c.server.HeaderTimeout)
+		c.recorder.maxSize, c.recorder.recorded = c.server.MaxHeaderSize, bytes.Clone(received)
+	}
+	request, err := http.ReadRequest(c.reader)
+	isAtLimit := c.recorder.isAtLimit()
+	if !isComplete {
+		received = c.recorder.recorded
+		c.recorder.maxSize, c.recorder.recorded = 0, nil
+	}
+	switch {
+	case err != nil && isAtLimit:
+		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes", c.server.MaxHeaderSize)
+	case err != nil:
+		return nil, http.StatusBadRequest, err
+	case request.ProtoMajor != 1:
+		return nil, http.StatusHTTPVersionNotSupported, errors.New("only HTTP/1.0 and HTTP/1.1 are supported")
+	case request.ProtoMinor > 0 && request.Host == "":
+		return nil, http.StatusBadRequest, errors.New("the Host header is missing")
+	}
+	err = checkFraming(request, received)
+	if err != nil {
+		return nil, http.StatusBadRequest, err
+	}
+	return request, 0, nil
+}
+
+// checkFraming handles a request whose end a proxy may have placed elsewhere (RFC 9112, section
+// 6.1): it fails or sets request.Close. received starts with the request's bytes, which are needed
+// because http.ReadRequest silently removes the framing header that it ignores.
+func checkFraming(request *http.Request, received []byte) error {
+	for name := range request.Header {
+		if strings.Contains(name, " ") {
+			return fmt.Errorf("the header name %q contains a space", name)
+		}
+	}
+	isHTTP10 := request.ProtoMinor == 0
+	if !isHTTP10 && request.TransferEncoding == nil {
+		return nil
+	}
+	_, fields, _ := bytes.Cut(received, []byte("\n"))
+	header, err := textproto.NewReader(bufio.NewReader(bytes.NewReader(fields))).ReadMIMEHeader()
+	switch {
+	case err != nil:
+		return err
+	case header["Transfer-Encoding"] == nil:
+	case isHTTP10:
+		return errors.New("an HTTP/1.0 request must not have Transfer-Encoding")
+	case header["Content-Length"] != nil:
+		request.Close = true
+	}
+	return nil
+}
