@@ -11,9 +11,9 @@ import (
 	"photostore/internal/meta/index"
 )
 
-const housekeepingInterval = 100 * time.Millisecond
+const maintenanceInterval = 100 * time.Millisecond
 
-// leadership is one term in which a member runs the controller and the housekeeper.
+// leadership is one term in which a member runs the controller and the planner.
 type leadership struct {
 	term uint64
 	// controller is nil until the member has passed a read barrier.
@@ -35,11 +35,11 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 	m.leadership = current
 	m.startTask(func() {
 		for await(m.process, m.core.Read) != nil && m.leadership == current {
-			m.sleep(housekeepingInterval)
+			m.sleep(maintenanceInterval)
 		}
 		m.client.observeState(m.addGroupStatus(m.index.GetState()))
 		current.controller = controller.New()
-		m.startTask(func() { m.runHousekeeping(current) })
+		m.startTask(func() { m.runMaintenance(current) })
 		m.runController(current)
 	})
 }
@@ -61,15 +61,15 @@ func (m *metaProcess) runController(current *leadership) {
 	}
 }
 
-func (m *metaProcess) runHousekeeping(current *leadership) {
-	housekeeper, startedAt := index.NewHousekeeper(m.index), m.now
+func (m *metaProcess) runMaintenance(current *leadership) {
+	planner, startedAt := index.NewMaintenancePlanner(m.index), m.now
 	for m.leadership == current {
-		if commands := housekeeper.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 {
+		if commands := planner.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 {
 			if _, err := m.client.commitBatch(commands, nil); err == nil {
 				continue
 			}
 		}
-		m.sleep(housekeepingInterval)
+		m.sleep(maintenanceInterval)
 	}
 }
 

@@ -171,9 +171,9 @@ func (o *oracle) observeCommand(command *indexcmd.Command, failure *model.Error,
 		o.applyMutation(request, nil)
 	case command.StageBlob != nil:
 		o.stageBlob(command.StageBlob.Blob.ID, command.StageBlob.Upload.ID, command.StageBlob.Placement)
-	case command.Housekeeping != nil && command.Housekeeping.PurgeBlobs:
+	case command.Maintenance != nil && command.Maintenance.PurgeBlobs:
 		o.observePurge()
-	case command.Housekeeping != nil && command.Housekeeping.ExpireUpload != nil:
+	case command.Maintenance != nil && command.Maintenance.ExpireUpload != nil:
 		o.countPath(pathUploadExpired)
 	}
 }

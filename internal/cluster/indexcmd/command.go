@@ -69,7 +69,7 @@ type Command struct {
 	RevokeAccessKey *string         `cbor:"14,keyasint,omitempty"`
 	UpdateSettings  *UpdateSettings `cbor:"15,keyasint,omitempty"`
 	MapChange       *ring.Change    `cbor:"16,keyasint,omitempty"`
-	Housekeeping    *Housekeeping   `cbor:"17,keyasint,omitempty"`
+	Maintenance     *Maintenance    `cbor:"17,keyasint,omitempty"`
 	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
 	// UpgradeFormat raises the cluster's format. Only the leader proposes it.
 	UpgradeFormat model.Format `cbor:"19,keyasint,omitempty"`

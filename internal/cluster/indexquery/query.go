@@ -133,7 +133,7 @@ type PartPage struct {
 	IsTruncated bool         `cbor:"3,keyasint,omitempty"`
 }
 
-// PartitionQuery reads a partition's record and up to Limit of its staged, live and doomed blobs,
+// PartitionQuery reads a partition's record and up to Limit of its staged, live and released blobs,
 // in ID order from From, inclusive.
 type PartitionQuery struct {
 	Partition model.PartitionID `cbor:"1,keyasint,omitempty"`

@@ -19,7 +19,7 @@ import (
 // discards the whole transaction.
 type transaction struct {
 	state
-	*summaries
+	*applyCaches
 	rowReader
 	writes   *pebble.Batch
 	metrics  *metrics
@@ -36,12 +36,12 @@ type transaction struct {
 
 // batchScope describes the batch that is being applied, and the effects that its end stores.
 type batchScope struct {
-	index       model.LogIndex
-	knownIndex  model.LogIndex
-	time        int64
-	writtenKeys map[indexcmd.ObjectKey]struct{}
-	changeSlots []changeSlot
-	doomedBlobs []model.BlobRef
+	index         model.LogIndex
+	knownIndex    model.LogIndex
+	time          int64
+	writtenKeys   map[indexcmd.ObjectKey]struct{}
+	changeSlots   []changeSlot
+	releasedBlobs []model.BlobRef
 }
 
 // Apply implements consensus.StateMachine. A proposal is an encoded indexcmd.Batch, and its result an
@@ -68,13 +68,13 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 	return x.useDatabase(func() error {
 		writes := x.database.NewIndexedBatch()
 		t := &transaction{
-			state:     *x.state.Load(),
-			summaries: x.summaries,
-			rowReader: rowReader{createIterator: writes.NewIter, isMutable: true},
-			writes:    writes,
-			metrics:   x.metrics,
-			rowCache:  x.rowCache,
-			batch:     batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
+			state:       *x.state.Load(),
+			applyCaches: x.applyCaches,
+			rowReader:   rowReader{createIterator: writes.NewIter, isMutable: true},
+			writes:      writes,
+			metrics:     x.metrics,
+			rowCache:    x.rowCache,
+			batch:       batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
 		}
 		t.Position = position
 		run(t)
@@ -157,7 +157,7 @@ func (t *transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 		results[i] = result
 	}
 	t.storeChanges()
-	t.storeDoomedBlobs()
+	t.storePendingDeletions()
 	t.metrics.commands.Add(float64(len(results)))
 	return codec.Marshal(indexcmd.BatchResult{Results: results})
 }
@@ -196,8 +196,8 @@ func (t *transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.updateSettings(command.UpdateSettings)
 	case command.MapChange != nil:
 		err = t.changeMap(command.MapChange)
-	case command.Housekeeping != nil:
-		err = t.applyHousekeeping(command.Housekeeping)
+	case command.Maintenance != nil:
+		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:
 		err = t.upgradeFormat(command.UpgradeFormat)
 	case command.AddDataKey != nil:

@@ -19,7 +19,7 @@ func (f *fixture) restart() {
 	require.NoError(f, f.Sync())
 	f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
 	f.Index = openTestIndex(f, f.fs)
-	f.housekeeper = NewHousekeeper(f.Index)
+	f.planner = NewMaintenancePlanner(f.Index)
 }
 
 func TestLateMutationsConflict(t *testing.T) {
@@ -175,7 +175,7 @@ func TestInvalidCommandsChangeNothing(t *testing.T) {
 	for _, command := range []indexcmd.Command{
 		{},
 		{Initialize: &indexcmd.Initialize{}},
-		{Housekeeping: &indexcmd.Housekeeping{}},
+		{Maintenance: &indexcmd.Maintenance{}},
 		{MapChange: &ring.Change{Retire: []model.NodeID{99}}},
 		{CreateBucket: &model.Bucket{}},
 		{UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket, Versioning: 9}},

@@ -22,7 +22,7 @@ func (x *Index) Audit() error {
 		a := &auditor{view: v, references: map[model.BlobID]model.BlobRef{}}
 		a.auditVersions()
 		a.auditUploads()
-		a.auditDoomedBlobs()
+		a.auditPendingDeletions()
 		a.auditBlobs()
 		a.auditSessions()
 		findings = a.findings
@@ -32,7 +32,7 @@ func (x *Index) Audit() error {
 
 type auditor struct {
 	*view
-	// references has every blob that a version, an upload or the doomed queue names.
+	// references has every blob that a version, an upload or the queue of pending deletions names.
 	references map[model.BlobID]model.BlobRef
 	findings   []error
 }
@@ -110,14 +110,14 @@ func (a *auditor) auditUploads() {
 	a.check(len(blobCounts) == 0, "%d ended uploads still have parts or staged blobs", len(blobCounts))
 }
 
-func (a *auditor) auditDoomedBlobs() {
-	expected := a.DoomedHead
-	for key, value := range a.scanPrefix(tableDoomed.encodePrefix()) {
-		a.check(decodeNumber(key) == expected, "the doomed queue has row %d, expected %d", decodeNumber(key), expected)
-		a.addReferences(decodeRecord[doomedRow](&a.rowReader, value).Blobs...)
+func (a *auditor) auditPendingDeletions() {
+	expected := a.PendingDeletionHead
+	for key, value := range a.scanPrefix(tablePendingDeletion.encodePrefix()) {
+		a.check(decodeNumber(key) == expected, "the queue of pending deletions has row %d, expected %d", decodeNumber(key), expected)
+		a.addReferences(decodeRecord[pendingDeletionRow](&a.rowReader, value).Blobs...)
 		expected++
 	}
-	a.check(expected == a.DoomedTail, "the doomed queue ends at %d, expected %d", expected, a.DoomedTail)
+	a.check(expected == a.PendingDeletionTail, "the queue of pending deletions ends at %d, expected %d", expected, a.PendingDeletionTail)
 }
 
 func (a *auditor) auditBlobs() {

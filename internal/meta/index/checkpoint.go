@@ -59,7 +59,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	rows := rowReader{createIterator: database.NewIter}
 	loaded := loadState(&rows)
 	if rows.err == nil {
-		x.summaries = loadSummaries(&rows, &loaded.header, x.config.CacheBytes)
+		x.applyCaches = loadApplyCaches(&rows, &loaded.header, x.config.CacheBytes)
 	}
 	if err := rows.close(); err != nil {
 		return err

@@ -36,8 +36,8 @@ type fixture struct {
 	log     []model.Proposal
 	results [][]byte
 
-	housekeeper *Housekeeper
-	elapsed     time.Duration
+	planner *MaintenancePlanner
+	elapsed time.Duration
 }
 
 func openTestIndex(t testing.TB, fs vfs.FS) *Index {
@@ -56,7 +56,7 @@ func newFixture(t testing.TB, seed uint64) *fixture {
 
 func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount int) *fixture {
 	f := &fixture{TB: t, Index: index, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)}
-	f.housekeeper = NewHousekeeper(f.Index)
+	f.planner = NewMaintenancePlanner(f.Index)
 	f.requireCommit(indexcmd.Command{Initialize: &indexcmd.Initialize{
 		Format:         model.NewestFormat,
 		PartitionCount: partitionCount, ReplicaCount: 1,
@@ -178,11 +178,11 @@ func buildDelete(bucket model.BucketID, key string, version model.VersionID) ind
 	return indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: bucket, Key: key}, Version: version}}
 }
 
-// advanceTime lets duration pass in the given steps, and commits all housekeeping after each.
+// advanceTime lets duration pass in the given steps, and commits all maintenance after each.
 func (f *fixture) advanceTime(duration, step time.Duration) {
 	for end := f.elapsed + duration; f.elapsed < end; {
 		f.elapsed, f.now = f.elapsed+step, f.now.Add(step)
-		for commands := f.housekeeper.Plan(f.elapsed, f.now); commands != nil; commands = f.housekeeper.Plan(f.elapsed, f.now) {
+		for commands := f.planner.Plan(f.elapsed, f.now); commands != nil; commands = f.planner.Plan(f.elapsed, f.now) {
 			for _, result := range f.applyBatch(f.buildBatch(commands...)).Results {
 				require.Nil(f, result.Error)
 			}
@@ -190,7 +190,7 @@ func (f *fixture) advanceTime(duration, step time.Duration) {
 	}
 }
 
-// passGracePeriod advances the time until everything that is doomed now has been purged.
+// passGracePeriod advances the time until everything that is pending deletion now has been purged.
 func (f *fixture) passGracePeriod() { f.advanceTime(testGrace+3*time.Second, time.Second) }
 
 // listBlobs returns the blobs of all partitions.

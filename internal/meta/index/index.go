@@ -49,7 +49,7 @@ type Index struct {
 	// database is nil after Close.
 	database     *pebble.DB
 	databaseName string
-	summaries    *summaries
+	applyCaches  *applyCaches
 	rowCache     *rowCache
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction atomic.Pointer[context.CancelFunc]
@@ -93,7 +93,7 @@ func (x *Index) Close() error {
 }
 
 // GetState describes the newest view.
-func (x *Index) GetState() indexquery.State { return x.state.Load().describe() }
+func (x *Index) GetState() indexquery.State { return x.state.Load().buildWireState() }
 
 // GetMap returns the placement map of the newest view, or nil before the cluster is initialized.
 func (x *Index) GetMap() *ring.Map { return x.state.Load().placement }

@@ -33,10 +33,10 @@ type header struct {
 	WallTime    int64 `cbor:"12,keyasint,omitempty"`
 	GatewayTime int64 `cbor:"13,keyasint,omitempty"`
 
-	// The rows of tableDoomed are numbered from DoomedHead to before DoomedTail, so finding the
+	// The rows of tablePendingDeletion are numbered from PendingDeletionHead to before PendingDeletionTail, so finding the
 	// head of the queue never steps over removed rows.
-	DoomedHead uint64 `cbor:"14,keyasint,omitempty"`
-	DoomedTail uint64 `cbor:"15,keyasint,omitempty"`
+	PendingDeletionHead uint64 `cbor:"14,keyasint,omitempty"`
+	PendingDeletionTail uint64 `cbor:"15,keyasint,omitempty"`
 	// DeletionFloor is the oldest generation that the deletion log still covers.
 	DeletionFloor model.Generation `cbor:"16,keyasint,omitempty"`
 }
@@ -47,7 +47,7 @@ type state struct {
 	header
 	// placement is nil until Initialize has been applied.
 	placement *ring.Map
-	*catalog
+	*configRecords
 	dataKeys dataKeySet
 }
 
@@ -63,7 +63,7 @@ func (s *state) locateBlob(id model.BlobID) model.PartitionID {
 	return id.Partition(s.MapHeader.PartitionCount)
 }
 
-func (s *state) describe() indexquery.State {
+func (s *state) buildWireState() indexquery.State {
 	return indexquery.State{
 		Cluster:       s.Cluster,
 		Lineage:       s.Lineage,
@@ -78,23 +78,23 @@ func (s *state) describe() indexquery.State {
 	}
 }
 
-// catalog holds the buckets and the access keys. It is replaced, never modified, once published.
-type catalog struct {
+// configRecords holds the buckets and the access keys. It is replaced, never modified, once published.
+type configRecords struct {
 	bucketsByName map[string]*model.Bucket
 	bucketsByID   map[model.BucketID]*model.Bucket
 	accessKeys    map[string]*model.AccessKey
 }
 
-func (c *catalog) clone() *catalog {
-	return &catalog{maps.Clone(c.bucketsByName), maps.Clone(c.bucketsByID), maps.Clone(c.accessKeys)}
+func (c *configRecords) clone() *configRecords {
+	return &configRecords{maps.Clone(c.bucketsByName), maps.Clone(c.bucketsByID), maps.Clone(c.accessKeys)}
 }
 
-func (c *catalog) addBucket(bucket *model.Bucket) {
+func (c *configRecords) addBucket(bucket *model.Bucket) {
 	c.bucketsByName[bucket.Name] = bucket
 	c.bucketsByID[bucket.ID] = bucket
 }
 
-func (c *catalog) findBucket(id model.BucketID) (*model.Bucket, error) {
+func (c *configRecords) findBucket(id model.BucketID) (*model.Bucket, error) {
 	if bucket := c.bucketsByID[id]; bucket != nil {
 		return bucket, nil
 	}
@@ -104,8 +104,8 @@ func (c *catalog) findBucket(id model.BucketID) (*model.Bucket, error) {
 // loadState reads the state from its rows. An empty database gives an uninitialized state.
 func loadState(rows *rowReader) *state {
 	loaded := &state{
-		header:  header{Format: model.Format1},
-		catalog: &catalog{map[string]*model.Bucket{}, map[model.BucketID]*model.Bucket{}, map[string]*model.AccessKey{}},
+		header:        header{Format: model.Format1},
+		configRecords: &configRecords{map[string]*model.Bucket{}, map[model.BucketID]*model.Bucket{}, map[string]*model.AccessKey{}},
 	}
 	if stored := decodeRecord[header](rows, rows.get(tableHeader.encodePrefix())); stored != nil {
 		loaded.header = *stored
@@ -140,8 +140,8 @@ func loadRecords[Record any](rows *rowReader, source table) (records []*Record) 
 	return records
 }
 
-// summaries are what only Apply reads from memory, and modifies in place.
-type summaries struct {
+// applyCaches are what only Apply reads from memory, and modifies in place.
+type applyCaches struct {
 	// digests is indexed by partition.
 	digests []model.Digest
 	// changeIndexes is indexed by changeSlot.
@@ -150,8 +150,8 @@ type summaries struct {
 	newBlobs      *blobFilter
 }
 
-func loadSummaries(rows *rowReader, stored *header, cacheBytes int64) *summaries {
-	loaded := &summaries{
+func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCaches {
+	loaded := &applyCaches{
 		digests:       make([]model.Digest, stored.MapHeader.PartitionCount),
 		changeIndexes: make([]model.LogIndex, changeSlotCount),
 		sessions:      map[uint64]*session{},

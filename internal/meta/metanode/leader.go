@@ -10,9 +10,9 @@ import (
 	"photostore/internal/meta/index"
 )
 
-const housekeepingInterval = 100 * time.Millisecond
+const maintenanceInterval = 100 * time.Millisecond
 
-// runLeaderDuties runs a new controller and a new housekeeper for each term that this node leads.
+// runLeaderDuties runs a new controller and a new maintenance planner for each term that this node leads.
 func (n *node) runLeaderDuties(ctx context.Context) {
 	for ctx.Err() == nil {
 		termCtx, err := n.group.WaitForLeadership(ctx)
@@ -21,14 +21,14 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		}
 		// The duties start from the whole committed state, which a new leader may not have applied.
 		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil {
-			time.Sleep(housekeepingInterval)
+			time.Sleep(maintenanceInterval)
 			continue
 		}
 		runner := controller.NewRunner(n, n.logger)
 		n.controller.Store(runner)
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
-		duties.Go(func() { n.runHousekeeping(termCtx) })
+		duties.Go(func() { n.runMaintenance(termCtx) })
 		duties.Go(func() { n.runFormatUpgrade(termCtx) })
 		<-termCtx.Done()
 		n.controller.Store(nil)
@@ -36,16 +36,16 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 	}
 }
 
-func (n *node) runHousekeeping(ctx context.Context) {
-	housekeeper := index.NewHousekeeper(n.index)
+func (n *node) runMaintenance(ctx context.Context) {
+	planner := index.NewMaintenancePlanner(n.index)
 	start := time.Now()
-	ticks := time.Tick(housekeepingInterval)
+	ticks := time.Tick(maintenanceInterval)
 	for ctx.Err() == nil {
-		commands := housekeeper.Plan(time.Since(start), time.Now())
+		commands := planner.Plan(time.Since(start), time.Now())
 		if update := n.planIndexFull(); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}
-		if len(commands) > 0 && n.commitHousekeeping(ctx, commands) {
+		if len(commands) > 0 && n.commitMaintenance(ctx, commands) {
 			continue
 		}
 		select {
@@ -55,8 +55,8 @@ func (n *node) runHousekeeping(ctx context.Context) {
 	}
 }
 
-// commitHousekeeping reports whether every command succeeded.
-func (n *node) commitHousekeeping(ctx context.Context, commands []indexcmd.Command) bool {
+// commitMaintenance reports whether every command succeeded.
+func (n *node) commitMaintenance(ctx context.Context, commands []indexcmd.Command) bool {
 	results, err := n.client.CommitAll(ctx, commands)
 	for _, result := range results {
 		if result.Error != nil {
@@ -64,7 +64,7 @@ func (n *node) commitHousekeeping(ctx context.Context, commands []indexcmd.Comma
 		}
 	}
 	if err != nil && ctx.Err() == nil {
-		n.logger.Warn("housekeeping command failed", "error", err)
+		n.logger.Warn("maintenance command failed", "error", err)
 	}
 	return err == nil
 }

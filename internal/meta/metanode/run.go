@@ -1,5 +1,5 @@
 // Package metanode is the metadata server. It serves the index through the Raft group and, while
-// it leads the group, runs the placement controller and the index's housekeeping.
+// it leads the group, runs the placement controller and the index's maintenance.
 package metanode
 
 import (

@@ -18,7 +18,7 @@ func TestGenerationsFollowMonotonicTime(t *testing.T) {
 	f := newFixture(t, 1)
 	const termCount, termDuration, planInterval = 50, 300 * time.Millisecond, 100 * time.Millisecond
 	for range termCount {
-		f.housekeeper, f.elapsed, f.now = NewHousekeeper(f.Index), 0, f.now.Add(day)
+		f.planner, f.elapsed, f.now = NewMaintenancePlanner(f.Index), 0, f.now.Add(day)
 		f.advanceTime(termDuration, planInterval)
 	}
 	generation := f.GetState().Generation
@@ -141,7 +141,7 @@ func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
 	f.requireCommit(f.buildPut(bucket, "a"))
 	expiry := indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: bucket, Key: "a"}, KnownIndex: f.GetState().Index}
 	f.requireCommit(f.buildPut(bucket, "a"))
-	f.requireCommit(indexcmd.Command{Housekeeping: &indexcmd.Housekeeping{ExpireVersion: &expiry}})
+	f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{ExpireVersion: &expiry}})
 	require.Equal(t, 1, f.countVersions(bucket, "a"))
 }
 
@@ -181,9 +181,9 @@ func TestLifecycleScanOutlastsLeadershipTerms(t *testing.T) {
 
 	// Each term has two steps, and a whole scan needs five.
 	for range 10 {
-		housekeeper := NewHousekeeper(f.Index)
+		planner := NewMaintenancePlanner(f.Index)
 		for range 2 {
-			f.applyBatch(f.buildBatch(housekeeper.Plan(0, f.now)...))
+			f.applyBatch(f.buildBatch(planner.Plan(0, f.now)...))
 		}
 	}
 	require.Zero(t, f.countVersions(bucket, "z"))

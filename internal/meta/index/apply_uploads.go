@@ -150,7 +150,7 @@ func (t *transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	}
 	key := encodePartKey(command.Upload.ID, part.Number)
 	if replaced := decodeRecord[model.Part](&t.rowReader, t.get(key)); replaced != nil {
-		t.doomBlobs(replaced.Blobs...)
+		t.scheduleBlobDeletion(replaced.Blobs...)
 		upload.BlobCount -= len(replaced.Blobs)
 	}
 	part.Revision, part.ModifiedAt = t.assignID(), t.batch.time
@@ -229,15 +229,15 @@ func (t *transaction) abortUpload(ref indexcmd.UploadRef) error {
 	return err
 }
 
-// removeUpload removes an upload with its remaining parts and staged blobs, whose blobs it dooms.
+// removeUpload removes an upload with its remaining parts and staged blobs, and releases their blobs.
 func (t *transaction) removeUpload(upload *uploadRow) {
 	id := uint64(upload.Upload.ID)
 	for key, value := range t.scanPrefix(tablePart.encodeNumber(id)) {
-		t.doomBlobs(decodeRecord[model.Part](&t.rowReader, value).Blobs...)
+		t.scheduleBlobDeletion(decodeRecord[model.Part](&t.rowReader, value).Blobs...)
 		t.deleteRow(key)
 	}
 	for key, value := range t.scanPrefix(tableStaged.encodeNumber(id)) {
-		t.doomBlobs(t.decodeBlob(key, value))
+		t.scheduleBlobDeletion(t.decodeBlob(key, value))
 		t.deleteRow(key)
 	}
 	t.deleteRow(upload.encodeKey())

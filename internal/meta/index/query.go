@@ -15,7 +15,7 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 	results := make([]indexquery.QueryResult, len(queries))
 	var described indexquery.State
 	err := x.readView(func(v *view) {
-		described = v.describe()
+		described = v.buildWireState()
 		for i := range queries {
 			if err := v.answerQuery(&queries[i], &results[i]); err != nil {
 				results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}

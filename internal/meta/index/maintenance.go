@@ -16,9 +16,9 @@ const (
 	maxScanPause    = 12 * time.Hour
 )
 
-// Housekeeper decides the index's maintenance for one term of leadership. It starts no goroutine
+// MaintenancePlanner decides the index's maintenance for one term of leadership. It starts no goroutine
 // and is not safe for concurrent use.
-type Housekeeper struct {
+type MaintenancePlanner struct {
 	index *Index
 	// uptimeOffset converts the time since leadership began into the cluster's uptime.
 	uptimeOffset time.Duration
@@ -31,16 +31,18 @@ type Housekeeper struct {
 	lifecycle         lifecycleScan
 }
 
-// NewHousekeeper returns the Housekeeper of a member that has just become the leader.
-func NewHousekeeper(index *Index) *Housekeeper { return &Housekeeper{index: index} }
+// NewMaintenancePlanner returns the MaintenancePlanner of a member that has just become the leader.
+func NewMaintenancePlanner(index *Index) *MaintenancePlanner {
+	return &MaintenancePlanner{index: index}
+}
 
 // Plan returns the next bounded step of maintenance. The caller commits the commands as one batch
 // and calls Plan again: at once if it returned any, and otherwise after about 100 ms. Commands
 // that fail to commit are planned again later.
 //
 // elapsed is the monotonic time since leadership began, and now the wall clock.
-func (h *Housekeeper) Plan(elapsed time.Duration, now time.Time) []indexcmd.Command {
-	var steps []*indexcmd.Housekeeping
+func (h *MaintenancePlanner) Plan(elapsed time.Duration, now time.Time) []indexcmd.Command {
+	var steps []*indexcmd.Maintenance
 	err := h.index.readView(func(v *view) {
 		if v.Cluster == 0 {
 			return
@@ -49,28 +51,28 @@ func (h *Housekeeper) Plan(elapsed time.Duration, now time.Time) []indexcmd.Comm
 			h.lifecycle.chooseStart(v, h.index.database)
 		}
 		if clock := h.planClock(v, elapsed, now); clock != nil {
-			steps = append(steps, &indexcmd.Housekeeping{AdvanceClock: clock})
+			steps = append(steps, &indexcmd.Maintenance{AdvanceClock: clock})
 		}
 		if v.readPurgeableRow(&v.rowReader) != nil {
-			steps = append(steps, &indexcmd.Housekeeping{PurgeBlobs: true})
+			steps = append(steps, &indexcmd.Maintenance{PurgeBlobs: true})
 		}
 		h.sessions.runStep(v, elapsed, func() bool { return h.planSessions(v, &steps) })
 		h.uploads.runStep(v, elapsed, func() bool { return h.planUploads(v, &steps) })
 		steps = append(steps, h.lifecycle.planStep(v, elapsed)...)
 	})
 	if err != nil {
-		h.index.config.Logger.Error("plan housekeeping", "error", err)
+		h.index.config.Logger.Error("plan maintenance", "error", err)
 		return nil
 	}
 	var commands []indexcmd.Command
 	for _, step := range steps {
-		commands = append(commands, indexcmd.Command{Housekeeping: step})
+		commands = append(commands, indexcmd.Command{Maintenance: step})
 	}
 	return commands
 }
 
 // planClock sends the first step of a term early, so that short terms advance the uptime too.
-func (h *Housekeeper) planClock(v *view, elapsed time.Duration, now time.Time) *indexcmd.AdvanceClock {
+func (h *MaintenancePlanner) planClock(v *view, elapsed time.Duration, now time.Time) *indexcmd.AdvanceClock {
 	if !h.isStarted || v.Uptime > h.uptimeOffset+elapsed {
 		h.isStarted, h.uptimeOffset = true, v.Uptime-elapsed
 	}
@@ -83,23 +85,23 @@ func (h *Housekeeper) planClock(v *view, elapsed time.Duration, now time.Time) *
 	return &indexcmd.AdvanceClock{Uptime: uptime, WallTime: now.UnixMilli()}
 }
 
-func (h *Housekeeper) planSessions(v *view, steps *[]*indexcmd.Housekeeping) (isFinished bool) {
+func (h *MaintenancePlanner) planSessions(v *view, steps *[]*indexcmd.Maintenance) (isFinished bool) {
 	h.sessionCursor = v.scanStep(h.sessionCursor, tableSession, tableSession, func(key, value []byte) bool {
 		// A session may have thousands of results, so a step drops only one.
 		isExpired := v.decodeSessionGeneration(value) < v.getFloor()
 		if isExpired {
-			*steps = append(*steps, &indexcmd.Housekeeping{DropSession: decodeNumber(key)})
+			*steps = append(*steps, &indexcmd.Maintenance{DropSession: decodeNumber(key)})
 		}
 		return !isExpired
 	})
 	return h.sessionCursor == nil
 }
 
-func (h *Housekeeper) planUploads(v *view, steps *[]*indexcmd.Housekeeping) (isFinished bool) {
+func (h *MaintenancePlanner) planUploads(v *view, steps *[]*indexcmd.Maintenance) (isFinished bool) {
 	uploadCount, blobCount := 0, 0
 	h.uploadCursor = v.scanStep(h.uploadCursor, tableUnlistedUpload, tableUpload, func(_, value []byte) bool {
 		if upload := decodeRecord[uploadRow](&v.rowReader, value); v.isUploadExpired(upload) {
-			*steps = append(*steps, &indexcmd.Housekeeping{ExpireUpload: new(upload.getRef())})
+			*steps = append(*steps, &indexcmd.Maintenance{ExpireUpload: new(upload.getRef())})
 			uploadCount++
 			blobCount += upload.BlobCount
 		}

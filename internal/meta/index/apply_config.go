@@ -16,9 +16,9 @@ const (
 	maxLifecycleRules = 1000
 )
 
-// editCatalog replaces the catalog with a copy that the caller may modify.
-func (t *transaction) editCatalog() {
-	t.catalog = t.clone()
+// editConfig replaces the configRecords with a copy that the caller may modify.
+func (t *transaction) editConfig() {
+	t.configRecords = t.clone()
 	t.ConfigVersion++
 }
 
@@ -66,7 +66,7 @@ func validateBucket(bucket *model.Bucket) error {
 }
 
 func (t *transaction) storeBucket(bucket *model.Bucket) {
-	t.editCatalog()
+	t.editConfig()
 	t.addBucket(bucket)
 	t.setRecord(tableBucket.encodeName(bucket.Name), bucket)
 	t.recordBucketChange(bucket.Name)
@@ -109,7 +109,7 @@ func (t *transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 }
 
 // deleteBucket removes an empty bucket. That makes its uploads unreachable at once, because a
-// bucket ID is never reused. The Housekeeper releases their blobs.
+// bucket ID is never reused. The MaintenancePlanner releases their blobs.
 func (t *transaction) deleteBucket(id model.BucketID) error {
 	bucket, err := t.openBucket(id)
 	if err != nil {
@@ -121,7 +121,7 @@ func (t *transaction) deleteBucket(id model.BucketID) error {
 	if err := t.checkUploadsUnchanged(uploadScope{bucket: id}); err != nil {
 		return err
 	}
-	t.editCatalog()
+	t.editConfig()
 	delete(t.bucketsByID, id)
 	delete(t.bucketsByName, bucket.Name)
 	t.deleteRow(tableBucket.encodeName(bucket.Name))
@@ -143,7 +143,7 @@ func (t *transaction) createAccessKey(key model.AccessKey) error {
 		return model.Errorf(model.CodeInvalidRequest, "the cluster has %d access keys, which is the limit", maxAccessKeyCount)
 	}
 	key.CreatedAt = t.batch.time
-	t.editCatalog()
+	t.editConfig()
 	t.accessKeys[key.ID] = &key
 	t.setRecord(tableAccessKey.encodeName(key.ID), &key)
 	return nil
@@ -153,7 +153,7 @@ func (t *transaction) revokeAccessKey(id string) error {
 	if t.accessKeys[id] == nil {
 		return model.Errorf(model.CodeNotFound, "access key %q does not exist", id)
 	}
-	t.editCatalog()
+	t.editConfig()
 	delete(t.accessKeys, id)
 	t.deleteRow(tableAccessKey.encodeName(id))
 	return nil

@@ -124,7 +124,7 @@ func (s *lifecycleScan) chooseStart(v *view, database *pebble.DB) {
 	s.position = lifecyclePosition{key: start.Key, version: model.LatestVersion}
 }
 
-func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*indexcmd.Housekeeping) {
+func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*indexcmd.Maintenance) {
 	if !s.schedule.isRunning && s.configVersion != v.ConfigVersion {
 		s.schedule.startTime = elapsed
 	}
@@ -144,7 +144,7 @@ func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*index
 }
 
 // scanBucket evaluates versions until the bucket ends, budget rows are read or steps is full.
-func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, steps *[]*indexcmd.Housekeeping) (isFinished bool) {
+func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, steps *[]*indexcmd.Maintenance) (isFinished bool) {
 	prefix, hasRules := findRulePrefix(bucket)
 	if !hasRules {
 		return true
@@ -171,7 +171,7 @@ func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, s
 			if !row.isCurrent {
 				expiry.Version, position.expiredVersion = row.Version, row.Version
 			}
-			*steps = append(*steps, &indexcmd.Housekeeping{ExpireVersion: expiry})
+			*steps = append(*steps, &indexcmd.Maintenance{ExpireVersion: expiry})
 		}
 		position.version = row.Version
 		position.context = versionContext{newerCount: context.newerCount + 1, successorTime: row.ModifiedAt}

@@ -10,13 +10,13 @@ import (
 
 // A blob has one row in tableBlob from its first commit until it is purged, and that row never
 // changes. Its state is where else it is named: it is staged while in tableStaged or in a part,
-// live while in a manifest, and doomed while in tableDoomed. It is always in exactly one of them.
+// live while in a manifest, and pending deletion while in tablePendingDeletion. It is always in exactly one of them.
 
-// blobsPerPurge bounds a row of tableDoomed, and roughly the work of one purge.
+// blobsPerPurge bounds a row of tablePendingDeletion, and roughly the work of one purge.
 const blobsPerPurge = 512
 
-// doomedRow is a row of tableDoomed: blobs that one batch released.
-type doomedRow struct {
+// pendingDeletionRow is a row of tablePendingDeletion: blobs that one batch released.
+type pendingDeletionRow struct {
 	_          struct{} `cbor:",toarray"`
 	Generation model.Generation
 	Uptime     time.Duration
@@ -118,27 +118,27 @@ func (t *transaction) checkStagedBlobs(upload model.UploadID, blobs []model.Blob
 	return nil
 }
 
-func (t *transaction) doomBlobs(blobs ...model.BlobRef) {
-	t.batch.doomedBlobs = append(t.batch.doomedBlobs, blobs...)
+func (t *transaction) scheduleBlobDeletion(blobs ...model.BlobRef) {
+	t.batch.releasedBlobs = append(t.batch.releasedBlobs, blobs...)
 }
 
-func (t *transaction) storeDoomedBlobs() {
-	for blobs := range slices.Chunk(t.batch.doomedBlobs, blobsPerPurge) {
-		t.setRecord(tableDoomed.encodeNumber(t.DoomedTail), doomedRow{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs})
-		t.DoomedTail++
+func (t *transaction) storePendingDeletions() {
+	for blobs := range slices.Chunk(t.batch.releasedBlobs, blobsPerPurge) {
+		t.setRecord(tablePendingDeletion.encodeNumber(t.PendingDeletionTail), pendingDeletionRow{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs})
+		t.PendingDeletionTail++
 	}
-	t.batch.doomedBlobs = t.batch.doomedBlobs[:0]
+	t.batch.releasedBlobs = t.batch.releasedBlobs[:0]
 }
 
-// readPurgeableRow returns the head of tableDoomed if its grace period has ended, or nil.
+// readPurgeableRow returns the head of tablePendingDeletion if its grace period has ended, or nil.
 //
 // The floor alone guarantees the grace period, and that a purged blob never returns. The uptime
 // spreads the purge of one generation's blobs over a generation, at the rate of their deletion.
-func (s *state) readPurgeableRow(rows *rowReader) *doomedRow {
-	if s.DoomedHead == s.DoomedTail {
+func (s *state) readPurgeableRow(rows *rowReader) *pendingDeletionRow {
+	if s.PendingDeletionHead == s.PendingDeletionTail {
 		return nil
 	}
-	row := decodeRecord[doomedRow](rows, rows.get(tableDoomed.encodeNumber(s.DoomedHead)))
+	row := decodeRecord[pendingDeletionRow](rows, rows.get(tablePendingDeletion.encodeNumber(s.PendingDeletionHead)))
 	if row == nil || row.Generation >= s.getFloor() || s.Uptime-row.Uptime < s.Settings.GCGrace+s.getGenerationInterval() {
 		return nil
 	}
@@ -158,8 +158,8 @@ func (t *transaction) purgeBlobs() {
 			t.digests[partition].Remove(blob.ID, blob.Size)
 			t.changedDigests = append(t.changedDigests, partition)
 		}
-		t.deleteRow(tableDoomed.encodeNumber(t.DoomedHead))
-		t.DoomedHead++
+		t.deleteRow(tablePendingDeletion.encodeNumber(t.PendingDeletionHead))
+		t.PendingDeletionHead++
 		purgedCount += len(row.Blobs)
 	}
 }

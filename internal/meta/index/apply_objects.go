@@ -66,7 +66,7 @@ func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		replaced = t.findVersion(key.bucket, key.Key, key.current, model.NullVersion)
 	}
 	if replaced != nil {
-		t.doomBlobs(replaced.Blobs...)
+		t.scheduleBlobDeletion(replaced.Blobs...)
 		if !replaced.isCurrent {
 			t.deleteHistoryRow(key.ObjectKey, replaced)
 		}
@@ -158,7 +158,7 @@ func (t *transaction) deleteObject(command *indexcmd.DeleteObject, knownIndex mo
 
 // removeVersion removes one version for good. If it was the newest, the next one takes over.
 func (t *transaction) removeVersion(key keyState, row *versionRow) {
-	t.doomBlobs(row.Blobs...)
+	t.scheduleBlobDeletion(row.Blobs...)
 	if !row.isCurrent {
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {
@@ -219,7 +219,7 @@ func (t *transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 		return result, model.Errorf(model.CodeUnavailable, "the bucket's versioning state changed during the request")
 	}
 	object, replaced := key.current.Object, *key.current
-	// The blobs pass to the new version, so the replaced one has none to doom.
+	// The blobs pass to the new version, so the replaced one releases none.
 	object.Attributes, replaced.Blobs, key.current = command.Attributes, nil, &replaced
 	return t.addVersion(key, &object), nil
 }

@@ -25,9 +25,9 @@ const (
 	tableResult    table = 'R'
 	tableChange    table = 'C'
 
-	tableBlob     table = 'b'
-	tableDoomed   table = 'd'
-	tableDeletion table = 'e'
+	tableBlob            table = 'b'
+	tablePendingDeletion table = 'd'
+	tableDeletion        table = 'e'
 
 	// tableCurrent has the newest version of each key, unless that is a delete marker. A lookup
 	// and a listing of objects therefore never step over old versions or markers.

@@ -18,7 +18,7 @@ const (
 // getClockStep returns how often the leader advances the clocks.
 func (s *state) getClockStep() time.Duration { return min(maxClockStep, s.getGenerationInterval()) }
 
-func (t *transaction) applyHousekeeping(command *indexcmd.Housekeeping) error {
+func (t *transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 	switch {
 	case command.AdvanceClock != nil:
 		t.advanceClock(command.AdvanceClock)
@@ -35,7 +35,7 @@ func (t *transaction) applyHousekeeping(command *indexcmd.Housekeeping) error {
 		// A conflict means that the rule has to be evaluated again, which the next scan does.
 		_, _ = t.deleteObject(&indexcmd.DeleteObject{Target: expiry.Target, Version: expiry.Version}, expiry.KnownIndex)
 	default:
-		return model.Errorf(model.CodeInvalidRequest, "the housekeeping command has no operation")
+		return model.Errorf(model.CodeInvalidRequest, "the maintenance command has no operation")
 	}
 	return nil
 }

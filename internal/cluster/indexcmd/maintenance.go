@@ -6,12 +6,12 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// Housekeeping is one bounded step of the index's own maintenance. Only the leader proposes it.
+// Maintenance is one bounded step of the index's own maintenance. Only the leader proposes it.
 // Exactly one field is set. Every step is checked again when it is applied, so a late or repeated
 // one does no harm.
-type Housekeeping struct {
+type Maintenance struct {
 	AdvanceClock *AdvanceClock `cbor:"1,keyasint,omitempty"`
-	// PurgeBlobs moves doomed blobs whose grace period has ended into the deletion log.
+	// PurgeBlobs moves released blobs whose grace period has ended into the deletion log.
 	PurgeBlobs bool `cbor:"2,keyasint,omitempty"`
 	// DropSession removes the session if its batches are all below the floor.
 	DropSession uint64 `cbor:"3,keyasint,omitempty"`
