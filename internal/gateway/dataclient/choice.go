@@ -3,6 +3,8 @@ package dataclient
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/model"
@@ -13,38 +15,48 @@ import (
 // one in twenty qualifies, as with three suspect nodes of six.
 const maxPartitionDraws = 64
 
-// writableSet caches the result of ring.Map.ListWritablePartitions for one map.
-type writableSet struct {
-	placement  *ring.Map
-	partitions []model.PartitionID
+// nodeSelector chooses the nodes for reads and writes, from the map and the gateway's own
+// observations. It performs no I/O, and is safe for concurrent use.
+type nodeSelector struct {
+	// A node can be healthy for reads and not for writes, so each has its own tracker.
+	reads, writes *healthTracker
+
+	// writable is replaced under writableMutex.
+	writable      atomic.Pointer[writableSet]
+	writableMutex sync.Mutex
 }
 
-func (c *Client) listWritablePartitions(placement *ring.Map) []model.PartitionID {
-	if cached := c.writable.Load(); cached.placement == placement {
+// writableSet caches the result of ring.Map.ListWritablePartitions for one map.
+type writableSet struct {
+	placementMap *ring.Map
+	partitions   []model.PartitionID
+}
+
+func (s *nodeSelector) listWritablePartitions(placementMap *ring.Map) []model.PartitionID {
+	if cached := s.writable.Load(); cached.placementMap == placementMap {
 		return cached.partitions
 	}
-	c.writableMutex.Lock()
-	defer c.writableMutex.Unlock()
-	if c.writable.Load().placement != placement {
-		c.writable.Store(&writableSet{placement, placement.ListWritablePartitions()})
+	s.writableMutex.Lock()
+	defer s.writableMutex.Unlock()
+	if s.writable.Load().placementMap != placementMap {
+		s.writable.Store(&writableSet{placementMap, placementMap.ListWritablePartitions()})
 	}
-	return c.writable.Load().partitions
+	return s.writable.Load().partitions
 }
 
 // choosePartition draws a writable partition with as few suspect owners as it can find, and none
 // in excluded. It returns nil if there is none.
-func (c *Client) choosePartition(placement *ring.Map, excluded []model.NodeID) (chosen *ring.Partition, suspectCount int) {
-	partitions := c.listWritablePartitions(placement)
+func (s *nodeSelector) choosePartition(now time.Duration, placementMap *ring.Map, excluded []model.NodeID) (chosen *ring.Partition, suspectCount int) {
+	partitions := s.listWritablePartitions(placementMap)
 	if len(partitions) == 0 {
 		return nil, 0
 	}
-	now := c.writes.getTime()
 	for range maxPartitionDraws {
-		candidate := placement.GetPartition(partitions[rand.IntN(len(partitions))])
+		candidate := placementMap.GetPartition(partitions[rand.IntN(len(partitions))])
 		count, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
 			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
-			if c.writes.getHealth(owner.Node).isSuspect(now) {
+			if s.writes.getHealth(owner.Node).isSuspect(now) {
 				count++
 			}
 		}
@@ -62,10 +74,10 @@ func (c *Client) choosePartition(placement *ring.Map, excluded []model.NodeID) (
 // Each blob prefers one of its confirmed owners, so that the owners' page caches hold different
 // blobs. The preference yields to an owner with less than half as many calls pending, which
 // spreads a hot blob and relieves a slow node. Suspect nodes come last.
-func (c *Client) appendReplicas(nodes []*ring.Node, placement *ring.Map, id model.BlobID, now time.Duration) []*ring.Node {
-	nodes, confirmedCount := placement.AppendReadOrder(nodes, placement.LocateBlob(id))
+func (s *nodeSelector) appendReplicas(nodes []*ring.Node, placementMap *ring.Map, id model.BlobID, now time.Duration) []*ring.Node {
+	nodes, confirmedCount := placementMap.AppendReadOrder(nodes, placementMap.LocateBlob(id))
 	if confirmedCount > 1 {
-		countPending := func(index int) int32 { return c.reads.getHealth(nodes[index].ID).pendingCount.Load() }
+		countPending := func(index int) int32 { return s.reads.getHealth(nodes[index].ID).pendingCount.Load() }
 		best := int(id[len(id)-1]) % confirmedCount
 		alternative := (best + 1 + rand.IntN(confirmedCount-1)) % confirmedCount
 		if countPending(best) > 2*(countPending(alternative)+1) {
@@ -77,7 +89,7 @@ func (c *Client) appendReplicas(nodes []*ring.Node, placement *ring.Map, id mode
 		nodes[1], nodes[secondIndex] = second, nodes[1]
 	}
 	rankSuspect := func(node *ring.Node) int {
-		if node.Health.IsDown || c.reads.getHealth(node.ID).isSuspect(now) {
+		if node.Health.IsDown || s.reads.getHealth(node.ID).isSuspect(now) {
 			return 1
 		}
 		return 0

@@ -4,8 +4,6 @@ package dataclient
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,12 +45,9 @@ type Client struct {
 	transport *rpc.Client
 	// cache is nil if it is turned off.
 	cache *blobCache
-	// A node can be healthy for reads and not for writes, so each has its own tracker.
-	reads, writes *healthTracker
-
-	// writable is replaced under writableMutex.
-	writable      atomic.Pointer[writableSet]
-	writableMutex sync.Mutex
+	// origin is the zero of getTime.
+	origin time.Time
+	nodeSelector
 }
 
 // New returns a client. It starts no goroutine, and the caller keeps ownership of the transport.
@@ -64,12 +59,9 @@ func New(config Config) *Client {
 	failures := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
 	}, []string{"operation"})
-	client := &Client{
-		maps:      config.Maps,
-		transport: config.Transport,
-		reads:     newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read")),
-		writes:    newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write")),
-	}
+	client := &Client{maps: config.Maps, transport: config.Transport, origin: time.Now()}
+	client.reads = newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read"), config.Transport.CheckRoute)
+	client.writes = newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write"), config.Transport.CheckRoute)
 	if config.CacheBytes > 0 {
 		client.cache = newBlobCache(config.CacheBytes, metrics)
 	}
@@ -77,9 +69,11 @@ func New(config Config) *Client {
 	return client
 }
 
+func (c *Client) getTime() time.Duration { return time.Since(c.origin) }
+
 func (c *Client) getMap(ctx context.Context) (*ring.Map, error) {
-	if placement := c.maps.GetMap(); placement != nil {
-		return placement, nil
+	if placementMap := c.maps.GetMap(); placementMap != nil {
+		return placementMap, nil
 	}
 	return c.maps.RefreshMap(ctx)
 }

@@ -1,6 +1,7 @@
 package dataclient
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func TestAvoidsAFrozenNodeUntilItAnswers(t *testing.T) {
 
 func TestHedgesStayWithinTheirBudgetUnlessANodeIsFrozen(t *testing.T) {
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "test"})
-	tracker := newHealthTracker(counter, counter)
+	tracker := newHealthTracker(counter, counter, nil)
 	const size, writeCount = 2 << 20, 1000
 	hedgeCount := 0
 	for range writeCount {
@@ -181,4 +182,34 @@ func TestWriteErrorDoesNotCountRetiredNodes(t *testing.T) {
 	cluster.cached.Store(cluster.current.Load())
 	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "2 can store data")
+}
+
+func TestWriteGetsPastSixFrozenNodesOfNine(t *testing.T) {
+	cluster := startFakeCluster(t, 9)
+	liveNodes := []model.NodeID{1, 2, 3}
+	// Many different sets of owners, so that an attempt often reveals only one frozen node.
+	random := rand.New(rand.NewPCG(1, 2))
+	for partition := range cluster.GetMap().Partitions() {
+		owners := liveNodes
+		if partition.ID%16 != 0 {
+			order := random.Perm(9)
+			owners = []model.NodeID{model.NodeID(order[0] + 1), model.NodeID(order[1] + 1), model.NodeID(order[2] + 1)}
+		}
+		cluster.movePartition(t, partition, owners)
+	}
+	cluster.cached.Store(cluster.current.Load())
+	for id := range cluster.nodes {
+		if !slices.Contains(liveNodes, id) {
+			cluster.freezeNode(t, id)
+		}
+	}
+	var writers errgroup.Group
+	for range 20 {
+		client := cluster.newClient(0)
+		writers.Go(func() error {
+			_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
 }

@@ -1,6 +1,7 @@
 package dataclient
 
 import (
+	"errors"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	// After a late call, a node is avoided for latePenaltyFactor times the call's latency.
 	latePenaltyFactor = 4
 	maxLatePenalty    = 2 * time.Second
-	// silenceThreshold is how long a node must answer no call at all to count as frozen.
+	// silenceThreshold is how long a node must answer no call at all to count as unresponsive.
 	silenceThreshold = 100 * time.Millisecond
 
 	// Hedges may add 1/hedgeBudgetDivisor to the bytes transferred, plus a burst of maxHedgeBudget.
@@ -27,7 +29,7 @@ const (
 	maxHedgeBudget     = 64 << 20
 	callOverhead       = 64 << 10
 
-	// latencySmoothing is the reciprocal of a new sample's weight in the typical latency.
+	// latencySmoothing is the reciprocal of a new sample's weight in the mean latency.
 	latencySmoothing = 16
 	// sizeClassCount covers the powers of two from callOverhead to model.MaxBlobSize.
 	sizeClassCount = 9
@@ -39,15 +41,16 @@ const (
 // A late call is never cancelled. Its node is avoided until the call ends, so the call is also the
 // probe that tells when a frozen node has resumed, and no further request pays for finding out.
 type healthTracker struct {
-	origin time.Time
+	// checkRoute gets the address of a node whose call is late or unanswered. It does not block.
+	checkRoute func(address string)
 	// nodes maps a model.NodeID to its *nodeHealth.
 	nodes            sync.Map
-	typicalLatencies [sizeClassCount]atomic.Int64
+	meanLatencies    [sizeClassCount]atomic.Int64
 	hedgeBudget      atomic.Int64
 	hedges, failures prometheus.Counter
 }
 
-// nodeHealth has times as durations since healthTracker.origin.
+// nodeHealth has times as values of Client.getTime.
 type nodeHealth struct {
 	pendingCount atomic.Int32
 	lateCount    atomic.Int32
@@ -70,13 +73,11 @@ type nodeCall struct {
 	state     atomic.Int32
 }
 
-func newHealthTracker(hedges, failures prometheus.Counter) *healthTracker {
-	tracker := &healthTracker{origin: time.Now(), hedges: hedges, failures: failures}
+func newHealthTracker(hedges, failures prometheus.Counter, checkRoute func(address string)) *healthTracker {
+	tracker := &healthTracker{checkRoute: checkRoute, hedges: hedges, failures: failures}
 	tracker.hedgeBudget.Store(maxHedgeBudget)
 	return tracker
 }
-
-func (t *healthTracker) getTime() time.Duration { return time.Since(t.origin) }
 
 func (t *healthTracker) getHealth(node model.NodeID) *nodeHealth {
 	health, isKnown := t.nodes.Load(node)
@@ -96,52 +97,65 @@ func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, now time.Dura
 }
 
 // markLate reports whether the call is unfinished.
-func (c *nodeCall) markLate() bool {
-	if c.state.CompareAndSwap(callPending, callLate) {
-		c.health.lateCount.Add(1)
+func (t *healthTracker) markLate(call *nodeCall) bool {
+	if call.state.CompareAndSwap(callPending, callLate) {
+		call.health.lateCount.Add(1)
 	}
-	return c.state.Load() == callLate
+	if !call.isLate() {
+		return false
+	}
+	t.checkRoute(call.node.Address)
+	return true
 }
 
-// isNodeSilent reports whether the node has answered nothing for silenceThreshold during the call.
-func (c *nodeCall) isNodeSilent(now time.Duration) bool {
-	return now-max(c.startedAt, time.Duration(c.health.answeredAt.Load())) >= silenceThreshold
+func (c *nodeCall) isLate() bool { return c.state.Load() == callLate }
+
+// getSilence returns for how much of the call its node has answered nothing.
+func (c *nodeCall) getSilence(now time.Duration) time.Duration {
+	return now - max(c.startedAt, time.Duration(c.health.answeredAt.Load()))
 }
 
-func (t *healthTracker) endCall(call *nodeCall, err error) {
-	now, health := t.getTime(), call.health
+func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
+	health := call.health
 	health.pendingCount.Add(-1)
+	wasLate := call.state.Swap(callFinished) == callLate
+	if wasLate {
+		defer health.lateCount.Add(-1)
+	}
+	if errors.Is(err, rpc.ErrWithdrawn) || errors.Is(err, rpc.ErrRerouted) {
+		return // Neither says anything about the node.
+	}
 	health.answeredAt.Store(int64(now))
-	if call.state.Swap(callFinished) == callLate {
+	if wasLate {
 		health.avoidUntil.Store(int64(now + min(latePenaltyFactor*(now-call.startedAt), maxLatePenalty)))
-		health.lateCount.Add(-1)
 	}
 	if err == nil {
 		return
 	}
 	t.failures.Inc()
-	if !concernsOnlyBlob(err) {
+	if !isBlobLevelError(err) {
 		health.avoidUntil.Store(int64(now + failurePenalty))
+		t.checkRoute(call.node.Address)
 	}
 }
 
-// concernsOnlyBlob reports whether err came from a healthy node.
-func concernsOnlyBlob(err error) bool {
+// isBlobLevelError reports whether err came from a healthy node.
+func isBlobLevelError(err error) bool {
 	code := model.CodeOf(err)
 	return code == model.CodeBlobMissing || code == model.CodeBlobCorrupt || code == model.CodeStalePlacement
 }
 
 func getSizeClass(size int) int { return bits.Len(uint(size / callOverhead)) }
 
-func (t *healthTracker) getTypicalLatency(size int) time.Duration {
-	return time.Duration(t.typicalLatencies[getSizeClass(size)].Load())
+func (t *healthTracker) getMeanLatency(size int) time.Duration {
+	return time.Duration(t.meanLatencies[getSizeClass(size)].Load())
 }
 
-// recordSuccess updates the typical latency and the hedge budget. Both are estimates, so a race
+// recordSuccess updates the mean latency and the hedge budget. Both are estimates, so a race
 // may lose an update or overshoot the limit slightly.
 func (t *healthTracker) recordSuccess(size int, latency time.Duration) {
-	typical := t.getTypicalLatency(size)
-	t.typicalLatencies[getSizeClass(size)].Store(int64(typical + (latency-typical)/latencySmoothing))
+	mean := t.getMeanLatency(size)
+	t.meanLatencies[getSizeClass(size)].Store(int64(mean + (latency-mean)/latencySmoothing))
 	if t.hedgeBudget.Load() < maxHedgeBudget {
 		t.hedgeBudget.Add(int64(size+callOverhead) / hedgeBudgetDivisor)
 	}
@@ -149,8 +163,8 @@ func (t *healthTracker) recordSuccess(size int, latency time.Duration) {
 
 // allowHedge limits hedges to a budget, so that they cannot multiply the load on saturated disks.
 // A hedge around a frozen node is always allowed: it replaces work and does not add any.
-func (t *healthTracker) allowHedge(size int, isNodeFrozen bool) bool {
-	if cost := int64(size + callOverhead); !isNodeFrozen && t.hedgeBudget.Add(-cost) < 0 {
+func (t *healthTracker) allowHedge(size int, isNodeUnresponsive bool) bool {
+	if cost := int64(size + callOverhead); !isNodeUnresponsive && t.hedgeBudget.Add(-cost) < 0 {
 		t.hedgeBudget.Add(cost)
 		return false
 	}

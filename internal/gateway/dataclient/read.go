@@ -18,7 +18,7 @@ const (
 	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.
 	maxReadRounds = 3
 
-	// A read is late after readHedgeFactor times the typical latency for its size, within these bounds.
+	// A read is late after readHedgeFactor times the mean latency for its size, within these bounds.
 	readHedgeFactor   = 4
 	minReadHedgeDelay = 10 * time.Millisecond
 	maxReadHedgeDelay = 100 * time.Millisecond
@@ -63,23 +63,23 @@ func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, offset, lengt
 
 // fetchRange refreshes the map if every holder fails, because the blob may have moved.
 func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, offset, length int) (*buffer.Buffer, error) {
-	placement, err := c.getMap(ctx)
+	placementMap, err := c.getMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	deadline := c.reads.getTime() + readTimeout
+	deadline := c.getTime() + readTimeout
 	for round := 1; ; round++ {
-		data, readErr := c.readFromHolders(ctx, placement, blob, offset, length, deadline)
+		data, readErr := c.readFromHolders(ctx, placementMap, blob, offset, length, deadline)
 		if readErr == nil {
 			return data, nil
 		}
 		if model.CodeOf(readErr) == model.CodeOverloaded {
 			return nil, readErr
 		}
-		if round == maxReadRounds || c.reads.getTime() >= deadline {
+		if round == maxReadRounds || c.getTime() >= deadline {
 			return nil, model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob.ID, readErr)
 		}
-		if placement, err = c.refreshMapAfterDelay(ctx); err != nil {
+		if placementMap, err = c.refreshMapAfterDelay(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -93,13 +93,13 @@ type readOutcome struct {
 
 // readFromHolders asks the best holder, and the next one whenever a call fails or is late.
 func (c *Client) readFromHolders(
-	ctx context.Context, placement *ring.Map, blob model.BlobRef, offset, length int, deadline time.Duration,
+	ctx context.Context, placementMap *ring.Map, blob model.BlobRef, offset, length int, deadline time.Duration,
 ) (*buffer.Buffer, error) {
 	var storage [2 * ring.MaxReplicaCount]*ring.Node
-	nodes := c.appendReplicas(storage[:0], placement, blob.ID, c.reads.getTime())
+	nodes := c.appendReplicas(storage[:0], placementMap, blob.ID, c.getTime())
 	calls := make([]nodeCall, 0, len(nodes))
 	outcomes := make(chan readOutcome, len(nodes))
-	hedgeDelay := min(max(readHedgeFactor*c.reads.getTypicalLatency(length), minReadHedgeDelay), maxReadHedgeDelay)
+	hedgeDelay := min(max(readHedgeFactor*c.reads.getMeanLatency(length), minReadHedgeDelay), maxReadHedgeDelay)
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 
@@ -115,35 +115,36 @@ func (c *Client) readFromHolders(
 				outcome.err = verifyRange(outcome.data, blob, length)
 			}
 			if outcome.err == nil {
-				c.reads.recordSuccess(length, c.reads.getTime()-outcome.call.startedAt)
+				c.reads.recordSuccess(length, c.getTime()-outcome.call.startedAt)
 				return outcome.data, nil
 			}
 			outcome.data.Release()
 			failedCount, shouldStart, lastErr = failedCount+1, true, fmt.Errorf("%s: %w", outcome.call.node.Name, outcome.err)
 		case <-timer.C:
-			now, newest := c.reads.getTime(), &calls[len(calls)-1]
+			now, newest := c.getTime(), &calls[len(calls)-1]
 			if now >= deadline {
 				return nil, fmt.Errorf("no holder answered within %s", readTimeout)
 			}
-			shouldStart = newest.markLate() && len(calls) < len(nodes) && c.reads.allowHedge(length, newest.isNodeSilent(now))
+			isNodeUnresponsive := newest.getSilence(now) >= silenceThreshold
+			shouldStart = c.reads.markLate(newest) && len(calls) < len(nodes) && c.reads.allowHedge(length, isNodeUnresponsive)
 		case <-ctx.Done():
 			return nil, describeCancellation(ctx)
 		}
 		timer.Reset(hedgeDelay)
 	}
 	if lastErr == nil {
-		return nil, fmt.Errorf("its partition has no holder at epoch %d", placement.Epoch())
+		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.Epoch())
 	}
 	return nil, lastErr
 }
 
 // startRead sends one outcome. The payload of an outcome that nobody receives is garbage collected.
 func (c *Client) startRead(call *nodeCall, node *ring.Node, blob model.BlobRef, offset, length int, outcomes chan<- readOutcome) {
-	c.reads.beginCall(call, node, c.reads.getTime())
+	c.reads.beginCall(call, node, c.getTime())
 	request := wire.GetBlobRequest{DiskID: node.Disk, ID: blob.ID, CRC: blob.CRC, Offset: uint32(offset), Length: uint32(length)}
 	wire.MethodGetBlob.WithLane(chooseLane(length)).Start(context.Background(), c.transport, node.Address, &request, nil,
 		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
-			c.reads.endCall(call, err)
+			c.reads.endCall(call, c.getTime(), err)
 			outcomes <- readOutcome{call, data, err}
 		})
 }

@@ -1,0 +1,289 @@
+package dataclient
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+const (
+	// placementTimeout bounds the wait for a writable partition. It exceeds the time that the
+	// controller takes to detect a failure and change owners.
+	placementTimeout = 4 * time.Second
+	// writeTimeout bounds the wait for acknowledgements.
+	writeTimeout = 10 * time.Second
+
+	// An owner is late after stragglerFactor times the latency of the fastest owner, and at least
+	// minStragglerDelay. A saturated disk slows every owner, and so makes none of them late.
+	stragglerFactor   = 3
+	minStragglerDelay = 40 * time.Millisecond
+	// If no owner answers, all are late after stragglerFactor times the mean latency, and at
+	// least minUnansweredDelay. They are unresponsive after unansweredSilence.
+	minUnansweredDelay = 120 * time.Millisecond
+	unansweredSilence  = 3 * silenceThreshold
+	// lateCheckInterval is how often a late attempt is considered for a hedge.
+	lateCheckInterval = 20 * time.Millisecond
+
+	// maxActiveAttempts bounds the attempts of one blob in flight. maxBlockedAttempts applies instead
+	// if the newest is blocked: each further one may select another node that is not detected yet.
+	maxActiveAttempts  = 3
+	maxBlockedAttempts = 16
+	// maxOverloadedAttempts is how often data nodes may refuse a blob before the client is told to slow down.
+	maxOverloadedAttempts = 2
+)
+
+// writePlan decides where and when one blob is sent. It performs no I/O and reads no clock.
+//
+// The goal is an attempt that all N owners of one partition have acknowledged (promise P1), within
+// tens of milliseconds even if an owner has stopped and the placement map does not show it yet. A
+// blob's ID selects its partition, so the way around a node is another attempt under another ID.
+// The first attempt to complete wins. The copies of the others are orphans, which data nodes collect.
+//
+// An attempt is in one of these states:
+//
+//   - Active: some owners have not answered. It can win until an owner fails.
+//   - Late: active, and past its hedgeDeadline. Another attempt starts beside it if a partition
+//     without suspect owners exists and the hedge budget allows, so saturation is not multiplied.
+//   - Blocked: late, and an owner is down or unresponsive. Another attempt starts regardless of the
+//     budget, in any partition that avoids the late owners.
+//   - Failed: an owner has returned an error. When no attempt is active, the next one starts at once,
+//     and avoids the nodes that failed.
+//
+// For example, node C is frozen. Attempt 1 goes to A, B and C; A and B answer after 2 ms. At 40 ms it
+// is late, C becomes suspect for all writes, and attempt 2 goes to A, D and E. It wins at 42 ms. The
+// call to C stays pending, and C stays suspect, until C answers or its connection is closed.
+type writePlan struct {
+	selector  *nodeSelector
+	blob      model.BlobRef
+	startedAt time.Duration
+
+	// active is in order of start, and has no failed attempt.
+	active []*writeAttempt
+	winner *writeAttempt
+
+	failedNodes     []model.NodeID
+	failedAt        time.Duration
+	lastErr         error
+	overloadedCount int
+	// needsMap is set by an error that the next attempt would get too, unless the map is refreshed.
+	needsMap     bool
+	hasRefreshed bool
+}
+
+// StoredBlob is a blob that is durable on all owners of its partition.
+type StoredBlob struct {
+	Ref       model.BlobRef
+	Placement indexcmd.Placement
+}
+
+// writeAttempt sends a blob, under one ID, to the owners of one partition.
+type writeAttempt struct {
+	stored StoredBlob
+	calls  []nodeCall
+	// hedgeDeadline is when the attempt is next considered for a hedge.
+	hedgeDeadline time.Duration
+	hasFailed     bool
+}
+
+// writeStep is what a writePlan needs done before it advances again. At most one field is set. The
+// zero value asks for a wait: until recordOutcome returns true, or until getWakeTime.
+type writeStep struct {
+	// winner and err end the write.
+	winner *StoredBlob
+	err    error
+	// attempt has calls that must be sent.
+	attempt *writeAttempt
+	// needsMap asks for a short delay and a current map.
+	needsMap bool
+}
+
+func (p *writePlan) advance(now time.Duration, placementMap *ring.Map, generation model.Generation) writeStep {
+	switch {
+	case p.winner != nil:
+		return writeStep{winner: &p.winner.stored}
+	case now-p.startedAt >= writeTimeout:
+		return writeStep{err: model.Errorf(model.CodeUnavailable, "the data nodes did not store the blob within %s", writeTimeout)}
+	case len(p.active) == 0:
+		return p.planReplacement(now, placementMap, generation)
+	}
+	if partition := p.chooseHedge(now, placementMap); partition != nil {
+		return writeStep{attempt: p.addAttempt(now, placementMap, partition, generation)}
+	}
+	return writeStep{}
+}
+
+// getWakeTime requires an active attempt. A first acknowledgement can move its deadline forward, but
+// not before minStragglerDelay, so no acknowledgement but the last has to wake the caller.
+func (p *writePlan) getWakeTime(now time.Duration) time.Duration {
+	newest := p.active[len(p.active)-1]
+	return min(newest.hedgeDeadline, max(newest.calls[0].startedAt+minStragglerDelay, now+lateCheckInterval))
+}
+
+// planReplacement plans the first attempt, or the next one after all have failed.
+func (p *writePlan) planReplacement(now time.Duration, placementMap *ring.Map, generation model.Generation) writeStep {
+	if p.overloadedCount >= maxOverloadedAttempts {
+		return writeStep{err: p.lastErr}
+	}
+	if now-p.startedAt >= placementTimeout {
+		return writeStep{err: describeUnwritable(placementMap, p.lastErr)}
+	}
+	if now-p.failedAt >= failurePenalty {
+		p.failedNodes = nil // They may have restarted.
+	}
+	if !p.needsMap {
+		if partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes); partition != nil {
+			return writeStep{attempt: p.addAttempt(now, placementMap, partition, generation)}
+		}
+		if p.hasRefreshed && isOutOfSpace(placementMap) {
+			return writeStep{err: describeUnwritable(placementMap, p.lastErr)}
+		}
+	}
+	p.needsMap, p.hasRefreshed = false, true
+	return writeStep{needsMap: true}
+}
+
+// chooseHedge returns the partition for an attempt beside the active ones, or nil.
+func (p *writePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring.Partition {
+	newest := p.active[len(p.active)-1]
+	if now < newest.hedgeDeadline {
+		return nil
+	}
+	newest.hedgeDeadline = now + lateCheckInterval
+	var lateNodes []model.NodeID
+	for _, attempt := range p.active {
+		for index := range attempt.calls {
+			if call := &attempt.calls[index]; p.selector.writes.markLate(call) {
+				lateNodes = append(lateNodes, call.node.ID)
+			}
+		}
+	}
+	isBlocked := newest.isBlocked(now, placementMap)
+	attemptLimit := maxActiveAttempts
+	if isBlocked {
+		attemptLimit = maxBlockedAttempts
+	}
+	if len(lateNodes) == 0 || len(p.active) >= attemptLimit {
+		return nil
+	}
+	partition, suspectCount := p.selector.choosePartition(now, placementMap, lateNodes)
+	isPromising := partition != nil && (suspectCount == 0 || isBlocked)
+	if !isPromising || !p.selector.writes.allowHedge(int(p.blob.Size), isBlocked) {
+		return nil
+	}
+	return partition
+}
+
+// isBlocked reports whether a late call goes to a node that is down or unresponsive. Silence counts
+// sooner if another owner has answered, which shows that the gateway's own link works.
+func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool {
+	threshold := unansweredSilence
+	if len(a.stored.Placement.Acks) > 0 {
+		threshold = silenceThreshold
+	}
+	for index := range a.calls {
+		call := &a.calls[index]
+		current := placementMap.GetNode(call.node.ID)
+		isDown := current == nil || current.Health.IsDown
+		if call.isLate() && (isDown || call.getSilence(now) >= threshold) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *writePlan) addAttempt(now time.Duration, placementMap *ring.Map, partition *ring.Partition, generation model.Generation) *writeAttempt {
+	var entropy [12]byte
+	rand.Read(entropy[:])
+	tracker := p.selector.writes
+	attempt := &writeAttempt{
+		stored: StoredBlob{
+			Ref:       p.blob,
+			Placement: indexcmd.Placement{Epoch: placementMap.Epoch(), Acks: make([]model.Ack, 0, len(partition.Owners))},
+		},
+		calls:         make([]nodeCall, len(partition.Owners)),
+		hedgeDeadline: now + max(stragglerFactor*tracker.getMeanLatency(int(p.blob.Size)), minUnansweredDelay),
+	}
+	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.PartitionCount(), entropy)
+	for index, owner := range partition.Owners {
+		tracker.beginCall(&attempt.calls[index], placementMap.GetNode(owner.Node), now)
+	}
+	p.active = append(p.active, attempt)
+	return attempt
+}
+
+// recordOutcome takes the end of a call, and reports whether the plan must advance.
+func (p *writePlan) recordOutcome(now time.Duration, attempt *writeAttempt, call *nodeCall, ack model.Ack, err error) bool {
+	p.selector.writes.endCall(call, now, err)
+	if err != nil {
+		return p.recordFailure(now, attempt, call.node, err)
+	}
+	if attempt.hasFailed || p.winner != nil {
+		return false
+	}
+	proof := &attempt.stored.Placement
+	if len(proof.Acks) == 0 {
+		latency := now - call.startedAt
+		p.selector.writes.recordSuccess(int(p.blob.Size), latency)
+		attempt.hedgeDeadline = call.startedAt + max(stragglerFactor*latency, minStragglerDelay)
+	}
+	proof.Acks = append(proof.Acks, ack)
+	if len(proof.Acks) == len(attempt.calls) {
+		p.winner = attempt
+	}
+	return p.winner != nil
+}
+
+func (p *writePlan) recordFailure(now time.Duration, attempt *writeAttempt, node *ring.Node, err error) bool {
+	if !isBlobLevelError(err) {
+		p.failedNodes, p.failedAt = append(p.failedNodes, node.ID), now
+	}
+	if attempt.hasFailed {
+		return false
+	}
+	attempt.hasFailed = true
+	p.active = slices.DeleteFunc(p.active, func(attempt *writeAttempt) bool { return attempt.hasFailed })
+	p.lastErr, p.needsMap = fmt.Errorf("%s: %w", node.Name, err), isBlobLevelError(err)
+	if model.CodeOf(err) == model.CodeOverloaded {
+		p.overloadedCount++
+	}
+	return true
+}
+
+// isOutOfSpace reports whether full disks leave fewer than N nodes, which no change of owners can remedy.
+func isOutOfSpace(placementMap *ring.Map) bool {
+	var fullCount, otherCount int
+	for node := range placementMap.Nodes() {
+		if node.Health.IsFull {
+			fullCount++
+		} else if node.IsMember() || node.State == ring.NodeRetiring {
+			otherCount++
+		}
+	}
+	return fullCount > 0 && otherCount < placementMap.ReplicaCount()
+}
+
+// describeUnwritable explains why no attempt could be planned. lastErr may be nil.
+func describeUnwritable(placementMap *ring.Map, lastErr error) error {
+	if lastErr != nil && !isOutOfSpace(placementMap) {
+		return model.Errorf(model.CodeUnavailable, "no %d data nodes could store the blob: %v", placementMap.ReplicaCount(), lastErr)
+	}
+	var liveCount, fullCount int
+	for node := range placementMap.Nodes() {
+		if node.State == ring.NodeRetired {
+			continue
+		}
+		if node.CanStore() {
+			liveCount++
+		} else if node.Health.IsFull && !node.Health.IsDown {
+			fullCount++
+		}
+	}
+	return model.Errorf(model.CodeUnavailable,
+		"no partition is writable: a write needs %d data nodes, %d can store data and %d have a full disk",
+		placementMap.ReplicaCount(), liveCount, fullCount)
+}
