@@ -35,19 +35,6 @@ func (r *run) waitForExit(node string) {
 	})
 }
 
-// waitForService waits for more downloads and uploads than can have been in flight.
-func (r *run) waitForService() {
-	r.t.Helper()
-	expected := int64(4 * *groupsFlag)
-	firstReadCount, firstWriteCount := r.recorder.CountSuccesses()
-	harness.WaitUntil(r.t, func() error {
-		if readCount, writeCount := r.recorder.CountSuccesses(); min(readCount-firstReadCount, writeCount-firstWriteCount) < expected {
-			return fmt.Errorf("%d downloads and %d uploads succeeded, expected %d of each", readCount-firstReadCount, writeCount-firstWriteCount, expected)
-		}
-		return nil
-	})
-}
-
 // readOldObjects requires that every old object can be read through a gateway without a cache (P6).
 // The load alone could succeed on new objects, which avoid the failed nodes.
 func (r *run) readOldObjects(gateway string) {

@@ -3,13 +3,11 @@
 package faults_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
@@ -37,15 +35,13 @@ const (
 
 	oldObjectBucket = "old-objects"
 	oldObjectCount  = 64
-
-	maxPrintedFailures = 3
 )
 
 // run is one cluster under one schedule.
 type run struct {
 	t        *testing.T
 	cluster  *harness.Cluster
-	recorder *history.Recorder
+	recorder *harness.Recording
 	random   *rand.Rand
 	// oldDisks holds a copy of each node's directory, for a later rollback.
 	oldDisks    map[string]string
@@ -58,18 +54,11 @@ type run struct {
 
 func TestHistoryUnderFaults(t *testing.T) {
 	r := startRun(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	load.Go(func() { r.recorder.RunLoad(ctx) })
-	defer load.Wait()
-	defer cancel()
-
-	r.waitForService()
+	r.recorder.WaitForService()
 	for range *episodesFlag {
 		r.runEpisode()
 	}
-	cancel()
-	load.Wait()
+	r.recorder.Stop()
 
 	r.logEvent("recovery")
 	r.waitForRedundancy()
@@ -99,13 +88,7 @@ func startRun(t *testing.T) *run {
 	for index := range oldObjectCount {
 		r.oldObjects = append(r.oldObjects, bucket.PutRandomObject(strconv.Itoa(index), 1<<10))
 	}
-	layout := r.cluster.GetLayout()
-	var err error
-	r.recorder, err = history.NewRecorder(history.Config{
-		Addresses: layout.ListAddresses(harness.RoleGateway, ""), AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey,
-		Bucket: "history", Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag,
-	})
-	require.NoError(t, err)
+	r.recorder = r.cluster.StartRecording(history.Config{Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, OmitsAttributesAndBuckets: true})
 	return r
 }
 
@@ -116,13 +99,7 @@ func (r *run) logEvent(format string, arguments ...any) {
 }
 
 func (r *run) checkHistory() {
-	ctx, cancel := context.WithTimeout(r.t.Context(), harness.Timeout)
-	defer cancel()
-	groups := r.recorder.ReadBack(ctx)
-	report := history.Check(groups)
-	for _, failure := range report.Failures[:min(len(report.Failures), maxPrintedFailures)] {
-		r.t.Error(failure)
-	}
+	groups, report := r.recorder.CheckHistory()
 	if r.t.Failed() && *evidenceFlag != "" {
 		require.NoError(r.t, history.WriteFile(filepath.Join(*evidenceFlag, "history.json.gz"), groups))
 	}

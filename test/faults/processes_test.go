@@ -56,7 +56,7 @@ func (r *run) stopManyDataNodes(string) func() {
 	// A retired node takes no writes, and one node may be retiring.
 	stopped := names[replicaCount+1:]
 	r.cluster.Kill(stopped...)
-	r.waitForService()
+	r.recorder.WaitForService()
 	return func() { r.cluster.Start(stopped...) }
 }
 
@@ -69,7 +69,7 @@ func (r *run) loseOnlyReachableCopy(string) func() {
 	r.saveOldDisk(damaged)
 	r.cluster.WaitForReadiness(damaged)
 	r.cluster.Kill(lagging...)
-	r.waitForService()
+	r.recorder.WaitForService()
 	r.cluster.Kill(informed...)
 	if r.random.IntN(2) == 0 {
 		r.wipeDisk(damaged)()

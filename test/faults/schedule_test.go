@@ -125,7 +125,7 @@ func (r *run) runEpisode() {
 	time.Sleep(r.drawDuration(1500 * time.Millisecond))
 	// P6 holds during the faults. A member with a full disk makes the group refuse uploads by design.
 	if !isOutage && !slices.ContainsFunc(plan, func(p plannedFault) bool { return p.role == harness.RoleMeta && p.name == "full-disk" }) {
-		r.waitForService()
+		r.recorder.WaitForService()
 	}
 	if !isOutage && slices.ContainsFunc(plan, func(p plannedFault) bool { return p.node == "gateway-1" }) {
 		r.readOldObjects("gateway-2")
@@ -137,7 +137,7 @@ func (r *run) runEpisode() {
 		undos[index]()
 	}
 	r.requireRunningNodes()
-	r.waitForService()
+	r.recorder.WaitForService()
 	if slices.ContainsFunc(plan, func(p plannedFault) bool { return p.isDestructive }) {
 		r.waitForRedundancy()
 	} else if r.random.IntN(3) == 0 {

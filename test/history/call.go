@@ -42,6 +42,9 @@ func (c *call) sendRequest(message request, hasEffect bool, expectedStatuses ...
 			return answer, nil
 		}
 		return nil, nil
+	case c.group.HasOwnBucket && bytes.Contains(answer.body, []byte("<Code>NoSuchBucket<")):
+		c.Outcome = outcomeNoBucket
+		return nil, nil
 	case slices.Contains(expectedStatuses, answer.status):
 		c.Outcome = outcomeSucceeded
 		return answer, nil
@@ -59,7 +62,7 @@ func parseError(body []byte) string {
 }
 
 // sendMutation adds the precondition, and returns no response unless the mutation succeeded.
-func (c *call) sendMutation(message request, successStatus int) (*response, error) {
+func (c *call) sendMutation(message request, successStatus int, rejectionStatuses ...int) (*response, error) {
 	statuses := []int{successStatus}
 	if c.IsConditional && c.Expected == absent {
 		message.header, statuses = http.Header{"If-None-Match": {"*"}}, append(statuses, http.StatusPreconditionFailed)
@@ -67,7 +70,7 @@ func (c *call) sendMutation(message request, successStatus int) (*response, erro
 		message.header = http.Header{"If-Match": {c.group.getContent(c.Expected).etag}}
 		statuses = append(statuses, http.StatusPreconditionFailed, http.StatusNotFound)
 	}
-	answer, err := c.sendRequest(message, true, statuses...)
+	answer, err := c.sendRequest(message, true, append(statuses, rejectionStatuses...)...)
 	if answer != nil && answer.status != successStatus {
 		c.Outcome = outcomeRejected
 		return nil, nil

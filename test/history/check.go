@@ -87,14 +87,13 @@ func findFailure(group *Group) string {
 		return strings.Join(group.Violations, "; ")
 	}
 	var operations []porcupine.Operation
-	for index := range group.Operations {
-		operation := &group.Operations[index]
+	for _, operation := range splitCopies(group.Operations) {
 		end := int64(operation.End)
 		if operation.Outcome == outcomeIndeterminate {
 			end = math.MaxInt64
 		}
 		if operation.Outcome != outcomeFailed {
-			operations = append(operations, porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: end})
+			operations = append(operations, porcupine.Operation{Input: &operation, Call: int64(operation.Start), Return: end})
 		}
 	}
 	switch result := porcupine.CheckOperationsTimeout(buildModel(group), operations, searchTimeout); {

@@ -16,6 +16,10 @@ func newListing(kind Kind, start, end time.Duration, listing ...[]Value) Operati
 	return Operation{Kind: kind, Listing: listing, Start: start, End: end, Outcome: outcomeSucceeded}
 }
 
+func newAttributeOperation(kind Kind, attribute int, start, end time.Duration) Operation {
+	return Operation{Kind: kind, Attribute: attribute, IsFound: true, Start: start, End: end, Outcome: outcomeSucceeded}
+}
+
 func (o Operation) withOutcome(outcome Outcome) Operation {
 	o.Outcome = outcome
 	return o
@@ -68,4 +72,40 @@ func TestCheckSeparatesLegalFromIllegalHistories(t *testing.T) {
 
 func TestCheckFailsWrongAnswersAndUnreadGroups(t *testing.T) {
 	require.Len(t, Check([]*Group{{IsReadBack: true, Violations: []string{"wrong body"}}, {IsReadBack: false}}).Failures, 2)
+}
+
+func TestCheckModelsCopiesAttributesAndBuckets(t *testing.T) {
+	put, tagging := newOperation(kindPut, 0, 1, 2, 3), newAttributeOperation(kindPutTags, 7, 4, 5)
+	newRead := func(kind Kind, attribute int) Operation { return newAttributeOperation(kind, attribute, 8, 9) }
+	selfCopy := newAttributeOperation(kindSelfCopy, 8, 4, 6)
+	copied := Operation{Kind: kindCopy, Key: 1, Value: 2, Expected: 1, Start: 4, End: 5, Outcome: outcomeSucceeded}
+	creation, deletion := newOperation(kindCreateBucket, 0, 0, 0, 1), newOperation(kindDeleteBucket, 0, 0, 4, 5)
+	noBucket := newRead(kindGetBucketTags, 0).withOutcome(outcomeNoBucket)
+	abandonedDeletion := deletion.withOutcome(outcomeIndeterminate)
+	for _, example := range []struct {
+		name                  string
+		isLegal, hasOwnBucket bool
+		operations            []Operation
+	}{
+		{"copy", true, false, []Operation{put, copied, newOperation(kindGet, 1, 2, 8, 9)}},
+		{"lost copy", false, false, []Operation{put, copied, newOperation(kindGet, 1, absent, 8, 9)}},
+		{"copy of an absent source", false, false, []Operation{copied}},
+		{"copy of a present source is rejected", false, false, []Operation{put, copied.withOutcome(outcomeRejected)}},
+		{"self-copy keeps the tags", true, false, []Operation{put, tagging, selfCopy, newRead(kindGetTags, 7), newRead(kindGetMetadata, 8)}},
+		{"self-copy reverts the tags", false, false, []Operation{put, tagging, selfCopy, newRead(kindGetTags, 0)}},
+		{"put keeps the tags", false, false, []Operation{put, tagging, newOperation(kindPut, 0, 2, 6, 7), newRead(kindGetTags, 7)}},
+		{"tags of an absent object", false, false, []Operation{tagging}},
+		{"stale ACL", false, false, []Operation{put, newAttributeOperation(kindPutACL, 1, 4, 5), newRead(kindGetACL, 0)}},
+		{"bucket is deleted", true, true, []Operation{creation, deletion, noBucket}},
+		{"put without a bucket", false, true, []Operation{put}},
+		{"bucket with an object is deleted", false, true, []Operation{creation, put, deletion}},
+		{"deletion of an empty bucket is rejected", false, true, []Operation{creation, deletion.withOutcome(outcomeRejected)}},
+		{"abandoned deletion takes effect", true, true, []Operation{creation, abandonedDeletion, noBucket}},
+		{"abandoned deletion undoes a creation", false, true, []Operation{creation, abandonedDeletion, newOperation(kindCreateBucket, 0, 0, 6, 7), noBucket}},
+	} {
+		t.Run(example.name, func(t *testing.T) {
+			group := &Group{HasOwnBucket: example.hasOwnBucket, KeyCount: 2, Operations: example.operations, IsReadBack: true}
+			require.Equal(t, example.isLegal, len(Check([]*Group{group}).Failures) == 0)
+		})
+	}
 }

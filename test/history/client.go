@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -45,6 +47,10 @@ type client struct {
 	config      *Config
 	signer      *v4.Signer
 	connections map[int]*connection
+	// isProxy makes the timeout start when the request is sent, and leaves the connection open after it.
+	isProxy bool
+	// abandonedConnections waits for the connections that were left open.
+	abandonedConnections sync.WaitGroup
 }
 
 func newClient(config *Config) *client {
@@ -56,6 +62,19 @@ func (c *client) closeConnections() {
 	for endpoint := range c.connections {
 		c.closeConnection(endpoint)
 	}
+	c.abandonedConnections.Wait()
+}
+
+// abandonConnection closes the connection only when the store has answered or requestTimeout has passed.
+func (c *client) abandonConnection(endpoint int) {
+	abandoned := c.connections[endpoint]
+	delete(c.connections, endpoint)
+	c.abandonedConnections.Go(func() {
+		defer abandoned.Close()
+		if abandoned.SetDeadline(time.Now().Add(requestTimeout)) == nil {
+			_, _ = abandoned.reader.Peek(1) // Nobody receives the answer.
+		}
+	})
 }
 
 func (c *client) closeConnection(endpoint int) {
@@ -77,8 +96,10 @@ func (c *client) sendRequest(endpoint int, message request, timeout time.Duratio
 		}
 		c.connections[endpoint] = &connection{socket, bufio.NewReader(socket)}
 	}
-	answer, err := c.connections[endpoint].exchangeMessages(signed, timeout)
-	if err != nil || answer.header.Get("Connection") == "close" {
+	answer, err := c.connections[endpoint].exchangeMessages(signed, timeout, c.isProxy)
+	if c.isProxy && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.abandonConnection(endpoint)
+	} else if err != nil || answer.header.Get("Connection") == "close" {
 		c.closeConnection(endpoint)
 	}
 	return answer, err
@@ -97,9 +118,15 @@ func (c *client) signRequest(address string, message request) (*http.Request, er
 	return signed, c.signer.SignHTTP(context.Background(), credentials, signed, unsignedPayload, "s3", "us-east-1", time.Now())
 }
 
-func (c *connection) exchangeMessages(signed *http.Request, timeout time.Duration) (*response, error) {
+func (c *connection) exchangeMessages(signed *http.Request, timeout time.Duration, isProxy bool) (*response, error) {
 	if err := errors.Join(c.SetDeadline(time.Now().Add(timeout)), signed.Write(c.Conn)); err != nil {
-		return nil, err
+		// The text drops os.ErrDeadlineExceeded, because a proxy closes an incomplete request too.
+		return nil, errors.New(err.Error())
+	}
+	if isProxy {
+		if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+			return nil, err
+		}
 	}
 	received, err := http.ReadResponse(c.reader, signed)
 	if err != nil {

@@ -20,6 +20,7 @@ type liveGroup struct {
 	contents           []content
 	lastSeen           [maxKeyCount]Value
 	indeterminateCount int
+	lastAttribute      int
 }
 
 func (g *liveGroup) getKeyName(key int) string { return fmt.Sprintf("%s%d", g.Prefix, key) }
@@ -31,6 +32,28 @@ func (g *liveGroup) registerContent(written content) Value {
 	defer g.mutex.Unlock()
 	g.contents = append(g.contents, written)
 	return Value(len(g.contents))
+}
+
+// registerCopy returns the value that a copy of source gets under key. It returns absent if key has had
+// that content, because a value is identified by its key and its ETag.
+func (g *liveGroup) registerCopy(source Value, key int) Value {
+	copied := g.getContent(source)
+	copied = content{seed: copied.seed, size: copied.size, key: key, etag: computeETag(copied.generateBytes())}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if slices.ContainsFunc(g.contents, func(written content) bool { return written.seed == copied.seed && written.key == key }) {
+		return absent
+	}
+	g.contents = append(g.contents, copied)
+	return Value(len(g.contents))
+}
+
+// assignAttribute returns a tag or metadata value that is new in the group.
+func (g *liveGroup) assignAttribute() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.lastAttribute++
+	return g.lastAttribute
 }
 
 func (g *liveGroup) getContent(value Value) content {

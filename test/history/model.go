@@ -13,11 +13,16 @@ import (
 type keyState struct {
 	// versions has one rune for each Value, oldest first, which makes the state comparable.
 	versions string
+	// attributes belong to the current value of a key without versioning.
+	attributes attributes
 	// newestStart is the latest Start of the mutations that took effect.
 	newestStart time.Duration
 }
 
-type groupState [maxKeyCount]keyState
+type groupState struct {
+	keys   [maxKeyCount]keyState
+	bucket bucketState
+}
 
 func (s keyState) getCurrentValue() Value {
 	value, size := utf8.DecodeLastRuneInString(s.versions)
@@ -30,15 +35,27 @@ func (s keyState) getCurrentValue() Value {
 func buildModel(group *Group) porcupine.Model {
 	positions := collectPositions(group)
 	return porcupine.Model{
-		Init: func() any { return groupState{} },
+		Init: func() any { return groupState{bucket: bucketState{isAbsent: group.HasOwnBucket}} },
 		Step: func(current, input, _ any) (bool, any) {
 			state, operation := current.(groupState), input.(*Operation)
-			if !operation.Kind.isMutation() {
+			key := &state.keys[operation.Key]
+			switch {
+			case operation.Outcome == outcomeNoBucket:
+				return state.bucket.isAbsent, current
+			case state.bucket.isAbsent && operation.Kind != kindCreateBucket:
+				return operation.Outcome == outcomeIndeterminate, current
+			case !operation.Kind.isMutation():
 				return state.matchesRead(operation), current
+			case operation.Kind.isBucketMutation():
+				isLegal := state.applyBucketMutation(operation)
+				return isLegal, state
+			case operation.Kind.isAttributeMutation():
+				isLegal := key.applyAttributeMutation(operation)
+				return isLegal, state
 			}
-			isLegal := state[operation.Key].applyMutation(operation, group.IsVersioned)
+			isLegal := key.applyMutation(operation, group.IsVersioned)
 			if position := positions[operation.Value]; position != nil && operation.Kind == kindPut {
-				isLegal = isLegal && position.matchesVersions(state[operation.Key].versions, operation.Value)
+				isLegal = isLegal && position.matchesVersions(key.versions, operation.Value)
 			}
 			return isLegal, state
 		},
@@ -48,15 +65,19 @@ func buildModel(group *Group) porcupine.Model {
 func (s *groupState) matchesRead(operation *Operation) bool {
 	switch operation.Kind {
 	case kindGet:
-		return s[operation.Key].getCurrentValue() == operation.Value
+		return s.keys[operation.Key].getCurrentValue() == operation.Value
 	case kindGetVersion:
-		return strings.ContainsRune(s[operation.Key].versions, rune(operation.Value)) == operation.IsFound
+		return strings.ContainsRune(s.keys[operation.Key].versions, rune(operation.Value)) == operation.IsFound
+	case kindGetTags, kindGetACL, kindGetMetadata:
+		return s.keys[operation.Key].matchesAttributeRead(operation)
+	case kindGetBucketTags:
+		return s.bucket.tag == operation.Attribute
 	}
 	for key, listed := range operation.Listing {
 		var expected []Value
 		if operation.Kind == kindListVersions {
-			expected = []Value(s[key].versions)
-		} else if value := s[key].getCurrentValue(); value != absent {
+			expected = []Value(s.keys[key].versions)
+		} else if value := s.keys[key].getCurrentValue(); value != absent {
 			expected = []Value{value}
 		}
 		if !slices.Equal(listed, expected) {
@@ -95,6 +116,6 @@ func (s *keyState) applyMutation(operation *Operation, isVersioned bool) (isLega
 	default:
 		s.versions = ""
 	}
-	s.newestStart = max(s.newestStart, operation.Start)
+	s.attributes, s.newestStart = attributes{}, max(s.newestStart, operation.Start)
 	return true
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// requestTimeout exceeds the 5 s within which the store answers without a metadata majority.
 	requestTimeout = 6 * time.Second
+	// minProxyTimeout exceeds the 250 ms within which the store cannot know that a proxy's client has left.
+	minProxyTimeout = 350 * time.Millisecond
 	// errorBackoff keeps a client from spinning on a closed port.
 	errorBackoff = 20 * time.Millisecond
 	// contendedClientCount clients share a contended group, until it has contendedOperationLimit operations.
@@ -27,11 +29,15 @@ type Config struct {
 	// Addresses are the HOST:PORT of each HTTP endpoint. Each request goes to a random one.
 	Addresses                    []string
 	AccessKeyID, SecretAccessKey string
-	// Bucket must not exist. A second bucket with versioning gets the suffix "-versioned".
+	// Bucket must not exist. It is also the prefix of the names of the other buckets.
 	Bucket string
 	Seed   uint64
 	// ConcurrentGroupCount is the number of groups in progress. Half are contended.
 	ConcurrentGroupCount int
+	// OmitsAttributesAndBuckets leaves out the groups that change attributes or their own bucket.
+	OmitsAttributesAndBuckets bool
+	// HasProxy makes some clients leave the connection open when they give up, as a proxy can (I6).
+	HasProxy bool
 }
 
 // Recorder runs the load and keeps its history.
@@ -124,10 +130,7 @@ func (r *Recorder) runStream(ctx context.Context, stream int) {
 		defer workers[index].client.closeConnections()
 	}
 	for number := 0; ctx.Err() == nil; number++ {
-		isVersioned := random.IntN(3) == 0
-		group := &liveGroup{bucket: r.getBucket(isVersioned), Group: Group{
-			Prefix: fmt.Sprintf("%d/%d/", stream, number), IsVersioned: isVersioned, KeyCount: 1 + random.IntN(maxKeyCount),
-		}}
+		group := r.drawGroup(random, stream, number, clientCount > 1)
 		var running sync.WaitGroup
 		for _, member := range workers {
 			running.Go(func() {
@@ -141,6 +144,22 @@ func (r *Recorder) runStream(ctx context.Context, stream int) {
 		r.groups = append(r.groups, group)
 		r.mutex.Unlock()
 	}
+}
+
+func (r *Recorder) drawGroup(random *rand.Rand, stream, number int, isContended bool) *liveGroup {
+	group := Group{Prefix: fmt.Sprintf("%d/%d/", stream, number), IsVersioned: random.IntN(3) == 0}
+	group.KeyCount = 1 + random.IntN(maxKeyCount)
+	bucket := r.getBucket(group.IsVersioned)
+	if isContended && !group.IsVersioned && !r.config.OmitsAttributesAndBuckets {
+		switch draw := random.IntN(8); {
+		case draw < 3:
+			group.HasAttributes = true
+		case draw < 4:
+			group.HasOwnBucket, group.KeyCount = true, 1
+			bucket = fmt.Sprintf("%s-%d-%d", bucket, stream, number)
+		}
+	}
+	return &liveGroup{bucket: bucket, Group: group}
 }
 
 // ReadBack lists every group and reads every object and version that is listed, retrying errors until

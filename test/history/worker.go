@@ -30,6 +30,23 @@ func (w *worker) drawTimeout() time.Duration {
 }
 
 func (w *worker) runRandomOperation(group *liveGroup) {
+	var operation Operation
+	switch isObjectOperation := w.random.IntN(3) == 0; {
+	case group.HasAttributes && !isObjectOperation:
+		operation = drawAttributeOperation(w.random, group)
+	case group.HasOwnBucket && !isObjectOperation:
+		operation = drawBucketOperation(w.random, group)
+	default:
+		operation = w.drawObjectOperation(group)
+	}
+	timeout := w.drawTimeout()
+	w.client.isProxy = w.recorder.config.HasProxy && timeout > minProxyTimeout && timeout < requestTimeout
+	// A multipart upload would keep its bucket from being empty, and a self-copy may change its ETag.
+	isPiecewise := w.random.IntN(8) == 0 && !group.HasOwnBucket && !group.HasAttributes
+	w.runOperation(group, operation, timeout, isPiecewise)
+}
+
+func (w *worker) drawObjectOperation(group *liveGroup) Operation {
 	operation := Operation{Kind: kindGet, Key: w.random.IntN(group.KeyCount)}
 	version := group.drawVersion(w.random)
 	switch draw := w.random.IntN(100); {
@@ -48,12 +65,14 @@ func (w *worker) runRandomOperation(group *liveGroup) {
 		operation = Operation{Kind: kindDeleteVersion, Key: group.getContent(version).key, Value: version}
 	case draw < 56 && version != absent:
 		operation = Operation{Kind: kindGetVersion, Key: group.getContent(version).key, Value: version}
+	case draw >= 80 && draw < 86:
+		return drawCopy(w.random, group, operation)
 	case draw >= 95 && group.IsVersioned:
 		operation.Kind = kindListVersions
 	case draw >= 86:
 		operation.Kind = kindList
 	}
-	w.runOperation(group, operation, w.drawTimeout(), w.random.IntN(8) == 0)
+	return operation
 }
 
 // runOperation performs and records operation. isPiecewise selects a multipart upload for a put, and
@@ -71,9 +90,17 @@ func (w *worker) runOperation(group *liveGroup, operation Operation, timeout tim
 		violation = c.getObject(isPiecewise)
 	case kindList, kindListVersions:
 		violation = c.listKeys()
+	case kindCopy:
+		violation = c.copyObject()
+	case kindPutTags, kindPutACL, kindSelfCopy:
+		violation = c.writeAttribute()
+	case kindGetTags, kindGetACL, kindGetMetadata:
+		violation = c.readAttribute()
+	case kindCreateBucket, kindDeleteBucket, kindPutBucketTags, kindGetBucketTags:
+		violation = c.sendBucketRequest()
 	}
 	group.addOperation(c.Operation, violation)
-	if c.Outcome == outcomeSucceeded || c.Outcome == outcomeRejected {
+	if c.Outcome.isDefinite() {
 		w.recorder.countSuccess(&c.Operation)
 	} else if timeout > errorBackoff {
 		time.Sleep(errorBackoff)
@@ -84,7 +111,7 @@ func (w *worker) runOperation(group *liveGroup, operation Operation, timeout tim
 // readWithRetries repeats a read until it succeeds or ctx ends.
 func (w *worker) readWithRetries(ctx context.Context, group *liveGroup, operation Operation) (result Operation, isRead bool) {
 	for ctx.Err() == nil && len(group.Violations) == 0 {
-		if result = w.runOperation(group, operation, requestTimeout, false); result.Outcome == outcomeSucceeded {
+		if result = w.runOperation(group, operation, requestTimeout, false); result.Outcome.isDefinite() {
 			return result, true
 		}
 	}
@@ -107,6 +134,11 @@ func (w *worker) readBackGroup(ctx context.Context, group *liveGroup) (isRead bo
 				operation.Value = value
 			}
 			_, isRead = w.readWithRetries(ctx, group, operation)
+			for _, kind := range []Kind{kindGetTags, kindGetACL, kindGetMetadata} {
+				if isRead && group.HasAttributes {
+					_, isRead = w.readWithRetries(ctx, group, Operation{Kind: kind, Key: key})
+				}
+			}
 		}
 	}
 	return isRead
