@@ -1,0 +1,193 @@
+// Package upgrade replaces the processes of a running cluster of the previous release, one at a time.
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/devcluster"
+	"photostore/test/harness"
+	"photostore/test/history"
+)
+
+const (
+	// oldBinaryVariable names the binary of release 0.1.0, which .ci/run builds.
+	oldBinaryVariable = "PHOTOSTORE_TEST_OLD_BINARY"
+	// observationTime is how long the format must stay unchanged while one old process remains.
+	observationTime = 8 * time.Second
+	multiBlobSize   = 8<<20 + 1000
+)
+
+func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
+	oldBinary := os.Getenv(oldBinaryVariable)
+	if oldBinary == "" {
+		t.Skip("set " + oldBinaryVariable + " to the binary of release 0.1.0")
+	}
+	// Each role is last once. The random order also mixes the roles.
+	for name, roles := range map[string][]devcluster.Role{
+		"gateways last":       {harness.RoleMeta, harness.RoleData, harness.RoleGateway},
+		"data nodes last":     {harness.RoleGateway, harness.RoleMeta, harness.RoleData},
+		"metadata nodes last": {harness.RoleData, harness.RoleGateway, harness.RoleMeta},
+		"random order":        nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startOldCluster(t, oldBinary)
+			names := cluster.ListNames(roles...)
+			if roles == nil {
+				names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+				rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+			}
+			upgradeUnderLoad(t, cluster, names)
+		})
+	}
+}
+
+// startOldCluster returns a cluster that oldBinary created and runs. Later starts use the current binary.
+func startOldCluster(t *testing.T, oldBinary string) *harness.Cluster {
+	currentBinary := harness.GetBinary(t)
+	harness.ReserveProcessors(t)
+	cluster := harness.CreateCluster(t, harness.Options{
+		DataNodeCount: 4, Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
+	cluster.Dev.Executable = oldBinary
+	cluster.Start(cluster.ListNames(harness.RoleMeta)...)
+	var key map[string]string
+	require.NoError(t, json.Unmarshal([]byte(cluster.Run("init", "--json", "--partitions=64", "--gc-grace=8s")), &key))
+	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
+		layout.IsInitialized, layout.AccessKeyID, layout.SecretAccessKey = true, key["access_key_id"], key["secret_access_key"]
+		return nil
+	}))
+	cluster.StartAll()
+	cluster.WaitUntilSettled()
+	cluster.Dev.Executable = currentBinary
+	return cluster
+}
+
+func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
+	stored := createStoredVersions(t, cluster)
+	// Release 0.1.0 gives wrong answers to concurrent changes of attributes and of buckets.
+	recording := cluster.StartRecording(history.Config{Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: true})
+	// The retries only pass over the gateway that is restarting.
+	load := cluster.StartLoad(harness.LoadOptions{Rate: 50, Retries: 3})
+	for index, name := range names {
+		recording.WaitForService()
+		stored.putVersions(1000)
+		stored.requireVersions()
+		if index == len(names)-1 {
+			time.Sleep(observationTime)
+		}
+		require.Equal(t, model.Format1, readFormat(t, cluster), "the format while %v run release 0.1.0", names[index:])
+		t.Logf("upgrade %s", name)
+		restartNode(cluster, name)
+	}
+	harness.WaitUntil(t, func() error {
+		if format := readFormat(t, cluster); format != model.NewestFormat {
+			return fmt.Errorf("the format is %d after the last upgrade, expected %d", format, model.NewestFormat)
+		}
+		return nil
+	})
+	recording.WaitForService()
+	load.WaitForRequests(100)
+	stored.putVersions(multiBlobSize)
+	recording.Stop()
+	load.StopAndVerify()
+
+	// A crash makes every node read what both releases have stored on its disk.
+	cluster.KillAll()
+	cluster.StartAll()
+	cluster.WaitForReadiness(names...)
+	stored.requireVersions()
+	load.ReadBack()
+	_, report := recording.CheckHistory()
+	t.Log(report)
+	cluster.WaitForCleanFsck("--deep", "--collection-timeout=1s")
+	cluster.Run("member", "verify")
+}
+
+// restartNode follows the rolling upgrade of docs/deploy.md.
+func restartNode(cluster *harness.Cluster, name string) {
+	cluster.Terminate(name)
+	cluster.Start(name)
+	cluster.WaitForReadiness(name)
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if status.Safety != statusapi.SafetySafe {
+			return fmt.Errorf("after the upgrade of %s the safety is %s", name, status.Safety)
+		}
+		return nil
+	})
+}
+
+func readFormat(t *testing.T, cluster *harness.Cluster) (format model.Format) {
+	client, err := cluster.Dev.ConnectMetadata()
+	require.NoError(t, err)
+	defer client.Close()
+	harness.WaitUntil(t, func() error {
+		state, err := client.RefreshState(t.Context())
+		format = max(state.Format, model.Format1) // A member of release 0.1.0 names no format.
+		return err
+	})
+	return format
+}
+
+// storedVersions acts as an application that keeps the version IDs which any gateway has returned.
+type storedVersions struct {
+	t        *testing.T
+	buckets  []*harness.Bucket
+	versions []storedVersion
+}
+
+type storedVersion struct {
+	id      *string
+	content []byte
+}
+
+const versionedKey = "photo"
+
+func createStoredVersions(t *testing.T, cluster *harness.Cluster) *storedVersions {
+	bucket := cluster.CreateBucket("versions")
+	_, err := bucket.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &bucket.Name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	stored := &storedVersions{t: t, buckets: []*harness.Bucket{bucket, cluster.OpenBucket(bucket.Name, "gateway-2")}}
+	stored.putVersions(multiBlobSize)
+	return stored
+}
+
+// putVersions writes one version through each gateway.
+func (s *storedVersions) putVersions(size int) {
+	for _, bucket := range s.buckets {
+		content := bucket.PutRandomObject(versionedKey, size)
+		head, err := bucket.Client.HeadObject(s.t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new(versionedKey)})
+		require.NoError(s.t, err)
+		s.versions = append(s.versions, storedVersion{head.VersionId, content})
+	}
+}
+
+// requireVersions reads every version through each gateway.
+func (s *storedVersions) requireVersions() {
+	for _, bucket := range s.buckets {
+		for _, version := range s.versions {
+			input := &s3.GetObjectInput{Bucket: &bucket.Name, Key: new(versionedKey), VersionId: version.id}
+			object, err := bucket.Client.GetObject(s.t.Context(), input)
+			require.NoError(s.t, err, "version %s", *version.id)
+			content, err := io.ReadAll(object.Body)
+			require.NoError(s.t, err)
+			require.NoError(s.t, object.Body.Close())
+			require.True(s.t, slices.Equal(version.content, content), "version %s has other content", *version.id)
+		}
+	}
+}
