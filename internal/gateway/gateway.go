@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
@@ -93,10 +94,11 @@ func Run(ctx context.Context, config Config) error {
 		Addresses: config.MetaAddresses, Credentials: config.Credentials, FollowMap: true, Metrics: config.Metrics,
 	})
 	defer index.Close()
+	keys := keyring.New(index)
 	blobs := dataclient.New(dataclient.Config{
-		Maps: index, Transport: index.GetTransport(), CacheBytes: config.CacheBytes, Metrics: config.Metrics,
+		Maps: index, Transport: index.GetTransport(), Keys: keys, CacheBytes: config.CacheBytes, Metrics: config.Metrics,
 	})
-	store := objects.NewStore(index, blobs, config.MemoryBytes)
+	store := objects.NewStore(index, blobs, keys, config.MemoryBytes)
 	handler := s3.NewHandler(s3.Config{Index: index, Objects: store, Domain: config.Domain, Logger: config.Logger, Metrics: config.Metrics})
 	s3Server, err := openServer(config, handler.ServeRequest, store.GetMemoryUtilization)
 	if err != nil {

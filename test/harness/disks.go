@@ -38,8 +38,34 @@ type Location struct {
 }
 
 // FindBytes returns the first occurrence of pattern in each of the node's files. A short piece of
-// a random object locates its replicas.
+// a random object locates its replicas, because sealed records are also searched decrypted. The
+// piece must not cross a multiple of model.BlockContentSize.
 func (c *Cluster) FindBytes(name string, pattern []byte) []Location {
+	c.t.Helper()
+	keys := c.readDataKeys()
+	return c.searchFiles(name, func(content []byte) int {
+		if offset := bytes.Index(content, pattern); offset >= 0 {
+			return offset
+		}
+		return bytes.Index(decryptRecords(content, keys), pattern)
+	})
+}
+
+// FindStoredBytes is FindBytes without decryption.
+func (c *Cluster) FindStoredBytes(name string, pattern []byte) []Location {
+	c.t.Helper()
+	return c.searchFiles(name, func(content []byte) int { return bytes.Index(content, pattern) })
+}
+
+// ReadStoredBytes returns size bytes from location, as the disk holds them.
+func (c *Cluster) ReadStoredBytes(location Location, size int) []byte {
+	c.t.Helper()
+	content, err := os.ReadFile(location.Path)
+	require.NoError(c.t, err)
+	return content[location.Offset:][:size]
+}
+
+func (c *Cluster) searchFiles(name string, findOffset func(content []byte) int) []Location {
 	c.t.Helper()
 	var locations []Location
 	require.NoError(c.t, filepath.WalkDir(c.Dev.GetNodeDirectory(name), func(path string, entry fs.DirEntry, err error) error {
@@ -47,7 +73,7 @@ func (c *Cluster) FindBytes(name string, pattern []byte) []Location {
 			return err
 		}
 		content, err := os.ReadFile(path)
-		if offset := bytes.Index(content, pattern); offset >= 0 {
+		if offset := findOffset(content); offset >= 0 {
 			locations = append(locations, Location{path, int64(offset)})
 		}
 		if os.IsNotExist(err) {
@@ -76,7 +102,7 @@ func (c *Cluster) CorruptBytes(name string, pattern []byte) {
 	locations := c.FindBytes(name, pattern)
 	require.NotEmpty(c.t, locations, "%s does not hold the pattern", name)
 	for _, location := range locations {
-		c.OverwriteBytes(location, []byte{^pattern[0]})
+		c.OverwriteBytes(location, []byte{^c.ReadStoredBytes(location, 1)[0]})
 	}
 }
 

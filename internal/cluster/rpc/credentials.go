@@ -26,10 +26,14 @@ const (
 
 // Credentials authenticate both ends of a connection as holders of the cluster secret.
 type Credentials struct {
-	config *tls.Config
+	config  *tls.Config
+	secrets []string
 	// commentCertificates are what release 0.1.0 derives from the comments. None is trusted.
 	commentCertificates []*x509.Certificate
 }
+
+// GetSecrets returns the trusted secrets, under which data disks wrap the data keys.
+func (c *Credentials) GetSecrets() []string { return c.secrets }
 
 // GenerateSecret returns a random cluster secret.
 func GenerateSecret() string { return rand.Text() + rand.Text() }
@@ -54,6 +58,7 @@ func NewCredentials(secrets string) (*Credentials, error) {
 	trusted := x509.NewCertPool()
 	var certificates []tls.Certificate
 	var commentCertificates []*x509.Certificate
+	var trustedSecrets []string
 	for line := range strings.Lines(secrets) {
 		secret := strings.TrimSpace(line)
 		if secret == "" {
@@ -72,12 +77,13 @@ func NewCredentials(secrets string) (*Credentials, error) {
 			continue
 		}
 		certificates = append(certificates, certificate)
+		trustedSecrets = append(trustedSecrets, secret)
 		trusted.AddCert(certificate.Leaf)
 	}
 	if len(certificates) == 0 {
 		return nil, errors.New("there is no secret: every line is empty or a comment, which starts with #")
 	}
-	return &Credentials{commentCertificates: commentCertificates, config: &tls.Config{
+	return &Credentials{secrets: trustedSecrets, commentCertificates: commentCertificates, config: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{protocolName2, protocolName1},
 		Certificates:                certificates[:1],

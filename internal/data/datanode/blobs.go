@@ -74,12 +74,26 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 	if payload != nil {
 		blob.Data = payload.Bytes
 	}
+	if n.keys.hasKeyFor(blob.Descriptor) {
+		n.storeBlob(blob, receivedAt, respond)
+		return
+	}
+	go func() {
+		if err := n.keys.storeKeyFor(responder.Context(), blob.Descriptor); err != nil {
+			respond(err)
+			return
+		}
+		n.storeBlob(blob, time.Now(), respond)
+	}()
+}
+
+func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(error)) {
 	n.monitor.writes.begin()
 	n.store.PutAsync(blob, func(err error) {
-		n.monitor.writes.end(time.Since(receivedAt))
+		n.monitor.writes.end(time.Since(startedAt))
 		if err == nil {
-			if err = n.checkGeneration(request.ID); err != nil {
-				n.reconciler.ReportLateWrite(request.ID)
+			if err = n.checkGeneration(blob.Ref.ID); err != nil {
+				n.reconciler.ReportLateWrite(blob.Ref.ID)
 			}
 		}
 		respond(err)

@@ -71,6 +71,7 @@ type node struct {
 	registration ring.Registration
 	store        *blobstore.Store
 	meta         *metaclient.Client
+	keys         *keySynchronizer
 	budget       *reconcile.Budget
 	reconciler   *reconcile.Reconciler
 	maintainer   *reconcile.Maintainer
@@ -94,6 +95,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if len(config.MetaAddresses) == 0 {
 		return errors.New("a data node needs the address of at least one metadata node")
 	}
+	config.FS = cmp.Or(config.FS, vfs.Default)
 	n := &node{
 		logger:     config.Logger,
 		budget:     reconcile.NewBudget(),
@@ -116,8 +118,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer n.meta.Close()
 	identity := n.store.Identity()
 	n.meta.ObserveState(indexquery.State{Cluster: identity.ClusterID, Lineage: identity.Lineage, Index: identity.HighestIndex, Witness: identity.Witness})
+	n.openDataKeys(&config)
 	n.reconciler = reconcile.New(reconcile.Config{
-		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport()}, Budget: n.budget,
+		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys}, Budget: n.budget,
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Metrics: config.Metrics,
 	})
 	n.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
@@ -151,12 +154,13 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodGetBlob.HandleInline(server, n.handleGet)
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
 	server.ServeRelay(n.meta.GetTransport())
+	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var background, readers sync.WaitGroup
-	for _, run := range []func(context.Context){n.sendHeartbeats, n.monitorDisk, n.reconciler.Run, n.maintainer.Run} {
+	for _, run := range []func(context.Context){n.sendHeartbeats, n.monitorDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run} {
 		background.Go(func() { run(ctx) })
 	}
 	for range readerCount {

@@ -24,6 +24,7 @@ const (
 // peers implements reconcile.Peers over the transport.
 type peers struct {
 	client *rpc.Client
+	keys   *keySynchronizer
 }
 
 func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
@@ -37,8 +38,22 @@ func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver 
 		})
 	}
 	for range fetches {
-		deliver(<-outcomes)
+		deliver(p.storeDataKeys(ctx, <-outcomes))
 	}
+}
+
+// storeDataKeys fails an outcome unless this disk holds the data keys of its blobs.
+func (p peers) storeDataKeys(ctx context.Context, outcome reconcile.FetchOutcome) reconcile.FetchOutcome {
+	if outcome.Err != nil {
+		return outcome
+	}
+	for _, descriptor := range outcome.Response.Descriptors {
+		if err := p.keys.storeKeyFor(ctx, descriptor); err != nil {
+			outcome.Payload.Release()
+			return reconcile.FetchOutcome{Index: outcome.Index, Err: err}
+		}
+	}
+	return outcome
 }
 
 func (n *node) handleFetch(request *wire.FetchBlobsRequest, payload *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse]) {

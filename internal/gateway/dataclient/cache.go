@@ -14,8 +14,8 @@ import (
 // entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
 const entryOverhead = 256
 
-// blobCache holds verified blobs. It needs no invalidation, because a blob is immutable and every
-// request looks its manifest up first.
+// blobCache holds the verified and decrypted content of blobs. It needs no invalidation, because a
+// blob is immutable and every request looks its manifest up first.
 //
 // An entry keeps the pooled buffer into which its blob was received, and eviction returns that
 // buffer to the pool, so a miss costs no copy and makes no garbage. Eviction follows SIEVE (Zhang

@@ -33,6 +33,7 @@ type MapSource interface {
 type Config struct {
 	Maps      MapSource
 	Transport *rpc.Client
+	Keys      KeySource
 	// CacheBytes bounds the blob cache. Zero turns it off.
 	CacheBytes int64
 	// Metrics may be nil.
@@ -43,6 +44,7 @@ type Config struct {
 type Client struct {
 	maps      MapSource
 	transport *rpc.Client
+	keys      KeySource
 	// cache is nil if it is turned off.
 	cache *blobCache
 	// origin is the zero of getTime.
@@ -59,7 +61,7 @@ func New(config Config) *Client {
 	failures := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
 	}, []string{"operation"})
-	client := &Client{maps: config.Maps, transport: config.Transport, origin: time.Now()}
+	client := &Client{maps: config.Maps, transport: config.Transport, keys: config.Keys, origin: time.Now()}
 	client.reads = newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read"), config.Transport.CheckRoute)
 	client.writes = newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write"), config.Transport.CheckRoute)
 	if config.CacheBytes > 0 {

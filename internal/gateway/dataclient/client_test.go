@@ -85,7 +85,7 @@ func TestReadsTheOnlyIntactReplicaAndReportsWhenThereIsNone(t *testing.T) {
 		requireText(t, client, blob, 0, "hello")
 	}
 	cluster.nodes[3].blobs.Store(blob.ID, []byte("cello"))
-	_, err := client.ReadBlob(t.Context(), blob, 0, 5)
+	_, err := client.ReadBlob(t.Context(), blob, model.Seal{}, 0, 5)
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 }
 
@@ -114,7 +114,7 @@ func TestWaitsForAWritablePartition(t *testing.T) {
 	}
 	setFull(true)
 	cluster.cached.Store(cluster.current.Load())
-	_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	_, err := client.WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 	assert.ErrorContains(t, err, "1 have a full disk")
 
@@ -127,7 +127,7 @@ func TestPassesOverloadOnWithoutRepeatedWrites(t *testing.T) {
 	for _, node := range cluster.nodes {
 		node.failure.Store(model.Errorf(model.CodeOverloaded, "the queue is full"))
 	}
-	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
 	assert.LessOrEqual(t, cluster.countCalls(), int64(maxActiveAttempts*testReplicaCount))
 }
@@ -148,7 +148,7 @@ func TestRefusesAWriteAfterOneRefreshWhenTheDisksAreFull(t *testing.T) {
 	cluster := startFakeCluster(t, testReplicaCount)
 	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
 	cluster.cached.Store(cluster.current.Load())
-	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "1 have a full disk")
 	assert.EqualValues(t, 1, cluster.refreshCount.Load())
 }
@@ -163,7 +163,7 @@ func TestFirstWriteOfAClientGetsPastThreeFrozenNodes(t *testing.T) {
 	for range 40 {
 		client := cluster.newClient(0)
 		writers.Go(func() error {
-			_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+			_, err := client.WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 			return err
 		})
 	}
@@ -180,7 +180,7 @@ func TestWriteErrorDoesNotCountRetiredNodes(t *testing.T) {
 	cluster.applyChange(t, ring.Change{FinishRetirement: spare})
 	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
 	cluster.cached.Store(cluster.current.Load())
-	_, err := cluster.newClient(0).WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "2 can store data")
 }
 
@@ -207,7 +207,7 @@ func TestWriteGetsPastSixFrozenNodesOfNine(t *testing.T) {
 	for range 20 {
 		client := cluster.newClient(0)
 		writers.Go(func() error {
-			_, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte("hello")))
+			_, err := client.WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 			return err
 		})
 	}

@@ -22,6 +22,8 @@ import (
 
 const testReplicaCount = 3
 
+var testLabel = Label{Bucket: "photos", Key: "key"}
+
 // fakeNode is a data node in memory behind a real RPC server.
 type fakeNode struct {
 	server *rpc.Server
@@ -141,7 +143,7 @@ func (c *fakeCluster) countCalls() (callCount int64) {
 
 // writeText requires that the acknowledgements satisfy invariant I1 and that the owners hold the blob.
 func (c *fakeCluster) writeText(t *testing.T, client *Client, text string) model.BlobRef {
-	stored, err := client.WriteBlob(t.Context(), "photos", "key", buffer.Wrap([]byte(text)))
+	stored, err := client.WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte(text)))
 	require.NoError(t, err)
 	require.NoError(t, c.current.Load().CheckAcks(stored.Ref.ID, stored.Placement.Acks, stored.Placement.Epoch))
 	for _, ack := range stored.Placement.Acks {
@@ -152,7 +154,7 @@ func (c *fakeCluster) writeText(t *testing.T, client *Client, text string) model
 }
 
 func requireText(t *testing.T, client *Client, blob model.BlobRef, offset int, expected string) {
-	extent, err := client.ReadBlob(t.Context(), blob, offset, len(expected))
+	extent, err := client.ReadBlob(t.Context(), blob, model.Seal{}, offset, len(expected))
 	require.NoError(t, err)
 	defer extent.Release()
 	require.Equal(t, expected, string(extent.Bytes))

@@ -36,16 +36,17 @@ type Extent struct {
 // Release ends the use of Bytes. It does nothing for the zero Extent.
 func (e Extent) Release() { e.buffer.Release() }
 
-// ReadBlob returns length bytes of a blob from offset, verified (invariant I7). If no replica is
-// readable, it fails with model.CodeUnavailable or model.CodeOverloaded.
-func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, offset, length int) (Extent, error) {
+// ReadBlob returns length bytes of a blob's content from offset, verified (invariant I7). If no
+// replica is readable, it fails with model.CodeUnavailable or model.CodeOverloaded.
+func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int) (Extent, error) {
 	if c.cache != nil {
 		// A range loads its whole blob with a probability proportional to its length, so that hot
 		// blobs enter the cache and cold ones cost little more than their ranges.
-		shouldLoad := length == int(blob.Size) || rand.IntN(rangePromotionDivisor*int(blob.Size)) < length
+		size := seal.GetContentSize(blob)
+		shouldLoad := length == size || rand.IntN(rangePromotionDivisor*size) < length
 		whole, err := c.cache.getBlob(blob, shouldLoad, func() (*buffer.Buffer, error) {
 			// Other requests may wait for this fetch, so it outlives its own request.
-			return c.fetchRange(context.WithoutCancel(ctx), blob, 0, int(blob.Size))
+			return c.fetchRange(context.WithoutCancel(ctx), blob, seal, 0, size)
 		})
 		if err != nil {
 			return Extent{}, err
@@ -54,22 +55,27 @@ func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, offset, lengt
 			return Extent{whole.Bytes[offset : offset+length], whole}, nil
 		}
 	}
-	data, err := c.fetchRange(ctx, blob, offset, length)
+	data, err := c.fetchRange(ctx, blob, seal, offset, length)
 	if err != nil {
 		return Extent{}, err
 	}
 	return Extent{data.Bytes, data}, nil
 }
 
-// fetchRange refreshes the map if every holder fails, because the blob may have moved.
-func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, offset, length int) (*buffer.Buffer, error) {
+// fetchRange returns a range of content. It refreshes the map if every holder fails, because the
+// blob may have moved.
+func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int) (*buffer.Buffer, error) {
+	read, err := c.planRead(ctx, blob, seal, offset, length)
+	if err != nil {
+		return nil, err
+	}
 	placementMap, err := c.getMap(ctx)
 	if err != nil {
 		return nil, err
 	}
 	deadline := c.getTime() + readTimeout
 	for round := 1; ; round++ {
-		data, readErr := c.readFromHolders(ctx, placementMap, blob, offset, length, deadline)
+		data, readErr := c.readFromHolders(ctx, placementMap, &read, deadline)
 		if readErr == nil {
 			return data, nil
 		}
@@ -93,8 +99,9 @@ type readOutcome struct {
 
 // readFromHolders asks the best holder, and the next one whenever a call fails or is late.
 func (c *Client) readFromHolders(
-	ctx context.Context, placementMap *ring.Map, blob model.BlobRef, offset, length int, deadline time.Duration,
+	ctx context.Context, placementMap *ring.Map, read *rangeRead, deadline time.Duration,
 ) (*buffer.Buffer, error) {
+	blob, offset, length := read.blob, read.span.Offset, read.span.Length
 	var storage [2 * ring.MaxReplicaCount]*ring.Node
 	nodes := c.appendReplicas(storage[:0], placementMap, blob.ID, c.getTime())
 	calls := make([]nodeCall, 0, len(nodes))
@@ -112,7 +119,7 @@ func (c *Client) readFromHolders(
 		select {
 		case outcome := <-outcomes:
 			if outcome.err == nil {
-				outcome.err = verifyRange(outcome.data, blob, length)
+				outcome.err = read.extractContent(outcome.data)
 			}
 			if outcome.err == nil {
 				c.reads.recordSuccess(length, c.getTime()-outcome.call.startedAt)
@@ -147,16 +154,4 @@ func (c *Client) startRead(call *nodeCall, node *ring.Node, blob model.BlobRef, 
 			c.reads.endCall(call, c.getTime(), err)
 			outcomes <- readOutcome{call, data, err}
 		})
-}
-
-// verifyRange checks a whole blob against the index. For a part of a blob, the data node has
-// checked the covering blocks, and TLS protects them in transit.
-func verifyRange(data *buffer.Buffer, blob model.BlobRef, length int) error {
-	if data.Len() != length {
-		return model.Errorf(model.CodeBlobCorrupt, "received %d bytes instead of %d", data.Len(), length)
-	}
-	if length == int(blob.Size) && model.ComputeCRC(data.Bytes) != blob.CRC {
-		return model.Errorf(model.CodeBlobCorrupt, "the received bytes do not have the CRC %08x", blob.CRC)
-	}
-	return nil
 }

@@ -13,6 +13,13 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
+// Label identifies the object to which a blob belongs.
+type Label struct {
+	Bucket, Key string
+	// Descriptor is empty unless the blob is sealed.
+	Descriptor []byte
+}
+
 // blobWrite runs a writePlan on the network.
 type blobWrite struct {
 	client  *Client
@@ -37,16 +44,16 @@ type attemptCall struct {
 }
 
 // WriteBlob stores data, which is not empty, on all owners of a writable partition (promise P1).
-// writePlan explains how. bucket and key are stored with the blob (invariant I10). The caller keeps
+// writePlan explains how. label is stored with the blob (invariant I10). The caller keeps
 // its reference to data and must not modify it.
-func (c *Client) WriteBlob(ctx context.Context, bucket, key string, data *buffer.Buffer) (StoredBlob, error) {
+func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer) (StoredBlob, error) {
 	if _, err := c.getMap(ctx); err != nil {
 		return StoredBlob{}, err
 	}
 	blob := model.BlobRef{Size: uint32(data.Len()), CRC: model.ComputeCRC(data.Bytes)}
 	write := &blobWrite{
 		client:  c,
-		request: wire.PutBlobRequest{CRC: blob.CRC, Bucket: bucket, Key: key},
+		request: wire.PutBlobRequest{CRC: blob.CRC, Bucket: label.Bucket, Key: label.Key, Descriptor: label.Descriptor},
 		data:    data,
 		wakeups: make(chan struct{}, 1),
 		plan:    writePlan{selector: &c.nodeSelector, blob: blob, startedAt: c.getTime()},

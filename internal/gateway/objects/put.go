@@ -7,6 +7,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 )
 
 // Payload is the body of an object or a part.
@@ -46,11 +47,14 @@ type PartRequest struct {
 // than model.CodeOutcomeUnknown, the key is unchanged.
 func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, error) {
 	var object model.Object
-	upload := transfer{store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload}
+	upload := transfer{
+		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
+		sealer: sealer{attributes: request.Attributes},
+	}
 	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 		object = model.Object{
 			Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
-			Attributes: request.Attributes, Blobs: blobs,
+			Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
 		}
 		return indexcmd.Command{PutObject: &indexcmd.PutObject{
 			Bucket: request.Bucket.ID, Object: object, Placement: placement, Upload: upload.uploadID, Condition: request.Condition,
@@ -72,9 +76,15 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 		return nil, model.Errorf(model.CodeNoSuchUpload, "the upload ID is zero")
 	}
 	var part model.Part
-	upload := transfer{store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload, uploadID: request.Upload}
+	upload := transfer{
+		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
+		uploadID: request.Upload, sealer: sealer{common: seal.Descriptor{Upload: request.Upload, PartNumber: request.Number}},
+	}
 	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
-		part = model.Part{Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum, Blobs: blobs}
+		part = model.Part{
+			Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
+			Blobs: blobs, Seals: upload.sealer.seals,
+		}
 		return indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement}}
 	})
 	if err != nil {

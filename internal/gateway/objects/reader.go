@@ -16,9 +16,10 @@ type Reader struct {
 	blobs  Blobs
 	memory reservation
 
-	// unrequested are the blobs for which no fetch has started. The range covers unrequestedSize
-	// bytes of them, from offset in the first.
-	unrequested     []model.BlobRef
+	object *model.Object
+	// nextIndex is the first blob for which no fetch has started. The range covers unrequestedSize
+	// more bytes, from offset in that blob.
+	nextIndex       int
 	offset          int64
 	unrequestedSize int64
 	// fetches are in the order of the object.
@@ -40,19 +41,19 @@ func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, le
 	if offset < 0 || length < 0 || length > object.Size-offset {
 		return nil, model.Errorf(model.CodeInvalidArgument, "%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
 	}
-	reader := &Reader{ctx: ctx, blobs: s.blobs, unrequestedSize: length}
+	reader := &Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length}
 	if length == 0 {
 		return reader, nil
 	}
 	var largestSize, startOffset int64
 	for index, blob := range object.Blobs {
-		endOffset := startOffset + int64(blob.Size)
+		endOffset := startOffset + int64(object.Seals.GetSeal(index).GetContentSize(blob))
 		if startOffset <= offset && offset < endOffset {
-			reader.unrequested, reader.offset = object.Blobs[index:], offset-startOffset
+			reader.nextIndex, reader.offset = index, offset-startOffset
 		}
 		if startOffset < offset+length && offset < endOffset {
 			// A range may hold its whole blob, if that came from the cache.
-			largestSize = max(largestSize, int64(blob.Size))
+			largestSize = max(largestSize, endOffset-startOffset)
 		}
 		startOffset = endOffset
 	}
@@ -70,12 +71,23 @@ func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, le
 	return reader, nil
 }
 
-// takeNextRange removes the first unrequested blob and returns the range to read from it.
-func (r *Reader) takeNextRange() (blob model.BlobRef, offset, length int) {
-	blob, offset = r.unrequested[0], int(r.offset)
-	length = int(min(int64(blob.Size)-r.offset, r.unrequestedSize))
-	r.unrequested, r.offset, r.unrequestedSize = r.unrequested[1:], 0, r.unrequestedSize-int64(length)
-	return blob, offset, length
+// blobRange is a range of one blob's content.
+type blobRange struct {
+	blob           model.BlobRef
+	seal           model.Seal
+	offset, length int
+}
+
+// takeNextRange returns the range to read from the first unrequested blob, and passes that blob.
+func (r *Reader) takeNextRange() blobRange {
+	next := blobRange{blob: r.object.Blobs[r.nextIndex], seal: r.object.Seals.GetSeal(r.nextIndex), offset: int(r.offset)}
+	next.length = int(min(int64(next.seal.GetContentSize(next.blob))-r.offset, r.unrequestedSize))
+	r.nextIndex, r.offset, r.unrequestedSize = r.nextIndex+1, 0, r.unrequestedSize-int64(next.length)
+	return next
+}
+
+func (r *Reader) readRange(selected blobRange) (dataclient.Extent, error) {
+	return r.blobs.ReadBlob(r.ctx, selected.blob, selected.seal, selected.offset, selected.length)
 }
 
 // advanceBlob replaces the current blob with the next, or sets r.err.
@@ -90,9 +102,9 @@ func (r *Reader) advanceBlob() {
 		outcome := <-next
 		r.current, r.err = outcome.extent, outcome.err
 	case r.unrequestedSize > 0:
-		blob, offset, length := r.takeNextRange()
+		selected := r.takeNextRange()
 		r.startReadAhead()
-		r.current, r.err = r.blobs.ReadBlob(r.ctx, blob, offset, length)
+		r.current, r.err = r.readRange(selected)
 	default:
 		r.err = io.EOF
 	}
@@ -102,11 +114,11 @@ func (r *Reader) advanceBlob() {
 // startReadAhead fetches as many blobs after the current one as the reservation can hold.
 func (r *Reader) startReadAhead() {
 	for r.unrequestedSize > 0 && (1+len(r.fetches) < r.memory.blobCount || r.memory.tryGrow()) {
-		blob, offset, length := r.takeNextRange()
+		selected := r.takeNextRange()
 		outcome := make(chan fetchOutcome, 1)
 		r.fetches = append(r.fetches, outcome)
 		go func() {
-			extent, err := r.blobs.ReadBlob(r.ctx, blob, offset, length)
+			extent, err := r.readRange(selected)
 			outcome <- fetchOutcome{extent, err}
 		}()
 	}

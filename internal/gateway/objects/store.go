@@ -40,21 +40,22 @@ type Index interface {
 
 // Blobs stores and reads blobs. *dataclient.Client implements it and documents the methods.
 type Blobs interface {
-	WriteBlob(ctx context.Context, bucket, key string, data *buffer.Buffer) (dataclient.StoredBlob, error)
-	ReadBlob(ctx context.Context, blob model.BlobRef, offset, length int) (dataclient.Extent, error)
+	WriteBlob(ctx context.Context, label dataclient.Label, data *buffer.Buffer) (dataclient.StoredBlob, error)
+	ReadBlob(ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int) (dataclient.Extent, error)
 }
 
 // Store is safe for concurrent use.
 type Store struct {
 	index  Index
 	blobs  Blobs
+	keys   Keys
 	memory *admission.Gate
 }
 
 // NewStore returns a store whose transfers together hold at most memoryBytes of blobs.
 // memoryBytes is at least MinMemoryBytes.
-func NewStore(index Index, blobs Blobs, memoryBytes int64) *Store {
-	return &Store{index: index, blobs: blobs, memory: admission.NewGate("bytes in transfer", memoryBytes, memoryTargetDelay)}
+func NewStore(index Index, blobs Blobs, keys Keys, memoryBytes int64) *Store {
+	return &Store{index: index, blobs: blobs, keys: keys, memory: admission.NewGate("bytes in transfer", memoryBytes, memoryTargetDelay)}
 }
 
 // GetMemoryUtilization returns the share of the memory limit that transfers hold.

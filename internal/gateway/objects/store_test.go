@@ -25,6 +25,7 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
 )
 
@@ -41,10 +42,10 @@ type fakeCluster struct {
 
 func newFakeStore() (*Store, *fakeCluster) {
 	cluster := &fakeCluster{blobs: map[model.BlobID][]byte{}, indexed: map[model.BlobID]bool{}}
-	return NewStore(cluster, cluster, MinMemoryBytes), cluster
+	return NewStore(cluster, cluster, cluster, MinMemoryBytes), cluster
 }
 
-func (c *fakeCluster) WriteBlob(_ context.Context, _, _ string, data *buffer.Buffer) (dataclient.StoredBlob, error) {
+func (c *fakeCluster) WriteBlob(_ context.Context, _ dataclient.Label, data *buffer.Buffer) (dataclient.StoredBlob, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	ref := model.BlobRef{Size: uint32(data.Len())}
@@ -53,14 +54,24 @@ func (c *fakeCluster) WriteBlob(_ context.Context, _, _ string, data *buffer.Buf
 	return dataclient.StoredBlob{Ref: ref}, nil
 }
 
-func (c *fakeCluster) ReadBlob(_ context.Context, blob model.BlobRef, offset, length int) (dataclient.Extent, error) {
+func (c *fakeCluster) ReadBlob(_ context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int) (dataclient.Extent, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.blobs[blob.ID] == nil {
 		return dataclient.Extent{}, model.Errorf(model.CodeUnavailable, "no replica is readable")
 	}
-	return dataclient.Extent{Bytes: c.blobs[blob.ID][offset : offset+length]}, nil
+	cipher := seal.NewCipher(&testKey, blobSeal, blobSeal.GetContentSize(blob))
+	span := cipher.LocateRange(offset, length)
+	content, err := cipher.Open(span, slices.Clone(c.blobs[blob.ID][span.Offset:][:span.Length]))
+	if err != nil {
+		return dataclient.Extent{}, err
+	}
+	return dataclient.Extent{Bytes: content[span.SkippedSize:][:length]}, nil
 }
+
+var testKey = model.GenerateDataKey()
+
+func (c *fakeCluster) GetSealingKey(context.Context) (*model.DataKey, error) { return &testKey, nil }
 
 func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) { return nil, nil }
 
@@ -172,7 +183,7 @@ func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
 	defer reader.Close()
 	part, err := store.PutPart(t.Context(), PartRequest{Bucket: &model.Bucket{ID: 1}, Upload: 3, Number: 1, Payload: Payload{Reader: reader, Size: source.Size}})
 	require.NoError(t, err)
-	requireRange(t, store, &model.Object{Size: part.Size, Blobs: part.Blobs}, 0, data)
+	requireRange(t, store, &model.Object{Size: part.Size, Blobs: part.Blobs, Seals: part.Seals}, 0, data)
 }
 
 func TestCommitsNothingForAnInvalidPayload(t *testing.T) {

@@ -32,6 +32,7 @@ type transfer struct {
 
 	memory   reservation
 	digester *digester
+	sealer   sealer
 	// lookahead holds the byte that showed that another blob follows.
 	lookahead []byte
 	// staging has the blobs in flight, oldest first. They follow those in staged.
@@ -64,6 +65,9 @@ func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuild
 	}
 	t.digester = newDigester(t.payload.ChecksumAlgorithm)
 	defer t.releaseResources()
+	if err := t.sealer.start(ctx, t.store, t.bucket.Name, t.key); err != nil {
+		return result, err
+	}
 
 	for {
 		blob := &pendingBlob{}
@@ -107,7 +111,7 @@ func (t *transfer) getSizeLimit() int64 {
 // payload's reader has returned io.EOF.
 func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast bool, err error) {
 	remainingSize := t.getSizeLimit() - t.digester.size
-	blob.data = buffer.Get(int(min(remainingSize, model.MaxContentSize)))
+	blob.data = allocateBlob(int(min(remainingSize, model.MaxContentSize)))
 	data := blob.data.Bytes
 	filledSize, hashedSize := copy(data, t.lookahead), 0
 	for filledSize < len(data) && err == nil {
@@ -130,9 +134,9 @@ func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast b
 	isLast = err == io.EOF //nolint:errorlint // An error that wraps io.EOF reports a truncated payload.
 	switch {
 	case err == nil && t.digester.size == t.getSizeLimit():
-		return false, model.Errorf(model.CodeEntityTooLarge, "The body is longer than %d bytes.", t.getSizeLimit())
+		return false, model.Errorf(model.CodeEntityTooLarge, "the body is longer than %d bytes", t.getSizeLimit())
 	case isLast && t.digester.size < t.payload.Size:
-		return false, model.Errorf(model.CodeIncompleteBody, "The body has %d of the declared %d bytes.", t.digester.size, t.payload.Size)
+		return false, model.Errorf(model.CodeIncompleteBody, "the body has %d of the declared %d bytes", t.digester.size, t.payload.Size)
 	case isLast:
 		return true, nil
 	}
@@ -195,9 +199,11 @@ func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error
 func (t *transfer) startStaging(ctx context.Context, blob *pendingBlob) {
 	outcome := make(chan stageOutcome, 1)
 	t.staging, t.renewedGeneration = append(t.staging, outcome), t.store.index.GetState().Generation
+	sealing := t.sealer.prepareBlob(blob.data, nil)
 	go func() {
 		var staged model.BlobRef
-		_, err := t.writeAndCommit(ctx, blob.data, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+		blob.hashing.Wait()
+		_, err := t.writeAndCommit(ctx, sealing, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
 			staged = stored.Ref
 			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef(), Blob: stored.Ref, Placement: &stored.Placement}}, nil
 		})
@@ -212,45 +218,43 @@ func (t *transfer) awaitOldestBlob() error {
 	return outcome.err
 }
 
-// commitLastBlob writes the last blob while the digester finishes. If Payload.Verify then fails,
-// the blob is an orphan.
+// commitLastBlob verifies the payload before it writes the last blob, whose descriptor tells
+// salvage that the payload is whole.
 func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder) (indexcmd.CommandResult, error) {
-	var digests *Digests
-	buildVerifiedCommand := func(placement *indexcmd.Placement, last ...model.BlobRef) (indexcmd.Command, error) {
+	digests := t.digester.computeDigests()
+	if t.payload.Verify != nil {
+		if err := t.payload.Verify(digests); err != nil {
+			return indexcmd.CommandResult{}, err
+		}
+	}
+	buildFinalCommand := func(placement *indexcmd.Placement, last ...model.BlobRef) (indexcmd.Command, error) {
 		for len(t.staging) > 0 {
 			if err := t.awaitOldestBlob(); err != nil {
 				return indexcmd.Command{}, err
 			}
 		}
-		if digests == nil {
-			digests = new(t.digester.computeDigests())
-			if t.payload.Verify != nil {
-				if err := t.payload.Verify(*digests); err != nil {
-					return indexcmd.Command{}, err
-				}
-			}
-		}
-		return buildCommand(*digests, slices.Concat(t.staged, last), placement), nil
+		return buildCommand(digests, slices.Concat(t.staged, last), placement), nil
 	}
 	if data.Len() > 0 {
-		return t.writeAndCommit(ctx, data, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
-			return buildVerifiedCommand(&stored.Placement, stored.Ref)
+		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, digests), func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+			return buildFinalCommand(&stored.Placement, stored.Ref)
 		})
 	}
-	command, err := buildVerifiedCommand(nil)
+	command, err := buildFinalCommand(nil)
 	if err != nil {
 		return indexcmd.CommandResult{}, err
 	}
 	return t.store.index.CommitFor(ctx, t.requester, command)
 }
 
-// writeAndCommit writes data again under a new ID while the index rejects its placement
-// (invariants I1 and I4).
+// writeAndCommit seals a blob that has been hashed. It writes the blob again under a new ID while
+// the index rejects its placement (invariants I1 and I4).
 func (t *transfer) writeAndCommit(
-	ctx context.Context, data *buffer.Buffer, buildCommand func(dataclient.StoredBlob) (indexcmd.Command, error),
+	ctx context.Context, blob outgoingBlob, buildCommand func(dataclient.StoredBlob) (indexcmd.Command, error),
 ) (indexcmd.CommandResult, error) {
+	blob.sealInPlace()
 	for attempt := 1; ; attempt++ {
-		stored, err := t.store.blobs.WriteBlob(ctx, t.bucket.Name, t.key, data)
+		stored, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data)
 		if err != nil {
 			return indexcmd.CommandResult{}, err
 		}

@@ -1,0 +1,196 @@
+// Package keystore keeps the cluster's data keys on a data disk, so that losing a key takes the loss
+// of the index and of every disk that holds a blob sealed with it.
+//
+// Each file holds one data key, wrapped under one cluster secret. Two rules make every step of a
+// secret's rotation safe, whenever it is interrupted:
+//
+//   - A key counts as stored only when it is durable under every secret of this process.
+//   - A file under another secret is removed only after its key counts as stored. A file that this
+//     process cannot open therefore stays until the index has supplied the same key.
+//
+// For example, a node restarts with the secrets (old, new): it opens K-old and writes K-new. When it
+// restarts with (new), it opens K-new and removes K-old. A disk that missed the first step cannot open
+// K-old; it gets K from the index, writes K-new, and only then removes K-old.
+package keystore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+)
+
+const (
+	fileNameFormat    = "%08x-%016x.key"
+	temporaryFileName = "new.key"
+	// maxFileSize is far above the size of a wrapped key.
+	maxFileSize = 4096
+)
+
+// keyFile names the file of one data key under one secret.
+type keyFile struct {
+	key     model.DataKeyID
+	wrapper seal.WrapperID
+}
+
+func (f keyFile) formatName() string { return fmt.Sprintf(fileNameFormat, uint32(f.key), f.wrapper) }
+
+func parseFileName(name string) (file keyFile, isKeyFile bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &file.key, &file.wrapper)
+	return file, err == nil && file.formatName() == name
+}
+
+// Store is safe for concurrent use. Its directory is locked by the blob store.
+type Store struct {
+	fs        vfs.FS
+	directory string
+	wrappers  map[seal.WrapperID]seal.Wrapper
+	// fileMutex serializes the access to the files.
+	fileMutex sync.Mutex
+	// stored has the IDs of the keys that are durable under every secret.
+	stored sync.Map
+}
+
+// New returns the store in directory. It holds no key until Save has been called.
+func New(fs vfs.FS, directory string, wrappers []seal.Wrapper) *Store {
+	store := &Store{fs: fs, directory: directory, wrappers: map[seal.WrapperID]seal.Wrapper{}}
+	for _, wrapper := range wrappers {
+		store.wrappers[wrapper.ID] = wrapper
+	}
+	return store
+}
+
+// HasKey reports whether the key is durable under every secret. It does not wait for the disk.
+func (s *Store) HasKey(id model.DataKeyID) bool {
+	_, isStored := s.stored.Load(id)
+	return isStored
+}
+
+// Inventory is what the directory holds.
+type Inventory struct {
+	// Keys are those that this process can open, in the order of model.CompareDataKeys.
+	Keys []model.DataKey
+	// Locked are the keys whose files are all damaged or under other secrets.
+	Locked []model.DataKeyID
+}
+
+// Save stores the given keys, and those that the directory already holds, under every secret. It
+// also replaces missing and damaged files. The inventory is valid even after an error in writing.
+func (s *Store) Save(added []model.DataKey) (Inventory, error) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	keys, isIntact, err := s.readFiles()
+	if err != nil {
+		return Inventory{}, fmt.Errorf("read the data keys in %s: %w", s.directory, err)
+	}
+	for _, key := range added {
+		if known, isKnown := keys[key.ID]; isKnown && known.Secret != key.Secret {
+			return Inventory{}, fmt.Errorf("%s holds another data key with the ID %s", s.directory, key.ID)
+		}
+		keys[key.ID] = key
+	}
+	inventory := Inventory{Keys: slices.SortedFunc(maps.Values(keys), model.CompareDataKeys)}
+	for file := range isIntact {
+		if _, isOpen := keys[file.key]; !isOpen && !slices.Contains(inventory.Locked, file.key) {
+			inventory.Locked = append(inventory.Locked, file.key)
+		}
+	}
+	if err := s.writeFiles(inventory.Keys, isIntact); err != nil {
+		return inventory, fmt.Errorf("store the data keys in %s: %w", s.directory, err)
+	}
+	return inventory, nil
+}
+
+// readFiles returns the keys that it can open, and for every key file whether it opened.
+func (s *Store) readFiles() (keys map[model.DataKeyID]model.DataKey, isIntact map[keyFile]bool, err error) {
+	names, err := s.fs.List(s.directory)
+	keys, isIntact = map[model.DataKeyID]model.DataKey{}, map[keyFile]bool{}
+	for _, name := range names {
+		file, isKeyFile := parseFileName(name)
+		if !isKeyFile {
+			continue
+		}
+		key, readErr := s.readKey(file)
+		isIntact[file] = readErr == nil && key.ID == file.key
+		if isIntact[file] {
+			keys[key.ID] = key
+		}
+	}
+	return keys, isIntact, err
+}
+
+func (s *Store) readKey(file keyFile) (model.DataKey, error) {
+	wrapper, hasSecret := s.wrappers[file.wrapper]
+	if !hasSecret {
+		return model.DataKey{}, errors.New("the key is wrapped under another secret")
+	}
+	handle, err := s.fs.Open(s.fs.PathJoin(s.directory, file.formatName()))
+	if err != nil {
+		return model.DataKey{}, err
+	}
+	defer handle.Close()
+	wrapped, err := io.ReadAll(io.LimitReader(handle, maxFileSize))
+	if err != nil {
+		return model.DataKey{}, err
+	}
+	return wrapper.UnwrapKey(wrapped)
+}
+
+func (s *Store) writeFiles(keys []model.DataKey, isIntact map[keyFile]bool) error {
+	needsSync := false
+	for _, key := range keys {
+		for _, wrapper := range s.wrappers {
+			file := keyFile{key.ID, wrapper.ID}
+			if !isIntact[file] {
+				s.stored.Delete(key.ID)
+				if err := s.writeFile(file, wrapper.WrapKey(key)); err != nil {
+					return err
+				}
+			}
+		}
+		// An earlier process may have ended between a rename and the sync of the directory.
+		needsSync = needsSync || !s.HasKey(key.ID)
+	}
+	if needsSync {
+		if err := fsync.SyncDirectory(s.fs, s.directory); err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		s.stored.Store(key.ID, true)
+	}
+	for file := range isIntact {
+		if _, isCurrent := s.wrappers[file.wrapper]; isCurrent || !s.HasKey(file.key) {
+			continue
+		}
+		if err := s.fs.Remove(s.fs.PathJoin(s.directory, file.formatName())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeFile gives a file its name only once its content is durable.
+func (s *Store) writeFile(file keyFile, content []byte) error {
+	temporaryPath := s.fs.PathJoin(s.directory, temporaryFileName)
+	handle, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = handle.Write(content)
+	if err == nil {
+		err = handle.Sync()
+	}
+	if err := errors.Join(err, handle.Close()); err != nil {
+		return err
+	}
+	return s.fs.Rename(temporaryPath, s.fs.PathJoin(s.directory, file.formatName()))
+}

@@ -1,0 +1,48 @@
+package objects
+
+import (
+	"context"
+	"math/big"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+	"photostore/internal/gateway/dataclient"
+)
+
+// CompleteUpload commits command. If the cluster seals, it first writes a blob without content
+// whose descriptor records the chosen parts and the attributes. Without it, salvage could not tell
+// a completed upload from an abandoned one, or from one that has lost its last parts.
+func (s *Store) CompleteUpload(
+	ctx context.Context, requester metaclient.Requester, bucket *model.Bucket, command indexcmd.CompleteUpload,
+) (indexcmd.CommandResult, error) {
+	summary := command.Object
+	var partNumbers big.Int
+	for _, part := range summary.Parts {
+		partNumbers.SetBit(&partNumbers, part.Number, 1)
+	}
+	summary.Key, summary.Parts = "", nil
+	completion := transfer{
+		store: s, requester: requester,
+		sealer: sealer{common: seal.Descriptor{Upload: command.Upload.ID, CompletedParts: partNumbers.Bytes()}},
+	}
+	if err := completion.sealer.start(ctx, s, bucket.Name, command.Upload.Target.Key); err != nil {
+		return indexcmd.CommandResult{}, err
+	}
+	if completion.sealer.dataKey == nil {
+		return s.index.CommitFor(ctx, requester, indexcmd.Command{CompleteUpload: &command})
+	}
+	data := allocateBlob(0)
+	defer data.Release()
+	blob := completion.sealer.prepareBlob(data, &summary)
+	return completion.writeAndCommit(ctx, blob, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+		attempt := command
+		attempt.Object.Blobs, attempt.Object.Seals = []model.BlobRef{stored.Ref}, completion.sealer.seals
+		attempt.Placement = &stored.Placement
+		return indexcmd.Command{CompleteUpload: &attempt}, nil
+	})
+}
+
+// IsSealing reports whether new objects are encrypted at rest.
+func (s *Store) IsSealing() bool { return s.index.GetState().Format >= model.Format2 }

@@ -1,0 +1,97 @@
+package objects
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+	"photostore/internal/gateway/dataclient"
+)
+
+// Keys provides the key for new blobs. *keyring.Keyring implements it and documents the method.
+type Keys interface {
+	GetSealingKey(ctx context.Context) (*model.DataKey, error)
+}
+
+// sealer draws the seals and builds the descriptors of one transfer's blobs, in their order.
+type sealer struct {
+	// common has the fields that all descriptors share, and attributes belong to the last one.
+	common     seal.Descriptor
+	attributes model.Attributes
+
+	// dataKey is nil while the cluster has model.Format1. The blobs are then stored as they are.
+	dataKey *model.DataKey
+	label   dataclient.Label
+	seals   model.Seals
+}
+
+// outgoingBlob is a blob that is about to be written.
+type outgoingBlob struct {
+	data  *buffer.Buffer
+	label dataclient.Label
+	// cipher is nil unless data is to be sealed.
+	cipher *seal.Cipher
+}
+
+// allocateBlob returns a buffer of contentSize bytes that has room for their tags.
+func allocateBlob(contentSize int) *buffer.Buffer {
+	data := buffer.Get(model.ComputeSealedSize(contentSize))
+	data.Bytes = data.Bytes[:contentSize]
+	return data
+}
+
+func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (err error) {
+	s.label = dataclient.Label{Bucket: bucket, Key: key}
+	s.common.Transfer = rand.Uint64()
+	s.common.Lineage = store.index.GetState().Lineage
+	s.dataKey, err = store.keys.GetSealingKey(ctx)
+	return err
+}
+
+// prepareBlob adds the next blob to s.seals. data comes from allocateBlob, and is not read yet.
+// summary is nil for every blob but the last.
+func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
+	blob := outgoingBlob{data: data, label: s.label}
+	if s.dataKey == nil {
+		return blob
+	}
+	descriptor := s.common
+	descriptor.WrittenAt, descriptor.Index, descriptor.Summary = time.Now().UnixMicro(), len(s.seals), summary
+	if summary != nil {
+		trimAttributes(summary)
+	}
+	blob.cipher = seal.GenerateCipher(s.dataKey, data.Len())
+	blob.label.Descriptor = blob.cipher.SealDescriptor(&descriptor, s.label.Bucket, s.label.Key)
+	s.seals = append(s.seals, blob.cipher.GetSeal())
+	return blob
+}
+
+// trimAttributes keeps the leading headers and tags that fit into a descriptor. Only an object that is
+// near the limits of both has more, and only salvage misses the others.
+func trimAttributes(summary *model.Object) {
+	const otherFieldsSize, pairOverhead = 2 << 10, 6
+	remainingSize := model.MaxDescriptorSize - otherFieldsSize
+	for _, pairs := range [...]*[]model.Pair{&summary.Attributes.Headers, &summary.Attributes.Tags} {
+		for index, pair := range *pairs {
+			remainingSize -= len(pair.Name) + len(pair.Value) + pairOverhead
+			if remainingSize < 0 {
+				*pairs = (*pairs)[:index]
+				break
+			}
+		}
+	}
+}
+
+func (s *sealer) prepareLastBlob(data *buffer.Buffer, digests Digests) outgoingBlob {
+	return s.prepareBlob(data, &model.Object{Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum, Attributes: s.attributes})
+}
+
+// sealInPlace replaces the content, which nothing else may be reading, by the bytes to store.
+func (b outgoingBlob) sealInPlace() {
+	if b.cipher != nil {
+		b.data.Bytes = b.cipher.Seal(b.data.Bytes)
+	}
+}
