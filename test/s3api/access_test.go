@@ -94,7 +94,7 @@ func (c client) TestPresignedUpload(_ *testing.T) {
 	c.sendToURL("PUT", address, "hello", headers...).expectStatus(200)
 
 	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-checksum-crc32=NhCmhg%3D%3D"), "jello").expectError(400, "BadDigest")
-	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-server-side-encryption=AES256"), "jello").expectError(501, "NotImplemented")
+	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-server-side-encryption=aws:kms"), "jello").expectError(501, "NotImplemented")
 	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32&x-amz-acl=public-read&x-amz-meta-a=1"), "cello").expectStatus(200)
 	c.withoutCredentials().send("GET", "key", "").expectBody("cello").expectHeader("x-amz-meta-a", "1")
 }

@@ -94,13 +94,13 @@ func (c client) TestRefusedUploadLeavesObjectUnchanged(_ *testing.T) {
 		c.send("PUT", "key", "jello", header).expectError(400, code)
 	}
 	for _, header := range []string{
-		"X-Amz-Server-Side-Encryption: AES256", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256",
+		"X-Amz-Server-Side-Encryption: aws:kms", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256",
 		"X-Amz-Object-Lock-Mode: COMPLIANCE", "X-Amz-Grant-Read: id=other", "X-Amz-Acl: public-read-write",
 		"X-Amz-Storage-Class: GLACIER", "X-Amz-Write-Offset-Bytes: 8", "X-Amz-Checksum-Xxhash64: AAAAAAAAAAA=",
 	} {
 		c.send("PUT", "key", "jello", header).expectError(501, "NotImplemented")
 	}
-	c.send("PUT", "key?x-amz-server-side-encryption=AES256", "jello").expectError(501, "NotImplemented")
+	c.send("PUT", "key?x-amz-server-side-encryption=aws:kms", "jello").expectError(501, "NotImplemented")
 	c.send("PUT", "key?retention", "jello").expectError(501, "NotImplemented")
 	c.send("DELETE", "key?legal-hold", "").expectError(501, "NotImplemented")
 	c.send("GET", "key", "").expectBody("original")

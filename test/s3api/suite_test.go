@@ -101,10 +101,11 @@ func TestCollectionRemovesOnlyUnreferencedBlobs(t *testing.T) {
 	latePart.readReply().expectError(404, "NoSuchUpload")
 
 	expectedBodies := map[string]string{"copy": "source", "self": "self", "completed": "hello"}
+	const expectedBlobCount = 3 + 1 // One blob records the completion.
 	c.cluster.WaitForStatus(func(status *statusapi.Status) error {
 		for _, node := range status.DataNodes {
-			if int(node.BlobCount) != len(expectedBodies) {
-				return fmt.Errorf("%s holds %d blobs, expected %d", node.Name, node.BlobCount, len(expectedBodies))
+			if node.BlobCount != expectedBlobCount {
+				return fmt.Errorf("%s holds %d blobs, expected %d", node.Name, node.BlobCount, expectedBlobCount)
 			}
 		}
 		return nil

@@ -88,6 +88,8 @@ type CommandResult struct {
 	ModifiedAt int64 `cbor:"5,keyasint,omitempty"`
 	// Upload is set by CreateUpload.
 	Upload model.UploadID `cbor:"6,keyasint,omitempty"`
+	// IsSealed is set by a CompleteUpload whose parts are all sealed.
+	IsSealed bool `cbor:"20,keyasint,omitempty"`
 }
 
 // ObjectKey names a key in one creation of a bucket.

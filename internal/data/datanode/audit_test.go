@@ -17,7 +17,7 @@ func TestListRecordsPagesThroughNamesAndDescriptors(t *testing.T) {
 	for index := range 100 {
 		put := c.newPutRequest(data)
 		if index > 0 {
-			put.Descriptor = bytes.Repeat([]byte{byte(index)}, model.MaxDescriptorSize)
+			put.Descriptor = bytes.Repeat([]byte{byte(100 + index)}, model.MaxDescriptorSize)
 		}
 		_, err := c.putBlob(put, data)
 		require.NoError(t, err)

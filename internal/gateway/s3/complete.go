@@ -168,11 +168,12 @@ func (h *Handler) completeUpload(r *request) error {
 	if err := claims.verifyObject(object); err != nil {
 		return err
 	}
-	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CompleteUpload: command})
+	result, err := h.objects.CompleteUpload(r.Context(), r.requester, r.bucket, *command)
 	if err != nil {
 		return err
 	}
 	object.Version, object.IsNullVersion, object.ModifiedAt = result.Version, result.IsNullVersion, result.ModifiedAt
+	r.setEncryptionHeader(result.IsSealed)
 	return r.writeCompletion(object)
 }
 

@@ -112,8 +112,9 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 		return err
 	}
 	if source.bucket.ID == r.bucket.ID && source.object.Key == r.key && source.isLatest {
-		if !replacesHeaders && !replacesTags && algorithm == model.ChecksumNone && r.getHeader("X-Amz-Storage-Class") == "" {
-			return model.Errorf(model.CodeInvalidRequest, "a copy of an object onto itself must replace its metadata, tags or checksum")
+		changesStorage := r.getHeader("X-Amz-Storage-Class") != "" || r.asksForEncryption()
+		if !replacesHeaders && !replacesTags && algorithm == model.ChecksumNone && !changesStorage {
+			return model.Errorf(model.CodeInvalidRequest, "a copy of an object onto itself must replace its metadata, tags, checksum or encryption")
 		}
 		put.Condition.IfVersion = source.object.Version
 	}
@@ -138,9 +139,10 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 }
 
 // storeCopy writes new blobs, unless the copy replaces its own source and keeps its checksum.
+// A copy that asks for encryption always writes them, under the newest data key.
 func (h *Handler) storeCopy(r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm) (*model.Object, error) {
 	replacesSource := put.Condition.IfVersion != 0 && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
-	if replacesSource && algorithm == source.object.Checksum.Algorithm {
+	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
 		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition}})
 		object := *source.object
 		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
@@ -174,6 +176,7 @@ func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHeader(len(stored.Seals) > 0)
 	return r.writeDocument(buildCopyResult("CopyPartResult", stored.MD5, 0, stored.ModifiedAt, stored.Checksum))
 }
 

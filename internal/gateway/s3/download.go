@@ -145,6 +145,7 @@ func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair)
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setCountHeader("Content-Length", selected.length)
 	r.setStoredHeaders(&object.Attributes)
+	r.setEncryptionHeader(object.IsSealed())
 	for _, override := range overrides {
 		r.setHeader(override.Name, override.Value)
 	}

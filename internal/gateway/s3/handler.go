@@ -126,6 +126,9 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	if err = checkHeaders(r.Header); err != nil {
 		return err
 	}
+	if err = h.checkEncryptionHeader(r.Method, r.Header); err != nil {
+		return err
+	}
 	if r.bucket == nil && r.bucketName != "" && !r.operation.createsBucket {
 		return newNoSuchBucketError(r.bucketName)
 	}

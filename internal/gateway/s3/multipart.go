@@ -63,6 +63,7 @@ func (h *Handler) createUpload(r *request) (err error) {
 		r.setHeader("x-amz-checksum-algorithm", describeChecksum(upload.Checksum.Algorithm).name)
 		r.setHeader("x-amz-checksum-type", formatChecksumType(upload.Checksum))
 	}
+	r.setEncryptionHeader(h.objects.IsSealing())
 	document := xmldoc.NewBuilder("InitiateMultipartUploadResult", 0)
 	document.AddText("Bucket", r.bucketName)
 	document.AddText("Key", r.key)
@@ -133,6 +134,7 @@ func (h *Handler) uploadPart(r *request) (err error) {
 		return err
 	}
 	r.setHeader("ETag", formatETag(stored.MD5, 0))
+	r.setEncryptionHeader(len(stored.Seals) > 0)
 	if stored.Checksum.Value != nil {
 		r.setHeader(describeChecksum(stored.Checksum.Algorithm).header, formatChecksum(stored.Checksum, 0))
 	}

@@ -176,7 +176,7 @@ func isUnsupportedFeature(feature, value string) bool {
 	case "Website-Redirect-Location", "Write-Offset-Bytes", "Mfa":
 		return true
 	}
-	for _, prefix := range [...]string{"Server-Side-Encryption", "Copy-Source-Server-Side", "Object-Lock-", "Grant-", "If-Match-", "Rename-"} {
+	for _, prefix := range [...]string{"Server-Side-Encryption-", "Copy-Source-Server-Side", "Object-Lock-", "Grant-", "If-Match-", "Rename-"} {
 		if strings.HasPrefix(feature, prefix) {
 			return true
 		}

@@ -13,7 +13,7 @@ import (
 type response struct {
 	writer http.ResponseWriter
 	// values backs the one-element slices of the header map, which saves an allocation for each.
-	values     [8]string
+	values     [9]string
 	valueCount int
 }
 

@@ -86,6 +86,10 @@ func newOperationTable() operationTable {
 		{bucketLevel, put, "tagging"}:    {name: "PutBucketTagging", authorize: owner, serve: (*Handler).putBucketTags},
 		{bucketLevel, del, "tagging"}:    {name: "DeleteBucketTagging", authorize: owner, serve: deleteDocument(model.DocumentTags)},
 
+		{bucketLevel, get, "encryption"}: {name: "GetBucketEncryption", authorize: member, serve: (*Handler).getBucketEncryption},
+		{bucketLevel, put, "encryption"}: {name: "PutBucketEncryption", authorize: owner, serve: (*Handler).putBucketEncryption},
+		{bucketLevel, del, "encryption"}: {name: "DeleteBucketEncryption", authorize: owner, serve: (*Handler).deleteBucketEncryption},
+
 		{objectLevel, get, ""}:  {name: "GetObject", authorize: requireReadableObject, serve: (*Handler).getObject, readsObject: true},
 		{objectLevel, head, ""}: {name: "HeadObject", authorize: requireReadableObject, serve: (*Handler).getObject, readsObject: true},
 		{objectLevel, put, ""}:  {name: "PutObject", authorize: writer, serve: (*Handler).putObject},

@@ -53,6 +53,7 @@ func (r *request) describeNewVersion(object *model.Object) {
 		r.setHeader(versionHeader, formatID(object.Version))
 	}
 	r.setExpirationHeader(object)
+	r.setEncryptionHeader(object.IsSealed())
 }
 
 func (r *request) setExpirationHeader(object *model.Object) {
@@ -79,6 +80,11 @@ func (h *Handler) postObject(r *request) error {
 	}
 	if err := h.authorizeForm(r, form); err != nil {
 		return err
+	}
+	if algorithm, isSet := form.Fields["x-amz-server-side-encryption"]; isSet {
+		if err := h.checkEncryption(algorithm); err != nil {
+			return err
+		}
 	}
 	put, err := r.convertForm(form)
 	if err != nil {

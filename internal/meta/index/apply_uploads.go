@@ -190,6 +190,7 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	t.removeUpload(upload)
 	object.Key, object.PartCount, object.IsDeleteMarker = key.Key, len(object.Parts), false
 	result = t.addVersion(key, &object)
+	result.IsSealed = len(object.Seals) > 0 && object.IsSealed()
 	object.Blobs, object.Seals = nil, nil
 	upload.Upload.Completed, upload.BlobCount = &object, 0
 	t.storeUpload(upload)
