@@ -38,6 +38,9 @@ type Batch struct {
 	// Time is the client's clock in milliseconds since the Unix epoch. It only sets timestamps.
 	Time     int64     `cbor:"9,keyasint,omitempty"`
 	Commands []Command `cbor:"10,keyasint"`
+	// DelayedKnownIndexes replaces KnownIndex for the commands at some positions, which the store has
+	// delayed for so long that their clients may have left unnoticed. It needs model.Format2.
+	DelayedKnownIndexes map[int]model.LogIndex `cbor:"11,keyasint,omitempty"`
 }
 
 // BatchResult is the state machine's answer to a Batch.
@@ -46,6 +49,8 @@ type BatchResult struct {
 	// that is below the floor or already acknowledged, of which an earlier copy may have been applied.
 	Error   *model.Error    `cbor:"1,keyasint,omitempty"`
 	Results []CommandResult `cbor:"2,keyasint,omitempty"`
+	// Index is the log index at which the batch was applied. It is zero in model.Format1.
+	Index model.LogIndex `cbor:"3,keyasint,omitempty"`
 }
 
 // Command is one mutation of the index. Exactly one field is set.
@@ -76,7 +81,7 @@ type Command struct {
 	AddDataKey    *AddDataKey  `cbor:"30,keyasint,omitempty"`
 }
 
-// CommandResult is the outcome of one Command. A command that fails changes nothing.
+// CommandResult is the outcome of one Command. A command that fails changes nothing that a query reads.
 type CommandResult struct {
 	Error *model.Error `cbor:"1,keyasint,omitempty"`
 	// Version, IsNullVersion and IsDeleteMarker describe the version that was written, updated or

@@ -77,9 +77,11 @@ type Client struct {
 	session        uint64
 	commits        commitQueue
 	commitPipeline pipeline
+	history        indexHistory
+	ownWrites      ownWrites
 
 	lookupBatchSizes, commitBatchSizes prometheus.Histogram
-	conflicts                          prometheus.Counter
+	conflicts, delayedConflicts        prometheus.Counter
 }
 
 // New returns a client that connects on first use. The caller closes it.
@@ -100,6 +102,9 @@ func New(config Config) *Client {
 		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
 		conflicts: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
+		}),
+		delayedConflicts: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "photostore_delayed_commit_conflicts_total", Help: "Delayed commands that were refused because their key had changed.",
 		}),
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{

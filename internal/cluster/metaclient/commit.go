@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 )
@@ -51,9 +52,13 @@ func (c *Client) CommitAllFor(
 		}
 		return requester.CheckConnected()
 	}
+	timing := requester.GetTiming()
 	proposals := make([]*proposal, len(commands))
 	for index, command := range commands {
-		proposals[index] = &proposal{command: command, checkClient: checkClient, done: make(chan struct{})}
+		proposals[index] = &proposal{
+			command: command, weight: computeWeight(&commands[index]), timing: timing,
+			checkClient: checkClient, done: make(chan struct{}),
+		}
 	}
 	if !c.commits.add(proposals) {
 		return nil, model.Errorf(model.CodeOverloaded, "%d commands are waiting for the metadata leader", maxQueuedProposals)
@@ -95,46 +100,84 @@ func (c *Client) runCommits(ctx context.Context) {
 // sendBatch completes the batch's proposals, except those that it returns to be sent again.
 func (c *Client) sendBatch(ctx context.Context, batch *commitBatch) (retries []*proposal) {
 	known := c.GetState() // Invariant I6: before the clients are checked.
-	var (
-		sent     []*proposal
-		commands []indexcmd.Command
-	)
-	for _, pending := range batch.proposals {
-		if err := pending.checkClient(); err != nil {
-			pending.complete(indexcmd.CommandResult{Error: model.Errorf(model.CodeUnavailable, "the request was dropped before its commit: %v", err)})
-			continue
-		}
-		sent, commands = append(sent, pending), append(commands, pending.command)
-	}
+	sent, retries := orderByDeadline(c.dropAbandonedProposals(batch.proposals, logPosition{known.Lineage, known.Index}))
 	if len(sent) == 0 {
 		return nil
 	}
 	c.commitBatchSizes.Observe(float64(len(sent)))
-	results, err := c.proposeBatch(ctx, &indexcmd.Batch{
-		Version: indexcmd.BatchVersion, Cluster: known.Cluster, Lineage: known.Lineage,
-		Session: c.session, Sequence: batch.sequence, AckedSequence: batch.ackedSequence,
-		Generation: known.Generation, KnownIndex: known.Index, Time: time.Now().UnixMilli(), Commands: commands,
-	})
+	built := c.buildBatch(batch, sent, &known)
+	result, err := c.proposeBatch(ctx, built)
 	if model.CodeOf(err) == model.CodeConflict {
-		return sent
+		return append(retries, sent...)
+	}
+	if err != nil {
+		for _, pending := range sent {
+			pending.complete(indexcmd.CommandResult{Error: model.ClassifyError(err)})
+		}
+		return retries
+	}
+	if result.Index != 0 {
+		c.ownWrites.recordBatch(sent, result.Results, logPosition{known.Lineage, result.Index})
 	}
 	for index, pending := range sent {
+		outcome := result.Results[index]
 		switch {
-		case err != nil:
-			pending.complete(indexcmd.CommandResult{Error: model.ClassifyError(err)})
-		case results[index].Error != nil && results[index].Error.Code == model.CodeConflict:
+		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
+			pending.complete(outcome)
+		case pending.isDelayed && pending.knownIndex <= built.KnownIndex:
+			c.delayedConflicts.Inc()
+			pending.complete(indexcmd.CommandResult{Error: model.Errorf(model.CodeUnavailable,
+				"the request was delayed by more than %v and would undo a newer one; send it again: %v", MaxUndetectedDelay, outcome.Error)})
+		default:
 			c.conflicts.Inc()
 			retries = append(retries, pending)
-		default:
-			pending.complete(results[index])
 		}
 	}
 	return retries
 }
 
+// dropAbandonedProposals completes the proposals whose clients may have left, and returns the others
+// with their known indexes. newest was known before the call.
+func (c *Client) dropAbandonedProposals(proposals []*proposal, newest logPosition) (remaining []*proposal) {
+	now := time.Now()
+	for _, pending := range proposals {
+		err := pending.checkClient()
+		if err == nil {
+			err = c.assignKnownIndex(pending, newest, now)
+		}
+		if err != nil {
+			dropped := model.Errorf(model.CodeUnavailable, "the request was dropped before its commit: %v", err)
+			pending.complete(indexcmd.CommandResult{Error: dropped})
+			continue
+		}
+		remaining = append(remaining, pending)
+	}
+	return remaining
+}
+
+func (c *Client) buildBatch(batch *commitBatch, proposals []*proposal, known *indexquery.State) *indexcmd.Batch {
+	built := &indexcmd.Batch{
+		Version: indexcmd.BatchVersion, Cluster: known.Cluster, Lineage: known.Lineage,
+		Session: c.session, Sequence: batch.sequence, AckedSequence: batch.ackedSequence,
+		Generation: known.Generation, KnownIndex: known.Index, Time: time.Now().UnixMilli(),
+		DelayedKnownIndexes: map[int]model.LogIndex{},
+	}
+	for position, pending := range proposals {
+		built.Commands = append(built.Commands, pending.command)
+		switch {
+		case known.Format < model.Format2:
+			// The batch has one known index. Commands that conflict only because of that are sent again.
+			built.KnownIndex = min(built.KnownIndex, pending.knownIndex)
+		case pending.isDelayed:
+			built.DelayedKnownIndexes[position] = pending.knownIndex
+		}
+	}
+	return built
+}
+
 // proposeBatch sends the same bytes until a leader answers. It fails with model.CodeConflict if
 // the batch was built on a state that is too old and certainly had no effect.
-func (c *Client) proposeBatch(ctx context.Context, batch *indexcmd.Batch) ([]indexcmd.CommandResult, error) {
+func (c *Client) proposeBatch(ctx context.Context, batch *indexcmd.Batch) (*indexcmd.BatchResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(batch)}
@@ -154,7 +197,7 @@ func (c *Client) proposeBatch(ctx context.Context, batch *indexcmd.Batch) ([]ind
 	case err != nil:
 		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err)
 	case result.Error == nil:
-		return result.Results, nil
+		return &result, nil
 	case isRepeated:
 		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", result.Error)
 	case batch.Generation < response.State.Floor:

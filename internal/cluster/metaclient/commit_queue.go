@@ -4,12 +4,15 @@ import (
 	"slices"
 	"sync"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 )
 
 const (
-	// maxBatchWeight bounds a batch to a few megabytes. An ordinary command weighs 1.
+	// maxBatchWeight bounds a batch to 512 commands, and to 2 MiB before its last command.
 	maxBatchWeight = 512
+	bytesPerWeight = 4096
 	// maxQueuedProposals bounds the commands that wait to be sent (invariant I9).
 	maxQueuedProposals = 1 << 16
 )
@@ -17,6 +20,11 @@ const (
 // proposal is one command on its way to the leader.
 type proposal struct {
 	command indexcmd.Command
+	weight  int
+	timing  RequestTiming
+	// knownIndex and isDelayed describe the last attempt to send the command.
+	knownIndex model.LogIndex
+	isDelayed  bool
 	// checkClient reports an error once nobody waits for the command.
 	checkClient func() error
 	// result is set before done is closed.
@@ -29,19 +37,9 @@ func (p *proposal) complete(result indexcmd.CommandResult) {
 	close(p.done)
 }
 
-func (p *proposal) computeWeight() int {
-	const itemsPerWeight, bytesPerWeight = 64, 4096
-	switch command := p.command; {
-	case command.PutObject != nil:
-		return 1 + len(command.PutObject.Object.Blobs)/itemsPerWeight
-	case command.PutPart != nil:
-		return 1 + len(command.PutPart.Part.Blobs)/itemsPerWeight
-	case command.CompleteUpload != nil:
-		return 1 + len(command.CompleteUpload.Revisions)/itemsPerWeight
-	case command.UpdateBucket != nil:
-		return 1 + len(command.UpdateBucket.Lifecycle) + len(command.UpdateBucket.Document)/bytesPerWeight
-	}
-	return 1
+// computeWeight returns the share of maxBatchWeight that command takes.
+func computeWeight(command *indexcmd.Command) int {
+	return 1 + len(codec.Marshal(command))/bytesPerWeight
 }
 
 // commitQueue orders a session's proposals into numbered batches. It performs no I/O.
@@ -108,7 +106,7 @@ func (q *commitQueue) takeBatch() (batch *commitBatch, hasMore bool) {
 			batch.keys[key] = struct{}{}
 		}
 		batch.proposals = append(batch.proposals, next)
-		weight += next.computeWeight()
+		weight += next.weight
 	}
 	q.ready = slices.Delete(q.ready, 0, takenCount)
 	if len(batch.proposals) == 0 {

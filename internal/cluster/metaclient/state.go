@@ -27,6 +27,7 @@ func (c *Client) ObserveState(state indexquery.State) {
 		return
 	}
 	state.Witness = known.Witness.Merge(state.Witness)
+	c.history.recordPosition(logPosition{state.Lineage, state.Index}, time.Now())
 	c.state.Store(&state)
 	c.router.updateGroup(state.Leader, state.Members)
 	if !c.placement.Load().isCurrent(&state) {

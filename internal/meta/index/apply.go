@@ -36,12 +36,14 @@ type transaction struct {
 
 // batchScope describes the batch that is being applied, and the effects that its end stores.
 type batchScope struct {
-	index         model.LogIndex
-	knownIndex    model.LogIndex
-	time          int64
-	writtenKeys   map[indexcmd.ObjectKey]struct{}
-	changeSlots   []changeSlot
-	releasedBlobs []model.BlobRef
+	index model.LogIndex
+	// knownIndex belongs to the command that is being applied.
+	knownIndex model.LogIndex
+	// clientTime is Batch.Time, and time the timestamp of the batch's records.
+	clientTime, time int64
+	writtenKeys      map[indexcmd.ObjectKey]struct{}
+	changes          []changeHash
+	releasedBlobs    []model.BlobRef
 }
 
 // Apply implements consensus.StateMachine. A proposal is an encoded indexcmd.Batch, and its result an
@@ -98,6 +100,15 @@ func (t *transaction) setRecord(key []byte, record any) { t.setRow(key, codec.Ma
 
 func (t *transaction) deleteRow(key []byte) { t.recordError(t.writes.Delete(key, nil)) }
 
+// deleteRange removes the rows from lower to before upper. Range deletions slow every read, so it
+// writes none for an empty range.
+func (t *transaction) deleteRange(lower, upper []byte) {
+	for range t.scanRange(lower, upper) {
+		t.recordError(t.writes.DeleteRange(lower, upper, nil))
+		break
+	}
+}
+
 func (t *transaction) assignID() uint64 {
 	t.LastID++
 	return t.LastID
@@ -146,9 +157,13 @@ func encodeRefusal(code model.Code, format string, arguments ...any) []byte {
 }
 
 func (t *transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch) []byte {
-	t.batch.index, t.batch.knownIndex, t.batch.time = index, batch.KnownIndex, batch.Time
+	t.batch.index, t.batch.clientTime, t.batch.time = index, batch.Time, t.selectTimestamp(batch.Time)
 	results := make([]indexcmd.CommandResult, len(batch.Commands))
 	for i := range batch.Commands {
+		t.batch.knownIndex = batch.KnownIndex
+		if ownIndex, isDelayed := batch.DelayedKnownIndexes[i]; isDelayed && t.Format >= model.Format2 {
+			t.batch.knownIndex = ownIndex
+		}
 		result, err := t.applyCommand(&batch.Commands[i])
 		if err != nil {
 			result = indexcmd.CommandResult{Error: model.ClassifyError(err)}
@@ -159,7 +174,11 @@ func (t *transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 	t.storeChanges()
 	t.storePendingDeletions()
 	t.metrics.commands.Add(float64(len(results)))
-	return codec.Marshal(indexcmd.BatchResult{Results: results})
+	batchResult := indexcmd.BatchResult{Results: results}
+	if t.Format >= model.Format2 {
+		batchResult.Index = index
+	}
+	return codec.Marshal(batchResult)
 }
 
 func (t *transaction) applyCommand(command *indexcmd.Command) (result indexcmd.CommandResult, err error) {

@@ -33,7 +33,11 @@ func (t *transaction) createBucket(bucket model.Bucket) error {
 	if err := validateName("bucket name", bucket.Name); err != nil {
 		return err
 	}
-	if t.bucketsByName[bucket.Name] != nil {
+	if existing := t.bucketsByName[bucket.Name]; existing != nil {
+		// The client may be told that it succeeded, so a late DeleteBucket must conflict (invariant I6).
+		if t.Format >= model.Format2 {
+			t.recordUploadChange(uploadScope{bucket: existing.ID})
+		}
 		return model.Errorf(model.CodeBucketExists, "bucket %q already exists", bucket.Name)
 	}
 	if err := t.checkBucketUnchanged(bucket.Name, t.batch.knownIndex); err != nil {

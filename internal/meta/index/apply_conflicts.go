@@ -1,77 +1,46 @@
 package index
 
 import (
-	"encoding/binary"
-
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
-// changeSlot is the hash of an object key, of a bucket name or of an uploadScope.
-//
-// Invariant I6 needs the log index of the last change to each key and bucket. A write leaves it in
-// the new row of tableCurrent. Every other change, such as a delete, leaves no such row, and
-// records its index in the slot of a fixed-size table instead. A collision can only cause a
-// spurious conflict, after which the client proposes again.
-type changeSlot uint32
-
-const changeSlotCount = 1 << 18
-
-// hashChangeSlot is 64-bit FNV-1a over name, seeded with the bucket ID. It is part of the format.
-func hashChangeSlot(bucket model.BucketID, name string) changeSlot {
-	const offsetBasis, prime = 14695981039346656037, 1099511628211
-	hash := (offsetBasis ^ uint64(bucket)) * prime
-	for i := range len(name) {
-		hash = (hash ^ uint64(name[i])) * prime
-	}
-	return changeSlot((hash ^ hash>>32) % changeSlotCount)
-}
-
 func (t *transaction) recordKeyChange(target indexcmd.ObjectKey) {
-	t.batch.changeSlots = append(t.batch.changeSlots, hashChangeSlot(target.Bucket, target.Key))
+	t.batch.changes = append(t.batch.changes, hashChange(target.Bucket, target.Key))
 }
 
 func (t *transaction) recordBucketChange(name string) {
 	t.recordKeyChange(indexcmd.ObjectKey{Key: name})
 }
 
-// storeChanges runs at the end of a batch, so that its commands do not conflict with each other.
-func (t *transaction) storeChanges() {
-	for _, slot := range t.batch.changeSlots {
-		t.changeIndexes[slot] = t.batch.index
-		t.setRow(tableChange.encodeNumber(uint64(slot)), binary.AppendUvarint(nil, uint64(t.batch.index)))
-	}
-	t.batch.changeSlots = t.batch.changeSlots[:0]
-	clear(t.batch.writtenKeys)
-}
-
 func (t *transaction) checkBucketUnchanged(name string, knownIndex model.LogIndex) error {
-	if changed := t.changeIndexes[hashChangeSlot(0, name)]; changed > knownIndex {
+	if changed := t.findChangeAfter(hashChange(0, name), knownIndex); changed != 0 {
 		return model.Errorf(model.CodeConflict, "bucket %q changed at log index %d, after the known index %d", name, changed, knownIndex)
 	}
 	return nil
 }
 
 // uploadScope names what a command can undo of multipart uploads: one part, all parts of an upload
-// if partNumber is zero, or all uploads of a bucket if upload is zero too.
+// if partNumber is zero, or all uploads of a bucket if upload is zero too. Only DeleteBucket checks
+// the last, so a repeated CreateBucket records it as well.
 type uploadScope struct {
 	bucket     model.BucketID
 	upload     model.UploadID
 	partNumber int
 }
 
-func (s uploadScope) getSlot() changeSlot {
-	return hashChangeSlot(s.bucket, string(encodePartKey(s.upload, s.partNumber)))
+func (s uploadScope) computeHash() changeHash {
+	return hashChange(s.bucket, string(encodePartKey(s.upload, s.partNumber)))
 }
 
 func (t *transaction) recordUploadChange(scopes ...uploadScope) {
 	for _, scope := range scopes {
-		t.batch.changeSlots = append(t.batch.changeSlots, scope.getSlot())
+		t.batch.changes = append(t.batch.changes, scope.computeHash())
 	}
 }
 
 func (t *transaction) checkUploadsUnchanged(scope uploadScope) error {
-	if changed := t.changeIndexes[scope.getSlot()]; changed > t.batch.knownIndex {
+	if changed := t.findChangeAfter(scope.computeHash(), t.batch.knownIndex); changed != 0 {
 		return model.Errorf(model.CodeConflict, "a multipart upload changed at log index %d, after the known index %d", changed, t.batch.knownIndex)
 	}
 	return nil
@@ -101,7 +70,7 @@ func (t *transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 	if !isPrefetched {
 		current = t.readCurrent(target)
 	}
-	changed := t.changeIndexes[hashChangeSlot(target.Bucket, target.Key)]
+	changed := t.findChangeAfter(hashChange(target.Bucket, target.Key), knownIndex)
 	if _, isOwnWrite := t.batch.writtenKeys[target]; current != nil && !isOwnWrite {
 		changed = max(changed, current.writtenIndex)
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// maxClockStep bounds the uptime that a leader change loses.
 	maxClockStep = time.Second
+	// maxClientClockLag is how far Batch.Time may trail the wall time and still be stored.
+	maxClientClockLag = time.Minute
 	// deletionLogGenerations is how long a data node may be away and still catch up from the
 	// deletion log: two hours at the default grace period.
 	deletionLogGenerations = 8 * model.GenerationsPerGrace
@@ -52,11 +54,25 @@ func (t *transaction) advanceClock(command *indexcmd.AdvanceClock) {
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
 	t.WallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime))
 	t.Uptime = command.Uptime
+	if t.Format >= model.Format2 {
+		t.LeaderTime = command.WallTime
+	}
 	if t.Uptime-t.GenerationStart >= t.getGenerationInterval() {
 		t.Generation++
 		t.GenerationStart = t.Uptime
 		t.trimDeletionLog()
+		t.trimRecentChanges()
 	}
+}
+
+// selectTimestamp returns the timestamp for the records of a batch whose client's clock read
+// clientTime. A slow clock would make them older than they are, and lifecycle rules would expire them
+// early, so the leader's clock replaces it.
+func (s *state) selectTimestamp(clientTime int64) int64 {
+	if s.Format >= model.Format2 && clientTime < s.WallTime-maxClientClockLag.Milliseconds() {
+		return max(s.WallTime, s.LeaderTime)
+	}
+	return clientTime
 }
 
 // trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.
@@ -66,9 +82,5 @@ func (t *transaction) trimDeletionLog() {
 	}
 	lower := tableDeletion.encodeNumber(uint64(t.DeletionFloor))
 	t.DeletionFloor += model.GenerationsPerGrace
-	upper := tableDeletion.encodeNumber(uint64(t.DeletionFloor))
-	for range t.scanRange(lower, upper) {
-		t.recordError(t.writes.DeleteRange(lower, upper, nil))
-		break
-	}
+	t.deleteRange(lower, tableDeletion.encodeNumber(uint64(t.DeletionFloor)))
 }

@@ -81,7 +81,7 @@ func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 	} else {
 		t.replaceCurrentRow(key, row)
 		t.batch.writtenKeys[key.ObjectKey] = struct{}{}
-		t.GatewayTime = t.batch.time
+		t.GatewayTime = t.batch.clientTime
 	}
 	return describeVersion(object)
 }

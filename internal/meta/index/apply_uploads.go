@@ -175,6 +175,12 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	if err != nil {
 		return result, err
 	}
+	// The completion discards the parts that it does not name, which a later request may have added.
+	if t.Format >= model.Format2 {
+		if err := t.checkUploadsUnchanged(uploadScope{bucket: upload.Bucket, upload: upload.Upload.ID}); err != nil {
+			return result, err
+		}
+	}
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err
 	}

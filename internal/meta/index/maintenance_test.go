@@ -29,7 +29,7 @@ func TestGenerationsFollowMonotonicTime(t *testing.T) {
 	require.Equal(t, generation+1, f.GetState().Generation, "a paused leader must not skip generations")
 }
 
-func TestDoomedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
+func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.commitMany(3*blobsPerPurge, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })

@@ -117,6 +117,7 @@ func (w *workload) applyRandomBatch(allowsVersioning bool) {
 	w.sequence++
 	batch.Session, batch.Sequence, batch.AckedSequence = 1, w.sequence, w.sequence-min(w.sequence, 3)
 	result := w.applyBatch(batch)
+	appliedIndex := w.GetState().Index
 	if w.random.IntN(10) == 0 {
 		require.Equal(w, result, w.applyBatch(batch))
 	}
@@ -125,7 +126,7 @@ func (w *workload) applyRandomBatch(allowsVersioning bool) {
 			actual.Error.Message = ""
 		}
 	}
-	require.Equal(w, indexcmd.BatchResult{Results: expected}, result)
+	require.Equal(w, indexcmd.BatchResult{Results: expected, Index: appliedIndex}, result)
 }
 
 func (w *workload) compareReads() {

@@ -39,6 +39,15 @@ type header struct {
 	PendingDeletionTail uint64 `cbor:"15,keyasint,omitempty"`
 	// DeletionFloor is the oldest generation that the deletion log still covers.
 	DeletionFloor model.Generation `cbor:"16,keyasint,omitempty"`
+
+	// The remaining fields are zero in model.Format1.
+
+	// tableRecentChange has every change after RecentChangesStart. Its current period began at
+	// ChangePeriodStart.
+	RecentChangesStart model.LogIndex `cbor:"40,keyasint,omitempty"`
+	ChangePeriodStart  model.LogIndex `cbor:"41,keyasint,omitempty"`
+	// LeaderTime is the leader's clock at the last advance of WallTime.
+	LeaderTime int64 `cbor:"42,keyasint,omitempty"`
 }
 
 // state is the part of the index that is also held in memory. Its size does not depend on the
@@ -144,7 +153,7 @@ func loadRecords[Record any](rows *rowReader, source table) (records []*Record) 
 type applyCaches struct {
 	// digests is indexed by partition.
 	digests []model.Digest
-	// changeIndexes is indexed by changeSlot.
+	// changeIndexes is indexed by changeHash.getSlot.
 	changeIndexes []model.LogIndex
 	sessions      map[uint64]*session
 	newBlobs      *blobFilter

@@ -14,16 +14,17 @@ import (
 type table byte
 
 const (
-	tableHeader    table = 'H'
-	tableBucket    table = 'B'
-	tableAccessKey table = 'K'
-	tableDataKey   table = 'Y'
-	tableNode      table = 'N'
-	tablePartition table = 'P'
-	tableDigest    table = 'D'
-	tableSession   table = 'S'
-	tableResult    table = 'R'
-	tableChange    table = 'C'
+	tableHeader       table = 'H'
+	tableBucket       table = 'B'
+	tableAccessKey    table = 'K'
+	tableDataKey      table = 'Y'
+	tableNode         table = 'N'
+	tablePartition    table = 'P'
+	tableDigest       table = 'D'
+	tableSession      table = 'S'
+	tableResult       table = 'R'
+	tableChange       table = 'C'
+	tableRecentChange table = 'c'
 
 	tableBlob            table = 'b'
 	tablePendingDeletion table = 'd'

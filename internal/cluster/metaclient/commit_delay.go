@@ -1,0 +1,212 @@
+package metaclient
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// This file keeps invariant I6 when a proxy hides that a client has left.
+//
+// Goal: if a client waits longer than MaxUndetectedDelay and then gives up, its mutation undoes no
+// request that was sent afterwards. Call DelayStart + MaxUndetectedDelay the mutation's deadline.
+//
+//  1. Until its deadline, a command is sent with the newest known log index, and again after a conflict.
+//  2. After it, the command is sent with the log index that was known at the deadline. Every later
+//     request commits above that index, so the index reports a conflict, which is final.
+//  3. Commands of one batch do not conflict with each other, so they are sent in the order of their
+//     deadlines. One that arrived after the deadline of a command behind it waits for the next batch.
+//  4. A request that reached this client before the deadline is not a later one. If only such requests
+//     have changed the key, the command's log index moves past them. See ownWrites.
+//
+// Example: PUT A arrives at 0 ms and its replicas stall. The client gives up at 500 ms, and its DELETE
+// commits at log index 90. A is ready at 1,000 ms. At 250 ms the gateway knew index 80, so A carries
+// 80, conflicts with 90, and gets 503. Without the DELETE it commits.
+
+// MaxUndetectedDelay is how long the store may delay a mutation and still assume that its client waits.
+const MaxUndetectedDelay = 250 * time.Millisecond
+
+const (
+	// historyResolution is the shortest interval that indexHistory distinguishes. A sample of age A
+	// may be dropped if another precedes it by less than A / historyAgeDivisor.
+	historyResolution = 10 * time.Millisecond
+	historyAgeDivisor = 1024
+	// maxHistorySamples holds years at that resolution.
+	maxHistorySamples = 1 << 15
+	// ownWritesPerGeneration bounds ownWrites to twice that many keys.
+	ownWritesPerGeneration = 4096
+)
+
+// logPosition is a log index in one lineage.
+type logPosition struct {
+	lineage model.Lineage
+	index   model.LogIndex
+}
+
+type indexSample struct {
+	observedAt time.Time
+	logPosition
+}
+
+// indexHistory remembers which log index the client knew at each time.
+type indexHistory struct {
+	mutex   sync.Mutex
+	samples []indexSample
+}
+
+// recordPosition takes positions and times that never decrease.
+func (h *indexHistory) recordPosition(position logPosition, now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	count := len(h.samples)
+	switch {
+	case count > 0 && h.samples[count-1].logPosition == position:
+		return
+	case count > 1 && now.Sub(h.samples[count-2].observedAt) < historyResolution:
+		h.samples = h.samples[:count-1]
+	case count >= maxHistorySamples:
+		h.dropOldSamples(now)
+	}
+	h.samples = append(h.samples, indexSample{now, position})
+}
+
+func (h *indexHistory) dropOldSamples(now time.Time) {
+	kept := h.samples[:1]
+	for _, sample := range h.samples[1:] {
+		if sample.observedAt.Sub(kept[len(kept)-1].observedAt) >= now.Sub(sample.observedAt)/historyAgeDivisor {
+			kept = append(kept, sample)
+		}
+	}
+	h.samples = kept
+}
+
+// findPosition returns a position that was known at instant. Before the first, it is index zero.
+func (h *indexHistory) findPosition(instant time.Time) logPosition {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	count := sort.Search(len(h.samples), func(i int) bool { return h.samples[i].observedAt.After(instant) })
+	switch {
+	case count > 0:
+		return h.samples[count-1].logPosition
+	case len(h.samples) > 0:
+		return logPosition{lineage: h.samples[0].lineage}
+	}
+	return logPosition{}
+}
+
+// writeSpan says that all changes to a key and its bucket after log index from, up to and including
+// to, were made by requests that had arrived by lastArrival.
+type writeSpan struct {
+	lineage     model.Lineage
+	from, to    model.LogIndex
+	lastArrival time.Time
+}
+
+// ownWrites has the last writeSpan of the keys that this client has changed recently. Without it, the
+// commands for a hot key that wait for a slow batch would all conflict with that batch.
+type ownWrites struct {
+	mutex             sync.Mutex
+	current, previous map[indexcmd.ObjectKey]writeSpan
+}
+
+// getSpanKey returns the key of a command whose only conflicts are changes to that key and its bucket.
+func getSpanKey(command *indexcmd.Command) (indexcmd.ObjectKey, bool) {
+	key, hasKey := command.GetObjectKey()
+	return key, hasKey && command.CompleteUpload == nil
+}
+
+// recordBatch takes the results of proposals, which were applied at position.
+func (w *ownWrites) recordBatch(proposals []*proposal, results []indexcmd.CommandResult, position logPosition) {
+	// A command without a key may have changed a bucket, so its arrival counts under the zero key.
+	arrivals := make(map[indexcmd.ObjectKey]time.Time, len(proposals))
+	for _, sent := range proposals {
+		key, _ := sent.command.GetObjectKey()
+		arrivals[key] = selectLater(arrivals[key], sent.timing.ArrivedAt)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for i, sent := range proposals {
+		key, hasKey := getSpanKey(&sent.command)
+		if !hasKey || results[i].Error != nil || !sent.hasDeadline() {
+			continue
+		}
+		// The command's success shows that nothing else changed the key after its known index.
+		lastArrival := selectLater(arrivals[key], arrivals[indexcmd.ObjectKey{}])
+		span := writeSpan{lineage: position.lineage, from: sent.knownIndex, to: position.index, lastArrival: lastArrival}
+		earlier, hasEarlier := w.findSpan(key)
+		if hasEarlier && earlier.lineage == span.lineage && earlier.to >= span.from {
+			span.from = min(span.from, earlier.from)
+			span.lastArrival = selectLater(span.lastArrival, earlier.lastArrival)
+		}
+		if w.current == nil || len(w.current) >= ownWritesPerGeneration {
+			w.previous, w.current = w.current, map[indexcmd.ObjectKey]writeSpan{}
+		}
+		w.current[key] = span
+	}
+}
+
+func selectLater(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
+}
+
+func (w *ownWrites) findSpan(key indexcmd.ObjectKey) (writeSpan, bool) {
+	if span, isCurrent := w.current[key]; isCurrent {
+		return span, true
+	}
+	span, isPrevious := w.previous[key]
+	return span, isPrevious
+}
+
+// skipEarlierRequests returns known, the position at the deadline of delayed, moved past the changes
+// by requests that had arrived by that deadline.
+func (w *ownWrites) skipEarlierRequests(delayed *proposal, known logPosition) logPosition {
+	key, hasKey := getSpanKey(&delayed.command)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	span, hasSpan := w.findSpan(key)
+	isAdjacent := hasKey && hasSpan && span.lineage == known.lineage && span.from <= known.index
+	if isAdjacent && !span.lastArrival.After(delayed.getDeadline()) {
+		known.index = max(known.index, span.to)
+	}
+	return known
+}
+
+func (p *proposal) hasDeadline() bool { return !p.timing.DelayStart.IsZero() }
+
+func (p *proposal) getDeadline() time.Time { return p.timing.DelayStart.Add(MaxUndetectedDelay) }
+
+// orderByDeadline returns the proposals that one batch may hold, in order, and those that must wait.
+func orderByDeadline(proposals []*proposal) (ordered, postponed []*proposal) {
+	slices.SortStableFunc(proposals, func(a, b *proposal) int { return a.timing.DelayStart.Compare(b.timing.DelayStart) })
+	for _, pending := range slices.Backward(proposals) {
+		if len(ordered) > 0 && pending.timing.ArrivedAt.After(ordered[len(ordered)-1].getDeadline()) {
+			postponed = append(postponed, pending)
+		} else {
+			ordered = append(ordered, pending)
+		}
+	}
+	slices.Reverse(ordered)
+	return ordered, postponed
+}
+
+// assignKnownIndex sets the log index with which pending is sent. newest was known before now.
+func (c *Client) assignKnownIndex(pending *proposal, newest logPosition, now time.Time) error {
+	pending.knownIndex = newest.index
+	pending.isDelayed = pending.hasDeadline() && now.After(pending.getDeadline())
+	if !pending.isDelayed {
+		return nil
+	}
+	known := c.ownWrites.skipEarlierRequests(pending, c.history.findPosition(pending.getDeadline()))
+	if known.lineage != newest.lineage {
+		return model.Errorf(model.CodeUnavailable, "the index was restored while the request was waiting")
+	}
+	pending.knownIndex = min(known.index, newest.index)
+	return nil
+}

@@ -1,0 +1,113 @@
+package metaclient
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+var testOrigin = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
+
+func getTestTime(milliseconds int) time.Time {
+	return testOrigin.Add(time.Duration(milliseconds) * time.Millisecond)
+}
+
+func newTimedProposal(arrivalMilliseconds, delayStartMilliseconds int) *proposal {
+	timed := newDeleteProposal("hot")
+	timed.timing = RequestTiming{ArrivedAt: getTestTime(arrivalMilliseconds), DelayStart: getTestTime(delayStartMilliseconds)}
+	return timed
+}
+
+func TestIndexHistoryIsBoundedAndNeverAhead(t *testing.T) {
+	const durationMilliseconds = 2 * 3600 * 1000
+	var history indexHistory
+	for now := 3; now <= durationMilliseconds; now += 3 {
+		history.recordPosition(logPosition{1, model.LogIndex(now)}, getTestTime(now))
+	}
+	require.LessOrEqual(t, len(history.samples), maxHistorySamples)
+	require.Equal(t, logPosition{lineage: 1}, history.findPosition(testOrigin))
+	for age := 0; age < durationMilliseconds; age = 2*age + 1 {
+		instant := durationMilliseconds - age
+		lag := instant - int(history.findPosition(getTestTime(instant)).index)
+		require.GreaterOrEqual(t, lag, 0)
+		require.LessOrEqual(t, lag, int(historyResolution.Milliseconds())+3*age/historyAgeDivisor, "age %d ms", age)
+	}
+}
+
+func TestBatchNeverPutsCommandBehindOneThatArrivedAfterItsDeadline(t *testing.T) {
+	abandoned, later := newTimedProposal(100, 100), newTimedProposal(900, 900)
+	// This request arrived at the end of a stall, whose start is all that bounds its delay.
+	backdated := newTimedProposal(800, 0)
+	ordered, postponed := orderByDeadline([]*proposal{later, abandoned, backdated})
+	require.Equal(t, []*proposal{abandoned, later}, ordered)
+	require.Equal(t, []*proposal{backdated}, postponed)
+}
+
+func TestDelayedCommandSkipsOnlyWritesThatArrivedBeforeItsDeadline(t *testing.T) {
+	var writes ownWrites
+	recordWrite := func(arrivalMilliseconds int, knownIndex, appliedIndex model.LogIndex) {
+		written := newTimedProposal(arrivalMilliseconds, arrivalMilliseconds)
+		written.knownIndex = knownIndex
+		writes.recordBatch([]*proposal{written}, make([]indexcmd.CommandResult, 1), logPosition{1, appliedIndex})
+	}
+	findIndex := func(known logPosition) model.LogIndex {
+		return writes.skipEarlierRequests(newTimedProposal(0, 0), known).index
+	}
+	recordWrite(10, 10, 20)
+	recordWrite(200, 20, 30)
+	require.EqualValues(t, 30, findIndex(logPosition{1, 10}))
+	require.EqualValues(t, 9, findIndex(logPosition{1, 9}), "another gateway may have written at index 10")
+	require.EqualValues(t, 10, findIndex(logPosition{2, 10}), "the lineage differs")
+	recordWrite(251, 30, 40)
+	require.EqualValues(t, 10, findIndex(logPosition{1, 10}), "the last write may come from the same client")
+}
+
+func TestDelayedCommandCarriesOldIndexAndItsConflictIsFinal(t *testing.T) {
+	for _, format := range []model.Format{model.Format1, model.Format2} {
+		group := &fakeGroup{}
+		batches := make(chan indexcmd.Batch, 8)
+		group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+			batches <- decodeBatch(t, encoded)
+			return newBatchResult(indexcmd.CommandResult{Error: model.Errorf(model.CodeConflict, "changed")}), nil
+		}
+		client := startFakeGroup(t, group)
+		_, err := client.RefreshState(t.Context())
+		require.NoError(t, err)
+		start := time.Now().Add(-MaxUndetectedDelay)
+		requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, format }))
+
+		_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+		require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+		require.Len(t, batches, 1)
+		if sent := <-batches; format == model.Format1 {
+			require.EqualValues(t, 10, sent.KnownIndex)
+			require.Empty(t, sent.DelayedKnownIndexes)
+		} else {
+			require.Equal(t, map[int]model.LogIndex{0: 10}, sent.DelayedKnownIndexes)
+		}
+
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Lineage++ }))
+		_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+		require.ErrorContains(t, err, "restored")
+	}
+}
+
+func TestBatchOfLargeAttributesStaysSmall(t *testing.T) {
+	attributes := model.Attributes{Headers: []model.Pair{{Name: "x-amz-meta-a", Value: strings.Repeat("a", 20<<10)}}}
+	command := indexcmd.Command{PutObject: &indexcmd.PutObject{Object: model.Object{Key: "a", Attributes: attributes}}}
+	queue := newCommitQueue()
+	queue.add(slices.Repeat([]*proposal{{command: command, weight: computeWeight(&command)}}, maxBatchWeight))
+	batch, hasMore := queue.takeBatch()
+	require.True(t, hasMore)
+	require.Less(t, len(batch.proposals)*len(codec.Marshal(command)), (maxBatchWeight+8)*bytesPerWeight)
+}
