@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 )
 
 // updateSettings commits the update, unless it is nil, and prints the resulting settings.
@@ -91,15 +92,29 @@ type collectionCommand struct {
 }
 
 func (c *collectionCommand) Run(ctx context.Context) error {
-	if c.State == "on" && !c.Force {
-		status, err := c.fetchStatus(ctx)
-		if err != nil {
+	isEnabled := c.State == "on"
+	if isEnabled && !c.Force {
+		if err := c.checkFormat1Collection(ctx); err != nil {
 			return err
 		}
-		if count := status.Partitions.CountUnderReplicated(); count > 0 && !status.Settings.CollectionEnabled {
-			return fmt.Errorf("%d partitions have fewer than %d verified copies, and after a restore collection could delete their only copies; "+
-				"wait until `photostore status` shows that every object has its copies, or give --force", count, status.ReplicaCount)
-		}
 	}
-	return c.updateSettings(ctx, &indexcmd.UpdateSettings{CollectionEnabled: new(c.State == "on")})
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{CollectionEnabled: &isEnabled, AllowUnverifiedCopies: c.Force})
+}
+
+// checkFormat1Collection applies the guard that the state machine has only from format 2 on.
+func (c *collectionCommand) checkFormat1Collection(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	status, err := requestStatus(ctx, client)
+	if err != nil || status.Settings.CollectionEnabled || client.GetState().Format >= model.Format2 {
+		return err
+	}
+	placementMap, err := client.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	return placementMap.CheckCollectionSafety()
 }

@@ -103,6 +103,9 @@ func formatSafety(status *statusapi.Status) string {
 	if len(details) == 0 {
 		details = append(details, fmt.Sprintf("every object has %d live copies", status.ReplicaCount))
 	}
+	if partitions.UnderSpread > 0 {
+		details = append(details, fmt.Sprintf("%d partitions are in too few racks or hosts", partitions.UnderSpread))
+	}
 	if slices.ContainsFunc(status.MetaNodes, func(node statusapi.MetaNodeStatus) bool { return !node.IsUp }) {
 		details = append(details, "a metadata node is down")
 	}
@@ -117,7 +120,11 @@ func formatSpread(status *statusapi.Status) string {
 	if spread.FailureDomain == "" {
 		return "too few data nodes"
 	}
-	text := fmt.Sprintf("over %d %ss", spread.FailureDomainCount, spread.FailureDomain)
+	text := fmt.Sprintf("every object is in at least %d of %d %ss",
+		spread.VerifiedDomainCount, spread.FailureDomainCount, spread.FailureDomain)
+	if spread.VerifiedDomainCount < spread.ExpectedDomainCount {
+		text += fmt.Sprintf(", expected %d", spread.ExpectedDomainCount)
+	}
 	if spread.FullestNode != "" {
 		text += fmt.Sprintf("; the fullest node, %s, has %.3f times its share of the bytes", spread.FullestNode, spread.MaxBytesRatio)
 	}

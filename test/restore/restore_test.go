@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
@@ -61,12 +62,16 @@ func (c *movedCluster) retireOldNodes() {
 }
 
 func (c *movedCluster) restoreBackup(t *testing.T) {
+	c.restorePausedBackup(t)
+	c.Run("background", "resume")
+}
+
+func (c *movedCluster) restorePausedBackup(t *testing.T) {
 	c.Wipe("meta-1")
 	c.Start("meta-1")
 	c.Run("restore", c.backup)
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "only copies")
 	require.Equal(t, statusapi.SafetyUnavailable, c.GetStatus().Safety)
-	c.Run("background", "resume")
 }
 
 func (c *movedCluster) collectAndVerify(t *testing.T) {
@@ -92,18 +97,53 @@ func TestRestoreFindsMovedBlobsWithoutTheOldOwners(t *testing.T) {
 	cluster.collectAndVerify(t)
 }
 
-func TestRestartAfterARestoreSearchesNodesThatStartedLate(t *testing.T) {
+func TestRestoreFindsBlobsOnNodesThatStartLate(t *testing.T) {
 	t.Parallel()
 	cluster := startMovedCluster(t)
 	cluster.Kill(cluster.newNames...)
 	cluster.restoreBackup(t)
-	cluster.WaitUntilSettled()
+	harness.WaitUntil(t, func() error {
+		lostCount := cluster.ReadMetric(cluster.oldNames[0], "photostore_lost_blobs_total")
+		if int(lostCount) < len(cluster.objects) {
+			return fmt.Errorf("%v blobs are reported as lost, expected %d", lostCount, len(cluster.objects))
+		}
+		return nil
+	})
 	require.Equal(t, len(cluster.objects), cluster.RunFsck().Dangling)
+	require.Equal(t, statusapi.SafetyUnavailable, cluster.GetStatus().Safety)
+	require.Contains(t, cluster.TryRun("collection", "on").Stderr, "only copies")
 
 	cluster.Start(cluster.newNames...)
-	cluster.WaitForReadiness(cluster.newNames...)
-	cluster.Terminate(cluster.oldNames...)
-	cluster.Start(cluster.oldNames...)
-	cluster.WaitForReadiness(cluster.oldNames...)
+	cluster.collectAndVerify(t)
+}
+
+// The owners in the backup are empty. Retiring them makes them former owners, which prove nothing.
+func TestEmptyFormerOwnersAreNoCopiesAfterARestore(t *testing.T) {
+	t.Parallel()
+	cluster := startMovedCluster(t)
+	cluster.Kill(cluster.oldNames[0])
+	cluster.restorePausedBackup(t)
+	for _, name := range cluster.newNames {
+		cluster.WaitForState(name, "up")
+	}
+	cluster.WaitForState(cluster.oldNames[0], "down")
+	cluster.Run(append([]string{"node", "retire"}, cluster.oldNames...)...)
+	cluster.Run("background", "cap", "1")
+	cluster.Run("background", "resume")
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if count := status.DataNodes[0].VnodeCount; count > 0 {
+			return fmt.Errorf("%s still owns %d partitions", status.DataNodes[0].Name, count)
+		}
+		return nil
+	})
+	cluster.Run("background", "pause")
+	require.Equal(t, statusapi.SafetyUnavailable, cluster.GetStatus().Safety)
+
+	// The guard is in the state machine, so it also stops a client that does not look at the status.
+	turnOn := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{CollectionEnabled: new(true)}}
+	_, err := cluster.ConnectMetadata().Commit(t.Context(), turnOn)
+	require.ErrorContains(t, err, "only copies")
+	cluster.Run("background", "cap", "0")
+	cluster.Run("background", "resume")
 	cluster.collectAndVerify(t)
 }

@@ -250,6 +250,8 @@ type UpdateSettings struct {
 	BackgroundPaused         *bool          `cbor:"5,keyasint,omitempty"`
 	CollectionEnabled        *bool          `cbor:"6,keyasint,omitempty"`
 	IndexFull                *bool          `cbor:"7,keyasint,omitempty"`
+	// AllowUnverifiedCopies turns collection on although ring.Map.CheckCollectionSafety objects.
+	AllowUnverifiedCopies bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Validate returns the reason why the cluster cannot be created, or nil.

@@ -74,18 +74,7 @@ func (m *Map) GetAssignedPartition(partition *Partition, node model.NodeID) Assi
 		assigned.Duty = DutyDeferred
 	default:
 		assigned.Duty = DutyBackfill
-		assigned.IsRepair = len(partition.FormerOwners) == 0 || m.CountDownHolders(partition) > 0
+		assigned.IsRepair = m.MeasureRedundancy(partition).CopyCount < m.ReplicaCount()
 	}
 	return assigned
-}
-
-// CountDownHolders returns how many owners and former owners of the partition are down.
-func (m *Map) CountDownHolders(partition *Partition) int {
-	count := 0
-	for _, id := range partition.ListHolders() {
-		if m.GetNode(id).Health.IsDown {
-			count++
-		}
-	}
-	return count
 }

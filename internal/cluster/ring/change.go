@@ -1,6 +1,8 @@
 package ring
 
 import (
+	"cmp"
+
 	"photostore/internal/cluster/model"
 )
 
@@ -19,10 +21,11 @@ type Change struct {
 	Retire []model.NodeID `cbor:"6,keyasint,omitempty"`
 	// CancelRetirement makes retiring or retired nodes active again.
 	CancelRetirement []model.NodeID `cbor:"7,keyasint,omitempty"`
-	// FinishRetirement marks retiring nodes as retired. It is refused if one still holds a partition.
+	// FinishRetirement marks retiring nodes as retired. It is refused if one still holds a partition,
+	// or may hold the only copy of a blob after a restore.
 	FinishRetirement []model.NodeID `cbor:"8,keyasint,omitempty"`
 	SetWeight        *SetWeight     `cbor:"9,keyasint,omitempty"`
-	// Forget removes nodes that are down and hold no partition.
+	// Forget removes nodes that are down, under the same conditions.
 	Forget []model.NodeID `cbor:"10,keyasint,omitempty"`
 }
 
@@ -80,13 +83,20 @@ type SetWeight struct {
 	Weight uint32       `cbor:"2,keyasint"`
 }
 
+// Environment is the replicated state outside the map on which a change depends.
+type Environment struct {
+	Format          model.Format
+	IsCollectionOff bool
+	// IsPartitionEmpty reports whether the index has no blob in a partition. The owners of an empty
+	// partition have nothing to copy, so a move confirms them at once. Nil means that none is empty.
+	IsPartitionEmpty func(model.PartitionID) bool
+}
+
 // Apply returns the map after the change, at the next epoch. It returns m itself if the change has
 // no effect or fails; an error is a *model.Error.
-//
-// isPartitionEmpty reports whether the index has no blob in a partition. The owners of an empty
-// partition have nothing to copy, so a move confirms them at once.
-func (m *Map) Apply(change *Change, isPartitionEmpty func(model.PartitionID) bool) (*Map, error) {
+func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 	next := newDraft(m, m.Epoch()+1)
+	next.environment = environment
 	var err error
 	switch {
 	case len(change.Register) > 0:
@@ -94,7 +104,7 @@ func (m *Map) Apply(change *Change, isPartitionEmpty func(model.PartitionID) boo
 	case len(change.Health) > 0:
 		next.setHealth(change.Health)
 	case len(change.Moves) > 0:
-		next.moveOwners(change.Moves, isPartitionEmpty)
+		next.moveOwners(change.Moves)
 	case change.Confirm != nil:
 		err = next.confirmPartitions(change.Confirm)
 	case change.Loss != nil:
@@ -104,11 +114,11 @@ func (m *Map) Apply(change *Change, isPartitionEmpty func(model.PartitionID) boo
 	case len(change.CancelRetirement) > 0:
 		err = next.visitNodes(change.CancelRetirement, next.cancelRetirement)
 	case len(change.FinishRetirement) > 0:
-		err = next.visitNodes(change.FinishRetirement, next.finishRetirement)
+		err = cmp.Or(next.visitNodes(change.FinishRetirement, next.finishRetirement), m.checkRemovalSafety(environment))
 	case change.SetWeight != nil:
 		err = next.visitNodes([]model.NodeID{change.SetWeight.Node}, func(node *Node) error { return next.setWeight(node, change.SetWeight.Weight) })
 	case len(change.Forget) > 0:
-		err = next.visitNodes(change.Forget, next.forgetNode)
+		err = cmp.Or(next.visitNodes(change.Forget, next.forgetNode), m.checkRemovalSafety(environment))
 	default:
 		err = model.Errorf(model.CodeInvalidArgument, "the map change has no field that this version knows")
 	}

@@ -64,12 +64,19 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 		}
 		next.putNode(node)
 	}
-	isUnknown := func(id model.NodeID) bool { return next.GetNode(id) == nil }
 	for _, partition := range delta.Partitions {
-		if partition == nil || !next.HasPartition(partition.ID) || slices.ContainsFunc(partition.ListHolders(), isUnknown) {
+		if partition == nil || !next.isPartitionValid(partition) {
 			return nil, fmt.Errorf("delta to epoch %d has the invalid partition record %+v", next.Epoch(), partition)
 		}
 		next.putPartition(partition)
 	}
 	return next.Map, nil
+}
+
+// isPartitionValid reports whether a received record names only partitions and nodes of this map.
+func (m *Map) isPartitionValid(partition *Partition) bool {
+	isUnknown := func(id model.NodeID) bool { return m.GetNode(id) == nil }
+	isOfOtherNode := func(retained CopyRange) bool { return !partition.IsHolder(retained.Node) }
+	return m.HasPartition(partition.ID) && !slices.ContainsFunc(partition.ListHolders(), isUnknown) &&
+		!slices.ContainsFunc(partition.RetainedRanges, isOfOtherNode)
 }

@@ -156,6 +156,7 @@ func (m *Map) PartitionsChangedSince(epoch model.Epoch) iter.Seq[*Partition] {
 type draft struct {
 	*Map
 	base           *Map
+	environment    Environment
 	hasCopiedNodes bool
 	isChanged      bool
 }
@@ -200,7 +201,16 @@ func (d *draft) editNode(node *Node) *Node {
 func (d *draft) editPartition(partition *Partition) *Partition {
 	edited := *partition
 	edited.Owners, edited.FormerOwners = slices.Clone(partition.Owners), slices.Clone(partition.FormerOwners)
+	edited.RetainedRanges = slices.Clone(partition.RetainedRanges)
 	edited.Version = d.Epoch()
 	d.putPartition(&edited)
 	return &edited
+}
+
+// startIncarnation revokes all evidence of a node that editNode returned.
+func (d *draft) startIncarnation(node *Node) {
+	node.Incarnation++
+	if d.environment.Format >= model.Format2 {
+		node.IncarnationSince = d.Epoch()
+	}
 }

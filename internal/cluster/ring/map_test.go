@@ -43,7 +43,7 @@ func reportLoss(t *testing.T, placement *ring.Map, node model.NodeID) *ring.Map 
 }
 
 func requireRefusal(t *testing.T, placement *ring.Map, change ring.Change, expected model.Code) {
-	next, err := placement.Apply(&change, nil)
+	next, err := placement.Apply(&change, ringtest.NewEnvironment(false))
 	require.Equal(t, expected, model.CodeOf(err))
 	require.Same(t, placement, next)
 }
@@ -70,7 +70,7 @@ func TestConfirmationDoesNotSurviveLeavingOrLoss(t *testing.T) {
 	original := newOwnedMap(t)
 	returned := moveOwners(t, moveOwners(t, original, 1, 2, 4), 1, 2, 3)
 	require.Equal(t, []model.NodeID{4}, returned.GetPartition(0).FormerOwners, "node 4 may have acknowledged blobs")
-	require.Equal(t, 2, returned.CountVerifiedCopies(returned.GetPartition(0)))
+	require.Equal(t, 2, returned.CountConfirmedOwners(returned.GetPartition(0)))
 	require.Same(t, returned, confirmPartition(t, returned, 3, original.Epoch()))
 
 	damaged := reportLoss(t, original, 3)
@@ -126,7 +126,7 @@ func TestEmptyDiskIsANewNode(t *testing.T) {
 	placement = ringtest.ApplyChange(t, placement, ring.Change{Register: []ring.Registration{wiped}})
 	require.EqualValues(t, 6, placement.FindNodeByName("data-1").ID)
 	require.True(t, placement.GetNode(1).Health.IsDead)
-	require.Equal(t, 2, placement.CountVerifiedCopies(placement.GetPartition(0)))
+	require.Equal(t, 2, placement.CountConfirmedOwners(placement.GetPartition(0)))
 
 	placement = restartNode(t, placement, 1)
 	require.EqualValues(t, 1, placement.FindNodeByName("data-1").ID, "the original disk is mounted again")
@@ -187,7 +187,7 @@ func TestDeltasReproduceEveryLaterMap(t *testing.T) {
 		}
 		var change ring.Change
 		require.NoError(t, codec.Unmarshal(codec.Marshal(changes[random.IntN(len(changes)-max(0, 7-len(nodes)))]), &change))
-		next, _ := placement.Apply(&change, func(model.PartitionID) bool { return false })
+		next, _ := placement.Apply(&change, ringtest.NewEnvironment(false))
 		history, encodings = append(history, next), append(encodings, codec.Marshal(next.DeltaSince(0)))
 	}
 	latest := history[len(history)-1]

@@ -55,8 +55,11 @@ func (d *draft) registerNode(registration Registration) {
 	}
 	node = d.editNode(node)
 	registration.Weight = node.Weight
-	node.Registration, node.Health = registration, Health{}
-	node.Incarnation++
+	node.Registration = registration
+	if node.Incarnation > 0 {
+		node.Health = node.Health.RecordReturn(d.environment.Format)
+	}
+	d.startIncarnation(node)
 	if node.State == NodeReplaced {
 		node.State = NodeActive
 	}

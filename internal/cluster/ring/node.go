@@ -47,13 +47,33 @@ type Registration struct {
 type Health struct {
 	// IsDown means that heartbeats have stopped or that the disk has failed.
 	IsDown bool `cbor:"1,keyasint,omitempty"`
-	// IsDead means that the node is down and is being replaced in its partitions.
+	// IsDead means that the node is being replaced in its partitions. It is down, or in a crash loop.
 	IsDead bool `cbor:"2,keyasint,omitempty"`
 	IsFull bool `cbor:"3,keyasint,omitempty"`
 	IsSlow bool `cbor:"4,keyasint,omitempty"`
-	// DownSince is in milliseconds since the Unix epoch. It carries the repair delay across a
-	// leader change, and decides nothing but the start of repair.
+	// DownSince is the start of the node's outage, in milliseconds since the Unix epoch. It carries
+	// the repair delay across a leader change, and decides nothing but the start of repair. An outage
+	// ends when the controller finds the node stable, not when the node returns.
 	DownSince int64 `cbor:"5,keyasint,omitempty"`
+	// ReturnCount is how often the node has restarted or resumed its heartbeats during the outage.
+	ReturnCount int `cbor:"6,keyasint,omitempty"`
+}
+
+// crashLoopReturnCount returns within one outage are a crash loop.
+const crashLoopReturnCount = 3
+
+// IsCrashLooping reports whether the node keeps failing before it is stable.
+func (h Health) IsCrashLooping() bool { return h.ReturnCount >= crashLoopReturnCount }
+
+// RecordReturn returns the health of a node that has just restarted or resumed its heartbeats. The
+// outage continues, and a dead node in a crash loop stays dead. Format 1 ends the outage instead.
+func (h Health) RecordReturn(format model.Format) Health {
+	if format < model.Format2 {
+		return Health{}
+	}
+	next := Health{DownSince: h.DownSince, ReturnCount: h.ReturnCount + 1}
+	next.IsDead = h.IsDead && next.IsCrashLooping()
+	return next
 }
 
 // Node is a data node's record. A Node that came from a Map is immutable.
@@ -67,6 +87,8 @@ type Node struct {
 	Version model.Epoch `cbor:"12,keyasint"`
 	// CopiedBytes is the highest Confirm.CopiedBytes. It outlives the node's process and the leader.
 	CopiedBytes int64 `cbor:"13,keyasint,omitempty"`
+	// IncarnationSince is the epoch at which Incarnation began, or zero if that was in format 1.
+	IncarnationSince model.Epoch `cbor:"14,keyasint,omitempty"`
 }
 
 // CanStore reports whether a write to the node is expected to succeed.

@@ -12,8 +12,8 @@ func (m *Map) IsConfirmed(owner Owner) bool {
 	return owner.Confirmed == m.GetNode(owner.Node).Incarnation
 }
 
-// CountVerifiedCopies returns the number of owners that are live and confirmed.
-func (m *Map) CountVerifiedCopies(partition *Partition) int {
+// CountConfirmedOwners returns the number of owners that are live and confirmed.
+func (m *Map) CountConfirmedOwners(partition *Partition) int {
 	count := 0
 	for _, owner := range partition.Owners {
 		if m.IsConfirmed(owner) && !m.GetNode(owner.Node).Health.IsDown {
@@ -25,11 +25,11 @@ func (m *Map) CountVerifiedCopies(partition *Partition) int {
 
 // releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
 func (d *draft) releaseFormerOwners(partition *Partition) {
-	if len(partition.FormerOwners) == 0 || d.CountVerifiedCopies(partition) < d.ReplicaCount() {
+	if len(partition.FormerOwners) == 0 || d.CountConfirmedOwners(partition) < d.ReplicaCount() {
 		return
 	}
 	partition = d.editPartition(partition)
-	partition.FormerOwners = nil
+	partition.FormerOwners, partition.RetainedRanges = nil, nil
 	for index := range partition.Owners {
 		partition.Owners[index].SubstituteFor = 0
 	}
@@ -53,7 +53,7 @@ func (d *draft) isMoveValid(move Move) bool {
 	return partition.ChangedEpoch == move.ChangedEpoch
 }
 
-func (d *draft) moveOwners(moves []Move, isPartitionEmpty func(model.PartitionID) bool) {
+func (d *draft) moveOwners(moves []Move) {
 	for _, move := range moves {
 		if !d.isMoveValid(move) {
 			continue
@@ -70,8 +70,8 @@ func (d *draft) moveOwners(moves []Move, isPartitionEmpty func(model.PartitionID
 			}
 			partition.Owners[index] = owner
 		}
-		if isPartitionEmpty(partition.ID) {
-			partition.FormerOwners = nil
+		if d.environment.IsPartitionEmpty != nil && d.environment.IsPartitionEmpty(partition.ID) {
+			partition.FormerOwners, partition.RetainedRanges = nil, nil
 			for index, owner := range partition.Owners {
 				partition.Owners[index].Confirmed = d.GetNode(owner.Node).Incarnation
 				partition.Owners[index].SubstituteFor = 0
@@ -80,6 +80,9 @@ func (d *draft) moveOwners(moves []Move, isPartitionEmpty func(model.PartitionID
 		}
 		// A replaced owner stays a holder even if it never confirmed: it has the blobs that it acknowledged.
 		partition.FormerOwners = slices.DeleteFunc(previous.ListHolders(), func(id model.NodeID) bool { return partition.FindOwner(id) != nil })
+		if d.environment.Format >= model.Format2 {
+			partition.RetainedRanges = d.listRetainedRanges(previous, partition)
+		}
 		for index, claim := range move.Owners {
 			partition.Owners[index].SubstituteFor = 0
 			if slices.Contains(partition.FormerOwners, claim.SubstituteFor) {
@@ -110,8 +113,13 @@ func (d *draft) confirmPartitions(confirm *Confirm) error {
 }
 
 func (d *draft) revokeConfirmations(loss *Loss) {
+	isOfLossNode := func(retained CopyRange) bool { return retained.Node == loss.Node }
 	for _, id := range loss.Partitions {
 		partition, owner := d.findOwner(id, loss.Node)
+		if partition != nil && slices.ContainsFunc(partition.RetainedRanges, isOfLossNode) {
+			partition = d.editPartition(partition)
+			partition.RetainedRanges = slices.DeleteFunc(partition.RetainedRanges, isOfLossNode)
+		}
 		if owner == nil {
 			continue
 		}

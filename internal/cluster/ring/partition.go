@@ -33,6 +33,9 @@ type Partition struct {
 	ChangedEpoch model.Epoch
 	// Version is the epoch at which this record last changed.
 	Version model.Epoch
+	// RetainedRanges is the evidence of the owners that were replaced since FormerOwners was last
+	// empty. Each names a holder. A cluster in format 1 records none.
+	RetainedRanges []CopyRange
 }
 
 // FindOwner returns the node's entry in Owners, or nil.

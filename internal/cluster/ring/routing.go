@@ -77,7 +77,7 @@ func (m *Map) AppendReadOrder(nodes []*Node, partition *Partition) (order []*Nod
 		return 0
 	}
 	slices.SortStableFunc(nodes[start:], func(a, b *Node) int { return rankDown(a) - rankDown(b) })
-	return nodes, m.CountVerifiedCopies(partition)
+	return nodes, m.CountConfirmedOwners(partition)
 }
 
 // CheckAcks enforces invariant I1: acks must be exactly the current owners of the blob's partition

@@ -10,7 +10,8 @@ type Safety string
 
 // The levels of safety.
 const (
-	// SafetySafe means that every partition has N live copies and every metadata node is up.
+	// SafetySafe means that every partition has N verified live copies, in as many failure domains
+	// as the cluster allows, and that every metadata node is up.
 	SafetySafe Safety = "safe"
 	// SafetyDegraded means that everything is readable, with less redundancy than configured.
 	SafetyDegraded Safety = "degraded"
@@ -68,21 +69,23 @@ type PartitionCounts struct {
 	Writable int `json:"writable"`
 	// ByCopyCount[k] counts the partitions of which every blob is known to have k live copies.
 	ByCopyCount []int `json:"by_copy_count"`
-}
-
-// CountUnderReplicated returns the number of partitions with fewer than N verified live copies.
-func (c PartitionCounts) CountUnderReplicated() int {
-	return c.Total - c.ByCopyCount[len(c.ByCopyCount)-1]
+	// UnderSpread counts the partitions that have N copies, in fewer racks or hosts than they should.
+	UnderSpread int `json:"under_spread"`
+	// Unavailable lists the first 100 partitions without a verified copy.
+	Unavailable []model.PartitionID `json:"unavailable"`
 }
 
 // Spread says how evenly the members are filled. A ratio compares a node with its target share.
 type Spread struct {
 	// FailureDomain is "rack", "host" or "node", or empty while there are fewer than N members.
-	FailureDomain      string  `json:"failure_domain"`
-	FailureDomainCount int     `json:"failure_domain_count"`
-	FullestNode        string  `json:"fullest_node"`
-	MaxBytesRatio      float64 `json:"max_bytes_ratio"`
-	MaxVnodeRatio      float64 `json:"max_vnode_ratio"`
+	FailureDomain      string `json:"failure_domain"`
+	FailureDomainCount int    `json:"failure_domain_count"`
+	// Every partition has verified copies in VerifiedDomainCount of them, and should in ExpectedDomainCount.
+	VerifiedDomainCount int     `json:"verified_domain_count"`
+	ExpectedDomainCount int     `json:"expected_domain_count"`
+	FullestNode         string  `json:"fullest_node"`
+	MaxBytesRatio       float64 `json:"max_bytes_ratio"`
+	MaxVnodeRatio       float64 `json:"max_vnode_ratio"`
 }
 
 // Movement describes the outstanding work in vnodes.
@@ -128,6 +131,8 @@ type DataNodeStatus struct {
 	TargetVnodes float64           `json:"target_vnodes"`
 	// UnconfirmedVnodes are those of VnodeCount that the node has yet to copy or verify.
 	UnconfirmedVnodes int `json:"unconfirmed_vnodes"`
+	// UnavailableVnodes counts the partitions without a verified copy of which the node is a holder.
+	UnavailableVnodes int `json:"unavailable_vnodes"`
 	// RetainedVnodes counts the partitions in which the node is a former owner.
 	RetainedVnodes int   `json:"retained_vnodes"`
 	BacklogCount   int   `json:"backlog"`
@@ -136,6 +141,8 @@ type DataNodeStatus struct {
 	CopiedBytes    int64 `json:"copied_bytes"`
 	// IsRetiring holds until the node is retired, whatever its health.
 	IsRetiring bool `json:"retiring"`
+	// IsCrashLooping means that the node has returned several times without becoming stable.
+	IsCrashLooping bool `json:"crash_looping"`
 	// IsStalled means that the node's backfill has stopped making progress.
 	IsStalled bool `json:"stalled"`
 	// RepairInSeconds is the rest of the repair delay of a node that is down.

@@ -41,9 +41,9 @@ type backfillTask struct {
 	blocker      string
 	retryAt      time.Time
 	retryDelay   time.Duration
-	// unavailable holds the blobs that every holder has reported missing. One that is still in the
-	// index and still missing at the next attempt is lost; otherwise it was purged meanwhile.
-	unavailable map[model.BlobID]struct{}
+	lacksSource  bool
+	// missingCounts holds, for a blob, the number of attempts in which every holder reported it missing.
+	missingCounts map[model.BlobID]int
 }
 
 type backfillState struct {
@@ -80,14 +80,27 @@ func (r *Reconciler) planBackfill() {
 			b.queue = append(b.queue, task)
 		}
 	}
-	slices.SortStableFunc(b.queue, func(a, b *backfillTask) int {
-		if a.assigned.IsRepair == b.assigned.IsRepair {
-			return cmp.Compare(a.assigned.Since, b.assigned.Since)
-		}
-		if a.assigned.IsRepair {
-			return -1
-		}
-		return 1
+	b.sortQueue()
+}
+
+// getPriority ranks the task, most urgent first. A task that has met a blob without a source comes
+// last, so that a lost partition cannot use up the budget of the partitions that can be repaired.
+func (t *backfillTask) getPriority() int {
+	switch {
+	case t.lacksSource:
+		return 2
+	case t.assigned.IsRepair:
+		return 0
+	}
+	return 1
+}
+
+func (b *backfillState) sortQueue() {
+	slices.SortStableFunc(b.queue, func(first, second *backfillTask) int {
+		return cmp.Or(
+			cmp.Compare(first.getPriority(), second.getPriority()),
+			cmp.Compare(first.assigned.Since, second.assigned.Since),
+		)
 	})
 }
 
@@ -163,6 +176,9 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 		}
 	}
 	b.queue = slices.DeleteFunc(b.queue, func(task *backfillTask) bool { return task.isDone })
+	if slices.ContainsFunc(tasks, func(task *backfillTask) bool { return task.lacksSource }) {
+		b.sortQueue()
+	}
 	return nil
 }
 
@@ -193,19 +209,27 @@ func (r *Reconciler) recordPull(p *pull) {
 		return
 	}
 	if p.err == nil {
-		if _, wasUnavailable := task.unavailable[id]; wasUnavailable {
-			r.Logger.Error("blob is lost: every holder reports it missing; fsck names its object", "blob", id, "partition", task.partition)
-			r.metrics.lostBlobs.Inc()
-			return
-		}
-		if task.unavailable == nil {
-			task.unavailable = map[model.BlobID]struct{}{}
-		}
-		task.unavailable[id] = struct{}{}
+		r.recordMissingBlob(task, id)
 		p.err = model.Errorf(model.CodeBlobMissing, "every holder reports it missing")
 	}
+	task.lacksSource = task.lacksSource || model.CodeOf(p.err) != model.CodeOverloaded
 	if task.firstFailure == nil {
 		task.firstFailure, task.blocker = &id, fmt.Sprintf("cannot copy blob %s: %v", id, p.err)
+	}
+}
+
+// recordMissingBlob reports a blob as lost at the second attempt that finds it in the index and on no
+// holder; after the first, it may just have been purged. A lost blob keeps its partition unconfirmed
+// until a disk returns with it or its object is deleted, so the partition never counts as safe.
+func (r *Reconciler) recordMissingBlob(task *backfillTask, id model.BlobID) {
+	if task.missingCounts == nil {
+		task.missingCounts = map[model.BlobID]int{}
+	}
+	task.missingCounts[id]++
+	if task.missingCounts[id] == 2 {
+		r.Logger.Error("blob is lost: every holder reports it missing; fsck names its object",
+			"blob", id, "partition", task.partition)
+		r.metrics.lostBlobs.Inc()
 	}
 }
 
@@ -218,7 +242,8 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 	case task.firstFailure != nil:
 		task.retryDelay = min(max(2*task.retryDelay, minBackfillRetryDelay), maxBackfillRetryDelay)
 		// Collection is off after a restore, whose map does not know where blobs have moved since.
-		if task.includesOtherNodes = !r.settings.CollectionEnabled; task.includesOtherNodes {
+		task.includesOtherNodes = !r.settings.CollectionEnabled
+		if task.includesOtherNodes {
 			task.retryDelay = max(task.retryDelay, minSearchDelay)
 		}
 		task.from, task.firstFailure, task.retryAt = *task.firstFailure, nil, r.Clock().Add(task.retryDelay)
@@ -226,7 +251,7 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 		if len(b.confirmations) == 0 {
 			b.confirmAt = r.Clock().Add(maxConfirmationDelay)
 		}
-		task.isDone, task.unavailable = true, nil
+		task.isDone, task.missingCounts = true, nil
 		b.confirmations = append(b.confirmations, ring.Confirmation{Partition: task.partition, Epoch: task.firstEpoch})
 	}
 }

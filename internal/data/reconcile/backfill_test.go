@@ -120,8 +120,9 @@ func TestBlobIsLostOnlyWhenEveryHolderReportsItMissing(t *testing.T) {
 
 	f.getNode(1).isUnreachable = false
 	f.runFor(2 * time.Minute)
-	require.True(t, f.isConfirmed(3, refs[0]))
+	require.False(t, f.isConfirmed(3, refs[0]), "a partition with a lost blob must not count as verified")
 	require.EqualValues(t, 1, testutil.ToFloat64(lostBlobs))
+	require.Contains(t, f.getNode(3).reconciler.GetProgress().Blockers[0].Reason, "every holder reports it missing")
 }
 
 func TestAuditFindsASilentLoss(t *testing.T) {

@@ -244,7 +244,7 @@ func (f *fixture) hasBlob(id model.NodeID, ref model.BlobRef) bool {
 // indexed blobs of their partitions, intact and with their names.
 func (f *fixture) requireConverged() {
 	for partition := range f.placement.Partitions() {
-		require.Equal(f.t, testReplicaCount, f.placement.CountVerifiedCopies(partition), "partition %+v", partition)
+		require.Equal(f.t, testReplicaCount, f.placement.CountConfirmedOwners(partition), "partition %+v", partition)
 		require.Empty(f.t, partition.FormerOwners)
 		for _, node := range f.nodes {
 			var expected, stored []model.BlobRef
@@ -270,7 +270,10 @@ func (f *fixture) Commit(_ context.Context, command indexcmd.Command) (indexcmd.
 		f.confirmCount++
 	}
 	var err error
-	f.placement, err = f.placement.Apply(command.MapChange, func(id model.PartitionID) bool { return len(f.listIndexed(id)) == 0 })
+	f.placement, err = f.placement.Apply(command.MapChange, ring.Environment{
+		Format:           model.NewestFormat,
+		IsPartitionEmpty: func(id model.PartitionID) bool { return len(f.listIndexed(id)) == 0 },
+	})
 	f.state.Epoch, f.state.Index = f.placement.Epoch(), f.state.Index+1
 	return indexcmd.CommandResult{}, err
 }

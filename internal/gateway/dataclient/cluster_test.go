@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/ring/ringtest"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
 	"photostore/internal/cluster/wire"
@@ -100,7 +101,7 @@ func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 }
 
 func (c *fakeCluster) applyChange(t *testing.T, change ring.Change) {
-	next, err := c.current.Load().Apply(&change, func(model.PartitionID) bool { return true })
+	next, err := c.current.Load().Apply(&change, ringtest.NewEnvironment(true))
 	require.NoError(t, err)
 	c.current.Store(next)
 }

@@ -84,6 +84,10 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	if moves := c.listPlannedMoves(now, view.Settings, fleet); len(moves) > 0 {
 		return &ring.Change{Moves: moves}
 	}
+	// The state machine would refuse to remove a node that may hold the only copies after a restore.
+	if !view.Settings.CollectionEnabled && len(c.survey.unavailable) > 0 {
+		return nil
+	}
 	if drained := c.survey.listDrainedNodes(ring.NodeRetiring); len(drained) > 0 {
 		return &ring.Change{FinishRetirement: drained}
 	}

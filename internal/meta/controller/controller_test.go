@@ -135,7 +135,10 @@ func TestFullRackTakesNoWritesAndOthersDo(t *testing.T) {
 	f.getNode(1).report.IsFull, f.getNode(4).report.IsFull = true, true
 	f.runFor(2 * repairDelay)
 	require.NotEmpty(t, f.view.Map.ListWritablePartitions())
-	require.Equal(t, statusapi.SafetySafe, f.getStatus().Safety)
+	status := f.getStatus()
+	require.Equal(t, partitionCount, status.Partitions.ByCopyCount[3])
+	require.Equal(t, statusapi.SafetyDegraded, status.Safety, "new blobs are in two racks of three")
+	require.Equal(t, 2, status.Spread.VerifiedDomainCount)
 	f.getNode(1).report.IsFull, f.getNode(4).report.IsFull = false, false
 	f.requireBalanced()
 	require.Zero(t, f.countCopiedVnodes())
@@ -290,7 +293,7 @@ func TestRandomEventsKeepThreeCopiesAndConverge(t *testing.T) {
 					f.restartNodes(number)
 				case 5:
 					// A refusal, because too few nodes would remain, leaves the map unchanged.
-					f.view.Map, _ = f.view.Map.Apply(&ring.Change{Retire: []model.NodeID{f.getNodeID(number)}}, nil)
+					f.view.Map, _ = f.view.Map.Apply(&ring.Change{Retire: []model.NodeID{f.getNodeID(number)}}, f.getEnvironment())
 				case 6:
 					f.controller = controller.New()
 				case 7:

@@ -6,7 +6,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-	"photostore/internal/meta/planner"
 )
 
 const (
@@ -75,6 +74,9 @@ func newDispatcher(s *survey, fleet fleetReport, nodeProgress []progress) *dispa
 	for node := range s.placement.Nodes() {
 		counts := &d.inFlight[node.ID]
 		for _, running := range s.nodes[node.ID].backfills {
+			if running.lacksSource {
+				continue
+			}
 			counts.total++
 			if running.since <= nodeProgress[node.ID].stalledThrough {
 				continue
@@ -93,12 +95,12 @@ func newDispatcher(s *survey, fleet fleetReport, nodeProgress []progress) *dispa
 func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 	var moves []ring.Move
 	for _, pending := range d.pending {
-		if len(moves) == maxMovesPerChange || pending.kind > lastKind || pending.kind >= moveRetire && d.isRepairing {
+		if len(moves) == maxMovesPerChange || pending.kind > lastKind || (pending.kind >= moveRetire && d.isRepairing) {
 			break
 		}
 		if claims := d.selectClaims(pending); claims != nil {
 			moves = append(moves, newMove(pending.partition, claims))
-			d.isRepairing = d.isRepairing || pending.kind == moveRepair
+			d.isRepairing = d.isRepairing || (pending.kind == moveRepair && pending.copyCount > 0)
 		}
 	}
 	return moves
@@ -127,17 +129,43 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 		}
 		claims := listCurrentClaims(d.placement, partition)
 		overlapLimit := max(d.countOverlaps(claims), d.countOverlaps(planned))
-		if claims[position] = planned[position]; d.countOverlaps(claims) <= overlapLimit && d.reserveWindows(pending, claims) {
+		claims[position] = planned[position]
+		if d.countOverlaps(claims) <= overlapLimit && d.reserveWindows(pending, claims) {
 			return claims
 		}
 	}
-	if pending.kind == moveRepair && !isAvailable {
-		if claims := d.selector.replaceOwners(partition, needsRepair); d.reserveWindows(pending, claims) {
-			d.isOffPlan = true
-			return claims
-		}
+	if isAvailable {
+		return nil
 	}
-	return nil
+	claims := d.selectOffPlanClaims(pending, plannedIDs)
+	if claims == nil || !d.reserveWindows(pending, claims) {
+		return nil
+	}
+	d.isOffPlan = true
+	return claims
+}
+
+// selectOffPlanClaims returns owners for a partition whose planned ones cannot all store blobs, or nil.
+// A repair takes any node. A retirement waits for a node that is down, but goes around one that is
+// full if the spread does not suffer.
+func (d *dispatcher) selectOffPlanClaims(pending pendingMove, plannedIDs []model.NodeID) []ring.Claim {
+	partition := pending.partition
+	if pending.kind == moveRepair {
+		return d.selector.replaceOwners(partition, needsRepair)
+	}
+	isRetiring := func(node *ring.Node) bool { return node.State == ring.NodeRetiring }
+	hasRetiringOwner := slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {
+		return isRetiring(d.placement.GetNode(owner.Node))
+	})
+	isFull := func(id model.NodeID) bool { return d.placement.GetNode(id).Health.IsFull }
+	if !hasRetiringOwner || !slices.ContainsFunc(plannedIDs, isFull) {
+		return nil
+	}
+	claims := d.selector.replaceOwners(partition, func(node *ring.Node) bool { return !node.IsMember() })
+	if d.countOverlaps(claims) > d.countOverlaps(listCurrentClaims(d.placement, partition)) {
+		return nil
+	}
+	return claims
 }
 
 // countOverlaps returns the number of failure domains that pairs of the claims have in common.
@@ -145,7 +173,7 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 	count := 0
 	for position, claim := range claims {
 		for _, other := range claims[:position] {
-			count += planner.CountSharedDomains(d.placement.GetNode(claim.Node), d.placement.GetNode(other.Node))
+			count += ring.CountSharedDomains(d.placement.GetNode(claim.Node), d.placement.GetNode(other.Node))
 		}
 	}
 	return count
@@ -153,8 +181,12 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 
 // reserveWindows reports whether the claims change something and every node that they give work
 // has room for it, and if so counts the work. A repair competes only with other repairs.
+//
+// A partition without a verified copy takes no room: its backfill may never end, and must not
+// keep the partitions that have a source from being repaired.
 func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bool {
 	var receivers []*inFlight
+	isThrottled := pending.kind != moveRestore && pending.copyCount > 0
 	for _, claim := range claims {
 		if owner := pending.partition.FindOwner(claim.Node); owner != nil && owner.SubstituteFor == claim.SubstituteFor {
 			continue
@@ -164,10 +196,13 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 		if pending.kind == moveRepair {
 			used = counts.repairs
 		}
-		if pending.kind != moveRestore && (used >= d.window || counts.total-counts.active >= maxStalledWindows*d.window) {
+		if isThrottled && (used >= d.window || counts.total-counts.active >= maxStalledWindows*d.window) {
 			return false
 		}
 		receivers = append(receivers, counts)
+	}
+	if pending.copyCount == 0 {
+		return len(receivers) > 0
 	}
 	for _, counts := range receivers {
 		counts.total++

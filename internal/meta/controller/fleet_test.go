@@ -48,7 +48,7 @@ type fakeFleet struct {
 func newFleet(t testing.TB, partitionCount int, registrations []ring.Registration) *fakeFleet {
 	placement, err := ring.NewMap(partitionCount, 3)
 	require.NoError(t, err)
-	view := controller.View{State: indexquery.State{Cluster: 1}, Map: placement, Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true}}
+	view := controller.View{State: indexquery.State{Cluster: 1, Format: model.NewestFormat}, Map: placement, Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true}}
 	f := &fakeFleet{t: t, now: time.Unix(1e9, 0), view: view, controller: controller.New()}
 	f.addNodes(registrations)
 	f.runUntil(time.Second, f.isSettled)
@@ -87,8 +87,14 @@ func (f *fakeFleet) restartNodes(numbers ...int) {
 	}
 }
 
+func (f *fakeFleet) getEnvironment() ring.Environment {
+	environment := ringtest.NewEnvironment(!f.hasData)
+	environment.IsCollectionOff = !f.view.Settings.CollectionEnabled
+	return environment
+}
+
 func (f *fakeFleet) applyChange(change ring.Change) {
-	next, err := f.view.Map.Apply(&change, func(model.PartitionID) bool { return !f.hasData })
+	next, err := f.view.Map.Apply(&change, f.getEnvironment())
 	require.NoError(f.t, err)
 	f.view.Map = next
 }

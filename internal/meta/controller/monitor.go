@@ -60,8 +60,10 @@ type monitor struct {
 	assignmentEpochs map[model.NodeID]model.Epoch
 	// heldPartitions saves a scan of the whole map for each assignment.
 	heldPartitions map[model.NodeID]map[model.PartitionID]bool
-	observations   map[model.NodeID]observation
-	registrations  map[model.DiskID]ring.Registration
+	// upSince holds the reading of clock at which the map last showed a node's return.
+	upSince       map[model.NodeID]time.Duration
+	observations  map[model.NodeID]observation
+	registrations map[model.DiskID]ring.Registration
 }
 
 func newMonitor() *monitor {
@@ -69,6 +71,7 @@ func newMonitor() *monitor {
 		nodesByDisk:      map[model.DiskID]*ring.Node{},
 		assignmentEpochs: map[model.NodeID]model.Epoch{},
 		heldPartitions:   map[model.NodeID]map[model.PartitionID]bool{},
+		upSince:          map[model.NodeID]time.Duration{},
 		observations:     map[model.NodeID]observation{},
 		registrations:    map[model.DiskID]ring.Registration{},
 	}
@@ -88,6 +91,7 @@ func (m *monitor) followMap(next *ring.Map) {
 		delete(m.observations, node.ID)
 		delete(m.assignmentEpochs, node.ID)
 		delete(m.heldPartitions, node.ID)
+		delete(m.upSince, node.ID)
 		return true
 	})
 	for node := range next.Nodes() {
@@ -130,6 +134,9 @@ func (m *monitor) followNode(node *ring.Node) {
 		seen := m.observations[node.ID]
 		seen.receivedAt = m.clock + leaderDiscoveryTime
 		m.observations[node.ID] = seen
+	}
+	if known == nil || known.Incarnation != node.Incarnation || known.Health.IsDown {
+		m.upSince[node.ID] = m.clock
 	}
 	m.nodesByDisk[node.Disk], m.assignmentEpochs[node.ID] = node, m.placement.Epoch()
 }
@@ -193,7 +200,8 @@ func (m *monitor) detectChange(now time.Time, view View) *ring.Change {
 	}
 	var changes []ring.HealthChange
 	for node := range m.placement.Nodes() {
-		if health := m.assessHealth(now, node, view.Settings.RepairDelay); health != node.Health && node.State != ring.NodeReplaced {
+		health := m.assessHealth(now, node, view)
+		if health != node.Health && node.State != ring.NodeReplaced {
 			changes = append(changes, ring.HealthChange{Node: node.ID, Incarnation: node.Incarnation, Health: health})
 		}
 	}
@@ -201,26 +209,6 @@ func (m *monitor) detectChange(now time.Time, view View) *ring.Change {
 		return nil
 	}
 	return &ring.Change{Health: changes}
-}
-
-func (m *monitor) assessHealth(now time.Time, node *ring.Node, repairDelay time.Duration) ring.Health {
-	seen := m.observations[node.ID]
-	health := node.Health
-	switch isSilent := m.clock-seen.receivedAt > missedHeartbeatLimit*m.interval; {
-	case !isSilent && seen.incarnation == node.Incarnation && seen.report.DiskError == "":
-		return ring.Health{IsFull: seen.report.IsFull, IsSlow: seen.report.IsSlow}
-	case !isSilent && seen.incarnation == node.Incarnation:
-		health = ring.Health{IsDown: true, IsDead: true, DownSince: cmp.Or(health.DownSince, now.UnixMilli())}
-	case isSilent && !health.IsDown:
-		health = ring.Health{IsDown: true, DownSince: now.UnixMilli()}
-	case isSilent:
-		// A wall clock that jumped backward must not postpone the repair.
-		if time.UnixMilli(health.DownSince).After(now.Add(repairDelay)) {
-			health.DownSince = now.UnixMilli()
-		}
-		health.IsDead = health.IsDead || now.Sub(time.UnixMilli(health.DownSince)) >= repairDelay
-	}
-	return health
 }
 
 // fleetReport is a copy of the monitor's observations.
@@ -250,6 +238,8 @@ func (m *monitor) buildFleetReport(placement *ring.Map) fleetReport {
 			continue
 		}
 		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || m.clock > leaderDiscoveryTime+missedHeartbeatLimit*m.interval)
+		// A node in a crash loop either fails again or gets a new share.
+		fleet.isCurrent = fleet.isCurrent && !node.Health.IsDead
 		isRecent := seen.incarnation == node.Incarnation && m.clock-seen.receivedAt <= lateHeartbeatLimit*m.interval
 		fleet.isCurrent = fleet.isCurrent && isRecent && seen.assignmentEpoch >= m.assignmentEpochs[node.ID]
 	}

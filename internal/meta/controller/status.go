@@ -10,6 +10,9 @@ import (
 	"photostore/internal/meta/planner"
 )
 
+// maxListedPartitions bounds statusapi.PartitionCounts.Unavailable.
+const maxListedPartitions = 100
+
 // BuildStatus reports on the map and the data nodes. The caller adds the leader's name, the
 // metadata nodes and the gateways, and then calls Summarize.
 func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
@@ -23,8 +26,11 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		IsSettled:    s.isSettled() && fleet.isCurrent,
 		CopiedBytes:  fleet.copiedBytes,
 		ReplicaCount: s.placement.ReplicaCount(),
-		Partitions:   statusapi.PartitionCounts{Total: s.placement.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount},
-		Movement:     c.describeMovement(fleet),
+		Partitions: statusapi.PartitionCounts{
+			Total: s.placement.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
+			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, s.unavailable[:min(len(s.unavailable), maxListedPartitions)]...),
+		},
+		Movement: c.describeMovement(fleet),
 		Settings: statusapi.SettingsStatus{
 			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),
 			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
@@ -44,6 +50,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	if s.plan != nil {
 		status.Spread = measureSpread(s.plan, status.DataNodes)
+		status.Spread.VerifiedDomainCount, status.Spread.ExpectedDomainCount = s.countDomainsPerPartition()
 	}
 	return status
 }
@@ -56,6 +63,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		UnconfirmedVnodes: counts.unconfirmed, RetainedVnodes: counts.retained, BacklogCount: report.BacklogCount,
 		CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes, CopiedBytes: seen.getCopiedBytes(node),
 		IsRetiring: node.State == ring.NodeRetiring, IsStalled: int(node.ID) < len(c.progress) && c.progress[node.ID].isStalled,
+		UnavailableVnodes: counts.unavailable, IsCrashLooping: node.Health.IsCrashLooping(),
 		DiskError: report.DiskError, Blockers: report.Blockers,
 	}
 	if c.survey.plan != nil {
@@ -79,6 +87,18 @@ func (c *Controller) describeMovement(fleet fleetReport) statusapi.Movement {
 		movement.BytesPerSecond, movement.RemainingSeconds = rate, (movement.RemainingBytes+rate-1)/rate
 	}
 	return movement
+}
+
+// countDomainsPerPartition returns the fewest units of the plan's FailureDomain in which a partition
+// has verified copies, and the number that the plan gives it.
+func (s *survey) countDomainsPerPartition() (verifiedCount, expectedCount int) {
+	switch s.plan.FailureDomain {
+	case "rack":
+		return s.lowest.RackCount, s.plan.MinRackCount
+	case "host":
+		return s.lowest.HostCount, s.plan.MinHostCount
+	}
+	return s.lowest.CopyCount, s.placement.ReplicaCount()
 }
 
 func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusapi.Spread {
@@ -107,7 +127,9 @@ func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusa
 
 // PreviewChange returns what would move after the change, or the error that would refuse it.
 func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.Preview, error) {
-	placement, err := view.Map.Apply(change, func(model.PartitionID) bool { return false })
+	placement, err := view.Map.Apply(change, ring.Environment{
+		Format: view.State.Format, IsCollectionOff: !view.Settings.CollectionEnabled,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-	"photostore/internal/meta/planner"
 )
 
 const (
@@ -35,27 +34,31 @@ func newOwnerSelector(s *survey) *ownerSelector {
 	return selector
 }
 
-// selectOwner returns the best node for claims[position], or nil. It prefers an active node, then
+// selectOwner returns the best node for claims[position], or nil. It prefers a member, then
 // the fewest failure domains in common with the other claims, then the lowest load for its weight.
-func (o *ownerSelector) selectOwner(claims []ring.Claim, position int) *ring.Node {
+func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExcluded func(*ring.Node) bool) *ring.Node {
 	var best *ring.Node
 	var bestPenalty int
 	var bestLoad float64
 	for _, candidate := range o.candidates {
 		load := float64(o.loads[candidate.ID]+1) / float64(candidate.Weight)
-		if best != nil && bestPenalty == 0 && load >= bestLoad || slices.ContainsFunc(claims, func(claim ring.Claim) bool { return claim.Node == candidate.ID }) {
+		if best != nil && bestPenalty == 0 && load >= bestLoad {
+			continue
+		}
+		isClaimed := slices.ContainsFunc(claims, func(claim ring.Claim) bool { return claim.Node == candidate.ID })
+		if isClaimed || isExcluded(candidate) {
 			continue
 		}
 		penalty := 0
-		if candidate.State == ring.NodeRetiring {
+		if !candidate.IsMember() {
 			penalty = 2 * ring.MaxReplicaCount
 		}
 		for index, claim := range claims {
 			if index != position {
-				penalty += planner.CountSharedDomains(candidate, o.placement.GetNode(claim.Node))
+				penalty += ring.CountSharedDomains(candidate, o.placement.GetNode(claim.Node))
 			}
 		}
-		if best == nil || penalty < bestPenalty || penalty == bestPenalty && load < bestLoad {
+		if best == nil || penalty < bestPenalty || (penalty == bestPenalty && load < bestLoad) {
 			best, bestPenalty, bestLoad = candidate, penalty, load
 		}
 	}
@@ -66,13 +69,34 @@ func newMove(partition *ring.Partition, claims []ring.Claim) ring.Move {
 	return ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: claims}
 }
 
-// listCurrentClaims returns the partition's owners. A substitute for a node that is no longer
-// expected back becomes an ordinary owner.
+// isBackfillDeferrable reports whether the partition's substitutes may go on without copying its
+// blobs. That requires that the partition regains N verified copies without them, and that no former
+// owner waits for its release.
+func isBackfillDeferrable(placement *ring.Map, partition *ring.Partition) bool {
+	isRecoveryExpected := false
+	for _, id := range partition.FormerOwners {
+		if !placement.GetNode(id).IsMember() {
+			return false
+		}
+	}
+	for _, id := range partition.ListHolders() {
+		isRecoveryExpected = isRecoveryExpected || placement.GetNode(id).Health.IsDown
+	}
+	for _, owner := range partition.Owners {
+		isVerifying := owner.SubstituteFor == 0 && !placement.IsConfirmed(owner)
+		isReturning := owner.SubstituteFor != 0 && placement.GetNode(owner.SubstituteFor).CanStore()
+		isRecoveryExpected = isRecoveryExpected || isVerifying || isReturning
+	}
+	return isRecoveryExpected || placement.MeasureRedundancy(partition).CopyCount == placement.ReplicaCount()
+}
+
+// listCurrentClaims returns the partition's owners. A substitute that may no longer defer its
+// backfill becomes an ordinary owner.
 func listCurrentClaims(placement *ring.Map, partition *ring.Partition) []ring.Claim {
 	claims := make([]ring.Claim, len(partition.Owners))
 	for position, owner := range partition.Owners {
 		claims[position].Node = owner.Node
-		if isStillDeferred(placement, owner) {
+		if owner.SubstituteFor != 0 && isBackfillDeferrable(placement, partition) {
 			claims[position].SubstituteFor = owner.SubstituteFor
 		}
 	}
@@ -88,7 +112,7 @@ func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace fun
 		if !mustReplace(node) {
 			continue
 		}
-		replacement := o.selectOwner(claims, position)
+		replacement := o.selectOwner(claims, position, mustReplace)
 		if replacement == nil {
 			break
 		}

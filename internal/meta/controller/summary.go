@@ -28,7 +28,7 @@ func Summarize(status *statusapi.Status) {
 	switch {
 	case minCopyCount == 0 || status.Partitions.Writable == 0:
 		status.Safety = statusapi.SafetyUnavailable
-	case minCopyCount < status.ReplicaCount || liveVoterCount < voterCount:
+	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || liveVoterCount < voterCount:
 		status.Safety = statusapi.SafetyDegraded
 	default:
 		status.Safety = statusapi.SafetySafe
@@ -38,8 +38,36 @@ func Summarize(status *statusapi.Status) {
 		status.Traffic.AddGateway(gateway.Traffic)
 	}
 	status.Advice = []statusapi.Advice{}
+	adviseOnRedundancy(status)
 	adviseOnCluster(status)
 	adviseOnDataNodes(status)
+}
+
+func adviseOnRedundancy(status *statusapi.Status) {
+	partitions := status.Partitions
+	if count := partitions.ByCopyCount[0]; count > 0 {
+		var holderNames []string
+		for _, node := range status.DataNodes {
+			if node.UnavailableVnodes > 0 && slices.Contains([]string{"down", "dead", "replaced"}, node.State) {
+				holderNames = append(holderNames, node.Name)
+			}
+		}
+		advice := statusapi.Advice{
+			Problem: fmt.Sprintf("%d of %d partitions have no verified copy", count, partitions.Total),
+			Remedy:  "if that lasts, list the affected objects: photostore fsck", DelaysMoves: true,
+		}
+		if len(holderNames) > 0 {
+			advice.Problem += "; they were held by " + formatNames(holderNames)
+			advice.Remedy = "start those nodes on their old disks; " + advice.Remedy
+		}
+		status.Advice = append(status.Advice, advice)
+	}
+	if partitions.UnderSpread > 0 {
+		status.Advice = append(status.Advice, statusapi.Advice{
+			Problem: fmt.Sprintf("%d of %d partitions have their copies in too few racks or hosts", partitions.UnderSpread, partitions.Total),
+			Remedy:  "give every rack and host a running node with free space; the copies then move by themselves",
+		})
+	}
 }
 
 func adviseOnCluster(status *statusapi.Status) {
@@ -96,6 +124,8 @@ func diagnoseDataNode(node statusapi.DataNodeStatus) (condition string, advice s
 		return node.State, statusapi.Advice{Problem: "retired and safe to switch off", Remedy: "stop it, then: photostore node forget " + node.Name}
 	case node.DiskError != "":
 		return "failed", statusapi.Advice{Problem: "the disk has failed: " + node.DiskError, Remedy: "replace the disk and start the node on the empty directory"}
+	case node.IsCrashLooping && (node.State == "down" || node.State == "dead"):
+		return "crash loop", statusapi.Advice{Problem: "keeps failing after each start", Remedy: "read the node's log; to remove it: " + retireCommand}
 	case node.State == "down":
 		return node.State, statusapi.Advice{
 			Problem: fmt.Sprintf("down; repair starts in %s", time.Duration(node.RepairInSeconds)*time.Second),

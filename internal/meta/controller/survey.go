@@ -34,15 +34,21 @@ type backfill struct {
 	since model.Epoch
 	// isReplacement means that it replaces a node for which needsRepair holds.
 	isReplacement bool
+	// lacksSource means that the partition has no verified copy, so the backfill may never end.
+	lacksSource bool
 }
 
-// needsRepair reports whether the node is down and not expected back.
-func needsRepair(node *ring.Node) bool { return node.Health.IsDown && !node.IsMember() }
+// needsRepair reports whether the node has failed and is not expected back.
+func needsRepair(node *ring.Node) bool {
+	return node.Health.IsDead || (node.Health.IsDown && !node.IsMember())
+}
 
 // nodeCounts are one node's vnodes.
 type nodeCounts struct {
 	owned, retained, unconfirmed int
-	backfills                    []backfill
+	// unavailable counts the partitions without a verified copy of which the node is a holder.
+	unavailable int
+	backfills   []backfill
 }
 
 // survey is the result of one pass over a map and its plan.
@@ -55,6 +61,12 @@ type survey struct {
 	pending       []pendingMove
 	byCopyCount   []int
 	writableCount int
+	// lowest is the minimum of each count over all partitions.
+	lowest ring.Redundancy
+	// unavailable are the partitions without a verified copy.
+	unavailable []model.PartitionID
+	// underSpreadCount counts the partitions whose N copies are in fewer domains than the plan's.
+	underSpreadCount int
 
 	plannedVnodes, runningVnodes, repairVnodes, deferredVnodes int
 	// copyingVnodes are the running vnodes whose data is new to their owner.
@@ -63,15 +75,17 @@ type survey struct {
 
 func newSurvey(placement *ring.Map, plan *planner.Plan) *survey {
 	s := &survey{placement: placement, plan: plan, nodes: make([]nodeCounts, placement.MaxNodeID()+1), byCopyCount: make([]int, placement.ReplicaCount()+1)}
+	replicaCount := placement.ReplicaCount()
+	s.lowest = ring.Redundancy{CopyCount: replicaCount, RackCount: replicaCount, HostCount: replicaCount}
 	for partition := range placement.Partitions() {
-		s.countHolders(partition)
-		copyCount := countLiveCopies(placement, partition)
-		s.byCopyCount[copyCount]++
+		redundancy := placement.MeasureRedundancy(partition)
+		s.recordRedundancy(partition, redundancy)
+		s.countHolders(partition, redundancy.CopyCount)
 		if placement.GetWritability(partition) != ring.Unwritable {
 			s.writableCount++
 		}
 		if plan != nil {
-			s.compareWithPlan(partition, copyCount)
+			s.compareWithPlan(partition, redundancy.CopyCount)
 		}
 	}
 	slices.SortStableFunc(s.pending, func(a, b pendingMove) int {
@@ -80,26 +94,27 @@ func newSurvey(placement *ring.Map, plan *planner.Plan) *survey {
 	return s
 }
 
-// countLiveCopies returns a lower bound on the live copies of every blob in the partition.
-// During a move each blob has N copies among the owners and former owners together (promise P5).
-func countLiveCopies(placement *ring.Map, partition *ring.Partition) int {
-	if len(partition.Owners) == 0 {
-		return placement.ReplicaCount() // It has never taken a write, so no blob lacks a copy.
-	}
-	verifiedCount := placement.CountVerifiedCopies(partition)
-	if len(partition.FormerOwners) == 0 {
-		return verifiedCount
-	}
-	count := placement.ReplicaCount() - placement.CountDownHolders(partition)
-	for _, owner := range partition.Owners {
-		if isRevoked := owner.Confirmed != 0 && !placement.IsConfirmed(owner); isRevoked {
-			count--
+// recordRedundancy counts a partition by its copies and by their spread.
+func (s *survey) recordRedundancy(partition *ring.Partition, redundancy ring.Redundancy) {
+	s.byCopyCount[redundancy.CopyCount]++
+	s.lowest.CopyCount = min(s.lowest.CopyCount, redundancy.CopyCount)
+	s.lowest.RackCount = min(s.lowest.RackCount, redundancy.RackCount)
+	s.lowest.HostCount = min(s.lowest.HostCount, redundancy.HostCount)
+	if redundancy.CopyCount == 0 {
+		s.unavailable = append(s.unavailable, partition.ID)
+		for _, id := range partition.ListHolders() {
+			s.nodes[id].unavailable++
 		}
 	}
-	return max(count, verifiedCount)
+	if s.plan == nil || redundancy.CopyCount < s.placement.ReplicaCount() {
+		return
+	}
+	if redundancy.RackCount < s.plan.MinRackCount || redundancy.HostCount < s.plan.MinHostCount {
+		s.underSpreadCount++
+	}
 }
 
-func (s *survey) countHolders(partition *ring.Partition) {
+func (s *survey) countHolders(partition *ring.Partition, copyCount int) {
 	isReplacement := false
 	for _, id := range partition.FormerOwners {
 		s.nodes[id].retained++
@@ -116,7 +131,8 @@ func (s *survey) countHolders(partition *ring.Partition) {
 			s.deferredVnodes++
 			continue
 		}
-		counts.backfills = append(counts.backfills, backfill{since: owner.Since, isReplacement: isReplacement})
+		started := backfill{since: owner.Since, isReplacement: isReplacement, lacksSource: copyCount == 0}
+		counts.backfills = append(counts.backfills, started)
 		s.runningVnodes++
 		if isReplacement || len(partition.FormerOwners) == 0 {
 			s.repairVnodes++
@@ -125,11 +141,6 @@ func (s *survey) countHolders(partition *ring.Partition) {
 			s.copyingVnodes++
 		}
 	}
-}
-
-// isStillDeferred reports whether the owner substitutes for a node that is still expected back.
-func isStillDeferred(placement *ring.Map, owner ring.Owner) bool {
-	return owner.SubstituteFor != 0 && placement.GetNode(owner.SubstituteFor).IsMember()
 }
 
 func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
@@ -149,7 +160,7 @@ func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
 			s.plannedVnodes++
 		}
 		switch node := s.placement.GetNode(owner.Node); {
-		case needsRepair(node) || owner.SubstituteFor != 0 && !isStillDeferred(s.placement, owner):
+		case needsRepair(node) || (owner.SubstituteFor != 0 && !isBackfillDeferrable(s.placement, partition)):
 			move.kind = moveRepair
 			s.repairVnodes++
 		case owner.SubstituteFor != 0:
@@ -157,6 +168,10 @@ func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
 		case node.State == ring.NodeRetiring:
 			move.kind = min(move.kind, moveRetire)
 		}
+	}
+	// Without a verified source a retirement or a rebalancing could not end, so it waits for one.
+	if isPending && copyCount == 0 && move.kind >= moveRetire {
+		return
 	}
 	if isPending {
 		s.pending = append(s.pending, move)

@@ -39,6 +39,12 @@ func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
+	isCollectionStarting := settings.CollectionEnabled && !t.Settings.CollectionEnabled
+	if t.Format >= model.Format2 && isCollectionStarting && !command.AllowUnverifiedCopies {
+		if err := t.placement.CheckCollectionSafety(); err != nil {
+			return err
+		}
+	}
 	t.Settings = settings
 	return nil
 }
@@ -50,7 +56,11 @@ func assignIfSet[Value any](destination, source *Value) {
 }
 
 func (t *transaction) changeMap(change *ring.Change) error {
-	next, err := t.placement.Apply(change, func(partition model.PartitionID) bool { return t.digests[partition].Count == 0 })
+	next, err := t.placement.Apply(change, ring.Environment{
+		Format:           t.Format,
+		IsCollectionOff:  !t.Settings.CollectionEnabled,
+		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].Count == 0 },
+	})
 	if next != t.placement {
 		t.storeMap(next)
 	}

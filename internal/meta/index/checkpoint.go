@@ -155,7 +155,7 @@ func (x *Index) StartLineage(position model.AppliedPosition) error {
 		t.Lineage = max(t.Lineage+1, model.Lineage(time.Now().UnixMilli()))
 		t.Settings.CollectionEnabled = false
 		if t.placement != nil {
-			t.storeMap(t.placement.RevokeAllConfirmations())
+			t.storeMap(t.placement.RevokeAllConfirmations(t.Format))
 		}
 		t.LastID += restoreIDGap
 		t.ConfigVersion++

@@ -29,6 +29,8 @@ type Plan struct {
 	// occupy more than one. FailureDomainCount is the number of those units.
 	FailureDomain      string
 	FailureDomainCount int
+	// MinRackCount and MinHostCount are the fewest racks and hosts that a partition's owners occupy.
+	MinRackCount, MinHostCount int
 }
 
 // GetOwners returns the intended owners of a partition.
@@ -75,7 +77,10 @@ func ComputePlan(placement *ring.Map) *Plan {
 	for _, planned := range draft.members {
 		plan.targets[planned.node.ID] = planned.target
 	}
-	switch hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" }); {
+	plan.MinRackCount = (plan.replicaCount + draft.rackLimit - 1) / draft.rackLimit
+	plan.MinHostCount = (plan.replicaCount + draft.hostLimit - 1) / draft.hostLimit
+	hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" })
+	switch {
 	case hasRacks && draft.rackCount > 1:
 		plan.FailureDomain, plan.FailureDomainCount = "rack", draft.rackCount
 	case draft.hostCount > 1:

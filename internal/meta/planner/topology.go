@@ -3,7 +3,6 @@ package planner
 import (
 	"math"
 
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 )
 
@@ -34,54 +33,23 @@ type topology struct {
 	rackCount, hostCount int
 }
 
-// domainKey identifies a rack or a host.
-type domainKey struct {
-	rack, host string
-	node       model.NodeID
-}
-
-func getHostKey(node *ring.Node) domainKey {
-	if node.Host == "" {
-		return domainKey{rack: node.Rack, node: node.ID}
-	}
-	return domainKey{rack: node.Rack, host: node.Host}
-}
-
-func getRackKey(node *ring.Node) domainKey {
-	if node.Rack == "" {
-		return getHostKey(node)
-	}
-	return domainKey{rack: node.Rack}
-}
-
-// CountSharedDomains returns 2 for nodes on one host, 1 for other nodes in one rack, and else 0.
-func CountSharedDomains(a, b *ring.Node) int {
-	switch {
-	case getHostKey(a) == getHostKey(b):
-		return 2
-	case getRackKey(a) == getRackKey(b):
-		return 1
-	}
-	return 0
-}
-
 // newTopology needs at least replicaCount nodes.
 func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology {
 	result := &topology{members: make([]member, len(nodes))}
 	root := &domain{}
 	var hosts []*domain
-	rackIndexes, hostIndexes := map[domainKey]int{}, map[domainKey]int{}
+	rackIndexes, hostIndexes := map[ring.DomainKey]int{}, map[ring.DomainKey]int{}
 	for index, node := range nodes {
-		rack, exists := rackIndexes[getRackKey(node)]
+		rack, exists := rackIndexes[node.GetRackKey()]
 		if !exists {
 			rack = len(root.children)
-			rackIndexes[getRackKey(node)] = rack
+			rackIndexes[node.GetRackKey()] = rack
 			root.children = append(root.children, &domain{})
 		}
-		host, exists := hostIndexes[getHostKey(node)]
+		host, exists := hostIndexes[node.GetHostKey()]
 		if !exists {
 			host = len(hosts)
-			hostIndexes[getHostKey(node)] = host
+			hostIndexes[node.GetHostKey()] = host
 			hosts = append(hosts, &domain{})
 			root.children[rack].children = append(root.children[rack].children, hosts[host])
 		}

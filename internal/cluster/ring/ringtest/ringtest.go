@@ -32,16 +32,21 @@ func NewMap(t require.TestingT, partitionCount, replicaCount int, registrations 
 	return ApplyChange(t, placement, ring.Change{Register: registrations})
 }
 
+// NewEnvironment returns that of a new cluster in which either all partitions are empty, or none.
+func NewEnvironment(isEmpty bool) ring.Environment {
+	return ring.Environment{Format: model.NewestFormat, IsPartitionEmpty: func(model.PartitionID) bool { return isEmpty }}
+}
+
 // ApplyChange applies a change that must succeed, as if every partition held blobs.
 func ApplyChange(t require.TestingT, placement *ring.Map, change ring.Change) *ring.Map {
-	next, err := placement.Apply(&change, func(model.PartitionID) bool { return false })
+	next, err := placement.Apply(&change, NewEnvironment(false))
 	require.NoError(t, err)
 	return next
 }
 
 // ApplyMovesToEmpty applies moves as if no partition held blobs, so that they complete at once.
 func ApplyMovesToEmpty(t require.TestingT, placement *ring.Map, moves ...ring.Move) *ring.Map {
-	next, err := placement.Apply(&ring.Change{Moves: moves}, func(model.PartitionID) bool { return true })
+	next, err := placement.Apply(&ring.Change{Moves: moves}, NewEnvironment(true))
 	require.NoError(t, err)
 	return next
 }

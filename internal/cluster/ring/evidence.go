@@ -1,0 +1,168 @@
+package ring
+
+import (
+	"math"
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// This file is the only place that counts copies. Safety, spread, the order of repairs and the
+// guards on destructive commands all rest on MeasureRedundancy.
+//
+// Goal: a lower bound on the copies of every blob in a partition, from evidence alone. Being a
+// holder is no evidence, and neither is a plan.
+//
+// Each piece of evidence says that one incarnation of a node holds the blobs that were committed
+// in a range of epochs:
+//
+//   - A confirmed owner has compared its disk with the index, so it covers all epochs.
+//   - An unconfirmed owner has acknowledged every commit since it became an owner, last reported a
+//     loss or last started, whichever is latest (invariant I1).
+//   - A former owner keeps the range that it had, up to the epoch at which it was replaced.
+//
+// Evidence counts while its node is up, and ends with the incarnation or with a report of a loss.
+// The partition's redundancy is that of its least covered epoch.
+//
+// Example: A, B and C are confirmed. C is replaced by D at epoch 10, and D by E at epoch 20.
+//
+//	epochs     0..9    10..19   20..
+//	holders    A B C   A B D    A B E     3 copies
+//	D is down  A B C   A B      A B E     2 copies, until E confirms and covers all epochs
+
+// maxRetainedRangeCount bounds Partition.RetainedRanges. Omitting a range can only lower a count.
+const maxRetainedRangeCount = 4 * MaxReplicaCount
+
+const unboundedEpoch model.Epoch = math.MaxUint64
+
+// CopyRange states that an incarnation of a node holds every blob of a partition that was committed
+// at an epoch from From, inclusive, to Until, exclusive.
+type CopyRange struct {
+	_           struct{} `cbor:",toarray"`
+	Node        model.NodeID
+	Incarnation model.Incarnation
+	From, Until model.Epoch
+}
+
+// Redundancy holds lower bounds that apply to every blob of a partition.
+type Redundancy struct {
+	// CopyCount is the number of verified copies on nodes that are up, and at most N.
+	CopyCount int
+	// RackCount and HostCount are the numbers of failure domains that contain those copies.
+	RackCount, HostCount int
+}
+
+// MeasureRedundancy returns the partition's verified redundancy. The nodes in excluded count as down.
+func (m *Map) MeasureRedundancy(partition *Partition, excluded ...model.NodeID) Redundancy {
+	lowest := Redundancy{CopyCount: m.ReplicaCount(), RackCount: m.ReplicaCount(), HostCount: m.ReplicaCount()}
+	if len(partition.Owners) == 0 {
+		return lowest // The partition has never taken a write, so no blob lacks a copy.
+	}
+	ranges := make([]CopyRange, 0, 2*MaxReplicaCount)
+	for _, owner := range partition.Owners {
+		ranges = append(ranges, m.getOwnerRange(owner))
+	}
+	ranges = slices.DeleteFunc(append(ranges, partition.RetainedRanges...), func(candidate CopyRange) bool {
+		node := m.GetNode(candidate.Node)
+		return node.Health.IsDown || node.Incarnation != candidate.Incarnation || slices.Contains(excluded, node.ID)
+	})
+	measureEpoch := func(epoch model.Epoch) {
+		measured := m.measureRedundancyAt(ranges, epoch)
+		lowest.CopyCount = min(lowest.CopyCount, measured.CopyCount)
+		lowest.RackCount = min(lowest.RackCount, measured.RackCount)
+		lowest.HostCount = min(lowest.HostCount, measured.HostCount)
+	}
+	// Coverage falls only where a range ends.
+	measureEpoch(0)
+	for _, retained := range partition.RetainedRanges {
+		measureEpoch(retained.Until)
+	}
+	return lowest
+}
+
+// measureRedundancyAt returns the redundancy of the blobs that were committed at epoch.
+func (m *Map) measureRedundancyAt(ranges []CopyRange, epoch model.Epoch) (measured Redundancy) {
+	holders := make([]*Node, 0, 2*MaxReplicaCount)
+	for _, candidate := range ranges {
+		node := m.GetNode(candidate.Node)
+		if epoch < candidate.From || epoch >= candidate.Until || slices.Contains(holders, node) {
+			continue
+		}
+		sharedCount := 0
+		for _, other := range holders {
+			sharedCount = max(sharedCount, CountSharedDomains(node, other))
+		}
+		measured.CopyCount++
+		if sharedCount < sharedRackAndHost {
+			measured.HostCount++
+		}
+		if sharedCount < sharedRack {
+			measured.RackCount++
+		}
+		holders = append(holders, node)
+	}
+	return measured
+}
+
+func (m *Map) getOwnerRange(owner Owner) CopyRange {
+	node := m.GetNode(owner.Node)
+	covered := CopyRange{Node: node.ID, Incarnation: node.Incarnation, Until: unboundedEpoch}
+	if !m.IsConfirmed(owner) {
+		covered.From = max(owner.Since, node.IncarnationSince)
+	}
+	return covered
+}
+
+// listRetainedRanges returns the RetainedRanges of next, which replaces previous at the map's epoch.
+func (m *Map) listRetainedRanges(previous, next *Partition) []CopyRange {
+	ranges := slices.DeleteFunc(slices.Clone(previous.RetainedRanges), func(retained CopyRange) bool {
+		return m.GetNode(retained.Node).Incarnation != retained.Incarnation
+	})
+	for _, owner := range previous.Owners {
+		if next.FindOwner(owner.Node) == nil && len(ranges) < maxRetainedRangeCount {
+			retained := m.getOwnerRange(owner)
+			retained.Until = m.Epoch()
+			ranges = append(ranges, retained)
+		}
+	}
+	return ranges
+}
+
+// CountPartitionsBelow returns the number of partitions with fewer than copyCount verified copies.
+func (m *Map) CountPartitionsBelow(copyCount int) int {
+	partitionCount := 0
+	for partition := range m.Partitions() {
+		if m.MeasureRedundancy(partition).CopyCount < copyCount {
+			partitionCount++
+		}
+	}
+	return partitionCount
+}
+
+// CheckCollectionSafety returns the reason why collection must not be turned on, or nil. While it
+// was off, as after a restore, blobs may have been stored on nodes that the map does not list as holders.
+func (m *Map) CheckCollectionSafety() error {
+	partitionCount := m.CountPartitionsBelow(m.ReplicaCount())
+	if partitionCount == 0 {
+		return nil
+	}
+	return model.Errorf(model.CodeInvalidRequest,
+		"%d partitions have fewer than %d verified copies, and after a restore collection could delete their only "+
+			"copies; wait until `photostore status` shows that every object has its copies, or give --force",
+		partitionCount, m.ReplicaCount())
+}
+
+// checkRemovalSafety returns the reason why a node that holds no partition must be kept, or nil.
+// While collection is off, any disk may have the blobs of a partition without a verified copy.
+func (m *Map) checkRemovalSafety(environment Environment) error {
+	if environment.Format < model.Format2 || !environment.IsCollectionOff {
+		return nil
+	}
+	partitionCount := m.CountPartitionsBelow(1)
+	if partitionCount == 0 {
+		return nil
+	}
+	return model.Errorf(model.CodeInvalidRequest,
+		"%d partitions have no verified copy, and while collection is off any data node may hold their blobs; "+
+			"wait until `photostore status` shows that every object has a copy", partitionCount)
+}

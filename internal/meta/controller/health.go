@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"cmp"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// An outage begins when a node goes down or restarts, and ends when the node is stable. The repair
+// delay runs from its beginning, so a node that returns only to fail again does not reset it.
+//
+// Example, with a delay of 10 min: a node crashes every 5 s from 12:00 on. At 12:10 it is dead and its
+// partitions are repaired, although it is up at times. At 13:00 it is fixed; at 13:01 it gets a new share.
+
+// stablePeriod is the uptime after which a node that has confirmed its partitions is stable.
+const stablePeriod = time.Minute
+
+// assessHealth returns the health that the map should show for the node. The caller holds the mutex.
+func (m *monitor) assessHealth(now time.Time, node *ring.Node, view View) ring.Health {
+	seen := m.observations[node.ID]
+	switch {
+	case m.clock-seen.receivedAt > missedHeartbeatLimit*m.interval:
+		return assessSilentNode(now, node.Health, view.Settings.RepairDelay)
+	case seen.incarnation != node.Incarnation:
+		return node.Health
+	case seen.report.DiskError != "":
+		downSince := cmp.Or(node.Health.DownSince, now.UnixMilli())
+		return ring.Health{IsDown: true, IsDead: true, DownSince: downSince, ReturnCount: node.Health.ReturnCount}
+	}
+	health := m.assessRunningNode(now, node, view)
+	health.IsFull, health.IsSlow = seen.report.IsFull, seen.report.IsSlow
+	return health
+}
+
+func assessSilentNode(now time.Time, health ring.Health, repairDelay time.Duration) ring.Health {
+	health.IsDown, health.IsFull, health.IsSlow = true, false, false
+	// A wall clock that jumped backward must not postpone the repair.
+	if health.DownSince == 0 || time.UnixMilli(health.DownSince).After(now.Add(repairDelay)) {
+		health.DownSince = now.UnixMilli()
+	}
+	health.IsDead = health.IsDead || now.Sub(time.UnixMilli(health.DownSince)) >= repairDelay
+	return health
+}
+
+func (m *monitor) assessRunningNode(now time.Time, node *ring.Node, view View) ring.Health {
+	health, repairDelay := node.Health, view.Settings.RepairDelay
+	if health.IsDown {
+		return health.RecordReturn(view.State.Format)
+	}
+	uptime := m.clock - m.upSince[node.ID]
+	if health.ReturnCount == 0 || uptime >= repairDelay || (uptime >= stablePeriod && m.isVerified(node.ID)) {
+		return ring.Health{}
+	}
+	// A node that restarts within the detection window is never seen as down.
+	health.DownSince = cmp.Or(health.DownSince, now.UnixMilli())
+	hasFailedAfterDelay := now.Add(-uptime).Sub(time.UnixMilli(health.DownSince)) >= repairDelay
+	health.IsDead = health.IsDead || (health.IsCrashLooping() && hasFailedAfterDelay)
+	return health
+}
+
+// isVerified reports whether the node has confirmed every partition that it has to.
+func (m *monitor) isVerified(node model.NodeID) bool {
+	for id := range m.heldPartitions[node] {
+		owner := m.placement.GetPartition(id).FindOwner(node)
+		if owner != nil && owner.SubstituteFor == 0 && !m.placement.IsConfirmed(*owner) {
+			return false
+		}
+	}
+	return true
+}
