@@ -36,6 +36,5 @@ The test passes with the old owners empty and with them switched off: 40 of 40 o
 collection. Moved objects get 503 until they are copied. A blob that exists nowhere costs each owner a request to every node; that
 was not measured on a large fleet.
 
-One case remains for the operator. If every node that holds a moved blob is down during the search and unknown to the old map, the
-owners declare the blob lost and confirm. The status is then `SAFE`, and only `fsck` and the lost-blob alert show the problem. A third
-test starts those nodes late, restarts the owners as the manual says, and reads all 40 objects back.
+At first, owners that found a blob nowhere declared it lost and confirmed, so the status was `SAFE` beside dangling objects.
+[safety-from-evidence.md](safety-from-evidence.md) describes what replaced that.

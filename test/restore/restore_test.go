@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/ring/ringtest"
 	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
@@ -117,33 +119,33 @@ func TestRestoreFindsBlobsOnNodesThatStartLate(t *testing.T) {
 	cluster.collectAndVerify(t)
 }
 
-// The owners in the backup are empty. Retiring them makes them former owners, which prove nothing.
+// The owners in the backup are empty. A move makes them former owners, which prove nothing.
 func TestEmptyFormerOwnersAreNoCopiesAfterARestore(t *testing.T) {
 	t.Parallel()
 	cluster := startMovedCluster(t)
-	cluster.Kill(cluster.oldNames[0])
 	cluster.restorePausedBackup(t)
 	for _, name := range cluster.newNames {
 		cluster.WaitForState(name, "up")
 	}
-	cluster.WaitForState(cluster.oldNames[0], "down")
-	cluster.Run(append([]string{"node", "retire"}, cluster.oldNames...)...)
-	cluster.Run("background", "cap", "1")
-	cluster.Run("background", "resume")
-	cluster.WaitForStatus(func(status *statusapi.Status) error {
-		if count := status.DataNodes[0].VnodeCount; count > 0 {
-			return fmt.Errorf("%s still owns %d partitions", status.DataNodes[0].Name, count)
-		}
-		return nil
-	})
-	cluster.Run("background", "pause")
-	require.Equal(t, statusapi.SafetyUnavailable, cluster.GetStatus().Safety)
+	client := cluster.ConnectMetadata()
+	placement, err := client.RefreshMap(t.Context())
+	require.NoError(t, err)
+	var change ring.Change
+	for partition := range placement.Partitions() {
+		// The nodes that the backup does not know have registered as 4 to 6.
+		change.Moves = append(change.Moves, ringtest.NewMove(placement, partition.ID, 4, 5, 6))
+	}
+	// Two of them are stopped, so that they cannot confirm the copies that they have.
+	cluster.Pause(cluster.newNames[1:]...)
+	_, err = client.Commit(t.Context(), indexcmd.Command{MapChange: &change})
+	require.NoError(t, err)
+	require.NotEqual(t, statusapi.SafetySafe, cluster.GetStatus().Safety)
 
 	// The guard is in the state machine, so it also stops a client that does not look at the status.
 	turnOn := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{CollectionEnabled: new(true)}}
-	_, err := cluster.ConnectMetadata().Commit(t.Context(), turnOn)
+	_, err = client.Commit(t.Context(), turnOn)
 	require.ErrorContains(t, err, "only copies")
-	cluster.Run("background", "cap", "0")
+	cluster.Resume(cluster.newNames[1:]...)
 	cluster.Run("background", "resume")
 	cluster.collectAndVerify(t)
 }

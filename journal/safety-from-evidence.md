@@ -1,0 +1,44 @@
+# Counting copies from evidence
+
+## Problem
+
+During a move the controller counted N copies minus the holders that were down. That assumed that every former owner had been
+complete when it was replaced. After a restore it is false: the owners in the backup may have been empty for weeks. The status was
+`SAFE`, `collection on` was accepted, and 34 to 44 of 100 objects were deleted from every disk. The spread came from the plan, so
+three copies in one rack read "over 3 racks". An owner also confirmed a partition after giving up on a blob, so the status was `SAFE`
+beside dangling objects.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count only confirmed owners | Correct, but every rebalance reads `DEGRADED`, so the word stops meaning anything. A cluster in format 1 gets this |
+| One bit for a former owner: "was confirmed" | It cannot say which blobs a substitute has. A chain of two replacements is counted wrongly or too low, and the racks of old and new blobs cannot be told apart |
+| Let former owners verify themselves | Blob IDs carry generations and not epochs, so "all blobs before the move" is no range of the index |
+| A range of epochs for each incarnation of a holder | Chosen. I1 already guarantees that an owner has every blob committed while it was one. The count is the minimum over the ends of the ranges |
+
+A property test with 300 seeds of moves, restarts, losses and confirmations compares the result with a model of the real disks.
+
+## A lost blob
+
+Confirming with a count of lost blobs would let the partition settle, at the price of another stored field and a second search loop.
+Not confirming needs neither, and matches what already happened when the last holder was down. The search then repeats by itself,
+which removed the manual's step "restart the nodes so that they search again". The cost: one lost blob keeps its partition's former
+owners until its object is deleted, and the whole partition reads as having no verified copy.
+
+That made starvation more likely, and it existed in two places. The dispatcher sorted partitions without a copy first, and they
+filled every window: 640 of 1,024 partitions stayed at one copy. They now take no room. On the data node, a blocked task
+stayed at the head of the queue and spent the step's quota on blobs that nobody had. It now goes to the end.
+
+## Substitutes
+
+A substitute deferred its backfill for as long as the node that it stood for was a member, which a full node is for ever. The first
+fix covered only a dead substitute. Tests of its siblings found two more: a substitute that restarts has no evidence and never
+compared its disk, and a retiring one waited for the full rack. A substitute now defers only while something else will restore N copies.
+The cost is that a restart of a full node makes its substitutes copy their partitions, up to 1/8 of all.
+
+## Crash loops
+
+Registration cleared the time at which a node went down. Keeping that time in the leader's memory would lose it at each election,
+and the node would get a new share at each start. The map now keeps it, with a count of returns, until the node has been up for a minute
+with everything confirmed. A node that restarts faster than the detection window is never seen as down, so three returns count as well.
