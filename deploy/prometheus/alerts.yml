@@ -54,11 +54,11 @@ groups:
   - name: photostore-requests
     rules:
       - alert: PhotostoreServerErrors
-        expr: sum(rate(photostore_gateway_requests_total{status=~"5.."}[5m])) / sum(rate(photostore_gateway_requests_total[5m])) > 0.01
+        expr: sum(rate(photostore_gateway_requests_total{status=~"5..",status!="501"}[5m])) / sum(rate(photostore_gateway_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the S3 requests fail with a 5xx status."
+          summary: "{{ $value | humanizePercentage }} of the S3 requests fail with a 5xx status other than 501."
           remedy: Run "photostore status". If it shows no problem, the gateways are overloaded, so add some.
       - alert: PhotostoreSlowReads
         expr: histogram_quantile(0.99, sum by (le) (rate(photostore_gateway_request_duration_seconds_bucket{method="GET"}[5m]))) > 0.05

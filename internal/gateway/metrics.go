@@ -20,7 +20,7 @@ type serverMetrics struct {
 	receivedBytes, sentBytes prometheus.Counter
 	evictions                prometheus.Counter
 	droppedMutations         prometheus.Counter
-	// serverErrorCount counts the responses with a status of 500 or above, for takeSample.
+	// serverErrorCount counts the responses with a status of 500 or above except 501, for takeSample.
 	serverErrorCount atomic.Uint64
 }
 
@@ -65,7 +65,7 @@ func (m *serverMetrics) recordExchange(method string, finished *exchange, durati
 	} else {
 		m.requests.WithLabelValues(byMethod.label, strconv.Itoa(finished.status)).Inc()
 	}
-	if finished.status >= http.StatusInternalServerError {
+	if finished.status >= http.StatusInternalServerError && finished.status != http.StatusNotImplemented {
 		m.serverErrorCount.Add(1)
 	}
 	m.sentBytes.Add(float64(finished.sentSize))

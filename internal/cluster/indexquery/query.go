@@ -124,9 +124,11 @@ type ListPartsQuery struct {
 	Upload      indexcmd.UploadRef `cbor:"1,keyasint"`
 	AfterNumber int                `cbor:"2,keyasint,omitempty"`
 	Limit       int                `cbor:"3,keyasint,omitempty"`
+	// IncludeBlobs keeps the parts' blobs and seals in the answer. Release 0.1.0 ignores it.
+	IncludeBlobs bool `cbor:"4,keyasint,omitempty"`
 }
 
-// PartPage answers a ListPartsQuery. The parts have no blobs. A completed upload has no parts.
+// PartPage answers a ListPartsQuery. A completed upload has no parts.
 type PartPage struct {
 	Upload      model.Upload `cbor:"1,keyasint"`
 	Parts       []model.Part `cbor:"2,keyasint,omitempty"`

@@ -1,6 +1,10 @@
 package model
 
-import "crypto/rand"
+import (
+	"crypto/rand"
+	"slices"
+	"strings"
+)
 
 // Right is a set of permissions on a bucket. The values are stored.
 type Right uint8
@@ -27,6 +31,13 @@ type AccessKey struct {
 	CreatedAt int64 `cbor:"4,keyasint,omitempty"`
 	// Rights is keyed by bucket name or AllBuckets.
 	Rights map[string]Right `cbor:"5,keyasint,omitempty"`
+
+	// The restrictions need Format2, because release 0.1.0 ignores them. A key with one has no RightOwner.
+
+	// Prefixes, unless empty, limits Rights to the object keys that start with one of them.
+	Prefixes []string `cbor:"6,keyasint,omitempty"`
+	// DeniesDeletes removes the deletion of objects and versions from RightWrite.
+	DeniesDeletes bool `cbor:"7,keyasint,omitempty"`
 }
 
 // NewAccessKey returns a key with a random ID and secret, in the lengths that AWS uses.
@@ -34,7 +45,13 @@ func NewAccessKey(name string, rights map[string]Right) AccessKey {
 	return AccessKey{ID: "PS" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Name: name, Rights: rights}
 }
 
-// HasRight reports whether the key holds right on the named bucket.
-func (k *AccessKey) HasRight(bucket string, right Right) bool {
+// HasObjectRight reports whether the key holds right on every object key that starts with prefix.
+func (k *AccessKey) HasObjectRight(bucket, prefix string, right Right) bool {
+	coversPrefix := func(allowed string) bool { return strings.HasPrefix(prefix, allowed) }
+	return k.HasBucketRight(bucket, right) && (len(k.Prefixes) == 0 || slices.ContainsFunc(k.Prefixes, coversPrefix))
+}
+
+// HasBucketRight reports whether the key holds right on some or all of the named bucket.
+func (k *AccessKey) HasBucketRight(bucket string, right Right) bool {
 	return (k.Rights[bucket]|k.Rights[AllBuckets])&(right|RightOwner) != 0
 }

@@ -24,6 +24,9 @@ const (
 	DocumentTags   DocumentKind = "tags"
 	// DocumentLifecycle is Bucket.Lifecycle in the form in which the client wrote it.
 	DocumentLifecycle DocumentKind = "lifecycle"
+	// DocumentPublicAccessBlock, and a DocumentOwnership that turns ACLs off, need Format2.
+	DocumentPublicAccessBlock DocumentKind = "public-access-block"
+	DocumentOwnership         DocumentKind = "ownership"
 )
 
 // Bucket is a bucket and its settings. A Bucket that came from the index is immutable.

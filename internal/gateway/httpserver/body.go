@@ -26,8 +26,13 @@ func newRequestBody(request *http.Request, response *response) requestBody {
 	}
 	return requestBody{
 		source: request.Body, response: response, unreadSize: request.ContentLength,
-		needsContinue: request.ProtoMinor > 0 && strings.EqualFold(request.Header.Get("Expect"), "100-continue"),
+		needsContinue: expectsContinue(request),
 	}
+}
+
+func expectsContinue(request *http.Request) bool {
+	values := request.Header["Expect"]
+	return request.ProtoMinor > 0 && values != nil && strings.EqualFold(values[0], "100-continue")
 }
 
 func (b *requestBody) Read(data []byte) (count int, err error) {

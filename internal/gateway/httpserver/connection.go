@@ -71,6 +71,11 @@ func (c *connection) serveRequests() {
 		}
 
 		c.response.begin(request)
+		// After a final status in place of 100, botocore 1.29 misreads the next response. A request
+		// with a body ends the connection in that case, and one without always gets its 100.
+		if request.Body == http.NoBody && expectsContinue(request) {
+			c.response.WriteHeader(http.StatusContinue)
+		}
 		c.server.Handler.ServeHTTP(&c.response, request)
 		if !c.response.finish() {
 			c.lingerBeforeClose()

@@ -59,24 +59,26 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 	case request.ProtoMinor > 0 && request.Host == "":
 		return nil, http.StatusBadRequest, errors.New("the Host header is missing")
 	}
-	err = checkFraming(request, received)
+	err = restoreHeader(request, received)
 	if err != nil {
 		return nil, http.StatusBadRequest, err
 	}
 	return request, 0, nil
 }
 
-// checkFraming handles a request whose end a proxy may have placed elsewhere (RFC 9112, section
-// 6.1): it fails or sets request.Close. received starts with the request's bytes, which are needed
-// because http.ReadRequest silently removes the framing header that it ignores.
-func checkFraming(request *http.Request, received []byte) error {
+// restoreHeader undoes what http.ReadRequest does to a header: it removes the framing headers, which
+// a signature may cover, and adds Cache-Control beside Pragma. received starts with the request's bytes.
+//
+// For a request whose end a proxy may have placed elsewhere (RFC 9112, section 6.1), restoreHeader
+// fails or sets request.Close.
+func restoreHeader(request *http.Request, received []byte) error {
 	for name := range request.Header {
 		if strings.Contains(name, " ") {
 			return fmt.Errorf("the header name %q contains a space", name)
 		}
 	}
 	isHTTP10 := request.ProtoMinor == 0
-	if !isHTTP10 && request.TransferEncoding == nil {
+	if !isHTTP10 && request.TransferEncoding == nil && request.Header["Pragma"] == nil {
 		return nil
 	}
 	_, fields, _ := bytes.Cut(received, []byte("\n"))
@@ -90,5 +92,7 @@ func checkFraming(request *http.Request, received []byte) error {
 	case header["Content-Length"] != nil:
 		request.Close = true
 	}
+	delete(header, "Host")
+	request.Header = http.Header(header)
 	return nil
 }

@@ -2,72 +2,42 @@ package s3
 
 import (
 	"net/http"
-	"runtime"
-	"sync"
-	"weak"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
-	"photostore/internal/gateway/s3/cors"
 	"photostore/internal/gateway/s3/policy"
 )
 
-// bucketSettings is the parsed form of a bucket's documents. The zero value grants nothing.
-type bucketSettings struct {
-	source weak.Pointer[model.Bucket]
-	policy policy.Policy
-	cors   cors.Configuration
+// hasBucketRight ignores the access key's prefixes, so it must not authorize access to an object.
+func (r *request) hasBucketRight(bucketName string, rights model.Right) bool {
+	return r.accessKey != nil && r.accessKey.HasBucketRight(bucketName, rights)
 }
 
-// settingsCache needs no invalidation: an entry is valid while the index client returns the same
-// immutable *model.Bucket, and is removed when that record is garbage collected.
-type settingsCache struct {
-	byBucketID sync.Map
-	empty      bucketSettings
-}
-
-func (c *settingsCache) getSettings(bucket *model.Bucket) *bucketSettings {
-	if len(bucket.Documents) == 0 {
-		return &c.empty
-	}
-	if cached, isCached := c.byBucketID.Load(bucket.ID); isCached && cached.(*bucketSettings).source.Value() == bucket {
-		return cached.(*bucketSettings)
-	}
-	// Stored documents are valid. A missing one fails to parse and leaves the zero value.
-	settings := &bucketSettings{source: weak.Make(bucket)}
-	settings.policy, _ = policy.Parse(bucket.Documents[model.DocumentPolicy], bucket.Name)
-	settings.cors = cors.Load(bucket.Documents[model.DocumentCORS])
-	c.byBucketID.Store(bucket.ID, settings)
-	runtime.AddCleanup(bucket, func(id model.BucketID) { c.byBucketID.CompareAndDelete(id, settings) }, bucket.ID)
-	return settings
-}
-
-// isPublic reports whether everyone may perform action on a key or, if key is empty, on the bucket.
-// As in S3, the bucket ACL public-read grants listing and not reading.
-func (h *Handler) isPublic(bucket *model.Bucket, action policy.Action, key string) bool {
-	if action == policy.ListBucket && bucket.Documents[model.DocumentACL] != nil {
-		return true
-	}
-	return h.settings.getSettings(bucket).policy.Allows(action, bucket.Name, key)
-}
-
-func (r *request) hasRight(bucketName string, right model.Right) bool {
-	return r.accessKey != nil && r.accessKey.HasRight(bucketName, right)
+// hasObjectRight reports whether the caller holds any of rights on a key, or on a listing's prefix.
+func (r *request) hasObjectRight(bucketName, key string, rights model.Right) bool {
+	return r.accessKey != nil && r.accessKey.HasObjectRight(bucketName, key, rights)
 }
 
 func (r *request) newAccessDeniedError(bucketName string) error {
 	if r.accessKey == nil {
 		return model.Errorf(apierror.AccessDenied, "%s needs a signature, because the resource is not public", r.operation.name)
 	}
-	return model.Errorf(apierror.AccessDenied, "the access key %s lacks the right for %s in the bucket %q", r.accessKey.ID, r.operation.name, bucketName)
+	const format = "the access key %s lacks the right for %s in the bucket %q"
+	if len(r.accessKey.Prefixes) > 0 {
+		return model.Errorf(apierror.AccessDenied, format+", or the key is outside its prefixes", r.accessKey.ID, r.operation.name, bucketName)
+	}
+	return model.Errorf(apierror.AccessDenied, format, r.accessKey.ID, r.operation.name, bucketName)
 }
 
-func requireSignature(_ *Handler, r *request) error {
-	if r.accessKey == nil {
+// requireAccess returns AccessDenied for the request's bucket, unless isAllowed.
+func (r *request) requireAccess(isAllowed bool) error {
+	if !isAllowed {
 		return r.newAccessDeniedError(r.bucketName)
 	}
 	return nil
 }
+
+func requireSignature(_ *Handler, r *request) error { return r.requireAccess(r.accessKey != nil) }
 
 // refuseSignature authorizes a browser POST, whose signature is in the form and is checked later.
 func refuseSignature(_ *Handler, r *request) error {
@@ -77,23 +47,43 @@ func refuseSignature(_ *Handler, r *request) error {
 	return nil
 }
 
-// requireRight admits an access key that holds any of rights.
+// requireRight admits an access key that holds any of rights on the request's key or, if there is
+// none, on the whole bucket.
 func requireRight(rights model.Right) step {
 	return func(_ *Handler, r *request) error {
-		if !r.hasRight(r.bucketName, rights) {
-			return r.newAccessDeniedError(r.bucketName)
-		}
-		return nil
+		return r.requireAccess(r.hasObjectRight(r.bucketName, r.key, rights))
 	}
 }
 
-func requireRightOrGrant(rights model.Right, action policy.Action) step {
+// requireMembership admits an access key with any right in the bucket, or everyone if action is public.
+func requireMembership(action policy.Action) step {
 	return func(h *Handler, r *request) error {
-		if !r.hasRight(r.bucketName, rights) && !h.isPublic(r.bucket, action, "") {
-			return r.newAccessDeniedError(r.bucketName)
-		}
-		return nil
+		isMember := r.hasBucketRight(r.bucketName, model.RightRead|model.RightWrite)
+		return r.requireAccess(isMember || h.settings.getSettings(r.bucket).allowsEveryone(policy.Access{Action: action, Bucket: r.bucketName}))
 	}
+}
+
+// requireListRight admits an access key that holds any of rights on the listed prefix, or everyone
+// if action is public for it.
+func requireListRight(rights model.Right, action policy.Action) step {
+	return func(h *Handler, r *request) error {
+		access := policy.Access{Action: action, Bucket: r.bucketName}
+		access.Prefix, access.Delimiter = r.query.GetValue("prefix"), r.query.GetValue("delimiter")
+		hasRight := r.hasObjectRight(r.bucketName, access.Prefix, rights)
+		return r.requireAccess(hasRight || h.settings.getSettings(r.bucket).allowsEveryone(access))
+	}
+}
+
+// requireDeleteRight leaves the keys in the body of DeleteObjects to be checked one by one.
+func requireDeleteRight(_ *Handler, r *request) error {
+	if r.key == "" {
+		return r.requireAccess(r.hasBucketRight(r.bucketName, model.RightWrite) && !r.accessKey.DeniesDeletes)
+	}
+	return r.authorizeDelete(r.key)
+}
+
+func (r *request) authorizeDelete(key string) error {
+	return r.requireAccess(r.hasObjectRight(r.bucketName, key, model.RightWrite) && !r.accessKey.DeniesDeletes)
 }
 
 func requireReadableObject(h *Handler, r *request) error {
@@ -102,16 +92,24 @@ func requireReadableObject(h *Handler, r *request) error {
 
 // authorizeRead admits a caller who may read the object or, if there is none, may learn that.
 func (h *Handler) authorizeRead(r *request, bucket *model.Bucket, key string, version model.VersionID, object *model.Object) error {
-	action := policy.GetObject
-	if version != model.LatestVersion {
-		action = policy.GetObjectVersion
-	}
-	exists := object != nil && !object.IsDeleteMarker
-	if r.hasRight(bucket.Name, model.RightRead) || exists && object.Attributes.IsPublic || h.isPublic(bucket, action, key) ||
-		!exists && h.isPublic(bucket, policy.ListBucket, "") {
+	if r.hasObjectRight(bucket.Name, key, model.RightRead) {
 		return nil
 	}
-	return r.newAccessDeniedError(bucket.Name)
+	read := policy.Access{Action: policy.GetObject, Bucket: bucket.Name, Key: key}
+	if version != model.LatestVersion {
+		read.Action = policy.GetObjectVersion
+	}
+	settings := h.settings.getSettings(bucket)
+	isPublic := settings.allowsEveryone(read)
+	if object != nil && !object.IsDeleteMarker {
+		isPublic = isPublic || settings.hasPublicACL(object)
+	} else {
+		isPublic = isPublic || settings.allowsEveryone(policy.Access{Action: policy.ListBucket, Bucket: bucket.Name, Prefix: key})
+	}
+	if !isPublic {
+		return r.newAccessDeniedError(bucket.Name)
+	}
+	return nil
 }
 
 // servePreflight answers a CORS preflight request, which browsers never sign.

@@ -62,6 +62,17 @@ func parseACLDocument(data []byte) (isPublic bool, err error) {
 	return isPublic, nil
 }
 
+// readNewACL reads the ACL of PutBucketAcl or PutObjectAcl, and checks that the bucket permits it.
+func (h *Handler) readNewACL(r *request) (isPublic bool, err error) {
+	if isPublic, err = h.readACL(r); err != nil {
+		return false, err
+	}
+	if h.settings.getSettings(r.bucket).disablesACLs {
+		return false, newACLsDisabledError(r.bucket)
+	}
+	return isPublic, h.checkNewACL(r.bucket, isPublic)
+}
+
 func (h *Handler) readACL(r *request) (isPublic bool, err error) {
 	data, err := h.readDocument(r, maxSettingsSize)
 	if err != nil {
@@ -90,11 +101,11 @@ func (r *request) writeACL(isPublic bool) error {
 }
 
 func (h *Handler) getBucketACL(r *request) error {
-	return r.writeACL(r.bucket.Documents[model.DocumentACL] != nil)
+	return r.writeACL(h.settings.getSettings(r.bucket).isListable)
 }
 
 func (h *Handler) putBucketACL(r *request) error {
-	isPublic, err := h.readACL(r)
+	isPublic, err := h.readNewACL(r)
 	if err != nil {
 		return err
 	}
@@ -110,16 +121,16 @@ func (h *Handler) getObjectACL(r *request) error {
 	if err := r.requireObject(); err != nil {
 		return err
 	}
-	return r.writeACL(r.object.Attributes.IsPublic)
+	return r.writeACL(h.settings.getSettings(r.bucket).hasPublicACL(r.object))
 }
 
 func (h *Handler) putObjectACL(r *request) error {
-	isPublic, err := h.readACL(r)
+	isPublic, err := h.readNewACL(r)
 	if err != nil {
 		return err
 	}
 	// Whoever publishes an object can then read it.
-	if isPublic && !r.hasRight(r.bucketName, model.RightRead) {
+	if isPublic && !r.hasObjectRight(r.bucketName, r.key, model.RightRead) {
 		return model.Errorf(apierror.AccessDenied, "the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
 	}
 	return h.updateObject(r, indexcmd.UpdateObject{IsPublic: &isPublic}, http.StatusOK)

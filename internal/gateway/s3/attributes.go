@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"mime"
 	"net/http"
 	"slices"
 	"strings"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/sigv4"
 )
 
 const (
@@ -28,8 +30,8 @@ func getContentHeaderName(name string) string {
 	return ""
 }
 
-// parseAttributes collects what a request attaches to an object.
-func parseAttributes(header http.Header) (attributes model.Attributes, err error) {
+// parseAttributes collects what a request attaches to an object in bucket.
+func (h *Handler) parseAttributes(bucket *model.Bucket, header http.Header) (attributes model.Attributes, err error) {
 	if attributes.Headers, err = parseStoredHeaders(header); err != nil {
 		return attributes, err
 	}
@@ -39,9 +41,11 @@ func parseAttributes(header http.Header) (attributes model.Attributes, err error
 		}
 	}
 	if values := header["X-Amz-Acl"]; values != nil {
-		attributes.IsPublic, err = parseCannedACL(values[0])
+		if attributes.IsPublic, err = parseCannedACL(values[0]); err != nil {
+			return attributes, err
+		}
 	}
-	return attributes, err
+	return attributes, h.checkNewACL(bucket, attributes.IsPublic)
 }
 
 func parseStoredHeaders(header http.Header) ([]model.Pair, error) {
@@ -60,7 +64,7 @@ func parseStoredHeaders(header http.Header) ([]model.Pair, error) {
 			value = removeChunkedEncoding(value)
 		}
 		if isMetadata {
-			metadataSize += len(metadataName) + len(value)
+			metadataSize += len(metadataName) + measureMetadataValue(value)
 		} else if contentHeadersSize += len(value); value == "" {
 			continue
 		}
@@ -74,6 +78,16 @@ func parseStoredHeaders(header http.Header) ([]model.Pair, error) {
 	}
 	slices.SortFunc(stored, comparePairNames)
 	return stored, nil
+}
+
+// measureMetadataValue returns the size of a value after RFC 2047 decoding, so that a client can
+// send back whatever it received. The value is stored as sent, so the encoding may at most triple it.
+func measureMetadataValue(value string) int {
+	decoded, err := new(mime.WordDecoder).DecodeHeader(value)
+	if err != nil {
+		return len(value)
+	}
+	return max(len(decoded), len(value)/3)
 }
 
 func comparePairNames(left, right model.Pair) int { return strings.Compare(left.Name, right.Name) }
@@ -96,7 +110,8 @@ func removeChunkedEncoding(encodings string) string {
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
-// setStoredHeaders returns an object's content headers and user metadata.
+// setStoredHeaders returns an object's content headers and user metadata. Metadata that is not ASCII
+// is sent in RFC 2047 form, as in S3, because clients decode header bytes in different ways.
 func (r *response) setStoredHeaders(attributes *model.Attributes) {
 	contentType := defaultContentType
 	for _, header := range attributes.Headers {
@@ -104,7 +119,7 @@ func (r *response) setStoredHeaders(attributes *model.Attributes) {
 		case "Content-Type":
 			contentType = header.Value
 		case "":
-			r.setHeader(header.Name, header.Value)
+			r.setHeader(header.Name, mime.BEncoding.Encode("UTF-8", sigv4.DecodeHeaderText(header.Value)))
 		default:
 			r.setHeader(name, header.Value)
 		}

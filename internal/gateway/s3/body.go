@@ -92,10 +92,6 @@ func (r *request) openPayload(maxSize int64) (objects.Payload, error) {
 	if body.Size > maxSize {
 		return objects.Payload{}, model.Errorf(model.CodeEntityTooLarge, "the body has %d bytes, and the limit is %d", body.Size, maxSize)
 	}
-	// net/http omits the interim response for an empty body, and botocore then misreads the next response.
-	if r.ContentLength == 0 && strings.EqualFold(r.getHeader("Expect"), "100-continue") {
-		r.writer.WriteHeader(http.StatusContinue)
-	}
 	return objects.Payload{Reader: body, Size: body.Size, MaxSize: maxSize, ChecksumAlgorithm: expected.checksum.Algorithm, Verify: expected.verifyDigests}, nil
 }
 

@@ -13,7 +13,6 @@ import (
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/cors"
 	"photostore/internal/gateway/s3/lifecycle"
-	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -21,6 +20,8 @@ const (
 	// region is reported for every bucket. Signatures for any region are accepted.
 	region             = "us-east-1"
 	maxBucketListCount = 10000
+
+	transitionSizeHeader = "X-Amz-Transition-Default-Minimum-Object-Size"
 )
 
 // ValidateBucketName applies the naming rules of S3.
@@ -54,7 +55,7 @@ func (h *Handler) listBuckets(r *request) error {
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><Buckets>")
 	isTruncated := false
 	for _, bucket := range result.Buckets {
-		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, prefix) || !r.hasRight(bucket.Name, model.RightRead|model.RightWrite) {
+		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, prefix) || !r.hasBucketRight(bucket.Name, model.RightRead|model.RightWrite) {
 			continue
 		}
 		if isTruncated = limit == 0; isTruncated {
@@ -74,28 +75,51 @@ func (h *Handler) listBuckets(r *request) error {
 	return r.writeDocument(document)
 }
 
-func (h *Handler) createBucket(r *request) error {
+// bucketConfiguration is the body of CreateBucket.
+type bucketConfiguration struct {
+	XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+	LocationConstraint string
+	Tags               tagSet
+	Other              *xmldoc.Unsupported `xml:",any"`
+}
+
+// buildBucketDocuments returns the settings that CreateBucket asks for.
+func (r *request) buildBucketDocuments(configuration *bucketConfiguration) (map[model.DocumentKind][]byte, error) {
+	documents := map[model.DocumentKind][]byte{}
 	isPublic, err := parseCannedACL(r.getHeader("X-Amz-Acl"))
 	if err != nil {
-		return err
+		return nil, err
 	}
+	if isPublic {
+		documents[model.DocumentACL] = []byte(publicRead)
+	}
+	tags, err := configuration.Tags.listTags(maxBucketTagCount)
+	if err != nil {
+		return nil, err
+	}
+	if len(tags) > 0 {
+		documents[model.DocumentTags] = buildTagDocument(tags).Finish()
+	}
+	if ownership := r.getHeader("X-Amz-Object-Ownership"); ownership != "" {
+		err = r.addOwnership(documents, ownership)
+	}
+	return documents, err
+}
+
+func (h *Handler) createBucket(r *request) error {
 	data, err := h.readDocument(r, maxSettingsSize)
 	if err != nil {
 		return err
 	}
-	var configuration struct {
-		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
-		LocationConstraint string
-		Other              *xmldoc.Unsupported `xml:",any"`
-	}
+	var configuration bucketConfiguration
 	if len(data) > 0 {
 		if err := xmldoc.Parse(data, &configuration); err != nil {
 			return err
 		}
 	}
 	bucket := &model.Bucket{Name: r.bucketName, Creator: r.accessKey.ID}
-	if isPublic {
-		bucket.Documents = map[model.DocumentKind][]byte{model.DocumentACL: []byte(publicRead)}
+	if bucket.Documents, err = r.buildBucketDocuments(&configuration); err != nil {
+		return err
 	}
 	err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
 	if model.CodeOf(err) == model.CodeBucketExists {
@@ -121,9 +145,13 @@ func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, loc
 	if resolution.Bucket == nil {
 		return model.Errorf(model.CodeUnavailable, "the bucket %q was deleted during the request", r.bucketName)
 	}
-	hasSameACL := bytes.Equal(requested.Documents[model.DocumentACL], resolution.Bucket.Documents[model.DocumentACL])
+	existing := resolution.Bucket.Documents
+	hasSameSettings := bytes.Equal(requested.Documents[model.DocumentACL], existing[model.DocumentACL])
+	for kind, document := range requested.Documents {
+		hasSameSettings = hasSameSettings && bytes.Equal(document, existing[kind])
+	}
 	hasSameRegion := location == "" || location == region
-	if !hasSameACL || !hasSameRegion {
+	if !hasSameSettings || !hasSameRegion {
 		return model.Errorf(apierror.BucketAlreadyOwnedByYou, "the bucket %q already exists", r.bucketName)
 	}
 	return nil
@@ -180,17 +208,6 @@ func (h *Handler) putVersioning(r *request) error {
 	return h.updateBucket(r, update, http.StatusOK)
 }
 
-func (h *Handler) putPolicy(r *request) error {
-	data, err := h.readDocument(r, policy.MaxSize)
-	if err != nil {
-		return err
-	}
-	if _, err := policy.Parse(data, r.bucketName); err != nil {
-		return err
-	}
-	return h.storeDocument(r, model.DocumentPolicy, data, http.StatusNoContent)
-}
-
 func (h *Handler) putCORS(r *request) error {
 	data, err := h.readDocument(r, cors.MaxSize)
 	if err != nil {
@@ -208,10 +225,16 @@ func (h *Handler) putLifecycle(r *request) error {
 		return err
 	}
 	update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, SetLifecycle: true, DocumentKind: model.DocumentLifecycle}
-	if update.Lifecycle, update.Document, err = lifecycle.Parse(data); err != nil {
+	if update.Lifecycle, update.Document, err = lifecycle.Parse(data, r.getHeader(transitionSizeHeader)); err != nil {
 		return err
 	}
+	r.setHeader(transitionSizeHeader, lifecycle.GetTransitionSize(update.Document))
 	return h.updateBucket(r, update, http.StatusOK)
+}
+
+func (h *Handler) getLifecycle(r *request) error {
+	r.setHeader(transitionSizeHeader, lifecycle.GetTransitionSize(r.bucket.Documents[model.DocumentLifecycle]))
+	return getDocument(model.DocumentLifecycle, apierror.NoSuchLifecycleConfiguration)(h, r)
 }
 
 // getDocument returns the operation that reads a bucket document, or fails with missingCode.

@@ -70,14 +70,11 @@ func (l *partList) selectParts(stored []model.Part) ([]model.Part, error) {
 }
 
 // assembleObject fills in the size, parts and checksum of command.Object, and the parts' revisions.
-func assembleObject(command *indexcmd.CompleteUpload, parts []model.Part, checksumKind model.Checksum) error {
+func assembleObject(command *indexcmd.CompleteUpload, parts []model.Part, checksumKind model.Checksum) {
 	object := &command.Object
 	for _, part := range parts {
 		summary := model.PartSummary{Number: part.Number, Size: part.Size}
 		if checksumKind.Algorithm != model.ChecksumNone {
-			if part.Checksum.Algorithm != checksumKind.Algorithm {
-				return model.Errorf(model.CodeInvalidRequest, "part %d has no %s checksum", part.Number, describeChecksum(checksumKind.Algorithm).name)
-			}
 			summary.Checksum = part.Checksum.Value
 		}
 		object.Size += part.Size
@@ -87,7 +84,6 @@ func assembleObject(command *indexcmd.CompleteUpload, parts []model.Part, checks
 	if checksumKind.Algorithm != model.ChecksumNone {
 		object.Checksum = combineChecksums(checksumKind, object.Parts)
 	}
-	return nil
 }
 
 // objectClaims are the headers of CompleteMultipartUpload that describe the assembled object.
@@ -162,9 +158,11 @@ func (h *Handler) completeUpload(r *request) error {
 		return err
 	}
 	object.Key, object.Attributes, object.PartCount = r.key, page.Upload.Attributes, len(parts)
-	if err := assembleObject(command, parts, claims.getChecksumKind(&page.Upload)); err != nil {
+	checksumKind := claims.getChecksumKind(&page.Upload)
+	if err := h.fillPartChecksums(r, parts, checksumKind.Algorithm); err != nil {
 		return err
 	}
+	assembleObject(command, parts, checksumKind)
 	if err := claims.verifyObject(object); err != nil {
 		return err
 	}

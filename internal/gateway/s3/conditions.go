@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"strings"
+	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -18,28 +19,30 @@ type readConditions struct {
 // evaluate follows RFC 9110: an entity tag condition outranks the date condition of the same kind,
 // and a date that does not parse is ignored.
 func (c readConditions) evaluate(object *model.Object) (isModified bool, err error) {
+	modifiedAt := object.ModifiedAt / 1000 // Last-Modified has whole seconds.
 	if c.ifMatch != "" {
 		if !matchETagList(c.ifMatch, object) {
 			return false, model.Errorf(model.CodePreconditionFailed, "the object's ETag is not in If-Match")
 		}
-	} else if isNewer, isValid := isModifiedSince(object, c.ifUnmodifiedSince); isValid && isNewer {
+	} else if date, isValid := parseDate(c.ifUnmodifiedSince); isValid && modifiedAt > date {
 		return false, model.Errorf(model.CodePreconditionFailed, "the object was modified after If-Unmodified-Since")
 	}
 	if c.ifNoneMatch != "" {
 		// If-None-Match compares weakly. Proxies that compress a response weaken its tag.
 		return !matchETagList(strings.ReplaceAll(c.ifNoneMatch, "W/", ""), object), nil
 	}
-	isNewer, isValid := isModifiedSince(object, c.ifModifiedSince)
-	return isNewer || !isValid, nil
+	// A date in the future is invalid: it would hide every change until then.
+	date, isValid := parseDate(c.ifModifiedSince)
+	return !isValid || modifiedAt > date || date > max(modifiedAt, time.Now().Unix()), nil
 }
 
-// isModifiedSince compares whole seconds, which is the resolution of Last-Modified.
-func isModifiedSince(object *model.Object, date string) (isNewer, isValid bool) {
-	if date == "" {
-		return false, false
+// parseDate returns an HTTP date in seconds since the Unix epoch.
+func parseDate(text string) (seconds int64, isValid bool) {
+	if text == "" {
+		return 0, false
 	}
-	limit, err := http.ParseTime(date)
-	return object.ModifiedAt/1000 > limit.Unix(), err == nil
+	date, err := http.ParseTime(text)
+	return date.Unix(), err == nil
 }
 
 func matchETagList(list string, object *model.Object) bool {

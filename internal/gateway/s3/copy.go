@@ -23,10 +23,10 @@ type copySource struct {
 
 func (r *request) isCopy() bool { return r.Header[copySourceHeader] != nil }
 
-// parseCopySource splits off the version first, and then decodes the path once.
+// parseCopySource splits off the version first, and then decodes the path once. A plus sign is a space.
 func parseCopySource(text string) (bucket, key string, version model.VersionID, err error) {
 	rawPath, versionText, hasVersion := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(rawPath)
+	path, err := url.QueryUnescape(rawPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || key == "" {
 		return "", "", 0, model.Errorf(model.CodeInvalidArgument, "x-amz-copy-source must be a URL-encoded BUCKET/KEY, not %.200q", text)
@@ -124,7 +124,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	// A public object's tags are not public.
 	if !replacesTags {
 		put.Attributes.Tags = nil
-		if r.hasRight(source.bucket.Name, model.RightRead) {
+		if r.hasObjectRight(source.bucket.Name, source.object.Key, model.RightRead) {
 			put.Attributes.Tags = source.object.Attributes.Tags
 		}
 	}

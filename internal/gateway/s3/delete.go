@@ -21,8 +21,12 @@ func (h *Handler) deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return apierror.Unsupported("If-None-Match on a delete")
 	}
-	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}})
+	command := &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}
+	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{DeleteObject: command})
 	if err != nil {
+		return err
+	}
+	if err := checkDeletion(command, result); err != nil {
 		return err
 	}
 	if result.IsDeleteMarker {
@@ -32,6 +36,17 @@ func (h *Handler) deleteObject(r *request) error {
 		r.setHeader(versionHeader, r.query.GetValue("versionId"))
 	}
 	return r.writeStatus(http.StatusNoContent)
+}
+
+// checkDeletion returns the command's error. As in S3, a conditional delete that found nothing has one.
+func checkDeletion(command *indexcmd.DeleteObject, result indexcmd.CommandResult) error {
+	switch {
+	case result.Error != nil:
+		return result.Error
+	case command.Condition.IfMatch != "" && result.Version == 0:
+		return checkExists(nil, command.Target.Key, command.Version)
+	}
+	return nil
 }
 
 // deleteList is the body of DeleteObjects.
@@ -79,7 +94,11 @@ func (h *Handler) deleteObjects(r *request) error {
 	commands := make([]indexcmd.Command, 0, len(list.Entries))
 	validEntries := list.Entries[:0]
 	for _, entry := range list.Entries {
-		if command, err := entry.buildCommand(r.bucket.ID); err != nil {
+		command, err := entry.buildCommand(r.bucket.ID)
+		if err == nil {
+			err = r.authorizeDelete(entry.Key)
+		}
+		if err != nil {
 			entry.addError(document, err)
 		} else {
 			commands, validEntries = append(commands, indexcmd.Command{DeleteObject: command}), append(validEntries, entry)
@@ -90,17 +109,18 @@ func (h *Handler) deleteObjects(r *request) error {
 		return err
 	}
 	for index, result := range results {
-		if result.Error == nil {
+		err := checkDeletion(commands[index].DeleteObject, result)
+		if err == nil {
 			if !list.Quiet {
 				validEntries[index].addResult(document, result)
 			}
 			continue
 		}
 		// Clients retry a failed request, but many never read the errors in a 200.
-		if _, status := apierror.Classify(result.Error); status >= http.StatusInternalServerError {
-			return result.Error
+		if _, status := apierror.Classify(err); status >= http.StatusInternalServerError {
+			return err
 		}
-		validEntries[index].addError(document, result.Error)
+		validEntries[index].addError(document, err)
 	}
 	return r.writeDocument(document)
 }

@@ -38,6 +38,11 @@ func (r *request) requireObject() error {
 		if r.object.IsDeleteMarker {
 			r.setHeader(deleteMarkerHeader, "true")
 		}
+		// The 404 for a key whose newest version is a marker has no date, from which caches would derive a lifetime.
+		if r.object.IsDeleteMarker && r.version != model.LatestVersion {
+			r.setTimeHeader("Last-Modified", r.object.ModifiedAt)
+			r.setHeader("Allow", http.MethodDelete)
+		}
 	}
 	return checkExists(r.object, r.key, r.version)
 }
@@ -149,7 +154,7 @@ func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair)
 	for _, override := range overrides {
 		r.setHeader(override.Name, override.Value)
 	}
-	if tagCount := len(object.Attributes.Tags); tagCount > 0 && r.hasRight(r.bucketName, model.RightRead) {
+	if tagCount := len(object.Attributes.Tags); tagCount > 0 && r.hasObjectRight(r.bucketName, r.key, model.RightRead) {
 		r.setCountHeader("x-amz-tagging-count", int64(tagCount))
 	}
 	if r.version == model.LatestVersion {

@@ -156,6 +156,7 @@ func (h *Handler) resolveRequest(r *request) error {
 		return err
 	}
 	r.accessKey, r.bucket, r.object = resolution.AccessKey, resolution.Bucket, resolution.Object
+	r.format = resolution.State.Format
 	r.configVersion = configVersion{resolution.State.Lineage, resolution.State.ConfigVersion}
 	if r.bucket != nil {
 		method := cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method)

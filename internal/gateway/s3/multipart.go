@@ -49,7 +49,7 @@ func (r *request) parseUploadChecksum() (checksum model.Checksum, err error) {
 
 func (h *Handler) createUpload(r *request) (err error) {
 	upload := model.Upload{Key: r.key}
-	if upload.Attributes, err = parseAttributes(r.Header); err != nil {
+	if upload.Attributes, err = h.parseAttributes(r.bucket, r.Header); err != nil {
 		return err
 	}
 	if upload.Checksum, err = r.parseUploadChecksum(); err != nil {

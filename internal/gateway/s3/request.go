@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -36,6 +37,7 @@ type request struct {
 	// unlistedHost is the host name, unless it is in or below the gateway's domains.
 	unlistedHost  string
 	configVersion configVersion
+	format        model.Format
 
 	// signature and accessKey are nil for an anonymous request.
 	signature *sigv4.Signature
@@ -51,7 +53,7 @@ type request struct {
 
 // parseTarget takes the bucket, key and version from the URL. The path is never cleaned.
 func (r *request) parseTarget(domains domainList) (err error) {
-	path := strings.TrimPrefix(r.URL.Path, "/")
+	path := strings.TrimPrefix(sigv4.DecodePath(r.Request), "/")
 	host := normalizeHost(r.Host)
 	hostBucket, isListed := domains.findBucket(host)
 	if !isListed && len(host) <= maxHostSize {
@@ -124,10 +126,11 @@ func (r *request) getHeader(canonicalName string) string {
 }
 
 // moveQueryToHeaders restores the headers that a presigner moved into the query string.
-// The signature covers them.
+// Version 4 signs them, so they hold against a header that it does not sign.
 func (r *request) moveQueryToHeaders() error {
 	for _, parameter := range r.query {
-		if !hasPrefixFold(parameter.Name, "x-amz-") {
+		isStandard := isUploadHeader(parameter.Name) && (r.Method == http.MethodPut || r.Method == http.MethodPost)
+		if !isStandard && !hasPrefixFold(parameter.Name, "x-amz-") {
 			continue
 		}
 		if err := validateHeader(parameter.Name, parameter.Value); err != nil {
@@ -138,12 +141,27 @@ func (r *request) moveQueryToHeaders() error {
 		if name == "X-Amz-Checksum-Crc32" && parameter.Value == "AAAAAA==" {
 			continue
 		}
-		if values, isPresent := r.Header[name]; isPresent && strings.Join(values, ",") != parameter.Value {
+		values, isPresent := r.Header[name]
+		if isPresent && isStandard && r.signature.IsVersion2 {
+			continue // Version 2 signs the header and not the parameter.
+		}
+		if isPresent && !isStandard && strings.Join(values, ",") != parameter.Value {
 			return model.Errorf(model.CodeInvalidArgument, "the header and the query parameter %.64q differ", parameter.Name)
 		}
 		r.Header[name] = []string{parameter.Value}
 	}
 	return nil
+}
+
+// isUploadHeader reports whether a presigner may move a standard header into the query string.
+// Expires is not among them, because Version 2 uses that name for the lifetime of the URL.
+func isUploadHeader(name string) bool {
+	switch strings.ToLower(name) {
+	case "content-md5", "if-match", "if-none-match":
+		return true
+	}
+	canonicalName := getContentHeaderName(name)
+	return canonicalName != "" && canonicalName != "Expires"
 }
 
 // checkHeaders refuses a request that asks for something the store would not do.
@@ -171,8 +189,6 @@ func isUnsupportedFeature(feature, value string) bool {
 		return value != "STANDARD" && value != ""
 	case "Bucket-Object-Lock-Enabled":
 		return !strings.EqualFold(value, "false")
-	case "Object-Ownership":
-		return value == "BucketOwnerEnforced"
 	case "Website-Redirect-Location", "Write-Offset-Bytes", "Mfa":
 		return true
 	}
@@ -208,11 +224,22 @@ func escapeKey(key string) string {
 // getObjectURL returns the URL of the request's key, in the request's addressing style.
 func (r *request) getObjectURL() string {
 	location := "http://" + r.Host + "/"
-	if r.TLS != nil {
+	if r.TLS != nil || isForwardedFromTLS(r.Header) {
 		location = "https://" + r.Host + "/"
 	}
 	if !r.isVirtualHost {
 		location += r.bucketName + "/"
 	}
 	return location + escapeKey(r.key)
+}
+
+// isForwardedFromTLS reports whether the first proxy received the request over HTTPS. A client can
+// forge these headers, so they may affect nothing but the response to that client.
+func isForwardedFromTLS(header http.Header) bool {
+	getFirstHop := func(name string) string {
+		hop, _, _ := strings.Cut(strings.ToLower(header.Get(name)), ",")
+		return strings.NewReplacer(`"`, "", " ", "").Replace(hop)
+	}
+	return getFirstHop("X-Forwarded-Proto") == "https" || getFirstHop("X-Forwarded-Scheme") == "https" ||
+		getFirstHop("X-Forwarded-Ssl") == "on" || slices.Contains(strings.Split(getFirstHop("Forwarded"), ";"), "proto=https")
 }

@@ -45,8 +45,8 @@ func newOperationTable() operationTable {
 	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
 	reader, writer, owner := requireRight(model.RightRead), requireRight(model.RightWrite), requireRight(model.RightOwner)
 	// Clients probe a bucket and resume their uploads whichever right they hold.
-	member := requireRight(model.RightRead | model.RightWrite)
-	lister := requireRightOrGrant(model.RightRead, policy.ListBucket)
+	const anyRight = model.RightRead | model.RightWrite
+	lister := requireListRight(model.RightRead, policy.ListBucket)
 	version := []string{"versionId"}
 	listing := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 
@@ -56,20 +56,20 @@ func newOperationTable() operationTable {
 
 		{bucketLevel, put, ""}:  {name: "CreateBucket", authorize: owner, serve: (*Handler).createBucket, createsBucket: true},
 		{bucketLevel, del, ""}:  {name: "DeleteBucket", authorize: owner, serve: (*Handler).deleteBucket},
-		{bucketLevel, head, ""}: {name: "HeadBucket", authorize: requireRightOrGrant(model.RightRead|model.RightWrite, policy.ListBucket), serve: (*Handler).headBucket},
+		{bucketLevel, head, ""}: {name: "HeadBucket", authorize: requireMembership(policy.ListBucket), serve: (*Handler).headBucket},
 		{bucketLevel, post, ""}: {name: "PostObject", authorize: refuseSignature, serve: (*Handler).postObject},
 		{bucketLevel, get, ""}: {name: "ListObjects", authorize: lister, serve: (*Handler).listObjectsV1,
 			parameters: listing("max-keys", "marker")},
 		{bucketLevel, get, "list-type"}: {name: "ListObjectsV2", authorize: lister, serve: (*Handler).listObjectsV2,
 			parameters: listing("max-keys", "continuation-token", "start-after", "fetch-owner")},
-		{bucketLevel, get, "versions"}: {name: "ListObjectVersions", authorize: reader, serve: (*Handler).listVersions,
+		{bucketLevel, get, "versions"}: {name: "ListObjectVersions", authorize: requireListRight(model.RightRead, policy.NoAction), serve: (*Handler).listVersions,
 			parameters: listing("max-keys", "key-marker", "version-id-marker")},
-		{bucketLevel, get, "uploads"}: {name: "ListMultipartUploads", authorize: member, serve: (*Handler).listUploads,
+		{bucketLevel, get, "uploads"}: {name: "ListMultipartUploads", authorize: requireListRight(anyRight, policy.NoAction), serve: (*Handler).listUploads,
 			parameters: listing("max-uploads", "key-marker", "upload-id-marker")},
-		{bucketLevel, post, "delete"}: {name: "DeleteObjects", authorize: writer, serve: (*Handler).deleteObjects},
+		{bucketLevel, post, "delete"}: {name: "DeleteObjects", authorize: requireDeleteRight, serve: (*Handler).deleteObjects},
 
-		{bucketLevel, get, "location"}:   {name: "GetBucketLocation", authorize: requireRightOrGrant(model.RightRead|model.RightWrite, policy.GetBucketLocation), serve: (*Handler).getLocation},
-		{bucketLevel, get, "versioning"}: {name: "GetBucketVersioning", authorize: member, serve: (*Handler).getVersioning},
+		{bucketLevel, get, "location"}:   {name: "GetBucketLocation", authorize: requireMembership(policy.GetBucketLocation), serve: (*Handler).getLocation},
+		{bucketLevel, get, "versioning"}: {name: "GetBucketVersioning", authorize: requireMembership(policy.NoAction), serve: (*Handler).getVersioning},
 		{bucketLevel, put, "versioning"}: {name: "PutBucketVersioning", authorize: owner, serve: (*Handler).putVersioning},
 		{bucketLevel, get, "acl"}:        {name: "GetBucketAcl", authorize: owner, serve: (*Handler).getBucketACL},
 		{bucketLevel, put, "acl"}:        {name: "PutBucketAcl", authorize: owner, serve: (*Handler).putBucketACL},
@@ -79,21 +79,28 @@ func newOperationTable() operationTable {
 		{bucketLevel, get, "cors"}:       {name: "GetBucketCors", authorize: owner, serve: getDocument(model.DocumentCORS, apierror.NoSuchCORSConfiguration)},
 		{bucketLevel, put, "cors"}:       {name: "PutBucketCors", authorize: owner, serve: (*Handler).putCORS},
 		{bucketLevel, del, "cors"}:       {name: "DeleteBucketCors", authorize: owner, serve: deleteDocument(model.DocumentCORS)},
-		{bucketLevel, get, "lifecycle"}:  {name: "GetBucketLifecycle", authorize: owner, serve: getDocument(model.DocumentLifecycle, apierror.NoSuchLifecycleConfiguration)},
+		{bucketLevel, get, "lifecycle"}:  {name: "GetBucketLifecycle", authorize: owner, serve: (*Handler).getLifecycle},
 		{bucketLevel, put, "lifecycle"}:  {name: "PutBucketLifecycle", authorize: owner, serve: (*Handler).putLifecycle},
 		{bucketLevel, del, "lifecycle"}:  {name: "DeleteBucketLifecycle", authorize: owner, serve: deleteDocument(model.DocumentLifecycle)},
 		{bucketLevel, get, "tagging"}:    {name: "GetBucketTagging", authorize: owner, serve: getDocument(model.DocumentTags, apierror.NoSuchTagSet)},
 		{bucketLevel, put, "tagging"}:    {name: "PutBucketTagging", authorize: owner, serve: (*Handler).putBucketTags},
 		{bucketLevel, del, "tagging"}:    {name: "DeleteBucketTagging", authorize: owner, serve: deleteDocument(model.DocumentTags)},
 
-		{bucketLevel, get, "encryption"}: {name: "GetBucketEncryption", authorize: member, serve: (*Handler).getBucketEncryption},
-		{bucketLevel, put, "encryption"}: {name: "PutBucketEncryption", authorize: owner, serve: (*Handler).putBucketEncryption},
-		{bucketLevel, del, "encryption"}: {name: "DeleteBucketEncryption", authorize: owner, serve: (*Handler).deleteBucketEncryption},
+		{bucketLevel, get, "encryption"}:        {name: "GetBucketEncryption", authorize: requireMembership(policy.NoAction), serve: (*Handler).getBucketEncryption},
+		{bucketLevel, put, "encryption"}:        {name: "PutBucketEncryption", authorize: owner, serve: (*Handler).putBucketEncryption},
+		{bucketLevel, del, "encryption"}:        {name: "DeleteBucketEncryption", authorize: owner, serve: (*Handler).deleteBucketEncryption},
+		{bucketLevel, get, "policyStatus"}:      {name: "GetBucketPolicyStatus", authorize: owner, serve: (*Handler).getPolicyStatus},
+		{bucketLevel, get, "publicAccessBlock"}: {name: "GetPublicAccessBlock", authorize: owner, serve: getDocument(model.DocumentPublicAccessBlock, apierror.NoSuchPublicAccessBlock)},
+		{bucketLevel, put, "publicAccessBlock"}: {name: "PutPublicAccessBlock", authorize: owner, serve: (*Handler).putPublicAccessBlock},
+		{bucketLevel, del, "publicAccessBlock"}: {name: "DeletePublicAccessBlock", authorize: owner, serve: deleteDocument(model.DocumentPublicAccessBlock)},
+		{bucketLevel, get, "ownershipControls"}: {name: "GetBucketOwnershipControls", authorize: owner, serve: (*Handler).getOwnership},
+		{bucketLevel, put, "ownershipControls"}: {name: "PutBucketOwnershipControls", authorize: owner, serve: (*Handler).putOwnership},
+		{bucketLevel, del, "ownershipControls"}: {name: "DeleteBucketOwnershipControls", authorize: owner, serve: deleteDocument(model.DocumentOwnership)},
 
 		{objectLevel, get, ""}:  {name: "GetObject", authorize: requireReadableObject, serve: (*Handler).getObject, readsObject: true},
 		{objectLevel, head, ""}: {name: "HeadObject", authorize: requireReadableObject, serve: (*Handler).getObject, readsObject: true},
 		{objectLevel, put, ""}:  {name: "PutObject", authorize: writer, serve: (*Handler).putObject},
-		{objectLevel, del, ""}:  {name: "DeleteObject", authorize: writer, serve: (*Handler).deleteObject, parameters: version},
+		{objectLevel, del, ""}:  {name: "DeleteObject", authorize: requireDeleteRight, serve: (*Handler).deleteObject, parameters: version},
 
 		{objectLevel, get, "attributes"}: {name: "GetObjectAttributes", authorize: reader, serve: (*Handler).getObjectAttributes, parameters: version, readsObject: true},
 		{objectLevel, get, "acl"}:        {name: "GetObjectAcl", authorize: reader, serve: (*Handler).getObjectACL, parameters: version, readsObject: true},
@@ -106,13 +113,14 @@ func newOperationTable() operationTable {
 		{objectLevel, put, "uploadId"}:  {name: "UploadPart", authorize: writer, serve: (*Handler).uploadPart, parameters: []string{"partNumber"}},
 		{objectLevel, post, "uploadId"}: {name: "CompleteMultipartUpload", authorize: writer, serve: (*Handler).completeUpload},
 		{objectLevel, del, "uploadId"}:  {name: "AbortMultipartUpload", authorize: writer, serve: (*Handler).abortUpload},
-		{objectLevel, get, "uploadId"}:  {name: "ListParts", authorize: member, serve: (*Handler).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
+		{objectLevel, get, "uploadId"}:  {name: "ListParts", authorize: requireRight(anyRight), serve: (*Handler).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
 	}
 }
 
 // findOperation never falls through: a query parameter that the operation does not take is
 // refused, so that PUT ?retention, or a subresource that S3 adds later, overwrites no object.
-// Only a download may carry unknown parameters, which applications add to bypass caches.
+// A download may carry unknown parameters, which applications add to bypass caches, and any read
+// may carry flags such as metadata=true, which ask other stores for more detail.
 func (t operationTable) findOperation(r *request) (*operation, error) {
 	selected := route{level: objectLevel, method: r.Method}
 	if r.bucketName == "" {
@@ -127,11 +135,13 @@ func (t operationTable) findOperation(r *request) (*operation, error) {
 		}
 	}
 	found := t[selected]
+	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
 	isDownload := found != nil && found.readsObject && selected.subresource == ""
 	for _, parameter := range r.query {
 		switch name := parameter.Name; {
 		case name == selected.subresource, isProtocolParameter(name):
 		case isDownload && !isObjectSubresource(name):
+		case isRead && (parameter.Value == "true" || parameter.Value == "false"):
 		case found == nil || !slices.Contains(found.parameters, name):
 			return nil, apierror.Unsupported("%.16s with the query parameter %.64q", r.Method, name)
 		}
@@ -148,10 +158,10 @@ func (t operationTable) findOperation(r *request) (*operation, error) {
 // isProtocolParameter reports whether a query parameter belongs to a presigned URL or to an SDK.
 func isProtocolParameter(name string) bool {
 	switch name {
-	case "", "AWSAccessKeyId", "Signature", "Expires", "content-type", "content-md5":
+	case "", "AWSAccessKeyId", "Signature", "Expires":
 		return true
 	}
-	return hasPrefixFold(name, "x-")
+	return hasPrefixFold(name, "x-") || isUploadHeader(name)
 }
 
 func isObjectSubresource(name string) bool {

@@ -31,23 +31,30 @@ func parseTagHeader(text string) ([]model.Pair, error) {
 	return normalizeTags(tags, maxObjectTagCount)
 }
 
+// tagSet is an element that contains Tag elements.
+type tagSet struct {
+	Tags  []xmldoc.Tag        `xml:"Tag"`
+	Other *xmldoc.Unsupported `xml:",any"`
+}
+
+func (s tagSet) listTags(maxCount int) ([]model.Pair, error) {
+	var tags []model.Pair
+	for _, tag := range s.Tags {
+		tags = append(tags, model.Pair{Name: tag.Key, Value: tag.Value})
+	}
+	return normalizeTags(tags, maxCount)
+}
+
 func parseTagDocument(data []byte, maxCount int) ([]model.Pair, error) {
 	var document struct {
 		XMLName xml.Name `xml:"Tagging"`
-		TagSet  struct {
-			Tags  []xmldoc.Tag        `xml:"Tag"`
-			Other *xmldoc.Unsupported `xml:",any"`
-		}
-		Other *xmldoc.Unsupported `xml:",any"`
+		TagSet  tagSet
+		Other   *xmldoc.Unsupported `xml:",any"`
 	}
 	if err := xmldoc.Parse(data, &document); err != nil {
 		return nil, err
 	}
-	var tags []model.Pair
-	for _, tag := range document.TagSet.Tags {
-		tags = append(tags, model.Pair{Name: tag.Key, Value: tag.Value})
-	}
-	return normalizeTags(tags, maxCount)
+	return document.TagSet.listTags(maxCount)
 }
 
 // normalizeTags validates tags and sorts them by key.

@@ -17,7 +17,7 @@ import (
 // putObject serves PutObject and CopyObject.
 func (h *Handler) putObject(r *request) (err error) {
 	put := objects.PutRequest{Requester: r.requester, Bucket: r.bucket, Key: r.key}
-	if put.Attributes, err = parseAttributes(r.Header); err != nil {
+	if put.Attributes, err = h.parseAttributes(r.bucket, r.Header); err != nil {
 		return err
 	}
 	if put.Condition, err = r.parseWriteCondition(); err != nil {
@@ -86,7 +86,7 @@ func (h *Handler) postObject(r *request) error {
 			return err
 		}
 	}
-	put, err := r.convertForm(form)
+	put, err := h.convertForm(r, form)
 	if err != nil {
 		return err
 	}
@@ -113,13 +113,13 @@ func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {
 	if r.bucket == nil {
 		return newNoSuchBucketError(r.bucketName)
 	}
-	if !r.hasRight(r.bucketName, model.RightWrite) {
+	if !r.hasObjectRight(r.bucketName, r.key, model.RightWrite) {
 		return r.newAccessDeniedError(r.bucketName)
 	}
-	return form.CheckPolicy(r.bucketName, r.key, time.Now())
+	return form.CheckPolicy(r.bucketName, time.Now())
 }
 
-func (r *request) convertForm(form *postform.Form) (put objects.PutRequest, err error) {
+func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutRequest, err error) {
 	header := http.Header{}
 	for name, value := range form.Fields {
 		if name == "acl" {
@@ -136,7 +136,7 @@ func (r *request) convertForm(form *postform.Form) (put objects.PutRequest, err 
 		return put, err
 	}
 	put.Requester, put.Bucket, put.Key = r.requester, r.bucket, r.key
-	if put.Attributes, err = parseAttributes(header); err != nil {
+	if put.Attributes, err = h.parseAttributes(r.bucket, header); err != nil {
 		return put, err
 	}
 	if document, hasTags := form.Fields["tagging"]; hasTags {

@@ -53,12 +53,12 @@ type Signature struct {
 	// IsPresigned means that the signature is in the query string. It then covers every x-amz-*
 	// query parameter.
 	IsPresigned bool
+	IsVersion2  bool
 
-	isVersion2 bool
-	value      string
-	query      Query
-	signedAt   time.Time
-	expiresAt  time.Time
+	value     string
+	query     Query
+	signedAt  time.Time
+	expiresAt time.Time
 
 	// The remaining fields belong to Version 4. scope is "date/region/s3/aws4_request".
 	timestamp     string
@@ -120,7 +120,7 @@ func ParseForm(fields map[string]string) (*Signature, error) {
 	case fields["signature"] == "" || fields["awsaccesskeyid"] == "":
 		return nil, model.Errorf(model.CodeInvalidArgument, "The form must have both AWSAccessKeyId and Signature.")
 	}
-	return &Signature{AccessKeyID: fields["awsaccesskeyid"], isVersion2: true, value: fields["signature"]}, nil
+	return &Signature{AccessKeyID: fields["awsaccesskeyid"], IsVersion2: true, value: fields["signature"]}, nil
 }
 
 func (s *Signature) parseHeader(authorization string, header http.Header) error {

@@ -1,6 +1,7 @@
 package sigv4
 
 import (
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -67,4 +68,14 @@ func EscapeURI(text string, keepsSlash bool) string {
 		return text
 	}
 	return string(escaped) + text[copiedLength:]
+}
+
+// DecodePath returns the path of request. As in S3, a plus sign is a space, and %2B a plus sign.
+func DecodePath(request *http.Request) string {
+	if !strings.Contains(request.URL.Path, "+") {
+		return request.URL.Path
+	}
+	// The server has decoded the same escapes, so they are valid.
+	path, _ := url.QueryUnescape(getRawPath(request))
+	return path
 }

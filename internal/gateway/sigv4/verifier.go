@@ -52,7 +52,7 @@ func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, h
 	if err := signature.checkTime(now); err != nil {
 		return err
 	}
-	if signature.isVersion2 {
+	if signature.IsVersion2 {
 		return verifyRequestV2(request, signature, secret, hostBucket)
 	}
 	if err := checkSignedHeaders(request.Header, signature.signedHeaders); err != nil {
@@ -87,10 +87,10 @@ func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, h
 // VerifyPolicy checks that signature, the result of ParseForm, was made with secret over policy,
 // which is the form's field as sent, in base64. The caller checks the policy's expiration.
 func (v *Verifier) VerifyPolicy(signature *Signature, secret, policy string) error {
-	if signature.isVersion2 && matchesV2(secret, policy, signature.value) {
+	if signature.IsVersion2 && matchesV2(secret, policy, signature.value) {
 		return nil
 	}
-	if !signature.isVersion2 && v.getSigningKey(secret, signature.scope).matchesMessage(policy, signature.value) {
+	if !signature.IsVersion2 && v.getSigningKey(secret, signature.scope).matchesMessage(policy, signature.value) {
 		return nil
 	}
 	return newMismatchError("policy")

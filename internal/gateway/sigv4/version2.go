@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Signature) parseHeaderV2(parameters string, header http.Header) error {
-	s.isVersion2 = true
+	s.IsVersion2 = true
 	s.AccessKeyID, s.value, _ = strings.Cut(parameters, ":")
 	if s.AccessKeyID == "" || s.value == "" {
 		return model.Errorf(model.CodeInvalidArgument, "The Authorization header must have the format AWS ACCESS_KEY_ID:SIGNATURE.")
@@ -24,7 +24,7 @@ func (s *Signature) parseHeaderV2(parameters string, header http.Header) error {
 }
 
 func (s *Signature) parsePresignedV2() error {
-	s.isVersion2 = true
+	s.IsVersion2 = true
 	s.AccessKeyID, s.value = s.query.GetValue("AWSAccessKeyId"), s.query.GetValue("Signature")
 	seconds, err := strconv.ParseInt(s.query.GetValue("Expires"), 10, 48)
 	if err != nil || s.AccessKeyID == "" || s.value == "" {
@@ -45,7 +45,9 @@ func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBu
 	if err != nil {
 		return err
 	}
-	prefix := string(appendLines(nil, request.Method, request.Header.Get("Content-Md5"), request.Header.Get("Content-Type"), date)) + headerLines
+	contentMD5 := getHeaderOrParameter(request.Header, signature.query, "Content-Md5")
+	contentType := getHeaderOrParameter(request.Header, signature.query, "Content-Type")
+	prefix := string(appendLines(nil, request.Method, contentMD5, contentType, date)) + headerLines
 	path := getRawPath(request)
 	if hostBucket != "" {
 		path = "/" + hostBucket + path
@@ -59,6 +61,15 @@ func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBu
 		return nil
 	}
 	return newMismatchError("request")
+}
+
+// getHeaderOrParameter falls back to the copy of a header that a presigner put into the query string.
+func getHeaderOrParameter(header http.Header, query Query, canonicalName string) string {
+	index := slices.IndexFunc(query, func(parameter model.Pair) bool { return strings.EqualFold(parameter.Name, canonicalName) })
+	if header[canonicalName] == nil && index >= 0 {
+		return query[index].Value
+	}
+	return header.Get(canonicalName)
 }
 
 func matchesV2(secret, message, expected string) bool {

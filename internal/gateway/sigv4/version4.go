@@ -62,30 +62,51 @@ func (k *signingKey) matchesDigest(expected string, digest []byte, lines ...stri
 	return signer.matchesSignature(expected)
 }
 
+// canonicalRequest holds the parts of a request that signers normalize in more than one way.
+type canonicalRequest struct {
+	path, query, payloadHash string
+	form                     headerForm
+}
+
 // matchesRequest tries the canonical form of the URL, and then the forms that clients sign without
 // normalizing: SDKs sign the path as they send it, and curl before version 8 also the query.
 func (k *signingKey) matchesRequest(request *http.Request, signature *Signature, payloadHash string) bool {
-	query := formatCanonicalQuery(signature.query)
-	path := EscapeURI(request.URL.Path, true)
-	if k.matchesURL(request, signature, path, query, payloadHash) {
+	canonical := canonicalRequest{EscapeURI(DecodePath(request), true), formatCanonicalQuery(signature.query), payloadHash, reduceSpaces}
+	if k.matchesAnyHeaderForm(request, signature, canonical) {
 		return true
 	}
-	rawPath := getRawPath(request)
-	if rawPath != path && k.matchesURL(request, signature, rawPath, query, payloadHash) {
+	raw := canonical
+	raw.path = getRawPath(request)
+	if raw.path != canonical.path && k.matchesAnyHeaderForm(request, signature, raw) {
 		return true
 	}
-	return !signature.IsPresigned && request.URL.RawQuery != query &&
-		k.matchesURL(request, signature, rawPath, request.URL.RawQuery, payloadHash)
+	raw.query = request.URL.RawQuery
+	return !signature.IsPresigned && raw.query != canonical.query && k.matchesAnyHeaderForm(request, signature, raw)
 }
 
-func (k *signingKey) matchesURL(request *http.Request, signature *Signature, path, query, payloadHash string) bool {
+func (k *signingKey) matchesAnyHeaderForm(request *http.Request, signature *Signature, canonical canonicalRequest) bool {
+	if k.matchesCanonicalRequest(request, signature, canonical) {
+		return true
+	}
+	for _, values := range request.Header {
+		if slices.ContainsFunc(values, hasSeveralForms) {
+			return slices.ContainsFunc([]headerForm{reduceWhitespace, reduceLatin1Whitespace}, func(form headerForm) bool {
+				canonical.form = form
+				return k.matchesCanonicalRequest(request, signature, canonical)
+			})
+		}
+	}
+	return false
+}
+
+func (k *signingKey) matchesCanonicalRequest(request *http.Request, signature *Signature, canonical canonicalRequest) bool {
 	signer := k.signers.Get().(*signer)
-	message := appendLines(signer.message[:0], request.Method, path, query)
+	message := appendLines(signer.message[:0], request.Method, canonical.path, canonical.query)
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
 		message = append(append(message, name...), ':')
-		message = append(appendHeaderValue(message, request, name), '\n')
+		message = append(appendHeaderValue(message, request, name, canonical.form), '\n')
 	}
-	signer.message = append(appendLines(message, "", signature.signedHeaders), payloadHash...)
+	signer.message = append(appendLines(message, "", signature.signedHeaders), canonical.payloadHash...)
 	digest := sha256.Sum256(signer.message)
 	k.signers.Put(signer)
 	return k.matchesDigest(signature.value, digest[:], algorithmV4, signature.timestamp, signature.scope)
@@ -98,17 +119,18 @@ func appendLines(message []byte, lines ...string) []byte {
 	return message
 }
 
-// appendHeaderValue appends the values of a header, joined by commas, with runs of spaces reduced
-// to one. net/http moves some headers out of the header map.
-func appendHeaderValue(message []byte, request *http.Request, name string) []byte {
+// appendHeaderValue appends the values of a header in the given form, joined by commas.
+// net/http moves some headers out of the header map, and httpserver puts the framing headers back.
+func appendHeaderValue(message []byte, request *http.Request, name string, form headerForm) []byte {
 	var values []string
 	switch name {
 	case "host":
 		return append(message, request.Host...)
-	case "transfer-encoding":
-		values = request.TransferEncoding
 	case "content-length":
-		return strconv.AppendInt(message, request.ContentLength, 10)
+		values = request.Header["Content-Length"]
+		if values == nil {
+			return strconv.AppendInt(message, request.ContentLength, 10)
+		}
 	case "x-amz-date":
 		values = request.Header["X-Amz-Date"]
 	case "x-amz-content-sha256":
@@ -120,10 +142,7 @@ func appendHeaderValue(message []byte, request *http.Request, name string) []byt
 		if index > 0 {
 			message = append(message, ',')
 		}
-		for strings.Contains(value, "  ") {
-			value = strings.ReplaceAll(value, "  ", " ")
-		}
-		message = append(message, value...)
+		message = append(message, form(value)...)
 	}
 	return message
 }

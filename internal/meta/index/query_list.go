@@ -133,7 +133,9 @@ func (v *view) listParts(query *indexquery.ListPartsQuery) (*indexquery.PartPage
 			break
 		}
 		part := decodeRecord[model.Part](&v.rowReader, value)
-		part.Blobs, part.Seals = nil, nil
+		if !query.IncludeBlobs {
+			part.Blobs, part.Seals = nil, nil
+		}
 		page.Parts = append(page.Parts, *part)
 	}
 	return page, nil

@@ -14,30 +14,34 @@ const (
 	AccessDenied   = sigv4.CodeAccessDenied
 	NotImplemented = sigv4.CodeNotImplemented
 
-	AccessForbidden              model.Code = "AccessForbidden"
-	BadDigest                    model.Code = "BadDigest"
-	BucketAlreadyOwnedByYou      model.Code = "BucketAlreadyOwnedByYou"
-	EntityTooSmall               model.Code = "EntityTooSmall"
-	InvalidAccessKeyID           model.Code = "InvalidAccessKeyId"
-	InvalidBucketName            model.Code = "InvalidBucketName"
-	InvalidDigest                model.Code = "InvalidDigest"
-	InvalidPartOrder             model.Code = "InvalidPartOrder"
-	InvalidPolicyDocument        model.Code = "InvalidPolicyDocument"
-	InvalidRange                 model.Code = "InvalidRange"
-	InvalidTag                   model.Code = "InvalidTag"
-	InvalidURI                   model.Code = "InvalidURI"
-	KeyTooLong                   model.Code = "KeyTooLongError"
-	MalformedPolicy              model.Code = "MalformedPolicy"
-	MalformedPOSTRequest         model.Code = "MalformedPOSTRequest"
-	MalformedXML                 model.Code = "MalformedXML"
-	MaxMessageLengthExceeded     model.Code = "MaxMessageLengthExceeded"
-	MaxPostPreDataLengthExceeded model.Code = "MaxPostPreDataLengthExceededError"
-	MetadataTooLarge             model.Code = "MetadataTooLarge"
-	MissingContentLength         model.Code = "MissingContentLength"
-	NoSuchBucketPolicy           model.Code = "NoSuchBucketPolicy"
-	NoSuchCORSConfiguration      model.Code = "NoSuchCORSConfiguration"
-	NoSuchLifecycleConfiguration model.Code = "NoSuchLifecycleConfiguration"
-	NoSuchTagSet                 model.Code = "NoSuchTagSet"
+	AccessControlListNotSupported       model.Code = "AccessControlListNotSupported"
+	AccessForbidden                     model.Code = "AccessForbidden"
+	BadDigest                           model.Code = "BadDigest"
+	BucketAlreadyOwnedByYou             model.Code = "BucketAlreadyOwnedByYou"
+	EntityTooSmall                      model.Code = "EntityTooSmall"
+	InvalidAccessKeyID                  model.Code = "InvalidAccessKeyId"
+	InvalidBucketACLWithObjectOwnership model.Code = "InvalidBucketAclWithObjectOwnership"
+	InvalidBucketName                   model.Code = "InvalidBucketName"
+	InvalidDigest                       model.Code = "InvalidDigest"
+	InvalidPartOrder                    model.Code = "InvalidPartOrder"
+	InvalidPolicyDocument               model.Code = "InvalidPolicyDocument"
+	InvalidRange                        model.Code = "InvalidRange"
+	InvalidTag                          model.Code = "InvalidTag"
+	InvalidURI                          model.Code = "InvalidURI"
+	KeyTooLong                          model.Code = "KeyTooLongError"
+	MalformedPolicy                     model.Code = "MalformedPolicy"
+	MalformedPOSTRequest                model.Code = "MalformedPOSTRequest"
+	MalformedXML                        model.Code = "MalformedXML"
+	MaxMessageLengthExceeded            model.Code = "MaxMessageLengthExceeded"
+	MaxPostPreDataLengthExceeded        model.Code = "MaxPostPreDataLengthExceededError"
+	MetadataTooLarge                    model.Code = "MetadataTooLarge"
+	MissingContentLength                model.Code = "MissingContentLength"
+	NoSuchBucketPolicy                  model.Code = "NoSuchBucketPolicy"
+	NoSuchCORSConfiguration             model.Code = "NoSuchCORSConfiguration"
+	NoSuchLifecycleConfiguration        model.Code = "NoSuchLifecycleConfiguration"
+	NoSuchPublicAccessBlock             model.Code = "NoSuchPublicAccessBlockConfiguration"
+	NoSuchTagSet                        model.Code = "NoSuchTagSet"
+	OwnershipControlsNotFound           model.Code = "OwnershipControlsNotFoundError"
 )
 
 // Classify returns the S3 error code and the HTTP status of err.
@@ -61,7 +65,8 @@ func getClientErrorStatus(code model.Code) int {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, sigv4.CodeSignatureDoesNotMatch, sigv4.CodeRequestTimeTooSkewed:
 		return http.StatusForbidden
 	case model.CodeNoSuchBucket, model.CodeNoSuchKey, model.CodeNoSuchVersion, model.CodeNoSuchUpload,
-		NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchLifecycleConfiguration, NoSuchTagSet:
+		NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchLifecycleConfiguration, NoSuchTagSet,
+		NoSuchPublicAccessBlock, OwnershipControlsNotFound:
 		return http.StatusNotFound
 	case model.CodeMethodNotAllowed:
 		return http.StatusMethodNotAllowed

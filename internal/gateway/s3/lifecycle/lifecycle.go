@@ -2,6 +2,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/xml"
 	"time"
@@ -20,10 +21,15 @@ const (
 	maxDayCount = 36600
 )
 
+const defaultTransitionSize = "all_storage_classes_128K"
+
 type configuration struct {
-	XMLName xml.Name            `xml:"LifecycleConfiguration"`
-	Rules   []rule              `xml:"Rule"`
-	Other   *xmldoc.Unsupported `xml:",any"`
+	XMLName xml.Name `xml:"LifecycleConfiguration"`
+	// TransitionSize is a request header. It selects nothing, because transitions are refused, but
+	// the AWS provider of OpenTofu and Terraform polls until it reads back the value that it sent.
+	TransitionSize string              `xml:",attr,omitempty"`
+	Rules          []rule              `xml:"Rule"`
+	Other          *xmldoc.Unsupported `xml:",any"`
 }
 
 type rule struct {
@@ -63,10 +69,18 @@ type predicates struct {
 
 // Parse validates a lifecycle configuration. It returns the rules, and the document to return to
 // clients, in which every rule has an ID.
-func Parse(data []byte) ([]model.LifecycleRule, []byte, error) {
+func Parse(data []byte, transitionSize string) ([]model.LifecycleRule, []byte, error) {
 	var document configuration
 	if err := xmldoc.Parse(data, &document); err != nil {
 		return nil, nil, err
+	}
+	switch transitionSize {
+	case "", defaultTransitionSize:
+		document.TransitionSize = ""
+	case "varies_by_storage_class":
+		document.TransitionSize = transitionSize
+	default:
+		return nil, nil, model.Errorf(model.CodeInvalidArgument, "%.64q is not a minimum object size for transitions", transitionSize)
 	}
 	if count := len(document.Rules); count == 0 || count > maxRuleCount {
 		return nil, nil, model.Errorf(apierror.MalformedXML, "a lifecycle configuration needs 1 to %d rules, not %d", maxRuleCount, count)
@@ -95,6 +109,13 @@ func Parse(data []byte) ([]model.LifecycleRule, []byte, error) {
 	}
 	normalized, err := xml.Marshal(&document)
 	return rules, normalized, err
+}
+
+// GetTransitionSize returns the transitionSize with which Parse produced document, or its default.
+func GetTransitionSize(document []byte) string {
+	var stored configuration
+	_ = xml.Unmarshal(document, &stored) // A missing document has the default.
+	return cmp.Or(stored.TransitionSize, defaultTransitionSize)
 }
 
 func (r *rule) convertFilter(converted *model.LifecycleRule) error {

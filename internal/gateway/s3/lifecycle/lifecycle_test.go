@@ -18,7 +18,7 @@ func buildConfiguration(rule string) []byte {
 }
 
 func TestParseConvertsFilterAndActions(t *testing.T) {
-	rules, _, err := Parse(buildConfiguration(filteredRule))
+	rules, _, err := Parse(buildConfiguration(filteredRule), "")
 	require.NoError(t, err)
 	require.Equal(t, []model.LifecycleRule{{
 		ID: "old", IsEnabled: true, Prefix: "tmp/", Tags: []model.Pair{{Name: "k", Value: "v"}}, SizeGreaterThan: new(int64(0)),
@@ -45,7 +45,7 @@ func TestParseRefusesRulesThatItWouldMisapply(t *testing.T) {
 		"<Prefix>tmp/</Prefix><Prefix/>" + expiration:                        apierror.MalformedXML,
 		"<Prefix>a</Prefix>": model.CodeInvalidRequest,
 	} {
-		_, _, err := Parse(buildConfiguration(rule))
+		_, _, err := Parse(buildConfiguration(rule), "")
 		require.Equal(t, expectedCode, model.CodeOf(err), rule)
 	}
 }
@@ -54,10 +54,10 @@ func FuzzStoredDocumentHasSameRules(f *testing.F) {
 	f.Add(buildConfiguration(filteredRule))
 	f.Add(buildConfiguration("<Prefix/><Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		rules, document, err := Parse(data)
+		rules, document, err := Parse(data, "")
 		require.NotEqual(t, model.CodeInternal, model.CodeOf(err))
 		if err == nil {
-			reparsed, _, err := Parse(document)
+			reparsed, _, err := Parse(document, "")
 			require.NoError(t, err)
 			require.Equal(t, rules, reparsed)
 		}

@@ -23,6 +23,8 @@ type Action string
 
 // The supported actions, in lower case because S3 compares them without regard to case.
 const (
+	// NoAction stands for an operation that no policy grants.
+	NoAction          Action = ""
 	GetObject         Action = "s3:getobject"
 	GetObjectVersion  Action = "s3:getobjectversion"
 	ListBucket        Action = "s3:listbucket"
@@ -37,7 +39,16 @@ type Policy struct {
 type grant struct {
 	action Action
 	// pattern is a resource without the ARN prefix.
-	pattern string
+	pattern    string
+	conditions []condition
+}
+
+// Access is an action on an object or, if Key is empty, on a bucket.
+type Access struct {
+	Action      Action
+	Bucket, Key string
+	// Prefix and Delimiter belong to ListBucket.
+	Prefix, Delimiter string
 }
 
 type statement struct {
@@ -98,12 +109,16 @@ func (s *statement) listGrants(bucket string) ([]grant, error) {
 	switch {
 	case s.Effect == "Deny":
 		return nil, apierror.Unsupported("a policy statement with Effect Deny")
-	case len(s.Condition) > 0 || s.NotPrincipal != nil || s.NotAction != nil || s.NotResource != nil:
-		return nil, apierror.Unsupported("a policy statement with Condition, NotPrincipal, NotAction or NotResource")
+	case s.NotPrincipal != nil || s.NotAction != nil || s.NotResource != nil:
+		return nil, apierror.Unsupported("a policy statement with NotPrincipal, NotAction or NotResource")
 	case s.Effect != "Allow" || s.Principal == nil || len(s.Action) == 0 || len(s.Resource) == 0:
 		return nil, model.Errorf(apierror.MalformedPolicy, "a policy statement needs Effect Allow, Principal, Action and Resource")
 	case !isEveryone(s.Principal):
 		return nil, apierror.Unsupported(`a policy Principal other than "*"`)
+	}
+	conditions, err := parseConditions(s.Condition)
+	if err != nil {
+		return nil, err
 	}
 	var grants []grant
 	for _, name := range s.Action {
@@ -119,7 +134,7 @@ func (s *statement) listGrants(bucket string) ([]grant, error) {
 			if err != nil {
 				return nil, err
 			}
-			grants = append(grants, grant{action, pattern})
+			grants = append(grants, grant{action, pattern, conditions})
 		}
 	}
 	return grants, nil
@@ -130,7 +145,7 @@ func parseResource(resource, bucket string) (string, error) {
 	if name, _, _ := strings.Cut(pattern, "/"); !isARN || !MatchPattern(name, bucket) {
 		return "", model.Errorf(apierror.MalformedPolicy, "the policy Resource %.200q is not in %s%s", resource, arnPrefix, bucket)
 	}
-	if strings.Contains(pattern, "${") {
+	if hasVariable(pattern) {
 		return "", apierror.Unsupported("a variable in the policy Resource %.200q", resource)
 	}
 	return pattern, nil
@@ -141,18 +156,25 @@ func isEveryone(principal json.RawMessage) bool {
 	return string(principal) == `"*"` || decodeStrictly(principal, &typed) == nil && slices.Equal(typed.AWS, []string{"*"})
 }
 
-// Allows reports whether everyone may perform action on a key or, if key is empty, on the bucket.
-func (p Policy) Allows(action Action, bucket, key string) bool {
-	resource := bucket
-	if key != "" {
-		resource += "/" + key
+// Allows reports whether the policy grants access to everyone.
+func (p Policy) Allows(access Access) bool {
+	resource := access.Bucket
+	if access.Key != "" {
+		resource += "/" + access.Key
 	}
+	rejectsAccess := func(c condition) bool { return c.rejects(access) }
 	for _, entry := range p.grants {
-		if entry.action == action && MatchPattern(entry.pattern, resource) {
+		isMatch := entry.action == access.Action && MatchPattern(entry.pattern, resource)
+		if isMatch && !slices.ContainsFunc(entry.conditions, rejectsAccess) {
 			return true
 		}
 	}
 	return false
+}
+
+// HasCondition reports whether any statement has a Condition.
+func (p Policy) HasCondition() bool {
+	return slices.ContainsFunc(p.grants, func(g grant) bool { return len(g.conditions) > 0 })
 }
 
 // MatchPattern reports whether text matches pattern, in which * matches any sequence of characters

@@ -18,11 +18,11 @@ func TestPolicyGrantsOnlyItsActionAndPrefix(t *testing.T) {
 	for _, principal := range []string{`"*"`, `{"AWS":"*"}`, `{"AWS":["*"]}`} {
 		parsed, err := Parse([]byte(strings.Replace(publicPrefixPolicy, `"*"`, principal, 1)), "photos")
 		require.NoError(t, err)
-		require.True(t, parsed.Allows(GetObject, "photos", "public/a/b.jpg"))
-		require.False(t, parsed.Allows(GetObject, "photos", "public"))
-		require.False(t, parsed.Allows(GetObject, "photos", "private/public/a"))
-		require.False(t, parsed.Allows(GetObjectVersion, "photos", "public/a"))
-		require.False(t, parsed.Allows(ListBucket, "photos", ""))
+		require.True(t, parsed.Allows(Access{Action: GetObject, Bucket: "photos", Key: "public/a/b.jpg"}))
+		require.False(t, parsed.Allows(Access{Action: GetObject, Bucket: "photos", Key: "public"}))
+		require.False(t, parsed.Allows(Access{Action: GetObject, Bucket: "photos", Key: "private/public/a"}))
+		require.False(t, parsed.Allows(Access{Action: GetObjectVersion, Bucket: "photos", Key: "public/a"}))
+		require.False(t, parsed.Allows(Access{Action: ListBucket, Bucket: "photos", Key: ""}))
 	}
 }
 
@@ -33,6 +33,10 @@ func TestParseRefusesWhatItCannotEnforce(t *testing.T) {
 	}{
 		{`"Allow"`, `"Deny"`, apierror.NotImplemented},
 		{`"Sid":"s"`, `"Condition":{"IpAddress":{"aws:SourceIp":"192.0.2.0/24"}}`, apierror.NotImplemented},
+		{`"Sid":"s"`, `"Condition":{"StringLike":{"aws:Referer":"*"}}`, apierror.NotImplemented},
+		{`"Sid":"s"`, `"Condition":{"StringNotLike":{"s3:prefix":"a*"}}`, apierror.NotImplemented},
+		{`"Sid":"s"`, `"Condition":{"StringLike":{"s3:prefix":"${aws:username}"}}`, apierror.NotImplemented},
+		{`"Sid":"s"`, `"Condition":{"StringLike":{}}`, apierror.MalformedPolicy},
 		{`"Sid":"s"`, `"NotResource":"arn:aws:s3:::photos/public/secret"`, apierror.NotImplemented},
 		{`"*"`, `{"AWS":"arn:aws:iam::1:root"}`, apierror.NotImplemented},
 		{`s3:GetObject`, `s3:PutObject`, apierror.NotImplemented},
@@ -70,4 +74,15 @@ func FuzzMatchPatternAgreesWithRegexp(f *testing.F) {
 		}
 		require.Equal(t, regexp.MustCompile("(?s)^"+expression.String()+"$").MatchString(text), MatchPattern(pattern, text))
 	})
+}
+
+func TestEveryConditionMustHold(t *testing.T) {
+	parsed, err := Parse([]byte(`{"Statement":{"Effect":"Allow","Principal":"*","Action":["s3:ListBucket","s3:GetObject"],
+		"Resource":"arn:aws:s3:::photos*","Condition":{"StringLike":{"s3:prefix":["","public/*"]},"StringEquals":{"s3:delimiter":"/"}}}}`), "photos")
+	require.NoError(t, err)
+	for prefix, isAllowed := range map[string]bool{"": true, "public/": true, "public/a": true, "public": false, "private/": false} {
+		require.Equal(t, isAllowed, parsed.Allows(Access{Action: ListBucket, Bucket: "photos", Prefix: prefix, Delimiter: "/"}), prefix)
+		require.False(t, parsed.Allows(Access{Action: ListBucket, Bucket: "photos", Prefix: prefix}))
+	}
+	require.False(t, parsed.Allows(Access{Action: GetObject, Bucket: "photos", Key: "a", Delimiter: "/"}))
 }

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"html"
 	"io"
 	"math"
 	"mime"
@@ -22,8 +23,8 @@ const MaxFieldsSize = 64 << 10
 // Form is a browser upload whose file has not been read yet.
 type Form struct {
 	// Fields are the fields that precede the file, by lower-case name. S3 ignores the later ones.
-	Fields   map[string]string
-	FileName string
+	// ${filename} is expanded in them, and templates holds them as sent.
+	Fields, templates map[string]string
 
 	source *io.LimitedReader
 	parts  *multipart.Reader
@@ -45,12 +46,12 @@ func Parse(contentType string, body io.Reader) (*Form, error) {
 	// boundary. With this suffix, the closing boundary is the only cause.
 	terminated := io.MultiReader(buffered, strings.NewReader("\r\n"), endOfBody{})
 	limited := &io.LimitedReader{R: terminated, N: MaxFieldsSize}
-	form := &Form{Fields: map[string]string{}, source: limited, maxSize: math.MaxInt64}
+	form := &Form{templates: map[string]string{}, source: limited, maxSize: math.MaxInt64}
 	form.parts = multipart.NewReader(limited, parameters["boundary"])
-	switch err := form.readFields(); {
+	switch fileName, err := form.readFields(); {
 	case err == nil:
 		limited.N = math.MaxInt64
-		return form, nil
+		return form, form.expandFields(fileName)
 	case limited.N == 0:
 		return nil, model.Errorf(apierror.MaxPostPreDataLengthExceeded, "the form fields before the file exceed %d bytes", MaxFieldsSize)
 	default:
@@ -65,38 +66,52 @@ type endOfBody struct{}
 
 func (endOfBody) Read([]byte) (int, error) { return 0, errEndOfBody }
 
-func (f *Form) readFields() error {
+func (f *Form) readFields() (fileName string, err error) {
 	for {
 		part, err := f.parts.NextRawPart()
 		if errors.Is(err, io.EOF) {
-			return errors.New(`it has no field named "file"`)
+			return "", errors.New(`it has no field named "file"`)
 		} else if err != nil {
-			return err
+			return "", err
 		}
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
-			fileName := part.FileName()
-			f.file, f.FileName = part, fileName[strings.LastIndexByte(fileName, '\\')+1:]
-			return nil
+			f.file, fileName = part, part.FileName()
+			return fileName[strings.LastIndexByte(fileName, '\\')+1:], nil
 		}
 		value, err := io.ReadAll(part)
 		if err != nil {
-			return err
+			return "", err
 		}
-		if previous, isRepeated := f.Fields[name]; isRepeated && previous != string(value) {
-			return errors.New("it has two values for the field " + name)
+		if previous, isRepeated := f.templates[name]; isRepeated && previous != string(value) {
+			return "", errors.New("it has two values for the field " + name)
 		}
-		f.Fields[name] = string(value)
+		f.templates[name] = string(value)
 	}
+}
+
+// expandFields fills f.Fields from f.templates.
+func (f *Form) expandFields(fileName string) error {
+	const variable = "${filename}"
+	f.Fields = map[string]string{}
+	insertedSize := 0
+	for name, template := range f.templates {
+		text := fileName
+		if name == "tagging" {
+			text = html.EscapeString(fileName) // The field is an XML document.
+		}
+		insertedSize += strings.Count(template, variable) * len(text)
+		if insertedSize > MaxFieldsSize {
+			return model.Errorf(apierror.MaxPostPreDataLengthExceeded, "%s expands to more than %d bytes", variable, MaxFieldsSize)
+		}
+		f.Fields[name] = strings.ReplaceAll(template, variable, text)
+	}
+	return nil
 }
 
 // GetKey returns the object key that the form names.
 func (f *Form) GetKey() (string, error) {
-	template := f.Fields["key"]
-	if len(template) > model.MaxKeySize {
-		return "", model.Errorf(apierror.KeyTooLong, "the form field key has %d bytes, and the limit is %d", len(template), model.MaxKeySize)
-	}
-	key := strings.ReplaceAll(template, "${filename}", f.FileName)
+	key := f.Fields["key"]
 	if key == "" {
 		return "", model.Errorf(model.CodeInvalidArgument, "the form needs a field named key before the file")
 	}

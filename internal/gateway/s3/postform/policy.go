@@ -1,6 +1,7 @@
 package postform
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"strconv"
@@ -20,7 +21,7 @@ type condition struct {
 
 // CheckPolicy checks the form against its policy field, whose signature the caller has verified.
 // It also sets the range of sizes that Read enforces.
-func (f *Form) CheckPolicy(bucket, key string, now time.Time) error {
+func (f *Form) CheckPolicy(bucket string, now time.Time) error {
 	expiration, conditions, err := f.parsePolicy()
 	if err != nil {
 		return err
@@ -32,16 +33,12 @@ func (f *Form) CheckPolicy(bucket, key string, now time.Time) error {
 	for _, entry := range conditions {
 		isNamed[entry.field] = true
 		value := f.Fields[entry.field]
-		switch entry.field {
-		case "bucket":
-			value = bucket
-		case "key":
-			// boto3 signs a key that has ${filename} in the middle as an exact match of the template.
-			if entry.isPrefix || entry.value != value {
-				value = key
-			}
+		// SDKs sign a field that contains ${filename} as an exact match of its template.
+		matchesTemplate := !entry.isPrefix && entry.value == f.templates[entry.field]
+		if entry.field == "bucket" {
+			value, matchesTemplate = bucket, false
 		}
-		if !entry.accepts(value) {
+		if !matchesTemplate && !entry.accepts(value) {
 			return model.Errorf(apierror.AccessDenied, "the value %.200q of the field %.64q fails a condition of the POST policy", value, entry.field)
 		}
 	}
@@ -84,7 +81,7 @@ func (f *Form) parsePolicy() (time.Time, []condition, error) {
 	// A map keeps the names case-sensitive, as they are in S3.
 	var document map[string]json.RawMessage
 	data, err := base64.StdEncoding.DecodeString(f.Fields["policy"])
-	if err != nil || json.Unmarshal(data, &document) != nil {
+	if err != nil || json.Unmarshal(convertToStrictJSON(data), &document) != nil {
 		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument, "the POST policy is not a JSON object in base64")
 	}
 	var expiration time.Time
@@ -101,6 +98,32 @@ func (f *Form) parsePolicy() (time.Time, []condition, error) {
 		conditions = append(conditions, parsed...)
 	}
 	return expiration, conditions, nil
+}
+
+// convertToStrictJSON rewrites what a POST policy allows beyond JSON: a comma after the last
+// element of a list or an object, and the escapes \$ and \v.
+func convertToStrictJSON(data []byte) []byte {
+	var converted []byte
+	isInString, isEscaped := false, false
+	for index, character := range data {
+		switch {
+		case isEscaped && (character == '$' || character == 'v'):
+			converted = append(converted, map[byte]string{'$': "u0024", 'v': "u000b"}[character]...)
+		case !isInString && character == ',' && startsWithClosingBracket(data[index+1:]):
+		default:
+			converted = append(converted, character)
+		}
+		if character == '"' && !isEscaped {
+			isInString = !isInString
+		}
+		isEscaped = isInString && character == '\\' && !isEscaped
+	}
+	return converted
+}
+
+func startsWithClosingBracket(data []byte) bool {
+	data = bytes.TrimLeft(data, " \t\r\n")
+	return len(data) > 0 && (data[0] == ']' || data[0] == '}')
 }
 
 func (f *Form) parseCondition(entry json.RawMessage) (conditions []condition, isValid bool) {

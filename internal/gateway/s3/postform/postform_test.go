@@ -2,6 +2,7 @@ package postform
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"io"
 	"strings"
 	"testing"
@@ -36,7 +37,7 @@ func submitForm(body string) (key string, content []byte, err error) {
 	if key, err = form.GetKey(); err != nil {
 		return "", nil, err
 	}
-	if err := form.CheckPolicy("photos", key, time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)); err != nil {
+	if err := form.CheckPolicy("photos", time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)); err != nil {
 		return "", nil, err
 	}
 	content, err = io.ReadAll(form)
@@ -92,5 +93,19 @@ func FuzzPolicyErrorsAreClassified(f *testing.F) {
 	f.Fuzz(func(t *testing.T, policy string) {
 		_, _, err := submitForm(buildForm(policy, buildField("key", "up/a"), "hello"))
 		require.NotEqual(t, model.CodeInternal, model.CodeOf(err))
+	})
+}
+
+func TestPolicySyntaxBeyondJSON(t *testing.T) {
+	require.JSONEq(t, `{"a":["$1,]\u000b","\\$\",}"]}`, string(convertToStrictJSON([]byte(`{"a":["\$1,]\v","\\$\",}", ] ,
+}`))))
+}
+
+func FuzzStrictJSONIsUnchanged(f *testing.F) {
+	f.Add([]byte(testPolicy))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if converted := convertToStrictJSON(data); json.Valid(data) {
+			require.Equal(t, data, converted)
+		}
 	})
 }

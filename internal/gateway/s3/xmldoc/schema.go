@@ -37,7 +37,7 @@ func buildSchema(elementType reflect.Type) *schema {
 	}
 	for _, field := range reflect.VisibleFields(elementType) {
 		name, option, _ := strings.Cut(field.Tag.Get("xml"), ",")
-		isElement := field.IsExported() && !field.Anonymous && field.Name != "XMLName" && option != "chardata"
+		isElement := field.IsExported() && !field.Anonymous && field.Name != "XMLName" && (option == "" || option == "any" || option == "omitempty")
 		if !isElement {
 			continue
 		}
