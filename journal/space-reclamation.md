@@ -44,3 +44,26 @@ Dropping a corrupt record from the index would let compaction destroy what may b
 error that may be transient. The record is kept and flagged, and its segment is not removed. It counts in the
 partition's digest with an altered hash. Leaving it out would hide a corrupt orphan, and counting it
 normally would hide the need for repair.
+
+## Erasing deleted records
+
+A search of the segment files found a deleted photo of 30 KB whole, long after `fsck` showed nothing pending. Its segment had
+too little garbage to be copied. Of a large photo, the partial pages at both ends of its hole remained, with its name.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Copy every segment with a deletion within a deadline | Up to 1 GiB written for one deletion | Rejected without building it |
+| Punch the exact extent of every record | 0.2 to 0.7 ms each, as measured above, and a fragmented extent tree | Rejected for small records |
+| Overwrite every record with zeros, then punch | Each deleted photo is written once more, and a flash or copy-on-write disk keeps the old blocks anyway | Rejected |
+| Zeros for small records and for the ends of holes, adjacent records merged, one fsync for 256 extents | At most the small record's own size | Chosen |
+
+This is the random write into pages of acknowledged data that the first section rejects for flags. Here the neighbours are
+rewritten with their own bytes, so either version of a torn page holds them. Appending small records has the same exposure.
+
+Three cases needed more than the overwrite:
+
+- A crash between the deletion and the erasure. A marker in the deletion file records how far the erasure has come. Directories of
+  format 1 have no marker, so their earlier deletions are erased after the upgrade.
+- A torn or failed write belongs to no record, but holds a user's bytes. After a scan, everything outside the live records is erased.
+- A record that was replaced because of a bad sector. Overwriting part of that page would fail the whole disk, so the erasure reads
+  first and writes only the pages that are readable and not zero. That also keeps it from filling holes.

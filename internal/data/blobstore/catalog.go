@@ -45,6 +45,8 @@ func (e entry) getRecordSize() int {
 
 func (e entry) getEndOffset() int64 { return int64(e.offset) + int64(e.getRecordSize()) }
 
+func (e entry) getExtent() extent { return extent{start: int64(e.offset), end: e.getEndOffset()} }
+
 func (e entry) isSameRecord(other entry) bool {
 	return e.segment == other.segment && e.offset == other.offset
 }
@@ -82,14 +84,31 @@ type segment struct {
 	liveCount, corruptCount int
 	// unsyncedDeletions are the records that left the index and are not yet in the deletion file.
 	unsyncedDeletions []entry
-	// pendingHoles are the extents whose deletion is durable and whose space is still allocated.
-	pendingHoles []extent
+	// pendingErasures are the extents that belong to no live record and may still hold bytes.
+	pendingErasures []extent
+	// unerasedBytes is the size of pendingErasures.
+	unerasedBytes int64
+	// hasRecoveredErasures means that pendingErasures has extents from before this start. Their
+	// deletions may be in the page cache only, and their erasure may be partly done.
+	hasRecoveredErasures bool
 	// hasUnreadablePages means that the scan at this start may have missed records. One of them may be
 	// a blob's only copy, so the segment gets no index file and is neither copied nor removed.
 	hasUnreadablePages bool
 }
 
 type extent struct{ start, end int64 }
+
+func (e extent) getSize() int64 { return e.end - e.start }
+
+func (s *segment) scheduleErasure(extents ...extent) {
+	s.pendingErasures = append(s.pendingErasures, extents...)
+	for _, scheduled := range extents {
+		s.unerasedBytes += scheduled.getSize()
+	}
+}
+
+func (s *segment) isRemovable() bool  { return s.liveCount == 0 && !s.hasUnreadablePages }
+func (s *segment) needsErasure() bool { return len(s.pendingErasures) > 0 }
 
 func (s *segment) getGarbageBytes() int64 { return max(0, s.allocatedBytes-s.liveBytes) }
 

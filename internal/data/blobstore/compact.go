@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 )
 
@@ -15,8 +18,6 @@ const (
 	stepBytes = 1 << 20
 	// fullDiskStepBytes replaces stepBytes for copying on a full disk, and fits the smallest reserve.
 	fullDiskStepBytes = reserveUnit / 4
-	// maxHolesPerStep bounds the extents that one step deallocates.
-	maxHolesPerStep = 16
 	// A segment is copied when garbage is at least this percentage of it and at least minGarbageBytes.
 	garbagePercent         = 30
 	fullDiskGarbagePercent = 5
@@ -43,8 +44,8 @@ type compaction struct {
 }
 
 // CompactStep does one small step of returning the space of deleted blobs to the file system. In
-// order of preference it removes a segment without live records, deallocates large deleted records
-// in place, or copies live records out of a segment with much garbage. Call it until Done, and
+// order of preference it removes a segment without live records, erases deleted records in
+// place, or copies live records out of a segment with much garbage. Call it until Done, and
 // again every few seconds: it performs no I/O when there is no work.
 func (s *Store) CompactStep() (Progress, error) {
 	s.maintenanceMutex.Lock()
@@ -58,23 +59,23 @@ func (s *Store) CompactStep() (Progress, error) {
 }
 
 func (s *Store) runCompactionStep() (Progress, error) {
-	// Removal needs no free space, so it precedes the deletion files, which do.
-	if seg := s.findChangedSegment(func(seg *segment) bool { return seg.liveCount == 0 && !seg.hasUnreadablePages }); seg != nil {
-		return Progress{}, s.removeSegment(seg)
-	}
-	if s.compaction != nil {
+	if s.compaction != nil && s.findChangedSegment((*segment).isRemovable) == nil {
 		return s.copyRecords()
 	}
-	if err := s.syncDeletions(); err != nil {
-		return Progress{}, err
-	}
-	if seg := s.findChangedSegment(func(seg *segment) bool { return len(seg.pendingHoles) > 0 }); seg != nil {
-		return Progress{}, s.punchPendingHoles(seg)
+	// A copy-on-write file system needs free space for an overwrite, which only copying can provide.
+	hadWork, erasureErr := s.runErasureStep()
+	_, isSyncError := errors.AsType[syncError](erasureErr)
+	isErasureBlocked := isOutOfSpace(erasureErr) && !isSyncError && s.compaction == nil
+	if hadWork && !isErasureBlocked {
+		return Progress{}, erasureErr
 	}
 	if seg := s.selectSegmentToCopy(); seg != nil {
 		s.sealSegment(seg)
 		s.compaction = &compaction{segment: seg, remaining: s.collectEntries(seg.number)}
 		return Progress{}, nil
+	}
+	if erasureErr != nil {
+		return Progress{}, erasureErr
 	}
 	return Progress{Done: true}, s.updateReserveFile()
 }
@@ -105,11 +106,13 @@ func (s *Store) selectSegmentToCopy() *segment {
 	var best *segment
 	for _, seg := range s.catalog.listChangedSegments() {
 		garbageBytes := seg.getGarbageBytes()
-		if seg.corruptCount == 0 && !seg.hasUnreadablePages && garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.allocatedBytes*minPercent {
+		isCopyable := seg.corruptCount == 0 && !seg.hasUnreadablePages
+		hasEnoughGarbage := garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.allocatedBytes*minPercent
+		if isCopyable && hasEnoughGarbage {
 			if best == nil || garbageBytes*best.allocatedBytes > best.getGarbageBytes()*seg.allocatedBytes {
 				best = seg
 			}
-		} else if len(seg.unsyncedDeletions) == 0 {
+		} else if len(seg.unsyncedDeletions) == 0 && !seg.needsErasure() {
 			delete(s.catalog.changedSegments, seg.number)
 		}
 	}
@@ -125,7 +128,7 @@ func (s *Store) sealSegment(seg *segment) {
 }
 
 // collectEntries returns the live records of a sealed segment in ascending order of offset. It
-// reads the in-memory index, so the result does not depend on the segment's files being intact.
+// reads the catalog, so the result does not depend on the segment's files being intact.
 func (s *Store) collectEntries(number segmentNumber) []entry {
 	var entries []entry
 	for _, id := range s.Partitions() {
@@ -165,43 +168,10 @@ func (s *Store) removeSegment(seg *segment) error {
 	delete(s.catalog.segments, seg.number)
 	delete(s.catalog.changedSegments, seg.number)
 	s.mutex.Unlock()
-	return errors.Join(s.directory.removeFile(seg.number.formatFileName(indexSuffix)), s.directory.removeFile(seg.number.formatFileName(deletionSuffix)))
-}
-
-func (s *Store) punchPendingHoles(seg *segment) error {
-	s.mutex.Lock()
-	holes := seg.pendingHoles[:min(len(seg.pendingHoles), maxHolesPerStep)]
-	seg.pendingHoles = seg.pendingHoles[len(holes):]
-	s.mutex.Unlock()
-	return s.punchHoles(seg, holes...)
-}
-
-// punchHoles deallocates the whole pages inside extents whose deletion is durable. On a file system
-// without holes the extents stay garbage, which copying reclaims.
-func (s *Store) punchHoles(seg *segment, holes ...extent) error {
-	if _, err := s.directory.statSegment(seg.number); isNotExist(err) {
-		return nil
-	}
-	file, err := s.directory.openForWriting(seg.number.formatFileName(segmentSuffix))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for _, hole := range holes {
-		hole = extent{start: roundUp(hole.start, pageSize), end: hole.end / pageSize * pageSize}
-		if hole.end <= hole.start {
-			continue
-		}
-		if err := punchHole(file, hole); errors.Is(err, errors.ErrUnsupported) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		s.catalog.addAllocatedBytes(seg, -min(hole.end-hole.start, seg.getGarbageBytes()))
-		s.mutex.Unlock()
-	}
-	return nil
+	return errors.Join(
+		s.directory.removeFile(seg.number.formatFileName(indexSuffix)),
+		s.directory.removeFile(seg.number.formatFileName(deletionSuffix)),
+	)
 }
 
 // copyRecords copies the next records of the current compaction through the commit queue.
@@ -218,9 +188,9 @@ func (s *Store) copyRecords() (Progress, error) {
 	for ; count < len(c.remaining) && copiedBytes < limitBytes; count++ {
 		copiedBytes += c.remaining[count].getRecordSize()
 	}
-	buffer := s.buffers.get(copiedBytes)
-	defer s.buffers.put(buffer)
-	requests, err := s.readLiveRecords(c.remaining[:count], *buffer)
+	records := buffer.Get(copiedBytes)
+	defer records.Release()
+	requests, err := s.readLiveRecords(c.remaining[:count], records.Bytes)
 	if err == nil {
 		err = s.commitCopies(requests)
 	}
@@ -242,19 +212,22 @@ func (s *Store) freeCopiedPrefix(c *compaction) error {
 	if err := s.syncDeletions(); err != nil {
 		return err
 	}
-	prefix := extent{start: c.freedOffset, end: int64(c.remaining[0].offset) / pageSize * pageSize}
+	prefix := extent{start: c.freedOffset, end: s.directory.geometry.alignDown(int64(c.remaining[0].offset))}
 	c.freedOffset = prefix.end
-	return s.punchHoles(c.segment, prefix)
+	return s.editSegment(c.segment, func(file vfs.File) error {
+		_, err := s.deallocateBlocks(c.segment, file, prefix)
+		return err
+	})
 }
 
-// readLiveRecords reads into buffer the sources that the index still refers to and that verify.
-func (s *Store) readLiveRecords(sources []entry, buffer []byte) ([]writeRequest, error) {
+// readLiveRecords reads into records the sources that the catalog still refers to and that verify.
+func (s *Store) readLiveRecords(sources []entry, records []byte) ([]writeRequest, error) {
 	var requests []writeRequest
 	for index := range sources {
 		source := &sources[index]
-		record := buffer[:source.getRecordSize()]
-		buffer = buffer[len(record):]
-		err := s.readBlob(source.id, func(file io.ReaderAt, current entry) error {
+		record := records[:source.getRecordSize()]
+		records = records[len(record):]
+		err := s.readBlob(source.id, fromCache, func(file io.ReaderAt, current entry) error {
 			if !current.isSameRecord(*source) {
 				return nil
 			}

@@ -118,7 +118,7 @@ func TestCorruptIndexFileIsRebuilt(t *testing.T) {
 		store := openStore(t, options)
 		blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(6), 12, 300_000), 2)
 		require.NoError(t, store.Sync())
-		require.NoError(t, store.punchPendingHoles(store.catalog.segments[1]))
+		runUntilDone(t, store.EraseStep)
 		require.NoError(t, store.Close())
 		flipFileByte(t, store, segmentNumber(1).formatFileName(indexSuffix), 20)
 
@@ -172,7 +172,8 @@ func FuzzScanSegment(f *testing.F) {
 		require.ElementsMatch(t, expected, slices.DeleteFunc(actual, entry.isCorrupt))
 
 		require.Len(t, decodeIndexFile(nil, 3, patch), len(patch)/indexEntrySize)
-		require.Subset(t, entries, applyDeletions(slices.Clone(entries), patch))
+		remaining, _ := applyDeletions(slices.Clone(entries), patch)
+		require.Subset(t, entries, remaining)
 	})
 }
 
@@ -217,6 +218,11 @@ type badPageFile struct {
 
 func (f badPageFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return badPageFile{file, f.offset}, err
+}
+
+func (f badPageFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
 	return badPageFile{file, f.offset}, err
 }
 

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -12,12 +13,14 @@ import (
 const (
 	// deletionSize is the size of an element of a deletion file: a record's offset and a checksum.
 	deletionSize = 8
-	// minHoleBytes is the record size from which a deletion deallocates the record in place. Smaller
-	// records are left to compaction. journal/space-reclamation.md has the measurements.
-	minHoleBytes = 256 << 10
+	// erasedMarker is the element that follows the deletions whose records are erased. Like
+	// strayBytesMarker, it has an offset that no segment reaches.
+	erasedMarker = "\xff\xff\xff\xffDONE"
+	// strayBytesMarker says that the segment may hold bytes outside its records, such as a torn write.
+	strayBytesMarker = "\xff\xff\xff\xffGAPS"
 )
 
-// Delete removes blobs from the index and ignores the missing ones. It performs no I/O, so it works
+// Delete removes blobs from the catalog and ignores the missing ones. It performs no I/O, so it works
 // on a full disk. A deleted blob can reappear after a crash until Sync has succeeded.
 func (s *Store) Delete(ids ...model.BlobID) error {
 	// The lock is released between IDs, so that a long list does not delay reads.
@@ -65,9 +68,7 @@ func (s *Store) syncDeletions() error {
 		s.mutex.Lock()
 		seg.unsyncedDeletions = append([]entry(nil), seg.unsyncedDeletions[len(deletions):]...)
 		for _, e := range deletions {
-			if e.getRecordSize() >= minHoleBytes {
-				seg.pendingHoles = append(seg.pendingHoles, extent{int64(e.offset), e.getEndOffset()})
-			}
+			seg.scheduleErasure(e.getExtent())
 		}
 		s.mutex.Unlock()
 	}
@@ -77,12 +78,21 @@ func (s *Store) syncDeletions() error {
 // computeDeletionCRC binds a deletion to one record, so that a torn element deletes nothing.
 func computeDeletionCRC(e *entry) uint32 { return updateCRC(e.offset, e.id[:]) }
 
-func (d *directory) appendDeletions(number segmentNumber, deletions []entry) (err error) {
+func (d *directory) appendDeletions(number segmentNumber, deletions []entry) error {
 	content := make([]byte, 0, len(deletions)*deletionSize)
 	for index := range deletions {
 		content = binary.LittleEndian.AppendUint32(content, deletions[index].offset)
 		content = binary.LittleEndian.AppendUint32(content, computeDeletionCRC(&deletions[index]))
 	}
+	return d.appendElements(number, content, true)
+}
+
+// appendMarker does not sync the deletion file: the loss of erasedMarker only repeats an erasure.
+func (d *directory) appendMarker(number segmentNumber, marker string) error {
+	return d.appendElements(number, []byte(marker), marker != erasedMarker)
+}
+
+func (d *directory) appendElements(number segmentNumber, content []byte, durable bool) (err error) {
 	file, err := d.openForWriting(number.formatFileName(deletionSuffix))
 	if err != nil {
 		return err
@@ -98,28 +108,61 @@ func (d *directory) appendDeletions(number segmentNumber, deletions []entry) (er
 			return err
 		}
 	}
-	if _, err := file.WriteAt(content, roundUp(size, deletionSize)); err != nil {
+	if _, err := file.WriteAt(content, roundUp(size, deletionSize)); err != nil || !durable {
 		return err
 	}
 	return syncFile(file)
 }
 
+// rewriteDeletions makes the deletions of an earlier process durable. An fsync alone would not do,
+// because the pages of a failed write-back count as clean.
+func (d *directory) rewriteDeletions(number segmentNumber) error {
+	name := number.formatFileName(deletionSuffix)
+	content, err := d.readFile(name, nil)
+	if isNotExist(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	file, err := d.openForWriting(name)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = syncFile(file)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// unerased describes the deletions that follow the last erasedMarker of a deletion file.
+type unerased struct {
+	records []extent
+	// hasStrayBytes is set if an element matches no record, so that its extent is unknown.
+	hasStrayBytes bool
+}
+
 // applyDeletions removes the records that a deletion file names from entries, which are in
 // ascending order of offset.
-func applyDeletions(entries []entry, content []byte) []entry {
+func applyDeletions(entries []entry, content []byte) (remaining []entry, pending unerased) {
 	deleted := make([]bool, len(entries))
 	for ; len(content) >= deletionSize; content = content[deletionSize:] {
 		index, found := slices.BinarySearchFunc(entries, binary.LittleEndian.Uint32(content),
 			func(e entry, offset uint32) int { return cmp.Compare(e.offset, offset) })
-		if found && computeDeletionCRC(&entries[index]) == binary.LittleEndian.Uint32(content[4:]) {
+		switch {
+		case bytes.HasPrefix(content, []byte(erasedMarker)):
+			pending = unerased{}
+		case found && computeDeletionCRC(&entries[index]) == binary.LittleEndian.Uint32(content[4:]):
 			deleted[index] = true
+			pending.records = append(pending.records, entries[index].getExtent())
+		default:
+			pending.hasStrayBytes = true
 		}
 	}
-	remaining := entries[:0]
+	remaining = entries[:0]
 	for index, e := range entries {
 		if !deleted[index] {
 			remaining = append(remaining, e)
 		}
 	}
-	return remaining
+	return remaining, pending
 }

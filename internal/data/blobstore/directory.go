@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	lockFileName     = "lock"
-	identityFileName = "identity"
-	reserveFileName  = "reserve"
-	scrubFileName    = "scrub"
+	lockFileName              = "lock"
+	identityFileName          = "identity"
+	temporaryIdentityFileName = "identity.new"
+	reserveFileName           = "reserve"
+	scrubFileName             = "scrub"
 
 	segmentSuffix  = ".segment"
 	indexSuffix    = ".index"
@@ -48,9 +49,13 @@ type directory struct {
 	lock   io.Closer
 	// lockInode identifies the lock file, which is open and so keeps its number from being reused.
 	lockInode uint64
+	geometry  geometry
 }
 
 func openDirectory(fs vfs.FS, path string) (*directory, error) {
+	if err := (&directory{fs: fs, path: path}).checkOwnership(); err != nil {
+		return nil, err
+	}
 	if err := createDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
@@ -82,6 +87,16 @@ func createDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return fsync.SyncDirectory(fs, parentPath)
+}
+
+// loadGeometry examines the file system through the identity file, which must exist.
+func (d *directory) loadGeometry() error {
+	file, err := d.fs.Open(d.getPath(identityFileName))
+	if err != nil {
+		return err
+	}
+	d.geometry = measureGeometry(file)
+	return file.Close()
 }
 
 func (d *directory) close() error { return errors.Join(d.handle.Close(), d.lock.Close()) }

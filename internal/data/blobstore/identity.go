@@ -18,7 +18,7 @@ const (
 	directoryVersion2 = 2
 )
 
-// Identity binds a directory to a cluster (invariant I10). Only DiskID is set in a new directory.
+// Identity binds a directory to a cluster (invariant I10). A new directory has only DiskID and HasPathName.
 type Identity struct {
 	DiskID    model.DiskID    `cbor:"1,keyasint"`
 	ClusterID model.ClusterID `cbor:"2,keyasint"`
@@ -35,6 +35,8 @@ type Identity struct {
 	DeletionCursor model.Generation `cbor:"8,keyasint,omitempty"`
 	// CopiedBytes is what backfill has copied to this disk in total.
 	CopiedBytes int64 `cbor:"9,keyasint,omitempty"`
+	// HasPathName is set in every new directory. The default name of its node depends on its whole path.
+	HasPathName bool `cbor:"20,keyasint,omitempty"`
 }
 
 type identityFile struct {
@@ -118,11 +120,10 @@ func checkIdentityChange(current, next Identity) error {
 }
 
 func (d *directory) writeIdentity(file identityFile) error {
-	const temporaryName = identityFileName + ".new"
-	if err := d.writeChecksummedFile(temporaryName, codec.Marshal(file), true); err != nil {
+	if err := d.writeChecksummedFile(temporaryIdentityFileName, codec.Marshal(file), true); err != nil {
 		return err
 	}
-	if err := d.fs.Rename(d.getPath(temporaryName), d.getPath(identityFileName)); err != nil {
+	if err := d.fs.Rename(d.getPath(temporaryIdentityFileName), d.getPath(identityFileName)); err != nil {
 		return err
 	}
 	return d.sync()
@@ -148,6 +149,6 @@ func (d *directory) createIdentity(random io.Reader) (identityFile, error) {
 		return identityFile{}, fmt.Errorf("generate DiskID: %w", err)
 	}
 	diskID := model.DiskID(max(1, binary.LittleEndian.Uint64(entropy[:])))
-	file := identityFile{Version: directoryVersion1, Identity: Identity{DiskID: diskID}}
+	file := identityFile{Version: directoryVersion1, Identity: Identity{DiskID: diskID, HasPathName: true}}
 	return file, d.writeIdentity(file)
 }

@@ -2,20 +2,26 @@ package blobstore
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
 
+	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 )
 
-var errChecksumMismatch = errors.New("checksum mismatch")
+// readSource selects whether a read may be answered by the page cache.
+type readSource bool
+
+const (
+	fromCache  readSource = false
+	fromMedium readSource = true
+)
 
 // Get fills destination with the blob's bytes from offset on, and verifies them (invariant I7). A
 // whole blob takes one system call and no copy. After an error, destination is undefined.
 //
 // It returns CodeBlobMissing, CodeBlobCorrupt, or CodeInvalidArgument for a range outside the blob.
 func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
-	return s.readBlob(id, func(file io.ReaderAt, e entry) error {
+	return s.readBlob(id, fromCache, func(file io.ReaderAt, e entry) error {
 		if offset < 0 || len(destination) > e.getSize()-offset {
 			return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s", offset, len(destination), e.getSize(), id)
 		}
@@ -28,17 +34,17 @@ func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
 
 // GetLabel returns a blob without its Data: the bucket, key and descriptor that were stored with it.
 func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
-	err = s.readBlob(id, func(file io.ReaderAt, e entry) error {
-		buffer := make([]byte, e.getRecordSize()-e.getSize())
-		if err := readFull(file, int64(e.offset), buffer[:headerSize]); err != nil {
+	err = s.readBlob(id, fromCache, func(file io.ReaderAt, e entry) error {
+		content := make([]byte, e.getRecordSize()-e.getSize())
+		if err := readFull(file, int64(e.offset), content[:headerSize]); err != nil {
 			return err
 		}
-		if err := readFull(file, int64(e.offset)+headerSize+int64(e.getSize()), buffer[headerSize:]); err != nil {
+		if err := readFull(file, int64(e.offset)+headerSize+int64(e.getSize()), content[headerSize:]); err != nil {
 			return err
 		}
-		header, valid := decodeHeader(buffer, s.getAddress(e))
+		header, valid := decodeHeader(content, s.getAddress(e))
 		if valid {
-			blob, valid = header.decodeTrailer(buffer[headerSize:])
+			blob, valid = header.decodeTrailer(content[headerSize:])
 		}
 		if !valid {
 			return errChecksumMismatch
@@ -48,42 +54,72 @@ func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 	return blob, err
 }
 
-// Verify reads and verifies a blob's whole record. Success clears the blob's corrupt flag, which a
-// transient read error may have set.
+// Verify reads a blob's whole record from the medium and verifies it. Success clears the blob's
+// corrupt flag, which a transient read error or a damaged page in the cache may have set.
 func (s *Store) Verify(id model.BlobID) error {
-	return s.readBlob(id, func(file io.ReaderAt, e entry) error {
-		buffer := s.buffers.get(e.getRecordSize())
-		defer s.buffers.put(buffer)
-		_, err := s.readRecord(file, e, *buffer)
+	return s.readBlob(id, fromMedium, func(file io.ReaderAt, e entry) error {
+		err := s.verifyRecord(file, e)
 		if err == nil && e.isCorrupt() {
+			s.evictRecord(e)
 			s.setCorrupt(e, false)
 		}
 		return err
 	})
 }
 
+func (s *Store) verifyRecord(file io.ReaderAt, e entry) error {
+	record := buffer.Get(e.getRecordSize())
+	defer record.Release()
+	_, err := s.readRecord(file, e, record.Bytes)
+	return err
+}
+
+func (s *Store) evictRecord(e entry) {
+	if reader, err := s.readers.acquire(e.segment); err == nil {
+		evictPages(reader.File, e.getExtent())
+		reader.release()
+	}
+}
+
 func (s *Store) getAddress(e entry) recordAddress {
 	return recordAddress{disk: s.diskID, segment: e.segment, offset: e.offset}
 }
 
+// readSegment calls read with a segment's file.
+func (s *Store) readSegment(number segmentNumber, source readSource, read func(io.ReaderAt) error) error {
+	if source == fromMedium {
+		reader, err := s.directory.openMedium(number)
+		if err != nil {
+			return err
+		}
+		defer reader.release()
+		return read(reader)
+	}
+	reader, err := s.readers.acquire(number)
+	if err != nil {
+		return err
+	}
+	defer reader.release()
+	return read(reader.File)
+}
+
 // readBlob calls read with the blob's current record. Reads hold no lock, so a record can be moved
-// or deleted during one: a failure counts as corruption only if the index still refers to the record.
-func (s *Store) readBlob(id model.BlobID, read func(io.ReaderAt, entry) error) error {
+// or deleted during one: a failure counts as corruption only if the catalog still refers to the record.
+func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.ReaderAt, entry) error) error {
 	for {
 		e, err := s.findEntry(id)
 		if err != nil {
 			return err
 		}
-		reader, err := s.readers.acquire(e.segment)
-		if err == nil {
-			err = read(reader.File, e)
-			reader.release()
-		}
-		if model.CodeOf(err) != model.CodeInternal {
+		err = s.readSegment(e.segment, source, func(file io.ReaderAt) error { return read(file, e) })
+		switch {
+		case model.CodeOf(err) != model.CodeInternal:
 			return err
-		}
-		if isResourceShortage(err) {
+		case isTransient(err):
 			return model.Errorf(model.CodeUnavailable, "read blob %s: %v", id, err)
+		case !isCorruption(err):
+			// The copy may be intact, but a disk that cannot be read must not count as holding it.
+			return s.failDisk(err)
 		}
 		if s.setCorrupt(e, true) {
 			if !e.isCorrupt() {
@@ -94,7 +130,7 @@ func (s *Store) readBlob(id model.BlobID, read func(io.ReaderAt, entry) error) e
 	}
 }
 
-// setCorrupt sets the corrupt flag of e, and reports whether the index still refers to its record.
+// setCorrupt sets the corrupt flag of e, and reports whether the catalog still refers to its record.
 func (s *Store) setCorrupt(e entry, corrupt bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -116,12 +152,12 @@ func (s *Store) reportCorruption(e entry, cause error) {
 	}
 }
 
-// readRecord reads the record of e into buffer, which must have the record's size, and verifies it.
-func (s *Store) readRecord(file io.ReaderAt, e entry, buffer []byte) (Blob, error) {
-	if err := readFull(file, int64(e.offset), buffer); err != nil {
+// readRecord reads the record of e into content, which must have the record's size, and verifies it.
+func (s *Store) readRecord(file io.ReaderAt, e entry, content []byte) (Blob, error) {
+	if err := readFull(file, int64(e.offset), content); err != nil {
 		return Blob{}, err
 	}
-	blob, valid := decodeRecord(buffer, s.getAddress(e))
+	blob, valid := decodeRecord(content, s.getAddress(e))
 	if !valid || blob.Ref != e.getRef() {
 		return Blob{}, errChecksumMismatch
 	}
@@ -138,13 +174,13 @@ func (s *Store) readRange(file io.ReaderAt, e entry, offset int, destination []b
 		return err
 	}
 	checksums = binary.LittleEndian.AppendUint32(checksums, e.crc)
-	readBlocks := func(start int, buffer []byte) error {
+	readBlocks := func(start int, content []byte) error {
 		seed := binary.LittleEndian.Uint32(checksums[start/blockSize*checksumSize:])
-		expected := binary.LittleEndian.Uint32(checksums[roundUp(start+len(buffer), blockSize)/blockSize*checksumSize:])
-		return readVerified(file, dataOffset+int64(start), buffer, seed, expected)
+		expected := binary.LittleEndian.Uint32(checksums[roundUp(start+len(content), blockSize)/blockSize*checksumSize:])
+		return readVerified(file, dataOffset+int64(start), content, seed, expected)
 	}
-	scratch := s.buffers.get(blockSize)
-	defer s.buffers.put(scratch)
+	scratch := buffer.Get(blockSize)
+	defer scratch.Release()
 	for len(destination) > 0 {
 		length := len(destination) / blockSize * blockSize
 		var err error
@@ -152,7 +188,7 @@ func (s *Store) readRange(file io.ReaderAt, e entry, offset int, destination []b
 			err = readBlocks(offset, destination[:length])
 		} else {
 			blockStart := offset / blockSize * blockSize
-			block := (*scratch)[:min(blockSize, size-blockStart)]
+			block := scratch.Bytes[:min(blockSize, size-blockStart)]
 			err = readBlocks(blockStart, block)
 			length = copy(destination, block[offset-blockStart:])
 		}
@@ -164,18 +200,18 @@ func (s *Store) readRange(file io.ReaderAt, e entry, offset int, destination []b
 	return nil
 }
 
-func readVerified(file io.ReaderAt, offset int64, buffer []byte, seed, expected uint32) error {
-	if err := readFull(file, offset, buffer); err != nil {
+func readVerified(file io.ReaderAt, offset int64, content []byte, seed, expected uint32) error {
+	if err := readFull(file, offset, content); err != nil {
 		return err
 	}
-	if updateCRC(seed, buffer) != expected {
+	if updateCRC(seed, content) != expected {
 		return errChecksumMismatch
 	}
 	return nil
 }
 
-func readFull(file io.ReaderAt, offset int64, buffer []byte) error {
-	if length, err := file.ReadAt(buffer, offset); length < len(buffer) {
+func readFull(file io.ReaderAt, offset int64, content []byte) error {
+	if length, err := file.ReadAt(content, offset); length < len(content) {
 		return err
 	}
 	return nil

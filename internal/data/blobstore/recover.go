@@ -36,6 +36,9 @@ func (s *Store) recoverState() error {
 	}
 	s.identity, s.directoryVersion = stored.Identity, stored.Version
 	s.diskID = s.identity.DiskID
+	if err := s.directory.loadGeometry(); err != nil {
+		return err
+	}
 	s.catalog = newCatalog(s.identity.PartitionCount)
 	if err := s.removeStrayFiles(names, numbers); err != nil {
 		return err
@@ -116,34 +119,68 @@ func (s *Store) loadCatalog(numbers []segmentNumber) error {
 	}
 	for id, p := range partitions {
 		if p != nil {
-			c.addRecoveredPartition(model.PartitionID(id), p)
+			if err := s.addRecoveredPartition(model.PartitionID(id), p); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // compareRecoveredEntries orders by ID. Among the copies of one blob, which a crash during
-// compaction or repair leaves, it puts the valid ones first and then the newest.
+// compaction or repair leaves, it puts the newest first.
 func compareRecoveredEntries(a, b entry) int {
 	if order := compareIDs(&a.id, &b.id); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(a.packed&corruptFlag, b.packed&corruptFlag), cmp.Compare(b.segment, a.segment), cmp.Compare(b.offset, a.offset))
+	return cmp.Or(cmp.Compare(b.segment, a.segment), cmp.Compare(b.offset, a.offset))
 }
 
-// addRecoveredPartition keeps the first copy of each blob in the sorted entries of p.
-func (c *catalog) addRecoveredPartition(id model.PartitionID, p *partition) {
+// addRecoveredPartition keeps one copy of each blob in the sorted entries of p.
+func (s *Store) addRecoveredPartition(id model.PartitionID, p *partition) error {
 	entries := p.entries
 	p.entries = entries[:0]
-	for _, e := range entries {
-		if last := len(p.entries) - 1; last >= 0 && p.entries[last].id == e.id {
-			c.discardRecord(e)
-			continue
+	for len(entries) > 0 {
+		copyCount := 1
+		for copyCount < len(entries) && entries[copyCount].id == entries[0].id {
+			copyCount++
 		}
-		p.entries = append(p.entries, e)
-		c.updateCounters(p, e, 1)
+		kept := entries[0]
+		if copyCount > 1 {
+			var err error
+			if kept, err = s.resolveCopies(entries[:copyCount]); err != nil {
+				return err
+			}
+		}
+		p.entries, entries = append(p.entries, kept), entries[copyCount:]
+		s.catalog.updateCounters(p, kept, 1)
 	}
-	c.partitions[id] = p
+	s.catalog.partitions[id] = p
+	return nil
+}
+
+// resolveCopies returns the newest copy of a blob that the medium holds intact, or else the newest
+// one flagged as corrupt, and discards the others. An index file is no evidence for deleting a copy.
+func (s *Store) resolveCopies(copies []entry) (entry, error) {
+	kept := copies[0]
+	kept.packed |= corruptFlag
+	for _, e := range copies {
+		err := s.readSegment(e.segment, fromMedium, func(file io.ReaderAt) error { return s.verifyRecord(file, e) })
+		if err == nil {
+			kept = e
+			kept.packed &^= corruptFlag
+			break
+		}
+		if !isCorruption(err) {
+			return entry{}, fmt.Errorf("verify blob %s in %s: %w", e.id, e.segment.formatFileName(segmentSuffix), err)
+		}
+	}
+	for _, e := range copies {
+		if !e.isSameRecord(kept) {
+			s.catalog.discardRecord(e)
+		}
+	}
+	return kept, nil
 }
 
 // segmentLoader reuses its buffers from one segment to the next.
@@ -181,11 +218,20 @@ func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, er
 	} else if err != nil {
 		return nil, nil, err
 	}
-	return seg, applyDeletions(entries, deletions), nil
+	entries, pending := applyDeletions(entries, deletions)
+	// A gap in a segment with unreadable pages may hold a record that the scan could not see.
+	if pending.hasStrayBytes && !seg.hasUnreadablePages {
+		seg.scheduleErasure(listGaps(entries, info.Size())...)
+	} else {
+		seg.scheduleErasure(pending.records...)
+	}
+	seg.hasRecoveredErasures = seg.needsErasure()
+	return seg, entries, nil
 }
 
-// rebuildIndexFile scans a segment. It syncs the segment first, because a killed process can leave
-// records that are readable but not durable.
+// rebuildIndexFile scans a segment on the medium. It syncs the segment first, because a killed
+// process can leave records that are readable but not durable. That sync succeeds even if an
+// earlier one failed, so only the medium tells which records exist.
 func (s *Store) rebuildIndexFile(seg *segment, size int64) ([]entry, error) {
 	number := seg.number
 	file, err := s.directory.openForWriting(number.formatFileName(segmentSuffix))
@@ -196,7 +242,13 @@ func (s *Store) rebuildIndexFile(seg *segment, size int64) ([]entry, error) {
 	if err := syncFile(file); err != nil {
 		return nil, err
 	}
-	reader := salvageReader{file: file}
+	evictPages(file, extent{end: size})
+	medium, err := s.directory.openMedium(number)
+	if err != nil {
+		return nil, err
+	}
+	defer medium.release()
+	reader := salvageReader{file: medium}
 	entries, err := scanSegment(io.NewSectionReader(&reader, 0, size), size, recordAddress{disk: s.diskID, segment: number})
 	if err != nil {
 		return nil, err
@@ -207,6 +259,12 @@ func (s *Store) rebuildIndexFile(seg *segment, size int64) ([]entry, error) {
 		return entries, nil
 	}
 	s.options.Logger.Info("scanned segment without a valid index file", "segment", number, "records", len(entries))
+	// The marker outlives this process, whose successor finds an index file and scans nothing.
+	if err := s.directory.appendMarker(number, strayBytesMarker); err != nil {
+		s.options.Logger.Warn("cannot schedule the erasure of torn writes; the next start scans the segment",
+			"segment", number, "error", err)
+		return entries, nil
+	}
 	s.writeIndexFile(number, entries)
 	return entries, nil
 }

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"syscall"
 )
 
 // salvageReader reads the pages that the disk cannot return as zeros, which a scan skips.
@@ -16,13 +15,13 @@ type salvageReader struct {
 
 func (r *salvageReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := r.file.ReadAt(buffer, offset)
-	if !errors.Is(err, syscall.EIO) {
+	if !isUnreadable(err) {
 		return count, err
 	}
 	for count < len(buffer) {
 		position := offset + int64(count)
 		page := buffer[count:min(len(buffer), count+int(pageSize-position%pageSize))]
-		if err := readFull(r.file, position, page); errors.Is(err, syscall.EIO) {
+		if err := readFull(r.file, position, page); isUnreadable(err) {
 			clear(page)
 			r.unreadablePageCount++
 		} else if err != nil {

@@ -133,7 +133,7 @@ func (s *Store) classifyWriteError(err error) error {
 		defer s.mutex.Unlock()
 		s.setFull(true)
 		return s.newFullError()
-	case isResourceShortage(err):
+	case isTransient(err):
 		return model.Errorf(model.CodeUnavailable, "write to %s: %v", s.options.Directory, err)
 	}
 	return s.failDisk(err)

@@ -3,13 +3,15 @@
 // The segments are the only source of truth. Each record describes itself, so everything else can
 // be derived from them, and the write order follows from four rules:
 //
-//   - A blob enters the in-memory index, and its write succeeds, only after its record and the
+//   - A blob enters the catalog, and its write succeeds, only after its record and the
 //     segment's directory entry are durable.
 //   - A segment's index file is written only after the segment is durable. It is a cache: if it is
 //     missing or invalid, Open scans the segment.
-//   - A deletion is recorded in a file beside its segment, and is durable before the record's space
-//     is deallocated.
+//   - A deletion is recorded in a file beside its segment, and is durable before the record is
+//     erased (erase.go).
 //   - A segment is removed durably before its deletion file is.
+//
+// Recovery, the scrub and Verify read the medium and not the page cache (medium.go).
 //
 // docs/formats.md specifies the files. All methods are safe for concurrent use.
 package blobstore
@@ -58,7 +60,6 @@ type Store struct {
 	diskID    model.DiskID
 	directory *directory
 	readers   *readerCache
-	buffers   bufferPool
 	queue     commitQueue
 
 	// identityMutex serializes the uses of the identity file.
@@ -70,7 +71,7 @@ type Store struct {
 	commitMutex sync.Mutex
 	writer      segmentWriter
 
-	// maintenanceMutex serializes Sync, CompactStep and ScrubStep, and guards their state.
+	// maintenanceMutex serializes Sync, EraseStep, CompactStep and ScrubStep, and guards their state.
 	maintenanceMutex sync.Mutex
 	compaction       *compaction
 	scrubCursor      scrubCursor

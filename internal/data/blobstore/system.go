@@ -2,10 +2,20 @@ package blobstore
 
 import (
 	"errors"
+	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// statBlockSize is the unit of Stat_t.Blocks.
+const statBlockSize = 512
+
+var (
+	errChecksumMismatch = errors.New("checksum mismatch")
+	errUnreadable       = errors.New("the disk returned fewer bytes than the file holds")
 )
 
 func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
@@ -14,14 +24,37 @@ func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// isResourceShortage reports whether err is about the process and says nothing about the disk.
-func isResourceShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+func isAnyOf(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
+
+// isTransient reports whether err is about the process and says nothing about the disk.
+func isTransient(err error) bool {
+	return isAnyOf(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR)
+}
+
+// isUnreadable reports whether the disk cannot return the blocks that a read asked for.
+func isUnreadable(err error) bool {
+	return errors.Is(err, errUnreadable) || isAnyOf(err, corruptionErrors...)
+}
+
+// isCorruption reports whether a record's bytes are wrong, unreadable or absent from their file.
+func isCorruption(err error) bool {
+	return isUnreadable(err) || isAnyOf(err, errChecksumMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist)
+}
+
+// measureBlockBytes returns the space that a file takes, or zero if the file system does not tell.
+func measureBlockBytes(file vfs.File) int64 {
+	if info, err := file.Stat(); err == nil {
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			return stat.Blocks * statBlockSize
+		}
+	}
+	return 0
 }
 
 // getAllocatedBytes returns the size of a file without its holes.
 func getAllocatedBytes(info vfs.FileInfo) int64 {
-	const statBlockSize = 512
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
 		return min(info.Size(), stat.Blocks*statBlockSize)
 	}

@@ -24,7 +24,7 @@ const (
 // torn tail needs no truncation.
 //
 // A small batch overwrites zeros that an earlier batch wrote, because its fdatasync then changes no
-// file metadata and needs no journal commit. A batch with a large record is page-aligned and uses
+// file metadata and needs no journal commit. A batch with a large record is block-aligned and uses
 // direct I/O. journal/segment-writes.md has the measurements.
 type segmentWriter struct {
 	// lastNumber is the highest segment number in use.
@@ -38,6 +38,8 @@ type segmentWriter struct {
 	offset, fileSize int64
 	sizeLimit        int64
 	entries          []entry
+	// hasFailedWrite withholds the index file, so that the next start looks for that write's bytes.
+	hasFailedWrite bool
 }
 
 // appendBatch writes and syncs the batch. It returns the records' entries and the bytes by which
@@ -52,23 +54,27 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 			return nil, 0, err
 		}
 	}
-	file, start, recordsEnd, writeEnd := w.planWrite(batch, !s.Usage().Full)
-	buffer := s.buffers.get(int(writeEnd - start))
-	defer s.buffers.put(buffer)
+	file, start, recordsEnd, writeEnd := w.planWrite(batch, s.directory.geometry, !s.Usage().Full)
+	content := s.directory.geometry.getAlignedBuffer(writeEnd - start)
+	defer content.Release()
 	entries, position := w.entries, 0
 	for index := range batch {
 		request := &batch[index]
 		address := recordAddress{disk: s.diskID, segment: w.segment.number, offset: uint32(start) + uint32(position)}
-		record := (*buffer)[position:][:request.blob.getRecordSize()]
+		record := content.Bytes[position:][:request.blob.getRecordSize()]
 		encodeRecord(record, &request.blob, request.table, address)
 		entries = append(entries, newEntry(request.blob.Ref, request.blob.getLabelSize(), address))
 		position += len(record)
 	}
-	clear((*buffer)[position:])
-	if _, err := file.WriteAt(*buffer, start); err != nil {
+	clear(content.Bytes[position:])
+	if _, err := file.WriteAt(content.Bytes, start); err != nil {
 		// A header of this write could survive in the padding between later records. A scan would
 		// give it an extent that overlaps them, and its deletion would deallocate their bytes.
-		w.sizeLimit = 0
+		w.sizeLimit, w.hasFailedWrite = 0, true
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		w.segment.scheduleErasure(extent{start: start, end: writeEnd})
+		s.catalog.changedSegments[w.segment.number] = w.segment
 		return nil, 0, err
 	}
 	if err := syncFile(file); err != nil {
@@ -81,15 +87,17 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 
 // planWrite chooses the file and the extent for a batch. The next batch starts at or after
 // recordsEnd, and the bytes from the last record to writeEnd are zeros.
-func (w *segmentWriter) planWrite(batch []writeRequest, zeroFill bool) (file vfs.File, start, recordsEnd, writeEnd int64) {
+func (w *segmentWriter) planWrite(
+	batch []writeRequest, fileSystem geometry, zeroFill bool,
+) (file vfs.File, start, recordsEnd, writeEnd int64) {
 	batchBytes, largestRecordBytes := 0, 0
 	for index := range batch {
 		size := batch[index].blob.getRecordSize()
 		batchBytes, largestRecordBytes = batchBytes+size, max(largestRecordBytes, size)
 	}
 	if largestRecordBytes >= minDirectBytes && w.directFile != nil {
-		start = roundUp(w.offset, pageSize)
-		writeEnd = roundUp(start+int64(batchBytes), pageSize)
+		start = fileSystem.alignUp(w.offset)
+		writeEnd = fileSystem.alignUp(start + int64(batchBytes))
 		return w.directFile, start, writeEnd, writeEnd
 	}
 	recordsEnd = w.offset + int64(batchBytes)
@@ -138,7 +146,7 @@ func (s *Store) sealActiveSegment() {
 	if w.directFile != nil {
 		_ = w.directFile.Close()
 	}
-	if s.getFailure() == nil {
+	if s.getFailure() == nil && !w.hasFailedWrite {
 		s.writeIndexFile(w.segment.number, w.entries)
 	}
 	s.mutex.Lock()

@@ -42,6 +42,8 @@ func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget
 	addGauge("photostore_data_blob_bytes", "Size of the stored blobs.", func(usage blobstore.Usage) int64 { return usage.Bytes })
 	addGauge("photostore_data_corrupt_blobs", "Stored blobs that failed a verification and are not repaired yet.", func(usage blobstore.Usage) int64 { return usage.CorruptBlobs })
 	addGauge("photostore_data_garbage_bytes", "Space that compaction can reclaim.", func(usage blobstore.Usage) int64 { return usage.GarbageBytes })
+	addGauge("photostore_data_unerased_bytes", "Size of the deleted records that wait for their erasure.",
+		func(blobstore.Usage) int64 { return store.CountUnerasedBytes() })
 	addGauge("photostore_data_capacity_bytes", "Capacity of the disk, without the headroom for compaction.", func(usage blobstore.Usage) int64 { return usage.CapacityBytes })
 	addGauge("photostore_data_available_bytes", "Space left for new blobs.", func(usage blobstore.Usage) int64 { return usage.AvailableBytes })
 	addGauge("photostore_data_disk_failed", "1 if the disk has failed.", func(usage blobstore.Usage) int64 {

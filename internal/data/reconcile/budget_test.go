@@ -94,3 +94,16 @@ func TestRequestedScrubRunsAtOnceUnlessPaused(t *testing.T) {
 	runMaintainer(f, maintainer, time.Second)
 	require.EqualValues(t, 1, f.getNode(1).store.Usage().CorruptBlobs)
 }
+
+func TestPauseDoesNotDelayErasure(t *testing.T) {
+	f := newFixture(t, 2)
+	ref, node := f.writeBlobs(20, 4000)[7], f.getNode(1)
+	maintainer := newTestMaintainer(f)
+	maintainer.Budget.SetLimits(model.Settings{BackgroundPaused: true})
+	runMaintainer(f, maintainer, time.Second)
+	require.NoError(t, node.store.Delete(ref.ID))
+	runMaintainer(f, maintainer, erasureInterval+maintenanceInterval)
+	segment, err := node.fs.UnsafeGetFileDataBuffer("data/0000000001.segment")
+	require.NoError(t, err)
+	require.NotContains(t, string(segment), ref.ID.String())
+}

@@ -12,8 +12,12 @@ import (
 	"photostore/internal/data/blobstore"
 )
 
-// maintenanceInterval is how often an idle maintainer looks for work.
-const maintenanceInterval = 2 * time.Second
+const (
+	// maintenanceInterval is how often an idle maintainer looks for work.
+	maintenanceInterval = 2 * time.Second
+	// erasureInterval is the longest delay that a pause, a cap or a compaction adds to an erasure.
+	erasureInterval = 10 * time.Second
+)
 
 // MaintainerConfig holds the dependencies of a Maintainer.
 type MaintainerConfig struct {
@@ -34,6 +38,7 @@ type Maintainer struct {
 
 	pacer     pacer
 	compactAt time.Time
+	eraseAt   time.Time
 	// scrubCredit is the number of bytes that the scrub owes as of creditedAt.
 	scrubCredit float64
 	creditedAt  time.Time
@@ -67,6 +72,9 @@ func (m *Maintainer) Run(ctx context.Context) { runSteps(ctx, nil, m.Step) }
 func (m *Maintainer) Step() time.Duration {
 	start, usage := m.Clock(), m.Store.Usage()
 	m.creditScrub(start, float64(usage.FileBytes-usage.GarbageBytes))
+	if usage.Failure == nil && m.eraseDeletedBlobs(start) {
+		return 0
+	}
 	isPaused := m.Budget.isPausedNow()
 	// A pause must not keep a full disk from reclaiming space.
 	if usage.Failure != nil || isPaused && !usage.Full {
@@ -95,6 +103,21 @@ func (m *Maintainer) Step() time.Duration {
 		return 0
 	}
 	return max(0, m.compactAt.Sub(end))
+}
+
+// eraseDeletedBlobs does one step of erasure if it is due, and reports whether more steps follow.
+func (m *Maintainer) eraseDeletedBlobs(now time.Time) bool {
+	if now.Before(m.eraseAt) {
+		return false
+	}
+	progress, err := m.Store.EraseStep()
+	if err != nil {
+		m.Logger.Warn("the erasure of deleted blobs failed and will be retried", "error", err)
+	} else if !progress.Done {
+		return true
+	}
+	m.eraseAt = now.Add(erasureInterval)
+	return false
 }
 
 func (m *Maintainer) creditScrub(now time.Time, storedBytes float64) {

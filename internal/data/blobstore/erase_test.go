@@ -1,0 +1,126 @@
+package blobstore
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// requireErased checks that no file holds the start, the middle or the end of a blob, or its label.
+func requireErased(t *testing.T, store *Store, blobs ...Blob) {
+	t.Helper()
+	const pieceSize = 16
+	names, err := store.directory.fs.List(store.directory.path)
+	require.NoError(t, err)
+	for _, name := range names {
+		content, err := store.directory.readFile(name, nil)
+		require.NoError(t, err)
+		for _, blob := range blobs {
+			size := len(blob.Data)
+			pieces := [][]byte{blob.Data[:pieceSize], blob.Data[size/2:][:pieceSize], blob.Data[size-pieceSize:], []byte(blob.Key)}
+			for index, piece := range append(pieces, blob.Descriptor) {
+				require.False(t, len(piece) > 0 && bytes.Contains(content, piece), "%s holds piece %d of a blob of %d bytes", name, index, size)
+			}
+		}
+	}
+}
+
+// putMixedBlobs stores blobs of several sizes, with too few in deletable to trigger any copying.
+func putMixedBlobs(t *testing.T, store *Store) (kept, deletable []Blob) {
+	t.Helper()
+	generator := newBlobGenerator(1)
+	for _, size := range []int{40, 5000, 30_000, minHoleBytes, 600_001} {
+		blobs := putBlobs(t, store, generator, 8, size)
+		kept, deletable = slices.Concat(kept, blobs[:3], blobs[5:]), append(deletable, blobs[3:5]...)
+	}
+	return kept, deletable
+}
+
+func deleteBlobs(t *testing.T, store *Store, blobs []Blob) {
+	t.Helper()
+	for _, blob := range blobs {
+		require.NoError(t, store.Delete(blob.Ref.ID))
+	}
+}
+
+func TestDeletedBlobsLeaveNoBytesInAnyFile(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		store := openStore(t, options)
+		kept, deleted := putMixedBlobs(t, store)
+		deleteBlobs(t, store, deleted)
+		require.Zero(t, runUntilDone(t, store.CompactStep), "nothing is copied")
+		requireErased(t, store, deleted...)
+		requireStored(t, store, append(kept, putBlobs(t, store, newBlobGenerator(2), 2, 100)...)...)
+		require.NoError(t, store.Close())
+
+		store = openStore(t, options)
+		requireStored(t, store, kept...)
+		require.False(t, store.catalog.segments[1].needsErasure(), "a restart repeats no erasure")
+	})
+}
+
+// This is also the state of a directory whose previous program erased nothing.
+func TestRestartErasesTheEarlierDeletions(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		store := openStore(t, options)
+		kept, deleted := putMixedBlobs(t, store)
+		deleteBlobs(t, store, deleted)
+		require.NoError(t, store.Close())
+
+		store = openStore(t, options)
+		require.Positive(t, store.CountUnerasedBytes())
+		runUntilDone(t, store.EraseStep)
+		require.Zero(t, store.CountUnerasedBytes())
+		requireErased(t, store, deleted...)
+		requireStored(t, store, kept...)
+	})
+}
+
+func TestTornWriteIsErasedAfterTwoCrashes(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: fs})
+	blobs := putBlobs(t, store, newBlobGenerator(3), 5, 5000)
+	flipRecordByte(t, store, blobs[4].Ref.ID, headerSize+100)
+	for range 2 {
+		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newBlobGenerator(0).Rand})
+		store = openStore(t, Options{FS: fs})
+	}
+	runUntilDone(t, store.EraseStep)
+	requireErased(t, store, blobs[4])
+	requireStored(t, store, blobs[:4]...)
+}
+
+func TestReplacedRecordOnABadSectorDoesNotFailTheDisk(t *testing.T) {
+	fs := badPageFS{FS: vfs.NewMem(), offset: 60_000}
+	store := openStore(t, Options{FS: fs})
+	blobs := putBlobs(t, store, newBlobGenerator(4), 10, 40_000)
+	require.Error(t, store.Verify(blobs[1].Ref.ID))
+	require.NoError(t, putBlob(store, blobs[1]))
+	runUntilDone(t, store.EraseStep)
+	require.NoError(t, store.Usage().Failure)
+	requireStored(t, store, blobs...)
+}
+
+// A copy-on-write file system without free space refuses to overwrite a segment.
+func TestCompactionProceedsWhenErasureHasNoSpace(t *testing.T) {
+	isOverwriteRefused := false
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isOverwriteRefused && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "1"+segmentSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	store := openStore(t, Options{FS: fs, ManualCommit: true})
+	blobs := putBlobs(t, store, newBlobGenerator(5), 20, 30_000)
+	isOverwriteRefused = true
+	deleteBlobs(t, store, blobs[5:])
+	runUntilDone(t, store.CompactStep)
+	requireErased(t, store, blobs[5:]...)
+	requireStored(t, store, blobs[:5]...)
+}
