@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"photostore/internal/base/telemetry"
@@ -19,7 +21,7 @@ import (
 
 // nodeFlags are common to the three roles.
 type nodeFlags struct {
-	Name          string     `env:"PHOTOSTORE_NAME" help:"Name in status and logs. The default is the host name, followed by the name of the directory or the role."`
+	Name          string     `env:"PHOTOSTORE_NAME" help:"Name in status and logs. The default is the host name, followed by the name of the directory or the role. A data node adds a hash of its path."`
 	MonitorListen string     `default:"127.0.0.1:0" env:"PHOTOSTORE_MONITOR_LISTEN" help:"Address of /metrics, /livez and /readyz. Port 0 selects a free port, which the log names."`
 	Pprof         bool       `help:"Serve /debug/pprof/ even if --monitor-listen is not a loopback address."`
 	LogLevel      slog.Level `default:"info" help:"One of debug, info, warn and error."`
@@ -36,6 +38,8 @@ type nodeEnvironment struct {
 }
 
 func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(nodeEnvironment) error) (err error) {
+	// A node outlives the reader of its log. By default, its next log line would end it with SIGPIPE.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	var node nodeEnvironment
 	if node.hostName, err = os.Hostname(); err != nil {
 		return err
@@ -109,7 +113,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 		defer socket.Close()
 		c.Listen = net.JoinHostPort(socket.LocalAddr().(*net.UDPAddr).IP.String(), "0")
 	}
-	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
+	return c.runNode(c.secretFlags, datanode.FormatDefaultNameSuffix(c.Dir), func(node nodeEnvironment) error {
 		return datanode.Run(ctx, datanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
 			MetaAddresses: c.Meta, Credentials: node.credentials,

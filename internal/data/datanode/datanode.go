@@ -96,6 +96,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return errors.New("a data node needs the address of at least one metadata node")
 	}
 	config.FS = cmp.Or(config.FS, vfs.Default)
+	if err := checkMounted(config.Directory); err != nil {
+		return err
+	}
 	n := &node{
 		logger:     config.Logger,
 		budget:     reconcile.NewBudget(),

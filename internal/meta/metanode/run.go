@@ -58,6 +58,9 @@ type node struct {
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
 func Run(ctx context.Context, config Config) (err error) {
+	if err := checkDirectory(config.Directory); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err

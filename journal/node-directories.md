@@ -1,0 +1,25 @@
+# Which directory may become a node
+
+## Problem
+
+A data node must join given only a directory, so an empty one means a new disk, and a new disk replaces the node whose name it has.
+Three mistakes looked the same:
+
+- Two disks at `/srv/photostore/01/data` and `/srv/photostore/02/data` had the same default name, and replaced each other on a restart.
+- A disk that was not mounted left an empty directory on the root file system.
+- A directory of another program was formatted. The file `lock` in it was truncated, and a metadata node deleted `raft/checkpoints`.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Default name | Add the disk ID | Never collides, but a replaced disk would wait for the repair delay |
+| | Add a hash of the path | Chosen. A flag in the identity file lets earlier directories keep their names |
+| Missing mount | Require a format command or a flag | A node could no longer join by starting |
+| | Require a mount point | Refuses local clusters and containers |
+| | Refuse if `/etc/fstab` lists a mount that is not active | Chosen. The systemd units assert their mount themselves |
+| Foreign files | Refuse anything but an empty directory | Refuses `lost+found`, and what a running node writes while its directory is emptied |
+| | Also accept a node's own files whose size or checksum fits | Chosen. The check precedes the lock, which truncates |
+
+A mount that neither `/etc/fstab` nor a unit declares cannot be told from a new disk. That case rests on the placement map, which
+has to treat the returning disk as a source.
