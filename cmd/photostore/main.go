@@ -36,6 +36,7 @@ type commandLine struct {
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
+	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds."`
 	Key        keyCommand        `cmd:"" help:"Create, list and revoke S3 access keys."`
 
 	Member  memberCommand  `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`

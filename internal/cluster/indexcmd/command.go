@@ -148,6 +148,16 @@ type PutObject struct {
 	// Upload is the internal upload under which blobs were staged, or zero. The command ends it.
 	Upload    model.UploadID `cbor:"4,keyasint,omitempty"`
 	Condition Condition      `cbor:"5,keyasint,omitzero"`
+	Source    SelfCopy       `cbor:"20,keyasint,omitzero"`
+}
+
+// SelfCopy makes a copy within one key atomic. The gateway has read the source earlier, so the state
+// machine checks that it still exists and takes what may have changed. model.Format1 ignores it.
+type SelfCopy struct {
+	// Version is zero unless the command is such a copy. It is never model.NullVersion.
+	Version model.VersionID `cbor:"1,keyasint,omitempty"`
+	// KeepsTags replaces the command's tags by those that Version has at commit.
+	KeepsTags bool `cbor:"2,keyasint,omitempty"`
 }
 
 // DeleteObject removes the given version. With model.LatestVersion it removes the object or adds
@@ -174,6 +184,7 @@ type RewriteObject struct {
 	Target     ObjectKey        `cbor:"1,keyasint"`
 	Attributes model.Attributes `cbor:"2,keyasint,omitzero"`
 	Condition  Condition        `cbor:"3,keyasint,omitzero"`
+	Source     SelfCopy         `cbor:"4,keyasint,omitzero"`
 }
 
 // UploadRef names an upload.

@@ -18,6 +18,10 @@ type Maintenance struct {
 	// ExpireUpload ends the upload if it has expired.
 	ExpireUpload  *UploadRef     `cbor:"4,keyasint,omitempty"`
 	ExpireVersion *ExpireVersion `cbor:"5,keyasint,omitempty"`
+	// CountUsage adds some more of the versions from model.Format1 to their buckets' counts.
+	CountUsage bool `cbor:"6,keyasint,omitempty"`
+	// SetIDSecret creates the cluster's model.IDKey, unless it has one. It changes the ConfigVersion.
+	SetIDSecret *[16]byte `cbor:"7,keyasint,omitempty"`
 }
 
 // AdvanceClock moves the replicated clocks, and with them the generation (invariant I4).

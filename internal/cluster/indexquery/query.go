@@ -21,7 +21,9 @@ type Query struct {
 	Partition *PartitionQuery `cbor:"9,keyasint,omitempty"`
 	Deletions *DeletionsQuery `cbor:"10,keyasint,omitempty"`
 	Manifests *ManifestsQuery `cbor:"11,keyasint,omitempty"`
-	DataKeys  bool            `cbor:"20,keyasint,omitempty"`
+	// BucketUsage fails with model.CodeInvalidRequest until an upgraded cluster has counted its versions.
+	BucketUsage bool `cbor:"40,keyasint,omitempty"`
+	DataKeys    bool `cbor:"20,keyasint,omitempty"`
 }
 
 // QueryResult answers a Query with an error or with the fields that belong to it.
@@ -35,7 +37,8 @@ type QueryResult struct {
 	Objects *ObjectPage `cbor:"5,keyasint,omitempty"`
 	Uploads *UploadPage `cbor:"6,keyasint,omitempty"`
 	Parts   *PartPage   `cbor:"7,keyasint,omitempty"`
-	// Buckets are sorted by name, and AccessKeys, which have no secrets, by ID.
+	// Buckets, which have no rules and documents, are sorted by name, and AccessKeys, which have no
+	// secrets, by ID.
 	Buckets    []model.Bucket    `cbor:"8,keyasint,omitempty"`
 	AccessKeys []model.AccessKey `cbor:"9,keyasint,omitempty"`
 	Settings   *model.Settings   `cbor:"10,keyasint,omitempty"`
@@ -43,6 +46,8 @@ type QueryResult struct {
 	Partition  *PartitionPage    `cbor:"12,keyasint,omitempty"`
 	Deletions  *DeletionPage     `cbor:"13,keyasint,omitempty"`
 	Manifests  *ManifestPage     `cbor:"14,keyasint,omitempty"`
+	// BucketUsage is sorted by name.
+	BucketUsage []BucketUsage `cbor:"40,keyasint,omitempty"`
 	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
 	DataKeys []model.DataKey `cbor:"20,keyasint,omitempty"`
 }

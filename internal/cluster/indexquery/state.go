@@ -20,7 +20,8 @@ type State struct {
 	// SealingKey is the data key for new blobs. It is zero until a gateway has created the first.
 	SealingKey model.DataKeyID `cbor:"20,keyasint,omitempty"`
 	// DataKeyCount never decreases within a lineage.
-	DataKeyCount int `cbor:"21,keyasint,omitempty"`
+	DataKeyCount int         `cbor:"21,keyasint,omitempty"`
+	IDKey        model.IDKey `cbor:"40,keyasint,omitzero"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

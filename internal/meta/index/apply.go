@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -30,6 +31,9 @@ type transaction struct {
 	absentBlobs map[model.BlobID]bool
 	// changedDigests may name a partition more than once.
 	changedDigests []model.PartitionID
+	openedUsage    map[model.BucketID]*indexquery.Usage
+	// changedBuckets is nil until the transaction has its own copy of configRecords.
+	changedBuckets map[string]struct{}
 
 	batch batchScope
 }
@@ -72,7 +76,8 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		t := &transaction{
 			state:       *x.state.Load(),
 			applyCaches: x.applyCaches,
-			rowReader:   rowReader{createIterator: writes.NewIter, isMutable: true},
+			rowReader:   rowReader{createIterator: writes.NewIter, isMutable: true, historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan},
+			openedUsage: map[model.BucketID]*indexquery.Usage{},
 			writes:      writes,
 			metrics:     x.metrics,
 			rowCache:    x.rowCache,
@@ -81,6 +86,9 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		t.Position = position
 		run(t)
 		t.storeDigests()
+		t.storeUsage()
+		t.storeBuckets()
+		x.metrics.skippedTombstones.Add(float64(t.tombstoneCount))
 		t.setRecord(tableHeader.encodePrefix(), &t.header)
 		err := t.close()
 		if err == nil {

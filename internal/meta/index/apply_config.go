@@ -14,12 +14,29 @@ const (
 	maxNameSize       = 255
 	maxDocumentSize   = 64 << 10
 	maxLifecycleRules = 1000
+	// From model.Format2 on, a lifecycle document may exceed maxDocumentSize. maxLargeDocumentBytes
+	// bounds the sum of those that do.
+	maxLifecycleDocumentSize = 2 << 20
+	maxLargeDocumentBytes    = 256 << 20
 )
 
-// editConfig replaces the configRecords with a copy that the caller may modify.
+// editConfig lets the caller modify the buckets and access keys. A transaction copies them once.
 func (t *transaction) editConfig() {
-	t.configRecords = t.clone()
+	if t.changedBuckets == nil {
+		t.configRecords, t.changedBuckets = t.clone(), map[string]struct{}{}
+	}
 	t.ConfigVersion++
+}
+
+// storeBuckets writes each changed bucket once, however many commands changed it.
+func (t *transaction) storeBuckets() {
+	for name := range t.changedBuckets {
+		if bucket := t.bucketsByName[name]; bucket != nil {
+			t.setRecord(tableBucket.encodeName(name), bucket)
+		} else {
+			t.deleteRow(tableBucket.encodeName(name))
+		}
+	}
 }
 
 func validateName(kind, name string) error {
@@ -46,7 +63,7 @@ func (t *transaction) createBucket(bucket model.Bucket) error {
 	if len(t.bucketsByName) >= maxBucketCount {
 		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
 	}
-	if err := validateBucket(&bucket); err != nil {
+	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
 	bucket.ID, bucket.CreatedAt = model.BucketID(t.assignID()), t.batch.time
@@ -54,17 +71,39 @@ func (t *transaction) createBucket(bucket model.Bucket) error {
 	return nil
 }
 
-func validateBucket(bucket *model.Bucket) error {
+func (s *state) validateBucket(bucket *model.Bucket) error {
 	if bucket.Versioning > model.VersioningSuspended {
 		return model.Errorf(model.CodeInvalidArgument, "versioning state %d is unknown", bucket.Versioning)
 	}
 	if len(bucket.Lifecycle) > maxLifecycleRules {
 		return model.Errorf(model.CodeInvalidArgument, "the bucket has %d lifecycle rules, expected at most %d", len(bucket.Lifecycle), maxLifecycleRules)
 	}
-	for _, document := range bucket.Documents {
-		if len(document) > maxDocumentSize {
+	for kind, document := range bucket.Documents {
+		mayBeLarge := kind == model.DocumentLifecycle && s.Format >= model.Format2
+		if len(document) > maxDocumentSize && !mayBeLarge {
 			return model.Errorf(model.CodeInvalidArgument, "a bucket setting exceeds %d bytes", maxDocumentSize)
 		}
+	}
+	return s.checkLifecycleSize(bucket)
+}
+
+func (s *state) checkLifecycleSize(bucket *model.Bucket) error {
+	size, previous := len(bucket.Documents[model.DocumentLifecycle]), s.bucketsByID[bucket.ID]
+	if size <= maxDocumentSize || previous != nil && size <= len(previous.Documents[model.DocumentLifecycle]) {
+		return nil
+	}
+	if size > maxLifecycleDocumentSize {
+		return model.Errorf(model.CodeInvalidArgument, "the lifecycle configuration has %d bytes, expected at most %d", size, maxLifecycleDocumentSize)
+	}
+	totalSize := size
+	for _, other := range s.bucketsByID {
+		if otherSize := len(other.Documents[model.DocumentLifecycle]); otherSize > maxDocumentSize && other != previous {
+			totalSize += otherSize
+		}
+	}
+	if totalSize > maxLargeDocumentBytes {
+		return model.Errorf(model.CodeInvalidRequest, "the cluster's lifecycle configurations of over %d bytes would have %d bytes, expected at most %d",
+			maxDocumentSize, totalSize, maxLargeDocumentBytes)
 	}
 	return nil
 }
@@ -72,7 +111,7 @@ func validateBucket(bucket *model.Bucket) error {
 func (t *transaction) storeBucket(bucket *model.Bucket) {
 	t.editConfig()
 	t.addBucket(bucket)
-	t.setRecord(tableBucket.encodeName(bucket.Name), bucket)
+	t.changedBuckets[bucket.Name] = struct{}{}
 	t.recordBucketChange(bucket.Name)
 }
 
@@ -105,7 +144,7 @@ func (t *transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 			bucket.Documents[command.DocumentKind] = command.Document
 		}
 	}
-	if err := validateBucket(&bucket); err != nil {
+	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
 	t.storeBucket(&bucket)
@@ -119,7 +158,7 @@ func (t *transaction) deleteBucket(id model.BucketID) error {
 	if err != nil {
 		return err
 	}
-	if t.hasPrefix(tableCurrent.encodeNumber(uint64(id))) || t.hasPrefix(tableHistory.encodeNumber(uint64(id))) {
+	if t.hasVersions(id) {
 		return model.Errorf(model.CodeBucketNotEmpty, "bucket %q still has objects, versions or delete markers", bucket.Name)
 	}
 	if err := t.checkUploadsUnchanged(uploadScope{bucket: id}); err != nil {
@@ -128,7 +167,7 @@ func (t *transaction) deleteBucket(id model.BucketID) error {
 	t.editConfig()
 	delete(t.bucketsByID, id)
 	delete(t.bucketsByName, bucket.Name)
-	t.deleteRow(tableBucket.encodeName(bucket.Name))
+	t.changedBuckets[bucket.Name] = struct{}{}
 	t.recordBucketChange(bucket.Name)
 	return nil
 }

@@ -9,6 +9,7 @@ func (t *transaction) upgradeFormat(format model.Format) error {
 	}
 	if t.Format < model.Format2 && format >= model.Format2 {
 		t.RecentChangesStart, t.ChangePeriodStart = t.batch.index, t.batch.index
+		t.IsUsageComplete = len(t.bucketsByID) == 0
 	}
 	t.Format = max(t.Format, format)
 	return nil

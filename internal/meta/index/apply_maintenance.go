@@ -28,6 +28,13 @@ func (t *transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.purgeBlobs()
 	case command.DropSession != 0:
 		t.dropSession(command.DropSession)
+	case command.CountUsage:
+		t.countUsage()
+	case command.SetIDSecret != nil:
+		if t.Format >= model.Format2 && t.IDKey == (model.IDKey{}) {
+			t.IDKey = model.IDKey{Secret: *command.SetIDSecret, LastPlainID: t.LastID}
+			t.ConfigVersion++
+		}
 	case command.ExpireUpload != nil:
 		if upload := t.readUpload(*command.ExpireUpload); upload != nil && t.isUploadExpired(upload) {
 			t.removeUpload(upload)

@@ -19,6 +19,9 @@ func (t *transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err
 	}
+	if err := t.applySelfCopy(key, command.Source, &object.Attributes); err != nil {
+		return result, err
+	}
 	var upload *uploadRow
 	if command.Upload != 0 {
 		if upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload}); err != nil {
@@ -54,6 +57,21 @@ func checkCondition(condition indexcmd.Condition, row *versionRow) error {
 	return nil
 }
 
+// applySelfCopy checks that the source of a copy within key still exists, and updates attributes from it.
+func (t *transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, attributes *model.Attributes) error {
+	if source.Version == 0 || t.Format < model.Format2 {
+		return nil
+	}
+	row := t.findVersion(key.bucket, key.Key, key.current, source.Version)
+	if row == nil {
+		return model.Errorf(model.CodePreconditionFailed, "the source version of key %q was replaced or deleted during the copy", key.Key)
+	}
+	if source.KeepsTags {
+		attributes.Tags = row.Attributes.Tags
+	}
+	return nil
+}
+
 var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 
 // addVersion makes object, which may be a delete marker, the newest version of the key. It assigns
@@ -72,11 +90,11 @@ func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		}
 	}
 	if key.current != nil && key.current != replaced {
-		t.setHistoryRow(key.ObjectKey, key.current)
+		t.insertHistoryRow(key.ObjectKey, key.current)
 	}
 	row := &versionRow{Object: *object, writtenIndex: t.batch.index}
 	if object.IsDeleteMarker {
-		t.setHistoryRow(key.ObjectKey, row)
+		t.insertHistoryRow(key.ObjectKey, row)
 		t.replaceCurrentRow(key, nil)
 	} else {
 		t.replaceCurrentRow(key, row)
@@ -99,8 +117,12 @@ func describeVersion(object *model.Object) indexcmd.CommandResult {
 func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
 	t.currentRows[key.ObjectKey] = row
 	rowKey := tableCurrent.encodeObjectKey(key.ObjectKey)
+	if key.current != nil {
+		t.adjustUsage(rowKey, &key.current.Object, -1)
+	}
 	var value []byte
 	if row != nil {
+		t.adjustUsage(rowKey, &row.Object, 1)
 		row.isCurrent, value = true, row.encode()
 		t.setRow(rowKey, value)
 	} else if key.current != nil {
@@ -109,15 +131,20 @@ func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
 	t.rowCache.write(rowKey, value, t.Position.Index)
 }
 
-func (t *transaction) setHistoryRow(target indexcmd.ObjectKey, row *versionRow) {
-	t.setRow(encodeHistoryKey(target, row.Version), row.encode())
+func (t *transaction) insertHistoryRow(target indexcmd.ObjectKey, row *versionRow) {
+	rowKey := encodeHistoryKey(target, row.Version)
+	t.setRow(rowKey, row.encode())
+	t.adjustUsage(rowKey, &row.Object, 1)
+	t.historyGaps.recordInsertion(target, row.Version)
 	if row.IsNullVersion {
 		t.setRow(tableNullVersion.encodeObjectKey(target), binary.AppendUvarint(nil, uint64(row.Version)))
 	}
 }
 
 func (t *transaction) deleteHistoryRow(target indexcmd.ObjectKey, row *versionRow) {
-	t.deleteRow(encodeHistoryKey(target, row.Version))
+	rowKey := encodeHistoryKey(target, row.Version)
+	t.deleteRow(rowKey)
+	t.adjustUsage(rowKey, &row.Object, -1)
 	if row.IsNullVersion {
 		t.deleteRow(tableNullVersion.encodeObjectKey(target))
 	}
@@ -198,7 +225,7 @@ func (t *transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	if row.isCurrent {
 		t.replaceCurrentRow(key, row)
 	} else {
-		t.setHistoryRow(key.ObjectKey, row)
+		t.setRow(encodeHistoryKey(key.ObjectKey, row.Version), row.encode())
 	}
 	t.recordKeyChange(key.ObjectKey)
 	return describeVersion(&row.Object), nil
@@ -218,8 +245,14 @@ func (t *transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
 		return result, model.Errorf(model.CodeUnavailable, "the bucket's versioning state changed during the request")
 	}
-	object, replaced := key.current.Object, *key.current
+	if err := t.applySelfCopy(key, command.Source, &command.Attributes); err != nil {
+		return result, err
+	}
+	object := key.current.Object
+	object.Attributes = command.Attributes
 	// The blobs pass to the new version, so the replaced one releases none.
-	object.Attributes, replaced.Blobs, key.current = command.Attributes, nil, &replaced
+	replaced := *key.current
+	replaced.Blobs = nil
+	key.current = &replaced
 	return t.addVersion(key, &object), nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -21,6 +22,7 @@ func (x *Index) Audit() error {
 		}
 		a := &auditor{view: v, references: map[model.BlobID]model.BlobRef{}}
 		a.auditVersions()
+		a.auditUsage()
 		a.auditUploads()
 		a.auditPendingDeletions()
 		a.auditBlobs()
@@ -87,6 +89,22 @@ func (a *auditor) auditVersions() {
 	}
 	a.check(rowCount == a.countRows(tableCurrent)+a.countRows(tableHistory), "a version belongs to no bucket")
 	a.check(oldNullCount == a.countRows(tableNullVersion), "a null version row names no version")
+}
+
+func (a *auditor) auditUsage() {
+	expected := map[model.BucketID]indexquery.Usage{}
+	for key, value := range a.scanVersions(nil) {
+		if a.isRowCounted(key) {
+			bucket := model.BucketID(decodeNumber(key))
+			usage := expected[bucket]
+			addToUsage(&usage, table(key[0]), new(a.decodeSummary("", value)), 1)
+			expected[bucket] = usage
+		}
+	}
+	for bucket, usage := range expected {
+		a.check(a.readUsage(bucket) == usage, "bucket %d has usage %+v, but stores %+v", bucket, usage, a.readUsage(bucket))
+	}
+	a.check(len(expected) == a.countRows(tableUsage), "a bucket without versions has a usage row")
 }
 
 func (a *auditor) auditUploads() {

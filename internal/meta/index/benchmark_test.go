@@ -20,7 +20,7 @@ func newDiskFixture(b *testing.B) *fixture {
 	index, err := Open(Config{Directory: b.TempDir()})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, index.Close()) })
-	return initializeFixture(b, index, 1, 1024)
+	return initializeFixture(b, index, 1, 1024, model.NewestFormat)
 }
 
 func getProcessorTime(b *testing.B) time.Duration {

@@ -48,17 +48,21 @@ func openTestIndex(t testing.TB, fs vfs.FS) *Index {
 }
 
 func newFixture(t testing.TB, seed uint64) *fixture {
+	return newFixtureWithFormat(t, seed, model.NewestFormat)
+}
+
+func newFixtureWithFormat(t testing.TB, seed uint64, format model.Format) *fixture {
 	fs := vfs.NewCrashableMem()
-	f := initializeFixture(t, openTestIndex(t, fs), seed, testPartitionCount)
+	f := initializeFixture(t, openTestIndex(t, fs), seed, testPartitionCount, format)
 	f.fs = fs
 	return f
 }
 
-func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount int) *fixture {
+func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount int, format model.Format) *fixture {
 	f := &fixture{TB: t, Index: index, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)}
 	f.planner = NewMaintenancePlanner(f.Index)
 	f.requireCommit(indexcmd.Command{Initialize: &indexcmd.Initialize{
-		Format:         model.NewestFormat,
+		Format:         format,
 		PartitionCount: partitionCount, ReplicaCount: 1,
 		Settings:  model.Settings{GCGrace: testGrace, UploadExpiry: 365 * 24 * time.Hour, CollectionEnabled: true},
 		AccessKey: model.AccessKey{ID: "root", Secret: "secret"},

@@ -135,10 +135,11 @@ func (x *Index) publishView(next *state) error {
 type view struct {
 	*state
 	rowReader
-	rowCache    *rowCache
-	compactSpan func(start, end []byte)
+	rowCache *rowCache
 	// buffer is reused by readCachedCurrent.
 	buffer []byte
+	// documentBytes sums the documents of the buckets that lookups have returned.
+	documentBytes int
 }
 
 // readCachedCurrent is readCurrent through the row cache.
@@ -163,7 +164,7 @@ func (x *Index) openView() *view {
 	x.viewLock.Lock()
 	defer x.viewLock.Unlock()
 	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
-	opened := &view{state: x.state.Load(), rowCache: x.rowCache, compactSpan: x.compactSpan, rowReader: rowReader{pointIterator: rows, err: err}}
+	opened := &view{state: x.state.Load(), rowCache: x.rowCache, rowReader: rowReader{pointIterator: rows, compactSpan: x.compactSpan, err: err}}
 	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
 		if err != nil {
 			return nil, err

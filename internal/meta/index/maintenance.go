@@ -4,11 +4,17 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 )
 
 const (
 	// rowsPerScanStep bounds the rows that one Plan reads from each table.
 	rowsPerScanStep = 2000
+	// versionsPerScanStep is that bound for lifecycle rules. A scan that finds nothing takes ten steps
+	// a second, and so three hours for two billion versions.
+	versionsPerScanStep = 20_000
+	// usageStepInterval leaves most of the apply loop to clients while an upgraded index is counted.
+	usageStepInterval = 50 * time.Millisecond
 	// expiriesPerStep bounds the uploads and the versions that one Plan expires.
 	expiriesPerStep = 200
 	// scanPauseFactor makes a scan of a large table run for at most a fifth of the time.
@@ -21,9 +27,10 @@ const (
 type MaintenancePlanner struct {
 	index *Index
 	// uptimeOffset converts the time since leadership began into the cluster's uptime.
-	uptimeOffset time.Duration
-	isStarted    bool
-	isClockSent  bool
+	uptimeOffset  time.Duration
+	isStarted     bool
+	isClockSent   bool
+	nextUsageStep time.Duration
 
 	sessions, uploads scanSchedule
 	sessionCursor     []byte
@@ -55,6 +62,10 @@ func (h *MaintenancePlanner) Plan(elapsed time.Duration, now time.Time) []indexc
 		}
 		if v.readPurgeableRow(&v.rowReader) != nil {
 			steps = append(steps, &indexcmd.Maintenance{PurgeBlobs: true})
+		}
+		if v.Format >= model.Format2 && !v.IsUsageComplete && elapsed >= h.nextUsageStep {
+			h.nextUsageStep = elapsed + usageStepInterval
+			steps = append(steps, &indexcmd.Maintenance{CountUsage: true})
 		}
 		h.sessions.runStep(v, elapsed, func() bool { return h.planSessions(v, &steps) })
 		h.uploads.runStep(v, elapsed, func() bool { return h.planUploads(v, &steps) })

@@ -44,6 +44,15 @@ func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context 
 	return hasAge(object.ModifiedAt, rule.ExpirationDays, now) || rule.ExpirationDate != 0 && now >= rule.ExpirationDate
 }
 
+func isSelectedByAnyRule(rules []model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
+	for i := range rules {
+		if strings.HasPrefix(object.Key, rules[i].Prefix) && isVersionSelected(&rules[i], object, context, now) {
+			return true
+		}
+	}
+	return false
+}
+
 func expiresVersions(rule model.LifecycleRule) bool {
 	return rule.IsEnabled && (rule.ExpirationDays > 0 || rule.ExpirationDate != 0 || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
 }
@@ -132,7 +141,7 @@ func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*index
 		if len(s.buckets) == 0 {
 			s.configVersion, s.buckets = v.ConfigVersion, slices.Sorted(maps.Keys(v.bucketsByID))
 		}
-		for budget := rowsPerScanStep; len(s.buckets) > 0; {
+		for budget := versionsPerScanStep; len(s.buckets) > 0; {
 			if bucket := v.bucketsByID[s.buckets[0]]; bucket != nil && !s.scanBucket(v, bucket, &budget, &steps) {
 				return false
 			}
@@ -164,9 +173,7 @@ func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, s
 		cursor.advance()
 		context := position.context
 		context.hasOlder = cursor.isValid() && cursor.getKey() == row.Key
-		if slices.ContainsFunc(bucket.Lifecycle, func(rule model.LifecycleRule) bool {
-			return isVersionSelected(&rule, &row.Object, context, v.WallTime)
-		}) {
+		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, v.WallTime) {
 			expiry := &indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}, KnownIndex: position.knownIndex}
 			if !row.isCurrent {
 				expiry.Version, position.expiredVersion = row.Version, row.Version

@@ -167,7 +167,7 @@ func TestLifecycleScanOutlastsLeadershipTerms(t *testing.T) {
 		{IsEnabled: true, Prefix: "a", ExpirationDate: 1},
 		{IsEnabled: true, Prefix: "z", ExpirationDate: 1},
 	}})
-	const keptCount = 4 * rowsPerScanStep
+	const keptCount = 4 * versionsPerScanStep
 	f.commitMany(keptCount, func(i int) indexcmd.Command { return f.buildPut(bucket, "m"+formatKey(i)) })
 	f.advanceTime(2*time.Second, time.Second)
 	for _, key := range []string{"a", "y", "z"} {

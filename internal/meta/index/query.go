@@ -9,6 +9,9 @@ import (
 	"photostore/internal/cluster/model"
 )
 
+// maxDocumentBytesPerRead keeps the buckets in a response far below the largest message.
+const maxDocumentBytesPerRead = 16 << 20
+
 // Read answers the queries from one view, which the returned State describes. It runs concurrently
 // with Apply and other reads. The results may share immutable values with the index.
 func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
@@ -21,6 +24,7 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 				results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
 			}
 		}
+		x.metrics.skippedTombstones.Add(float64(v.tombstoneCount))
 	})
 	if err != nil {
 		return nil, indexquery.State{}, err
@@ -34,7 +38,7 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 	case v.Cluster == 0:
 		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
 	case query.Resolve != nil:
-		v.resolveNames(query.Resolve, result)
+		err = v.resolveNames(query.Resolve, result)
 	case query.ListObjects != nil:
 		result.Objects, err = v.listObjects(query.ListObjects)
 	case query.ListUploads != nil:
@@ -43,6 +47,11 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 		result.Parts, err = v.listParts(query.ListParts)
 	case query.ListBuckets:
 		result.Buckets = copySortedValues(v.bucketsByName)
+		for i := range result.Buckets {
+			result.Buckets[i].Lifecycle, result.Buckets[i].Documents = nil, nil
+		}
+	case query.BucketUsage:
+		result.BucketUsage, err = v.listUsage()
 	case query.ListAccessKeys:
 		result.AccessKeys = copySortedValues(v.accessKeys)
 		for i := range result.AccessKeys {
@@ -66,18 +75,27 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 	return err
 }
 
-func (v *view) resolveNames(query *indexquery.ResolveQuery, result *indexquery.QueryResult) {
+func (v *view) resolveNames(query *indexquery.ResolveQuery, result *indexquery.QueryResult) error {
 	bucket := v.bucketsByName[query.Bucket]
 	if query.IncludeConfig {
 		result.Bucket, result.AccessKey = bucket, v.accessKeys[query.AccessKeyID]
 	}
+	if result.Bucket != nil {
+		for _, document := range bucket.Documents {
+			v.documentBytes += len(document)
+		}
+		if v.documentBytes > maxDocumentBytesPerRead {
+			return model.Errorf(model.CodeOverloaded, "the bucket settings of one batch of lookups exceed %d bytes", maxDocumentBytesPerRead)
+		}
+	}
 	if bucket == nil || query.Key == "" {
-		return
+		return nil
 	}
 	current := v.readCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
 	if row := v.findVersion(bucket, query.Key, current, query.Version); row != nil {
 		result.Object = &row.Object
 	}
+	return nil
 }
 
 // copySortedValues returns copies of the records in the order of their names.

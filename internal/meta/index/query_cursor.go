@@ -33,11 +33,12 @@ type tableCursor struct {
 
 	// spanStart is the row key of the last seek.
 	spanStart, lowerBound, upperBound []byte
-	compactSpan                       func(start, end []byte)
+	// spanRowCount counts the live rows that were passed since then.
+	spanRowCount int
 }
 
 func (v *view) openTableCursor(source table, bucket model.BucketID, prefix string) tableCursor {
-	cursor := tableCursor{rows: &v.rowReader, table: source, bucket: bucket, compactSpan: v.compactSpan}
+	cursor := tableCursor{rows: &v.rowReader, table: source, bucket: bucket}
 	lower := cursor.encodeKeyPrefix(prefix)
 	cursor.lowerBound, cursor.upperBound = lower, computePrefixEnd(lower)
 	cursor.iterator = v.openIterator(lower, cursor.upperBound)
@@ -63,7 +64,11 @@ func (c *tableCursor) close() {
 func (c *tableCursor) isValid() bool    { return c.key != "" }
 func (c *tableCursor) getKey() string   { return c.key }
 func (c *tableCursor) getValue() []byte { return c.rows.getValue(c.iterator) }
-func (c *tableCursor) advance()         { c.loadKey(c.iterator.Next()) }
+
+func (c *tableCursor) advance() {
+	c.spanRowCount++
+	c.loadKey(c.iterator.Next())
+}
 
 func (c *tableCursor) seekKey(key string) { c.seekRow(c.encodeKeyPrefix(key)) }
 
@@ -155,9 +160,7 @@ func (c *versionCursor) readRow() *versionRow {
 
 func (c *versionCursor) readSummary() indexquery.ListedObject {
 	head := c.getHead()
-	var object model.Object
-	_, manifest := head.rows.decodeUvarint(head.getValue())
-	head.rows.recordError(object.DecodeSummary(head.key, manifest))
+	object := head.rows.decodeSummary(head.key, head.getValue())
 	return indexquery.ListedObject{
 		Key:            object.Key,
 		Version:        object.Version,

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"slices"
 
 	"photostore/internal/cluster/indexquery"
@@ -95,29 +94,19 @@ func (v *view) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 	}
 	page := new(indexquery.ManifestPage)
 	rowCount, blobCount := 0, 0
-	for _, source := range []table{tableCurrent, tableHistory} {
-		lower := source.encodePrefix()
-		upper := computePrefixEnd(lower)
-		if bytes.Compare(query.Cursor, upper) >= 0 {
-			continue
+	for key, value := range v.scanVersions(query.Cursor) {
+		if rowCount == min(query.Limit, maxInventoryCount) || blobCount >= maxInventoryCount {
+			page.Next = slices.Clone(key)
+			break
 		}
-		if bytes.Compare(query.Cursor, lower) > 0 {
-			lower = query.Cursor
+		target := decodeObjectKey(key)
+		row := v.decodeVersion(target.Key, value, table(key[0]))
+		if !row.IsDeleteMarker {
+			manifest := indexquery.Manifest{Bucket: v.bucketsByID[target.Bucket].Name, Key: row.Key, Version: row.Version, Blobs: row.Blobs}
+			page.Manifests = append(page.Manifests, manifest)
 		}
-		for key, value := range v.scanRange(lower, upper) {
-			if rowCount == min(query.Limit, maxInventoryCount) || blobCount >= maxInventoryCount {
-				page.Next = slices.Clone(key)
-				return page, nil
-			}
-			target := decodeObjectKey(key)
-			row := v.decodeVersion(target.Key, value, source)
-			if !row.IsDeleteMarker {
-				manifest := indexquery.Manifest{Bucket: v.bucketsByID[target.Bucket].Name, Key: row.Key, Version: row.Version, Blobs: row.Blobs}
-				page.Manifests = append(page.Manifests, manifest)
-			}
-			rowCount++
-			blobCount += len(row.Blobs)
-		}
+		rowCount++
+		blobCount += len(row.Blobs)
 	}
 	return page, nil
 }

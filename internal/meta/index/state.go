@@ -47,7 +47,11 @@ type header struct {
 	RecentChangesStart model.LogIndex `cbor:"40,keyasint,omitempty"`
 	ChangePeriodStart  model.LogIndex `cbor:"41,keyasint,omitempty"`
 	// LeaderTime is the leader's clock at the last advance of WallTime.
-	LeaderTime int64 `cbor:"42,keyasint,omitempty"`
+	LeaderTime int64       `cbor:"42,keyasint,omitempty"`
+	IDKey      model.IDKey `cbor:"43,keyasint,omitzero"`
+	// UsageCursor and IsUsageComplete say which versions tableUsage counts. See apply_usage.go.
+	UsageCursor     string `cbor:"44,keyasint,omitempty"`
+	IsUsageComplete bool   `cbor:"45,keyasint,omitempty"`
 }
 
 // state is the part of the index that is also held in memory. Its size does not depend on the
@@ -81,6 +85,7 @@ func (s *state) buildWireState() indexquery.State {
 		Generation:    s.Generation,
 		Floor:         s.getFloor(),
 		ConfigVersion: s.ConfigVersion,
+		IDKey:         s.IDKey,
 		Format:        s.Format,
 		SealingKey:    s.dataKeys.getSealingKey(),
 		DataKeyCount:  len(s.dataKeys.keys),
@@ -157,6 +162,7 @@ type applyCaches struct {
 	changeIndexes []model.LogIndex
 	sessions      map[uint64]*session
 	newBlobs      *blobFilter
+	gaps          historyGaps
 }
 
 func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCaches {
@@ -164,6 +170,7 @@ func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCa
 		digests:       make([]model.Digest, stored.MapHeader.PartitionCount),
 		changeIndexes: make([]model.LogIndex, changeSlotCount),
 		sessions:      map[uint64]*session{},
+		gaps:          historyGaps{},
 	}
 	firstEmptyGeneration := stored.Generation
 	for key, value := range rows.scanPrefix(tableDigest.encodePrefix()) {

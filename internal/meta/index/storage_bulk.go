@@ -35,7 +35,7 @@ type BulkSource struct {
 // of one call share the files by hard links.
 func BulkLoad(members []*Index, source BulkSource) error {
 	first := members[0]
-	if first.GetMap() == nil || first.state.Load().LastID != 0 {
+	if loaded := first.state.Load(); !loaded.IsUsageComplete || loaded.LastID != 0 {
 		return fmt.Errorf("bulk load into %s: expected an initialized index that never had a bucket", first.config.Directory)
 	}
 	bucket := model.BucketID(source.Count + 1)
@@ -113,7 +113,11 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 	err := x.runTransaction(x.GetPosition(), func(t *transaction) {
 		t.LastID, t.Generation, t.DeletionFloor = uint64(source.Count), source.Generation, source.Generation
 		t.recordError(t.createBucket(model.Bucket{Name: source.Bucket}))
+		usage := t.openUsage(model.BucketID(t.LastID))
 		for partition, digest := range digests {
+			// Each object is one blob that is not sealed.
+			usage.Objects += digest.Count
+			usage.Bytes += digest.Bytes
 			t.digests[partition] = digest
 			t.changedDigests = append(t.changedDigests, model.PartitionID(partition))
 		}

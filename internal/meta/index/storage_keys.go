@@ -39,6 +39,8 @@ const (
 	// tableNullVersion has the version ID of each null version that is in tableHistory.
 	tableNullVersion table = 'n'
 
+	tableUsage table = 'U'
+
 	tableUpload table = 'u'
 	// tableUnlistedUpload has the internal and the completed uploads.
 	tableUnlistedUpload table = 't'

@@ -21,7 +21,12 @@ type rowReader struct {
 	pointIterator *pebble.Iterator
 	// isMutable means that rows are written between reads, so that pointIterator needs a refresh.
 	isMutable bool
-	err       error
+	// tombstoneCount sums the results of checkTombstones.
+	tombstoneCount int
+	// historyGaps and compactSpan may be nil.
+	historyGaps historyGaps
+	compactSpan func(start, end []byte)
+	err         error
 }
 
 func (r *rowReader) recordError(err error) {
@@ -92,11 +97,23 @@ func (r *rowReader) scanPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
 	return r.scanRange(prefix, computePrefixEnd(prefix))
 }
 
-func (r *rowReader) hasPrefix(prefix []byte) bool {
-	for range r.scanPrefix(prefix) {
-		return true
+// readFirst returns the value of the first row from lower to before upper, or nil, and the number of
+// tombstones and overwritten rows in front of it.
+func (r *rowReader) readFirst(lower, upper []byte) (value []byte, tombstoneCount int) {
+	iterator := r.openIterator(lower, upper)
+	if iterator == nil {
+		return nil, 0
 	}
-	return false
+	defer r.closeIterator(iterator)
+	if iterator.First() {
+		value = append([]byte{}, r.getValue(iterator)...)
+	}
+	return value, r.checkTombstones(iterator, lower, upper, 0)
+}
+
+func (r *rowReader) hasPrefix(prefix []byte) bool {
+	value, _ := r.readFirst(prefix, computePrefixEnd(prefix))
+	return value != nil
 }
 
 // decodeRecord decodes the CBOR value of a row. It returns nil if value is nil.
@@ -144,6 +161,13 @@ func (r *rowReader) decodeVersion(key string, value []byte, source table) *versi
 	return row
 }
 
+// decodeSummary decodes the fields of a version that a listing shows.
+func (r *rowReader) decodeSummary(key string, value []byte) (object model.Object) {
+	_, manifest := r.decodeUvarint(value)
+	r.recordError(object.DecodeSummary(key, manifest))
+	return object
+}
+
 func (r *rowReader) readCurrent(target indexcmd.ObjectKey) *versionRow {
 	return r.decodeVersion(target.Key, r.get(tableCurrent.encodeObjectKey(target)), tableCurrent)
 }
@@ -152,10 +176,7 @@ func (r *rowReader) readCurrent(target indexcmd.ObjectKey) *versionRow {
 func (r *rowReader) readHistory(target indexcmd.ObjectKey, version model.VersionID) *versionRow {
 	switch version {
 	case model.LatestVersion:
-		for _, value := range r.scanPrefix(tableHistory.encodeEscapedKey(target)) {
-			return r.decodeVersion(target.Key, value, tableHistory)
-		}
-		return nil
+		return r.readNewestHistory(target)
 	case model.NullVersion:
 		value := r.get(tableNullVersion.encodeObjectKey(target))
 		if value == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
@@ -12,7 +13,11 @@ import (
 )
 
 func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
-	f := newFixture(t, 1)
+	// All rows fit into the memtables, where Pebble's own compactions do not see the tombstones.
+	index, err := Open(Config{Directory: "/index", FS: vfs.NewMem(), CacheBytes: DefaultCacheBytes})
+	require.NoError(t, err)
+	defer index.Close()
+	f := initializeFixture(t, index, 1, testPartitionCount, model.NewestFormat)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.commitMany(maxStepsPerSpan+2, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
 	f.commitMany(maxStepsPerSpan+1, func(i int) indexcmd.Command { return buildDelete(bucket, formatKey(i), model.LatestVersion) })

@@ -41,7 +41,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	start := time.Now()
 	ticks := time.Tick(maintenanceInterval)
 	for ctx.Err() == nil {
-		commands := planner.Plan(time.Since(start), time.Now())
+		commands := append(planner.Plan(time.Since(start), time.Now()), n.planIDKey()...)
 		if update := n.planIndexFull(); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}

@@ -14,7 +14,7 @@ import (
 
 // The limits of a configuration.
 const (
-	MaxSize       = 256 << 10
+	MaxSize       = 1 << 20
 	maxRuleCount  = 1000
 	maxRuleIDSize = 255
 	// maxDayCount is about 100 years, which keeps every expiry time within a time.Duration.

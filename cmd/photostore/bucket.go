@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"photostore/internal/cluster/indexquery"
+)
+
+type bucketCommand struct {
+	List bucketListCommand `cmd:"" help:"List the buckets, with their exact object and byte counts."`
+}
+
+type bucketListCommand struct{ adminFlags }
+
+func (c *bucketListCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	result, _, err := client.Query(ctx, indexquery.Query{BucketUsage: true})
+	if err != nil {
+		return fmt.Errorf("read the usage of the buckets: %w", err)
+	}
+	if c.JSON {
+		return printJSON(append([]indexquery.BucketUsage{}, result.BucketUsage...))
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tOBJECTS\tSIZE\tOLD VERSIONS\tOLD SIZE\tDELETE MARKERS")
+	for _, bucket := range result.BucketUsage {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%s\t%d\n", bucket.Name, bucket.Objects, formatBytes(bucket.Bytes),
+			bucket.NoncurrentVersions, formatBytes(bucket.NoncurrentBytes), bucket.DeleteMarkers)
+	}
+	return table.Flush()
+}
