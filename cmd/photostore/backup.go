@@ -12,6 +12,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/index"
 )
 
 // nodeStartTimeout allows for a node that was started just before the restore.
@@ -44,7 +45,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 		addresses = state.Members
 	}
-	receiver := checkpoint.Receiver{FS: vfs.Default, Client: client.GetTransport(), BytesPerSecond: checkpoint.DefaultBytesPerSecond}
+	receiver := checkpoint.Receiver{
+		FS: vfs.Default, Client: client.GetTransport(), Verify: index.VerifyCheckpoint, BytesPerSecond: checkpoint.DefaultBytesPerSecond,
+	}
 	backup, err := receiver.WriteBackup(ctx, addresses, c.Directory, !c.AllowStale)
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ type memberCommand struct {
 	Remove   memberRemoveCommand   `cmd:"" help:"Remove a member, running or dead."`
 	Transfer memberTransferCommand `cmd:"" help:"Make a member the leader."`
 	Verify   memberVerifyCommand   `cmd:"" help:"Compare the members' copies of the index. Exit status 1 if they differ."`
+	History  memberHistoryCommand  `cmd:"" help:"Compare the members' logs. It needs no leader."`
+	Resolve  memberResolveCommand  `cmd:"" help:"Restart a fenced group from one member's index, and discard the others."`
 }
 
 // memberAction does the work of a member command. members is the list before it.
@@ -63,7 +65,8 @@ func requestMembers(ctx context.Context, client *metaclient.Client) ([]wire.Memb
 
 func formatMemberState(member wire.MemberStatus) string {
 	return selectText(member.IsReachable, "up", "down") + selectText(member.IsStalled, ", disk stalled", "") +
-		selectText(member.IsDiskLow, ", disk nearly full", "") + selectText(member.HasDiverged, ", DIFFERS from the leader", "")
+		selectText(member.IsDiskLow, ", disk nearly full", "") + selectText(member.IsCorrupt, ", index CORRUPT", "") +
+		selectText(member.HasDiverged, ", DIFFERS from the leader", "")
 }
 
 // waitForMembers polls, across elections, until listPending returns no names. It reports progress
@@ -169,7 +172,9 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 		})
 	})
 	for _, member := range members {
-		if member.HasDiverged {
+		if member.IsCorrupt {
+			err = errors.Join(err, fmt.Errorf("the index of %s is corrupt; its log names the file", member.Name))
+		} else if member.HasDiverged {
 			err = errors.Join(err, fmt.Errorf("the index of %s differs from the leader's", member.Name))
 		} else if member.Checksum.Index != uint64(*index) {
 			err = errors.Join(err, fmt.Errorf("%s was not compared: it is down, catching up or was restarted", member.Name))

@@ -44,6 +44,18 @@ groups:
         annotations:
           summary: The metadata nodes' copies of the index differ.
           remedy: Run "photostore member verify", and see docs/metadata-group.md.
+      - alert: PhotostoreMetadataNodeFenced
+        expr: photostore_raft_fenced == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped serving, because its log lacks a committed entry."
+          remedy: Run "photostore member history", and see docs/recovery.md.
+      - alert: PhotostoreIndexCorrupt
+        expr: photostore_raft_state_corrupt == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The index of {{ $labels.instance }} is corrupt."
+          remedy: Start the members that are down, so that it can be replaced, and check its disk.
       - alert: PhotostoreMetadataDiskNearlyFull
         expr: max(photostore_raft_disk_low) == 1
         labels: {severity: critical}
@@ -125,7 +137,7 @@ groups:
           summary: Garbage collection has been off for a day, so no space is reclaimed.
           remedy: Finish the restore in docs/recovery.md, which ends with "photostore collection on".
       - alert: PhotostoreFrequentElections
-        expr: delta(max(photostore_raft_term)[30m:1m]) > 10
+        expr: max(increase(photostore_raft_leader_changes_total[30m])) > 10
         labels: {severity: warning}
         annotations:
           summary: The metadata group held over 10 elections in 30 minutes.

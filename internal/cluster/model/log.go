@@ -24,6 +24,9 @@ type Witness struct {
 	Index LogIndex
 }
 
+// GetEntryID returns the entry that w names.
+func (w Witness) GetEntryID() EntryID { return EntryID{Term: w.Term, Index: uint64(w.Index)} }
+
 // Merge returns the witness to keep after a metadata node has sent received.
 func (w Witness) Merge(received Witness) Witness {
 	if received.Group != 0 && (received.Group != w.Group || received.Index > w.Index) {

@@ -14,8 +14,8 @@ type Member struct {
 // EntryID names one entry of the Raft log.
 type EntryID struct {
 	_     struct{} `cbor:",toarray"`
-	Term  uint64
-	Index uint64
+	Term  uint64   `json:"term,string"`
+	Index uint64   `json:"index"`
 }
 
 // IsBefore reports whether a log that ends at e is less up to date than one that ends at other.

@@ -27,6 +27,9 @@ type HeartbeatRequest struct {
 	Lineage         model.Lineage `cbor:"3,keyasint,omitempty"`
 	AssignmentEpoch model.Epoch   `cbor:"4,keyasint,omitempty"`
 	Report          NodeReport    `cbor:"5,keyasint,omitzero"`
+	// Witness is the newest one that the node has seen. A leader whose log lacks it refuses the
+	// heartbeat (invariant I10).
+	Witness model.Witness `cbor:"20,keyasint,omitzero"`
 }
 
 // NodeReport is a data node's usage, health and background work.

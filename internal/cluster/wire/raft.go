@@ -21,11 +21,13 @@ var (
 	MethodOpenCheckpoint = rpc.Method[OpenCheckpointRequest, Checkpoint]{Name: "raft.checkpoint.open", Lane: rpc.LaneBackground}
 	// MethodReadCheckpoint returns a range of a file as the response's payload.
 	MethodReadCheckpoint = rpc.Method[ReadCheckpointRequest, rpc.Empty]{Name: "raft.checkpoint.read", Lane: rpc.LaneBackground}
+	// MethodVerifyIndex makes a member verify its own files, after a copy of its checkpoint was corrupt.
+	MethodVerifyIndex = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.verify", Lane: rpc.LaneBackground}
 	// MethodCloseCheckpoint deletes a checkpoint.
 	MethodCloseCheckpoint = rpc.Method[CheckpointID, rpc.Empty]{Name: "raft.checkpoint.close", Lane: rpc.LaneBackground}
 )
 
-// The methods that administer the metadata group. The leader answers all but MethodRestore.
+// The methods that administer the metadata group. The leader answers those up to MethodRequestChecksum.
 var (
 	// MethodListMembers returns the leader's view of the group.
 	MethodListMembers = rpc.Method[rpc.Empty, []MemberStatus]{Name: "raft.member.list"}
@@ -39,6 +41,11 @@ var (
 	MethodRequestChecksum = rpc.Method[rpc.Empty, model.LogIndex]{Name: "raft.checksum"}
 	// MethodRestore creates a group from a backup. It is sent to one of the empty metadata nodes.
 	MethodRestore = rpc.Method[RestoreRequest, rpc.Empty]{Name: "raft.restore"}
+	// MethodDiscardState makes a member without a leader an empty node.
+	MethodDiscardState = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.discard"}
+	// MethodResolveFork creates a group with a new lineage from the receiver's own state. It takes
+	// the addresses of the other members, which are empty.
+	MethodResolveFork = rpc.Method[[]string, rpc.Empty]{Name: "raft.resolve"}
 )
 
 // RaftMessage is a Raft message and the address at which its sender takes the response.
@@ -76,9 +83,9 @@ type MemberReport struct {
 
 	Term      uint64        `cbor:"6,keyasint,omitempty"`
 	LastEntry model.EntryID `cbor:"7,keyasint"`
-	// Floor is the newest entry that the node knows to be committed.
-	Floor   model.EntryID `cbor:"8,keyasint"`
-	Applied model.EntryID `cbor:"9,keyasint"`
+	// KnownCommittedEntry is the newest entry that the node knows to be committed.
+	KnownCommittedEntry model.EntryID `cbor:"8,keyasint"`
+	Applied             model.EntryID `cbor:"9,keyasint"`
 	// IsLeader is set if the node leads and has applied every entry of earlier terms.
 	IsLeader bool `cbor:"10,keyasint,omitempty"`
 
@@ -92,12 +99,25 @@ type MemberReport struct {
 	Checksum  StateChecksum `cbor:"16,keyasint"`
 	// IsComputingChecksum is set while a newer checksum than Checksum is in progress.
 	IsComputingChecksum bool `cbor:"17,keyasint,omitempty"`
+
+	// History is the newest part of the node's committed log. It is empty in a report of release 0.1.0.
+	History model.History `cbor:"18,keyasint,omitzero"`
+	// LastWrite is the newest entry in the node's log that a client may have been told of. It is
+	// set only while the node is fenced, or knows of a member whose history conflicts with its own.
+	LastWrite model.EntryID `cbor:"19,keyasint,omitzero"`
+	Fence     model.Fence   `cbor:"20,keyasint,omitzero"`
+	// IsCorrupt is set if a file of the node's index has failed a verification.
+	IsCorrupt bool `cbor:"21,keyasint,omitempty"`
+	// DiscardedID names a member with a corrupt index that the leader can spare while it is replaced.
+	DiscardedID uint64 `cbor:"22,keyasint,omitempty"`
 }
 
 // StateChecksum is the checksum of a member's state after the log entry at Index.
 type StateChecksum struct {
 	Index uint64 `cbor:"1,keyasint,omitempty" json:"index"`
 	Value uint64 `cbor:"2,keyasint,omitempty" json:"value,string"`
+	// IsUnreadable is set instead of Value if the member's index is corrupt.
+	IsUnreadable bool `cbor:"3,keyasint,omitempty" json:"unreadable,omitempty"`
 }
 
 // MemberStatus is the leader's view of one member.
@@ -114,6 +134,8 @@ type MemberStatus struct {
 	AppliedIndex        uint64        `cbor:"16,keyasint,omitempty" json:"applied_index"`
 	Checksum            StateChecksum `cbor:"17,keyasint" json:"checksum"`
 	IsComputingChecksum bool          `cbor:"18,keyasint,omitempty" json:"computing_checksum"`
+	// IsCorrupt is set if a file of the member's index has failed a verification.
+	IsCorrupt bool `cbor:"19,keyasint,omitempty" json:"corrupt"`
 }
 
 // GetRole returns "leader", "follower" or "learner".

@@ -27,7 +27,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 	retryDelay := minHeartbeatDelay
 	var loggedAt time.Time
 	for {
-		request.Cluster = n.store.Identity().ClusterID
+		request.Cluster, request.Witness = n.store.Identity().ClusterID, n.meta.GetState().Witness
 		request.Report = n.buildReport(request.AssignmentEpoch)
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, &request)
 		if err == nil {

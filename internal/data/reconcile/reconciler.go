@@ -133,7 +133,7 @@ func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 	r.Budget.SetLimits(reply.Settings)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if reply.Assignment != nil || reply.State.Generation != r.inbox.state.Generation || reply.Settings != r.inbox.settings {
+	if reply.Assignment != nil || reply.State.Index != r.inbox.state.Index || reply.Settings != r.inbox.settings {
 		wait.Notify(r.wakeup)
 	}
 	r.inbox.state, r.inbox.settings = reply.State, reply.Settings
@@ -230,6 +230,10 @@ func (r *Reconciler) recordOutcome(ctx context.Context, err error) {
 
 // SaveCheckpoint makes the deletions so far durable, and then the progress that rests on them.
 func (r *Reconciler) SaveCheckpoint() error {
+	// The newest witness covers the newest blobs (I10).
+	r.mutex.Lock()
+	r.recordState(r.inbox.state)
+	r.mutex.Unlock()
 	if r.assignment == nil || r.checkpoint == r.Store.Identity() {
 		return nil
 	}

@@ -21,7 +21,17 @@ const (
 // Bootstrap creates a group from the running, empty nodes at addresses, which include this one. It
 // applies firstProposal, and returns its result when all members vote.
 func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal []byte) (result []byte, err error) {
-	err = n.createGroup(ctx, addresses, model.EntryID{}, func(record replica.Record) (err error) {
+	peers, err := n.collectPeerReports(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	begin := func(core *replica.Core) (replica.Record, error) {
+		if n.storage.HasState() {
+			return replica.Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s holds the index of a cluster", n.config.Name)
+		}
+		return core.BeginBootstrap(peers, model.EntryID{})
+	}
+	err = n.createGroup(ctx, begin, func(record replica.Record) (err error) {
 		result, err = n.storage.CreateGroup(record, firstProposal)
 		return err
 	})
@@ -41,21 +51,46 @@ func (n *Node) Restore(ctx context.Context, addresses []string, directory string
 	var backup replica.Record
 	position, err := checkpoint.StageBackup(ctx, n.config.FS, directory, n.storage.GetStagedDirectory())
 	if err == nil {
+		err = n.config.VerifyCheckpoint(ctx, n.config.FS, n.storage.GetStagedDirectory(), position.Index)
+	}
+	if err == nil {
 		backup, err = replica.DecodeRecord(position)
 	}
 	if err != nil {
 		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %v", n.config.Name, err)
 	}
-	return n.createGroup(ctx, addresses, backup.Applied, n.storage.RestoreGroup)
+	peers, err := n.collectPeerReports(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, backup.Applied) }
+	return n.createGroup(ctx, begin, n.storage.RestoreGroup)
 }
 
-func (n *Node) createGroup(ctx context.Context, addresses []string, base model.EntryID, storeState func(replica.Record) error) error {
+// resolveFork is Restore with this member's own state. peerAddresses names the other members.
+func (n *Node) resolveFork(ctx context.Context, peerAddresses []string) error {
+	peers, err := n.collectEmptyReports(ctx, peerAddresses)
+	if err != nil {
+		return err
+	}
+	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginResolution(peers) }
+	return n.createGroup(ctx, begin, n.storage.StartLineage)
+}
+
+// discardState returns when this member reports itself as empty.
+func (n *Node) discardState(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
+	_, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.DiscardState() })
+	if err == nil {
+		_, err = n.waitForStatus(ctx, func(status Status) bool { return status.MembershipIndex == 0 })
+	}
+	return rpc.Empty{}, err
+}
+
+func (n *Node) createGroup(
+	ctx context.Context, begin func(*replica.Core) (replica.Record, error), storeState func(replica.Record) error,
+) error {
 	return n.runAsWorker(ctx, func(ctx context.Context) error {
-		peers, err := n.collectPeerReports(ctx, addresses)
-		if err != nil {
-			return err
-		}
-		record, err := queryCore(n, func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, base) })
+		record, err := queryCore(n, begin)
 		if err != nil {
 			return err
 		}
@@ -73,8 +108,8 @@ func (n *Node) createGroup(ctx context.Context, addresses []string, base model.E
 	})
 }
 
-// collectPeerReports returns the reports of the empty nodes at addresses, except for this node's.
-func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
+// collectEmptyReports returns the reports of the nodes at addresses, which must be empty.
+func (n *Node) collectEmptyReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
 	var reports []wire.MemberReport
 	for _, address := range addresses {
 		report, err := n.requestReport(ctx, address)
@@ -85,6 +120,15 @@ func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wi
 			return nil, err
 		}
 		reports = append(reports, *report)
+	}
+	return reports, nil
+}
+
+// collectPeerReports returns the reports of the empty nodes at addresses, except for this node's.
+func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
+	reports, err := n.collectEmptyReports(ctx, addresses)
+	if err != nil {
+		return nil, err
 	}
 	ownIndex := slices.IndexFunc(reports, func(report wire.MemberReport) bool {
 		return report.Name == n.config.Name && report.Address == n.config.Address

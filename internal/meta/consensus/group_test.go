@@ -69,7 +69,7 @@ func (g *testGroup) bootstrap() {
 // addNode starts an empty node. The unset fields of config get the values for tests.
 func (g *testGroup) addNode(config Config) *testMember {
 	config.Name, config.Address = fmt.Sprint("meta-", len(g.members)+1), "127.0.0.1:0"
-	config.Credentials = g.credentials
+	config.Credentials, config.VerifyCheckpoint = g.credentials, replicatest.VerifyCheckpoint
 	config.Logger = slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", config.Name)
 	if config.FS == nil {
 		config.FS, config.Directory = newTestDisk(50<<30), "raft"

@@ -33,10 +33,20 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 	wire.MethodCloseCheckpoint.Handle(server, func(_ context.Context, id *wire.CheckpointID) (*rpc.Empty, error) {
 		return nil, n.checkpoints.Close(*id)
 	})
+	wire.MethodVerifyIndex.Handle(server, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
+		return nil, n.runAsWorker(ctx, func(ctx context.Context) error {
+			n.verifyFiles(ctx)
+			return nil
+		})
+	})
 	wire.MethodRestore.Handle(server, func(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {
 		return nil, n.Restore(ctx, request.Addresses, request.Directory)
 	})
+	wire.MethodResolveFork.Handle(server, func(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {
+		return nil, n.resolveFork(ctx, *addresses)
+	})
 
+	handleAdminMethod(server, wire.MethodDiscardState, n.discardState)
 	handleAdminMethod(server, wire.MethodListMembers, n.listConfirmedMembers)
 	handleAdminMethod(server, wire.MethodAddMember, n.addMember)
 	handleAdminMethod(server, wire.MethodRemoveMember, n.removeMember)
@@ -59,6 +69,9 @@ func handleAdminMethod[Request, Response any](server *rpc.Server, method rpc.Met
 func (n *Node) openCheckpoint(ctx context.Context, request *wire.OpenCheckpointRequest) (opened *wire.Checkpoint, err error) {
 	if !n.GetStatus().IsInitialized {
 		return nil, model.Errorf(model.CodeUnavailable, "metadata node %s is empty", n.config.Name)
+	}
+	if n.GetStatus().IsCorrupt {
+		return nil, model.Errorf(model.CodeUnavailable, "the index of metadata node %s is corrupt", n.config.Name)
 	}
 	if request.MustBeCurrent {
 		if err := n.ReadBarrier(ctx); err != nil {

@@ -48,6 +48,8 @@ type Config struct {
 	// FS defaults to the operating system's file system.
 	FS           vfs.FS
 	StateMachine StateMachine
+	// VerifyCheckpoint verifies a checkpoint of StateMachine.
+	VerifyCheckpoint checkpoint.VerifyFunc
 	// Server gets the raft.* methods. The caller starts it after Open and closes it after Close.
 	Server      *rpc.Server
 	Credentials *rpc.Credentials
@@ -61,6 +63,8 @@ type Config struct {
 	// Prefetch, unless nil, gets committed proposals that wait for StateMachine.Apply, concurrently
 	// with every call of the state machine. It may miss some, and must not change the state.
 	Prefetch func([]model.Proposal)
+	// IsDisposable is replica.Config.IsDisposable.
+	IsDisposable func(proposal []byte) bool
 	// SnapshotBytesPerSecond limits the download of a snapshot. Zero means 100 MiB/s.
 	SnapshotBytesPerSecond int
 }
@@ -100,6 +104,8 @@ type Node struct {
 
 	// stagedMutex is held while the staged directory is written.
 	stagedMutex sync.Mutex
+	// verificationSlot holds a token while the verification directory is in use.
+	verificationSlot chan struct{}
 }
 
 // Open starts the member in config.Directory. An empty member waits for Bootstrap or for its group.
@@ -118,18 +124,27 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, storage.Close())
 	}
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	core := replica.NewCore(replica.Config{
+		Name: config.Name, Address: config.Address, Logger: config.Logger, IsDisposable: config.IsDisposable,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, storage)
 	n := &Node{
 		config:       config,
 		client:       rpc.NewClient(config.Credentials),
 		storage:      storage,
 		checkpoints:  checkpoints,
-		core:         replica.NewCore(replica.Config{Name: config.Name, Address: config.Address, Random: random, Logger: config.Logger}, storage),
+		core:         core,
 		roleChanged:  make(chan struct{}),
 		appends:      newWorkQueue[replica.AppendTask](),
 		applies:      newWorkQueue[replica.ApplyTask](),
 		prefetches:   newWorkQueue[replica.ApplyTask](),
 		stopChecksum: func() {},
+
+		verificationSlot: make(chan struct{}, 1),
+	}
+	if err := config.FS.RemoveAll(n.getVerificationDirectory()); err != nil {
+		n.client.Close()
+		return nil, errors.Join(err, storage.Close())
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.status.Store(&Status{})
@@ -290,10 +305,18 @@ func (n *Node) CheckReady() error { return n.ReadBarrier(n.ctx) }
 
 // ObserveWitness takes the newest committed entry that a client has seen (invariant I8).
 func (n *Node) ObserveWitness(witness model.Witness) {
-	if applied := n.status.Load().Witness; witness.Index > applied.Index || witness.Term > applied.Term {
-		// A stopped node casts no votes.
-		_ = n.updateCore(func(core *replica.Core) { core.ObserveWitness(witness) })
+	_ = n.CheckWitness(witness) // Only the effect on the core matters.
+}
+
+// CheckWitness is replica.Core.CheckWitness. It takes no lock for a witness of the current term.
+func (n *Node) CheckWitness(witness model.Witness) error {
+	status := n.status.Load()
+	isApplied := witness.Term == status.Witness.Term && witness.Index <= status.Witness.Index
+	if !status.IsFenced && (isApplied || witness.Group != status.Witness.Group) {
+		return nil
 	}
+	_, err := queryCore(n, func(core *replica.Core) (struct{}, error) { return struct{}{}, core.CheckWitness(witness) })
+	return err
 }
 
 // CheckDiskSpace returns model.CodeDiskFull if the disk of any member is nearly full. Only the

@@ -18,6 +18,7 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replicatest"
 )
 
 func TestConcurrentProposalsAreVisibleOnEveryMember(t *testing.T) {
@@ -171,7 +172,7 @@ func TestBackupAndRestore(t *testing.T) {
 	g.commit("before")
 	expected := g.readValues(g.members[0])
 	target := startEmptyGroup(t, 3)
-	receiver := checkpoint.Receiver{FS: target.members[0].config.FS, Client: g.client, BytesPerSecond: checkpoint.DefaultBytesPerSecond}
+	receiver := checkpoint.Receiver{FS: target.members[0].config.FS, Client: g.client, Verify: replicatest.VerifyCheckpoint, BytesPerSecond: 1 << 30}
 	_, err := receiver.WriteBackup(t.Context(), g.listAddresses(), "backup", true)
 	require.NoError(t, err)
 	g.commit("after")
@@ -191,7 +192,7 @@ func TestBackupAndRestore(t *testing.T) {
 	g.stop(g.members[1])
 	g.stop(g.members[2])
 	_, err = receiver.WriteBackup(t.Context(), g.listAddresses(), "stale", true)
-	require.ErrorContains(t, err, "no metadata node provided a checkpoint")
+	require.ErrorContains(t, err, "no metadata node provided an intact checkpoint")
 	_, err = receiver.WriteBackup(t.Context(), g.listAddresses(), "stale", false)
 	require.NoError(t, err)
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -100,36 +99,6 @@ func (n *Node) executePrefetches(tasks []replica.ApplyTask) error {
 	return nil
 }
 
-// startChecksum replaces the checksum in progress, so that at most one pins an old state.
-func (n *Node) startChecksum(task replica.ChecksumTask) {
-	n.cancelChecksum()
-	ctx, cancel := context.WithCancel(n.ctx)
-	finished := make(chan struct{})
-	n.mutex.Lock()
-	n.stopChecksum = func() {
-		cancel()
-		<-finished
-	}
-	n.mutex.Unlock()
-	n.workers.Go(func() {
-		defer close(finished)
-		value, err := task.Compute(ctx)
-		if err == nil {
-			// A stopped node reports no checksum.
-			_ = n.updateCore(func(core *replica.Core) { core.CompleteChecksum(wire.StateChecksum{Index: task.Index, Value: value}) })
-		} else if ctx.Err() == nil {
-			n.stop(fmt.Errorf("read the index for its checksum at log entry %d: %w", task.Index, err))
-		}
-	})
-}
-
-func (n *Node) cancelChecksum() {
-	n.mutex.Lock()
-	stopChecksum := n.stopChecksum
-	n.mutex.Unlock()
-	stopChecksum()
-}
-
 func (n *Node) runTicker() {
 	// updateCore fails only after n.ctx has ended.
 	wait.Repeat(n.ctx, replica.TickInterval, func() { _ = n.updateCore((*replica.Core).Tick) })
@@ -161,7 +130,9 @@ func (n *Node) probeMember(member model.Member, report *wire.MemberReport) {
 
 func (n *Node) fetchSnapshot(address string) {
 	n.config.Logger.Info("fetching a snapshot", "source", address)
-	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, BytesPerSecond: n.config.SnapshotBytesPerSecond}
+	receiver := checkpoint.Receiver{
+		FS: n.config.FS, Client: n.client, Verify: n.config.VerifyCheckpoint, BytesPerSecond: n.config.SnapshotBytesPerSecond,
+	}
 	n.stagedMutex.Lock()
 	defer n.stagedMutex.Unlock()
 	var record replica.Record

@@ -105,11 +105,12 @@ func (x *Index) Checkpoint(directory string) (model.AppliedPosition, error) {
 	if err != nil {
 		return model.AppliedPosition{}, fmt.Errorf("create a checkpoint in %s: %w", directory, err)
 	}
-	return x.readCheckpointPosition(directory)
+	return readCheckpointPosition(buildOptions(&x.config, x.cache), directory)
 }
 
-func (x *Index) readCheckpointPosition(directory string) (model.AppliedPosition, error) {
-	options := buildOptions(&x.config, x.cache)
+func readCheckpointPosition(options *pebble.Options, directory string) (model.AppliedPosition, error) {
+	// The default listener ends the process. The read fails with the same error.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	options.ReadOnly, options.DisableTableStats = true, true
 	checkpoint, err := pebble.Open(directory, options)
 	if err != nil {

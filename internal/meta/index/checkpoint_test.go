@@ -2,6 +2,8 @@ package index
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"testing"
 
@@ -96,4 +98,38 @@ func TestReadsMatchTheirStateDuringApplyAndInstall(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestVerifyCheckpointFindsDamageInEveryFile(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.requireCommit(f.buildPut(bucket, "in a table"))
+	require.NoError(t, f.database.Flush())
+	f.requireCommit(f.buildPut(bucket, "in the write-ahead log"))
+	position, err := f.Checkpoint("/checkpoint")
+	require.NoError(t, err)
+	require.NoError(t, VerifyCheckpoint(t.Context(), f.fs, "/checkpoint", position.Index))
+
+	names, err := f.fs.List("/checkpoint")
+	require.NoError(t, err)
+	damagedCount := 0
+	for _, name := range names {
+		path := "/checkpoint/" + name
+		info, err := f.fs.Stat(path)
+		require.NoError(t, err)
+		isChecksummed := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST")
+		if !isChecksummed || info.Size() < 100 {
+			continue
+		}
+		damaged := vfs.NewMem()
+		_, err = vfs.Clone(f.fs, damaged, "/checkpoint", "/checkpoint")
+		require.NoError(t, err)
+		file, err := damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), info.Size()/2)
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.Error(t, VerifyCheckpoint(t.Context(), damaged, "/checkpoint", position.Index), name)
+		damagedCount++
+	}
+	require.GreaterOrEqual(t, damagedCount, 3)
 }

@@ -15,6 +15,9 @@ import (
 
 func (n *node) registerControllerHandlers(server *rpc.Server) {
 	handleOnLeader(n, server, wire.MethodHeartbeat, func(_ context.Context, runner *controller.Runner, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+		if err := n.group.CheckWitness(request.Witness); err != nil {
+			return nil, err
+		}
 		return runner.HandleHeartbeat(request)
 	})
 	handleOnLeader(n, server, wire.MethodPreviewChange, func(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {
@@ -62,7 +65,7 @@ func (n *node) GetView() controller.View {
 }
 
 // ProposeChange implements controller.Cluster.
-func (n *node) ProposeChange(ctx context.Context, change *ring.Change) error {
+func (n *leaderTerm) ProposeChange(ctx context.Context, change *ring.Change) error {
 	_, err := n.client.Commit(ctx, indexcmd.Command{MapChange: change})
 	return err
 }

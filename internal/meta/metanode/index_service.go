@@ -33,6 +33,9 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err := n.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
+	if err := n.group.CheckWitness(request.Witness); err != nil {
+		return nil, err
+	}
 	results, state, err := n.index.Read(request.Queries)
 	if err != nil {
 		return nil, err
@@ -63,6 +66,10 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	result, _, err := n.group.Propose(ctx, request.Batch)
 	if err != nil {
 		return nil, err
+	}
+	// A new leader takes proposals before it can tell whether its log holds the witness.
+	if err := n.group.CheckWitness(request.Witness); err != nil {
+		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err)
 	}
 	return &wire.CommitResponse{State: n.addGroupStatus(n.index.GetState()), Result: result}, nil
 }

@@ -6,11 +6,20 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
 )
 
 const maintenanceInterval = 100 * time.Millisecond
+
+// leaderTerm is the node during one term that it leads.
+type leaderTerm struct {
+	*node
+	// client commits the leader's own commands, by the same path as any other client's. It ends with
+	// the term, because its witness may belong to a branch of the log that the node discards later.
+	client *metaclient.Client
+}
 
 // runLeaderDuties runs a new controller and a new maintenance planner for each term that this node leads.
 func (n *node) runLeaderDuties(ctx context.Context) {
@@ -24,19 +33,21 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 			time.Sleep(maintenanceInterval)
 			continue
 		}
-		runner := controller.NewRunner(n, n.logger)
+		term := &leaderTerm{node: n, client: metaclient.New(n.clientConfig)}
+		runner := controller.NewRunner(term, n.logger)
 		n.controller.Store(runner)
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
-		duties.Go(func() { n.runMaintenance(termCtx) })
-		duties.Go(func() { n.runFormatUpgrade(termCtx) })
+		duties.Go(func() { term.runMaintenance(termCtx) })
+		duties.Go(func() { term.runFormatUpgrade(termCtx) })
 		<-termCtx.Done()
 		n.controller.Store(nil)
 		duties.Wait()
+		term.client.Close()
 	}
 }
 
-func (n *node) runMaintenance(ctx context.Context) {
+func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	planner := index.NewMaintenancePlanner(n.index)
 	start := time.Now()
 	ticks := time.Tick(maintenanceInterval)
@@ -56,7 +67,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 }
 
 // commitMaintenance reports whether every command succeeded.
-func (n *node) commitMaintenance(ctx context.Context, commands []indexcmd.Command) bool {
+func (n *leaderTerm) commitMaintenance(ctx context.Context, commands []indexcmd.Command) bool {
 	results, err := n.client.CommitAll(ctx, commands)
 	for _, result := range results {
 		if result.Error != nil {

@@ -49,8 +49,8 @@ type node struct {
 	group  *consensus.Node
 	server *rpc.Server
 	logger *slog.Logger
-	// client commits the leader's own commands, by the same path as any other client's.
-	client *metaclient.Client
+	// clientConfig configures leaderTerm.client.
+	clientConfig metaclient.Config
 	// controller is nil unless this node leads the group.
 	controller atomic.Pointer[controller.Runner]
 	gateways   gatewayRegistry
@@ -81,6 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
+		VerifyCheckpoint: index.VerifyCheckpoint, IsDisposable: isDisposable,
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
@@ -90,11 +91,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := errors.Join(os.Chmod(indexDirectory, 0o700), os.Chmod(raftDirectory, 0o700)); err != nil {
 		return errors.Join(err, n.group.Close())
 	}
-	n.client = metaclient.New(metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials})
-	defer n.client.Close()
+	n.clientConfig = metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials}
+	relayClient := rpc.NewClient(config.Credentials)
+	defer relayClient.Close()
 	n.server = server
 	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
-	server.ServeRelay(n.client.GetTransport())
+	server.ServeRelay(relayClient)
 	n.registerIndexHandlers(server)
 	n.registerControllerHandlers(server)
 	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load))

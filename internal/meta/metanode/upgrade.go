@@ -24,7 +24,7 @@ const (
 
 // runFormatUpgrade raises the cluster's format once no process of an older release is left. The
 // members then refuse such a process, so one that was stopped meanwhile cannot misread anything.
-func (n *node) runFormatUpgrade(ctx context.Context) {
+func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 	var loggedAt time.Time
 	for quietCount := 0; n.index.GetState().Format < model.NewestFormat; {
 		checkedAt := time.Now()

@@ -40,7 +40,7 @@ type BackupFile struct {
 }
 
 // WriteBackup writes a backup to directory, which must be empty or absent, from the first of
-// addresses that provides a checkpoint. If mustBeCurrent is set, the backup includes every write
+// addresses that provides an intact checkpoint. If mustBeCurrent is set, the backup includes every write
 // that was acknowledged before the call.
 func (r Receiver) WriteBackup(ctx context.Context, addresses []string, directory string, mustBeCurrent bool) (*Backup, error) {
 	if names, err := r.FS.List(directory); len(names) > 0 {
@@ -56,12 +56,19 @@ func (r Receiver) WriteBackup(ctx context.Context, addresses []string, directory
 			failures = errors.Join(failures, err)
 			continue
 		}
-		if err := r.download(ctx, address, checkpoint, r.FS.PathJoin(directory, filesDirectory)); err != nil {
+		indexDirectory := r.FS.PathJoin(directory, filesDirectory)
+		if err := r.download(ctx, address, checkpoint, indexDirectory); errors.Is(err, errCorruptCopy) {
+			failures = errors.Join(failures, err)
+			if err := r.FS.RemoveAll(indexDirectory); err != nil {
+				return nil, errors.Join(failures, err)
+			}
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("the backup in %s is incomplete: %w", directory, err)
 		}
 		return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
 	}
-	return nil, fmt.Errorf("no metadata node provided a checkpoint: %w", failures)
+	return nil, fmt.Errorf("no metadata node provided an intact checkpoint: %w", failures)
 }
 
 func writeManifest(ctx context.Context, fileSystem vfs.FS, directory string, checkpoint *wire.Checkpoint, createdAt time.Time) (*Backup, error) {

@@ -66,7 +66,8 @@ func startTestServer(t *testing.T) *testServer {
 
 func (s *testServer) newReceiver(fileSystem vfs.FS) Receiver {
 	vfs.Root(fileSystem).(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * chunkBytes})
-	return Receiver{FS: fileSystem, Client: s.client, BytesPerSecond: 1 << 40}
+	acceptCopy := func(context.Context, vfs.FS, string, model.LogIndex) error { return nil }
+	return Receiver{FS: fileSystem, Client: s.client, Verify: acceptCopy, BytesPerSecond: 1 << 40}
 }
 
 func requireFiles(t *testing.T, fileSystem vfs.FS, directory string, index model.LogIndex) {

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"strconv"
 
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
@@ -18,10 +20,16 @@ import (
 // network's bandwidth to the requests.
 const DefaultBytesPerSecond = 100 << 20
 
+// VerifyFunc returns an error unless the medium holds an intact checkpoint at logIndex in directory.
+type VerifyFunc func(ctx context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error
+
+var errCorruptCopy = errors.New("the copy failed its verification")
+
 // Receiver copies a member's checkpoints to a local directory.
 type Receiver struct {
 	FS             vfs.FS
 	Client         *rpc.Client
+	Verify         VerifyFunc
 	BytesPerSecond int
 }
 
@@ -48,7 +56,9 @@ func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.C
 			return nil, err
 		}
 	}
-	if err := r.download(ctx, address, checkpoint, directory); err != nil {
+	if err := r.download(ctx, address, checkpoint, directory); errors.Is(err, errCorruptCopy) {
+		return nil, errors.Join(err, Discard(r.FS, directory))
+	} else if err != nil {
 		return nil, err
 	}
 	// An install may change the files, so they must not be resumed after it has begun.
@@ -62,7 +72,7 @@ func Discard(fileSystem vfs.FS, directory string) error {
 
 func getIDPath(directory string) string { return directory + ".id" }
 
-// download copies checkpoint, and then lets the member delete it.
+// download copies checkpoint, lets the member delete it, and verifies the copy.
 func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {
 	limiter := rate.NewLimiter(rate.Limit(r.BytesPerSecond), chunkBytes)
 	read := func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error) {
@@ -78,5 +88,12 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 	}
 	// If this call fails, the checkpoint expires.
 	_, _ = wire.MethodCloseCheckpoint.Call(ctx, r.Client, address, &checkpoint.ID)
-	return nil
+	err := r.Verify(ctx, r.FS, directory, checkpoint.Position.Index)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	// If the member's own files are corrupt, it gives up leadership and provides no further checkpoint.
+	// Release 0.1.0 lacks the method.
+	_, _ = wire.MethodVerifyIndex.Call(ctx, r.Client, address, &rpc.Empty{})
+	return fmt.Errorf("checkpoint of the member at %s: %w: %w", address, errCorruptCopy, err)
 }

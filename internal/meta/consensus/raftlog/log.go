@@ -36,6 +36,9 @@ type State struct {
 	// Acknowledged holds, by member ID, the newest term and log index that each peer is known to
 	// have synced. It proves a later rollback of that peer.
 	Acknowledged map[uint64]model.EntryID `cbor:"5,keyasint,omitempty"`
+	Fence        model.Fence              `cbor:"6,keyasint,omitzero"`
+	// TicksSinceChecksum is the member's running time since it last verified its state.
+	TicksSinceChecksum int `cbor:"7,keyasint,omitempty"`
 }
 
 // Log is the stored log. It is safe for concurrent use.
@@ -48,6 +51,9 @@ type Log struct {
 	mutex sync.Mutex
 	// base is the entry before the first stored one. last equals base if no entry is stored.
 	base, last boundary
+	// history ends at last.
+	history          model.History
+	isStateDiscarded bool
 	// tail is a suffix of the stored entries.
 	tail      []*raftpb.Entry
 	tailBytes uint64
@@ -79,9 +85,11 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State
 
 func (l *Log) load() (State, error) {
 	stored := storedState{Version: formatVersion}
-	if err := errors.Join(l.readRecord(stateKey, &stored), l.readRecord(baseKey, &l.base)); err != nil {
+	var base storedBase
+	if err := errors.Join(l.readRecord(stateKey, &stored), l.readRecord(baseKey, &base)); err != nil {
 		return State{}, err
 	}
+	l.base, l.isStateDiscarded = base.boundary, base.IsStateDiscarded
 	if stored.Version != formatVersion {
 		return State{}, fmt.Errorf("format version is %d, expected %d", stored.Version, formatVersion)
 	}
@@ -93,7 +101,7 @@ func (l *Log) load() (State, error) {
 	if iterator.Last() {
 		l.last = decodeBoundary(iterator.Key(), iterator.Value())
 	}
-	return stored.State, iterator.Close()
+	return stored.State, errors.Join(iterator.Close(), l.loadHistory(base.History))
 }
 
 // readRecord decodes the record at key into value, which it leaves unchanged if there is none.
@@ -115,9 +123,10 @@ func (l *Log) Append(state State, entries []*raftpb.Entry, mustSync bool) error 
 	defer l.writeMutex.Unlock()
 	batch := l.database.NewBatch()
 	defer batch.Close()
-	last := l.last
+	last, history := l.last, l.history
 	for _, entry := range entries {
 		last = boundary{Term: entry.GetTerm(), Index: entry.GetIndex(), EndOffset: last.EndOffset + getEntrySize(entry)}
+		history = history.Append(last.getEntryID())
 		if err := setEntry(batch, entry, last.EndOffset); err != nil {
 			return err
 		}
@@ -135,7 +144,7 @@ func (l *Log) Append(state State, entries []*raftpb.Entry, mustSync bool) error 
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.last = last
+	l.last, l.history = last, history
 	l.extendTail(entries)
 	return nil
 }
@@ -159,13 +168,20 @@ func (l *Log) extendTail(entries []*raftpb.Entry) {
 	}
 }
 
-// Reset durably removes every entry and continues the log after base.
-func (l *Log) Reset(base model.EntryID) error {
+// Reset durably removes every entry and continues the log after the last entry of history.
+func (l *Log) Reset(history model.History) error { return l.reset(history, false) }
+
+// Discard durably empties the log, and records that the state machine's contents are invalid.
+func (l *Log) Discard() error { return l.reset(model.History{}, true) }
+
+func (l *Log) reset(history model.History, isStateDiscarded bool) error {
+	base := history.GetLastEntry()
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	l.base = boundary{Term: base.Term, Index: base.Index, EndOffset: l.last.EndOffset}
 	l.last, l.tail, l.tailBytes = l.base, nil, 0
+	l.history, l.isStateDiscarded = history, isStateDiscarded
 	l.mutex.Unlock()
 	return l.deleteEntries(maxIndex, pebble.Sync)
 }
@@ -191,9 +207,11 @@ func (l *Log) Truncate(index uint64) error {
 func (l *Log) deleteEntries(end uint64, options *pebble.WriteOptions) error {
 	batch := l.database.NewBatch()
 	defer batch.Close()
+	history := l.history.SliceThrough(l.base.Index).SliceNewestTerms(maxHistoryTermCount)
+	base := storedBase{boundary: l.base, History: history, IsStateDiscarded: l.isStateDiscarded}
 	err := errors.Join(
 		batch.DeleteRange(encodeEntryKey(0), encodeEntryKey(end), nil),
-		batch.Set([]byte(baseKey), codec.Marshal(l.base), nil),
+		batch.Set([]byte(baseKey), codec.Marshal(base), nil),
 	)
 	if err != nil {
 		return err

@@ -50,7 +50,7 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 			require.NoError(t, errors.Join(log.Truncate(index), expected.Compact(index)))
 		case draw < 17:
 			snapshot := &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: new(term), Index: new(index)}}
-			require.NoError(t, errors.Join(log.Reset(model.EntryID{Term: term, Index: index}), expected.ApplySnapshot(snapshot)))
+			require.NoError(t, errors.Join(log.Reset(model.NewHistory(model.EntryID{Term: term, Index: index})), expected.ApplySnapshot(snapshot)))
 		default:
 			require.NoError(t, log.Append(State{Term: term}, nil, true))
 			disk = disk.CrashClone(vfs.CrashCloneCfg{})
@@ -67,6 +67,8 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 func requireSameEntries(t *testing.T, expected *raft.MemoryStorage, log *Log) {
 	first, _ := expected.FirstIndex()
 	last, _ := expected.LastIndex()
+	lastTerm, _ := expected.Term(last)
+	require.Equal(t, model.EntryID{Term: lastTerm, Index: last}, log.GetHistory().GetLastEntry())
 	require.Equal(t, []uint64{first, last}, []uint64{log.base.Index + 1, log.GetLastEntry().Index})
 	for index := first - min(first, 2); index <= last+1; index++ {
 		expectedTerm, expectedErr := expected.Term(index)
@@ -114,4 +116,18 @@ func TestFailedSyncIsNotAcknowledged(t *testing.T) {
 	isFailing.Store(true)
 	require.Panics(t, func() { _ = log.Append(State{}, buildEntries(1, 1, 1, 1), true) })
 	require.Zero(t, log.GetLastEntry().Index)
+}
+
+func TestHistoryOutlivesTruncationAndRestart(t *testing.T) {
+	disk := vfs.NewMem()
+	log, _ := openTestLog(t, disk)
+	for term := range uint64(5) {
+		require.NoError(t, log.Append(State{}, buildEntries(10*term+1, 7*term+1, 7, 1), true))
+	}
+	expected := log.GetHistory()
+	require.Len(t, expected.TermStarts, 5)
+	require.NoError(t, errors.Join(log.Truncate(17), log.Close()))
+	log, _ = openTestLog(t, disk)
+	require.Equal(t, expected, log.GetHistory())
+	require.NoError(t, log.Close())
 }

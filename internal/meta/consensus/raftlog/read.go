@@ -46,11 +46,9 @@ func (l *Log) Term(index uint64) (uint64, error) {
 		return l.base.Term, nil
 	case index > l.last.Index:
 		return 0, raft.ErrUnavailable
-	case index >= l.getFirstTailIndex():
-		return l.tail[index-l.getFirstTailIndex()].GetTerm(), nil
 	}
-	end, err := l.readBoundary(index)
-	return end.Term, err
+	term, _ := l.history.FindTerm(index)
+	return term, nil
 }
 
 // Entries implements raft.Storage.

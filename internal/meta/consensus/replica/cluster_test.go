@@ -67,8 +67,10 @@ type cluster struct {
 	// witness is what a client has seen. It is sent to the members twice a second, if isWitnessSent.
 	witness       model.Witness
 	isWitnessSent bool
-	tickCount     int
-	messageCounts map[raftpb.MessageType]int
+	// isFenceExpected is set by the tests in which committed entries are lost.
+	isFenceExpected bool
+	tickCount       int
+	messageCounts   map[raftpb.MessageType]int
 }
 
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
@@ -106,7 +108,7 @@ func (c *cluster) addEmptyNode() *member {
 
 func (c *cluster) start(members ...*member) {
 	for _, m := range members {
-		logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
+		logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("node", m.name)
 		var fileSystem vfs.FS = m.disk
 		if m.injector != nil {
 			fileSystem = errorfs.Wrap(m.disk, m.injector)
@@ -116,7 +118,7 @@ func (c *cluster) start(members ...*member) {
 		require.NoError(c.t, err)
 		m.storage, err = replica.OpenStorage(fileSystem, "raft", m.machine, logger)
 		require.NoError(c.t, err)
-		m.core = replica.NewCore(replica.Config{Name: m.name, Address: m.name, Random: c.random, Logger: logger}, m.storage)
+		m.core = replica.NewCore(replica.Config{Name: m.name, Address: m.name, Random: c.random, Logger: logger, IsDisposable: isMaintenance}, m.storage)
 		c.dispatchOutput(m)
 	}
 }
@@ -180,6 +182,7 @@ func (c *cluster) dispatchOutput(m *member) {
 	for _, callback := range output.Callbacks {
 		callback()
 	}
+	require.True(c.t, c.isFenceExpected || !core.GetStatus().IsFenced, "%s is fenced", m.name)
 	if status := core.GetStatus(); status.IsLeader {
 		if name, isKnown := c.leadersByTerm[status.Term]; isKnown {
 			require.Equal(c.t, name, m.name, "two leaders in term %d", status.Term)

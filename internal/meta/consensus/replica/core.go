@@ -42,6 +42,9 @@ type Config struct {
 	// Random draws IDs and election jitter. It is the only source of randomness.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// IsDisposable reports whether the leader made a proposal on its own behalf, so that no client
+	// relies on it. If it is nil, no proposal is disposable. See forkState.
+	IsDisposable func(proposal []byte) bool
 }
 
 // Envelope is a Raft message for the member at Address. It may be lost, delayed or duplicated.
@@ -77,9 +80,11 @@ type Core struct {
 	node   *raft.RawNode
 	role   raft.StateType
 	leader uint64
-	// state and lastEntry include the append tasks that have not completed.
+	// state, lastEntry and history include the append tasks that have not completed. history ends
+	// at lastEntry. While node is set, record.Applied.Index <= state.Commit <= lastEntry.Index.
 	state     raftlog.State
 	lastEntry model.EntryID
+	history   model.History
 	// record describes the last completed apply or install.
 	record Record
 	// senderAddresses locates the senders that are missing from record, which may be behind.
@@ -89,6 +94,7 @@ type Core struct {
 	appends, applies taskQueue
 	election         electionState
 	recovery         recoveryState
+	fork             forkState
 	proposals        proposalQueue
 	reads            readQueue
 	snapshot         snapshotState
@@ -109,6 +115,8 @@ func NewCore(config Config, storage *Storage) *Core {
 		log:             storage.log,
 		state:           storage.initialState,
 		lastEntry:       storage.log.GetLastEntry(),
+		history:         storage.log.GetHistory(),
+		fork:            newForkState(),
 		record:          storage.initialRecord,
 		senderAddresses: map[uint64]string{},
 		peers:           map[uint64]*peer{},
@@ -119,6 +127,9 @@ func NewCore(config Config, storage *Storage) *Core {
 	} else {
 		c.recovery.isVerifying = true
 	}
+	if !c.state.Fence.IsFork {
+		c.noteCommittedEntry(c.state.Fence.MissingEntry)
+	}
 	c.sendProbes()
 	return c
 }
@@ -126,6 +137,7 @@ func NewCore(config Config, storage *Storage) *Core {
 // Tick advances the core's clock by TickInterval.
 func (c *Core) Tick() {
 	c.now++
+	c.state.TicksSinceChecksum++
 	for _, queue := range []*taskQueue{&c.appends, &c.applies} {
 		if queue.count > 0 {
 			queue.idleTicks++
@@ -141,6 +153,7 @@ func (c *Core) Tick() {
 		c.runLeaderDuties()
 	default:
 		c.tickElection()
+		c.fenceIfRegressed()
 	}
 }
 
@@ -149,7 +162,7 @@ func (c *Core) runLeaderDuties() {
 		return
 	}
 	c.repeatSnapshotOffers()
-	c.transferIfStalled()
+	c.transferIfUnhealthy()
 	c.promoteLearner()
 	c.scheduleChecksum()
 }
@@ -166,15 +179,23 @@ func (c *Core) Step(senderAddress string, message *raftpb.Message) {
 	} else {
 		c.getPeer(sender).heardAt = c.now
 	}
-	if !c.filterMessage(message) {
+	if !c.filterForkedMessage(message) || !c.filterMessage(message) {
 		return
 	}
-	// Step fails only for a response from a member that was removed.
-	_ = c.node.Step(message)
+	c.stepRaft(message)
 	if sender == c.leader && message.GetTerm() == c.state.Term {
 		c.resetElectionTimer()
 	}
 	c.collectReady()
+}
+
+// stepRaft passes a message from a peer, or from this member to itself, to Raft.
+func (c *Core) stepRaft(message *raftpb.Message) {
+	// Step fails only for a response from a member that was removed.
+	_ = c.node.Step(message)
+	if message.GetType() == raftpb.MsgPreVoteResp || message.GetType() == raftpb.MsgTimeoutNow {
+		c.drawTerm()
+	}
 }
 
 // filterMessage does the driver's part of a message and reports whether Raft should see it.
@@ -225,6 +246,10 @@ func (c *Core) collectReady() {
 		case raftpb.MsgStorageApply:
 			c.applies.count++
 			c.output.Applies = append(c.output.Applies, ApplyTask{message})
+		case raftpb.MsgVote:
+			if message.GetTerm() == c.election.drawnTerm {
+				c.sendMessage(message)
+			}
 		default:
 			c.sendMessage(message)
 		}
@@ -245,6 +270,9 @@ func (c *Core) changeRole(role raft.StateType, leader uint64) {
 		c.config.Logger.Info("the Raft leader changed", "leader", c.getMemberName(leader), "term", c.state.Term)
 		c.reads.isRoundInFlight = false
 		clear(c.recovery.peerLogs)
+		if leader != raft.None {
+			c.election.leaderChangeCount++
+		}
 	}
 	if role == raft.StateLeader {
 		c.election.leaderSince = c.now
@@ -253,6 +281,12 @@ func (c *Core) changeRole(role raft.StateType, leader uint64) {
 	if leader != raft.None || role == raft.StateCandidate {
 		c.resetElectionTimer()
 	}
+}
+
+// stopNode leaves Raft. startNodeIfReady creates a new node once the pending tasks have completed.
+func (c *Core) stopNode() {
+	c.changeRole(raft.StateFollower, raft.None)
+	c.node = nil
 }
 
 func (c *Core) sendMessage(message *raftpb.Message) {
@@ -289,8 +323,11 @@ func (c *Core) issueAppend(message *raftpb.Message, mustSync bool) {
 	} else {
 		c.state.Commit = commitIndex
 	}
-	if count := len(task.entries); count > 0 {
-		c.lastEntry = model.EntryID{Term: task.entries[count-1].GetTerm(), Index: task.entries[count-1].GetIndex()}
+	for _, entry := range task.entries {
+		c.lastEntry = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		c.history = c.history.Append(c.lastEntry)
+	}
+	if len(task.entries) > 0 {
 		c.proposals.writeCount++
 	}
 	c.issueTask(task)
@@ -329,7 +366,7 @@ func (c *Core) CompleteApply(result ApplyResult) {
 	}
 	c.completeProposals(result.results)
 	for _, task := range result.Checksums {
-		c.health.startedChecksumIndex = task.Index
+		c.health.checksums.startedIndex = task.Index
 	}
 	for _, task := range result.tasks {
 		c.deliverResponses(task.message.GetResponses())
@@ -346,8 +383,7 @@ func (c *Core) deliverResponses(responses []*raftpb.Message) {
 			return
 		}
 		if response.GetTo() == c.state.ID {
-			// Step fails only if this member was removed.
-			_ = c.node.Step(response)
+			c.stepRaft(response)
 		} else {
 			c.sendMessage(response)
 		}
@@ -364,7 +400,7 @@ func (c *Core) setRecord(record Record) {
 		// No offer will follow, and the checkpoint's disk space must not stay in use.
 		c.snapshot.staged = nil
 	}
-	c.raiseFloor(record.Applied)
+	c.noteCommittedEntry(record.Applied)
 	c.releaseReads()
 }
 

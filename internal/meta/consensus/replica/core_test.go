@@ -114,7 +114,8 @@ func TestSoleVoterReadsItsWritesAfterCrash(t *testing.T) {
 	c.commit(3)
 	c.crash(c.members...)
 	c.start(c.members...)
-	require.NoError(t, c.waitForOutcome(c.startRead(c.members[0])))
+	// A read is refused while the member waits for witnesses. startRead fails the test if one is stale.
+	c.waitUntil("a read succeeds", func() bool { return c.waitForOutcome(c.startRead(c.members[0])) == nil })
 }
 
 func TestStalledLeaderTransfersLeadership(t *testing.T) {

@@ -18,12 +18,18 @@ const (
 	campaignTicks = leaderTimeoutTicks + 2
 	// staggerTicks separates the campaigns of two voters. It allows for one round trip and one sync.
 	staggerTicks = 3
+	// maxTermIncrement makes two elections from one term collide with a probability of 2^-32, and
+	// leaves room for 2^32 elections.
+	maxTermIncrement = 1 << 32
 )
 
 type electionState struct {
 	// heardLeaderAt and leaderSince are values of Core.now.
 	heardLeaderAt, leaderSince int
 	campaignAt                 int
+	// drawnTerm is the term of this member's last candidacy.
+	drawnTerm         uint64
+	leaderChangeCount int
 	// isDraining is set when the process is about to exit.
 	isDraining bool
 }
@@ -67,13 +73,37 @@ func (c *Core) startCampaign() {
 	c.collectReady()
 }
 
+// drawTerm moves a candidacy that Raft has just begun to a random higher term.
+//
+// Raft takes the next term, and relies on stored votes to give it one leader. A disk that was rolled
+// back has lost its votes, so two leaders could write different entries with equal terms and indexes,
+// which Raft takes to be the same entry. collectReady drops the requests of the skipped term. Voters
+// need no change, so this also works beside members of release 0.1.0.
+func (c *Core) drawTerm() {
+	status := c.node.BasicStatus()
+	if status.RaftState != raft.StateCandidate || status.GetTerm() == c.election.drawnTerm {
+		return
+	}
+	c.election.drawnTerm = status.GetTerm() + 2 + c.config.Random.Uint64N(maxTermIncrement)
+	c.enterTerm(c.election.drawnTerm - 1)
+	// This starts a candidacy for the next term without another pre-vote. It returns no error.
+	_ = c.node.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+}
+
+// enterTerm makes this member a follower without a leader, if term is higher than its own.
+func (c *Core) enterTerm(term uint64) {
+	_ = c.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)}) // It returns no error.
+}
+
 func (c *Core) forgetLeader() {
 	_ = c.node.ForgetLeader() // ForgetLeader returns no error.
 	c.collectReady()
 }
 
 func (c *Core) canCampaign() bool {
-	return isVoter(c.record.Members, c.state.ID) && !c.election.isDraining && !c.isStalled() && c.isElectable(c.lastEntry)
+	isOnValidBranch := !c.state.Fence.IsSet() && !c.isWritePossiblyMissing()
+	isAvailable := !c.election.isDraining && !c.isStalled()
+	return isVoter(c.record.Members, c.state.ID) && isAvailable && isOnValidBranch && c.isElectable(c.lastEntry)
 }
 
 func (c *Core) filterVoteRequest(message *raftpb.Message) bool {
@@ -124,7 +154,7 @@ func (c *Core) TransferLeadership(name string) error {
 	}
 	target, _ := c.chooseSuccessor(name)
 	if target == raft.None && name != "" {
-		return model.Errorf(model.CodeInvalidRequest, "member %q cannot lead: it is unreachable, stalled or still a learner", name)
+		return model.Errorf(model.CodeInvalidRequest, "member %q cannot lead: it is unreachable, stalled, corrupt or still a learner", name)
 	} else if target == raft.None {
 		return model.Errorf(model.CodeInvalidRequest, "no other voter is reachable and healthy")
 	}
@@ -139,7 +169,9 @@ func (c *Core) chooseSuccessor(name string) (id, matchIndex uint64) {
 	progress := c.node.Status().Progress
 	for _, member := range c.record.Members {
 		isCandidate := member.ID != c.state.ID && !member.IsLearner && (name == "" || member.Name == name)
-		if !isCandidate || !c.isReachable(member.ID) || c.getPeer(member.ID).report.IsStalled {
+		report := c.getPeer(member.ID).report
+		isHealthy := !report.IsStalled && !report.IsCorrupt
+		if !isCandidate || !c.isReachable(member.ID) || !isHealthy {
 			continue
 		}
 		if match := progress[member.ID].Match; id == raft.None || match > matchIndex {

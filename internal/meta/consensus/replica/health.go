@@ -4,26 +4,19 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 const (
 	// stallTicks is how long a pending append or apply may make no progress on a healthy disk.
 	stallTicks = 3 * ticksPerSecond / 2
-	// checksumIntervalTicks is the time between two comparisons of the members' states. Each one
-	// reads the whole state on every member.
-	checksumIntervalTicks = 24 * 3600 * ticksPerSecond
 	// diskReportTicks is how long a silent member's report of a low disk stays in force.
 	diskReportTicks = 5 * reportTicks
 )
 
 type healthState struct {
 	isDiskLow bool
-	checksum  wire.StateChecksum
-	// startedChecksumIndex is the index of the last ChecksumTask.
-	startedChecksumIndex uint64
-	// divergedIndex is the index of the last checksum that a peer contradicted.
-	divergedIndex uint64
+	isCorrupt bool
+	checksums checksumState
 }
 
 // Status is a summary of one member. Two values can be compared with ==.
@@ -43,22 +36,29 @@ type Status struct {
 	HasDiverged  bool
 	InstallCount int
 	LearnerCount int
+	// LeaderChangeCount is the number of times that this process has learned of a leader.
+	LeaderChangeCount   int
+	IsFenced, IsCorrupt bool
 }
 
 // GetStatus returns the current summary.
 func (c *Core) GetStatus() Status {
+	checksums := &c.health.checksums
 	return Status{
-		IsInitialized:   c.record.Group != 0,
-		IsLeader:        c.isEstablishedLeader(),
-		Leader:          c.getAddress(c.leader),
-		LeaderName:      c.getMemberName(c.leader),
-		Term:            c.state.Term,
-		Witness:         model.Witness{Group: c.record.Group, Term: c.record.Applied.Term, Index: model.LogIndex(c.record.Applied.Index)},
-		MembershipIndex: c.record.MembershipIndex,
-		LowDiskMember:   c.findLowDiskMember(),
-		HasDiverged:     c.health.divergedIndex != 0 && c.health.divergedIndex == c.health.checksum.Index,
-		InstallCount:    c.snapshot.installCount,
-		LearnerCount:    len(c.record.Members) - countVoters(c.record.Members),
+		IsInitialized:     c.record.Group != 0,
+		IsLeader:          c.isEstablishedLeader(),
+		Leader:            c.getAddress(c.leader),
+		LeaderName:        c.getMemberName(c.leader),
+		Term:              c.state.Term,
+		Witness:           model.Witness{Group: c.record.Group, Term: c.record.Applied.Term, Index: model.LogIndex(c.record.Applied.Index)},
+		MembershipIndex:   c.record.MembershipIndex,
+		LowDiskMember:     c.findLowDiskMember(),
+		HasDiverged:       checksums.divergedIndex != 0 && checksums.divergedIndex == checksums.last.Index,
+		LeaderChangeCount: c.election.leaderChangeCount,
+		IsFenced:          c.state.Fence.IsSet(),
+		IsCorrupt:         c.health.isCorrupt,
+		InstallCount:      c.snapshot.installCount,
+		LearnerCount:      len(c.record.Members) - countVoters(c.record.Members),
 	}
 }
 
@@ -69,6 +69,10 @@ func (c *Core) GetMembers() []model.Member { return c.record.Members }
 func (c *Core) checkServing() error {
 	var reason string
 	switch {
+	case c.state.Fence.IsSet():
+		return c.newFencedError()
+	case c.health.isCorrupt && c.leader != c.state.ID:
+		reason = "has a corrupt index"
 	case c.record.Group == 0:
 		reason = "is empty: it waits for its group, or for 'photostore init' if the cluster is new"
 	case c.recovery.isVerifying:
@@ -85,17 +89,50 @@ func (c *Core) isStalled() bool {
 	return max(c.appends.idleTicks, c.applies.idleTicks) >= stallTicks
 }
 
-// transferIfStalled replaces a leader that Raft would keep, because heartbeats need no disk. It
+// transferIfUnhealthy replaces a leader that Raft would keep, because heartbeats need no disk. It
 // requires a successor that has synced the whole log, so nothing moves when all disks stall.
-func (c *Core) transferIfStalled() {
-	if !c.isStalled() || c.node.BasicStatus().LeadTransferee != raft.None {
+func (c *Core) transferIfUnhealthy() {
+	if !(c.isStalled() || c.health.isCorrupt) || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	if successor, matchIndex := c.chooseSuccessor(""); matchIndex == c.lastEntry.Index {
-		c.config.Logger.Warn("the disk has stalled; transferring leadership", "successor", c.getMemberName(successor))
-		c.node.TransferLeader(successor)
-		c.collectReady()
+	successor, matchIndex := c.chooseSuccessor("")
+	requiredIndex := c.lastEntry.Index
+	if c.health.isCorrupt {
+		requiredIndex = c.state.Commit
 	}
+	if successor == raft.None || matchIndex < requiredIndex {
+		return
+	}
+	c.config.Logger.Warn("the disk has stalled or is corrupt; transferring leadership",
+		"successor", c.getMemberName(successor), "is_corrupt", c.health.isCorrupt)
+	c.node.TransferLeader(successor)
+	c.collectReady()
+}
+
+// ReportCorruption records that a file of the state machine has failed a verification. That lasts
+// until a snapshot replaces the state, or the process ends.
+func (c *Core) ReportCorruption() { c.health.isCorrupt = true }
+
+// chooseDiscardedMember returns the ID of a member with a corrupt index, if this member leads and
+// the other voters with an intact index are a reachable majority. Otherwise it returns zero.
+func (c *Core) chooseDiscardedMember() (id uint64) {
+	if !c.isEstablishedLeader() || c.health.isCorrupt || countVoters(c.record.Members) < len(c.record.Members) {
+		return raft.None
+	}
+	intactCount := 1
+	for _, member := range c.record.Members {
+		switch peer := c.peers[member.ID]; {
+		case member.ID == c.state.ID || peer == nil || !c.isReachable(member.ID) || peer.report.ID != member.ID:
+		case peer.report.IsCorrupt:
+			id = member.ID
+		default:
+			intactCount++
+		}
+	}
+	if intactCount <= len(c.record.Members)/2 {
+		return raft.None
+	}
+	return id
 }
 
 // SetDiskLow records whether this member's disk is nearly full.
@@ -111,32 +148,4 @@ func (c *Core) findLowDiskMember() string {
 		}
 	}
 	return ""
-}
-
-// RequestChecksum appends an entry at which every member computes the checksum of its state.
-func (c *Core) RequestChecksum(done ProposalCallback) { c.queueEntry([]byte{entryKindChecksum}, done) }
-
-func (c *Core) scheduleChecksum() {
-	if c.now%checksumIntervalTicks == 0 {
-		c.RequestChecksum(ignoreResult)
-	}
-}
-
-// CompleteChecksum takes the result of a ChecksumTask.
-func (c *Core) CompleteChecksum(checksum wire.StateChecksum) {
-	if checksum.Index > c.health.checksum.Index {
-		c.health.checksum = checksum
-	}
-}
-
-func (c *Core) hasDiverged(other wire.StateChecksum) bool {
-	return other.Index == c.health.checksum.Index && other.Value != c.health.checksum.Value
-}
-
-func (c *Core) compareChecksum(report wire.MemberReport) {
-	if c.hasDiverged(report.Checksum) && c.health.divergedIndex != report.Checksum.Index {
-		c.health.divergedIndex = report.Checksum.Index
-		c.config.Logger.Error("the index differs between two members; see 'photostore member list'", "member", report.Name,
-			"index", report.Checksum.Index, "checksum", c.health.checksum.Value, "member_checksum", report.Checksum.Value)
-	}
 }

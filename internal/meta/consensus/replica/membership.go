@@ -20,8 +20,37 @@ const MaxMemberCount = 9
 // is the last entry of the backup, if there is one. This member is the sole voter, and the others
 // join as any learner does.
 func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Record, error) {
-	var members []model.Member
-	for _, report := range append([]wire.MemberReport{c.GetReport()}, peers...) {
+	if err := CheckEmpty(c.GetReport()); err != nil {
+		return Record{}, err
+	}
+	return c.beginGroup(peers, base)
+}
+
+// BeginResolution is BeginBootstrap for a member whose own state an operator has chosen as the first
+// state of a new group. The record is for Storage.StartLineage.
+func (c *Core) BeginResolution(peers []wire.MemberReport) (Record, error) {
+	if err := c.checkLeaderless(); err != nil {
+		return Record{}, err
+	}
+	isApplying := c.node == nil || c.appends.count > 0 || c.applies.count > 0
+	if c.record.Group == 0 {
+		return Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s is empty", c.config.Name)
+	} else if isApplying {
+		return Record{}, model.Errorf(model.CodeUnavailable, "metadata node %s is still applying its log", c.config.Name)
+	}
+	record, err := c.beginGroup(peers, c.lastEntry)
+	if err != nil {
+		return Record{}, err
+	}
+	c.resetState()
+	c.recovery.isBootstrapping = true
+	record.Members[0].ID = c.state.ID
+	return record, nil
+}
+
+func (c *Core) beginGroup(peers []wire.MemberReport, base model.EntryID) (Record, error) {
+	members := []model.Member{NewLearner(c.GetReport())}
+	for _, report := range peers {
 		err := CheckEmpty(report)
 		if err == nil {
 			members, err = appendLearner(members, report)
@@ -33,7 +62,9 @@ func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Re
 	members[0].IsLearner = false
 	c.node, c.recovery.isBootstrapping = nil, true
 	applied := model.EntryID{Term: base.Term + 1, Index: base.Index + 1}
-	return Record{Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members, IsForming: len(members) > 1}, nil
+	return Record{
+		Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members, IsForming: len(members) > 1,
+	}, nil
 }
 
 // CheckEmpty returns an error unless the sender of report has no state and no group has contacted it.
@@ -47,7 +78,7 @@ func CheckEmpty(report wire.MemberReport) error {
 // CompleteBootstrap resumes the core after Storage has stored record.
 func (c *Core) CompleteBootstrap(record Record) {
 	c.recovery.isBootstrapping = false
-	c.lastEntry = record.Applied
+	c.lastEntry, c.history = record.Applied, c.log.GetHistory()
 	c.setRecord(record)
 }
 
@@ -199,6 +230,7 @@ func (c *Core) adoptMembership() {
 	}
 	maps.DeleteFunc(c.peers, func(id uint64, _ *peer) bool { return findMemberByID(members, id) < 0 })
 	maps.DeleteFunc(c.state.Acknowledged, func(id uint64, _ model.EntryID) bool { return findMemberByID(members, id) < 0 })
+	c.forgetDepartedPeers()
 	maps.DeleteFunc(c.senderAddresses, func(id uint64, _ string) bool { return id != c.leader })
 }
 
@@ -224,6 +256,7 @@ func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
 			IsReachable:         c.isReachable(member.ID),
 			IsStalled:           report.IsStalled,
 			IsDiskLow:           report.IsDiskLow,
+			IsCorrupt:           report.IsCorrupt,
 			HasDiverged:         c.hasDiverged(report.Checksum),
 			LagEntries:          c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
 			AppliedIndex:        report.Applied.Index,

@@ -59,6 +59,14 @@ func (c *Core) sendProbes() {
 	}
 }
 
+// requestReport probes the member with the given ID, unless that has just happened.
+func (c *Core) requestReport(id uint64) {
+	if peer := c.getPeer(id); c.now-peer.probedAt >= silenceTicks {
+		peer.probedAt = c.now
+		c.output.Probes = append(c.output.Probes, model.Member{ID: id, Address: c.getAddress(id)})
+	}
+}
+
 // GetReport describes this member.
 func (c *Core) GetReport() wire.MemberReport {
 	report := wire.MemberReport{
@@ -69,15 +77,22 @@ func (c *Core) GetReport() wire.MemberReport {
 		Address:             c.config.Address,
 		Term:                c.state.Term,
 		LastEntry:           c.lastEntry,
-		Floor:               c.recovery.floor,
+		KnownCommittedEntry: c.recovery.knownCommittedEntry,
 		Applied:             c.record.Applied,
 		IsLeader:            c.isEstablishedLeader(),
 		MembershipIndex:     c.record.MembershipIndex,
 		Members:             c.record.Members,
 		IsStalled:           c.isStalled(),
 		IsDiskLow:           c.health.isDiskLow,
-		Checksum:            c.health.checksum,
-		IsComputingChecksum: c.health.startedChecksumIndex > c.health.checksum.Index,
+		Checksum:            c.health.checksums.last,
+		IsComputingChecksum: c.health.checksums.isComputing(),
+		History:             c.getCommittedHistory().SliceNewestTerms(reportedTermCount),
+		Fence:               c.state.Fence,
+		IsCorrupt:           c.health.isCorrupt,
+		DiscardedID:         c.chooseDiscardedMember(),
+	}
+	if len(c.fork.conflicts) > 0 || c.state.Fence.IsSet() {
+		report.LastWrite = c.findLastWrite()
 	}
 	for _, member := range c.record.Members {
 		report.Acknowledged = append(report.Acknowledged, c.state.Acknowledged[member.ID])
@@ -100,24 +115,29 @@ func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
 }
 
 func (c *Core) learnFromReport(report wire.MemberReport) {
-	if report.Group != c.record.Group || report.Group == 0 {
+	if report.Group != c.record.Group || report.Group == 0 || c.fork.isDiscarding || !c.compareHistory(report) {
 		return
 	}
 	ownIndex := findMemberByID(report.Members, c.state.ID)
 	isCurrentLeader := report.IsLeader && report.Term >= c.state.Term && report.MembershipIndex >= c.record.MembershipIndex
+	if isCurrentLeader && report.DiscardedID == c.state.ID && c.health.isCorrupt {
+		c.config.Logger.Warn("discarding the corrupt index and rejoining as a learner")
+		c.discardState()
+		return
+	}
 	if ownIndex >= 0 && ownIndex < len(report.Acknowledged) {
 		c.checkAcknowledgement(report.Acknowledged[ownIndex])
 	} else if isCurrentLeader && !c.recovery.isNewID {
 		c.config.Logger.Warn("this node was removed from the metadata group; it stays idle until it is added again")
 		c.renewID()
 	}
-	c.raiseFloor(report.Floor)
+	c.noteCommittedEntry(report.KnownCommittedEntry)
 	if findMemberByID(c.record.Members, report.ID) < 0 {
 		return
 	}
 	peer := c.getPeer(report.ID)
 	peer.report, peer.reportedAt = report, c.now
-	// A member applies only what it has synced. This is the sole evidence about a leader.
+	// A leader sends no MsgAppResp, so report.Applied is the only record of its durable log.
 	c.noteAcknowledgement(report.ID, report.Applied)
 	c.notePeerLog(report.ID, report.LastEntry, report.IsStalled)
 	c.compareChecksum(report)

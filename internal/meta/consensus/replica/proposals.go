@@ -49,6 +49,8 @@ func (c *Core) queueEntry(data []byte, done ProposalCallback) {
 	switch {
 	case len(data) > 1+MaxProposalBytes:
 		err = model.Errorf(model.CodeInvalidRequest, "the proposal has %d bytes, and the limit is %d", len(data)-1, MaxProposalBytes)
+	case c.state.Fence.IsSet():
+		err = c.newFencedError()
 	case c.role != raft.StateLeader:
 		err = c.newNotLeaderError()
 	case c.record.IsForming:

@@ -22,10 +22,10 @@ const (
 type pendingRead struct {
 	// round is the first round that began, or will begin, after the read arrived.
 	round uint64
-	// index is the commit index that the round returned.
-	index    uint64
-	deadline int
-	done     func(error)
+	// index is the commit index that the round returned, and term the term of its leader.
+	index, term uint64
+	deadline    int
+	done        func(error)
 }
 
 // readQueue shares each ReadIndex round among all the reads that arrived before it began.
@@ -121,14 +121,17 @@ func (c *Core) confirmReads(state raft.ReadState) {
 		return
 	}
 	for _, read := range reads {
-		read.index = state.Index
+		read.index, read.term = state.Index, c.state.Term
 		queue.confirmed = append(queue.confirmed, read)
 	}
 	c.releaseReads()
 }
 
+// releaseReads compares terms too, because a forked log can be long enough without the leader's entries.
 func (c *Core) releaseReads() {
-	c.finishReads(takeReads(&c.reads.confirmed, func(read pendingRead) bool { return read.index <= c.record.Applied.Index }), nil)
+	applied := c.record.Applied
+	isApplied := func(read pendingRead) bool { return read.index <= applied.Index && read.term <= applied.Term }
+	c.finishReads(takeReads(&c.reads.confirmed, isApplied), nil)
 }
 
 func (c *Core) expireReads() {

@@ -16,18 +16,32 @@ const (
 	peerLogTicks = 2 * ticksPerSecond
 )
 
-// recoveryState implements invariant I8. A member cannot tell from its disk whether the disk is
-// old, so every start is treated as a possible rollback:
+// recoveryState keeps a member with an empty or old disk from undoing a commit (invariant I8).
 //
-//  1. It takes no part in Raft until it has reports from a peer in every majority to which it
-//     belongs, or until witnessWaitTicks have passed. It then casts no vote in any term it knows of.
+// Raft assumes that a member remembers its votes and the entries that it has acknowledged. A member
+// cannot tell from its disk whether that holds, so it treats every start as a possible rollback. Yet
+// any majority with intact disks must restart unaided, so the rules rest on evidence from others:
+// the reports of peers, and the witnesses of clients.
+//
+//  1. It takes no part in Raft until it has a report from a peer in every majority to which it
+//     belongs, or until witnessWaitTicks have passed. A sole voter always waits that long, because
+//     the group may have grown. It then casts no vote in any term that it knows of.
 //  2. If a peer holds an acknowledgement that its log contradicts, it takes a new ID. The leader
 //     replaces the old ID by the new one, as a learner. The log stays, as it is a valid prefix.
-//  3. It helps no candidate whose log ends before floor. Every honest majority contains a log
-//     that reaches floor, so this rule never blocks an honest restart.
-//  4. Until a leader that was elected after the start has replicated to it, it helps no candidate
-//     whose log ends before that of a reachable voter. That covers entries that were committed
-//     without any survivor knowing so.
+//  3. It grants no vote or pre-vote, also to itself, if the candidate's last entry precedes
+//     knownCommittedEntry. Every majority of intact disks has a log that reaches that entry, so
+//     this rule never blocks such a majority.
+//  4. Until a leader that was elected after the start has replicated to it, it grants no vote to a
+//     candidate whose log ends before that of a reachable voter. That covers entries that were
+//     committed without any survivor knowing so.
+//
+// Example: the leader A and B commit entry 10 while C is cut off. A stops, and B restarts on a disk
+// that ends at entry 7. B and C are a majority, and Raft would elect one of them. But B has no report
+// from A, so it waits (rule 1), and a gateway's witness names entry 10. Neither log reaches it, so
+// nobody is elected (rule 3). When A returns, it reports that B has acknowledged entry 10. B takes a
+// new ID (rule 2), C elects A, and A admits B as a learner and sends it entries 8 to 10.
+//
+// If no evidence arrives in time, the log can fork. forkState handles that.
 type recoveryState struct {
 	isVerifying bool
 	// isNewID is set from the drawing of an ID until a member list contains it. The leader admits
@@ -35,8 +49,8 @@ type recoveryState struct {
 	isNewID bool
 	// isBootstrapping is set between BeginBootstrap and CompleteBootstrap.
 	isBootstrapping bool
-	// floor is the newest entry that this member, a peer or a witness knows to be committed.
-	floor model.EntryID
+	// knownCommittedEntry is the newest entry that this member, a peer or a witness knows to be committed.
+	knownCommittedEntry model.EntryID
 	// acknowledged is the newest acknowledgement of this ID that a peer remembers.
 	acknowledged model.EntryID
 	// startTerm is the highest term that was known when this member began to take part in Raft.
@@ -55,15 +69,19 @@ func (c *Core) startNodeIfReady() {
 	if c.node != nil || c.recovery.isBootstrapping || c.appends.count > 0 || c.applies.count > 0 {
 		return
 	}
+	if c.fork.isDiscarding {
+		c.issueDiscard()
+		return
+	}
 	if c.recovery.isVerifying && !c.hasConclusiveReports() {
 		if c.now < witnessWaitTicks {
 			return
 		}
 		c.config.Logger.Warn("too few members answered to rule out an old disk; relying on witnesses",
-			"last_index", c.lastEntry.Index, "witnessed_index", c.recovery.floor.Index)
+			"last_index", c.lastEntry.Index, "witnessed_index", c.recovery.knownCommittedEntry.Index)
 	}
 	c.recovery.isVerifying = false
-	term := max(c.state.Term, c.lastEntry.Term, c.recovery.floor.Term)
+	term := max(c.state.Term, c.lastEntry.Term, c.recovery.knownCommittedEntry.Term)
 	for _, peer := range c.peers {
 		term = max(term, peer.report.Term)
 	}
@@ -80,6 +98,9 @@ func (c *Core) startNodeIfReady() {
 
 // hasConclusiveReports reports whether this member and the silent voters are less than a majority.
 func (c *Core) hasConclusiveReports() bool {
+	if countVoters(c.record.Members) == 1 && isVoter(c.record.Members, c.state.ID) {
+		return false
+	}
 	silentCount := 0
 	for _, member := range c.record.Members {
 		if !member.IsLearner && member.ID != c.state.ID && c.getPeer(member.ID).report.ID != member.ID {
@@ -91,8 +112,7 @@ func (c *Core) hasConclusiveReports() bool {
 
 // renewID leaves Raft and returns under a new ID once the pending tasks have completed.
 func (c *Core) renewID() {
-	c.changeRole(raft.StateFollower, raft.None)
-	c.node = nil
+	c.stopNode()
 	c.state.ID = c.drawID()
 	c.recovery.isNewID, c.recovery.isVerifying, c.recovery.acknowledged = true, false, model.EntryID{}
 }
@@ -161,18 +181,35 @@ func (c *Core) filterHeartbeat(message *raftpb.Message) bool {
 // ObserveWitness takes the newest committed entry that a client has seen.
 func (c *Core) ObserveWitness(witness model.Witness) {
 	if witness.Group == c.record.Group && witness.Group != 0 {
-		c.raiseFloor(model.EntryID{Term: witness.Term, Index: uint64(witness.Index)})
+		c.fenceIfContradicted(witness.GetEntryID())
+		c.noteCommittedEntry(witness.GetEntryID())
 	}
 }
 
-func (c *Core) raiseFloor(committed model.EntryID) {
-	if !c.recovery.floor.IsBefore(committed) {
+// CheckWitness returns nil if this member's committed log continues the history that a client has
+// seen. It is called before an answer is sent, because the client replaces its witness by the one in
+// the answer (invariant I10).
+func (c *Core) CheckWitness(witness model.Witness) error {
+	c.ObserveWitness(witness)
+	// A leader holds every entry of its own term, and fenceIfContradicted has checked the index.
+	isOfOwnTerm := c.isEstablishedLeader() && witness.Term == c.state.Term
+	switch {
+	case c.state.Fence.IsSet():
+		return c.newFencedError()
+	case witness.Group == c.record.Group && uint64(witness.Index) > c.record.Applied.Index && !isOfOwnTerm:
+		return model.Errorf(model.CodeUnavailable, "%s has not applied log entry %d yet", c.config.Name, witness.Index)
+	}
+	return nil
+}
+
+func (c *Core) noteCommittedEntry(committed model.EntryID) {
+	if !c.recovery.knownCommittedEntry.IsBefore(committed) || c.isOnOtherBranch(committed) {
 		return
 	}
-	c.recovery.floor = committed
+	c.recovery.knownCommittedEntry = committed
 	if c.node != nil && c.state.Term < committed.Term {
 		// Entering the newer term deposes any leader that does not know of the entry.
-		_ = c.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(committed.Term)})
+		c.enterTerm(committed.Term)
 		c.collectReady()
 	}
 }
@@ -190,7 +227,7 @@ func (c *Core) notePeerLog(id uint64, lastEntry model.EntryID, isStalled bool) {
 
 // isElectable applies rules 3 and 4 to a candidate whose log ends at lastEntry.
 func (c *Core) isElectable(lastEntry model.EntryID) bool {
-	if lastEntry.IsBefore(c.recovery.floor) {
+	if lastEntry.IsBefore(c.recovery.knownCommittedEntry) {
 		return false
 	}
 	if c.record.Applied.Term > c.recovery.startTerm {

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"photostore/internal/cluster/model"
 )
 
 const (
@@ -103,6 +105,7 @@ func (c *Core) CompleteFetch(staged Record, err error) {
 func (c *Core) beginInstall() *Record {
 	c.snapshot.isInstalling = true
 	c.lastEntry = c.snapshot.staged.Applied
+	c.history = model.NewHistory(c.lastEntry)
 	return c.snapshot.staged
 }
 
@@ -110,7 +113,8 @@ func (c *Core) completeInstall(record Record) {
 	c.config.Logger.Info("installed a snapshot", "index", record.Applied.Index)
 	c.snapshot.isInstalling = false
 	c.snapshot.installCount++
-	c.health.startedChecksumIndex = 0
+	c.health.checksums.startedIndex, c.health.isCorrupt = 0, false
+	c.history = c.log.GetHistory()
 	c.setRecord(record)
 }
 

@@ -24,6 +24,8 @@ type AppendTask struct {
 	entries   []*raftpb.Entry
 	mustSync  bool
 	responses []*raftpb.Message
+	// isDiscard is set if the log and the state are dropped.
+	isDiscard bool
 }
 
 // ApplyTask holds committed entries. Tasks are executed and completed in the order of their issue.
@@ -51,6 +53,7 @@ type ChecksumTask struct {
 type Storage struct {
 	log             *raftlog.Log
 	machine         StateMachine
+	fileSystem      vfs.FS
 	stagedDirectory string
 	// installMutex is held exclusively while the state machine is replaced.
 	installMutex sync.RWMutex
@@ -69,17 +72,19 @@ func OpenStorage(fileSystem vfs.FS, directory string, machine StateMachine, logg
 	if err != nil {
 		return nil, err
 	}
-	s := &Storage{
-		log:             log,
-		machine:         machine,
-		stagedDirectory: fileSystem.PathJoin(directory, "staged"),
-		initialState:    state,
-		initialRecord:   record,
+	if log.IsStateDiscarded() {
+		return newStorage(fileSystem, directory, log, machine), nil
 	}
+	s := newStorage(fileSystem, directory, log, machine)
+	s.initialState, s.initialRecord = state, record
 	if err := s.alignLog(logger); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	return s, nil
+}
+
+func newStorage(fileSystem vfs.FS, directory string, log *raftlog.Log, machine StateMachine) *Storage {
+	return &Storage{log: log, machine: machine, fileSystem: fileSystem, stagedDirectory: fileSystem.PathJoin(directory, "staged")}
 }
 
 // alignLog makes the log continue from the applied entry.
@@ -92,7 +97,7 @@ func (s *Storage) alignLog(logger *slog.Logger) error {
 		s.initialState = raftlog.State{}
 	case errors.Is(err, raft.ErrCompacted):
 		logger.Warn("the index is older than the Raft log allows; rejoining under a new ID", "applied_index", applied.Index)
-		s.initialState = raftlog.State{Term: s.initialState.Term}
+		s.initialState = raftlog.State{Term: s.initialState.Term, Fence: s.initialState.Fence}
 	case err == nil && term == applied.Term:
 		return nil
 	case err != nil && !errors.Is(err, raft.ErrUnavailable):
@@ -103,7 +108,7 @@ func (s *Storage) alignLog(logger *slog.Logger) error {
 	if err := s.log.Append(s.initialState, nil, false); err != nil {
 		return err
 	}
-	return s.log.Reset(applied)
+	return s.log.Reset(model.NewHistory(applied))
 }
 
 // GetStagedDirectory returns the directory that receives a checkpoint before it is installed.
@@ -117,6 +122,11 @@ func (s *Storage) Append(tasks []AppendTask) error {
 	var entries []*raftpb.Entry
 	mustSync := false
 	for index, task := range tasks {
+		if task.isDiscard {
+			if err := s.log.Discard(); err != nil {
+				return err
+			}
+		}
 		if len(entries) > 0 && len(task.entries) > 0 {
 			entries = entries[:max(task.entries[0].GetIndex(), entries[0].GetIndex())-entries[0].GetIndex()]
 		}
@@ -143,10 +153,14 @@ func (s *Storage) Append(tasks []AppendTask) error {
 func (s *Storage) installStaged(applied model.EntryID) error {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
+	history, err := s.takeStagedHistory(applied)
+	if err != nil {
+		return err
+	}
 	if err := s.machine.Install(s.stagedDirectory); err != nil {
 		return fmt.Errorf("install the snapshot at index %d: %w", applied.Index, err)
 	}
-	return s.log.Reset(applied)
+	return s.log.Reset(history)
 }
 
 // Apply applies the entries of tasks to the state machine, in as few calls as possible.
@@ -214,11 +228,15 @@ func (s *Storage) applyProposals(proposals []model.Proposal, result *ApplyResult
 	return nil
 }
 
-// Checkpoint writes a consistent copy of the state to directory.
+// Checkpoint writes a consistent copy of the state and of its history to directory.
 func (s *Storage) Checkpoint(directory string) (model.AppliedPosition, error) {
 	s.installMutex.RLock()
 	defer s.installMutex.RUnlock()
-	return s.machine.Checkpoint(directory)
+	position, err := s.machine.Checkpoint(directory)
+	if err != nil {
+		return position, err
+	}
+	return position, s.writeHistory(directory, s.log.GetHistory().SliceThrough(uint64(position.Index)))
 }
 
 // TruncateLog removes old entries that the state machine has made durable. It keeps the newest
@@ -272,6 +290,29 @@ func (s *Storage) RestoreGroup(record Record) error {
 	})
 }
 
+// StartLineage makes the current state the first state of a new group. It first applies the rest of
+// the log, because a client may have been told of entries that this member does not know to be
+// committed. record comes from Core.BeginResolution.
+func (s *Storage) StartLineage(record Record) error {
+	cancelledCtx, cancel := context.WithCancel(context.Background())
+	cancel()
+	for next := uint64(s.machine.GetPosition().Index) + 1; next < record.Applied.Index; {
+		entries, err := s.log.Entries(next, record.Applied.Index, maxApplyingBytes)
+		if err != nil {
+			return err
+		}
+		result, err := s.Apply([]ApplyTask{{&raftpb.Message{Entries: entries}}})
+		for _, task := range result.Checksums {
+			_, _ = task.Compute(cancelledCtx) // This only releases the pinned state.
+		}
+		if err != nil {
+			return err
+		}
+		next += uint64(len(entries))
+	}
+	return s.storeFirstState(record, s.machine.StartLineage)
+}
+
 // storeFirstState syncs the ID of the sole voter before the state that names it.
 func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPosition) error) error {
 	s.installMutex.Lock()
@@ -285,8 +326,11 @@ func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPo
 	if err := s.machine.Sync(); err != nil {
 		return err
 	}
-	return s.log.Reset(record.Applied)
+	return s.log.Reset(model.NewHistory(record.Applied))
 }
+
+// HasState reports whether the state machine holds anything, even a discarded state.
+func (s *Storage) HasState() bool { return s.machine.GetPosition().Index != 0 }
 
 // Close closes the log, but not the state machine.
 func (s *Storage) Close() error { return s.log.Close() }

@@ -4,6 +4,7 @@ package replicatest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -136,4 +137,13 @@ func (m *Machine) store(directory string, stored state) error {
 		return err
 	}
 	return errors.Join(m.fileSystem.Rename(path+".new", path), fsync.SyncDirectory(m.fileSystem, directory))
+}
+
+// VerifyCheckpoint is a checkpoint.VerifyFunc.
+func VerifyCheckpoint(_ context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
+	machine, err := Open(fileSystem, directory)
+	if err == nil && machine.GetPosition().Index != logIndex {
+		err = fmt.Errorf("the checkpoint is at log index %d, expected %d", machine.GetPosition().Index, logIndex)
+	}
+	return err
 }

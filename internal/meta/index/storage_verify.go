@@ -1,0 +1,90 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/uncached"
+	"photostore/internal/cluster/model"
+)
+
+const verificationCacheBytes = 8 << 20
+
+// VerifyCheckpoint returns an error unless the storage medium holds an intact index at logIndex in
+// directory. It reads every block of every table, past the page cache.
+func VerifyCheckpoint(ctx context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
+	cache := pebble.NewCache(verificationCacheBytes)
+	defer cache.Unref()
+	config := Config{FS: uncached.Wrap(fileSystem), CacheBytes: verificationCacheBytes, Logger: slog.New(slog.DiscardHandler)}
+	options := buildOptions(&config, cache)
+	options.EnsureDefaults()
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if path := fileSystem.PathJoin(directory, name); strings.HasSuffix(name, ".sst") {
+			err = verifyTable(ctx, options, path)
+		} else if strings.HasPrefix(name, "MANIFEST-") {
+			err = verifyManifest(options.FS, path)
+		}
+		if err != nil {
+			return fmt.Errorf("index file %s is corrupt: %w", name, err)
+		}
+	}
+	// Pebble takes damage at the end of its write-ahead log for an interrupted write.
+	position, err := readCheckpointPosition(options, directory)
+	if err == nil && position.Index != logIndex {
+		err = fmt.Errorf("the index is corrupt: its files end at log index %d, expected %d", position.Index, logIndex)
+	}
+	return err
+}
+
+func verifyTable(ctx context.Context, options *pebble.Options, path string) error {
+	file, err := options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// verifyManifest reads every record. Pebble would stop at a damaged one, and open the database
+// without the tables that the later records add.
+func verifyManifest(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for records := record.NewReader(file, 0); ; {
+		content, err := records.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if _, err := io.Copy(io.Discard, content); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package metagroup
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+// forkGCGrace is short, so that a data node that trusts a wrong index deletes within the test.
+const forkGCGrace = 4 * time.Second
+
+func startForkCluster(t *testing.T, metaNodeCount int) *harness.Cluster {
+	t.Parallel()
+	return harness.StartCluster(t, harness.Options{
+		MetaNodeCount: metaNodeCount, DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16, GCGrace: forkGCGrace,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
+}
+
+// copyRunningDisk returns a crash-consistent copy of the directory of a running node.
+func copyRunningDisk(cluster *harness.Cluster, name string) string {
+	cluster.Pause(name)
+	defer cluster.Resume(name)
+	time.Sleep(50 * time.Millisecond) // SIGSTOP is asynchronous.
+	return cluster.SnapshotDisk(name)
+}
+
+// waitForHistories waits until `member history` shows count members in the given state.
+func waitForHistories(t *testing.T, cluster *harness.Cluster, state string, count int) {
+	t.Helper()
+	harness.WaitUntil(t, func() error {
+		var rows []struct{ State string }
+		output := cluster.Run("member", "history", "--json")
+		require.NoError(t, json.Unmarshal([]byte(output), &rows))
+		matchCount := 0
+		for _, row := range rows {
+			if row.State == state {
+				matchCount++
+			}
+		}
+		if matchCount != count {
+			return fmt.Errorf("%d members are %q, expected %d: %s", matchCount, state, count, output)
+		}
+		return nil
+	})
+}
+
+func requireNothingCollected(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	time.Sleep(3 * forkGCGrace)
+	for _, name := range cluster.ListNames(harness.RoleData) {
+		require.Zero(t, cluster.ReadMetric(name, "photostore_collected_blobs_total"), "blobs that %s has deleted", name)
+	}
+}
+
+// One disk is rolled back, and loses a vote and some maintenance entries that no client has seen.
+// The member that still holds them returns after the others have accepted writes.
+func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	// A clean restart syncs each index, so that every later start knows all three voters.
+	metaNames := cluster.ListNames(harness.RoleMeta)
+	cluster.Terminate(metaNames...)
+	cluster.Start(metaNames...)
+	cluster.WaitUntilSettled()
+	firstLeader, followers := splitMetadataNodes(cluster)
+	rolledBack, intact := followers[0], followers[1]
+	oldDisk := copyRunningDisk(cluster, rolledBack)
+
+	clientNames := cluster.ListNames(harness.RoleData, harness.RoleGateway)
+	cluster.Pause(clientNames...)
+	cluster.Kill(firstLeader)
+	cluster.WaitForReadiness(followers...)
+	time.Sleep(3 * forkGCGrace)
+	cluster.Kill(followers...)
+	cluster.RollBackDisk(rolledBack, oldDisk)
+
+	cluster.Resume(clientNames...)
+	cluster.Start(firstLeader, rolledBack)
+	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("content")) })
+	objects := bucket.PutRandomObjects("photo-", 40, 1000)
+
+	cluster.Start(intact)
+	cluster.WaitForReadiness(intact)
+	bucket.RequireObjects(objects)
+	cluster.Run("member", "transfer", intact)
+	bucket.RequireObjects(objects)
+	cluster.Run("member", "verify")
+	require.Contains(t, cluster.ReadLog(intact), "holds no client write")
+}
+
+// The group grows from one member to three. The first member then restarts on its disk from before.
+func TestRollbackToSoleVoterKeepsAcknowledgedWrites(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	bucket := cluster.CreateBucket("photos")
+	oldDisk := copyRunningDisk(cluster, "meta-1")
+	for _, name := range cluster.AddNodes(harness.RoleMeta, 2) {
+		cluster.Run("member", "add", cluster.GetNode(name).Address)
+	}
+	objects := bucket.PutRandomObjects("photo-", 10, 1000)
+
+	cluster.RollBackDisk("meta-1", oldDisk)
+	cluster.Start("meta-1")
+	requireNothingCollected(t, cluster)
+	cluster.WaitForReadiness("meta-1")
+	bucket.RequireObjects(objects)
+	cluster.Run("member", "verify")
+}
+
+// Every metadata directory is replaced by an earlier copy, and the group elects a leader before any
+// client returns. Only the data nodes remember the lost entries.
+func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	oldObjects := bucket.PutRandomObjects("old-", 5, 1000)
+	metaNames, dataNames := cluster.ListNames(harness.RoleMeta), cluster.ListNames(harness.RoleData)
+	cluster.Terminate(metaNames...)
+	oldDisks := map[string]string{}
+	for _, name := range metaNames {
+		oldDisks[name] = cluster.SnapshotDisk(name)
+	}
+	cluster.Start(metaNames...)
+	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("content")) })
+	bucket.PutRandomObjects("photo-", 20, 1000)
+	require.Contains(t, cluster.TryRun("member", "resolve", "meta-1").Stderr, "nothing to resolve")
+	cluster.WaitUntilSettled()
+	cluster.Terminate(cluster.ListNames(harness.RoleGateway, harness.RoleData)...)
+
+	for _, name := range metaNames {
+		cluster.RollBackDisk(name, oldDisks[name])
+	}
+	cluster.Start(metaNames...)
+	cluster.WaitForReadiness(metaNames...)
+	// The new branch becomes longer than the lost one.
+	for index := range 60 {
+		cluster.Run("key", "create", fmt.Sprint("key-", index), "--read", "photos")
+	}
+	cluster.Start(dataNames...)
+	waitForHistories(t, cluster, "fenced", 3)
+	requireNothingCollected(t, cluster)
+
+	// The members remember the fork without the data nodes.
+	cluster.Kill(dataNames...)
+	cluster.Kill(metaNames...)
+	cluster.Start(append(metaNames, "gateway-1")...)
+	waitForHistories(t, cluster, "fenced", 3)
+	require.Contains(t, cluster.TryRun("status").Stderr, "is fenced")
+	_, err := bucket.GetObject(t.Context(), "photo-1")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+
+	cluster.Start(dataNames...)
+	cluster.Run("member", "resolve", "meta-2")
+	require.False(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
+	bucket.RequireObjects(oldObjects)
+	bucket.RequireObjects(bucket.PutRandomObjects("new-", 5, 1000))
+	requireNothingCollected(t, cluster)
+	cluster.Run("member", "verify")
+}
