@@ -110,7 +110,7 @@ func (h History) FindConflict(other History) (entry EntryID, isFound bool) {
 type Fence struct {
 	MissingEntry EntryID `cbor:"1,keyasint" json:"missing_entry"`
 	// IsFork is set if the node has committed other entries in place of MissingEntry. Otherwise
-	// the log of every voter ends before it.
+	// the log of every member ends before it.
 	IsFork bool `cbor:"2,keyasint,omitempty" json:"fork"`
 }
 

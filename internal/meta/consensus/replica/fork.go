@@ -39,7 +39,7 @@ const (
 //  3. If the other branch holds a client write, or a client has seen an entry of it, the member
 //     fences itself: it durably stops voting, leading and answering. Its peers learn the missing
 //     entry from its reports. Only an operator can choose a branch, which starts a new lineage.
-//  4. It also fences itself if every voter's log ends before an entry that is known to be
+//  4. It also fences itself if every member's log ends before an entry that is known to be
 //     committed. Nothing was overwritten then, so this fence ends if a log with the entry returns.
 //
 // Example: B and C commit entries 10 to 12 in term 700 while A is down. Both stop, B's disk is
@@ -168,7 +168,7 @@ func (c *Core) fenceIfContradicted(committed model.EntryID) {
 // it reported its log, because a delayed report may predate the entry.
 func (c *Core) fenceIfRegressed() {
 	committed := c.recovery.knownCommittedEntry
-	if !c.lastEntry.IsBefore(committed) || c.leader != raft.None || !isVoter(c.record.Members, c.state.ID) {
+	if !c.lastEntry.IsBefore(committed) || c.leader != raft.None {
 		return
 	}
 	mayHoldEntry := func(member model.Member) bool {
