@@ -92,7 +92,8 @@ func (c *Core) isStalled() bool {
 // transferIfUnhealthy replaces a leader that Raft would keep, because heartbeats need no disk. It
 // requires a successor that has synced the whole log, so nothing moves when all disks stall.
 func (c *Core) transferIfUnhealthy() {
-	if !(c.isStalled() || c.health.isCorrupt) || c.node.BasicStatus().LeadTransferee != raft.None {
+	isHealthy := !c.isStalled() && !c.health.isCorrupt
+	if isHealthy || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	successor, matchIndex := c.chooseSuccessor("")
