@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"strconv"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -59,16 +58,15 @@ func listParserOptions(ctx context.Context) []kong.Option {
 		kong.Description("An S3-compatible distributed object store. To try it, run `photostore dev`."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{
-			"version":                 formatVersion(),
-			"default_mix":             bench.DefaultMix,
-			"default_keys":            bench.DefaultKeys,
-			"default_sizes":           bench.DefaultSizes,
-			"default_read_limit":      bench.DefaultReadLimit.String(),
-			"default_write_limit":     bench.DefaultWriteLimit.String(),
-			"default_scrub_interval":  datanode.DefaultScrubInterval.String(),
-			"default_transfer_memory": humanize.IBytes(gateway.DefaultMemoryBytes),
-			"default_max_requests":    strconv.Itoa(gateway.DefaultMaxRequests),
-			"default_max_connections": strconv.Itoa(gateway.DefaultMaxConnections),
+			"version":                formatVersion(),
+			"default_mix":            bench.DefaultMix,
+			"default_keys":           bench.DefaultKeys,
+			"default_sizes":          bench.DefaultSizes,
+			"default_read_limit":     bench.DefaultReadLimit.String(),
+			"default_write_limit":    bench.DefaultWriteLimit.String(),
+			"default_scrub_interval": datanode.DefaultScrubInterval.String(),
+			"default_gateway_memory": humanize.IBytes(gateway.DefaultMemoryBytes),
+			"default_spool_size":     humanize.IBytes(gateway.DefaultSpoolBytes),
 		},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}

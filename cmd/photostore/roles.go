@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -130,23 +131,38 @@ type gatewayCommand struct {
 	TLSCertificate string        `name:"tls-certificate" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain. It is reloaded when it changes."`
 	TLSKey         string        `name:"tls-key" type:"existingfile" placeholder:"FILE" help:"PEM private key."`
 	Domain         string        `placeholder:"NAME,..." help:"Host names of the S3 endpoint. BUCKET.NAME then addresses a bucket."`
-	CacheSize      byteSize      `default:"512MiB" help:"Size of the blob cache. 0 turns it off."`
-	TransferMemory byteSize      `default:"${default_transfer_memory}" help:"Memory for blobs in transfer."`
-	MaxRequests    int           `default:"${default_max_requests}" help:"Most reads, and separately most writes, in progress."`
-	MaxConnections int           `default:"${default_max_connections}" help:"Most client connections."`
+	Memory         byteSize      `default:"${default_gateway_memory}" help:"Memory of the process. It sets the defaults of the next three flags, which add to it or subtract from it."`
+	CacheSize      *byteSize     `placeholder:"SIZE" help:"Size of the blob cache. 0 turns it off. The default is a quarter of --memory."`
+	TransferMemory byteSize      `placeholder:"SIZE" help:"Memory for blobs in transfer. The default is a quarter of --memory."`
+	MaxConnections int           `placeholder:"N" help:"Most client connections. The default is 8192 for each GiB of --memory."`
+	MaxRequests    int           `placeholder:"N" help:"Most reads, and separately most writes, in progress. The default is 128 for each core, up to 512."`
+	SpoolDir       string        `placeholder:"DIR" help:"Directory on a disk for the encrypted bytes of slow clients. The default is $$TMPDIR or /var/tmp."`
+	SpoolSize      byteSize      `default:"${default_spool_size}" help:"Most bytes in --spool-dir, and at most half of its free space. 0 turns spooling off."`
 	DrainDelay     time.Duration `default:"5s" help:"How long /readyz fails before the listeners close, so that a load balancer notices first."`
 	clusterFlags
 	nodeFlags
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
+	budget, err := gateway.DivideMemory(int64(c.Memory))
+	if err != nil {
+		return err
+	}
+	if c.CacheSize != nil {
+		budget.CacheBytes = int64(*c.CacheSize)
+	}
+	budget.TransferBytes = cmp.Or(int64(c.TransferMemory), budget.TransferBytes)
+	budget.MaxConnections = cmp.Or(c.MaxConnections, budget.MaxConnections)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget.GetRuntimeLimit())
+	}
 	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
 		return gateway.Run(ctx, gateway.Config{
 			Name: node.name, ListenAddress: c.Listen, Domain: c.Domain,
 			TLSListenAddress: c.TLSListen, TLSCertificateFile: c.TLSCertificate, TLSKeyFile: c.TLSKey,
 			MetaAddresses: c.Meta, Credentials: node.credentials,
-			CacheBytes: int64(c.CacheSize), MemoryBytes: int64(c.TransferMemory),
-			MaxRequests: c.MaxRequests, MaxConnections: c.MaxConnections, DrainDelay: c.DrainDelay,
+			Memory: budget, SpoolDirectory: c.SpoolDir, SpoolBytes: int64(c.SpoolSize),
+			MaxRequests: c.MaxRequests, DrainDelay: c.DrainDelay,
 			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
 		})
 	})

@@ -6,106 +6,54 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
+	"os"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3"
-)
-
-// The defaults of a Config.
-const (
-	DefaultMemoryBytes    = 1 << 30
-	DefaultMaxRequests    = 512
-	DefaultMaxConnections = 16384
+	"photostore/internal/gateway/spool"
 )
 
 // readinessTimeout bounds the lookup with which a readiness check reaches the metadata group.
 const readinessTimeout = 2 * time.Second
-
-// Config configures a gateway.
-type Config struct {
-	Name string
-	// ListenAddress serves HTTP, and TLSListenAddress HTTPS. One of them may be empty.
-	ListenAddress    string
-	TLSListenAddress string
-	// TLSCertificateFile and TLSKeyFile are in PEM format. They are reloaded when they change.
-	TLSCertificateFile string
-	TLSKeyFile         string
-	// Domain, unless empty, enables virtual-host URLs of the form BUCKET.Domain.
-	Domain string
-
-	MetaAddresses []string
-	Credentials   *rpc.Credentials
-
-	// CacheBytes bounds the blob cache. Zero turns it off.
-	CacheBytes int64
-	// MemoryBytes bounds the blobs in transfer. Zero means DefaultMemoryBytes.
-	MemoryBytes int64
-	// MaxRequests bounds the reads, and separately the writes, on which the cluster works at once.
-	// Zero means DefaultMaxRequests.
-	MaxRequests int
-	// MaxConnections bounds the client connections. Zero means DefaultMaxConnections.
-	MaxConnections int
-	// DrainDelay is how long a stopping gateway reports that it is not ready and still accepts
-	// connections, so that a load balancer can remove it first.
-	DrainDelay time.Duration
-
-	Logger *slog.Logger
-	// Metrics and SetReadinessCheck may be nil.
-	Metrics           prometheus.Registerer
-	SetReadinessCheck func(func() error)
-}
-
-func (c *Config) applyDefaults() error {
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
-	c.MaxRequests = cmp.Or(c.MaxRequests, DefaultMaxRequests)
-	c.MaxConnections = cmp.Or(c.MaxConnections, DefaultMaxConnections)
-	switch {
-	case c.ListenAddress == "" && c.TLSListenAddress == "":
-		return errors.New("the gateway needs an HTTP or an HTTPS listen address")
-	case (c.TLSListenAddress == "") != (c.TLSCertificateFile == "") || (c.TLSListenAddress == "") != (c.TLSKeyFile == ""):
-		return errors.New("HTTPS needs all three of a listen address, a certificate file and a key file")
-	case c.MemoryBytes < objects.MinMemoryBytes:
-		return fmt.Errorf("the transfer memory of %d bytes is below the minimum of %d", c.MemoryBytes, objects.MinMemoryBytes)
-	case c.MaxRequests < 0 || c.MaxConnections < 0:
-		return fmt.Errorf("the limits of %d requests and %d connections must be positive", c.MaxRequests, c.MaxConnections)
-	}
-	return nil
-}
 
 // Run serves S3 requests until ctx ends and the requests in progress have finished.
 func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
-	index := metaclient.New(metaclient.Config{
+	spoolFile, err := openSpool(config)
+	if err != nil {
+		return err
+	}
+	defer spoolFile.Close()
+	metadata := metaclient.New(metaclient.Config{
 		Addresses: config.MetaAddresses, Credentials: config.Credentials, FollowMap: true, Metrics: config.Metrics,
 	})
-	defer index.Close()
-	keys := keyring.New(index)
+	defer metadata.Close()
+	keys := keyring.New(metadata)
 	blobs := dataclient.New(dataclient.Config{
-		Maps: index, Transport: index.GetTransport(), Keys: keys, CacheBytes: config.CacheBytes, Metrics: config.Metrics,
+		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, CacheBytes: config.Memory.CacheBytes, Metrics: config.Metrics,
 	})
-	store := objects.NewStore(index, blobs, keys, config.MemoryBytes)
-	handler := s3.NewHandler(s3.Config{Index: index, Objects: store, Domain: config.Domain, Logger: config.Logger, Metrics: config.Metrics})
-	s3Server, err := openServer(config, handler.ServeRequest, store.GetMemoryUtilization)
+	s3Server := newServer(config, spoolFile)
+	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
+	defer store.Close()
+	s3Server.handler = s3.NewHandler(s3.Config{
+		Index: metadata, Objects: store, Domain: config.Domain, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	err = s3Server.openListeners()
 	if err != nil {
 		return err
 	}
 	if config.SetReadinessCheck != nil {
-		config.SetReadinessCheck(func() error { return checkReadiness(ctx, index) })
+		config.SetReadinessCheck(func() error { return checkReadiness(ctx, metadata) })
 	}
 	config.Logger.Info("serving S3", "http", config.ListenAddress, "https", config.TLSListenAddress)
 
@@ -119,21 +67,35 @@ func Run(ctx context.Context, config Config) error {
 		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
 			status.Traffic = window.addSample(s3Server.metrics.takeSample(time.Now()))
 			// The heartbeat only informs status, which shows a failure as a gateway that is down.
-			_, _ = metaclient.CallLeader(heartbeatCtx, index, wire.MethodGatewayHeartbeat, &status)
+			_, _ = metaclient.CallLeader(heartbeatCtx, metadata, wire.MethodGatewayHeartbeat, &status)
 		})
 	})
 	s3Server.serveUntilDrained(ctx)
 	return nil
 }
 
+// openSpool returns nil if spooling is off. A gateway needs no disk, so only a directory that the
+// operator has named must be usable.
+func openSpool(config Config) (*spool.File, error) {
+	if config.SpoolBytes == 0 {
+		return nil, nil
+	}
+	file, err := spool.Open(cmp.Or(config.SpoolDirectory, os.Getenv("TMPDIR"), defaultSpoolDirectory), config.SpoolBytes)
+	if err != nil && config.SpoolDirectory == "" {
+		config.Logger.Warn("slow clients are limited by the transfer memory: set --spool-dir to a writable directory", "error", err)
+		return nil, nil
+	}
+	return file, err
+}
+
 // checkReadiness does not require data nodes: every gateway would fail that test at once, and
 // reads may still work.
-func checkReadiness(ctx context.Context, index *metaclient.Client) error {
+func checkReadiness(ctx context.Context, metadata *metaclient.Client) error {
 	if ctx.Err() != nil {
 		return errors.New("the gateway is stopping")
 	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	_, err := index.RefreshMap(ctx)
+	_, err := metadata.RefreshMap(ctx)
 	return err
 }

@@ -8,66 +8,61 @@ import (
 	"net/http"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/httpserver"
+	"photostore/internal/gateway/spool"
 )
 
 const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
 	`<Error><Code>SlowDown</Code><Message>The gateway is overloaded. Reduce the request rate.</Message></Error>`
 
-// requestHandler serves one admitted request.
-type requestHandler func(http.ResponseWriter, *http.Request, metaclient.Requester)
+// requestHandler serves the admitted requests. *s3.Handler implements it and documents the methods.
+type requestHandler interface {
+	ServeRequest(http.ResponseWriter, *http.Request, metaclient.Requester)
+	IdentifyRequest(*http.Request) string
+}
 
-type connectionKey struct{}
+type socketKey struct{}
 
-// newConnectionContext makes the socket available to ServeHTTP.
-func newConnectionContext(accepted net.Conn) context.Context {
+// newConnectionContext returns the context of all requests on a connection.
+func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
 		accepted = encrypted.NetConn()
 	}
-	return context.WithValue(context.Background(), connectionKey{}, accepted)
+	socket := accepted.(*clientSocket)
+	socket.identity.ComputeName = func() string { return s.handler.IdentifyRequest(socket.request) }
+	ctx := admission.WithIdentity(spool.WithOutput(context.Background(), socket), &socket.identity)
+	return context.WithValue(ctx, socketKey{}, socket)
 }
 
 // ServeHTTP admits a request and passes it to the S3 handler.
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx := request.Context()
-	startedAt := s.clock.getUptime()
-	isMutation := request.Method != http.MethodGet && request.Method != http.MethodHead
-	current := &exchange{ResponseWriter: writer, connection: ctx.Value(connectionKey{}).(*connection), gate: s.readGate}
-	if isMutation {
-		current.gate = s.writeGate
-		current.requester = s.newRequester(current.connection, request, startedAt)
-	}
-	current.connection.beginRequest()
+	socket, startedAt := ctx.Value(socketKey{}).(*clientSocket), s.clock.getUptime()
+	socket.beginRequest(request)
 	defer func() {
 		now := s.clock.getUptime()
-		current.releaseSlot()
-		current.connection.beginIdle(now)
-		s.metrics.recordExchange(request.Method, current, now-startedAt)
+		socket.endRequest(now)
+		s.metrics.recordExchange(request.Method, httpserver.Summarize(writer), now-startedAt)
 	}()
-
 	if s.isDraining.Load() {
 		writer.Header().Set("Connection", "close")
 	}
-	hasBody := request.Body != http.NoBody
-	if hasBody {
-		// The deadline also covers the server, which discards a body that the handler does not read.
-		current.body = requestBody{ReadCloser: request.Body, exchange: current}
-		current.body.extendDeadline(startedAt)
+
+	gate, client := s.readGate, metaclient.NoRequester
+	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+		socket.requester = s.newRequester(socket, request, startedAt)
+		gate, client = s.writeGate, socket.requester
 	}
-	// Reads have the lower target delay, so their gate sheds first. Refusing a write whenever a read
-	// would be refused sheds equal shares; otherwise the costlier writes displace the reads.
-	if isMutation && s.readGate.IsShedding() || current.gate.Acquire(ctx, 1) != nil {
-		writeSlowDown(current)
+	var err error
+	socket.slot, err = gate.Acquire(ctx, 1)
+	if err != nil {
+		writeSlowDown(writer)
 		return
 	}
-	current.holdsSlot = true
-
-	if hasBody {
-		request.Body = &current.body
-	}
-	if isMutation {
-		s.handler(current, request, current.requester)
-	} else {
-		s.handler(current, request, metaclient.NoRequester)
+	s.handler.ServeRequest(writer, request, client)
+	if socket.FlushSpool() != nil {
+		panic(http.ErrAbortHandler)
 	}
 }
 

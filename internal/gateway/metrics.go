@@ -9,12 +9,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/gateway/httpserver"
 )
 
 const otherMethod = "other"
 
 type serverMetrics struct {
-	requests *prometheus.CounterVec
+	requests, refusals *prometheus.CounterVec
 	// methods resolves the labels of the common cases in advance. It is never modified.
 	methods                  map[string]*methodMetrics
 	receivedBytes, sentBytes prometheus.Counter
@@ -30,7 +32,7 @@ type methodMetrics struct {
 	successes prometheus.Counter
 }
 
-func newServerMetrics(registerer prometheus.Registerer, table *connectionTable) *serverMetrics {
+func newServerMetrics(registerer prometheus.Registerer, observed *server) *serverMetrics {
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -39,6 +41,9 @@ func newServerMetrics(registerer prometheus.Registerer, table *connectionTable) 
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_gateway_requests_total", Help: "S3 requests by HTTP method and status.",
 		}, []string{"method", "status"}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "photostore_gateway_refused_requests_total", Help: "Requests that got 503 SlowDown, by exhausted resource and access key.",
+		}, []string{"resource", "access_key"}),
 		methods:          map[string]*methodMetrics{},
 		receivedBytes:    newCounter("photostore_gateway_received_bytes_total", "Bytes of request bodies."),
 		sentBytes:        newCounter("photostore_gateway_sent_bytes_total", "Bytes of response bodies."),
@@ -53,23 +58,34 @@ func newServerMetrics(registerer prometheus.Registerer, table *connectionTable) 
 		metrics.methods[method] = &methodMetrics{method, durations.WithLabelValues(method).(prometheus.Histogram), metrics.requests.WithLabelValues(method, "200")}
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_connections", Help: "Open client connections."},
-		func() float64 { return float64(table.countConnections()) })
+		func() float64 { return float64(observed.sockets.countSockets()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_spool_bytes", Help: "Bytes of slow transfers on disk."},
+		func() float64 { return float64(observed.sockets.spool.GetUsedSize()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_gateway_transfer_memory_utilization", Help: "Share of the transfer memory that is reserved.",
+	}, func() float64 { return observed.memory.GetUtilization() })
 	return metrics
 }
 
-func (m *serverMetrics) recordExchange(method string, finished *exchange, duration time.Duration) {
+// newRefusalRecorder returns an admission.Config.RecordRefusals. Only access keys that exist have
+// a queue, so they bound the number of series.
+func (m *serverMetrics) newRefusalRecorder(resource string) func(queueName string, count int) {
+	return func(queueName string, count int) { m.refusals.WithLabelValues(resource, queueName).Add(float64(count)) }
+}
+
+func (m *serverMetrics) recordExchange(method string, finished httpserver.Summary, duration time.Duration) {
 	byMethod := cmp.Or(m.methods[method], m.methods[otherMethod])
 	byMethod.durations.Observe(duration.Seconds())
-	if finished.status == 0 || finished.status == http.StatusOK {
+	if finished.Status == 0 || finished.Status == http.StatusOK {
 		byMethod.successes.Inc()
 	} else {
-		m.requests.WithLabelValues(byMethod.label, strconv.Itoa(finished.status)).Inc()
+		m.requests.WithLabelValues(byMethod.label, strconv.Itoa(finished.Status)).Inc()
 	}
-	if finished.status >= http.StatusInternalServerError && finished.status != http.StatusNotImplemented {
+	if finished.Status >= http.StatusInternalServerError && finished.Status != http.StatusNotImplemented {
 		m.serverErrorCount.Add(1)
 	}
-	m.sentBytes.Add(float64(finished.sentSize))
-	if finished.body.receivedSize > 0 {
-		m.receivedBytes.Add(float64(finished.body.receivedSize))
+	m.sentBytes.Add(float64(finished.SentSize))
+	if finished.ReceivedSize > 0 {
+		m.receivedBytes.Add(float64(finished.ReceivedSize))
 	}
 }

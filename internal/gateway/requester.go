@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"photostore/internal/cluster/metaclient"
 )
 
@@ -20,8 +18,8 @@ const maxUnblockedBodySize = 16 << 10
 // gateway reads the last byte. The delay therefore starts at the request's arrival in the kernel,
 // and only the time for which the running gateway waited for the body moves that start forward.
 type requester struct {
-	server     *server
-	connection *connection
+	server *server
+	socket *clientSocket
 	// arrivedAt and earliestArrival differ only if a stall may have kept the receive window full.
 	arrivedAt, earliestArrival uptime
 	// earlierPauses are those that the request did not wait for.
@@ -30,10 +28,10 @@ type requester struct {
 }
 
 // newRequester is called when the header of request has been read, at startedAt.
-func (s *server) newRequester(client *connection, request *http.Request, startedAt uptime) *requester {
+func (s *server) newRequester(client *clientSocket, request *http.Request, startedAt uptime) *requester {
 	age, maxAge := client.measureRequestAge(request.ContentLength)
 	pauses := s.pauses.beginRequest(startedAt, maxAge)
-	created := &requester{server: s, connection: client, earlierPauses: pauses, arrivedAt: startedAt - age}
+	created := &requester{server: s, socket: client, earlierPauses: pauses, arrivedAt: startedAt - age}
 	created.earliestArrival = created.arrivedAt
 	if pauses.hasStallBacklog(startedAt) {
 		created.earliestArrival = min(created.arrivedAt, max(pauses.stallStart, startedAt-maxAge))
@@ -45,7 +43,7 @@ func (s *server) newRequester(client *connection, request *http.Request, started
 func (r *requester) recordClientWait(duration time.Duration) { r.clientWait.Add(int64(duration)) }
 
 func (r *requester) CheckConnected() error {
-	err := r.connection.checkConnected()
+	err := r.socket.checkConnected()
 	if err == nil {
 		err = r.server.pauses.checkRequest(r.earlierPauses, r.server.clock.getUptime())
 	}
@@ -70,12 +68,8 @@ func (r *requester) GetTiming() metaclient.RequestTiming {
 //
 // A large request may have waited for buffer space. It is only known to follow the last bytes that
 // the gateway sent or, if there are none, the connection's start.
-func (c *connection) measureRequestAge(bodySize int64) (age, maxAge time.Duration) {
-	var info *unix.TCPInfo
-	err := c.useDescriptor(func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	})
+func (s *clientSocket) measureRequestAge(bodySize int64) (age, maxAge time.Duration) {
+	info, err := s.getTCPInfo()
 	if err != nil {
 		return 0, math.MaxInt64
 	}

@@ -12,6 +12,8 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/httpserver"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/spool"
 )
 
 const (
@@ -21,11 +23,11 @@ const (
 	// maxHeaderSize allows for a percent-encoded key, copy source, user metadata and tags.
 	maxHeaderSize = 32 << 10
 
-	// The targets are mean latencies that leave room for a p99 of 50 ms and of 250 ms.
+	// The longest waits for a slot during an overload leave room for a p99 of 50 ms and of 250 ms.
 	readTargetDelay  = 15 * time.Millisecond
 	writeTargetDelay = 75 * time.Millisecond
 
-	monitorInterval = minStall / 2
+	scanInterval = minStall / 2
 	// slowScanInterval separates scans for stalled clients while no resource is scarce, and checks
 	// of the certificate files.
 	slowScanInterval = time.Second
@@ -38,13 +40,13 @@ const (
 
 // server accepts HTTP and HTTPS connections and protects an S3 handler from its clients.
 type server struct {
-	config               Config
-	handler              requestHandler
-	getMemoryUtilization func() float64
+	config  Config
+	handler requestHandler
 
 	clock               clock
-	connections         *connectionTable
+	sockets             *socketTable
 	readGate, writeGate *admission.Gate
+	memory              *objects.Memory
 	pauses              pauseDetector
 	metrics             *serverMetrics
 	isDraining          atomic.Bool
@@ -54,25 +56,35 @@ type server struct {
 	certificates *certificateSource
 }
 
-// openServer opens the listeners, which serveUntilDrained closes.
-func openServer(config Config, handler requestHandler, getMemoryUtilization func() float64) (*server, error) {
-	s := &server{
-		config: config, handler: handler, getMemoryUtilization: getMemoryUtilization,
-		clock:     clock{origin: time.Now()},
-		readGate:  admission.NewGate("concurrent reads", int64(config.MaxRequests), readTargetDelay),
-		writeGate: admission.NewGate("concurrent writes", int64(config.MaxRequests), writeTargetDelay),
+// newServer returns a server whose handler the caller sets. spoolFile may be nil.
+func newServer(config Config, spoolFile *spool.File) *server {
+	s := &server{config: config, clock: clock{origin: time.Now()}}
+	s.sockets = &socketTable{
+		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
+		sockets: map[*clientSocket]struct{}{},
 	}
-	s.connections = &connectionTable{clock: s.clock, maxCount: config.MaxConnections, connections: map[*connection]struct{}{}}
-	s.metrics = newServerMetrics(config.Metrics, s.connections)
+	s.metrics = newServerMetrics(config.Metrics, s)
+	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
+		return admission.NewGate(admission.Config{
+			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay, RecordRefusals: s.metrics.newRefusalRecorder(kind),
+		})
+	}
+	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
+	s.memory = objects.NewMemory(config.Memory.TransferBytes, spoolFile, s.metrics.newRefusalRecorder("memory"))
+	return s
+}
 
+// openListeners opens the listeners, which serveUntilDrained closes.
+func (s *server) openListeners() error {
+	config := &s.config
 	if config.TLSListenAddress != "" {
 		s.certificates = &certificateSource{certificateFile: config.TLSCertificateFile, keyFile: config.TLSKeyFile}
 		if _, err := s.certificates.reloadCertificate(); err != nil {
-			return nil, err
+			return err
 		}
 		listener, err := s.openListener(config.TLSListenAddress)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		// HTTP/2 is not offered: a client could then abandon a request without closing its socket.
 		s.listeners = append(s.listeners, tls.NewListener(listener, &tls.Config{
@@ -83,11 +95,11 @@ func openServer(config Config, handler requestHandler, getMemoryUtilization func
 		listener, err := s.openListener(config.ListenAddress)
 		if err != nil {
 			s.closeListeners()
-			return nil, err
+			return err
 		}
 		s.listeners = append(s.listeners, listener)
 	}
-	return s, nil
+	return nil
 }
 
 func (s *server) openListener(address string) (net.Listener, error) {
@@ -95,7 +107,7 @@ func (s *server) openListener(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for S3 requests: %w", err)
 	}
-	return trackingListener{listener.(*net.TCPListener), s.connections}, nil
+	return trackingListener{listener.(*net.TCPListener), s.sockets}, nil
 }
 
 func (s *server) closeListeners() {
@@ -107,8 +119,8 @@ func (s *server) closeListeners() {
 // serveUntilDrained serves until ctx ends and the requests in progress have finished.
 func (s *server) serveUntilDrained(ctx context.Context) {
 	httpServer := &httpserver.Server{
-		Handler: s, NewContext: newConnectionContext, Logger: s.config.Logger,
-		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderSize: maxHeaderSize,
+		Handler: s, NewContext: s.newConnectionContext, Logger: s.config.Logger,
+		HeaderTimeout: headerTimeout, BodyTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxHeaderSize: maxHeaderSize,
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -117,7 +129,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	for _, listener := range s.listeners {
 		workers.Go(func() { httpServer.Serve(listener) })
 	}
-	workers.Go(func() { s.runMonitor(workerCtx) })
+	workers.Go(func() { s.runConnectionScan(workerCtx) })
 	if s.certificates != nil {
 		workers.Go(func() { wait.Repeat(workerCtx, slowScanInterval, s.refreshCertificate) })
 	}
@@ -131,8 +143,8 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
 	s.closeListeners()
-	for deadline := time.Now().Add(idleDrainDelay); s.connections.countConnections() > 0 && time.Now().Before(deadline); {
-		time.Sleep(monitorInterval)
+	for deadline := time.Now().Add(idleDrainDelay); s.sockets.countSockets() > 0 && time.Now().Before(deadline); {
+		time.Sleep(scanInterval)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
@@ -141,16 +153,19 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 	}
 }
 
-// runMonitor detects pauses of the process and evicts slow clients until ctx ends.
-func (s *server) runMonitor(ctx context.Context) {
+// runConnectionScan detects pauses of the process, and spools or evicts slow clients, until ctx ends.
+func (s *server) runConnectionScan(ctx context.Context) {
 	var scannedAt uptime
-	wait.Repeat(ctx, monitorInterval, func() {
+	wait.Repeat(ctx, scanInterval, func() {
 		now := s.clock.getUptime()
 		s.pauses.recordProgress(now)
-		isMemoryScarce := s.getMemoryUtilization() >= evictionThreshold
-		if isMemoryScarce || s.connections.isNearlyFull() || now-scannedAt >= slowScanInterval {
+		scarce := scarcity{
+			shouldSpool: s.memory.ShouldSpool(), isMemoryExhausted: s.memory.IsExhausted(),
+			areConnectionsScarce: s.sockets.areConnectionsScarce(),
+		}
+		if scarce != (scarcity{}) || now-scannedAt >= slowScanInterval {
 			scannedAt = now
-			s.metrics.evictions.Add(float64(s.connections.evictSlowClients(isMemoryScarce)))
+			s.metrics.evictions.Add(float64(s.sockets.scanSockets(scarce)))
 		}
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"math/big"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -18,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,6 +28,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/gateway/objects"
 )
 
 const (
@@ -34,30 +38,41 @@ const (
 
 type testServer struct {
 	*server
-	address        string
-	isMemoryScarce atomic.Bool
+	address string
 	// drain stops the server and returns when it has finished.
 	drain func()
 }
 
-func startServer(t *testing.T, config Config, handler http.HandlerFunc) *testServer {
+// testHandler takes the name of a request's queue from the header Key.
+type testHandler http.HandlerFunc
+
+func (h testHandler) ServeRequest(writer http.ResponseWriter, request *http.Request, _ metaclient.Requester) {
+	h(writer, request)
+}
+
+func (testHandler) IdentifyRequest(request *http.Request) string {
+	return "key" + request.Header.Get("Key")
+}
+
+// startServer calls adjustments before the server accepts a connection.
+func startServer(t *testing.T, config Config, handler http.HandlerFunc, adjustments ...func(*server)) *testServer {
 	if config.TLSListenAddress == "" {
 		config.ListenAddress = "127.0.0.1:0"
 	}
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Memory.TransferBytes = objects.MinMemoryBytes
+	config.Memory.MaxConnections = cmp.Or(config.Memory.MaxConnections, 100)
+	config.SpoolDirectory = t.TempDir()
 	require.NoError(t, config.applyDefaults())
-	started := &testServer{}
-	var err error
-	serveRequest := func(writer http.ResponseWriter, request *http.Request, _ metaclient.Requester) {
-		handler(writer, request)
-	}
-	started.server, err = openServer(config, serveRequest, func() float64 {
-		if started.isMemoryScarce.Load() {
-			return 1
-		}
-		return 0
-	})
+	spoolFile, err := openSpool(config)
 	require.NoError(t, err)
+	t.Cleanup(func() { spoolFile.Close() })
+	started := &testServer{server: newServer(config, spoolFile)}
+	started.handler = testHandler(handler)
+	for _, adjustServer := range adjustments {
+		adjustServer(started.server)
+	}
+	require.NoError(t, started.openListeners())
 	started.address = started.listeners[0].Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan struct{})
@@ -125,7 +140,7 @@ func TestRefusesRequestsBeyondTheLimitWithSlowDown(t *testing.T) {
 	assert.Equal(t, http.StatusOK, status)
 }
 
-func TestSlowTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsScarce(t *testing.T) {
+func TestSlowTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsExhausted(t *testing.T) {
 	var activeCount atomic.Int32
 	gateway := startServer(t, Config{MaxRequests: 1}, func(writer http.ResponseWriter, request *http.Request) {
 		activeCount.Add(1)
@@ -140,31 +155,117 @@ func TestSlowTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsScarce(t *testing.T
 	require.Eventually(t, func() bool { return activeCount.Load() == 6 }, waitTimeout, pollInterval)
 	assert.Never(t, func() bool { return activeCount.Load() < 6 }, minEvictableWait+slowScanInterval, pollInterval)
 
-	gateway.isMemoryScarce.Store(true)
-	require.Eventually(t, func() bool { return activeCount.Load() == 0 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		gateway.sockets.scanSockets(scarcity{isMemoryExhausted: true})
+		return activeCount.Load() == 0
+	}, waitTimeout, pollInterval)
 	_, err := io.WriteString(idle, formatRequest("PUT", "/", 2)+"ok")
 	require.NoError(t, err)
 	status, _ := readResponse(t, idle)
 	assert.Equal(t, http.StatusOK, status, "an idle connection holds no transfer memory")
 }
 
+func TestSpooledResponseFreesItsHandlerAndArrivesIntact(t *testing.T) {
+	content := make([]byte, 24<<20+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for _, isEncrypted := range []bool{false, true} {
+		config, roots := Config{SpoolBytes: 1 << 30}, x509.NewCertPool()
+		if isEncrypted {
+			config = addCertificate(t, config, roots)
+		}
+		var finishedCount atomic.Int32
+		gateway := startServer(t, config, func(writer http.ResponseWriter, _ *http.Request) {
+			_, err := writer.Write(content)
+			assert.NoError(t, err)
+			finishedCount.Add(1)
+		})
+		client := gateway.sendText(t, "")
+		if isEncrypted {
+			client = tls.Client(client, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})
+		}
+		// The second request shows that the connection is still in step.
+		for requestCount := range int32(2) {
+			_, err := io.WriteString(client, formatRequest("GET", "/", 0))
+			require.NoError(t, err)
+			require.Eventually(t, func() bool {
+				gateway.sockets.scanSockets(scarcity{shouldSpool: true})
+				return finishedCount.Load() > requestCount
+			}, waitTimeout, pollInterval)
+			_, body := readResponse(t, client)
+			require.True(t, body == string(content))
+			assert.Zero(t, gateway.sockets.spool.GetUsedSize())
+		}
+	}
+}
+
+func TestFullSpoolAbortsTheResponse(t *testing.T) {
+	writeErrors := make(chan error, 1)
+	gateway := startServer(t, Config{SpoolBytes: 1 << 20}, func(writer http.ResponseWriter, _ *http.Request) {
+		_, err := writer.Write(make([]byte, 64<<20))
+		writeErrors <- err
+	})
+	client := gateway.sendText(t, formatRequest("GET", "/", 0))
+	require.Eventually(t, func() bool {
+		gateway.sockets.scanSockets(scarcity{shouldSpool: true})
+		return len(writeErrors) > 0
+	}, waitTimeout, pollInterval)
+	require.Error(t, <-writeErrors)
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	assert.Zero(t, gateway.sockets.spool.GetUsedSize())
+}
+
+func TestSteadyReaderOutlastsTheStallTimeoutAndAStalledOneDoesNot(t *testing.T) {
+	const timeout = 2 * time.Second
+	finishedKeys := make(chan string, 2)
+	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		// A write then blocks until a third of this buffer has drained, which takes longer than the timeout.
+		assert.NoError(t, request.Context().Value(socketKey{}).(*clientSocket).SetWriteBuffer(4<<20))
+		serveTransfer(writer, request)
+		finishedKeys <- request.Header.Get("Key")
+	}, func(s *server) { s.sockets.stallTimeout = timeout })
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			assert.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400))
+			assert.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4<<10))
+		})
+	}}
+	steady, err := dialer.Dial("tcp", gateway.address)
+	require.NoError(t, err)
+	defer steady.Close()
+	const request = "GET /endless HTTP/1.1\r\nHost: gateway\r\nKey: %s\r\n\r\n"
+	_, err = fmt.Fprintf(steady, request, "steady")
+	require.NoError(t, err)
+	gateway.sendText(t, fmt.Sprintf(request, "stalled"))
+	for start := time.Now(); len(finishedKeys) == 0 || time.Since(start) < 3*timeout; time.Sleep(50 * time.Millisecond) {
+		_, err := io.CopyN(io.Discard, steady, 1<<10)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), waitTimeout)
+	}
+	assert.Equal(t, "stalled", <-finishedKeys)
+	assert.Empty(t, finishedKeys)
+}
+
 func TestIdleConnectionsCannotLockOutANewClient(t *testing.T) {
 	const maxConnections = 20
-	gateway := startServer(t, Config{MaxConnections: maxConnections}, serveTransfer)
+	gateway := startServer(t, Config{Memory: MemoryBudget{MaxConnections: maxConnections}}, serveTransfer)
 	for range maxConnections {
 		client := gateway.sendText(t, formatRequest("GET", "/", 0))
 		readResponse(t, client)
 	}
 	status, _ := readResponse(t, gateway.sendText(t, formatRequest("GET", "/", 0)))
 	assert.Equal(t, http.StatusOK, status)
-	assert.LessOrEqual(t, gateway.connections.countConnections(), maxConnections)
+	assert.LessOrEqual(t, gateway.sockets.countSockets(), maxConnections)
 }
 
 func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
-	connections, release := make(chan *connection), make(chan struct{})
+	connections, release := make(chan *clientSocket), make(chan struct{})
 	defer close(release)
 	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
-		connections <- request.Context().Value(connectionKey{}).(*connection)
+		connections <- request.Context().Value(socketKey{}).(*clientSocket)
 		<-release
 	})
 	client := gateway.sendText(t, formatRequest("PUT", "/", 8192)+strings.Repeat("a", 8192))
@@ -190,13 +291,15 @@ func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
 }
 
 func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
-	entered := make(chan struct{}, 2)
+	entered := make(chan struct{}, 3)
 	gateway := startServer(t, Config{DrainDelay: 3 * time.Second}, func(writer http.ResponseWriter, request *http.Request) {
 		entered <- struct{}{}
 		serveTransfer(writer, request)
 	})
 	uploading := gateway.sendText(t, formatRequest("PUT", "/", 2)+"o")
 	<-entered
+	idle := gateway.sendText(t, formatRequest("GET", "/", 0))
+	readResponse(t, idle)
 	go gateway.drain()
 	require.Eventually(t, gateway.isDraining.Load, waitTimeout, pollInterval)
 
@@ -205,7 +308,9 @@ func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
 	assert.Contains(t, string(answer), "200 OK\r\n")
 	assert.Contains(t, string(answer), "\r\nConnection: close\r\n")
 
-	time.Sleep(gateway.config.DrainDelay + 2*idleDrainDelay)
+	// The idle connection is closed only after the listeners, when the wait for requests has begun.
+	_, err = idle.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 	_, err = io.WriteString(uploading, "k")
 	require.NoError(t, err)
 	status, _ := readResponse(t, uploading)
@@ -227,10 +332,26 @@ func writeCertificate(t *testing.T, config Config, serialNumber int64, roots *x5
 	require.NoError(t, os.WriteFile(config.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 }
 
-func TestReloadsTheCertificateAndKeepsItWhenTheFileIsInvalid(t *testing.T) {
-	directory, roots := t.TempDir(), x509.NewCertPool()
-	config := Config{TLSListenAddress: "127.0.0.1:0", TLSCertificateFile: filepath.Join(directory, "certificate"), TLSKeyFile: filepath.Join(directory, "key")}
+// addCertificate returns config with an HTTPS listener, whose certificate has the serial number 1.
+func addCertificate(t *testing.T, config Config, roots *x509.CertPool) Config {
+	directory := t.TempDir()
+	config.TLSListenAddress = "127.0.0.1:0"
+	config.TLSCertificateFile, config.TLSKeyFile = filepath.Join(directory, "certificate"), filepath.Join(directory, "key")
 	writeCertificate(t, config, 1, roots)
+	return config
+}
+
+// messageChannel receives the lines of a log.
+type messageChannel chan string
+
+func (c messageChannel) Write(line []byte) (int, error) {
+	c <- string(line)
+	return len(line), nil
+}
+
+func TestReloadsTheCertificateAndKeepsItWhenTheFileIsInvalid(t *testing.T) {
+	roots, messages := x509.NewCertPool(), make(messageChannel, 100)
+	config := addCertificate(t, Config{Logger: slog.New(slog.NewTextHandler(messages, nil))}, roots)
 	gateway := startServer(t, config, serveTransfer)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
 	servesSerialNumber := func(expected int64) bool {
@@ -242,8 +363,8 @@ func TestReloadsTheCertificateAndKeepsItWhenTheFileIsInvalid(t *testing.T) {
 		return response.TLS.PeerCertificates[0].SerialNumber.Int64() == expected
 	}
 	require.NoError(t, os.WriteFile(config.TLSKeyFile, []byte("truncated"), 0o600))
-	time.Sleep(2 * slowScanInterval)
+	require.Contains(t, <-messages, "keeping the previous TLS certificate")
 	require.True(t, servesSerialNumber(1))
 	writeCertificate(t, config, 2, roots)
-	require.Eventually(t, func() bool { return servesSerialNumber(2) }, waitTimeout, monitorInterval)
+	require.Eventually(t, func() bool { return servesSerialNumber(2) }, waitTimeout, scanInterval)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/gateway/httpserver"
 )
 
 func TestTrafficCoversOnlyTheWindow(t *testing.T) {
@@ -14,12 +16,12 @@ func TestTrafficCoversOnlyTheWindow(t *testing.T) {
 	require.Zero(t, window.addSample(metrics.takeSample(start)))
 
 	for range 90 {
-		metrics.recordExchange(http.MethodGet, &exchange{sentSize: 1000}, 2*time.Millisecond)
+		metrics.recordExchange(http.MethodGet, httpserver.Summary{SentSize: 1000}, 2*time.Millisecond)
 	}
 	for range 10 {
-		metrics.recordExchange(http.MethodHead, &exchange{status: http.StatusNotFound}, 70*time.Millisecond)
+		metrics.recordExchange(http.MethodHead, httpserver.Summary{Status: http.StatusNotFound}, 70*time.Millisecond)
 	}
-	metrics.recordExchange(http.MethodPut, &exchange{status: http.StatusServiceUnavailable}, time.Minute)
+	metrics.recordExchange(http.MethodPut, httpserver.Summary{Status: http.StatusServiceUnavailable}, time.Minute)
 	traffic := window.addSample(metrics.takeSample(start.Add(2 * time.Second)))
 	require.InDelta(t, 50, traffic.Reads.PerSecond, 1e-9)
 	require.InDelta(t, 1+1.5*50/90, traffic.Reads.P50Milliseconds, 1e-9)

@@ -79,8 +79,8 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 	}
 }
 
-func TestStalledDownloadsCannotExhaustTheTransferMemory(t *testing.T) {
-	cluster, bucket := startSmallCluster(t, harness.Options{}, "--transfer-memory=64MiB")
+func TestStalledDownloadsCannotExhaustTheTransferMemoryWithoutASpool(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{}, "--transfer-memory=64MiB", "--spool-size=0")
 	bucket.PutRandomObject("video", 2*model.MaxContentSize)
 	photo := bucket.PutRandomObject("photo", 2<<20)
 	for range 8 {

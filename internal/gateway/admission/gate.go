@@ -1,206 +1,251 @@
-// Package admission bounds the use of a resource and sheds the load beyond it (invariant I9).
+// Package admission bounds the use of a resource, shares it among access keys, and sheds the load
+// beyond it (invariant I9).
 package admission
 
 import (
-	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/model"
 )
 
-const (
-	// maxWait bounds a wait in the queue. It exceeds a metadata leader failover.
-	maxWait = 2 * time.Second
-	// shedDelay is how long the queue delay must exceed its target before the gate sheds load. At
-	// 70% utilization, the backlog of a gap shorter than minStall drains within it.
-	shedDelay = 250 * time.Millisecond
-	// overloadInterval is how long the gate must refuse nothing before it queues again.
-	overloadInterval = 500 * time.Millisecond
-	// A gap of minStall between releases is a stall, and its backlog may take stallDrainFactor
-	// times as long to drain. That suffices at up to 80% utilization.
-	minStall         = 100 * time.Millisecond
-	stallDrainFactor = 4
-)
+// expiryInterval separates the checks of the queues while any exists.
+const expiryInterval = 10 * time.Millisecond
 
-// Gate is a weighted semaphore whose queue absorbs bursts and stalls but not sustained overload.
+// Config configures a Gate.
+type Config struct {
+	// Resource names the units in the error for a refusal.
+	Resource string
+	Capacity int64
+	// TargetDelay is the longest wait in a queue during an overload.
+	TargetDelay time.Duration
+	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
+	RecordRefusals func(queueName string, count int)
+}
+
+// Gate is a weighted semaphore of fixed capacity, with one queue for each access key.
 //
-// A fixed queue length cannot do both: a short queue refuses requests during a leader failover,
-// and a long one makes every request late under overload. So the gate watches the queue delay, as
-// CoDel does. When the delay stays above its target although work is completing, the gate empties
-// the queue, and until the overload ends it refuses at once what it cannot admit at once.
+// The capacity never adapts to latency. A unit is held for a client's transfer or a batch's round
+// trip, which a lower limit would not shorten (journal/admission-control.md). Instead:
+//
+//   - While nobody waits, acquiring and releasing are atomic operations on used.
+//   - Free units go to the waiting access key that holds the fewest. A key that floods the gateway
+//     therefore fills only its own queue.
+//   - Each queue decides which of its waiters is next, and which are refused. See queue.
 type Gate struct {
-	capacity    int64
-	targetDelay time.Duration
-	errRefused  error
+	config     Config
+	errRefused error
 
-	mutex   sync.Mutex
-	used    int64
-	waiters list.List
-	// progressAt is the time of the last release, or at which the queue became non-empty.
-	progressAt time.Time
-	// delayedSince is zero unless the oldest waiter has been above targetDelay since that time.
-	delayedSince  time.Time
-	drainingUntil time.Time
-	// overloadedUntil is zero unless the gate is overloaded. The queue is then empty, and limit
-	// replaces the capacity.
-	overloadedUntil time.Time
-	limit           overloadLimit
-	usual           usualLatency
+	used atomic.Int64
+	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
+	// decrements used and then reads it, so at least one of them admits the waiter.
+	waiterCount atomic.Int64
+
+	mutex  sync.Mutex
+	queues map[string]*queue
+	stalls stallClock
+	// admissionCount orders the queues that hold equally many units.
+	admissionCount uint64
+	// expiryTimer is nil unless queues has an entry.
+	expiryTimer *time.Timer
 }
 
-type waiter struct {
-	weight   int64
-	queuedAt time.Time
-	// outcome receives one value, under Gate.mutex, when the waiter leaves the queue.
-	outcome chan error
-}
-
-// NewGate returns a gate for capacity units. resource names them in the error for a refusal.
-// targetDelay is the acceptable queue delay and, during an overload, the target time to hold a unit.
-func NewGate(resource string, capacity int64, targetDelay time.Duration) *Gate {
+// NewGate returns a gate with all units free.
+func NewGate(config Config) *Gate {
 	return &Gate{
-		capacity:    capacity,
-		targetDelay: targetDelay,
-		errRefused:  model.Errorf(model.CodeOverloaded, "the gateway is at its limit of %d %s", capacity, resource),
+		config: config, queues: map[string]*queue{},
+		errRefused: model.Errorf(model.CodeOverloaded, "the gateway is at its limit of %d %s", config.Capacity, config.Resource),
 	}
 }
 
-// Acquire takes weight units, which must not exceed the capacity. It fails with model.CodeOverloaded.
-func (g *Gate) Acquire(ctx context.Context, weight int64) error {
-	g.mutex.Lock()
-	if g.tryAcquireLocked(weight) {
-		g.mutex.Unlock()
-		return nil
+// Acquire takes weight units, at most the capacity, for the Identity of ctx. It fails with
+// model.CodeOverloaded.
+func (g *Gate) Acquire(ctx context.Context, weight int64) (Permit, error) {
+	permit, isAcquired := g.TryAcquire(weight)
+	if isAcquired {
+		return permit, nil
 	}
-	now := time.Now()
-	if !g.overloadedUntil.IsZero() {
-		g.overloadedUntil = now.Add(overloadInterval)
-		g.mutex.Unlock()
-		return g.errRefused
-	}
-	if g.waiters.Len() == 0 {
-		g.progressAt, g.delayedSince = now, time.Time{}
-	}
-	pending := &waiter{weight: weight, queuedAt: now, outcome: make(chan error, 1)}
-	element := g.waiters.PushBack(pending)
-	g.mutex.Unlock()
+	return g.waitInQueue(ctx, getQueueName(ctx), weight)
+}
 
-	timer := time.NewTimer(maxWait)
-	defer timer.Stop()
-	select {
-	case err := <-pending.outcome:
-		return err
-	case <-timer.C:
-	case <-ctx.Done():
+// Reacquire is Acquire for a transfer that was admitted before and released its units while it
+// waited for its client. It is refused only when ctx ends.
+func (g *Gate) Reacquire(ctx context.Context, weight int64) (Permit, error) {
+	permit, isAcquired := g.TryAcquire(weight)
+	if isAcquired {
+		return permit, nil
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	switch {
-	case len(pending.outcome) > 0:
-		return <-pending.outcome
-	case ctx.Err() != nil:
-		g.waiters.Remove(element)
-		g.admitWaiters()
-	default:
-		g.shedWaiters(time.Now())
-	}
-	return g.errRefused
+	return g.waitInQueue(ctx, resumedQueueName, weight)
 }
 
 // TryAcquire takes weight units if they are free and nobody waits.
-func (g *Gate) TryAcquire(weight int64) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.tryAcquireLocked(weight)
-}
-
-// ForceAcquire takes weight units even beyond the capacity, for admitted work that resumes.
-func (g *Gate) ForceAcquire(weight int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.used += weight
-}
-
-// Release returns weight units.
-func (g *Gate) Release(weight int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	now := time.Now()
-	if g.overloadedUntil.IsZero() {
-		g.usual.recordRelease(now, weight, g.used, g.capacity)
-	} else {
-		g.limit.recordRelease(now, weight, g.used, g.capacity)
-		g.progressAt = now
+func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
+	if g.waiterCount.Load() > 0 || !g.takeUnits(weight) {
+		return Permit{}, false
 	}
-	g.used -= weight
-	if g.waiters.Len() == 0 {
-		return
-	}
-	if gap := now.Sub(g.progressAt); gap >= minStall {
-		if drainedAt := now.Add(stallDrainFactor * gap); drainedAt.After(g.drainingUntil) {
-			g.drainingUntil = drainedAt
-		}
-	}
-	g.progressAt = now
-	queueDelay := now.Sub(g.waiters.Front().Value.(*waiter).queuedAt)
-	g.admitWaiters()
-	switch {
-	case queueDelay <= g.targetDelay || now.Before(g.drainingUntil):
-		g.delayedSince = time.Time{}
-	case g.delayedSince.IsZero():
-		g.delayedSince = now
-	case now.Sub(g.delayedSince) >= shedDelay:
-		g.shedWaiters(now)
-	}
-}
-
-// IsShedding reports whether the gate is at its overload limit although work is completing.
-func (g *Gate) IsShedding() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.isSheddingLocked() && time.Since(g.progressAt) < minStall
+	return Permit{gate: g, weight: weight, isHeld: true}, true
 }
 
 // GetUtilization returns the share of the capacity that is in use.
-func (g *Gate) GetUtilization() float64 {
+func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.config.Capacity) }
+
+func (g *Gate) takeUnits(weight int64) bool {
+	for used := g.used.Load(); used+weight <= g.config.Capacity; used = g.used.Load() {
+		if g.used.CompareAndSwap(used, used+weight) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Gate) returnUnits(weight int64) {
+	g.used.Add(-weight)
+	if g.waiterCount.Load() > 0 {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.admitWaiters(time.Now())
+	}
+}
+
+func (g *Gate) waitInQueue(ctx context.Context, queueName string, weight int64) (Permit, error) {
+	pending := &waiter{weight: weight, isAdmitted: make(chan bool, 1)}
+	joined := g.addWaiter(queueName, pending)
+	var isAdmitted bool
+	select {
+	case isAdmitted = <-pending.isAdmitted:
+	case <-ctx.Done():
+		g.cancelWaiter(joined, pending)
+		isAdmitted = <-pending.isAdmitted
+	}
+	if !isAdmitted {
+		return Permit{}, g.errRefused
+	}
+	return Permit{gate: g, queue: joined, weight: weight, isHeld: true}, nil
+}
+
+func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return float64(g.used) / float64(g.capacity)
-}
-
-func (g *Gate) isSheddingLocked() bool {
-	if !g.overloadedUntil.IsZero() && time.Now().After(g.overloadedUntil) {
-		g.overloadedUntil = time.Time{}
+	now := time.Now()
+	joined := g.queues[queueName]
+	if joined == nil {
+		joined = &queue{targetDelay: g.config.TargetDelay, neverRefuses: queueName == resumedQueueName}
+		g.queues[queueName] = joined
 	}
-	return !g.overloadedUntil.IsZero() && float64(g.used) >= g.limit.value
-}
-
-func (g *Gate) tryAcquireLocked(weight int64) bool {
-	if g.isSheddingLocked() || g.waiters.Len() > 0 || g.used+weight > g.capacity {
-		return false
+	if g.expiryTimer == nil {
+		g.expiryTimer = time.AfterFunc(expiryInterval, g.expireWaiters)
 	}
-	g.used += weight
-	return true
+	if g.waiterCount.Add(1) == 1 {
+		g.stalls.progressAt = now
+	}
+	joined.addWaiter(pending, now, g.stalls.getStallTime(now))
+	g.admitWaiters(now)
+	g.refuseWaiters(queueName, joined, now)
+	return joined
 }
 
-func (g *Gate) admitWaiters() {
-	for g.waiters.Len() > 0 {
-		oldest := g.waiters.Front().Value.(*waiter)
-		if g.used+oldest.weight > g.capacity {
+func (g *Gate) cancelWaiter(joined *queue, pending *waiter) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(pending.isAdmitted) == 0 {
+		g.completeWaiter(joined, pending, false)
+		g.admitWaiters(time.Now())
+	}
+}
+
+func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
+	joined.waiters.Remove(pending.element)
+	g.waiterCount.Add(-1)
+	pending.isAdmitted <- isAdmitted
+}
+
+func (g *Gate) admitWaiters(now time.Time) {
+	for g.waiterCount.Load() > 0 && g.used.Load() < g.config.Capacity {
+		chosen := g.chooseQueue()
+		next := chosen.chooseWaiter(now, g.stalls.getStallTime(now))
+		if !g.takeUnits(next.weight) {
 			return
 		}
-		g.used += oldest.weight
-		g.waiters.Remove(g.waiters.Front())
-		oldest.outcome <- nil
+		g.stalls.recordProgress(now)
+		g.admissionCount++
+		chosen.lastAdmission = g.admissionCount
+		chosen.heldWeight.Add(next.weight)
+		g.completeWaiter(chosen, next, true)
 	}
 }
 
-func (g *Gate) shedWaiters(now time.Time) {
-	g.overloadedUntil = now.Add(overloadInterval)
-	g.limit = overloadLimit{value: float64(g.capacity), targetSeconds: g.usual.computeTargetSeconds(g.targetDelay), period: period{start: now}}
-	for g.waiters.Len() > 0 {
-		g.waiters.Remove(g.waiters.Front()).(*waiter).outcome <- g.errRefused
+// chooseQueue returns the non-empty queue whose requests hold the fewest units.
+func (g *Gate) chooseQueue() (chosen *queue) {
+	for _, candidate := range g.queues {
+		if candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
+			chosen = candidate
+		}
 	}
+	return chosen
+}
+
+func (g *Gate) refuseWaiters(queueName string, checked *queue, now time.Time) {
+	stallTime, count := g.stalls.getStallTime(now), 0
+	for ; checked.shouldRefuseOldest(now, stallTime); count++ {
+		checked.refusedAt = now
+		g.completeWaiter(checked, checked.getOldest(), false)
+	}
+	if count > 0 && g.config.RecordRefusals != nil {
+		g.config.RecordRefusals(queueName, count)
+	}
+}
+
+// expireWaiters refuses waiters even while no request arrives, and deletes the unused queues.
+func (g *Gate) expireWaiters() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	for name, checked := range g.queues {
+		g.refuseWaiters(name, checked, now)
+		if checked.isUnused(now) {
+			delete(g.queues, name)
+		}
+	}
+	g.admitWaiters(now)
+	if len(g.queues) == 0 {
+		g.expiryTimer = nil
+		return
+	}
+	g.expiryTimer.Reset(expiryInterval)
+}
+
+// Permit is a number of units of a Gate. The zero value holds none. It is not safe for concurrent use.
+type Permit struct {
+	gate *Gate
+	// queue is nil unless the units were granted after a wait. Only those count against an access
+	// key, since during an overload every request waits.
+	queue  *queue
+	weight int64
+	isHeld bool
+}
+
+// Release returns the units, unless they have been returned already.
+func (p *Permit) Release() {
+	if !p.isHeld {
+		return
+	}
+	p.isHeld = false
+	if p.queue != nil {
+		p.queue.heldWeight.Add(-p.weight)
+	}
+	p.gate.returnUnits(p.weight)
+}
+
+// Restore takes the released units again without waiting, even beyond the capacity.
+func (p *Permit) Restore() {
+	if p.isHeld || p.gate == nil {
+		return
+	}
+	p.isHeld = true
+	if p.queue != nil {
+		p.queue.heldWeight.Add(p.weight)
+	}
+	p.gate.used.Add(p.weight)
 }

@@ -2,6 +2,9 @@ package admission
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,160 +18,299 @@ import (
 )
 
 const (
-	slotCount   = 10
-	serviceTime = 10 * time.Millisecond
-	// peakRate is the number of requests a second that slotCount slots can serve.
-	peakRate    = slotCount * int(time.Second/serviceTime)
-	targetDelay = 100 * time.Millisecond
+	testTargetDelay = 20 * time.Millisecond
+	seedCount       = 16
 )
 
-type requestRecord struct {
-	arrival, latency time.Duration
-	isRefused        bool
+// service is the resource behind a gate, in the virtual time of testing/synctest. A request first
+// waits for a batch, whose cost is fixed and so favours large batches, and then for holdTime.
+type service struct {
+	gate                *Gate
+	batchTime, itemTime time.Duration
+	holdTime            time.Duration
+	mutex               sync.Mutex
+	nextBatch           chan struct{}
+	nextBatchSize       int
+	isBatchRunning      bool
+	stalledUntil        time.Time
 }
 
-// offerLoad sends rate requests a second through gate, for 10 s of simulated time, to a service
-// with slotCount workers. The service completes nothing for the duration of stall, from the first
-// second on.
-func offerLoad(gate *Gate, rate int, stall time.Duration) []requestRecord {
-	workers := make(chan struct{}, slotCount)
-	records := make([]requestRecord, 10*rate)
-	start := time.Now()
-	var requests sync.WaitGroup
-	for index := range records {
-		requests.Go(func() {
-			record := &records[index]
-			record.arrival = time.Since(start)
-			if record.isRefused = gate.Acquire(context.Background(), 1) != nil; !record.isRefused {
-				workers <- struct{}{}
-				time.Sleep(serviceTime)
-				<-workers
-				if time.Since(start) > time.Second {
-					time.Sleep(time.Until(start.Add(time.Second + stall)))
-				}
-				gate.Release(1)
-			}
-			record.latency = time.Since(start) - record.arrival
-		})
-		time.Sleep(time.Second / time.Duration(rate))
+// newRandomService covers services that are dominated by batches and by slow clients.
+func newRandomService(random *rand.Rand) *service {
+	created := &service{
+		batchTime: time.Duration(5+random.IntN(20)) * time.Millisecond,
+		itemTime:  time.Duration(random.IntN(300)) * time.Microsecond,
+		holdTime:  []time.Duration{0, 20, 200, 2000}[random.IntN(4)] * time.Millisecond,
+		nextBatch: make(chan struct{}),
 	}
-	requests.Wait()
-	return records
+	capacity := 48 + random.Int64N(32) + created.holdTime.Milliseconds()/2
+	created.gate = NewGate(Config{Resource: "requests", Capacity: capacity, TargetDelay: testTargetDelay})
+	return created
 }
 
-func TestQueuesThroughAFailoverWithoutRefusing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, record := range offerLoad(NewGate("slots", slotCount, targetDelay), peakRate*7/10, 1200*time.Millisecond) {
-			require.False(t, record.isRefused, "%+v", record)
+// getWaitLimit bounds the p99 wait of admitted requests. Units are not preempted, so after they
+// have all been taken at once, a wait is a part of the hold time.
+func (s *service) getWaitLimit() time.Duration { return max(overloadTolerance, s.holdTime/4) }
+
+func (s *service) stallFor(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stalledUntil = time.Now().Add(duration)
+}
+
+func (s *service) waitForStallEnd() {
+	s.mutex.Lock()
+	until := s.stalledUntil
+	s.mutex.Unlock()
+	time.Sleep(time.Until(until))
+}
+
+func (s *service) serveRequest(holdFactor float64) {
+	s.mutex.Lock()
+	batch := s.nextBatch
+	s.nextBatchSize++
+	if !s.isBatchRunning {
+		s.isBatchRunning = true
+		go s.runBatches()
+	}
+	s.mutex.Unlock()
+	<-batch
+	time.Sleep(time.Duration(holdFactor * float64(s.holdTime)))
+	s.waitForStallEnd()
+}
+
+func (s *service) runBatches() {
+	for {
+		s.mutex.Lock()
+		batch, size := s.nextBatch, s.nextBatchSize
+		s.nextBatch, s.nextBatchSize, s.isBatchRunning = make(chan struct{}), 0, size > 0
+		s.mutex.Unlock()
+		if size == 0 {
+			return
 		}
-	})
+		time.Sleep(s.batchTime + time.Duration(size)*s.itemTime)
+		s.waitForStallEnd()
+		close(batch)
+	}
 }
 
-func TestShedsSustainedOverloadAtOnceAndKeepsThroughput(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		capacity                int64
-		targetDelay, maxLatency time.Duration
-	}{
-		"capacity matches the service": {slotCount, targetDelay, serviceTime},
-		"capacity far above it":        {100 * slotCount, targetDelay, 2 * targetDelay},
-		"unreachable target":           {10 * slotCount, serviceTime / 10, 3 * serviceTime},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			servedCount := 0
-			for _, record := range offerLoad(NewGate("slots", testCase.capacity, testCase.targetDelay), 2*peakRate, 0) {
-				if record.arrival < 5*time.Second {
-					continue
-				}
-				if record.isRefused {
-					require.Zero(t, record.latency, name)
-				} else {
-					servedCount++
-					require.LessOrEqual(t, record.latency, testCase.maxLatency, name)
-				}
+// measureCapacity returns the requests per second of as many closed-loop clients as the gate has units.
+func (s *service) measureCapacity() float64 {
+	duration := 2*time.Second + 10*s.holdTime
+	var clients sync.WaitGroup
+	var count atomic.Int64
+	deadline := time.Now().Add(duration)
+	for index := range s.gate.config.Capacity {
+		clients.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(index), 0))
+			for s.serveRequest(0.5 + random.Float64()); time.Now().Before(deadline); s.serveRequest(0.5 + random.Float64()) {
+				count.Add(1)
 			}
-			assert.Greater(t, servedCount, 5*peakRate*9/10, name)
+		})
+	}
+	clients.Wait()
+	return float64(count.Load()) / duration.Seconds()
+}
+
+type outcome struct {
+	decidedAt time.Time
+	wait      time.Duration
+	isRefused bool
+}
+
+// load is the open-loop traffic of one access key.
+type load struct {
+	service  *service
+	name     string
+	random   *rand.Rand
+	requests sync.WaitGroup
+	mutex    sync.Mutex
+	outcomes []outcome
+}
+
+// sendRequests offers Poisson arrivals. A request holds its unit for costFactor service times.
+func (l *load) sendRequests(perSecond float64, duration time.Duration, costFactor int) {
+	ctx := WithIdentity(context.Background(), &Identity{Name: l.name})
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		time.Sleep(time.Duration(l.random.ExpFloat64() / perSecond * float64(time.Second)))
+		holdFactor := 0.5 + l.random.Float64()
+		l.requests.Go(func() {
+			startedAt := time.Now()
+			permit, err := l.service.gate.Acquire(ctx, 1)
+			defer permit.Release()
+			l.mutex.Lock()
+			l.outcomes = append(l.outcomes, outcome{time.Now(), time.Since(startedAt), err != nil})
+			l.mutex.Unlock()
+			for step := 0; err == nil && step < costFactor; step++ {
+				l.service.serveRequest(holdFactor)
+			}
 		})
 	}
 }
 
-func TestRefusesDuringALongStallAndRecovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, record := range offerLoad(NewGate("slots", slotCount, targetDelay), peakRate/2, 6*time.Second) {
-			if record.isRefused {
-				require.LessOrEqual(t, record.latency, maxWait)
-			}
-			if record.arrival > 1100*time.Millisecond {
-				require.True(t, record.isRefused == (record.arrival < 7*time.Second) || record.arrival == 7*time.Second, "%+v", record)
-			}
-		}
-	})
+type summary struct {
+	admittedPerSecond float64
+	refusedCount      int
+	p99Wait           time.Duration
 }
 
-// The service has spare capacity, but its usual latency is above the gate's target.
-func TestOverloadEndsAlthoughTheUsualLatencyExceedsTheTarget(t *testing.T) {
-	const capacity, rate, duration, stallEnd = 512, 5000, 12 * time.Second, 8 * time.Second
-	synctest.Test(t, func(t *testing.T) {
-		gate, start := NewGate("reads", capacity, 15*time.Millisecond), time.Now()
-		var requests sync.WaitGroup
-		var lastRefusal atomic.Int64
-		for time.Since(start) < duration {
-			requests.Go(func() {
-				if gate.Acquire(context.Background(), 1) != nil {
-					lastRefusal.Store(int64(time.Since(start)))
-					return
-				}
-				// Latency grows with the concurrency: 12 ms alone, and 20 ms at this rate.
-				time.Sleep(12*time.Millisecond + time.Duration(gate.GetUtilization()*capacity)*80*time.Microsecond)
-				if time.Since(start) > stallEnd-2*maxWait {
-					time.Sleep(time.Until(start.Add(stallEnd)))
-				}
-				gate.Release(1)
+// summarizeOutcomes waits for all requests, and covers those that were decided from start to end.
+func (l *load) summarizeOutcomes(start, end time.Time) (result summary) {
+	l.requests.Wait()
+	var waits []time.Duration
+	for _, decided := range l.outcomes {
+		switch {
+		case decided.decidedAt.Before(start) || decided.decidedAt.After(end):
+		case decided.isRefused:
+			result.refusedCount++
+		default:
+			waits = append(waits, decided.wait)
+		}
+	}
+	slices.Sort(waits)
+	result.admittedPerSecond = float64(len(waits)) / end.Sub(start).Seconds()
+	if len(waits) > 0 {
+		result.p99Wait = waits[len(waits)*99/100]
+	}
+	return result
+}
+
+// checkRandomServices runs check for each seed, and then requires that the gate is idle.
+func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, capacity float64)) {
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				tested := newRandomService(random)
+				capacity := tested.measureCapacity()
+				t.Logf("batch %v, item %v, hold %v, capacity %.0f/s", tested.batchTime, tested.itemTime, tested.holdTime, capacity)
+				check(t, &load{service: tested, name: "key", random: random}, capacity)
+				time.Sleep(2 * overloadMemory)
+				tested.gate.mutex.Lock()
+				defer tested.gate.mutex.Unlock()
+				assert.Zero(t, tested.gate.GetUtilization())
+				assert.Empty(t, tested.gate.queues)
+				assert.Nil(t, tested.gate.expiryTimer)
 			})
-			time.Sleep(time.Second / rate)
+		})
+	}
+}
+
+func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		factor := []float64{1.1, 1.5, 2, 5}[traffic.random.IntN(4)]
+		traffic.sendRequests(factor*capacity, 3*time.Second+2*traffic.service.holdTime, 1)
+		if traffic.random.IntN(2) == 0 {
+			traffic.service.stallFor(3 * time.Second)
+			traffic.sendRequests(factor*capacity, 4*time.Second+2*traffic.service.holdTime, 1)
 		}
-		requests.Wait()
-		require.Positive(t, lastRefusal.Load(), "the stall must cause an overload")
-		require.Less(t, time.Duration(lastRefusal.Load()), stallEnd+time.Second)
-	})
-}
+		start := time.Now()
+		traffic.sendRequests(factor*capacity, 6*time.Second, 1)
+		end := time.Now()
+		traffic.sendRequests(0.8*capacity, 4*time.Second, 1)
 
-func TestQueuesThroughAGapThatIsShorterThanAStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, record := range offerLoad(NewGate("slots", slotCount, 15*time.Millisecond), peakRate*7/10, minStall-2*serviceTime) {
-			require.False(t, record.isRefused, "%+v", record)
+		during := traffic.summarizeOutcomes(start, end)
+		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity, "at %g times the capacity", factor)
+		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit(), "at %g times the capacity", factor)
+		if factor >= 2 {
+			assert.LessOrEqual(t, during.p99Wait, testTargetDelay+expiryInterval, "at %g times the capacity", factor)
 		}
+		assert.Zero(t, traffic.summarizeOutcomes(end.Add(time.Second), time.Now()).refusedCount)
 	})
 }
 
-func TestReportsSheddingOnlyDuringAnOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate("slots", 1, targetDelay)
-		require.True(t, gate.TryAcquire(1))
-		assert.False(t, gate.IsShedding(), "a full gate still queues")
-		require.Error(t, gate.Acquire(t.Context(), 1))
-		assert.False(t, gate.IsShedding(), "stalled work says nothing about shared resources")
-		gate.Release(1)
-		require.True(t, gate.TryAcquire(1))
-		assert.True(t, gate.IsShedding())
-		time.Sleep(2 * overloadInterval)
-		assert.False(t, gate.IsShedding())
+func TestElectionBelowCapacityCausesNoRefusal(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		start, rate := time.Now(), (0.3+0.6*traffic.random.Float64())*capacity
+		traffic.sendRequests(rate, time.Second+traffic.service.holdTime, 1)
+		traffic.service.stallFor(time.Duration(1+traffic.random.IntN(10)) * 100 * time.Millisecond)
+		traffic.sendRequests(rate, 12*time.Second, 1)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
 	})
 }
 
-func TestCancelledWaiterUnblocksLighterOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate("bytes", 10, targetDelay)
-		require.True(t, gate.TryAcquire(6))
-		ctx, cancel := context.WithCancel(t.Context())
-		heavy, light := make(chan error, 1), make(chan error, 1)
-		go func() { heavy <- gate.Acquire(ctx, 8) }()
-		synctest.Wait()
-		go func() { light <- gate.Acquire(t.Context(), 4) }()
-		synctest.Wait()
-		require.Empty(t, light, "the queue is first in, first out")
-		cancel()
-		assert.Equal(t, model.CodeOverloaded, model.CodeOf(<-heavy))
-		assert.NoError(t, <-light)
-		assert.InDelta(t, 1, gate.GetUtilization(), 0)
+func TestRefusalsEndWithinASecondOfALongStall(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		rate := (0.3 + 0.5*traffic.random.Float64()) * capacity
+		stall := 2*traffic.service.holdTime + time.Duration(3+traffic.random.IntN(5))*time.Second
+		traffic.sendRequests(rate, time.Second, 1)
+		traffic.service.stallFor(stall)
+		end := time.Now().Add(stall)
+		traffic.sendRequests(rate, stall+5*time.Second, 1)
+		after := traffic.summarizeOutcomes(end.Add(time.Second), time.Now())
+		assert.Zero(t, after.refusedCount)
+		assert.LessOrEqual(t, after.p99Wait, traffic.service.getWaitLimit())
 	})
+}
+
+func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		refusalCounts := map[string]int{}
+		traffic.service.gate.config.RecordRefusals = func(name string, count int) { refusalCounts[name] += count }
+		flood := &load{service: traffic.service, name: "flooder", random: rand.New(rand.NewPCG(traffic.random.Uint64(), 0))}
+		const costFactor = 4
+		// Units are not preempted, so a key gains its share only as the flooder's requests end.
+		warmup := time.Second + costFactor*traffic.service.holdTime
+		var senders sync.WaitGroup
+		senders.Go(func() { flood.sendRequests(capacity, 2*warmup+5*time.Second, costFactor) })
+		time.Sleep(warmup)
+		traffic.sendRequests(0.3*capacity, warmup, 1)
+		start := time.Now()
+		traffic.sendRequests(0.3*capacity, 5*time.Second, 1)
+		senders.Wait()
+		flooded := flood.summarizeOutcomes(start, time.Now())
+		assert.Positive(t, flooded.admittedPerSecond)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now()).refusedCount)
+		assert.GreaterOrEqual(t, refusalCounts["flooder"], max(1, flooded.refusedCount))
+	})
+}
+
+func TestCancelledWaiterUnblocksASmallerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Capacity: 4, TargetDelay: time.Second})
+		held, _ := gate.TryAcquire(2)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		go func() {
+			_, err := gate.Acquire(ctx, 3)
+			assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
+		}()
+		synctest.Wait()
+		_, isAcquired := gate.TryAcquire(1)
+		assert.False(t, isAcquired, "a waiter is not overtaken")
+		small, err := gate.Acquire(t.Context(), 1)
+		require.NoError(t, err)
+		small.Release()
+		held.Release()
+		held.Release()
+		assert.Zero(t, gate.GetUtilization())
+	})
+}
+
+func TestResumedTransferIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay})
+		held, _ := gate.TryAcquire(1)
+		time.AfterFunc(5*MaxWait, held.Release)
+		resumed, err := gate.Reacquire(t.Context(), 1)
+		require.NoError(t, err)
+		resumed.Release()
+	})
+}
+
+func TestUncontendedRequestAllocatesNothingAndIsNotIdentified(t *testing.T) {
+	gate := NewGate(Config{Capacity: 1})
+	ctx := WithIdentity(t.Context(), &Identity{ComputeName: func() string { panic("identified") }})
+	assert.Zero(t, testing.AllocsPerRun(100, func() {
+		permit, _ := gate.Acquire(ctx, 1)
+		permit.Release()
+	}))
+}
+
+func BenchmarkUncontendedRequest(b *testing.B) {
+	gate := NewGate(Config{Capacity: 1})
+	for b.Loop() {
+		permit, _ := gate.Acquire(b.Context(), 1)
+		permit.Release()
+	}
 }

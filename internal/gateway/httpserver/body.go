@@ -4,17 +4,24 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 )
 
-// maxDiscardSize is the most of an unread request body that is read to keep the connection open.
-const maxDiscardSize = 256 << 10
+const (
+	// maxDiscardSize is the most of an unread request body that is read to keep the connection open.
+	maxDiscardSize = 256 << 10
+	// deadlineSlackDivisor keeps a fast upload from resetting its timer on every read.
+	deadlineSlackDivisor = 64
+)
 
 // requestBody asks the client for the body at the first read, and tracks its end.
 type requestBody struct {
 	source   io.Reader
 	response *response
-	// unreadSize is negative if the length is unknown.
-	unreadSize    int64
+	// declaredSize is negative if the length is unknown.
+	declaredSize, readSize int64
+	// deadlineSetAt is when the read deadline was last set to the body timeout.
+	deadlineSetAt time.Time
 	needsContinue bool
 	// err is io.EOF once the whole body has been read.
 	err error
@@ -25,7 +32,7 @@ func newRequestBody(request *http.Request, response *response) requestBody {
 		return requestBody{err: io.EOF}
 	}
 	return requestBody{
-		source: request.Body, response: response, unreadSize: request.ContentLength,
+		source: request.Body, response: response, declaredSize: request.ContentLength,
 		needsContinue: expectsContinue(request),
 	}
 }
@@ -42,8 +49,13 @@ func (b *requestBody) Read(data []byte) (count int, err error) {
 	if b.needsContinue {
 		b.response.WriteHeader(http.StatusContinue)
 	}
+	now := time.Now()
+	if connection := b.response.connection; now.Sub(b.deadlineSetAt) >= connection.server.BodyTimeout/deadlineSlackDivisor {
+		b.deadlineSetAt = now
+		connection.setReadTimeout(connection.server.BodyTimeout)
+	}
 	count, b.err = b.source.Read(data)
-	b.unreadSize -= int64(count)
+	b.readSize += int64(count)
 	return count, b.err
 }
 
@@ -52,7 +64,7 @@ func (*requestBody) Close() error { return nil }
 
 // discardRest reports whether the next byte on the connection begins a request.
 func (b *requestBody) discardRest() bool {
-	if b.err == nil && !b.needsContinue && b.unreadSize <= maxDiscardSize {
+	if b.err == nil && !b.needsContinue && b.declaredSize-b.readSize <= maxDiscardSize {
 		_, _ = io.CopyN(io.Discard, b, maxDiscardSize+1) // b.err has the outcome.
 	}
 	return b.err == io.EOF //nolint:errorlint // A reader returns io.EOF itself.

@@ -41,7 +41,7 @@ type connection struct {
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
 	c.reader = bufio.NewReaderSize(&c.recorder, readBufferSize)
-	c.response.socket, c.response.header = socket, http.Header{}
+	c.response.connection, c.response.header = c, http.Header{}
 	return c
 }
 
@@ -66,9 +66,6 @@ func (c *connection) serveRequests() {
 		}
 		*request = *request.WithContext(ctx)
 		request.RemoteAddr, request.TLS = remoteAddress, tlsState
-		if request.Body != http.NoBody {
-			c.setReadTimeout(c.server.IdleTimeout) // The handler may replace it.
-		}
 
 		c.response.begin(request)
 		// After a final status in place of 100, botocore 1.29 misreads the next response. A request
@@ -120,4 +117,14 @@ func (c *connection) lingerBeforeClose() {
 		c.setReadTimeout(lingerTimeout)
 		_, _ = io.Copy(io.Discard, c.reader)
 	}
+}
+
+// abort closes the socket of a request in progress. It bypasses TLS, whose closing message would be
+// a write beside those of the request.
+func (c *connection) abort() {
+	socket := c.socket
+	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		socket = encrypted.NetConn()
+	}
+	_ = socket.Close()
 }

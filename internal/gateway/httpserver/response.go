@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -21,8 +20,8 @@ const (
 // response is the http.ResponseWriter of a connection, reused for each request. The header is
 // encoded with the first bytes that are sent, so it must not change after WriteHeader.
 type response struct {
-	socket net.Conn
-	header http.Header
+	connection *connection
+	header     http.Header
 	// date is the Date header for the second dateSeconds.
 	date        []byte
 	dateSeconds int64
@@ -39,6 +38,20 @@ type exchangeState struct {
 	pending                            []byte
 	isHeaderSent, isChunked, isClosing bool
 	err                                error
+}
+
+// Summary describes a request and its response so far.
+type Summary struct {
+	// Status is zero if the handler has set none.
+	Status int
+	// ReceivedSize and SentSize count the bytes of the bodies.
+	ReceivedSize, SentSize int64
+}
+
+// Summarize takes the writer that a Server has passed to its handler.
+func Summarize(writer http.ResponseWriter) Summary {
+	r := writer.(*response)
+	return Summary{Status: r.status, ReceivedSize: r.body.readSize, SentSize: r.writtenSize}
 }
 
 func (r *response) begin(request *http.Request) {
@@ -148,7 +161,7 @@ func (r *response) sendBody(data []byte) {
 
 func (r *response) sendBytes(data []byte) {
 	if r.err == nil && len(data) > 0 {
-		_, r.err = r.socket.Write(data)
+		_, r.err = r.connection.socket.Write(data)
 	}
 }
 
@@ -158,7 +171,11 @@ func (r *response) appendHeader(output []byte) []byte {
 	isUnframed := r.declaredSize < 0 && r.hasBody()
 	r.isChunked = isUnframed && r.request.ProtoMinor > 0
 	_, asksToClose := r.header["Connection"]
-	r.isClosing = r.isClosing || asksToClose || isUnframed && !r.isChunked || !r.body.discardRest()
+	isDelimitedByClose := isUnframed && !r.isChunked
+	r.isClosing = r.isClosing || asksToClose || isDelimitedByClose
+	if !r.isClosing {
+		r.isClosing = !r.body.discardRest()
+	}
 
 	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(r.status), 10)
 	output = append(append(append(output, ' '), http.StatusText(r.status)...), "\r\n"...)

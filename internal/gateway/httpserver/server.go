@@ -29,8 +29,10 @@ type Server struct {
 	// NewContext returns the context of all requests on a connection.
 	NewContext func(net.Conn) context.Context
 	// HeaderTimeout bounds the arrival of a header after its first byte, and that of a connection's
-	// first request. IdleTimeout bounds the wait for each later request.
+	// first request. BodyTimeout bounds each wait for more of a body, and IdleTimeout the wait for
+	// each later request.
 	HeaderTimeout time.Duration
+	BodyTimeout   time.Duration
 	IdleTimeout   time.Duration
 	// MaxHeaderSize is at least readBufferSize.
 	MaxHeaderSize int
@@ -71,8 +73,10 @@ func (s *Server) Shutdown(ctx context.Context) (abortedCount int) {
 			if open.state.Load() == stateBusy {
 				busyCount++
 			}
-			if isIdle || isExpired {
+			if isIdle {
 				_ = open.socket.Close()
+			} else if isExpired {
+				open.abort()
 			}
 		}
 		if busyCount == 0 || isExpired {

@@ -23,7 +23,7 @@ const testHeaderLimit = 32 << 10
 func newServer(handler http.HandlerFunc) *Server {
 	return &Server{
 		Handler: handler, NewContext: func(net.Conn) context.Context { return context.Background() },
-		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderSize: testHeaderLimit, Logger: slog.New(slog.DiscardHandler),
+		HeaderTimeout: time.Minute, BodyTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderSize: testHeaderLimit, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -210,6 +210,14 @@ func TestUnfinishedHeaderTimesOut(t *testing.T) {
 	client := connectClient(t, server)
 	client.sendRequest(formatRequest("GET", "/", "", ""))
 	assert.Equal(t, http.StatusBadRequest, client.sendRequest("GET / HTTP/1.1\r\nHost: te").status)
+	client.requireClosed()
+}
+
+func TestStalledBodyTimesOut(t *testing.T) {
+	server := newServer(serveEcho)
+	server.BodyTimeout = 100 * time.Millisecond
+	client := connectClient(t, server)
+	assert.Equal(t, http.StatusBadRequest, client.sendRequest("PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\no").status)
 	client.requireClosed()
 }
 

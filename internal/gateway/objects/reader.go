@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/dataclient"
+	"photostore/internal/gateway/spool"
 )
 
 // Reader streams a range of one version of an object. It returns only verified bytes (invariant
@@ -61,7 +62,7 @@ func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, le
 		return nil, model.Errorf(model.CodeInternal, "the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
 	}
 	var err error
-	if reader.memory, err = s.reserveMemory(ctx, largestSize); err != nil {
+	if reader.memory, err = s.memory.reserveBlob(ctx, largestSize, false); err != nil {
 		return nil, err
 	}
 	if reader.advanceBlob(); reader.err != nil {
@@ -94,7 +95,11 @@ func (r *Reader) readRange(selected blobRange) (dataclient.Extent, error) {
 func (r *Reader) advanceBlob() {
 	r.current.Release()
 	r.current = dataclient.Extent{}
+	if len(r.fetches) == 0 && r.unrequestedSize > 0 {
+		r.err = r.waitForSpooledOutput()
+	}
 	switch {
+	case r.err != nil:
 	case len(r.fetches) > 0:
 		next := r.fetches[0]
 		r.fetches = r.fetches[1:]
@@ -111,8 +116,30 @@ func (r *Reader) advanceBlob() {
 	r.unread = r.current.Bytes
 }
 
+// waitForSpooledOutput releases the memory while a slow client receives the blobs that have been
+// spooled for it, which also bounds the spooled bytes of a download.
+func (r *Reader) waitForSpooledOutput() error {
+	memory, blobSize := r.memory.memory, r.memory.blobSize
+	if memory == nil {
+		return nil
+	}
+	output := spool.GetSpoolingOutput(r.ctx)
+	if output == nil {
+		return nil
+	}
+	r.memory.releaseMemory()
+	err := output.FlushSpool()
+	if err == nil {
+		r.memory, err = memory.reserveBlob(r.ctx, blobSize, true)
+	}
+	return err
+}
+
 // startReadAhead fetches as many blobs after the current one as the reservation can hold.
 func (r *Reader) startReadAhead() {
+	if r.unrequestedSize == 0 || spool.GetSpoolingOutput(r.ctx) != nil {
+		return
+	}
 	for r.unrequestedSize > 0 && (1+len(r.fetches) < r.memory.blobCount || r.memory.tryGrow()) {
 		selected := r.takeNextRange()
 		outcome := make(chan fetchOutcome, 1)

@@ -42,7 +42,7 @@ type fakeCluster struct {
 
 func newFakeStore() (*Store, *fakeCluster) {
 	cluster := &fakeCluster{blobs: map[model.BlobID][]byte{}, indexed: map[model.BlobID]bool{}}
-	return NewStore(cluster, cluster, cluster, MinMemoryBytes), cluster
+	return NewStore(cluster, cluster, cluster, NewMemory(MinMemoryBytes, nil, nil)), cluster
 }
 
 func (c *fakeCluster) WriteBlob(_ context.Context, _ dataclient.Label, data *buffer.Buffer) (dataclient.StoredBlob, error) {
@@ -155,7 +155,7 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 			assert.Equal(t, md5.Sum(data), object.MD5)
 			assert.Equal(t, expectedChecksum[:], object.Checksum.Value)
 			requireRange(t, store, object, 0, data)
-			assert.Zero(t, store.GetMemoryUtilization())
+			assert.Zero(t, store.memory.GetUtilization())
 		}
 	}
 }
@@ -202,7 +202,7 @@ func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 			store, cluster := newFakeStore()
 			_, err := putPayload(t, store, testCase.payload)
 			assert.Equal(t, testCase.expected, model.CodeOf(err), name)
-			assert.Zero(t, store.GetMemoryUtilization(), name)
+			assert.Zero(t, store.memory.GetUtilization(), name)
 			require.Eventually(t, func() bool {
 				cluster.mutex.Lock()
 				defer cluster.mutex.Unlock()
@@ -258,7 +258,7 @@ func TestAnUnreadableBlobEndsTheStreamWithAnError(t *testing.T) {
 
 	_, err = store.OpenReader(t.Context(), object, model.MaxContentSize, 1)
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err), "the first blob is read before the status line")
-	assert.Zero(t, store.GetMemoryUtilization())
+	assert.Zero(t, store.memory.GetUtilization())
 }
 
 func TestChecksumsMatchTheValuesOfS3(t *testing.T) {

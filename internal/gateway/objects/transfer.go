@@ -33,6 +33,8 @@ type transfer struct {
 	memory   reservation
 	digester *digester
 	sealer   sealer
+	// prefetcher, unless nil, has replaced payload.Reader.
+	prefetcher *prefetcher
 	// lookahead holds the byte that showed that another blob follows.
 	lookahead []byte
 	// staging has the blobs in flight, oldest first. They follow those in staged.
@@ -60,9 +62,6 @@ func (b *pendingBlob) releaseBuffer() {
 type commandBuilder func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
 
 func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuilder) (result indexcmd.CommandResult, err error) {
-	if t.memory, err = t.store.reserveMemory(ctx, min(t.getSizeLimit(), model.MaxContentSize)); err != nil {
-		return result, err
-	}
 	t.digester = newDigester(t.payload.ChecksumAlgorithm)
 	defer t.releaseResources()
 	if err := t.sealer.start(ctx, t.store, t.bucket.Name, t.key); err != nil {
@@ -70,7 +69,11 @@ func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuild
 	}
 
 	for {
-		blob := &pendingBlob{}
+		capacity, err := t.prepareBlob(ctx)
+		if err != nil {
+			return result, err
+		}
+		blob := &pendingBlob{data: allocateBlob(int(capacity))}
 		isLast, err := t.receiveBlob(ctx, blob)
 		if err == nil && isLast {
 			defer blob.releaseBuffer()
@@ -97,6 +100,9 @@ func (t *transfer) releaseResources() {
 	for _, outcome := range t.staging {
 		<-outcome
 	}
+	if t.prefetcher != nil {
+		t.prefetcher.discardBytes()
+	}
 	t.memory.releaseMemory()
 }
 
@@ -110,14 +116,13 @@ func (t *transfer) getSizeLimit() int64 {
 // receiveBlob fills blob.data, which is empty only if the payload is. isLast means that the
 // payload's reader has returned io.EOF.
 func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast bool, err error) {
-	remainingSize := t.getSizeLimit() - t.digester.size
-	blob.data = allocateBlob(int(min(remainingSize, model.MaxContentSize)))
 	data := blob.data.Bytes
 	filledSize, hashedSize := copy(data, t.lookahead), 0
 	for filledSize < len(data) && err == nil {
 		var count int
 		count, err = t.payload.Reader.Read(data[filledSize:min(len(data), filledSize+hashSliceSize)])
-		if filledSize += count; filledSize-hashedSize >= hashSliceSize {
+		filledSize += count
+		if filledSize-hashedSize >= hashSliceSize {
 			t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
 			hashedSize = filledSize
 		}
@@ -188,7 +193,7 @@ func (t *transfer) renewUpload(ctx context.Context) error {
 // finds no upload. If the abort is lost, the upload expires.
 func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error {
 	abort := indexcmd.Command{AbortUpload: new(t.getUploadRef())}
-	go func() { _, _ = t.store.index.CommitFor(context.WithoutCancel(ctx), metaclient.NoRequester, abort) }()
+	t.store.aborts.Go(func() { _, _ = t.store.index.CommitFor(context.WithoutCancel(ctx), metaclient.NoRequester, abort) })
 	if model.CodeOf(cause) == model.CodeNoSuchUpload {
 		return model.Errorf(model.CodeUnavailable, "the upload was idle for too long, or its bucket was deleted")
 	}

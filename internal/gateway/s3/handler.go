@@ -23,6 +23,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
@@ -32,6 +33,7 @@ import (
 // Index reads and changes metadata. *metaclient.Client implements it and documents the methods.
 type Index interface {
 	Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (metaclient.Resolution, error)
+	GetCachedAccessKey(accessKeyID string) *model.AccessKey
 	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
 	CommitFor(ctx context.Context, requester metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error)
 	CommitAllFor(
@@ -176,6 +178,7 @@ func (h *Handler) verifySignature(r *request) error {
 	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
 		return err
 	}
+	admission.RecordAccessKey(r.Context(), r.accessKey.ID)
 	return r.moveQueryToHeaders()
 }
 

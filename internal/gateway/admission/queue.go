@@ -1,0 +1,128 @@
+package admission
+
+import (
+	"container/list"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxWait bounds a wait in a queue. It exceeds a metadata leader failover.
+	MaxWait = 2 * time.Second
+	// burstTolerance is how long a queue may stay non-empty before it counts as overloaded.
+	burstTolerance = time.Second
+	// overloadTolerance replaces burstTolerance for overloadMemory after a refusal. It exceeds the
+	// round trip of a batch, within which a queue empties at any load below the capacity.
+	overloadTolerance = 100 * time.Millisecond
+	overloadMemory    = 500 * time.Millisecond
+	// A gap of minStall between admissions is a stall, and its backlog may take stallDrainFactor
+	// times as long to drain. That suffices at up to 95% of the capacity.
+	minStall         = 100 * time.Millisecond
+	stallDrainFactor = 20
+)
+
+// queue holds the waiters of one access key, and decides their order and their refusal from times
+// alone. It reads no clock. Gate.mutex guards all fields but heldWeight.
+//
+// A leader election must cause no refusal, which needs a long queue. An overload must not slow the
+// admitted requests, which needs a short one. A queue tells them apart by how long it has been
+// non-empty, as CoDel does:
+//
+//	cause of the backlog   order          refused after
+//	a stall                oldest first   MaxWait, while the backlog may be draining
+//	a burst                newest first   MaxWait, for burstTolerance
+//	an overload            newest first   targetDelay
+//
+// For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560
+// waiters. The queue may now stay non-empty for 17 s, and is empty after 1.9 s. At 3,000/s it never
+// empties. The newest waiters are admitted without delay, and after 1 s all that have waited for
+// targetDelay are refused. When the rate falls to 700/s, the queue is empty within targetDelay, and
+// the refusals end: no limit has to recover.
+type queue struct {
+	targetDelay  time.Duration
+	neverRefuses bool
+	// heldWeight counts the units that this queue's former waiters hold.
+	heldWeight    atomic.Int64
+	lastAdmission uint64
+
+	// waiters is in order of arrival.
+	waiters list.List
+	// busySince is when waiters last became non-empty, and initialStallTime the stallClock then.
+	busySince        time.Time
+	initialStallTime time.Duration
+	refusedAt        time.Time
+}
+
+type waiter struct {
+	weight   int64
+	queuedAt time.Time
+	element  *list.Element
+	// isAdmitted receives one value, under Gate.mutex, when the waiter leaves its queue.
+	isAdmitted chan bool
+}
+
+func (q *queue) addWaiter(added *waiter, now time.Time, stallTime time.Duration) {
+	if q.waiters.Len() == 0 {
+		q.busySince, q.initialStallTime = now, stallTime
+	}
+	added.queuedAt = now
+	added.element = q.waiters.PushBack(added)
+}
+
+func (q *queue) getOldest() *waiter { return q.waiters.Front().Value.(*waiter) }
+
+func (q *queue) hasRecentRefusal(now time.Time) bool { return now.Sub(q.refusedAt) < overloadMemory }
+
+// chooseWaiter returns the next waiter to admit. Once the oldest is late anyway, taking the newest
+// keeps the others from being late too. After a stall that would make the oldest exceed MaxWait.
+func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
+	oldest := q.getOldest()
+	isDrainingStall := stallTime > q.initialStallTime && !q.hasRecentRefusal(now)
+	if q.neverRefuses || isDrainingStall || now.Sub(oldest.queuedAt) <= q.targetDelay/2 {
+		return oldest
+	}
+	return q.waiters.Back().Value.(*waiter)
+}
+
+func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration) bool {
+	if q.waiters.Len() == 0 || q.neverRefuses {
+		return false
+	}
+	tolerance := burstTolerance + stallDrainFactor*(stallTime-q.initialStallTime)
+	if q.hasRecentRefusal(now) {
+		tolerance = overloadTolerance
+	}
+	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince) >= tolerance
+	return wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
+}
+
+// precedes reports whether q is served before other. Queues that hold equally much take turns.
+func (q *queue) precedes(other *queue) bool {
+	difference := q.heldWeight.Load() - other.heldWeight.Load()
+	return difference < 0 || (difference == 0 && q.lastAdmission < other.lastAdmission)
+}
+
+func (q *queue) isUnused(now time.Time) bool {
+	return q.waiters.Len() == 0 && q.heldWeight.Load() == 0 && !q.hasRecentRefusal(now)
+}
+
+// stallClock sums the gaps of at least minStall in which a gate had waiters and admitted none.
+type stallClock struct {
+	// progressAt is the time of the last admission, or at which the gate got its first waiter.
+	progressAt time.Time
+	total      time.Duration
+}
+
+// getStallTime includes a stall that has not ended.
+func (c *stallClock) getStallTime(now time.Time) time.Duration {
+	gap := now.Sub(c.progressAt)
+	if gap >= minStall {
+		return c.total + gap
+	}
+	return c.total
+}
+
+func (c *stallClock) recordProgress(now time.Time) {
+	c.total = c.getStallTime(now)
+	c.progressAt = now
+}

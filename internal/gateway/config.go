@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/gateway/objects"
+)
+
+// The defaults of a Config.
+const (
+	DefaultMemoryBytes = 2 << 30
+	DefaultSpoolBytes  = 64 << 30
+	// defaultSpoolDirectory is on a disk, whereas /tmp is often in memory.
+	defaultSpoolDirectory = "/var/tmp"
+)
+
+const (
+	minMemoryBytes = 512 << 20
+	// connectionBytes is the memory of a connection with a slow transfer: its read buffer, its
+	// goroutine's stack and one spool block.
+	connectionBytes = 48 << 10
+
+	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
+	// That fills the batches, and bounds the time that an admitted request waits for the CPU.
+	requestsPerCore    = 128
+	maxDefaultRequests = 512
+)
+
+// Config configures a gateway.
+type Config struct {
+	Name string
+	// ListenAddress serves HTTP, and TLSListenAddress HTTPS. One of them may be empty.
+	ListenAddress    string
+	TLSListenAddress string
+	// TLSCertificateFile and TLSKeyFile are in PEM format. They are reloaded when they change.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	// Domain, unless empty, enables virtual-host URLs of the form BUCKET.Domain.
+	Domain string
+
+	MetaAddresses []string
+	Credentials   *rpc.Credentials
+
+	Memory MemoryBudget
+	// MaxRequests bounds the reads, and separately the writes, on which the cluster works at once.
+	// Zero selects the default for the number of cores.
+	MaxRequests int
+	// SpoolDirectory holds the bytes of slow clients. Empty means $TMPDIR or defaultSpoolDirectory,
+	// and no spool if that is unusable. SpoolBytes bounds them, and zero turns the spool off.
+	SpoolDirectory string
+	SpoolBytes     int64
+	// DrainDelay is how long a stopping gateway reports that it is not ready and still accepts
+	// connections, so that a load balancer can remove it first.
+	DrainDelay time.Duration
+
+	Logger *slog.Logger
+	// Metrics and SetReadinessCheck may be nil.
+	Metrics           prometheus.Registerer
+	SetReadinessCheck func(func() error)
+}
+
+func (c *Config) applyDefaults() error {
+	c.MaxRequests = cmp.Or(c.MaxRequests, min(requestsPerCore*runtime.GOMAXPROCS(0), maxDefaultRequests))
+	hasTLS := c.TLSListenAddress != ""
+	switch {
+	case c.ListenAddress == "" && !hasTLS:
+		return errors.New("the gateway needs an HTTP or an HTTPS listen address")
+	case hasTLS != (c.TLSCertificateFile != "") || hasTLS != (c.TLSKeyFile != ""):
+		return errors.New("HTTPS needs all three of a listen address, a certificate file and a key file")
+	case c.Memory.TransferBytes < objects.MinMemoryBytes:
+		return fmt.Errorf("the transfer memory of %d bytes is below the minimum of %d", c.Memory.TransferBytes, objects.MinMemoryBytes)
+	case c.MaxRequests <= 0 || c.Memory.MaxConnections <= 0:
+		return fmt.Errorf("the limits of %d requests and %d connections must be positive", c.MaxRequests, c.Memory.MaxConnections)
+	}
+	return nil
+}
+
+// MemoryBudget divides the memory of a gateway process among its uses (invariant I9).
+type MemoryBudget struct {
+	// CacheBytes bounds the blob cache. Zero turns it off.
+	CacheBytes int64
+	// TransferBytes bounds the blobs in transfer.
+	TransferBytes int64
+	// MaxConnections bounds the client connections, which take connectionBytes each.
+	MaxConnections int
+	// otherBytes is for request documents, metadata, calls to other nodes and the Go runtime.
+	otherBytes int64
+}
+
+// DivideMemory returns the default budget for totalBytes.
+func DivideMemory(totalBytes int64) (MemoryBudget, error) {
+	if totalBytes < minMemoryBytes {
+		return MemoryBudget{}, fmt.Errorf("the memory of %d bytes is below the minimum of %d", totalBytes, minMemoryBytes)
+	}
+	eighth := totalBytes / 8
+	return MemoryBudget{
+		CacheBytes: 2 * eighth, TransferBytes: 2 * eighth, MaxConnections: int(3 * eighth / connectionBytes), otherBytes: eighth,
+	}, nil
+}
+
+// GetTotalBytes returns the sum of all uses.
+func (b MemoryBudget) GetTotalBytes() int64 {
+	return b.CacheBytes + b.TransferBytes + int64(b.MaxConnections)*connectionBytes + b.otherBytes
+}
+
+// GetRuntimeLimit returns the value for debug.SetMemoryLimit, without which garbage could double
+// the memory. The rest of the total is for the program's code and the runtime's overshoot.
+func (b MemoryBudget) GetRuntimeLimit() int64 { return b.GetTotalBytes() / 8 * 7 }

@@ -1,0 +1,113 @@
+package objects
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/spool"
+)
+
+const (
+	// maxBlobsInFlight is the number of blobs that one transfer may hold. Only the first is
+	// guaranteed; the others are used while the memory is not under pressure.
+	maxBlobsInFlight = 4
+	// MinMemoryBytes is the smallest memory limit. It lets a copy read one blob and write another.
+	MinMemoryBytes = 2 * maxBlobsInFlight * model.MaxContentSize
+	// maxUnmeteredSize is the largest transfer that reserves no memory. It costs about as much as
+	// its connection, and connections are bounded.
+	maxUnmeteredSize = 32 << 10
+	// memoryTargetDelay is the longest wait for memory during an overload.
+	memoryTargetDelay = 50 * time.Millisecond
+	// resumeTimeout bounds the wait for memory of a transfer that has used the spool.
+	resumeTimeout = 30 * time.Second
+
+	// pressureUtilization is the share of the memory that slow clients and pipelining may take.
+	pressureUtilization = 0.25
+	// exhaustedUtilization is the share at which slow clients are evicted if they cannot be spooled.
+	exhaustedUtilization = 0.9
+)
+
+// Memory bounds the blobs that transfers hold (invariant I9).
+//
+// A transfer reserves one blob. While less than pressureUtilization is reserved, it keeps that for
+// as long as its client needs. Above it, a transfer whose client is slow (see spool.SlowWait) moves
+// its bytes to the spool and releases the reservation: an upload until a whole blob has arrived
+// (see prefetcher), and a download until its client has received the spooled blob. So slow clients
+// hold about a quarter of the memory however many they are, and fast clients never touch the disk.
+type Memory struct {
+	gate  *admission.Gate
+	spool *spool.File
+}
+
+// NewMemory returns a limit of capacity bytes, at least MinMemoryBytes. spoolFile and
+// recordRefusals may be nil.
+func NewMemory(capacity int64, spoolFile *spool.File, recordRefusals func(queueName string, count int)) *Memory {
+	return &Memory{spool: spoolFile, gate: admission.NewGate(admission.Config{
+		Resource: "bytes in transfer", Capacity: capacity, TargetDelay: memoryTargetDelay, RecordRefusals: recordRefusals,
+	})}
+}
+
+// GetUtilization returns the share of the limit that transfers hold.
+func (m *Memory) GetUtilization() float64 { return m.gate.GetUtilization() }
+
+func (m *Memory) isUnderPressure() bool { return m.GetUtilization() >= pressureUtilization }
+
+// ShouldSpool reports whether slow clients should move their bytes to the spool.
+func (m *Memory) ShouldSpool() bool { return m.isUnderPressure() && m.spool.HasRoom() }
+
+// IsExhausted reports whether only the eviction of slow clients can make room for other transfers.
+func (m *Memory) IsExhausted() bool {
+	return m.GetUtilization() >= exhaustedUtilization && !m.spool.HasRoom()
+}
+
+// reservation is the memory of one transfer: blobCount blobs of up to blobSize bytes.
+type reservation struct {
+	// memory is nil for an unmetered transfer.
+	memory    *Memory
+	blobSize  int64
+	blobCount int
+	permits   [maxBlobsInFlight]admission.Permit
+}
+
+// reserveBlob fails with model.CodeOverloaded. isResumed means that the transfer has been admitted
+// before, so that an overload does not refuse it halfway.
+func (m *Memory) reserveBlob(ctx context.Context, blobSize int64, isResumed bool) (reservation, error) {
+	if blobSize <= maxUnmeteredSize {
+		return reservation{blobCount: 1}, nil
+	}
+	reserved := reservation{memory: m, blobSize: blobSize, blobCount: 1}
+	var err error
+	if isResumed {
+		ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+		defer cancel()
+		reserved.permits[0], err = m.gate.Reacquire(ctx, blobSize)
+	} else {
+		reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
+	}
+	if err != nil {
+		return reservation{}, err
+	}
+	return reserved, nil
+}
+
+// tryGrow reports whether it added room for one more blob.
+func (r *reservation) tryGrow() bool {
+	if r.memory == nil || r.blobCount >= maxBlobsInFlight || r.memory.isUnderPressure() {
+		return false
+	}
+	permit, isAcquired := r.memory.gate.TryAcquire(r.blobSize)
+	if isAcquired {
+		r.permits[r.blobCount] = permit
+		r.blobCount++
+	}
+	return isAcquired
+}
+
+func (r *reservation) releaseMemory() {
+	for index := range r.blobCount {
+		r.permits[index].Release()
+	}
+	*r = reservation{}
+}

@@ -1,0 +1,146 @@
+package objects
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/spool"
+)
+
+// applyPressure gives store a spool, and reserves pressureUtilization of its memory.
+func applyPressure(t *testing.T, store *Store, spoolSize int64) {
+	file, err := spool.Open(t.TempDir(), spoolSize)
+	require.NoError(t, err)
+	store.memory = NewMemory(MinMemoryBytes, file, nil)
+	_, err = store.memory.reserveBlob(t.Context(), MinMemoryBytes*pressureUtilization, false)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		assert.Equal(t, pressureUtilization, store.memory.GetUtilization())
+		assert.Zero(t, file.GetUsedSize())
+		file.Close()
+	})
+}
+
+// callbackReader is an empty reader that calls a function.
+type callbackReader func()
+
+func (callback callbackReader) Read([]byte) (int, error) {
+	callback()
+	return 0, io.EOF
+}
+
+func TestStalledUploadHoldsNoMemoryAndArrivesIntact(t *testing.T) {
+	const blobSize = model.MaxContentSize
+	source := generateBytes(2*blobSize + maxUnmeteredSize + 1)
+	for _, testCase := range []struct{ size, stallOffset int }{
+		{maxUnmeteredSize + 1, 0}, {maxUnmeteredSize + 2, maxUnmeteredSize + 1}, {2_000_000, 1000}, {2_000_000, 1_500_000},
+		{2_000_000, 2_000_000}, {blobSize, blobSize}, {blobSize + 1, blobSize}, {len(source), blobSize + 1},
+		{len(source), blobSize + 300_000}, {len(source), 2 * blobSize},
+	} {
+		for _, declaredSize := range []int64{int64(testCase.size), -1} {
+			t.Run(fmt.Sprint(testCase, declaredSize), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					store, _ := newFakeStore()
+					applyPressure(t, store, 1<<30)
+					data := source[:testCase.size]
+					stall := callbackReader(func() {
+						time.Sleep(time.Minute)
+						assert.Equal(t, pressureUtilization, store.memory.GetUtilization())
+					})
+					body := io.MultiReader(bytes.NewReader(data[:testCase.stallOffset]), stall, bytes.NewReader(data[testCase.stallOffset:]))
+					object, err := putPayload(t, store, Payload{Reader: iotest.HalfReader(body), Size: declaredSize, MaxSize: 5 << 30})
+					require.NoError(t, err)
+					assert.Len(t, object.Blobs, (len(data)+blobSize-1)/blobSize)
+					assert.Equal(t, md5.Sum(data), object.MD5)
+					requireRange(t, store, object, 0, data)
+				})
+			})
+		}
+	}
+}
+
+func TestFastUploadUnderPressureNeverTouchesTheSpool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := newFakeStore()
+		applyPressure(t, store, 1<<30)
+		for _, size := range []int{0, 5, model.MaxContentSize + 1<<20} {
+			data := generateBytes(size)
+			var pieces []io.Reader
+			for offset := 0; offset < size; offset += spool.ProgressSize {
+				pieces = append(pieces, bytes.NewReader(data[offset:min(size, offset+spool.ProgressSize)]), callbackReader(func() {
+					time.Sleep(spool.SlowWait / 4)
+					assert.Zero(t, store.memory.spool.GetUsedSize())
+				}))
+			}
+			object, err := putPayload(t, store, Payload{Reader: io.MultiReader(pieces...), Size: -1, MaxSize: 5 << 30})
+			require.NoError(t, err)
+			requireRange(t, store, object, 0, data)
+		}
+	})
+}
+
+func TestSpooledUploadThatFailsCommitsNothing(t *testing.T) {
+	data, refusal := generateBytes(2_000_000), errors.New("the signature of a chunk differs")
+	stall := callbackReader(func() { time.Sleep(time.Second) })
+	for _, testCase := range []struct {
+		body      io.Reader
+		spoolSize int64
+		expected  string
+	}{
+		{io.MultiReader(stall, bytes.NewReader(data), iotest.ErrReader(refusal)), 1 << 30, refusal.Error()},
+		{io.MultiReader(stall, bytes.NewReader(data[1:])), 1 << 30, "1999999 of the declared"},
+		{io.MultiReader(stall, bytes.NewReader(data)), 1 << 20, "the spool is full"},
+		{io.MultiReader(bytes.NewReader(data), stall), 1 << 20, "the spool is full"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store, cluster := newFakeStore()
+			applyPressure(t, store, testCase.spoolSize)
+			_, err := putPayload(t, store, Payload{Reader: testCase.body, Size: int64(len(data))})
+			assert.ErrorContains(t, err, testCase.expected)
+			assert.Empty(t, cluster.blobs)
+		})
+	}
+}
+
+// slowOutput is a spool.Output that spools every write.
+type slowOutput struct {
+	spooled, received bytes.Buffer
+	checkFlush        func()
+}
+
+func (o *slowOutput) IsSpooling() bool { return o.spooled.Len() > 0 }
+
+func (o *slowOutput) FlushSpool() error {
+	o.checkFlush()
+	_, err := o.spooled.WriteTo(&o.received)
+	return err
+}
+
+func TestSpooledDownloadHoldsNoMemoryBetweenBlobs(t *testing.T) {
+	store, _ := newFakeStore()
+	data := generateBytes(6*model.MaxContentSize + 1)
+	object := putBytes(t, store, data)
+	output := &slowOutput{}
+	output.checkFlush = func() {
+		assert.Zero(t, store.memory.GetUtilization())
+		assert.LessOrEqual(t, output.spooled.Len(), maxBlobsInFlight*model.MaxContentSize)
+	}
+	reader, err := store.OpenReader(spool.WithOutput(t.Context(), output), object, 0, object.Size)
+	require.NoError(t, err)
+	_, err = reader.WriteTo(&output.spooled)
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	require.NoError(t, output.FlushSpool())
+	assert.True(t, bytes.Equal(data, output.received.Bytes()))
+}

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/spool"
+)
+
+// maxUnsentSize bounds the kernel's memory for the response to a spooled client.
+const maxUnsentSize = 2 * spool.BlockSize
+
+var errClientGone = errors.New("the client has closed its connection")
+
+// clientSocket is a client's TCP connection, below TLS and HTTP. Every wait for a client happens in
+// its Read or Write, so here a request gives up what a slow client must not hold: its slot, and by
+// way of the spool the memory of its response. It works under any HTTP/1.1 server that runs the
+// handler and the socket's I/O on one goroutine.
+type clientSocket struct {
+	*net.TCPConn
+	table *socketTable
+
+	// The table's scan reads the fields of this group from another goroutine. readWait covers the
+	// request body during a request, and the wait for the next request otherwise.
+	readWait, writeWait waitTimer
+	isInRequest         atomic.Bool
+	// canSpool is set while the handler's writes go straight to the kernel.
+	canSpool atomic.Bool
+	// isInterrupted means that the write deadline was set by interruptWrite.
+	isInterrupted atomic.Bool
+
+	// The remaining fields belong to the current request.
+	request  *http.Request
+	identity admission.Identity
+	slot     admission.Permit
+	// requester is nil unless the request is a mutation.
+	requester *requester
+	// spooled, unless nil, has the bytes that precede any later write.
+	spooled *spool.Queue
+}
+
+func (s *clientSocket) beginRequest(request *http.Request) {
+	s.request, s.identity.Name = request, ""
+	s.readWait.resetWait()
+	s.writeWait.resetWait()
+	s.isInRequest.Store(true)
+	s.canSpool.Store(true)
+}
+
+// endRequest discards what has not been flushed, which is only the case if the handler panicked.
+func (s *clientSocket) endRequest(now uptime) {
+	s.slot.Release()
+	s.spooled.Close()
+	s.request, s.slot, s.requester, s.spooled = nil, admission.Permit{}, nil, nil
+	s.canSpool.Store(false)
+	s.isInRequest.Store(false)
+	s.readWait.resetWait()
+	s.readWait.beginWait(now)
+}
+
+func (s *clientSocket) Read(data []byte) (int, error) {
+	if s.request == nil {
+		return s.TCPConn.Read(data)
+	}
+	s.slot.Release()
+	defer s.slot.Restore()
+	err := s.FlushSpool() // The client may be waiting for "100 Continue".
+	if err != nil {
+		return 0, err
+	}
+	startedAt := s.table.clock.getUptime()
+	s.readWait.beginWait(startedAt)
+	count, err := s.TCPConn.Read(data)
+	endedAt := s.table.clock.getUptime()
+	s.readWait.endWait(endedAt, count)
+	if s.requester != nil {
+		s.requester.recordClientWait(endedAt - startedAt)
+	}
+	return count, err
+}
+
+// Write moves the rest of data to the spool if the table interrupts it.
+func (s *clientSocket) Write(data []byte) (writtenSize int, err error) {
+	s.slot.Release()
+	if s.spooled == nil {
+		writtenSize, err = s.sendBytes(data)
+	}
+	if s.spooled != nil && err == nil {
+		var count int
+		count, err = s.spooled.Write(data[writtenSize:])
+		writtenSize += count
+	}
+	if err != nil {
+		s.spooled.Close()
+		s.spooled = nil
+	}
+	return writtenSize, err
+}
+
+// sendBytes returns early without an error only if it has set s.spooled. It sends at most
+// spool.ProgressSize bytes at a time, so that a fast client's wait starts anew.
+func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
+	for sentSize < len(data) && err == nil && s.spooled == nil {
+		var count int
+		s.writeWait.beginWait(s.table.clock.getUptime())
+		count, err = s.TCPConn.Write(data[sentSize:min(len(data), sentSize+spool.ProgressSize)])
+		wait := s.writeWait.endWait(s.table.clock.getUptime(), count)
+		sentSize += count
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !s.isInterrupted.Load() {
+			continue
+		}
+		// The deadline is cleared first, so that it is never in the past while the flag is unset.
+		err = s.SetWriteDeadline(time.Time{})
+		s.isInterrupted.Store(false)
+		// The interruption may have been meant for an earlier write.
+		if wait >= spool.SlowWait && s.canSpool.Swap(false) {
+			s.spooled = s.table.spool.NewQueue()
+		}
+	}
+	return sentSize, err
+}
+
+// interruptWrite makes a blocked write continue in the spool. It is called by the table's scan.
+func (s *clientSocket) interruptWrite() {
+	if s.canSpool.Load() && !s.isInterrupted.Swap(true) {
+		_ = s.SetWriteDeadline(time.Unix(0, 1)) // The write reports a closed socket.
+	}
+}
+
+// IsSpooling implements spool.Output.
+func (s *clientSocket) IsSpooling() bool { return s.spooled != nil }
+
+// FlushSpool implements spool.Output.
+func (s *clientSocket) FlushSpool() error {
+	if s.spooled == nil {
+		return nil
+	}
+	flushed := s.spooled
+	defer flushed.Close()
+	s.spooled = nil
+	s.limitUnsentBytes(maxUnsentSize)
+	_, err := flushed.WriteTo(writerFunc(s.sendBytes))
+	if err != nil {
+		// No later write may follow the gap.
+		return errors.Join(err, s.Close())
+	}
+	s.limitUnsentBytes(0)
+	s.canSpool.Store(true)
+	return nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
+
+// limitUnsentBytes restores the system's default for a size of zero.
+func (s *clientSocket) limitUnsentBytes(size int) {
+	// Without the limit the kernel only buffers more.
+	_ = s.useDescriptor(func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
+	})
+}
+
+func (s *clientSocket) Close() error {
+	s.table.removeSocket(s)
+	return s.TCPConn.Close()
+}
+
+// checkConnected asks the kernel whether the client has closed the connection (invariant I6).
+func (s *clientSocket) checkConnected() error {
+	var events [1]unix.PollFd
+	err := s.useDescriptor(func(descriptor int) (err error) {
+		events[0] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(events[:], 0)
+		}
+		return err
+	})
+	if err != nil || events[0].Revents != 0 {
+		return errClientGone
+	}
+	return nil
+}
+
+// hasSentWithin asks the kernel, because a write to a large socket buffer can stay blocked for
+// minutes while a slow client receives steadily.
+func (s *clientSocket) hasSentWithin(duration time.Duration) bool {
+	info, err := s.getTCPInfo()
+	return err == nil && time.Duration(info.Last_data_sent)*time.Millisecond < duration
+}
+
+func (s *clientSocket) getTCPInfo() (info *unix.TCPInfo, err error) {
+	err = s.useDescriptor(func(descriptor int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	})
+	return info, err
+}
+
+func (s *clientSocket) useDescriptor(use func(descriptor int) error) error {
+	socket, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := socket.Control(func(descriptor uintptr) { err = use(int(descriptor)) })
+	return cmp.Or(controlErr, err)
+}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/gateway/spool"
+)
+
+const (
+	// stallTimeout is how long a client may send nothing of a request body, or receive nothing of
+	// a response.
+	stallTimeout = 60 * time.Second
+	// minEvictableWait spares the clients that transfer spool.ProgressSize bytes in this time.
+	minEvictableWait = time.Second
+	// evictionUtilization is the share of the connection limit at which slow clients are evicted.
+	evictionUtilization = 0.9
+	// evictionDivisor limits one scan to a share of the slow clients, the slowest first.
+	evictionDivisor = 16
+)
+
+// socketTable tracks the open connections of all listeners. Slow and idle clients may stay while
+// resources are plentiful, and are evicted only when others would be refused.
+type socketTable struct {
+	clock        clock
+	maxCount     int
+	stallTimeout time.Duration
+	// spool is nil if spooling is off.
+	spool *spool.File
+
+	mutex   sync.Mutex
+	sockets map[*clientSocket]struct{}
+}
+
+// addSocket returns nil if the table is full.
+func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
+	added := &clientSocket{TCPConn: accepted, table: t}
+	added.readWait.beginWait(t.clock.getUptime())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.sockets) >= t.maxCount {
+		return nil
+	}
+	t.sockets[added] = struct{}{}
+	return added
+}
+
+func (t *socketTable) removeSocket(removed *clientSocket) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.sockets, removed)
+}
+
+func (t *socketTable) countSockets() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.sockets)
+}
+
+// scarcity says which resources slow clients must give up.
+type scarcity struct {
+	// shouldSpool and isMemoryExhausted are the answers of objects.Memory.
+	shouldSpool, isMemoryExhausted bool
+	areConnectionsScarce           bool
+}
+
+func (t *socketTable) areConnectionsScarce() bool {
+	return float64(t.countSockets()) >= evictionUtilization*float64(t.maxCount)
+}
+
+// scanSockets diverts slow responses to the spool. It closes the connections whose response has
+// stalled and the slowest of those that hold a scarce resource, and returns their number.
+func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
+	type candidate struct {
+		socket *clientSocket
+		wait   time.Duration
+	}
+	var stalled, slow []candidate
+	now := t.clock.getUptime()
+	t.mutex.Lock()
+	for open := range t.sockets {
+		writeWait := open.writeWait.getWait(now)
+		wait := max(writeWait, open.readWait.getWait(now))
+		if scarce.shouldSpool && writeWait >= spool.SlowWait {
+			open.interruptWrite()
+		}
+		holdsScarceResource := scarce.areConnectionsScarce || (scarce.isMemoryExhausted && open.isInRequest.Load())
+		if holdsScarceResource && wait >= minEvictableWait {
+			slow = append(slow, candidate{open, wait})
+		} else if writeWait >= t.stallTimeout {
+			stalled = append(stalled, candidate{open, wait})
+		}
+	}
+	t.mutex.Unlock()
+
+	stalled = slices.DeleteFunc(stalled, func(blocked candidate) bool { return blocked.socket.hasSentWithin(t.stallTimeout) })
+	slices.SortFunc(slow, func(left, right candidate) int { return cmp.Compare(right.wait, left.wait) })
+	evicted := append(stalled, slow[:(len(slow)+evictionDivisor-1)/evictionDivisor]...)
+	for _, victim := range evicted {
+		// A reset also frees the bytes that are queued in the kernel.
+		_ = victim.socket.SetLinger(0)
+		_ = victim.socket.Close()
+	}
+	return len(evicted)
+}
+
+// trackingListener enters accepted connections into a table.
+type trackingListener struct {
+	*net.TCPListener
+	table *socketTable
+}
+
+// Accept waits while the table is full. New connections then stay in the kernel's backlog until
+// a scan has evicted slow or idle ones.
+func (l trackingListener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		for range 2 * minEvictableWait / scanInterval {
+			socket := l.table.addSocket(accepted)
+			if socket != nil {
+				return socket, nil
+			}
+			time.Sleep(scanInterval)
+		}
+		_ = accepted.Close()
+	}
+}

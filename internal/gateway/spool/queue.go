@@ -1,0 +1,169 @@
+package spool
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"photostore/internal/base/buffer"
+)
+
+const (
+	keySize   = 32
+	nonceSize = 12
+	tagSize   = 16
+)
+
+// Queue is a first-in, first-out sequence of bytes in a File. It is not safe for concurrent use.
+type Queue struct {
+	file *File
+	aead cipher.AEAD
+	// The bytes are those of unread, then of blocks, and then of tail.
+	unread []byte
+	blocks []storedBlock
+	// head backs unread. tail has less than BlockSize bytes between calls. Both may be nil.
+	head, tail *buffer.Buffer
+	// A block's nonce is its position in the queue.
+	writtenCount, readCount uint64
+}
+
+// storedBlock keeps the tag in memory, so that a block fills whole pages.
+type storedBlock struct {
+	index, size uint32
+	tag         [tagSize]byte
+}
+
+// NewQueue returns an empty queue, which the caller closes.
+func (f *File) NewQueue() *Queue {
+	var key [keySize]byte
+	rand.Read(key[:])
+	// Neither call fails for a key of this size.
+	block, _ := aes.NewCipher(key[:])
+	aead, _ := cipher.NewGCM(block)
+	return &Queue{file: f, aead: aead}
+}
+
+// Write appends data. After an error the queue is only good for Close.
+func (q *Queue) Write(data []byte) (writtenSize int, err error) {
+	for writtenSize < len(data) && err == nil {
+		if q.tail == nil {
+			q.tail = buffer.Get(BlockSize)
+			q.tail.Bytes = q.tail.Bytes[:0]
+		}
+		count := min(BlockSize-q.tail.Len(), len(data)-writtenSize)
+		q.tail.Bytes = append(q.tail.Bytes, data[writtenSize:writtenSize+count]...)
+		writtenSize += count
+		if q.tail.Len() == BlockSize {
+			err = q.storeTail()
+		}
+	}
+	return writtenSize, err
+}
+
+func (q *Queue) storeTail() error {
+	sealed := buffer.Get(BlockSize + tagSize)
+	defer sealed.Release()
+	size := q.tail.Len()
+	q.aead.Seal(sealed.Bytes[:0], formatNonce(q.writtenCount), q.tail.Bytes, nil)
+	q.writtenCount++
+	q.tail.Release()
+	q.tail = nil
+
+	index, err := q.file.allocateBlock()
+	if err != nil {
+		return err
+	}
+	q.blocks = append(q.blocks, storedBlock{index, uint32(size), [tagSize]byte(sealed.Bytes[size:])})
+	_, err = q.file.file.WriteAt(sealed.Bytes[:size], int64(index)*BlockSize)
+	if err != nil {
+		q.file.recordFailure()
+		return fmt.Errorf("write to the spool: %w", err)
+	}
+	return nil
+}
+
+// fillUnread returns io.EOF if the queue is empty.
+func (q *Queue) fillUnread() error {
+	if len(q.unread) > 0 {
+		return nil
+	}
+	q.head.Release()
+	q.head = nil
+	switch {
+	case len(q.blocks) == 0 && q.tail == nil:
+		return io.EOF
+	case len(q.blocks) == 0:
+		q.head, q.unread, q.tail = q.tail, q.tail.Bytes, nil
+		return nil
+	case q.tail != nil:
+		// A queue that is being read then holds one buffer and not two.
+		err := q.storeTail()
+		if err != nil {
+			return err
+		}
+	}
+	return q.loadBlock()
+}
+
+func (q *Queue) loadBlock() error {
+	stored := q.blocks[0]
+	sealed := buffer.Get(BlockSize + tagSize)
+	defer sealed.Release()
+	_, err := q.file.file.ReadAt(sealed.Bytes[:stored.size], int64(stored.index)*BlockSize)
+	if err == nil {
+		q.head = buffer.Get(BlockSize)
+		ciphertext := append(sealed.Bytes[:stored.size], stored.tag[:]...)
+		q.unread, err = q.aead.Open(q.head.Bytes[:0], formatNonce(q.readCount), ciphertext, nil)
+	}
+	if err != nil {
+		q.file.recordFailure()
+		return fmt.Errorf("read block %d of the spool: %w", stored.index, err)
+	}
+	q.readCount++
+	q.blocks = q.blocks[1:]
+	q.file.freeBlock(stored.index)
+	return nil
+}
+
+// Read removes verified bytes. It returns io.EOF itself only if the queue is empty.
+func (q *Queue) Read(target []byte) (int, error) {
+	err := q.fillUnread()
+	count := copy(target, q.unread)
+	q.unread = q.unread[count:]
+	return count, err
+}
+
+// WriteTo removes all bytes and passes them to writer, one block at a time.
+func (q *Queue) WriteTo(writer io.Writer) (writtenSize int64, err error) {
+	for err = q.fillUnread(); err == nil; err = q.fillUnread() {
+		count, err := writer.Write(q.unread)
+		q.unread, writtenSize = q.unread[count:], writtenSize+int64(count)
+		if err != nil {
+			return writtenSize, err
+		}
+	}
+	if err == io.EOF { //nolint:errorlint // An error that wraps io.EOF reports a truncated file.
+		return writtenSize, nil
+	}
+	return writtenSize, err
+}
+
+// Close discards the bytes. q may be nil.
+func (q *Queue) Close() {
+	if q == nil {
+		return
+	}
+	for _, stored := range q.blocks {
+		q.file.freeBlock(stored.index)
+	}
+	q.head.Release()
+	q.tail.Release()
+	*q = Queue{}
+}
+
+func formatNonce(position uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, nonceSize-8, nonceSize), position)
+}

@@ -1,0 +1,91 @@
+package spool
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func openFile(t *testing.T, maxSize int64) *File {
+	directory := t.TempDir()
+	file, err := Open(directory, maxSize)
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries, "the file is unlinked")
+	return file
+}
+
+func readStoredBytes(t *testing.T, file *File) []byte {
+	stored, err := io.ReadAll(io.NewSectionReader(file.file, 0, 1<<30))
+	require.NoError(t, err)
+	return stored
+}
+
+func TestInterleavedQueuesBehaveLikeBuffers(t *testing.T) {
+	file, source := openFile(t, 64<<20), rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	queues, models := []*Queue{file.NewQueue(), file.NewQueue(), file.NewQueue()}, make([]bytes.Buffer, 3)
+	for range 2000 {
+		index := random.IntN(len(queues))
+		data := make([]byte, []int{1, BlockSize, random.IntN(3 * BlockSize)}[random.IntN(3)])
+		if random.IntN(2) == 0 {
+			_, _ = source.Read(data)
+			models[index].Write(data)
+			_, err := queues[index].Write(data)
+			require.NoError(t, err)
+		} else {
+			count, _ := io.ReadFull(queues[index], data)
+			require.True(t, bytes.Equal(models[index].Next(len(data)), data[:count]))
+		}
+	}
+	var rest bytes.Buffer
+	_, err := queues[0].WriteTo(&rest)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(models[0].Bytes(), rest.Bytes()))
+	for _, queue := range queues {
+		queue.Close()
+	}
+	assert.Zero(t, file.GetUsedSize())
+	assert.Empty(t, readStoredBytes(t, file), "the disk space is returned")
+}
+
+func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
+	for name, damageFile := range map[string]func(*os.File) error{
+		"changed":   func(file *os.File) error { _, err := file.WriteAt([]byte("damage"), BlockSize+5); return err },
+		"truncated": func(file *os.File) error { return file.Truncate(BlockSize) },
+	} {
+		file, content := openFile(t, 1<<20), bytes.Repeat([]byte("a photo."), 3*BlockSize/8)
+		queue := file.NewQueue()
+		_, err := queue.Write(content)
+		require.NoError(t, err)
+		stored := readStoredBytes(t, file)
+		require.Len(t, stored, len(content))
+		assert.False(t, bytes.Contains(stored, []byte("a photo.")))
+		assert.NotEqual(t, stored[:64], stored[BlockSize:][:64], "each block has its own nonce")
+
+		require.NoError(t, damageFile(file.file))
+		var received bytes.Buffer
+		_, err = queue.WriteTo(&received)
+		assert.Error(t, err, name)
+		assert.Equal(t, BlockSize, received.Len(), name)
+		assert.False(t, file.HasRoom(), name)
+		queue.Close()
+	}
+}
+
+func TestFullFileRefusesWritesUntilAQueueCloses(t *testing.T) {
+	file := openFile(t, 4*BlockSize)
+	queue := file.NewQueue()
+	_, err := queue.Write(make([]byte, 5*BlockSize))
+	assert.ErrorIs(t, err, errFull)
+	assert.False(t, file.HasRoom())
+	queue.Close()
+	assert.True(t, file.HasRoom())
+}
