@@ -98,11 +98,32 @@ func findFailure(group *Group) string {
 	}
 	switch result := porcupine.CheckOperationsTimeout(buildModel(group), operations, searchTimeout); {
 	case result == porcupine.Illegal:
-		return "the history is not linearizable, or an abandoned mutation undid a later one"
+		return "the history is not linearizable, or an abandoned mutation undid a later one; " + describeFirstConflict(group, operations)
 	case result == porcupine.Unknown:
 		return fmt.Sprintf("the search for a linearization was inconclusive after %v", searchTimeout)
 	case !group.IsReadBack:
 		return "the objects could not be read back after the load had stopped"
 	}
 	return ""
+}
+
+// describeFirstConflict names the earliest answer that the longest legal order cannot include.
+func describeFirstConflict(group *Group, operations []porcupine.Operation) string {
+	_, search := porcupine.CheckOperationsVerbose(buildModel(group), operations, searchTimeout)
+	var longest []int
+	for _, order := range search.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	var first *porcupine.Operation
+	for index := range operations {
+		if !slices.Contains(longest, index) && (first == nil || operations[index].Return < first.Return) {
+			first = &operations[index]
+		}
+	}
+	if first == nil {
+		return "a second search found no conflict"
+	}
+	return fmt.Sprintf("the first conflict is at %v", first.Input)
 }
