@@ -98,6 +98,16 @@ func (r *run) waitForRedundancy() {
 		}
 		return nil
 	})
+	r.waitForMembers()
+}
+
+// waitForAllNodes waits until every node has recovered from the earlier faults.
+func (r *run) waitForAllNodes() {
+	r.cluster.WaitForReadiness(r.listAllNodes()...)
+	r.waitForMembers()
+}
+
+func (r *run) waitForMembers() {
 	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
 		if status.FailuresTolerated.MetaNodes < *metaNodesFlag/2 || len(status.MetaNodes) != *metaNodesFlag {
 			return fmt.Errorf("the metadata group has not recovered: %+v", status.MetaNodes)

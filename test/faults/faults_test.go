@@ -24,6 +24,7 @@ var (
 	metaNodesFlag  = flag.Int("meta-nodes", 3, "number of metadata nodes")
 	faultsFlag     = flag.String("faults", "", "regular expression that selects the faults by name")
 	namespacesFlag = flag.Bool("namespaces", false, "add network and system call faults; see scripts/run-faults.sh")
+	maxLatencyFlag = flag.Duration("max-latency", 0, "longest wait of a request while the store must serve; 0 sets no limit")
 	evidenceFlag   = flag.String("evidence", "", "directory that receives the history and the logs of a failed run")
 )
 
@@ -39,10 +40,11 @@ const (
 
 // run is one cluster under one schedule.
 type run struct {
-	t        *testing.T
-	cluster  *harness.Cluster
-	recorder *harness.Recording
-	random   *rand.Rand
+	t         *testing.T
+	cluster   *harness.Cluster
+	recorder  *harness.Recording
+	inspector *harness.Inspector
+	random    *rand.Rand
 	// oldDisks holds a copy of each node's directory, for a later rollback.
 	oldDisks    map[string]string
 	faultCounts map[string]int
@@ -50,19 +52,27 @@ type run struct {
 	oldObjects [][]byte
 	// ruleSetCount gives each partition its own rule priority, so that overlapping ones end separately.
 	ruleSetCount int
+	// probeClientCount gives each client of a probe its own keys.
+	probeClientCount int
 }
 
 func TestHistoryUnderFaults(t *testing.T) {
-	r := startRun(t)
+	r := startRun(t, 7, 0)
 	r.recorder.WaitForService()
-	for range *episodesFlag {
-		r.runEpisode()
+	for episode := range *episodesFlag {
+		r.runEpisode(episode%2 == 0)
 	}
+	r.finishRun()
+}
+
+// finishRun stops the load, requires a full recovery, and checks the history.
+func (r *run) finishRun() {
 	r.recorder.Stop()
 
 	r.logEvent("recovery")
 	r.waitForRedundancy()
 	r.cluster.WaitUntilSettled()
+	r.inspector.WaitUntilSafe()
 	r.cluster.WaitForCleanFsck("--deep", "--collection-timeout=1s")
 	r.cluster.Run("member", "verify")
 	// A restart empties the caches, which could hide a lost blob.
@@ -71,12 +81,13 @@ func TestHistoryUnderFaults(t *testing.T) {
 	r.checkHistory()
 }
 
-func startRun(t *testing.T) *run {
+func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
 	harness.GetBinary(t)
 	harness.ReserveProcessors(t)
 	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{}}
 	r.cluster = harness.CreateCluster(t, harness.Options{
-		MetaNodeCount: *metaNodesFlag, DataNodeCount: 7, GatewayCount: 3, ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace,
+		MetaNodeCount: *metaNodesFlag, DataNodeCount: dataNodeCount, RackCount: rackCount, GatewayCount: 3,
+		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace,
 		Arguments: map[string][]string{"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"}},
 	})
 	t.Cleanup(r.saveLogs)
@@ -84,11 +95,12 @@ func startRun(t *testing.T) *run {
 		r.createNamespaces()
 	}
 	r.cluster.StartAll()
+	r.inspector = r.cluster.NewInspector()
 	bucket := r.cluster.CreateBucket(oldObjectBucket)
 	for index := range oldObjectCount {
 		r.oldObjects = append(r.oldObjects, bucket.PutRandomObject(strconv.Itoa(index), 1<<10))
 	}
-	r.recorder = r.cluster.StartRecording(history.Config{Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, OmitsAttributesAndBuckets: true})
+	r.recorder = r.cluster.StartRecording(history.Config{Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, HasProxy: true, OmitsAttributesAndBuckets: true})
 	return r
 }
 
@@ -107,7 +119,7 @@ func (r *run) checkHistory() {
 	for _, count := range r.faultCounts {
 		faultCount += count
 	}
-	r.logEvent("result: faults=%d %v %v", faultCount, report, r.faultCounts)
+	r.logEvent("result: faults=%d safe_statuses=%d %v %v", faultCount, r.inspector.SafeCount, report, r.faultCounts)
 }
 
 func (r *run) saveLogs() {

@@ -15,6 +15,8 @@ import (
 type fault struct {
 	name   string
 	inject func(r *run, node string) (undo func())
+	// service is what the store must provide during the fault.
+	service service
 	// isDestructive means that the node loses stored data, which must be repaired before the next episode.
 	isDestructive   bool
 	needsDisk       bool
@@ -40,18 +42,18 @@ func listNodeFaults() []fault {
 }
 
 // listOutages returns faults of many nodes, which ignore their argument. The store may refuse
-// requests during them, but its answers must stay right.
+// requests during most of them, but its answers must stay right.
 func listOutages() []fault {
-	return []fault{
-		{name: "kill-all", inject: (*run).killAllNodes},
-		{name: "majority-down", inject: (*run).stopMajority},
-		{name: "many-data-nodes-down", inject: (*run).stopManyDataNodes},
-		{name: "amnesia", inject: (*run).loseOnlyReachableCopy, isDestructive: true},
+	return append(listPartialFaults(), []fault{
+		{name: "kill-all", inject: (*run).killAllNodes, service: serviceNone},
+		{name: "majority-down", inject: (*run).stopMajority, service: serviceNone},
+		{name: "many-data-nodes-down", inject: (*run).stopManyDataNodes, service: serviceWithoutDownloads},
+		{name: "amnesia", inject: (*run).loseOnlyReachableCopy, service: serviceNone, isDestructive: true},
 		{name: "stalled-move", inject: (*run).stallMove},
 		{name: "crash-without-repair", inject: (*run).crashWithoutRepair},
-		{name: "split", inject: (*run).splitNetwork, needsNamespaces: true},
-		{name: "random-links", inject: (*run).dropRandomLinks, needsNamespaces: true},
-	}
+		{name: "split", inject: (*run).splitNetwork, service: serviceNone, needsNamespaces: true},
+		{name: "random-links", inject: (*run).dropRandomLinks, service: serviceNone, needsNamespaces: true},
+	}...)
 }
 
 // drawFault returns false if no candidate is enabled for the role.
@@ -104,27 +106,51 @@ func (r *run) planNodeFaults() []plannedFault {
 	return plan
 }
 
+// getPromisedService returns what the store must provide during the plan, and the nodes with a fault.
+func getPromisedService(plan []plannedFault) (promised service, faultyNodes []string) {
+	for _, planned := range plan {
+		promised, faultyNodes = max(promised, planned.service), append(faultyNodes, planned.node)
+		// A member with a full disk makes the group refuse uploads by design.
+		if planned.role == harness.RoleMeta && planned.name == "full-disk" {
+			promised = serviceNone
+		}
+	}
+	return promised, faultyNodes
+}
+
+func (r *run) injectFault(planned plannedFault) (undo func()) {
+	r.logEvent("%s %s", planned.name, planned.node)
+	r.faultCounts[string(planned.role)+":"+planned.name]++
+	return planned.inject(r, planned.node)
+}
+
 // runEpisode starts a membership change, injects faults during it, ends them, and checks the recovery.
-func (r *run) runEpisode() {
+// Unless isProbed is set, the faults overlap with the restarts of the previous episode. Together they
+// can exceed the bounds of P6, so a client error is accepted then.
+func (r *run) runEpisode(isProbed bool) {
 	plan := r.planNodeFaults()
 	outage, isOutage := r.drawFault(listOutages(), "")
-	if isOutage = isOutage && (len(plan) == 0 || r.random.IntN(6) == 0); isOutage {
+	if isOutage = isOutage && (len(plan) == 0 || r.random.IntN(4) == 0); isOutage {
 		plan = []plannedFault{{fault: outage, role: "cluster"}}
+	}
+	promised, faultyNodes := getPromisedService(plan)
+	checkProbe := func() {}
+	if isProbed {
+		r.waitForAllNodes()
+		r.inspector.CheckStatus()
+		checkProbe = r.startProbe(promised, faultyNodes)
 	}
 	r.changeMembership(r.random.IntN(2) == 0)
 	var undos []func()
 	for _, planned := range plan {
 		time.Sleep(r.drawDuration(300 * time.Millisecond))
-		r.logEvent("%s %s", planned.name, planned.node)
-		undos = append(undos, planned.inject(r, planned.node))
-		r.faultCounts[string(planned.role)+":"+planned.name]++
+		undos = append(undos, r.injectFault(planned))
 	}
 	if r.random.IntN(5) == 0 {
 		time.Sleep(r.drawDuration(2 * gcGrace))
 	}
 	time.Sleep(r.drawDuration(1500 * time.Millisecond))
-	// P6 holds during the faults. A member with a full disk makes the group refuse uploads by design.
-	if !isOutage && !slices.ContainsFunc(plan, func(p plannedFault) bool { return p.role == harness.RoleMeta && p.name == "full-disk" }) {
+	if promised != serviceNone {
 		r.recorder.WaitForService()
 	}
 	if !isOutage && slices.ContainsFunc(plan, func(p plannedFault) bool { return p.node == "gateway-1" }) {
@@ -138,6 +164,7 @@ func (r *run) runEpisode() {
 	}
 	r.requireRunningNodes()
 	r.recorder.WaitForService()
+	checkProbe()
 	if slices.ContainsFunc(plan, func(p plannedFault) bool { return p.isDestructive }) {
 		r.waitForRedundancy()
 	} else if r.random.IntN(3) == 0 {

@@ -1,0 +1,119 @@
+package faults_test
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"photostore/internal/ops/devcluster"
+	"photostore/test/harness"
+)
+
+const (
+	rackCount = 3
+	// partialFaultDuration exceeds the time for which a gateway retries a request.
+	partialFaultDuration = 7 * time.Second
+)
+
+// listPartialFaults returns faults of many nodes or links during which the store must serve (P6).
+func listPartialFaults() []fault {
+	return []fault{
+		{name: "leader-cut-from-gateways", needsNamespaces: true, inject: func(r *run, _ string) func() {
+			return r.cutLinks([]string{r.cluster.GetStatus().Leader}, harness.RoleGateway, bothDirections)
+		}},
+		{name: "leader-cut-from-data-nodes", needsNamespaces: true, inject: func(r *run, _ string) func() {
+			return r.cutLinks([]string{r.cluster.GetStatus().Leader}, harness.RoleData, bothDirections)
+		}},
+		{name: "rack-cut-from-gateways", needsNamespaces: true, inject: func(r *run, _ string) func() {
+			return r.cutLinks(r.drawRack(), harness.RoleGateway, bothDirections)
+		}},
+		{name: "leader-one-way-to-gateways", needsNamespaces: true, inject: func(r *run, _ string) func() {
+			return r.cutLinks([]string{r.cluster.GetStatus().Leader}, harness.RoleGateway, r.drawDirection())
+		}},
+		{name: "rack-one-way-to-gateways", needsNamespaces: true, inject: func(r *run, _ string) func() {
+			return r.cutLinks(r.drawRack(), harness.RoleGateway, r.drawDirection())
+		}},
+		{name: "leader-one-way", needsNamespaces: true, inject: func(r *run, _ string) func() {
+			return r.dropOneDirection(r.cluster.GetStatus().Leader)
+		}},
+		{name: "many-data-nodes-paused", inject: (*run).pauseManyDataNodes, service: serviceWithoutDownloads},
+		{name: "member-replacement", inject: (*run).replaceMember, isDestructive: true},
+	}
+}
+
+// TestPartialFaults injects each partial fault once, into 9 data nodes in 3 racks.
+func TestPartialFaults(t *testing.T) {
+	r := startRun(t, 9, rackCount)
+	for _, partial := range listPartialFaults() {
+		if partial.needsNamespaces && !*namespacesFlag || !regexp.MustCompile(*faultsFlag).MatchString(partial.name) {
+			continue
+		}
+		r.waitForAllNodes()
+		r.inspector.WaitUntilSafe()
+		checkProbe := r.startProbe(partial.service, nil)
+		r.recorder.WaitForService()
+		undo := r.injectFault(plannedFault{fault: partial, role: "cluster"})
+		time.Sleep(partialFaultDuration)
+		r.logEvent("undo")
+		undo()
+		r.recorder.WaitForService()
+		checkProbe()
+	}
+	r.finishRun()
+}
+
+// direction selects the packets that cutLinks drops, as seen from its nodes.
+type direction struct{ isOutbound, isInbound bool }
+
+var bothDirections = direction{isOutbound: true, isInbound: true}
+
+func (r *run) drawDirection() direction {
+	isOutbound := r.random.IntN(2) == 0
+	return direction{isOutbound: isOutbound, isInbound: !isOutbound}
+}
+
+// drawRack returns every third data node, which is one rack if the cluster has racks.
+func (r *run) drawRack() (names []string) {
+	rack := r.random.IntN(rackCount)
+	for index, name := range r.cluster.ListNames(harness.RoleData) {
+		if index%rackCount == rack {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// cutLinks drops the packets between nodes and the nodes of role, and no others.
+func (r *run) cutLinks(nodes []string, role devcluster.Role, dropped direction) func() {
+	peers := r.cluster.ListNames(role)
+	return r.dropPackets(func(source, destination string) bool {
+		isOutbound := slices.Contains(nodes, source) && slices.Contains(peers, destination)
+		isInbound := slices.Contains(peers, source) && slices.Contains(nodes, destination)
+		return isOutbound && dropped.isOutbound || isInbound && dropped.isInbound
+	})
+}
+
+// pauseManyDataNodes leaves N data nodes that take writes.
+func (r *run) pauseManyDataNodes(string) func() {
+	names := r.shuffleNodes(harness.RoleData)
+	for _, node := range r.cluster.GetStatus().DataNodes {
+		if node.IsRetiring || node.State == "retired" {
+			names = slices.DeleteFunc(names, func(name string) bool { return name == node.Name })
+		}
+	}
+	paused := names[replicaCount:]
+	r.cluster.Pause(paused...)
+	return func() { r.cluster.Resume(paused...) }
+}
+
+// replaceMember removes a running member from the metadata group, and later adds it with an empty disk.
+func (r *run) replaceMember(string) func() {
+	r.waitForAllNodes()
+	node := r.shuffleNodes(harness.RoleMeta)[0]
+	r.cluster.Run("member", "remove", node)
+	return func() {
+		r.wipeDisk(node)()
+		r.cluster.Run("member", "add", r.cluster.GetNode(node).Address)
+	}
+}
