@@ -36,7 +36,7 @@ func newMetaClient(owner *process) *metaClient {
 
 func (c *metaClient) observeState(state indexquery.State) {
 	witness := c.state.Witness.Merge(state.Witness)
-	if state.Index >= c.state.Index {
+	if state.Lineage > c.state.Lineage || state.Lineage == c.state.Lineage && state.Index >= c.state.Index {
 		c.state = state
 		if state.Leader != "" {
 			c.leader = c.findMetaNode(state.Leader)
@@ -64,7 +64,7 @@ func (c *metaClient) QueryAll(_ context.Context, queries []indexquery.Query) ([]
 			target.running.handleRead(request, respond)
 		})
 		if err == nil {
-			if response.State.Index < committedIndex {
+			if response.State.Index < committedIndex && !c.oracle.isBeyondBounds {
 				reportViolation("P2: %s answered a read from log index %d, although %d was applied before the read began",
 					target.name, response.State.Index, committedIndex)
 			}

@@ -15,6 +15,7 @@ var errNoLeader = errors.New("the metadata group has no leader")
 // requireConvergence runs after the last fault and the last request.
 func (s *simulation) requireConvergence() {
 	s.waitUntil(func() error {
+		s.addMissingMembers()
 		for _, check := range []func() error{s.checkMembers, s.checkIndexCollected, s.checkSettled, s.checkDisks} {
 			if err := check(); err != nil {
 				return err
@@ -35,6 +36,15 @@ func (s *simulation) requireConvergence() {
 		return errors.New("not every member has computed a state checksum")
 	})
 	requireSuccess(s.metaNodes[0].running.index.Audit(), "audit the index")
+}
+
+func (s *simulation) addMissingMembers() {
+	leader := s.findLeader()
+	for _, node := range s.metaNodes {
+		if leader != nil && !leader.hasMember(node) {
+			leader.addMember(node)
+		}
+	}
 }
 
 // checkMembers returns nil if every metadata node runs and votes.
@@ -64,7 +74,10 @@ func (s *simulation) checkIndexCollected() error {
 
 func (s *simulation) checkSettled() error {
 	leader := s.findLeader()
-	if status := leader.getController().BuildStatus(leader.readMonotonicClock().Add(leader.leadership.clockOffset), leader.getView()); !status.IsSettled {
+	if leader == nil {
+		return errNoLeader
+	}
+	if status := leader.buildStatus(); !status.IsSettled {
 		return fmt.Errorf("the cluster is not settled: %+v", *status)
 	}
 	return nil

@@ -34,6 +34,8 @@ type dataNode struct {
 	running *dataProcess
 	// isRemoved keeps the node stopped to the end.
 	isRemoved bool
+	// fullUntil is the time until which the disk is full and takes no blob.
+	fullUntil time.Duration
 }
 
 // dataProcess drives the production blob store, reconciler and maintainer, as package datanode does.
@@ -45,9 +47,10 @@ type dataProcess struct {
 	maintainer   *reconcile.Maintainer
 	registration ring.Registration
 	// assignmentEpoch is zero until the process is registered.
-	assignmentEpoch model.Epoch
-	ack             model.Ack
-	floor           model.Generation
+	assignmentEpoch   model.Epoch
+	assignmentLineage model.Lineage
+	ack               model.Ack
+	floor             model.Generation
 	// wakeReconciler ends the reconciler's sleep.
 	wakeReconciler func(struct{})
 	// viewIndex is the log index of the reconciler's last genuine view.
@@ -123,6 +126,8 @@ func (d *dataProcess) finishStep() {
 	}
 }
 
+func (d *dataProcess) isFull() bool { return d.now < d.node.fullUntil }
+
 func (d *dataProcess) signalReconciler() {
 	d.runAfter(0, func() {
 		if d.wakeReconciler != nil {
@@ -142,8 +147,11 @@ func (d *dataProcess) sendHeartbeats() {
 	for {
 		usage, progress := d.store.Usage(), d.reconciler.GetProgress()
 		request := &wire.HeartbeatRequest{
-			Cluster: d.store.Identity().ClusterID, Registration: d.registration, Lineage: d.state.Lineage, AssignmentEpoch: d.assignmentEpoch,
-			Report: wire.NodeReport{BlobCount: usage.Blobs, BlobBytes: usage.Bytes, CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount},
+			Cluster: d.store.Identity().ClusterID, Registration: d.registration, Lineage: d.assignmentLineage, AssignmentEpoch: d.assignmentEpoch,
+			Report: wire.NodeReport{
+				BlobCount: usage.Blobs, BlobBytes: usage.Bytes * d.byteScale, CopiedBytes: progress.CopiedBytes,
+				BacklogCount: progress.BacklogCount, Blockers: progress.Blockers, IsFull: d.isFull(),
+			},
 		}
 		if usage.Failure != nil {
 			request.Report.DiskError, request.Report.BacklogCount = usage.Failure.Error(), 0
@@ -163,7 +171,13 @@ func (d *dataProcess) sendHeartbeats() {
 
 // applyReply reports whether the process is registered.
 func (d *dataProcess) applyReply(received wire.HeartbeatReply) bool {
+	if received.State.Lineage < d.state.Lineage {
+		return false
+	}
 	d.observeState(received.State)
+	if received.State.Lineage != d.assignmentLineage {
+		d.assignmentLineage, d.assignmentEpoch, d.floor = received.State.Lineage, 0, 0
+	}
 	d.floor = max(d.floor, received.State.Floor)
 	if assignment := received.Assignment; assignment != nil && assignment.Header.Epoch < d.assignmentEpoch {
 		received.Assignment = nil
@@ -184,8 +198,8 @@ func (d *dataProcess) applyReply(received wire.HeartbeatReply) bool {
 }
 
 func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond func(model.Ack, error)) {
-	errRejected := model.Errorf(model.CodeStalePlacement, "the disk ID or the generation is out of date")
-	if disk != d.registration.Disk || d.assignmentEpoch == 0 || blob.Ref.ID.Generation() < d.floor {
+	errRejected := model.Errorf(model.CodeStalePlacement, "the disk is full, or its ID or the generation is out of date")
+	if disk != d.registration.Disk || d.assignmentEpoch == 0 || d.isFull() || blob.Ref.ID.Generation() < d.floor {
 		respond(model.Ack{}, errRejected)
 		return
 	}
@@ -234,6 +248,10 @@ func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, del
 	for index, fetch := range fetches {
 		source := d.findDataNode(fetch.Address)
 		outcome, err := callHost(d.process, source.host, fetchTimeout, func(respond func(reconcile.FetchOutcome, error)) {
+			if d.isFull() {
+				respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeUnavailable, "%s is full", d.host.name))
+				return
+			}
 			if fetch.Request.DiskID != source.running.registration.Disk {
 				respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeWrongCluster, "%s has another disk", source.name))
 				return

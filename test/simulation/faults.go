@@ -19,22 +19,29 @@ const (
 	maxDataNodeCount = 9
 )
 
-// listFaults returns the kinds of faults. Any number of nodes may stop, pause or be cut off. Data is
-// destroyed only on one metadata node and on N-1 data hosts, which is what P1 promises to survive.
-func (s *simulation) listFaults() []func() {
+// listTransientFaults returns the kinds of faults that destroy no data. Any number of nodes may have them.
+func (s *simulation) listTransientFaults() []func() {
 	return []func(){
 		func() { s.crashMetaNode(s.drawMetaNode(), s.drawChance(0.7)) },
 		func() { s.crashDataNode(s.drawDataNode(), s.drawChance(0.7)) },
-		s.cutAllPower, s.crashGateway, s.pauseProcess, s.partitionNetwork, s.isolateLeader, s.pauseDataNodes, s.jumpClock,
-		s.stallMetaDisk, s.wipeMetaDisk, s.rollBackMetaDisk, s.transferLeadership,
-		s.failNextSync, s.stallDataDisk, s.armCrashInsideWrite, s.wipeDataDisk, s.rollBackDataDisk, s.flipBits,
-		s.joinDataNode, s.retireDataNode, s.removeDataNode,
+		s.cutAllPower, s.crashGateway, s.pauseProcess, s.partitionNetwork, s.isolateLeader, s.pauseDataNodes,
+		s.stallMetaDisk, s.transferLeadership, s.stallDataDisk, s.armCrashInsideWrite,
 	}
 }
 
+// listFaults returns all kinds of faults within the bounds of P1: data is destroyed only on one
+// metadata node and on N-1 data hosts.
+func (s *simulation) listFaults() []func() {
+	return append(s.listTransientFaults(),
+		s.jumpClock, s.wipeMetaDisk, s.rollBackMetaDisk, s.changeMembers,
+		s.failNextSync, s.wipeDataDisk, s.rollBackDataDisk, s.flipBits, s.fillDataDisks,
+		s.joinDataNode, s.retireDataNode, s.removeDataNode,
+	)
+}
+
 // startFaults draws a subset of the kinds for this seed, so that some runs repeat a few kinds often.
-func (s *simulation) startFaults() {
-	kinds := s.listFaults()
+func (s *simulation) startFaults(kinds []func()) {
+	s.faultsEndAt = s.now + faultPeriod
 	s.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:2+s.random.IntN(len(kinds)-1)]
 	maxGap := drawElement(&s.scheduler, 500*time.Millisecond, time.Second, 2*time.Second)
@@ -42,6 +49,9 @@ func (s *simulation) startFaults() {
 		s.scheduleEvent(delay, nil, drawElement(&s.scheduler, kinds...))
 	}
 	s.lossRate, s.duplicationRate, s.lateRate = s.drawRate(0.08), s.drawRate(0.05), s.drawRate(0.03)
+}
+
+func (s *simulation) drawRequestFaults() {
 	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.2), s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
 	s.interruptionRate = s.drawRate(0.6)
 }
@@ -119,7 +129,9 @@ func (s *simulation) cutAllPower() {
 func (s *simulation) crashGateway() {
 	crashed := drawElement(&s.scheduler, s.gateways...)
 	s.recordFault("restart %s", crashed.name)
-	crashed.process.stopProcess()
+	if crashed.process != nil {
+		crashed.process.stopProcess()
+	}
 	s.startGateway(crashed)
 }
 
@@ -209,6 +221,22 @@ func (s *simulation) transferLeadership() {
 	}
 }
 
+// changeMembers adds or removes the spare or the unreliable member. The removal of another one could
+// leave the unreliable member as half of the group.
+func (s *simulation) changeMembers() {
+	node, leader := drawElement(&s.scheduler, s.spareMetaNode, s.unreliableMetaNode), s.findLeader()
+	if leader == nil {
+		return
+	}
+	if !leader.hasMember(node) {
+		s.recordFault("add %s to the group", node.name)
+		leader.addMember(node)
+		return
+	}
+	s.recordFault("remove %s from the group", node.name)
+	leader.runAfter(0, func() { leader.core.RemoveMember(node.name, leader.countMemberChange) })
+}
+
 func (s *simulation) failNextSync() {
 	if d := s.drawDataNode().running; d != nil {
 		s.recordFault("fail the next fsync of %s", d.host.name)
@@ -259,10 +287,21 @@ func (s *simulation) flipBits() {
 	}
 }
 
+// fillDataDisks fills the disks of one rack, or one disk if there are no racks.
+func (s *simulation) fillDataDisks() {
+	drawn, until := s.drawDataNode(), s.now+s.drawFaultDuration()
+	for _, node := range s.dataNodes {
+		if node == drawn || node.rack != "" && node.rack == drawn.rack {
+			s.recordFault("fill the disk of %s until %v", node.name, until)
+			node.fullUntil = until
+		}
+	}
+}
+
 func (s *simulation) addDataNode() {
 	node := &dataNode{host: s.addHost(fmt.Sprint("data-", len(s.dataNodes)+1)), disk: newDataDisk()}
-	if s.rackCount > 0 {
-		node.rack = fmt.Sprint("rack-", len(s.dataNodes)%s.rackCount)
+	if len(s.racks) > 0 {
+		node.rack = s.racks[len(s.dataNodes)%len(s.racks)]
 	}
 	s.dataNodes = append(s.dataNodes, node)
 	s.startDataNode(node)

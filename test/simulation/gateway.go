@@ -30,7 +30,7 @@ type gateway struct {
 	bucket    model.BucketID
 }
 
-func formatKey(number int) string { return fmt.Sprintf("key-%02d", number) }
+func formatKey(number int) string { return fmt.Sprintf("key-%03d", number) }
 
 func (s *simulation) startGateway(owner *host) {
 	g := &gateway{metaClient: newMetaClient(s.startProcess(owner))}
@@ -50,16 +50,20 @@ func (g *gateway) runRequest() {
 		return
 	}
 	switch draw := g.random.IntN(100); {
-	case draw < 45:
+	case draw < 37:
 		_ = g.putObject(key, 1) // The oracle records the outcome.
-	case draw < 57:
+	case draw < 47:
 		_ = g.putObject(key, 2+g.random.IntN(2))
-	case draw < 75:
-		request := g.beginMutation(key)
-		_, err := g.commitCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: g.bucket, Key: key}}}, request)
-		g.oracle.observeOutcome(request, err)
-	case draw < 80:
-		g.listObjects()
+	case draw < 57:
+		_ = g.uploadParts(key)
+	case draw < 70:
+		g.deleteObject(key, model.LatestVersion)
+	case draw < 82:
+		listed := g.listObjects(g.isVersioned && g.drawChance(0.8))
+		if len(listed) > 0 && g.isVersioned {
+			entry := drawElement(&g.scheduler, listed...)
+			g.deleteObject(entry.Key, entry.Version)
+		}
 	case object != nil:
 		_ = g.readObject(object) // A fault may keep every replica out of reach.
 	}
@@ -77,7 +81,11 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.oracle.checkLookup(key, state.Index, results[0].Object)
+	object := results[0].Object
+	if object != nil && object.IsDeleteMarker {
+		object = nil
+	}
+	g.oracle.checkLookup(key, state.Index, object)
 	g.bucket = results[0].Bucket.ID
 	if base == nil {
 		g.placement, err = ring.LoadMap(results[1].Map)
@@ -85,14 +93,24 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 		g.placement, err = base.ApplyDelta(results[1].Map)
 	}
 	requireSuccess(err, "update the map")
-	return results[0].Object, nil
+	return object, nil
 }
 
-func (g *gateway) listObjects() {
-	query := &indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}}
-	if results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{ListObjects: query}}); err == nil {
-		g.oracle.checkListing(state.Index, results[0].Objects.Objects)
+func (g *gateway) listObjects(hasAllVersions bool) []indexquery.ListedObject {
+	query := &indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}, AllVersions: hasAllVersions}
+	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{ListObjects: query}})
+	if err != nil || results[0].Error != nil {
+		return nil
 	}
+	g.oracle.checkListing(state.Index, hasAllVersions, results[0].Objects.Objects)
+	return results[0].Objects.Objects
+}
+
+func (g *gateway) deleteObject(key string, version model.VersionID) {
+	request := g.beginMutation(key)
+	command := &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: g.bucket, Key: key}, Version: version}
+	_, err := g.commitCommand(indexcmd.Command{DeleteObject: command}, request)
+	g.oracle.observeOutcome(request, err)
 }
 
 func (g *gateway) beginMutation(key string) *mutation {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -97,4 +98,22 @@ func (s *simulation) findLeader() *metaProcess {
 		}
 	}
 	return leader
+}
+
+func (m *metaProcess) hasMember(node *metaNode) bool {
+	return slices.ContainsFunc(m.core.GetMembers(), func(member model.Member) bool { return member.Name == node.name })
+}
+
+// addMember asks the leader m to add a running node. The leader may refuse.
+func (m *metaProcess) addMember(node *metaNode) {
+	if node.running != nil {
+		report := node.running.core.GetReport()
+		m.runAfter(0, func() { m.core.AddMember(report, m.countMemberChange) })
+	}
+}
+
+func (m *metaProcess) countMemberChange(_ []byte, _ model.LogIndex, err error) {
+	if err == nil && m.now < m.faultsEndAt {
+		m.countPath(pathMembersChanged)
+	}
 }

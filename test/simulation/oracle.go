@@ -44,6 +44,13 @@ type oracle struct {
 	// indexed lists the blobs that have entered the index and were not purged, oldest first.
 	indexed []*blobRecord
 	disks   map[model.DiskID]*dataDisk
+	// parts holds the blob of each part of the multipart uploads.
+	parts map[partID]model.BlobRef
+
+	// isBeyondBounds is set by a disaster, after which the log and the model of keys and blobs no longer
+	// apply. The oracle then checks only the status, and that protectedBlobs keep their copies.
+	isBeyondBounds bool
+	protectedBlobs blobSet
 }
 
 type committedEntry struct {
@@ -63,6 +70,7 @@ func newOracle(s *simulation) *oracle {
 		simulation: s, reference: reference, leadersByTerm: map[uint64]string{}, checksums: map[uint64][]uint64{},
 		mutations: map[batchID]*mutation{}, firstResults: map[batchID][]byte{}, keys: map[string]*keyHistory{},
 		contents: map[model.BlobID][]byte{}, blobs: map[model.BlobID]*blobRecord{}, disks: map[model.DiskID]*dataDisk{},
+		parts: map[partID]model.BlobRef{},
 	}
 }
 
@@ -73,7 +81,7 @@ func (o *oracle) countEntriesUpTo(logIndex model.LogIndex) int {
 
 func (o *oracle) observeStatus(member string, status replica.Status, sent []replica.Envelope) {
 	o.witness = o.witness.Merge(status.Witness)
-	if !status.IsLeader {
+	if !status.IsLeader || o.isBeyondBounds {
 		return
 	}
 	for _, envelope := range sent {
@@ -92,6 +100,9 @@ func (o *oracle) observeStatus(member string, status replica.Status, sent []repl
 }
 
 func (o *oracle) observeChecksum(member string, checksum wire.StateChecksum) {
+	if o.isBeyondBounds {
+		return
+	}
 	values := append(o.checksums[checksum.Index], checksum.Value)
 	if o.checksums[checksum.Index] = values; values[0] != checksum.Value {
 		reportViolation("the state of %s at log index %d has checksum %x, and another member's %x", member, checksum.Index, checksum.Value, values[0])
@@ -101,6 +112,9 @@ func (o *oracle) observeChecksum(member string, checksum wire.StateChecksum) {
 // observeApply checks that all members apply one log with the same results (I8). The proposals are
 // those after the log index previous and up to last.
 func (o *oracle) observeApply(member string, previous, last model.LogIndex, proposals []model.Proposal, results [][]byte) {
+	if o.isBeyondBounds {
+		return
+	}
 	position := o.countEntriesUpTo(previous)
 	for offset, proposal := range proposals {
 		if proposal.Index > o.lastIndex {
@@ -146,7 +160,7 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	default:
 		o.firstResults[id] = results[0]
 		for position := range batch.Commands {
-			o.observeCommand(&batch.Commands[position], result.Results[position].Error, o.mutations[id])
+			o.observeCommand(&batch.Commands[position], result.Results[position], o.mutations[id])
 		}
 	}
 	if limit := o.now * model.GenerationsPerGrace / o.settings.GCGrace; time.Duration(state.Generation) > limit {
@@ -158,17 +172,21 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	}
 }
 
-func (o *oracle) observeCommand(command *indexcmd.Command, failure *model.Error, request *mutation) {
+func (o *oracle) observeCommand(command *indexcmd.Command, result indexcmd.CommandResult, request *mutation) {
 	switch {
-	case failure != nil:
-		o.countRejection(command, failure)
+	case result.Error != nil:
+		o.countRejection(command, result.Error)
 	case command.PutObject != nil:
 		blobs := command.PutObject.Object.Blobs
 		o.stageBlob(blobs[len(blobs)-1].ID, command.PutObject.Upload, command.PutObject.Placement)
 		o.linkBlobs(blobs, command.PutObject.Upload)
-		o.applyMutation(request, &command.PutObject.Object)
+		o.addVersion(request, command.PutObject.Object, result.Version)
 	case command.DeleteObject != nil:
-		o.applyMutation(request, nil)
+		o.deleteObject(request, command.DeleteObject.Version, result.Version)
+	case command.PutPart != nil:
+		o.putPart(command.PutPart)
+	case command.CompleteUpload != nil:
+		o.addVersion(request, o.completeUpload(command.CompleteUpload), result.Version)
 	case command.StageBlob != nil:
 		o.stageBlob(command.StageBlob.Blob.ID, command.StageBlob.Upload.ID, command.StageBlob.Placement)
 	case command.Maintenance != nil && command.Maintenance.PurgeBlobs:

@@ -58,6 +58,31 @@ func (o *oracle) linkBlobs(blobs []model.BlobRef, upload model.UploadID) {
 	}
 }
 
+type partID struct {
+	upload model.UploadID
+	number int
+}
+
+func (o *oracle) putPart(command *indexcmd.PutPart) {
+	id, blob := partID{command.Upload.ID, command.Part.Number}, command.Part.Blobs[0]
+	if replaced, isReplaced := o.parts[id]; isReplaced {
+		o.doomBlobs([]model.BlobRef{replaced})
+	}
+	o.stageBlob(blob.ID, id.upload, command.Placement)
+	o.parts[id] = blob
+}
+
+// completeUpload returns the object that the newest upload of each named part makes up.
+func (o *oracle) completeUpload(command *indexcmd.CompleteUpload) model.Object {
+	o.countPath(pathUploadCompleted)
+	object := command.Object
+	for _, part := range object.Parts {
+		object.Blobs = append(object.Blobs, o.parts[partID{command.Upload.ID, part.Number}])
+	}
+	o.linkBlobs(object.Blobs, command.Upload.ID)
+	return object
+}
+
 func (o *oracle) doomBlobs(blobs []model.BlobRef) {
 	for _, blob := range blobs {
 		o.blobs[blob.ID].state, o.blobs[blob.ID].releasedIn = blobDoomed, o.reference.GetState().Generation
@@ -157,6 +182,10 @@ func (o *oracle) observeStore(d *dataProcess) {
 	disk.blobs = listed
 	slices.SortFunc(deleted, model.BlobID.Compare)
 	for _, id := range deleted {
+		if o.isBeyondBounds {
+			o.checkDeletionAfterDisaster(d, id)
+			continue
+		}
 		view, record := o.log[max(1, o.countEntriesUpTo(d.viewIndex))-1], o.blobs[id]
 		switch node := view.placement.FindNodeByDisk(d.registration.Disk); {
 		case id.Generation() >= view.floor:

@@ -19,31 +19,59 @@ type mutation struct {
 	isApplied, isRefused bool
 }
 
-type keyVersion struct {
-	index model.LogIndex
-	// object is nil after a delete.
-	object *model.Object
+// keyState holds the versions and delete markers of a key from a log index on, oldest first.
+type keyState struct {
+	index    model.LogIndex
+	versions []*model.Object
 }
 
 type keyHistory struct {
-	versions []keyVersion
+	states []keyState
 	// lastInvokedAt is the latest invocation among the applied mutations.
 	lastInvokedAt time.Duration
 }
 
-// findObject returns the object that key has at logIndex, or nil.
-func (o *oracle) findObject(key string, logIndex model.LogIndex) *model.Object {
+func (o *oracle) listVersions(key string, logIndex model.LogIndex) []*model.Object {
 	if history := o.keys[key]; history != nil {
-		for _, version := range slices.Backward(history.versions) {
-			if version.index <= logIndex {
-				return version.object
+		for _, state := range slices.Backward(history.states) {
+			if state.index <= logIndex {
+				return state.versions
 			}
 		}
 	}
 	return nil
 }
 
-func (o *oracle) applyMutation(request *mutation, object *model.Object) {
+// findObject returns the object that key has at logIndex, or nil.
+func (o *oracle) findObject(key string, logIndex model.LogIndex) *model.Object {
+	versions := o.listVersions(key, logIndex)
+	if len(versions) == 0 || versions[len(versions)-1].IsDeleteMarker {
+		return nil
+	}
+	return versions[len(versions)-1]
+}
+
+func (o *oracle) addVersion(request *mutation, object model.Object, version model.VersionID) {
+	object.Key, object.Version = request.key, version
+	o.applyMutation(request, &object, func(*model.Object) bool { return !o.isVersioned })
+}
+
+// deleteObject removes version, or else adds marker if the bucket has versioning.
+func (o *oracle) deleteObject(request *mutation, version, marker model.VersionID) {
+	if version == model.LatestVersion && o.isVersioned {
+		o.addVersion(request, model.Object{IsDeleteMarker: true}, marker)
+		return
+	}
+	o.applyMutation(request, nil, func(object *model.Object) bool {
+		if object.Version == version {
+			o.countPath(pathVersionDeleted)
+		}
+		return version == model.LatestVersion || object.Version == version
+	})
+}
+
+// applyMutation removes the versions that isRemoved selects, and appends added unless it is nil.
+func (o *oracle) applyMutation(request *mutation, added *model.Object, isRemoved func(*model.Object) bool) {
 	history := o.keys[request.key]
 	if history == nil {
 		history = &keyHistory{}
@@ -57,16 +85,25 @@ func (o *oracle) applyMutation(request *mutation, object *model.Object) {
 	case request.abandonedAt < history.lastInvokedAt:
 		reportViolation("I6: a mutation of %s that was abandoned at %v undid one that began at %v", request.key, request.abandonedAt, history.lastInvokedAt)
 	}
-	if replaced := o.findObject(request.key, o.lastIndex); replaced != nil {
-		o.doomBlobs(replaced.Blobs)
+	var versions []*model.Object
+	for _, version := range o.listVersions(request.key, o.lastIndex) {
+		if isRemoved(version) {
+			o.doomBlobs(version.Blobs)
+		} else {
+			versions = append(versions, version)
+		}
+	}
+	if added != nil {
+		versions = append(versions, added)
 	}
 	request.isApplied, history.lastInvokedAt = true, max(history.lastInvokedAt, request.invokedAt)
-	history.versions = append(history.versions, keyVersion{o.lastIndex, object})
+	history.states = append(history.states, keyState{o.lastIndex, versions})
 }
 
 func (o *oracle) observeOutcome(request *mutation, err error) {
 	request.isRefused = err != nil && model.CodeOf(err) != model.CodeOutcomeUnknown
 	switch {
+	case o.isBeyondBounds:
 	case err == nil && !request.isApplied:
 		reportViolation("P1: a mutation of %s was acknowledged but not applied", request.key)
 	case request.isRefused && request.isApplied:
@@ -79,6 +116,9 @@ func (o *oracle) observeOutcome(request *mutation, err error) {
 // checkLookup compares an answer with the model. Together with the check that no view is older
 // than its request, that makes the log order a linearization (P2).
 func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.Object) {
+	if o.isBeyondBounds {
+		return
+	}
 	o.result.ReadCount++
 	expected := o.findObject(key, logIndex)
 	if (expected == nil) != (actual == nil) || expected != nil && (expected.MD5 != actual.MD5 || !slices.Equal(expected.Blobs, actual.Blobs)) {
@@ -86,15 +126,26 @@ func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.
 	}
 }
 
-func (o *oracle) checkListing(logIndex model.LogIndex, actual []indexquery.ListedObject) {
+func (o *oracle) checkListing(logIndex model.LogIndex, hasAllVersions bool, actual []indexquery.ListedObject) {
+	if o.isBeyondBounds {
+		return
+	}
 	o.result.ReadCount++
 	var expected []*model.Object
 	for number := range o.keyCount {
-		if object := o.findObject(formatKey(number), logIndex); object != nil {
+		key := formatKey(number)
+		if hasAllVersions {
+			for _, version := range slices.Backward(o.listVersions(key, logIndex)) {
+				expected = append(expected, version)
+			}
+		} else if object := o.findObject(key, logIndex); object != nil {
 			expected = append(expected, object)
 		}
 	}
-	if !slices.EqualFunc(expected, actual, func(a *model.Object, b indexquery.ListedObject) bool { return a.Key == b.Key && a.MD5 == b.MD5 }) {
-		reportViolation("P2: the listing at log index %d is %v; expected %d objects with other tags", logIndex, actual, len(expected))
+	isEqual := func(a *model.Object, b indexquery.ListedObject) bool {
+		return a.Key == b.Key && a.MD5 == b.MD5 && a.Version == b.Version && a.IsDeleteMarker == b.IsDeleteMarker
+	}
+	if !slices.EqualFunc(expected, actual, isEqual) {
+		reportViolation("P2: the listing at log index %d is %v; expected %d other entries", logIndex, actual, len(expected))
 	}
 }

@@ -47,6 +47,10 @@ const (
 	pathOrphanDeleted
 	pathPurgedDeleted
 	pathMovedDeleted
+	pathUploadCompleted
+	pathVersionDeleted
+	pathMembersChanged
+	pathSafeStatus
 	pathCount
 )
 
@@ -80,6 +84,10 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathOrphanDeleted:       {name: "orphan deleted"},
 	pathPurgedDeleted:       {name: "purged blob deleted"},
 	pathMovedDeleted:        {name: "moved blob deleted"},
+	pathUploadCompleted:     {name: "multipart upload completed"},
+	pathVersionDeleted:      {name: "version deleted"},
+	pathMembersChanged:      {name: "member added or removed during the faults"},
+	pathSafeStatus:          {name: "SAFE status compared with the disks"},
 }
 
 func (p Path) String() string { return pathDescriptions[p].name }
@@ -153,7 +161,7 @@ func (l logObserver) Handle(_ context.Context, record slog.Record) error {
 	if l.trace != nil {
 		l.writeTrace("%s: %s %v", l.node, record.Message, slices.Collect(record.Attrs))
 	}
-	if strings.HasPrefix(record.Message, "blob is lost") {
+	if strings.HasPrefix(record.Message, "blob is lost") && !l.oracle.isBeyondBounds {
 		reportViolation("P1: %s declared a blob lost: %v", l.node, slices.Collect(record.Attrs))
 	}
 	return nil

@@ -43,10 +43,17 @@ type Result struct {
 
 // parameters are drawn from the seed.
 type parameters struct {
-	replicaCount, partitionCount, rackCount, keyCount int
-	settings                                          model.Settings
-	retainedLogBytes                                  uint64
-	maxRequestGap                                     time.Duration
+	replicaCount, partitionCount, keyCount int
+	// memberCount and dataNodeCount are those with which the cluster forms.
+	memberCount, dataNodeCount int
+	// racks label the data nodes in turn.
+	racks []string
+	// byteScale multiplies the bytes that a data node reports, so that the controller limits the moves in flight.
+	byteScale        int64
+	isVersioned      bool
+	settings         model.Settings
+	retainedLogBytes uint64
+	maxRequestGap    time.Duration
 }
 
 // faultRates are probabilities for each request.
@@ -80,12 +87,18 @@ type simulation struct {
 	faultsEndAt   time.Duration
 	// unreliableMetaNode is the one member that may lose its disk.
 	unreliableMetaNode *metaNode
-	leavingNodeCount   int
+	// spareMetaNode starts outside the group.
+	spareMetaNode    *metaNode
+	leavingNodeCount int
 }
 
 // Run simulates one seed and returns the first violation. trace, unless nil, receives the faults,
 // the commits and the nodes' logs.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runScenario(seed, trace, (*simulation).runFaultsWithinBounds)
+}
+
+func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (result Result, err error) {
 	s := &simulation{scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, trace: trace, traceHash: fnv.New64a()}
 	s.oracle = newOracle(s)
 	defer func() {
@@ -96,43 +109,60 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		result = s.result
 	}()
 	s.drawParameters()
-	s.formCluster()
+	scenario(s)
+	s.closeNodes()
+	return result, nil
+}
 
-	s.isLoadRunning, s.faultsEndAt = true, s.now+faultPeriod
-	for number := range gatewayCount {
-		s.gateways = append(s.gateways, s.addHost(fmt.Sprint("gateway-", number+1)))
-		s.startGateway(s.gateways[number])
-	}
-	s.startFaults()
+func (s *simulation) runFaultsWithinBounds() {
+	s.formCluster()
+	s.spareMetaNode = s.addMetaNode()
+	s.startLoad()
+	s.startFaults(s.listFaults())
+	s.drawRequestFaults()
 	s.runUntil(s.faultsEndAt)
 	s.stopFaults()
 	s.isLoadRunning = false
 	s.runUntil(s.faultsEndAt + time.Second)
-
 	s.requireConvergence()
-	s.closeNodes()
-	return result, nil
+}
+
+func (s *simulation) startLoad() {
+	s.isLoadRunning = true
+	for _, owner := range s.gateways {
+		if owner.process != nil {
+			owner.process.stopProcess()
+		}
+		s.startGateway(owner)
+	}
 }
 
 func (s *simulation) drawParameters() {
 	draw := &s.scheduler
 	s.parameters = parameters{
-		replicaCount: drawElement(draw, 2, 3, 3), partitionCount: drawElement(draw, 2, 4, 8), rackCount: drawElement(draw, 0, 0, 2, 3),
+		replicaCount: drawElement(draw, 2, 3, 3), partitionCount: drawElement(draw, 2, 4, 8),
+		memberCount: drawElement(draw, 3, 3, 3, 5), racks: []string{"a", "b", "c"}[:drawElement(draw, 0, 0, 2, 3)],
+		byteScale: drawElement[int64](draw, 1, 1<<30), isVersioned: draw.drawChance(0.4),
 		keyCount:         drawElement(draw, 2, 8, 30),
 		settings:         model.NewSettings(drawElement(draw, 0, time.Second, 4*time.Second), drawElement(draw, time.Second, 2*time.Second, 3*time.Second)),
 		retainedLogBytes: drawElement[uint64](draw, 1<<7, 1<<9, 4<<10, 1<<20),
 		maxRequestGap:    drawElement(draw, 250*time.Millisecond, 600*time.Millisecond),
 	}
-	s.writeTrace("%+v", s.parameters)
+	s.dataNodeCount, s.settings.UploadExpiry = s.replicaCount+s.random.IntN(4), 2*s.settings.GCGrace
+}
+
+func (s *simulation) addMetaNode() *metaNode {
+	node := &metaNode{host: s.addHost(fmt.Sprint("meta-", len(s.metaNodes)+1)), disk: vfs.NewCrashableMem()}
+	s.metaNodes = append(s.metaNodes, node)
+	s.startMetaNode(node)
+	return node
 }
 
 func (s *simulation) formCluster() {
+	s.writeTrace("%+v", s.parameters)
 	var reports []wire.MemberReport
-	for number := range drawElement(&s.scheduler, 3, 3, 3, 5) {
-		node := &metaNode{host: s.addHost(fmt.Sprint("meta-", number+1)), disk: vfs.NewCrashableMem()}
-		s.metaNodes = append(s.metaNodes, node)
-		s.startMetaNode(node)
-		reports = append(reports, node.running.core.GetReport())
+	for range s.memberCount {
+		reports = append(reports, s.addMetaNode().running.core.GetReport())
 	}
 	s.unreliableMetaNode = drawElement(&s.scheduler, s.metaNodes...)
 	first := s.metaNodes[0].running
@@ -144,16 +174,24 @@ func (s *simulation) formCluster() {
 	requireSuccess(err, "create the group")
 	first.core.CompleteBootstrap(record)
 
-	for range s.replicaCount + s.random.IntN(4) {
+	for range s.dataNodeCount {
 		s.addDataNode()
+	}
+	for number := range gatewayCount {
+		s.gateways = append(s.gateways, s.addHost(fmt.Sprint("gateway-", number+1)))
+	}
+	bucket := &model.Bucket{Name: bucketName}
+	if s.isVersioned {
+		bucket.Versioning = model.VersioningEnabled
 	}
 	s.operator = &gateway{metaClient: newMetaClient(s.startProcess(s.addHost("operator")))}
 	s.waitUntil(s.checkMembers)
 	s.runOperatorTask(func() error {
 		s.operator.observeState(s.findLeader().getView().State)
-		_, err := s.operator.Commit(context.Background(), indexcmd.Command{CreateBucket: &model.Bucket{Name: bucketName}})
+		_, err := s.operator.Commit(context.Background(), indexcmd.Command{CreateBucket: bucket})
 		return err
 	})
+	s.operator.repeatEvery(statusInterval, s.requestStatus)
 }
 
 func (s *simulation) runUntil(deadline time.Duration) {
@@ -164,11 +202,15 @@ func (s *simulation) runUntil(deadline time.Duration) {
 }
 
 // waitUntil runs the simulation until check returns nil.
-func (s *simulation) waitUntil(check func() error) {
-	for deadline := s.now + phaseTimeout; check() != nil; s.runUntil(s.now + pollInterval) {
+func (s *simulation) waitUntil(check func() error) { s.waitAtMost(phaseTimeout, check) }
+
+func (s *simulation) waitAtMost(timeout time.Duration, check func() error) {
+	deadline := s.now + timeout
+	for err := check(); err != nil; err = check() {
 		if s.now > deadline {
-			reportViolation("no convergence within %v: %w", phaseTimeout, check())
+			reportViolation("no convergence within %v: %w", timeout, err)
 		}
+		s.runUntil(s.now + pollInterval)
 	}
 }
 

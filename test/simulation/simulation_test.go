@@ -19,10 +19,11 @@ import (
 const quickSeedCount = 200
 
 var (
-	firstSeed   = flag.Uint64("first-seed", 0, "first seed")
-	seedCount   = flag.Uint64("seeds", quickSeedCount, "number of seeds of TestSeeds")
-	replayCount = flag.Uint64("replays", 20, "number of seeds of TestSeedGivesSameTrace")
-	isTraced    = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
+	firstSeed         = flag.Uint64("first-seed", 0, "first seed")
+	seedCount         = flag.Uint64("seeds", quickSeedCount, "number of seeds of TestSeeds")
+	disasterSeedCount = flag.Uint64("disaster-seeds", 10, "number of seeds of each disaster")
+	replayCount       = flag.Uint64("replays", 20, "number of seeds of TestSeedGivesSameTrace")
+	isTraced          = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
 )
 
 func TestMain(m *testing.M) {
@@ -41,15 +42,18 @@ func runSeeds(count uint64, run func(seed uint64)) {
 	_ = workers.Wait() // No worker returns an error.
 }
 
-func TestSeeds(t *testing.T) {
-	var trace io.Writer
+func getTrace(t *testing.T) io.Writer {
 	if *isTraced {
-		trace = t.Output()
+		return t.Output()
 	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
 	var total simulation.Result
 	var totalMutex sync.Mutex
 	runSeeds(*seedCount, func(seed uint64) {
-		result, err := simulation.Run(seed, trace)
+		result, err := simulation.Run(seed, getTrace(t))
 		if err != nil {
 			t.Errorf("%v\nreplay: go test ./test/simulation -run TestSeeds -first-seed %d -seeds 1 -trace-seeds", err, seed)
 		}
@@ -82,4 +86,16 @@ func TestSeedGivesSameTrace(t *testing.T) {
 		other, isRepeated := seedsByTraceHash.LoadOrStore(first.TraceHash, seed)
 		assert.False(t, isRepeated, "seeds %d and %v have the same trace", seed, other)
 	})
+}
+
+func TestDisasters(t *testing.T) {
+	for _, disaster := range simulation.ListDisasters() {
+		t.Run(disaster.Name, func(t *testing.T) {
+			runSeeds(*disasterSeedCount, func(seed uint64) {
+				if _, err := disaster.Run(seed, getTrace(t)); err != nil {
+					t.Errorf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -disaster-seeds 1 -trace-seeds", err, t.Name(), seed)
+				}
+			})
+		})
+	}
 }

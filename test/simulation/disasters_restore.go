@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+)
+
+// runRestore restores a backup that predates joins and retirements, and in some seeds also writes and
+// deletes. The operator turns collection on as early as it can.
+func (s *simulation) runRestore() {
+	s.partitionCount, s.dataNodeCount = 8, s.replicaCount+s.random.IntN(2)
+	s.formCluster()
+	s.waitUntil(s.checkSettled)
+	s.putObjects(0, 30)
+	// The backup holds a low cap in most seeds, so that copying after the restore takes time.
+	s.setBackgroundCap(drawElement[int64](&s.scheduler, 0, 1<<10, 32<<10))
+	backup, err := s.waitForLeader().createSnapshot()
+	requireSuccess(err, "take a backup")
+	backedUpBlobs := s.findLeader().listLiveBlobs()
+	s.setBackgroundCap(0)
+
+	oldNodes := slices.Clone(s.dataNodes)
+	for range 2 {
+		for range 2 + s.random.IntN(2) {
+			s.addDataNode()
+		}
+		s.runUntil(s.now + time.Second)
+		s.waitUntil(s.checkSettled)
+	}
+	retiredNodes := oldNodes[s.random.IntN(2):]
+	s.retireNodes(retiredNodes)
+	if s.drawChance(0.3) {
+		s.runLoad(2 * time.Second)
+	}
+	s.waitUntil(s.checkSettled)
+	s.runUntil(s.now + s.drawDuration(0, 3*s.settings.GCGrace))
+
+	s.exceedBounds()
+	maps.DeleteFunc(s.oracle.protectedBlobs, func(id model.BlobID, _ bool) bool { return !slices.Contains(backedUpBlobs, id) })
+	s.restoreBackup(backup)
+	s.runUntil(s.now + s.drawDuration(0, 3*time.Second))
+	if s.drawChance(0.7) {
+		s.retireNodes(retiredNodes)
+	}
+	s.runTransientFaults(s.enableCollection)
+	for end := s.now + 2*faultPeriod; s.now < end; s.runUntil(s.now + pollInterval) {
+		s.enableCollection()
+	}
+	s.setBackgroundCap(0)
+	s.waitAtMost(repairTimeout, s.checkRepair)
+	s.waitUntil(s.checkProtectedBlobsAreReadable)
+}
+
+func (s *simulation) setBackgroundCap(bytesPerSecond int64) {
+	s.waitUntil(func() error {
+		return s.commitAsOperator(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{BackgroundBytesPerSecond: &bytesPerSecond}})
+	})
+}
+
+func (s *simulation) retireNodes(nodes []*dataNode) {
+	s.recordFault("retire %d data nodes", len(nodes))
+	s.waitUntil(func() error {
+		var ids []model.NodeID
+		for _, node := range nodes {
+			record := s.waitForLeader().index.GetMap().FindNodeByName(node.name)
+			if record == nil {
+				return fmt.Errorf("%s is not registered", node.name)
+			}
+			ids = append(ids, record.ID)
+		}
+		return s.commitAsOperator(indexcmd.Command{MapChange: &ring.Change{Retire: ids}})
+	})
+}
+
+// restoreBackup starts every member on an empty disk, and creates the group as package consensus does.
+func (s *simulation) restoreBackup(backup snapshot) {
+	s.recordFault("restore the backup of log index %d", backup.record.Applied.Index)
+	var reports []wire.MemberReport
+	for _, node := range s.metaNodes {
+		s.stopMetaNode(node, false)
+		node.disk = vfs.NewCrashableMem()
+		s.startMetaNode(node)
+		reports = append(reports, node.running.core.GetReport())
+	}
+	first := s.metaNodes[0].running
+	_, err := vfs.Clone(backup.files, first.node.disk, checkpointDirectory, first.storage.GetStagedDirectory(), vfs.CloneSync)
+	requireSuccess(err, "stage the backup")
+	record, err := first.core.BeginBootstrap(reports[1:], backup.record.Applied)
+	requireSuccess(err, "begin the restore")
+	requireSuccess(first.storage.RestoreGroup(record), "restore the group")
+	first.core.CompleteBootstrap(record)
+	s.waitUntil(s.checkMembers)
+}
+
+// enableCollection tries to turn collection on, without force.
+func (s *simulation) enableCollection() {
+	leader := s.findLeader()
+	if leader == nil || leader.index.GetSettings().CollectionEnabled {
+		return
+	}
+	err := s.commitAsOperator(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{CollectionEnabled: new(true)}})
+	s.writeTrace("turn collection on: %v", err)
+}
+
+// checkProtectedBlobsAreReadable returns nil if a gateway with the newest map finds every protected blob.
+func (s *simulation) checkProtectedBlobsAreReadable() (err error) {
+	object := &model.Object{}
+	for _, id := range slices.SortedFunc(maps.Keys(s.oracle.protectedBlobs), model.BlobID.Compare) {
+		object.Blobs = append(object.Blobs, model.BlobRef{ID: id, Size: uint32(len(s.oracle.contents[id]))})
+	}
+	s.operator.placement = s.waitForLeader().index.GetMap()
+	s.runOperatorTask(func() error {
+		err = s.operator.readObject(object)
+		return nil
+	})
+	return err
+}
