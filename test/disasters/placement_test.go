@@ -58,7 +58,7 @@ func TestFullRacksKeepCopiesAndAnHonestStatus(t *testing.T) {
 				}
 			}
 			d := startDisaster(t, newRandom(), harness.Options{MetaNodeCount: 1, DataNodeCount: len(racks), Arguments: arguments})
-			d.putObjects(objectCount, 64 << 10)
+			d.putObjects(objectCount, 64<<10)
 			for _, name := range fullNames {
 				d.WaitForState(name, "full")
 			}

@@ -16,7 +16,7 @@ import (
 // startRestoredCluster takes a backup, calls change, moves every blob to new nodes, and restores the backup.
 func startRestoredCluster(t *testing.T, change func(*disaster)) *disaster {
 	d := startDisaster(t, newRandom(), harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
-	d.putObjects(objectCount, 32 << 10)
+	d.putObjects(objectCount, 32<<10)
 	oldNames, backup := d.ListNames(harness.RoleData), filepath.Join(t.TempDir(), "backup")
 	// The backup holds a low cap, so that copying after the restore takes time, as it does at full size.
 	d.Run("background", "cap", "100KiB")

@@ -108,6 +108,7 @@ func (r *run) planNodeFaults() []plannedFault {
 
 // getPromisedService returns what the store must provide during the plan, and the nodes with a fault.
 func getPromisedService(plan []plannedFault) (promised service, faultyNodes []string) {
+	promised = serviceFull
 	for _, planned := range plan {
 		promised, faultyNodes = max(promised, planned.service), append(faultyNodes, planned.node)
 		// A member with a full disk makes the group refuse uploads by design.
