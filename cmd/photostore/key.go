@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,17 +9,16 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/gateway/s3"
 )
 
 type keyCommand struct {
 	Create keyCreateCommand `cmd:"" help:"Create an access key and print its secret, which is never shown again."`
+	Import keyImportCommand `cmd:"" help:"Add an existing access key of another store. Its secret is read from standard input."`
 	List   keyListCommand   `cmd:"" help:"List the access keys and their rights."`
 	Revoke keyRevokeCommand `cmd:"" help:"Revoke an access key. Every gateway refuses its next request."`
 }
@@ -32,11 +30,14 @@ type keyDescription struct {
 	Name      string    `json:"name"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// Rights lists "read", "write" and "owner" by bucket.
-	Rights map[string][]string `json:"rights"`
+	Rights        map[string][]string `json:"rights"`
+	Prefixes      []string            `json:"prefixes,omitempty"`
+	DeniesDeletes bool                `json:"denies_deletes,omitempty"`
 }
 
 func describeKey(key model.AccessKey) keyDescription {
 	description := keyDescription{ID: key.ID, Secret: key.Secret, Name: key.Name, Rights: map[string][]string{}}
+	description.Prefixes, description.DeniesDeletes = key.Prefixes, key.DeniesDeletes
 	if key.CreatedAt != 0 {
 		description.CreatedAt = time.UnixMilli(key.CreatedAt).UTC()
 	}
@@ -56,48 +57,13 @@ func (d keyDescription) formatRights() string {
 	for _, bucket := range slices.Sorted(maps.Keys(d.Rights)) {
 		entries = append(entries, bucket+":"+strings.Join(d.Rights[bucket], "+"))
 	}
+	for _, prefix := range d.Prefixes {
+		entries = append(entries, fmt.Sprintf("prefix=%q", prefix))
+	}
+	if d.DeniesDeletes {
+		entries = append(entries, "deny-deletes")
+	}
 	return strings.Join(entries, " ")
-}
-
-type keyCreateCommand struct {
-	adminFlags
-	Name  string   `arg:"" optional:"" help:"A label, such as the application that uses the key."`
-	Read  []string `placeholder:"BUCKET" help:"Buckets in which the key may read and list objects. '*' means every bucket."`
-	Write []string `placeholder:"BUCKET" help:"Buckets in which the key may write and delete objects. Add --read to read them too."`
-	Owner []string `placeholder:"BUCKET" help:"Buckets that the key may read, write, create, configure and delete."`
-}
-
-func (c *keyCreateCommand) Run(ctx context.Context) error {
-	rights := map[string]model.Right{}
-	for right, buckets := range map[model.Right][]string{model.RightRead: c.Read, model.RightWrite: c.Write, model.RightOwner: c.Owner} {
-		for _, bucket := range buckets {
-			if err := s3.ValidateBucketName(bucket); err != nil && bucket != model.AllBuckets {
-				return err
-			}
-			rights[bucket] |= right
-		}
-	}
-	if len(rights) == 0 {
-		return errors.New("the key needs a right: pass --read, --write or --owner with a bucket name or '*'")
-	}
-	if strings.ContainsFunc(c.Name, unicode.IsControl) {
-		return fmt.Errorf("the name %q contains a control character", c.Name)
-	}
-	client, err := c.connect()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	key := model.NewAccessKey(c.Name, rights)
-	if _, err := client.Commit(ctx, indexcmd.Command{CreateAccessKey: &key}); err != nil {
-		return err
-	}
-	if c.JSON {
-		return printJSON(describeKey(key))
-	}
-	fmt.Printf("# Rights: %s. The secret is shown only once.\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n",
-		describeKey(key).formatRights(), key.ID, key.Secret)
-	return nil
 }
 
 func listKeys(ctx context.Context, client *metaclient.Client) ([]keyDescription, error) {

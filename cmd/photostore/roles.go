@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
+	"photostore/internal/gateway/requestlog"
 	"photostore/internal/meta/metanode"
 )
 
@@ -138,6 +140,8 @@ type gatewayCommand struct {
 	MaxRequests    int           `placeholder:"N" help:"Most reads, and separately most writes, in progress. The default is 128 for each core, up to 512."`
 	SpoolDir       string        `placeholder:"DIR" help:"Directory on a disk for the encrypted bytes of slow clients. The default is $$TMPDIR or /var/tmp."`
 	SpoolSize      byteSize      `default:"${default_spool_size}" help:"Most bytes in --spool-dir, and at most half of its free space. 0 turns spooling off."`
+	RequestLog     string        `type:"path" env:"PHOTOSTORE_REQUEST_LOG" placeholder:"FILE" help:"File for the JSON log of every mutation and its access key. The default is standard output."`
+	LogReads       bool          `help:"Also write reads to the request log. That costs about 250 bytes for each."`
 	DrainDelay     time.Duration `default:"5s" help:"How long /readyz fails before the listeners close, so that a load balancer notices first."`
 	clusterFlags
 	nodeFlags
@@ -157,7 +161,16 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		debug.SetMemoryLimit(budget.GetRuntimeLimit())
 	}
 	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
+		var requestLog io.Writer = os.Stdout
+		if c.RequestLog != "" {
+			file, err := requestlog.OpenFile(c.RequestLog)
+			if err != nil {
+				return err
+			}
+			requestLog = file
+		}
 		return gateway.Run(ctx, gateway.Config{
+			RequestLog: requestLog, LogsReads: c.LogReads,
 			Name: node.name, ListenAddress: c.Listen, Domain: c.Domain,
 			TLSListenAddress: c.TLSListen, TLSCertificateFile: c.TLSCertificate, TLSKeyFile: c.TLSKey,
 			MetaAddresses: c.Meta, Credentials: node.credentials,

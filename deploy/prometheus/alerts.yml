@@ -86,6 +86,12 @@ groups:
         annotations:
           summary: "The p99 of PUT is {{ $value | humanizeDuration }}, including the transfer from the client."
           remedy: Compare the gateway, data node and Raft latencies on the dashboard.
+      - alert: PhotostoreRequestLogDropsLines
+        expr: increase(photostore_gateway_request_log_dropped_lines_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} dropped lines of its request log."
+          remedy: Free space for the file of --request-log, or restart whatever reads the gateway's standard output.
 
   - name: photostore-nodes
     rules:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"runtime"
 	"time"
@@ -45,6 +46,10 @@ type Config struct {
 	TLSKeyFile         string
 	// Domain, unless empty, enables virtual-host URLs of the form BUCKET.Domain.
 	Domain string
+
+	// RequestLog receives a JSON line for every mutation and, if LogsReads is set, every other request.
+	RequestLog io.Writer
+	LogsReads  bool
 
 	MetaAddresses []string
 	Credentials   *rpc.Credentials

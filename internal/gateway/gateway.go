@@ -17,6 +17,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/requestlog"
 	"photostore/internal/gateway/s3"
 	"photostore/internal/gateway/spool"
 )
@@ -45,15 +46,21 @@ func Run(ctx context.Context, config Config) error {
 	s3Server := newServer(config, spoolFile)
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
-	s3Server.handler = s3.NewHandler(s3.Config{
-		Index: metadata, Objects: store, Domain: config.Domain, Logger: config.Logger, Metrics: config.Metrics,
+	requestLog := requestlog.New(config.RequestLog, config.Logger, config.Metrics)
+	defer requestLog.Close()
+	handler := s3.NewHandler(s3.Config{
+		Index: metadata, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,
+		Logger: config.Logger, Metrics: config.Metrics,
 	})
+	s3Server.handler = handler
 	err = s3Server.openListeners()
 	if err != nil {
 		return err
 	}
+	s3Server.health.isVirtualHost = handler.IsVirtualHost
+	s3Server.health.checkReadiness = func() error { return checkReadiness(ctx, metadata) }
 	if config.SetReadinessCheck != nil {
-		config.SetReadinessCheck(func() error { return checkReadiness(ctx, metadata) })
+		config.SetReadinessCheck(s3Server.health.checkReadiness)
 	}
 	config.Logger.Info("serving S3", "http", config.ListenAddress, "https", config.TLSListenAddress)
 

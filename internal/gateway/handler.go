@@ -37,6 +37,12 @@ func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 
 // ServeHTTP admits a request and passes it to the S3 handler.
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// A health check skips admission, so that an overloaded gateway stays in its load balancer.
+	if s.health.matchesRequest(request) {
+		writer.Header().Set("Connection", "close")
+		s.health.writeResponse(writer)
+		return
+	}
 	ctx := request.Context()
 	socket, startedAt := ctx.Value(socketKey{}).(*clientSocket), s.clock.getUptime()
 	socket.beginRequest(request)

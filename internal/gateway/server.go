@@ -49,6 +49,7 @@ type server struct {
 	memory              *objects.Memory
 	pauses              pauseDetector
 	metrics             *serverMetrics
+	health              healthEndpoint
 	isDraining          atomic.Bool
 
 	listeners []net.Listener

@@ -29,10 +29,10 @@ type environment struct {
 	certificatePath string
 }
 
-func startEnvironment(t testing.TB, gcGrace time.Duration) *environment {
+func startEnvironment(t testing.TB, gcGrace time.Duration, gatewayFlags ...string) *environment {
 	cluster := harness.StartCluster(t, harness.Options{
 		DataNodeCount: 3, HTTPS: true, GCGrace: gcGrace,
-		Arguments: map[string][]string{string(harness.RoleGateway): {"--domain", virtualHostDomain}},
+		Arguments: map[string][]string{string(harness.RoleGateway): append(gatewayFlags, "--domain", virtualHostDomain)},
 	})
 	e := &environment{cluster: cluster, certificates: x509.NewCertPool(), certificatePath: cluster.Dev.GetCertificatePath()}
 	certificate, err := os.ReadFile(e.certificatePath)

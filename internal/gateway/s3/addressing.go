@@ -44,6 +44,12 @@ func (l domainList) findBucket(host string) (bucket string, isListed bool) {
 	return bucket, isListed
 }
 
+// IsVirtualHost reports whether the value of a Host header names a bucket.
+func (h *Handler) IsVirtualHost(host string) bool {
+	bucket, _ := h.domains.findBucket(normalizeHost(host))
+	return bucket != ""
+}
+
 // configVersion identifies one state of all buckets and access keys.
 type configVersion struct {
 	lineage model.Lineage

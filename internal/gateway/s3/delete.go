@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -92,35 +93,46 @@ func (h *Handler) deleteObjects(r *request) error {
 	}
 	document := xmldoc.NewBuilder("DeleteResult", 0)
 	commands := make([]indexcmd.Command, 0, len(list.Entries))
-	validEntries := list.Entries[:0]
-	for _, entry := range list.Entries {
+	// entryIndexes gives the position in list.Entries of each command.
+	entryIndexes := make([]int, 0, len(list.Entries))
+	r.loggedDeletions = make([]logSubject, len(list.Entries))
+	for index, entry := range list.Entries {
 		command, err := entry.buildCommand(r.bucket.ID)
 		if err == nil {
 			err = r.authorizeDelete(entry.Key)
 		}
+		r.loggedDeletions[index] = logSubject{key: entry.Key, version: *cmp.Or(entry.VersionID, new("")), err: err}
 		if err != nil {
 			entry.addError(document, err)
-		} else {
-			commands, validEntries = append(commands, indexcmd.Command{DeleteObject: command}), append(validEntries, entry)
+			continue
 		}
+		commands, entryIndexes = append(commands, indexcmd.Command{DeleteObject: command}), append(entryIndexes, index)
 	}
 	results, err := h.index.CommitAllFor(r.Context(), r.requester, commands)
 	if err != nil {
 		return err
 	}
+	var serverError error
 	for index, result := range results {
-		err := checkDeletion(commands[index].DeleteObject, result)
-		if err == nil {
-			if !list.Quiet {
-				validEntries[index].addResult(document, result)
+		entry, logged := &list.Entries[entryIndexes[index]], &r.loggedDeletions[entryIndexes[index]]
+		logged.err = checkDeletion(commands[index].DeleteObject, result)
+		if logged.err != nil {
+			entry.addError(document, logged.err)
+			if _, status := apierror.Classify(logged.err); status >= http.StatusInternalServerError {
+				serverError = logged.err
 			}
 			continue
 		}
-		// Clients retry a failed request, but many never read the errors in a 200.
-		if _, status := apierror.Classify(err); status >= http.StatusInternalServerError {
-			return err
+		if result.IsDeleteMarker {
+			logged.version = formatVersionID(result.Version, result.IsNullVersion)
 		}
-		validEntries[index].addError(document, err)
+		if !list.Quiet {
+			entry.addResult(document, result)
+		}
+	}
+	// Clients retry a failed request, but many never read the errors in a 200.
+	if serverError != nil {
+		return serverError
 	}
 	return r.writeDocument(document)
 }

@@ -173,7 +173,7 @@ func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair)
 		status = http.StatusPartialContent
 		r.setHeader("Content-Range", selected.formatContentRange(object.Size))
 	}
-	r.writer.WriteHeader(status)
+	r.setStatus(status)
 }
 
 func (h *Handler) getObjectAttributes(r *request) error {

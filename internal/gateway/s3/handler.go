@@ -25,6 +25,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/requestlog"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
 	"photostore/internal/gateway/sigv4"
@@ -46,9 +47,12 @@ type Config struct {
 	Index   Index
 	Objects *objects.Store
 	// Domain lists host names, separated by commas. The host BUCKET.NAME addresses that bucket.
-	Domain  string
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Domain string
+	// RequestLog receives every mutation and, if LogsReads is set, every other request.
+	RequestLog *requestlog.Log
+	LogsReads  bool
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Handler serves the S3 API. Its requests must not pass through an http.ServeMux, which
@@ -59,6 +63,8 @@ type Handler struct {
 	domains    domainList
 	logger     *slog.Logger
 	errorCount *prometheus.CounterVec
+	requestLog *requestlog.Log
+	logsReads  bool
 
 	operations     operationTable
 	verifier       *sigv4.Verifier
@@ -76,6 +82,8 @@ func NewHandler(config Config) *Handler {
 		index:          config.Index,
 		objects:        config.Objects,
 		logger:         config.Logger,
+		requestLog:     config.RequestLog,
+		logsReads:      config.LogsReads,
 		operations:     newOperationTable(),
 		verifier:       sigv4.NewVerifier(),
 		documentMemory: semaphore.NewWeighted(maxDocumentMemory),
@@ -96,7 +104,12 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 		h.documentMemory.Release(r.documentSize)
 		r.Body.Close() // The verifier may have buffered it.
 	}()
-	if err := h.serveRequest(r); err != nil {
+	var err error
+	if h.logsReads || r.isMutation() {
+		startedAt := time.Now()
+		defer func() { h.logRequest(r, startedAt, err) }() // A failed download panics.
+	}
+	if err = h.serveRequest(r); err != nil {
 		h.writeError(r, err)
 	}
 }
@@ -179,16 +192,13 @@ func (h *Handler) verifySignature(r *request) error {
 		return err
 	}
 	admission.RecordAccessKey(r.Context(), r.accessKey.ID)
+	r.isAuthenticated = true
 	return r.moveQueryToHeaders()
 }
 
 func (h *Handler) writeError(r *request, err error) {
 	code, status := apierror.Classify(err)
-	operationName := "Unknown"
-	if r.operation != nil {
-		operationName = r.operation.name
-	}
-	h.errorCount.WithLabelValues(operationName, string(code)).Inc()
+	h.errorCount.WithLabelValues(r.getOperationName(), string(code)).Inc()
 	switch status {
 	case http.StatusInternalServerError:
 		h.logRequestFailure(r, slog.LevelError, err)

@@ -42,6 +42,8 @@ type request struct {
 	// signature and accessKey are nil for an anonymous request.
 	signature *sigv4.Signature
 	accessKey *model.AccessKey
+	// isAuthenticated means that signature has been verified.
+	isAuthenticated bool
 	// bucket is not nil once an operation runs, except in ListBuckets and CreateBucket.
 	bucket *model.Bucket
 	// object is set only if operation.readsObject. It may be nil or a delete marker.
@@ -49,6 +51,8 @@ type request struct {
 
 	// documentSize is the request's share of Handler.documentMemory.
 	documentSize int64
+	// loggedDeletions has one entry for each key of DeleteObjects.
+	loggedDeletions []logSubject
 }
 
 // parseTarget takes the bucket, key and version from the URL. The path is never cleaned.

@@ -12,6 +12,7 @@ import (
 // response writes an HTTP response.
 type response struct {
 	writer http.ResponseWriter
+	status int
 	// values backs the one-element slices of the header map, which saves an allocation for each.
 	values     [9]string
 	valueCount int
@@ -44,11 +45,17 @@ func (r *response) setVersionHeader(name string, bucket *model.Bucket, version m
 	}
 }
 
+// setStatus completes the header.
+func (r *response) setStatus(status int) {
+	r.status = status
+	r.writer.WriteHeader(status)
+}
+
 // writeBody ignores write errors, which mean that the client has disconnected.
 func (r *response) writeBody(status int, contentType string, body []byte) {
 	r.setHeader("Content-Type", contentType)
 	r.setCountHeader("Content-Length", int64(len(body)))
-	r.writer.WriteHeader(status)
+	r.setStatus(status)
 	_, _ = r.writer.Write(body)
 }
 
@@ -59,7 +66,7 @@ func (r *response) writeDocument(document *xmldoc.Builder) error {
 }
 
 func (r *response) writeStatus(status int) error {
-	r.writer.WriteHeader(status)
+	r.setStatus(status)
 	return nil
 }
 

@@ -110,6 +110,7 @@ func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {
 	if err := h.verifier.VerifyPolicy(r.signature, r.accessKey.Secret, form.Fields["policy"]); err != nil {
 		return err
 	}
+	r.isAuthenticated = true
 	if r.bucket == nil {
 		return newNoSuchBucketError(r.bucketName)
 	}

@@ -48,6 +48,9 @@ func (c *Cluster) GetSecretPath() string { return c.getPath(secretFile) }
 // GetCertificatePath returns the gateways' certificate, which exists if Options.HTTPS is set.
 func (c *Cluster) GetCertificatePath() string { return c.getPath(certificateFile) }
 
+// GetTLSKeyPath returns the private key of that certificate.
+func (c *Cluster) GetTLSKeyPath() string { return c.getPath(keyFile) }
+
 // ReadLayout returns the current layout.
 func (c *Cluster) ReadLayout() (*Layout, error) {
 	content, err := os.ReadFile(c.getPath(layoutFile))

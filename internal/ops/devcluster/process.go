@@ -95,7 +95,7 @@ func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 		arguments = append(arguments, "--drain-delay", "0s", "--domain", "localhost")
 	}
 	if node.TLSAddress != "" {
-		arguments = append(arguments, "--tls-listen", node.TLSAddress, "--tls-certificate", c.GetCertificatePath(), "--tls-key", c.getPath(keyFile))
+		arguments = append(arguments, "--tls-listen", node.TLSAddress, "--tls-certificate", c.GetCertificatePath(), "--tls-key", c.GetTLSKeyPath())
 	}
 	return slices.Concat(arguments, layout.Options.Arguments[string(node.Role)], layout.Options.Arguments[node.Name])
 }
@@ -161,5 +161,7 @@ func (c *Cluster) ReadLogTail(name string, lineCount int) string {
 		return err.Error()
 	}
 	lines := slices.Collect(strings.Lines(string(content)))
+	// A gateway's request log, in JSON, would displace its messages.
+	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.Contains(line, `"duration_ms":`) })
 	return strings.Join(lines[max(len(lines)-lineCount, 0):], "")
 }

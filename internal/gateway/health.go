@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// healthPath is in no bucket, because "-" is not a valid bucket name.
+	healthPath = "/-/ready"
+	// healthCacheTime bounds the load that health checks, which skip admission, put on the cluster.
+	healthCacheTime = 100 * time.Millisecond
+)
+
+// healthEndpoint answers a load balancer on the S3 port as /readyz does on the monitoring port.
+type healthEndpoint struct {
+	checkReadiness func() error
+	// isVirtualHost reports whether a host names a bucket, in which healthPath is an object's key.
+	isVirtualHost func(host string) bool
+
+	mutex     sync.Mutex
+	checkedAt time.Time
+	isReady   bool
+}
+
+func (h *healthEndpoint) matchesRequest(request *http.Request) bool {
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	return request.URL.Path == healthPath && isRead && !h.isVirtualHost(request.Host)
+}
+
+func (h *healthEndpoint) refreshReadiness() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.checkedAt) >= healthCacheTime {
+		h.isReady = h.checkReadiness() == nil
+		h.checkedAt = time.Now()
+	}
+	return h.isReady
+}
+
+// writeResponse does not give the cause, which names internal addresses.
+func (h *healthEndpoint) writeResponse(writer http.ResponseWriter) {
+	status, text := http.StatusServiceUnavailable, "not ready\n"
+	if h.refreshReadiness() {
+		status, text = http.StatusOK, "ready\n"
+	}
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.WriteHeader(status)
+	_, _ = io.WriteString(writer, text) // A failed write means that the client has left.
+}

@@ -1,0 +1,170 @@
+// Package requestlog writes one JSON line for each S3 request, without making a request wait.
+//
+// Requests append their lines to a bounded buffer, and one goroutine writes it to the destination.
+// If the destination stalls or fails, the goroutine retries and the buffer fills. Further lines are
+// then dropped, those of low priority first. No loss is silent:
+//
+//   - A metric counts dropped lines, and the line "lines dropped" marks the gap in the log itself.
+//   - The log starts with "log opened" and ends with "log closed". Two starts without an end
+//     between them mean that the process died, and may have lost its last lines.
+package requestlog
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// maxPendingSize holds about 7 s of lines at 8,000 writes a second. As much again may be in the
+	// batch that is being written.
+	maxPendingSize = 16 << 20
+	// maxWriteSize is PIPE_BUF. The kernel does not interleave such a write with one to standard error.
+	maxWriteSize = 4096
+	// batchInterval lets lines accumulate, so that they share a system call.
+	batchInterval = 10 * time.Millisecond
+	retryInterval = 250 * time.Millisecond
+	closeTimeout  = 5 * time.Second
+)
+
+// Priority decides which lines are dropped first.
+type Priority int
+
+const (
+	// LowPriority lines are dropped while the buffer is half full.
+	LowPriority Priority = iota
+	// HighPriority lines are dropped only while the buffer is full.
+	HighPriority
+)
+
+// Log is safe for concurrent use.
+type Log struct {
+	destination             io.Writer
+	logger                  *slog.Logger
+	encoders                [2]slog.Handler
+	droppedTotal            prometheus.Counter
+	wakeUp, closing, closed chan struct{}
+
+	mutex   sync.Mutex
+	pending []byte
+	// droppedCount counts the lines dropped since pending was last taken.
+	droppedCount int
+}
+
+// New starts a log. logger receives the errors of destination. metrics may be nil.
+func New(destination io.Writer, logger *slog.Logger, metrics prometheus.Registerer) *Log {
+	l := &Log{
+		destination: destination, logger: logger,
+		wakeUp: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}),
+		droppedTotal: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+			Name: "photostore_gateway_request_log_dropped_lines_total",
+			Help: "Lines of the request log that were dropped because its destination stalled or failed.",
+		}),
+	}
+	l.encoders[LowPriority] = slog.NewJSONHandler(lineWriter{l, maxPendingSize / 2}, nil)
+	l.encoders[HighPriority] = slog.NewJSONHandler(lineWriter{l, maxPendingSize}, nil)
+	l.AddLine(HighPriority, "log opened")
+	go l.writeBatches()
+	return l
+}
+
+// AddLine buffers or drops one line. It never waits for the destination.
+func (l *Log) AddLine(priority Priority, message string, attributes ...slog.Attr) {
+	encodeLine(l.encoders[priority], message, attributes...)
+}
+
+func encodeLine(encoder slog.Handler, message string, attributes ...slog.Attr) {
+	record := slog.NewRecord(time.Now().UTC(), slog.LevelInfo, message, 0)
+	record.AddAttrs(attributes...)
+	_ = encoder.Handle(context.Background(), record) // It writes to memory.
+}
+
+// Close writes the buffered lines, and gives up after closeTimeout.
+func (l *Log) Close() {
+	close(l.closing)
+	select {
+	case <-l.closed:
+	case <-time.After(closeTimeout):
+		l.logger.Error("the request log's destination did not take the last lines", "timeout", closeTimeout)
+	}
+}
+
+// lineWriter receives one whole line in each call.
+type lineWriter struct {
+	log     *Log
+	maxSize int
+}
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	l := w.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.pending) == 0 {
+		select {
+		case l.wakeUp <- struct{}{}:
+		default:
+		}
+	}
+	if len(l.pending)+len(line) <= w.maxSize {
+		l.pending = append(l.pending, line...)
+	} else {
+		l.droppedCount++
+		l.droppedTotal.Inc()
+	}
+	return len(line), nil
+}
+
+func (l *Log) writeBatches() {
+	defer close(l.closed)
+	var batch []byte
+	for isClosing := false; !isClosing; time.Sleep(batchInterval) {
+		select {
+		case <-l.wakeUp:
+		case <-l.closing:
+			isClosing = true
+		}
+		l.mutex.Lock()
+		droppedCount := l.droppedCount
+		batch, l.pending, l.droppedCount = l.pending, batch[:0], 0
+		l.mutex.Unlock()
+
+		l.writeLines(batch)
+		if droppedCount > 0 {
+			l.writeMarker("lines dropped", slog.Int("count", droppedCount))
+			l.logger.Error("dropped lines of the request log", "count", droppedCount)
+		}
+	}
+	l.writeMarker("log closed")
+}
+
+// writeMarker writes a line that bypasses the buffer, and so is never dropped.
+func (l *Log) writeMarker(message string, attributes ...slog.Attr) {
+	var line bytes.Buffer
+	encodeLine(slog.NewJSONHandler(&line, nil), message, attributes...)
+	l.writeLines(line.Bytes())
+}
+
+// writeLines returns once the destination has taken every byte.
+func (l *Log) writeLines(lines []byte) {
+	for isFailing := false; len(lines) > 0; {
+		size := bytes.LastIndexByte(lines[:min(len(lines), maxWriteSize)], '\n') + 1
+		if size == 0 {
+			size = bytes.IndexByte(lines, '\n') + 1
+		}
+		count, err := l.destination.Write(lines[:size])
+		lines = lines[count:]
+		if err != nil && !isFailing {
+			l.logger.Error("cannot write the request log; retrying", "error", err)
+		}
+		isFailing = err != nil
+		if isFailing {
+			time.Sleep(retryInterval)
+		}
+	}
+}
