@@ -24,6 +24,8 @@ type workspace struct {
 	client
 	directory string
 	photos    map[string]string
+	// variables are added to the environment of every program.
+	variables []string
 }
 
 func (c client) newWorkspace() workspace {
@@ -47,6 +49,7 @@ func (w workspace) newCommand(program string, arguments ...string) *exec.Cmd {
 		"RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENV_AUTH=true", "RCLONE_S3_ENDPOINT=" + w.endpoint,
 		"CURL_CA_BUNDLE=" + w.certificatePath, "REQUESTS_CA_BUNDLE=" + w.certificatePath, "SSL_CERT_FILE=" + w.certificatePath,
 	}
+	command.Env = append(command.Env, w.variables...)
 	return command
 }
 

@@ -45,6 +45,16 @@ func (q Query) GetValue(name string) string {
 	return value
 }
 
+// getValueFold is GetValue for the name of a header, which is not case-sensitive.
+func (q Query) getValueFold(name string) string {
+	for _, parameter := range q {
+		if strings.EqualFold(parameter.Name, name) {
+			return parameter.Value
+		}
+	}
+	return ""
+}
+
 func (q Query) hasParameter(name string) bool {
 	_, isPresent := q.FindValue(name)
 	return isPresent

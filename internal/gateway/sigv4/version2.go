@@ -65,9 +65,8 @@ func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBu
 
 // getHeaderOrParameter falls back to the copy of a header that a presigner put into the query string.
 func getHeaderOrParameter(header http.Header, query Query, canonicalName string) string {
-	index := slices.IndexFunc(query, func(parameter model.Pair) bool { return strings.EqualFold(parameter.Name, canonicalName) })
-	if header[canonicalName] == nil && index >= 0 {
-		return query[index].Value
+	if header[canonicalName] == nil {
+		return query.getValueFold(canonicalName)
 	}
 	return header.Get(canonicalName)
 }

@@ -104,7 +104,7 @@ func (k *signingKey) matchesCanonicalRequest(request *http.Request, signature *S
 	message := appendLines(signer.message[:0], request.Method, canonical.path, canonical.query)
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
 		message = append(append(message, name...), ':')
-		message = append(appendHeaderValue(message, request, name, canonical.form), '\n')
+		message = append(appendHeaderValue(message, request, signature.query, name, canonical.form), '\n')
 	}
 	signer.message = append(appendLines(message, "", signature.signedHeaders), canonical.payloadHash...)
 	digest := sha256.Sum256(signer.message)
@@ -121,7 +121,7 @@ func appendLines(message []byte, lines ...string) []byte {
 
 // appendHeaderValue appends the values of a header in the given form, joined by commas.
 // net/http moves some headers out of the header map, and httpserver puts the framing headers back.
-func appendHeaderValue(message []byte, request *http.Request, name string, form headerForm) []byte {
+func appendHeaderValue(message []byte, request *http.Request, query Query, name string, form headerForm) []byte {
 	var values []string
 	switch name {
 	case "host":
@@ -137,6 +137,10 @@ func appendHeaderValue(message []byte, request *http.Request, name string, form 
 		values = request.Header[contentSHA256Header]
 	default:
 		values = request.Header.Values(name)
+	}
+	if values == nil {
+		// The JavaScript SDK v2 lists a header as signed after it has moved it into the query string.
+		values = []string{query.getValueFold(name)}
 	}
 	for index, value := range values {
 		if index > 0 {
