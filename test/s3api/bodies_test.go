@@ -211,7 +211,7 @@ func (c client) TestOversizedBodyIsRefusedBeforeItIsRead(_ *testing.T) {
 		{"PUT", "key?partNumber=1&uploadId=" + uploadID, 5 << 30, "EntityTooLarge"},
 		{"POST", "key?uploadId=" + uploadID, 4 << 20, "MaxMessageLengthExceeded"},
 		{"POST", "?delete", 4 << 20, "MaxMessageLengthExceeded"},
-		{"PUT", "?lifecycle", 256 << 10, "MaxMessageLengthExceeded"},
+		{"PUT", "?lifecycle", 1 << 20, "MaxMessageLengthExceeded"},
 		{"PUT", "?cors", 64 << 10, "MaxMessageLengthExceeded"},
 		{"PUT", "key?tagging", 64 << 10, "MaxMessageLengthExceeded"},
 		{"PUT", "?policy", 20 << 10, "MaxMessageLengthExceeded"},

@@ -38,7 +38,9 @@ func (c client) TestPublicAccessBlock(_ *testing.T) {
 		anonymous.send("GET", "", "").expectStatus(aclStatus)
 		anonymous.send("GET", "by-policy", "").expectStatus(policyStatus)
 	}
+	id := c.createUpload("new", publicACLHeader)
 	applySetting("BlockPublicAcls", 200, 200)
+	c.completeUpload("new", id, c.uploadPart("new", id, 1, "hello")).expectError(403, "AccessDenied")
 	c.expectPublicACLsRefused(403, "AccessDenied")
 	applySetting("BlockPublicPolicy", 200, 200)
 	c.send("PUT", "?policy", c.buildReadPolicy()).expectError(403, "AccessDenied")

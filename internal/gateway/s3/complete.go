@@ -153,6 +153,10 @@ func (h *Handler) completeUpload(r *request) error {
 		}
 		return r.writeCompletion(completed)
 	}
+	// The bucket's settings may have changed since the upload was created.
+	if err := h.checkNewACL(r.bucket, page.Upload.Attributes.IsPublic); err != nil {
+		return err
+	}
 	parts, err := list.selectParts(page.Parts)
 	if err != nil {
 		return err

@@ -113,7 +113,9 @@ func Parse(data []byte, transitionSize string) ([]model.LifecycleRule, []byte, e
 
 // GetTransitionSize returns the transitionSize with which Parse produced document, or its default.
 func GetTransitionSize(document []byte) string {
-	var stored configuration
+	var stored struct {
+		TransitionSize string `xml:",attr"`
+	}
 	_ = xml.Unmarshal(document, &stored) // A missing document has the default.
 	return cmp.Or(stored.TransitionSize, defaultTransitionSize)
 }
