@@ -11,6 +11,7 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 )
 
 // settingsFlags are what a new cluster starts with.
@@ -21,7 +22,8 @@ type settingsFlags struct {
 }
 
 type initCommand struct {
-	Partitions int `default:"65536" help:"Partitions of the ring, a power of two. It cannot be changed later."`
+	Partitions int    `default:"65536" help:"Partitions of the ring, a power of two. It cannot be changed later."`
+	Adopt      string `placeholder:"HOST:PORT" help:"Address of a running data node whose cluster has lost its index and every backup. The new, empty index continues that cluster, with its partitions and with collection off."`
 	settingsFlags
 	adminFlags
 }
@@ -32,22 +34,33 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	key := model.NewAccessKey("admin", map[string]model.Right{model.AllBuckets: model.RightOwner})
-	err = metaclient.InitializeCluster(ctx, credentials, c.Meta, indexcmd.Initialize{
+	command := indexcmd.Initialize{
 		PartitionCount: c.Partitions, ReplicaCount: c.Replicas, AccessKey: key,
 		Settings: model.NewSettings(c.RepairDelay, c.GCGrace),
-	})
-	if err != nil {
+	}
+	nextStep := fmt.Sprintf("start at least %d data nodes and a gateway", c.Replicas)
+	if c.Adopt != "" {
+		transport := rpc.NewClient(credentials)
+		defer transport.Close()
+		described, err := wire.MethodDescribeCluster.Call(ctx, transport, c.Adopt, &rpc.Empty{})
+		if err != nil {
+			return fmt.Errorf("ask the data node at %s for its cluster: %w", c.Adopt, err)
+		}
+		command.PartitionCount, command.Adoption = described.PartitionCount, &described.Adoption
+		nextStep = "wait until `photostore status` lists every data node, and run `photostore salvage`"
+	}
+	if err := metaclient.InitializeCluster(ctx, credentials, c.Meta, command); err != nil {
 		return err
 	}
 	if c.JSON {
 		return printJSON(map[string]string{"access_key_id": key.ID, "secret_access_key": key.Secret})
 	}
 	// The output can be saved and sourced by a shell.
-	fmt.Printf(`# Created a cluster on %d metadata nodes. Next, start at least %d data nodes and a gateway.
+	fmt.Printf(`# Created a cluster on %d metadata nodes. Next, %s.
 # This access key owns every bucket, and its secret is not shown again.
 export AWS_ACCESS_KEY_ID=%s
 export AWS_SECRET_ACCESS_KEY=%s
-`, len(c.Meta), c.Replicas, key.ID, key.Secret)
+`, len(c.Meta), nextStep, key.ID, key.Secret)
 	return nil
 }
 

@@ -37,10 +37,12 @@ type commandLine struct {
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
 	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds."`
 	Key        keyCommand        `cmd:"" help:"Create, list and revoke S3 access keys."`
+	DataKey    dataKeyCommand    `cmd:"" help:"List, rotate and verify the keys that encrypt objects at rest."`
 
 	Member  memberCommand  `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
 	Backup  backupCommand  `cmd:"" help:"Write a consistent copy of the index to a directory."`
 	Restore restoreCommand `cmd:"" help:"Create the metadata group from a backup."`
+	Salvage salvageCommand `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
 }
 
 func main() {

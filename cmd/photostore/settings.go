@@ -87,8 +87,10 @@ func (c *repairDelayCommand) Run(ctx context.Context) error {
 
 type collectionCommand struct {
 	adminFlags
-	State string `arg:"" enum:"on,off" help:"on lets data nodes delete blobs that the index does not list; off keeps them."`
-	Force bool   `help:"Turn collection on although some partitions lack verified copies. After a restore, that can lose objects."`
+	searchFlags
+	State          string `arg:"" enum:"on,off" help:"on lets data nodes delete blobs that the index does not list; off keeps them."`
+	Force          bool   `help:"Turn collection on although some partitions lack verified copies. After a restore, that can lose objects."`
+	DiscardUploads int64  `placeholder:"COUNT" help:"After a restore, let collection delete the uploads that are not salvaged, if there are exactly this many."`
 }
 
 func (c *collectionCommand) Run(ctx context.Context) error {
@@ -98,7 +100,14 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.updateSettings(ctx, &indexcmd.UpdateSettings{CollectionEnabled: &isEnabled, AllowUnverifiedCopies: c.Force})
+	update := &indexcmd.UpdateSettings{CollectionEnabled: &isEnabled, AllowUnverifiedCopies: c.Force}
+	if isEnabled {
+		var err error
+		if update.SalvagedLineage, err = c.checkUnsalvagedUploads(ctx); err != nil {
+			return err
+		}
+	}
+	return c.updateSettings(ctx, update)
 }
 
 // checkFormat1Collection applies the guard that the state machine has only from format 2 on.

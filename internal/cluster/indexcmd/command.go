@@ -250,6 +250,15 @@ type Initialize struct {
 	AccessKey      model.AccessKey `cbor:"4,keyasint"`
 	// Format is zero in a log of release 0.1.0.
 	Format model.Format `cbor:"5,keyasint,omitempty"`
+	// Adoption, unless nil, makes the index continue a cluster that has lost its own.
+	Adoption *Adoption `cbor:"20,keyasint,omitempty"`
+}
+
+// Adoption is what a data disk remembers of its cluster's index.
+type Adoption struct {
+	Cluster    model.ClusterID  `cbor:"1,keyasint"`
+	Lineage    model.Lineage    `cbor:"2,keyasint,omitempty"`
+	Generation model.Generation `cbor:"3,keyasint,omitempty"`
 }
 
 // UpdateSettings replaces the fields of model.Settings that are not nil.
@@ -263,6 +272,11 @@ type UpdateSettings struct {
 	IndexFull                *bool          `cbor:"7,keyasint,omitempty"`
 	// AllowUnverifiedCopies turns collection on although ring.Map.CheckCollectionSafety objects.
 	AllowUnverifiedCopies bool `cbor:"12,keyasint,omitempty"`
+	// SalvagedLineage states that no upload that the restore to this lineage took from the index is
+	// unsalvaged, or that the operator has discarded them. Starting collection after a restore needs it.
+	SalvagedLineage model.Lineage `cbor:"20,keyasint,omitempty"`
+	// LastBackupAt is ignored unless it is later than the stored time.
+	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
 }
 
 // Validate returns the reason why the cluster cannot be created, or nil.

@@ -22,8 +22,9 @@ type Query struct {
 	Deletions *DeletionsQuery `cbor:"10,keyasint,omitempty"`
 	Manifests *ManifestsQuery `cbor:"11,keyasint,omitempty"`
 	// BucketUsage fails with model.CodeInvalidRequest until an upgraded cluster has counted its versions.
-	BucketUsage bool `cbor:"40,keyasint,omitempty"`
-	DataKeys    bool `cbor:"20,keyasint,omitempty"`
+	BucketUsage   bool                `cbor:"40,keyasint,omitempty"`
+	DataKeys      bool                `cbor:"20,keyasint,omitempty"`
+	UnlinkedBlobs *UnlinkedBlobsQuery `cbor:"21,keyasint,omitempty"`
 }
 
 // QueryResult answers a Query with an error or with the fields that belong to it.
@@ -49,7 +50,8 @@ type QueryResult struct {
 	// BucketUsage is sorted by name.
 	BucketUsage []BucketUsage `cbor:"40,keyasint,omitempty"`
 	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
-	DataKeys []model.DataKey `cbor:"20,keyasint,omitempty"`
+	DataKeys      []model.DataKey   `cbor:"20,keyasint,omitempty"`
+	UnlinkedBlobs *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
 }
 
 // ResolveQuery is the lookup with which every S3 request begins. Empty names are not looked up.

@@ -22,6 +22,15 @@ type Settings struct {
 	// IndexFull is set by the leader while a metadata disk is nearly full. The index then refuses
 	// new objects, parts and uploads, and still takes deletes.
 	IndexFull bool `cbor:"7,keyasint,omitempty"`
+	// SalvagedLineage is the last lineage in which collection was seen enabled.
+	SalvagedLineage Lineage `cbor:"20,keyasint,omitempty"`
+	// LastBackupAt is when the newest complete backup began, in milliseconds since the Unix epoch.
+	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
+}
+
+// NeedsSalvage reports whether the data disks may hold uploads that a restore took from the index.
+func (s Settings) NeedsSalvage(lineage Lineage) bool {
+	return !s.CollectionEnabled && s.SalvagedLineage != lineage
 }
 
 // NewSettings returns the settings of a new cluster.

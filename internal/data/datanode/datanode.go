@@ -157,6 +157,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodGetBlob.HandleInline(server, n.handleGet)
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
 	server.ServeRelay(n.meta.GetTransport())
+	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
 

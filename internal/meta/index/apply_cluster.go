@@ -22,6 +22,9 @@ func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexc
 		return err
 	}
 	t.Cluster, t.Settings, t.WallTime = cluster, settings, t.batch.time
+	if command.Adoption != nil {
+		t.adoptDisks(command.Adoption)
+	}
 	t.digests = make([]model.Digest, command.PartitionCount)
 	t.storeMap(placement)
 	return t.upgradeFormat(command.Format)
@@ -44,6 +47,9 @@ func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 		if err := t.placement.CheckCollectionSafety(); err != nil {
 			return err
 		}
+	}
+	if err := t.updateRecoverySettings(command, &settings); err != nil {
+		return err
 	}
 	t.Settings = settings
 	return nil

@@ -57,6 +57,8 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 		for i := range result.AccessKeys {
 			result.AccessKeys[i].Secret = ""
 		}
+	case query.UnlinkedBlobs != nil:
+		result.UnlinkedBlobs, err = v.readUnlinkedBlobs(query.UnlinkedBlobs)
 	case query.DataKeys:
 		result.DataKeys = v.dataKeys.keys
 	case query.Settings:

@@ -80,10 +80,14 @@ func (n *node) handleInitialize(ctx context.Context, request *wire.InitializeReq
 		return nil, err
 	}
 	request.Command.Format = model.NewestFormat
+	cluster := model.ClusterID(rand.Uint64() | 1)
+	if adoption := request.Command.Adoption; adoption != nil {
+		cluster = adoption.Cluster
+	}
 	ctx, cancel := context.WithTimeout(ctx, initializeTimeout)
 	defer cancel()
 	encoded, err := n.group.Bootstrap(ctx, request.Addresses, codec.Marshal(indexcmd.Batch{
-		Version: indexcmd.BatchVersion, Cluster: model.ClusterID(rand.Uint64() | 1), Time: time.Now().UnixMilli(),
+		Version: indexcmd.BatchVersion, Cluster: cluster, Time: time.Now().UnixMilli(),
 		Commands: []indexcmd.Command{{Initialize: &request.Command}},
 	}))
 	if err != nil {

@@ -1,0 +1,17 @@
+package indexquery
+
+import "photostore/internal/cluster/model"
+
+// UnlinkedBlobsQuery walks the blobs that are in the index but in no version: first the staged
+// ones, then those of parts, then those pending deletion. A blob moves only in that direction, so the walk
+// misses none that stays unlinked.
+type UnlinkedBlobsQuery struct {
+	// Cursor is empty, or the Next of the previous page.
+	Cursor []byte `cbor:"1,keyasint,omitempty"`
+}
+
+// UnlinkedBlobPage answers an UnlinkedBlobsQuery. Next is empty on the last page.
+type UnlinkedBlobPage struct {
+	Blobs []model.BlobRef `cbor:"1,keyasint,omitempty"`
+	Next  []byte          `cbor:"2,keyasint,omitempty"`
+}

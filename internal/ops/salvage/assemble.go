@@ -1,0 +1,221 @@
+package salvage
+
+import (
+	"cmp"
+	"crypto/md5"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+)
+
+const (
+	// minPartSize is the smallest part that another part may follow.
+	minPartSize = 5 << 20
+	// maxPartCombinations bounds the search among parts that were uploaded with different contents.
+	maxPartCombinations = 4096
+)
+
+// piece is the content of one blob. A hedged write stores it under several IDs.
+type piece struct {
+	records []record
+	// seal and descriptor are zero for a record of format 1.
+	seal       model.Seal
+	descriptor *seal.Descriptor
+}
+
+func (p *piece) getSize() int64 { return int64(p.seal.GetContentSize(p.records[0].Ref)) }
+
+// isLost reports whether this piece was written before the restore, and the index has none of its IDs.
+func (p *piece) isLost(lineage model.Lineage) bool {
+	isOlder := p.descriptor == nil || p.descriptor.Lineage != lineage
+	return isOlder && !slices.ContainsFunc(p.records, func(r record) bool { return r.IsIndexed })
+}
+
+// upload is what salvage writes as one version: a whole object, or a fragment of one blob.
+type upload struct {
+	// id is the same in every run.
+	id     string
+	pieces []*piece
+	// summary is nil for a fragment and for an object of format 1.
+	summary *model.Object
+	// position is empty for an object. For a fragment it says where the bytes belong.
+	position string
+	// writtenAt is seal.Descriptor.WrittenAt, or zero for format 1.
+	writtenAt int64
+}
+
+func (u *upload) getSize() (size int64) {
+	for _, part := range u.pieces {
+		size += part.getSize()
+	}
+	return size
+}
+
+// transfer is the pieces that one request wrote, in order.
+type transfer []*piece
+
+func (t transfer) getDescriptor() *seal.Descriptor { return t[len(t)-1].descriptor }
+
+func (t transfer) isWhole() bool {
+	last := t.getDescriptor()
+	return last.Summary != nil && last.Index == len(t)-1
+}
+
+// assembleUploads turns the pieces of one bucket and key into uploads, oldest first. It leaves out
+// the uploads that the restore did not affect.
+func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
+	var unsealed []*piece
+	transfers := map[uint64]transfer{}
+	for _, found := range pieces {
+		if found.descriptor == nil {
+			unsealed = append(unsealed, found)
+		} else {
+			transfers[found.descriptor.Transfer] = append(transfers[found.descriptor.Transfer], found)
+		}
+	}
+	var uploads []*upload
+	multipartUploads := map[model.UploadID][]transfer{}
+	for _, written := range transfers {
+		slices.SortFunc(written, func(a, b *piece) int { return a.descriptor.Index - b.descriptor.Index })
+		last := written.getDescriptor()
+		switch {
+		case last.Upload != 0:
+			multipartUploads[last.Upload] = append(multipartUploads[last.Upload], written)
+		case written.isWhole():
+			uploads = append(uploads, newObject(last, written))
+		default:
+			uploads = append(uploads, splitIntoFragments(written)...)
+		}
+	}
+	for _, written := range multipartUploads {
+		uploads = append(uploads, assembleMultipart(written)...)
+	}
+	slices.SortFunc(uploads, func(a, b *upload) int { return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id)) })
+	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
+	return slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
+		return !slices.ContainsFunc(u.pieces, func(p *piece) bool { return p.isLost(lineage) })
+	})
+}
+
+func newObject(last *seal.Descriptor, pieces []*piece) *upload {
+	return &upload{id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, summary: last.Summary, writtenAt: last.WrittenAt}
+}
+
+func splitIntoFragments(written transfer) (fragments []*upload) {
+	for _, found := range written {
+		descriptor := found.descriptor
+		position := fmt.Sprintf("request-%016x-offset-%012d", descriptor.Transfer, int64(descriptor.Index)*model.MaxContentSize)
+		if descriptor.Upload != 0 {
+			position = fmt.Sprintf("upload-%016x-part-%05d-%s", uint64(descriptor.Upload), descriptor.PartNumber, position)
+		}
+		if found.getSize() > 0 {
+			id := fmt.Sprintf("%016x-%d", descriptor.Transfer, descriptor.Index)
+			fragments = append(fragments, &upload{id: id, pieces: []*piece{found}, position: position, writtenAt: descriptor.WrittenAt})
+		}
+	}
+	return fragments
+}
+
+// assembleMultipart returns the object that a multipart upload became, or else its fragments. The
+// parts that a completion replaced or left out are what the client discarded.
+func assembleMultipart(written []transfer) (uploads []*upload) {
+	slices.SortFunc(written, func(a, b transfer) int { return cmp.Compare(b.getDescriptor().WrittenAt, a.getDescriptor().WrittenAt) })
+	parts := map[int][]transfer{}
+	for _, candidate := range slices.Backward(written) {
+		if last := candidate.getDescriptor(); last.PartNumber != 0 && candidate.isWhole() {
+			parts[last.PartNumber] = slices.Insert(parts[last.PartNumber], 0, candidate)
+		}
+	}
+	// Several completions with different parts can reach the disks, and only one of them succeeded.
+	completed := map[[md5.Size]byte]*upload{}
+	for _, candidate := range slices.Backward(written) {
+		completion := candidate.getDescriptor()
+		if completion.PartNumber != 0 || completed[completion.Summary.MD5] != nil {
+			continue
+		}
+		if pieces, isFound := selectParts(completion, parts); isFound {
+			completed[completion.Summary.MD5] = newObject(completion, append(pieces, candidate...))
+		}
+	}
+	if len(completed) > 0 {
+		return slices.Collect(maps.Values(completed))
+	}
+	for _, candidate := range written {
+		uploads = append(uploads, splitIntoFragments(candidate)...)
+	}
+	return uploads
+}
+
+// selectParts finds the version of each completed part with which the object has its entity tag.
+// The versions of a part are newest first. A part without any is tried as empty, which has no blob.
+func selectParts(completion *seal.Descriptor, parts map[int][]transfer) (pieces []*piece, isFound bool) {
+	getMD5 := func(part transfer) [md5.Size]byte {
+		if part == nil {
+			return md5.Sum(nil)
+		}
+		return part.getDescriptor().Summary.MD5
+	}
+	var choices [][]transfer
+	numbers := new(big.Int).SetBytes(completion.CompletedParts)
+	for number := range numbers.BitLen() {
+		if numbers.Bit(number) == 0 {
+			continue
+		}
+		var distinct []transfer
+		for _, version := range parts[number] {
+			if !slices.ContainsFunc(distinct, func(other transfer) bool { return getMD5(other) == getMD5(version) }) {
+				distinct = append(distinct, version)
+			}
+		}
+		if isLast := number == numbers.BitLen()-1; isLast {
+			distinct = append(distinct, nil)
+		}
+		if len(distinct) == 0 {
+			return nil, false
+		}
+		choices = append(choices, distinct)
+	}
+	// The digits of combination, in the mixed radix of choices, select a version of each part.
+	for combination := range maxPartCombinations {
+		pieces = pieces[:0]
+		hash, remainder := md5.New(), combination
+		for _, versions := range choices {
+			selected := versions[remainder%len(versions)]
+			digest := getMD5(selected)
+			hash.Write(digest[:])
+			pieces, remainder = append(pieces, selected...), remainder/len(versions)
+		}
+		if remainder > 0 {
+			break
+		}
+		if [md5.Size]byte(hash.Sum(nil)) == completion.Summary.MD5 {
+			return pieces, true
+		}
+	}
+	return nil, false
+}
+
+// assembleUnsealed handles records of format 1, which have no position. Every blob of a larger object
+// but the last one of a part is full, and every part but the last has minPartSize. A key without such
+// a blob beside others therefore has whole objects. They are ordered only by their generations.
+func assembleUnsealed(pieces []*piece, hasSealedFragments bool) (uploads []*upload) {
+	slices.SortFunc(pieces, func(a, b *piece) int { return a.records[0].Ref.ID.Compare(b.records[0].Ref.ID) })
+	mayBeSplit := slices.ContainsFunc(pieces, func(p *piece) bool {
+		return p.getSize() == model.MaxContentSize || p.getSize() >= minPartSize && (len(pieces) > 1 || hasSealedFragments)
+	})
+	for _, found := range pieces {
+		ref := found.records[0].Ref
+		id := sha256.Sum256(fmt.Appendf(nil, "%d %d", ref.Size, ref.CRC))
+		assembled := &upload{id: fmt.Sprintf("%x", id[:8]), pieces: []*piece{found}}
+		if mayBeSplit {
+			assembled.position = fmt.Sprintf("generation-%010d-%s", ref.ID.Generation(), assembled.id)
+		}
+		uploads = append(uploads, assembled)
+	}
+	return uploads
+}

@@ -1,0 +1,77 @@
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/base/pebblelog"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// record is a blob that belongs to no version in the index, and the nodes that hold it.
+type record struct {
+	wire.StoredRecord `cbor:"1,keyasint"`
+	Nodes             []model.NodeID `cbor:"2,keyasint"`
+	// IsIndexed is set for a blob that is staged, in a part or pending deletion.
+	IsIndexed bool `cbor:"3,keyasint,omitempty"`
+}
+
+// catalog sorts records by bucket and key in a temporary database. Without a backup they are all the
+// blobs of the cluster, which do not fit in memory.
+type catalog struct {
+	directory string
+	database  *pebble.DB
+}
+
+func createCatalog(parentDirectory string) (*catalog, error) {
+	directory, err := os.MkdirTemp(parentDirectory, "photostore-salvage-")
+	if err != nil {
+		return nil, fmt.Errorf("create the work directory: %w", err)
+	}
+	logger := pebblelog.Logger{Target: slog.Default(), Database: "salvage"}
+	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, Logger: logger})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &catalog{directory: directory, database: database}, nil
+}
+
+func (c *catalog) remove() error { return errors.Join(c.database.Close(), os.RemoveAll(c.directory)) }
+
+func (c *catalog) addRecord(added *record) error {
+	key := append(fmt.Appendf(nil, "%q%q", added.Bucket, added.Key), added.Ref.ID[:]...)
+	return c.database.Set(key, codec.Marshal(added), pebble.NoSync)
+}
+
+// visitKeys calls visit with the records of each bucket and key.
+func (c *catalog) visitKeys(visit func([]record) error) (err error) {
+	iterator, err := c.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var group []record
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		var next record
+		if err := codec.Unmarshal(iterator.Value(), &next); err != nil {
+			return err
+		}
+		if len(group) > 0 && (next.Bucket != group[0].Bucket || next.Key != group[0].Key) {
+			if err := visit(group); err != nil {
+				return err
+			}
+			group = nil
+		}
+		group = append(group, next)
+	}
+	if len(group) == 0 {
+		return nil
+	}
+	return visit(group)
+}

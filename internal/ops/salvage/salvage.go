@@ -1,0 +1,290 @@
+// Package salvage rebuilds from the data disks the uploads that a restored index lacks.
+//
+// The disks cannot tell an acknowledged upload from one that failed, or that was replaced or deleted
+// later. Salvage therefore never writes to the original bucket. It copies each upload into a private,
+// versioned bucket beside it, through the ordinary write path, and it deletes nothing:
+//
+//  1. It lists the blobs on every disk, and keeps those that no version names (scan.go).
+//  2. It sorts their records by bucket and key (catalog.go).
+//  3. For each key it drops the duplicates that hedged writes left of indexed blobs, and joins the
+//     others into uploads by their descriptors (assemble.go).
+//  4. It writes the uploads that the destination lacks, oldest first, so that the current version is
+//     the last upload (destination.go). What is not provably whole goes to a bucket of fragments.
+//
+// For example, photos/a.jpg was uploaded twice after the backup, and the first part of photos/b.mp4
+// once. salvaged-photos/a.jpg gets two versions, and fragments-photos one object under b.mp4/.
+// Each version carries its upload's ID, so a second run writes nothing.
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/seal"
+	"photostore/internal/cluster/wire"
+)
+
+// maxListedFailures bounds Report.Failures.
+const maxListedFailures = 100
+
+// Options configure a run.
+type Options struct {
+	// WriteVersion stores a version durably. If it is nil, the run only counts.
+	WriteVersion func(context.Context, Version) error
+	// Concurrency is the number of keys that are salvaged at once. It is positive.
+	Concurrency int
+	// WorkDirectory holds a temporary database. Empty means the system's temporary directory.
+	WorkDirectory string
+	// OnProgress may be nil. It is not called concurrently.
+	OnProgress func(Progress)
+}
+
+// Progress describes a run so far.
+type Progress struct {
+	// ScannedShare is the share of the ring whose blobs have been listed, from 0 to 1.
+	ScannedShare float64
+	UploadCount  int64
+}
+
+// Report is the outcome of a run. An upload is a whole object or a fragment.
+type Report struct {
+	Lineage model.Lineage `json:"-"`
+	// ObjectCount, FragmentCount and Bytes cover the uploads that the index lacks, salvaged or not.
+	ObjectCount   int64 `json:"objects"`
+	FragmentCount int64 `json:"fragments"`
+	Bytes         int64 `json:"bytes"`
+	// WrittenCount is the number of uploads that this run has salvaged.
+	WrittenCount int64 `json:"written"`
+	// UnsalvagedCount is the number of uploads that collection would delete. It includes each blob
+	// whose name or descriptor is unreadable.
+	UnsalvagedCount int64 `json:"unsalvaged"`
+	// Buckets are the destinations, sorted.
+	Buckets []string `json:"buckets"`
+	// Failures has the first reasons for UnsalvagedCount.
+	Failures []string `json:"failures"`
+	// UnreachableNodes maps the name of each node whose disk was not searched to the error.
+	UnreachableNodes map[string]string `json:"unreachable_nodes"`
+	// MayMissUploads is set if enough nodes are unreachable to hold every copy of a blob.
+	MayMissUploads bool `json:"may_miss_uploads"`
+}
+
+type salvager struct {
+	Options
+	index        *metaclient.Client
+	placementMap *ring.Map
+	keys         map[model.DataKeyID]*model.DataKey
+
+	mutex          sync.Mutex
+	reachableNodes map[model.NodeID]*ring.Node
+	report         Report
+	progress       Progress
+}
+
+// NeedsSalvage reports whether the index was restored and collection has not been on since.
+func NeedsSalvage(ctx context.Context, index *metaclient.Client) (bool, error) {
+	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
+	return err == nil && result.Settings.NeedsSalvage(state.Lineage), err
+}
+
+// Run finds the uploads that the index lacks, and salvages them if options.WriteVersion is set.
+func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
+	s := &salvager{Options: options, index: index, reachableNodes: map[model.NodeID]*ring.Node{}}
+	if err := s.loadCluster(ctx); err != nil {
+		return nil, err
+	}
+	records, err := createCatalog(options.WorkDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, records.remove()) }()
+	if err := s.scanDisks(ctx, records); err != nil {
+		return nil, err
+	}
+	workers, workerCtx := errgroup.WithContext(ctx)
+	workers.SetLimit(options.Concurrency)
+	visitErr := records.visitKeys(func(group []record) error {
+		workers.Go(func() error { return s.salvageKey(workerCtx, group) })
+		return workerCtx.Err()
+	})
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(visitErr, ctx.Err()); err != nil {
+		return nil, err
+	}
+	s.report.MayMissUploads = len(s.report.UnreachableNodes) >= s.placementMap.ReplicaCount()
+	return &s.report, nil
+}
+
+// loadCluster reads the nodes, and the data keys after the nodes have imported theirs.
+func (s *salvager) loadCluster(ctx context.Context) (err error) {
+	if s.placementMap, err = s.index.RefreshMap(ctx); err != nil {
+		return err
+	}
+	for node := range s.placementMap.Nodes() {
+		s.reachableNodes[node.ID] = node
+	}
+	if len(s.reachableNodes) == 0 {
+		return errors.New("no data node has registered yet; start all of them, and wait until `photostore status` lists them")
+	}
+	s.report = Report{Buckets: []string{}, Failures: []string{}, UnreachableNodes: map[string]string{}}
+	s.visitNodes(func(node *ring.Node) error {
+		// A node that fails this call can still be searched. A missing key is reported for each blob.
+		_, _ = callNode(ctx, s, node, wire.MethodSyncDataKeys, &wire.SyncDataKeysRequest{DiskID: node.Disk})
+		return nil
+	})
+	result, state, err := s.index.Query(ctx, indexquery.Query{DataKeys: true})
+	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
+	for _, key := range result.DataKeys {
+		s.keys[key.ID] = &key
+	}
+	return err
+}
+
+// salvageKey handles the records of one bucket and key. It fails only if the index does not answer.
+func (s *salvager) salvageKey(ctx context.Context, records []record) error {
+	bucket, key := records[0].Bucket, records[0].Key
+	if !slices.ContainsFunc(records, func(r record) bool { return !r.IsIndexed }) {
+		return nil
+	}
+	indexedVersions, err := s.listVersions(ctx, bucket, key)
+	if err != nil {
+		return err
+	}
+	pieces, failures := collectPieces(records, indexedVersions, s.keys)
+	for _, failure := range failures {
+		s.recordFailure(bucket, key, failure)
+	}
+	// Once an older object has been written, the newer ones are written again to stay on top.
+	hasWrittenObject := false
+	for _, found := range assembleUploads(pieces, s.report.Lineage) {
+		isObject := found.position == ""
+		destinationBucket, destinationKey := found.formatDestination(bucket, key)
+		salvagedVersions, err := s.listVersions(ctx, destinationBucket, destinationKey)
+		if err != nil {
+			return err
+		}
+		isSalvaged := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs)
+		isWritten := false
+		if s.WriteVersion != nil && (!isSalvaged || isObject && hasWrittenObject) {
+			err = s.writeUpload(ctx, found, destinationBucket, destinationKey)
+			isWritten = err == nil
+		}
+		hasWrittenObject = hasWrittenObject || isWritten && isObject
+		if !isSalvaged && !isWritten {
+			s.recordFailure(bucket, key, err)
+		}
+		s.recordUpload(found, destinationBucket, isWritten && !isSalvaged)
+	}
+	return nil
+}
+
+// collectPieces opens the descriptors of one key's records, merges the records that have the same
+// content, and drops those whose content a version in the index has. A failure describes a blob that
+// the index lacks and that cannot be identified.
+func collectPieces(records []record, indexed []*model.Object, keys map[model.DataKeyID]*model.DataKey) (pieces []*piece, failures []error) {
+	// content identifies a sealed blob by its salt, and another by its size and CRC.
+	type content struct {
+		seal      model.Seal
+		size, crc uint32
+	}
+	piecesByContent, isLinked := map[content]*piece{}, map[content]bool{}
+	for _, version := range indexed {
+		for index, blob := range version.Blobs {
+			isLinked[content{version.Seals.GetSeal(index), blob.Size, blob.CRC}] = true
+		}
+	}
+	for _, stored := range records {
+		opened, err := openRecord(stored, keys)
+		if err != nil {
+			if !stored.IsIndexed {
+				failures = append(failures, fmt.Errorf("blob %s: %w", stored.Ref.ID, err))
+			}
+			continue
+		}
+		identity := content{opened.seal, stored.Ref.Size, stored.Ref.CRC}
+		if known := piecesByContent[identity]; known != nil {
+			known.records = append(known.records, stored)
+		} else if !isLinked[identity] {
+			piecesByContent[identity], pieces = opened, append(pieces, opened)
+		}
+	}
+	return pieces, failures
+}
+
+func openRecord(stored record, keys map[model.DataKeyID]*model.DataKey) (opened *piece, err error) {
+	opened = &piece{records: []record{stored}}
+	if stored.Bucket == "" {
+		return nil, errors.New("no copy has a readable bucket and key")
+	}
+	if len(stored.Descriptor) == 0 {
+		return opened, nil
+	}
+	if opened.seal, err = seal.ParseSeal(stored.Descriptor); err != nil {
+		return nil, err
+	}
+	key := keys[opened.seal.Key]
+	if key == nil {
+		return nil, fmt.Errorf("data key %s is not in the index; `photostore data-key sync` shows which disks hold it", opened.seal.Key)
+	}
+	cipher := seal.NewCipher(key, opened.seal, int(opened.getSize()))
+	opened.descriptor, err = cipher.OpenDescriptor(stored.Descriptor, stored.Bucket, stored.Key)
+	return opened, err
+}
+
+func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, key string) error {
+	bucket, err := s.ensureBucket(ctx, bucketName)
+	if err != nil {
+		return err
+	}
+	version := found.buildVersion(bucket, key)
+	version.Content = &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
+	return s.WriteVersion(ctx, version)
+}
+
+// recordFailure counts an unsalvaged upload. cause is nil if no attempt was made.
+func (s *salvager) recordFailure(bucket, key string, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.report.UnsalvagedCount++
+	if cause != nil && len(s.report.Failures) < maxListedFailures {
+		s.report.Failures = append(s.report.Failures, fmt.Sprintf("%q: %v", bucket+"/"+key, cause))
+	}
+}
+
+func (s *salvager) recordUpload(found *upload, bucket string, isWritten bool) {
+	s.reportProgress(func(progress *Progress) { progress.UploadCount++ })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report := &s.report
+	report.Bytes += found.getSize()
+	if found.position == "" {
+		report.ObjectCount++
+	} else {
+		report.FragmentCount++
+	}
+	if isWritten {
+		report.WrittenCount++
+	}
+	if position, isListed := slices.BinarySearch(report.Buckets, bucket); !isListed {
+		report.Buckets = slices.Insert(report.Buckets, position, bucket)
+	}
+}
+
+func (s *salvager) reportProgress(update func(*Progress)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.progress)
+	if s.OnProgress != nil {
+		s.OnProgress(s.progress)
+	}
+}

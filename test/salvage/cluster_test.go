@@ -1,0 +1,176 @@
+// Package salvage tests, on real processes, that no loss of the index and no key operation loses an
+// object that the data disks hold.
+package salvage
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/devcluster"
+	"photostore/internal/ops/salvage"
+	"photostore/test/harness"
+)
+
+const minPartSize = 5 << 20
+
+// testCluster has one metadata node, and a gateway without a cache.
+type testCluster struct {
+	*harness.Cluster
+	t      *testing.T
+	photos *harness.Bucket
+}
+
+func startCluster(t *testing.T, dataNodeCount int) *testCluster {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
+	return &testCluster{Cluster: cluster, t: t, photos: cluster.CreateBucket("photos")}
+}
+
+func (c *testCluster) openBucket(name string) *harness.Bucket { return c.OpenBucket(name, "gateway-1") }
+
+func (c *testCluster) takeBackup() (directory string) {
+	directory = filepath.Join(c.t.TempDir(), "backup")
+	c.Run("backup", directory)
+	return directory
+}
+
+func (c *testCluster) restoreBackup(directory string) {
+	c.Wipe("meta-1")
+	c.Start("meta-1")
+	c.Run("restore", directory)
+	c.WaitUntilSettled()
+	c.WaitForReadiness("gateway-1")
+}
+
+// adoptDisks loses the index, and creates an empty one for the running data nodes with the given names.
+func (c *testCluster) adoptDisks(names ...string) {
+	c.Wipe("meta-1")
+	c.Start("meta-1")
+	var output string
+	harness.WaitUntil(c.t, func() error {
+		result := c.TryRun("init", "--json", "--gc-grace=4s", "--adopt", c.GetNode(names[0]).Address)
+		output = result.Stdout
+		if result.ExitCode != 0 {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	var key map[string]string
+	require.NoError(c.t, json.Unmarshal([]byte(output), &key))
+	require.NoError(c.t, c.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
+		layout.AccessKeyID, layout.SecretAccessKey = key["access_key_id"], key["secret_access_key"]
+		return nil
+	}))
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		if len(status.DataNodes) != len(names) {
+			return fmt.Errorf("%d data nodes have registered, expected %d", len(status.DataNodes), len(names))
+		}
+		return nil
+	})
+	c.WaitUntilSettled()
+	c.WaitForReadiness("gateway-1")
+}
+
+func (c *testCluster) runSalvage(expectedExitCode int, arguments ...string) (report salvage.Report) {
+	c.t.Helper()
+	result := c.TryRun(append([]string{"salvage", "--json"}, arguments...)...)
+	require.Equal(c.t, expectedExitCode, result.ExitCode, "%+v", result)
+	require.NoError(c.t, json.Unmarshal([]byte(result.Stdout), &report), "%+v", result)
+	return report
+}
+
+// restartWithSecrets replaces the secret file, and restarts the given nodes together.
+func (c *testCluster) restartWithSecrets(names []string, secrets ...string) {
+	require.NoError(c.t, os.WriteFile(c.Dev.GetSecretPath(), []byte(strings.Join(secrets, "\n")), 0o600))
+	c.Kill(names...)
+	c.Start(names...)
+	c.WaitForReadiness(names...)
+}
+
+func (c *testCluster) readSecret() string {
+	content, err := os.ReadFile(c.Dev.GetSecretPath())
+	require.NoError(c.t, err)
+	return strings.TrimSpace(string(content))
+}
+
+func (c *testCluster) listAllNames() []string {
+	return c.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+}
+
+// multipartUpload is an upload in progress to the bucket photos.
+type multipartUpload struct {
+	c        *testCluster
+	key      string
+	id       *string
+	etags    map[int32]*string
+	contents map[int32][]byte
+}
+
+func (c *testCluster) createUpload(key string) *multipartUpload {
+	created, err := c.photos.Client.CreateMultipartUpload(c.t.Context(), &s3.CreateMultipartUploadInput{
+		Bucket: &c.photos.Name, Key: &key, ContentType: new("video/mp4"),
+	})
+	require.NoError(c.t, err)
+	return &multipartUpload{c: c, key: key, id: created.UploadId, etags: map[int32]*string{}, contents: map[int32][]byte{}}
+}
+
+func (u *multipartUpload) uploadPart(number int32, size int) []byte {
+	content := make([]byte, size)
+	rand.Read(content)
+	part, err := u.c.photos.Client.UploadPart(u.c.t.Context(), &s3.UploadPartInput{
+		Bucket: &u.c.photos.Name, Key: &u.key, UploadId: u.id, PartNumber: &number, Body: bytes.NewReader(content),
+	})
+	require.NoError(u.c.t, err)
+	u.etags[number], u.contents[number] = part.ETag, content
+	return content
+}
+
+func (u *multipartUpload) completeUpload(numbers ...int32) (content []byte) {
+	var parts []types.CompletedPart
+	for _, number := range numbers {
+		parts = append(parts, types.CompletedPart{PartNumber: &number, ETag: u.etags[number]})
+		content = append(content, u.contents[number]...)
+	}
+	_, err := u.c.photos.Client.CompleteMultipartUpload(u.c.t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: &u.c.photos.Name, Key: &u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	require.NoError(u.c.t, err)
+	return content
+}
+
+// listVersionKeys returns the key of each version in a bucket.
+func listVersionKeys(t *testing.T, bucket *harness.Bucket) (keys []string) {
+	listing, err := bucket.Client.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: &bucket.Name})
+	require.NoError(t, err)
+	for _, version := range listing.Versions {
+		keys = append(keys, *version.Key)
+	}
+	return keys
+}
+
+// checkCopyCount returns an error unless the disks together hold the expected number of copies.
+func (c *testCluster) checkCopyCount(expected int64) error {
+	var count int64
+	for _, node := range c.GetStatus().DataNodes {
+		count += node.BlobCount
+	}
+	if count != expected {
+		return fmt.Errorf("the disks hold %d copies, expected %d", count, expected)
+	}
+	return nil
+}
