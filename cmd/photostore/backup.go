@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -20,7 +22,8 @@ const nodeStartTimeout = 5 * time.Second
 
 type backupCommand struct {
 	adminFlags
-	Directory  string `arg:"" type:"path" help:"Empty or new directory for the backup. It will hold the secret access keys."`
+	Directory  string `arg:"" type:"path" help:"Empty or new directory for the backup. It will hold the secret access keys and the data keys."`
+	Keep       uint16 `placeholder:"COUNT" help:"Write to a new subdirectory that is named by the time, and then remove all but the newest COUNT of those."`
 	AllowStale bool   `help:"Copy the first --meta node that answers, even without a majority. The newest writes may be missing."`
 }
 
@@ -48,11 +51,27 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	receiver := checkpoint.Receiver{
 		FS: vfs.Default, Client: client.GetTransport(), Verify: index.VerifyCheckpoint, BytesPerSecond: checkpoint.DefaultBytesPerSecond,
 	}
-	backup, err := receiver.WriteBackup(ctx, addresses, c.Directory, !c.AllowStale)
+	var backup *checkpoint.Backup
+	writeBackup := func(directory string) (err error) {
+		backup, err = receiver.WriteBackup(ctx, addresses, directory, !c.AllowStale)
+		return err
+	}
+	directory := c.Directory
+	if c.Keep > 0 {
+		directory, err = writeBackupSeries(c.Directory, int(c.Keep), time.Now(), writeBackup)
+	} else {
+		err = writeBackup(directory)
+	}
 	if err != nil {
 		return err
 	}
-	summary := backupSummary{Directory: c.Directory, CreatedAt: backup.CreatedAt, LogIndex: backup.Index}
+	if !c.AllowStale && client.GetState().Format >= model.Format2 {
+		update := &indexcmd.UpdateSettings{LastBackupAt: backup.CreatedAt.UnixMilli()}
+		if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
+			fmt.Fprintf(os.Stderr, "The backup is complete, but its time was not recorded for the alert on its age: %v\n", err)
+		}
+	}
+	summary := backupSummary{Directory: directory, CreatedAt: backup.CreatedAt, LogIndex: backup.Index}
 	for _, file := range backup.Files {
 		summary.Bytes += file.Size
 	}
@@ -83,7 +102,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println("\nThe index is restored, and garbage collection is off. Keep every data node running until")
-	fmt.Println("`photostore status` shows that every object has its copies. Then `photostore fsck` lists the blobs")
-	fmt.Println("that are newer than the backup, and `photostore collection on` lets the data nodes delete them.")
+	fmt.Println("`photostore status` shows that every object has its copies. Then `photostore salvage` rebuilds the")
+	fmt.Println("uploads that are newer than the backup, and `photostore collection on` ends the restore.")
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/gateway"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/ops/salvage"
@@ -87,7 +86,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 func newVersionWriter(client *metaclient.Client) func(context.Context, salvage.Version) error {
 	keys := keyring.New(client)
 	blobs := dataclient.New(dataclient.Config{Maps: client, Transport: client.GetTransport(), Keys: keys})
-	store := objects.NewStore(client, blobs, keys, gateway.DefaultMemoryBytes)
+	store := objects.NewStore(client, blobs, keys, objects.NewMemory(maxSalvageConcurrency*2*model.MaxBlobSize, nil, nil))
 	return func(ctx context.Context, version salvage.Version) error {
 		_, err := store.Put(ctx, objects.PutRequest{
 			Requester: metaclient.NoRequester, Bucket: version.Bucket, Key: version.Key, Attributes: version.Attributes,

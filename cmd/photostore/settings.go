@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/model"
 )
 
 // updateSettings commits the update, unless it is nil, and prints the resulting settings.
@@ -96,7 +95,7 @@ type collectionCommand struct {
 func (c *collectionCommand) Run(ctx context.Context) error {
 	isEnabled := c.State == "on"
 	if isEnabled && !c.Force {
-		if err := c.checkFormat1Collection(ctx); err != nil {
+		if err := c.checkVerifiedCopies(ctx); err != nil {
 			return err
 		}
 	}
@@ -110,15 +109,16 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 	return c.updateSettings(ctx, update)
 }
 
-// checkFormat1Collection applies the guard that the state machine has only from format 2 on.
-func (c *collectionCommand) checkFormat1Collection(ctx context.Context) error {
+// checkVerifiedCopies applies the guard that the state machine has only from format 2 on, and does so
+// before the long search for unsalvaged uploads.
+func (c *collectionCommand) checkVerifiedCopies(ctx context.Context) error {
 	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	status, err := requestStatus(ctx, client)
-	if err != nil || status.Settings.CollectionEnabled || client.GetState().Format >= model.Format2 {
+	if err != nil || status.Settings.CollectionEnabled {
 		return err
 	}
 	placementMap, err := client.RefreshMap(ctx)

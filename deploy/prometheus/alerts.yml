@@ -142,6 +142,13 @@ groups:
         annotations:
           summary: Garbage collection has been off for a day, so no space is reclaimed.
           remedy: Finish the restore in docs/recovery.md, which ends with "photostore collection on".
+      - alert: PhotostoreBackupTooOld
+        expr: time() - max(photostore_index_last_backup_timestamp_seconds) > 12 * 3600
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: The index has no backup from the last 14 hours.
+          remedy: Enable photostore-backup.timer, or read "journalctl -u photostore-backup". See docs/recovery.md.
       - alert: PhotostoreFrequentElections
         expr: max(increase(photostore_raft_leader_changes_total[30m])) > 10
         labels: {severity: warning}

@@ -101,13 +101,14 @@ func (s *simulation) restoreBackup(backup snapshot) {
 	s.waitUntil(s.checkMembers)
 }
 
-// enableCollection tries to turn collection on, without force.
+// enableCollection tries to turn collection on, without force. It discards the uploads after the backup.
 func (s *simulation) enableCollection() {
 	leader := s.findLeader()
 	if leader == nil || leader.index.GetSettings().CollectionEnabled {
 		return
 	}
-	err := s.commitAsOperator(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{CollectionEnabled: new(true)}})
+	update := &indexcmd.UpdateSettings{CollectionEnabled: new(true), SalvagedLineage: leader.index.GetState().Lineage}
+	err := s.commitAsOperator(indexcmd.Command{UpdateSettings: update})
 	s.writeTrace("turn collection on: %v", err)
 }
 

@@ -37,6 +37,9 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 		func(m *pebble.Metrics) float64 { return float64(m.ReadAmp()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "generation", Help: "Current write generation."},
 		func() float64 { return float64(index.GetState().Generation) })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: prefix + "last_backup_timestamp_seconds", Help: "When the newest backup began, or 0 without one."},
+		func() float64 { return float64(index.GetSettings().LastBackupAt) / 1000 })
 	if registerer != nil {
 		registerer.MustRegister(usageCollector{index})
 	}
