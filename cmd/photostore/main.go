@@ -66,6 +66,7 @@ func listParserOptions(ctx context.Context) []kong.Option {
 			"default_sizes":          bench.DefaultSizes,
 			"default_read_limit":     bench.DefaultReadLimit.String(),
 			"default_write_limit":    bench.DefaultWriteLimit.String(),
+			"default_data_memory":    humanize.IBytes(datanode.DefaultMemoryBytes),
 			"default_scrub_interval": datanode.DefaultScrubInterval.String(),
 			"default_gateway_memory": humanize.IBytes(gateway.DefaultMemoryBytes),
 			"default_spool_size":     humanize.IBytes(gateway.DefaultSpoolBytes),

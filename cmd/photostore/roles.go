@@ -101,6 +101,7 @@ type dataCommand struct {
 	Rack          string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
 	Weight        uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
 	Capacity      byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`
+	Memory        byteSize      `default:"${default_data_memory}" help:"Most memory of the process, apart from 33 bytes for each stored blob."`
 	ScrubInterval time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
 	clusterFlags
 	nodeFlags
@@ -122,6 +123,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 			MetaAddresses: c.Meta, Credentials: node.credentials,
 			Host: cmp.Or(c.Host, node.hostName), Rack: c.Rack, Weight: c.Weight,
 			CapacityBytes: int64(c.Capacity), ScrubInterval: c.ScrubInterval,
+			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit,
 			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
 		})
 	})

@@ -33,6 +33,11 @@ func GetRepositoryRoot() string {
 	return filepath.Join(filepath.Dir(file), "..", "..")
 }
 
+func hasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func buildBinary() (string, error) {
 	root := GetRepositoryRoot()
 	// go test caches a result until a file that the test looked at changes, so look at the sources.
@@ -41,10 +46,8 @@ func buildBinary() (string, error) {
 			return "", err
 		}
 	}
-	info, _ := debug.ReadBuildInfo()
-	hasRaceDetector := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	directory := filepath.Join(root, "bin", "test")
-	if hasRaceDetector {
+	if hasRaceDetector() {
 		directory += "-race"
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
@@ -57,7 +60,7 @@ func buildBinary() (string, error) {
 	}
 	defer lock.Close()
 	path := filepath.Join(directory, "photostore")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "./cmd/photostore")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()), "-o", path, "./cmd/photostore")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)

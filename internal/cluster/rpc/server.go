@@ -66,6 +66,9 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 	return server
 }
 
+// SetSendBudget bounds the responses that wait in all connections together. Call it before Serve.
+func (s *Server) SetSendBudget(limitBytes int64) { s.sendBudget.limitBytes = limitBytes }
+
 // Serve accepts connections until the server is closed, and then closes listener and returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	if !s.startGoroutine(nil, func() {

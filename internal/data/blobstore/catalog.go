@@ -35,6 +35,14 @@ func newEntry(ref model.BlobRef, labelSize int, address recordAddress) entry {
 func (e entry) getSize() int    { return int(e.packed & (1<<labelClassShift - 1)) }
 func (e entry) isCorrupt() bool { return e.packed&corruptFlag != 0 }
 
+func (e entry) withCorruptFlag(isCorrupt bool) entry {
+	e.packed &^= corruptFlag
+	if isCorrupt {
+		e.packed |= corruptFlag
+	}
+	return e
+}
+
 func (e entry) getRef() model.BlobRef {
 	return model.BlobRef{ID: e.id, Size: uint32(e.getSize()), CRC: e.crc}
 }
@@ -91,6 +99,8 @@ type segment struct {
 	// hasRecoveredErasures means that pendingErasures has extents from before this start. Their
 	// deletions may be in the page cache only, and their erasure may be partly done.
 	hasRecoveredErasures bool
+	// hasUnsavedFlags means that a record's corrupt flag has changed since the index file was written.
+	hasUnsavedFlags bool
 	// hasUnreadablePages means that the scan at this start may have missed records. One of them may be
 	// a blob's only copy, so the segment gets no index file and is neither copied nor removed.
 	hasUnreadablePages bool

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// maxQueuedBytes and maxQueuedWrites bound the writes that wait for a commit.
-	maxQueuedBytes  = 512 << 20
+	// maxQueuedWrites bounds the writes that wait for a commit. Their callers own and bound their bytes.
 	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync, except that a batch holds at least one record.
 	maxBatchBytes = 8<<20 - 2*pageSize
@@ -46,7 +45,7 @@ func (q *commitQueue) push(request writeRequest) error {
 	if q.closed {
 		return newClosedError()
 	}
-	if len(q.requests) >= maxQueuedWrites || q.queuedBytes >= maxQueuedBytes {
+	if len(q.requests) >= maxQueuedWrites {
 		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes", len(q.requests), q.queuedBytes)
 	}
 	q.requests = append(q.requests, request)

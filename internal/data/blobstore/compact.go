@@ -112,7 +112,7 @@ func (s *Store) selectSegmentToCopy() *segment {
 			if best == nil || garbageBytes*best.allocatedBytes > best.getGarbageBytes()*seg.allocatedBytes {
 				best = seg
 			}
-		} else if len(seg.unsyncedDeletions) == 0 && !seg.needsErasure() {
+		} else if len(seg.unsyncedDeletions) == 0 && !seg.needsErasure() && !seg.hasUnsavedFlags {
 			delete(s.catalog.changedSegments, seg.number)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
@@ -251,4 +252,36 @@ func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	requireStored(t, openStore(t, Options{FS: fs}), blobs[3])
+}
+
+func TestCorruptFlagSurvivesARestart(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	store := openStore(t, options)
+	id := putBlobs(t, store, newBlobGenerator(11), 5, 100)[2].Ref.ID
+	for _, expectedCount := range []int{1, 0} {
+		flipRecordByte(t, store, id, headerSize)
+		require.Equal(t, expectedCount == 0, store.Verify(id) == nil)
+		require.NoError(t, store.Close())
+		store = openStore(t, options)
+		require.EqualValues(t, expectedCount, store.Usage().CorruptBlobs)
+	}
+}
+
+func TestOnlyDamageMarksACopyCorrupt(t *testing.T) {
+	for cause, expected := range map[syscall.Errno]struct{ isCorrupt, isDiskFailed bool }{
+		syscall.EIO: {isCorrupt: true}, syscall.EAGAIN: {}, syscall.ENOMEM: {}, syscall.EACCES: {isDiskFailed: true},
+	} {
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				return cause
+			}
+			return nil
+		}))
+		store := openStore(t, Options{FS: fs})
+		_, err := readWholeBlob(store, putBlobs(t, store, newBlobGenerator(12), 1, 100)[0])
+		require.ErrorContains(t, err, cause.Error())
+		require.Equal(t, expected.isCorrupt, model.CodeOf(err) == model.CodeBlobCorrupt, cause)
+		require.Equal(t, expected.isCorrupt, store.Usage().CorruptBlobs == 1, cause)
+		require.Equal(t, expected.isDiskFailed, store.Usage().Failure != nil, cause)
+	}
 }

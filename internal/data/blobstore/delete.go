@@ -38,14 +38,15 @@ func (s *Store) Delete(ids ...model.BlobID) error {
 	return nil
 }
 
-// Sync makes the earlier deletions durable. Without ManualCommit it does not wait for the queued
-// writes: every blob that the store lists is already durable.
+// Sync makes the earlier deletions durable, and stores the corrupt flags. Without ManualCommit it
+// does not wait for the queued writes: every blob that the store lists is already durable.
 func (s *Store) Sync() error {
 	if s.options.ManualCommit {
 		s.CommitQueuedWrites()
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	s.saveCorruptFlags()
 	return s.runWithReserve(s.syncDeletions)
 }
 

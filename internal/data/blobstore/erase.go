@@ -45,6 +45,7 @@ const (
 func (s *Store) EraseStep() (Progress, error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	s.saveCorruptFlags()
 	var hadWork bool
 	err := s.runWithReserve(func() (err error) {
 		hadWork, err = s.runErasureStep()

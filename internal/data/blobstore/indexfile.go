@@ -25,6 +25,32 @@ func (s *Store) writeIndexFile(number segmentNumber, entries []entry) {
 	}
 }
 
+// saveCorruptFlags copies the changed corrupt flags to the index files, so that a restart does not
+// count a known bad copy as a good one. The caller holds maintenanceMutex.
+func (s *Store) saveCorruptFlags() {
+	for s.getFailure() == nil {
+		seg := s.findChangedSegment(func(seg *segment) bool { return seg.hasUnsavedFlags })
+		if seg == nil {
+			return
+		}
+		s.sealSegment(seg)
+		// A segment without a valid index file is scanned, which finds the same damage.
+		content, err := s.directory.readChecksummedFile(seg.number.formatFileName(indexSuffix), nil)
+		entries := decodeIndexFile(nil, seg.number, content)
+		s.mutex.Lock()
+		seg.hasUnsavedFlags = false
+		for index, e := range entries {
+			if current, found := s.catalog.findEntry(e.id); found && current.isSameRecord(e) {
+				entries[index] = current
+			}
+		}
+		s.mutex.Unlock()
+		if err == nil {
+			s.writeIndexFile(seg.number, entries)
+		}
+	}
+}
+
 // decodeIndexFile appends the entries in content to entries.
 func decodeIndexFile(entries []entry, number segmentNumber, content []byte) []entry {
 	entries = slices.Grow(entries, len(content)/indexEntrySize)

@@ -11,8 +11,15 @@ import (
 
 // minMappedEntries is the capacity from which a partition's entries live outside the Go heap. The
 // garbage collector lets the heap grow to a multiple of its live size, which would double the
-// memory of a large index.
+// memory of a large catalog.
 const minMappedEntries = 2048
+
+const (
+	entrySize = int(unsafe.Sizeof(entry{}))
+	// An array has room for 1/growthDivisor more entries than it holds, and for minSpareEntries.
+	growthDivisor   = 32
+	minSpareEntries = 8
+)
 
 // partition holds entries sorted by ID. IDs begin with their generation, so a new blob is inserted
 // near the end.
@@ -32,14 +39,15 @@ func searchEntries(entries []entry, id model.BlobID) (int, bool) {
 }
 
 // reallocate moves the entries to an array for slightly more than entryCount of them. The growth
-// factor of append would leave up to a quarter of the index unused.
+// factor of append would leave up to a quarter of the catalog unused.
 func (p *partition) reallocate(entryCount int) {
-	capacity := entryCount + entryCount/32 + 8
+	capacity := entryCount + entryCount/growthDivisor + minSpareEntries
 	previous := *p
 	p.allocatedCount, p.mapping, p.cleanup = capacity, nil, runtime.Cleanup{}
 	if capacity >= minMappedEntries {
 		// If the kernel refuses another mapping, the result is nil and the heap serves instead.
-		p.mapping, _ = syscall.Mmap(-1, 0, capacity*int(unsafe.Sizeof(entry{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+		p.mapping, _ = syscall.Mmap(-1, 0, capacity*entrySize,
+			syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	}
 	if p.mapping == nil {
 		p.entries = make([]entry, 0, capacity)
@@ -73,7 +81,19 @@ func (p *partition) removeEntry(index int) {
 	} else {
 		p.entries = slices.Delete(p.entries, index, index+1)
 	}
-	if 2*len(p.entries) < p.allocatedCount-16 {
+	if 2*len(p.entries) < p.allocatedCount-2*minSpareEntries {
 		p.reallocate(len(p.entries))
 	}
+}
+
+// CountCatalogHeapBytes returns the part of the catalog that the garbage collector counts.
+func (s *Store) CountCatalogHeapBytes() (totalBytes int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, p := range s.catalog.partitions {
+		if p.mapping == nil {
+			totalBytes += int64(p.allocatedCount * entrySize)
+		}
+	}
+	return totalBytes
 }

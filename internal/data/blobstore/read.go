@@ -134,14 +134,15 @@ func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.Reader
 func (s *Store) setCorrupt(e entry, corrupt bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.catalog.containsRecord(e) {
+	current, found := s.catalog.findEntry(e.id)
+	if !found || !current.isSameRecord(e) {
 		return false
 	}
-	e.packed &^= corruptFlag
-	if corrupt {
-		e.packed |= corruptFlag
+	if current.isCorrupt() != corrupt {
+		seg := s.catalog.segments[e.segment]
+		seg.hasUnsavedFlags, s.catalog.changedSegments[seg.number] = true, seg
 	}
-	s.catalog.putEntry(e)
+	s.catalog.putEntry(e.withCorruptFlag(corrupt))
 	return true
 }
 

@@ -162,18 +162,19 @@ func (s *Store) addRecoveredPartition(id model.PartitionID, p *partition) error 
 // resolveCopies returns the newest copy of a blob that the medium holds intact, or else the newest
 // one flagged as corrupt, and discards the others. An index file is no evidence for deleting a copy.
 func (s *Store) resolveCopies(copies []entry) (entry, error) {
-	kept := copies[0]
-	kept.packed |= corruptFlag
+	kept := copies[0].withCorruptFlag(true)
 	for _, e := range copies {
 		err := s.readSegment(e.segment, fromMedium, func(file io.ReaderAt) error { return s.verifyRecord(file, e) })
 		if err == nil {
-			kept = e
-			kept.packed &^= corruptFlag
+			kept = e.withCorruptFlag(false)
 			break
 		}
 		if !isCorruption(err) {
 			return entry{}, fmt.Errorf("verify blob %s in %s: %w", e.id, e.segment.formatFileName(segmentSuffix), err)
 		}
+	}
+	if kept.isCorrupt() {
+		s.catalog.segments[kept.segment].hasUnsavedFlags = true
 	}
 	for _, e := range copies {
 		if !e.isSameRecord(kept) {

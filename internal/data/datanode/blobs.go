@@ -1,6 +1,7 @@
 package datanode
 
 import (
+	"context"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -11,15 +12,10 @@ import (
 )
 
 const (
-	// readerCount is the disk's queue depth for reads. It also bounds their buffers.
+	// readerCount is the disk's queue depth for reads.
 	readerCount = 32
 	// maxQueuedReads is about a second of work for a disk that has fallen behind (I9).
 	maxQueuedReads = 4096
-	// A small read from the page cache costs less than handing it to another goroutine. Small reads
-	// therefore run on the connection's goroutine once the last minCachedReadCount have each taken
-	// under maxCachedReadTime. At most one read in that many makes a connection wait for the disk.
-	minCachedReadCount = 256
-	maxCachedReadTime  = 200 * time.Microsecond
 )
 
 type readRequest struct {
@@ -50,7 +46,9 @@ func (n *node) checkGeneration(id model.BlobID) error {
 
 func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
 	receivedAt := time.Now()
+	var reservedBytes int64
 	respond := func(err error) {
+		n.memory.writes.Release(reservedBytes)
 		var response *wire.PutBlobResponse
 		if err == nil {
 			response = &wire.PutBlobResponse{Ack: n.membership.Load().ack}
@@ -62,6 +60,9 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 	err := n.checkDiskID(request.DiskID)
 	if err == nil {
 		err = n.checkGeneration(request.ID)
+	}
+	if err == nil {
+		reservedBytes, err = n.reserveWrite(request, payload.Len())
 	}
 	if err != nil {
 		respond(err)
@@ -78,13 +79,22 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 		n.storeBlob(blob, receivedAt, respond)
 		return
 	}
-	go func() {
+	n.handlers.Go(func() {
 		if err := n.keys.storeKeyFor(responder.Context(), blob.Descriptor); err != nil {
 			respond(err)
 			return
 		}
 		n.storeBlob(blob, time.Now(), respond)
-	}()
+	})
+}
+
+// reserveWrite takes a write's memory from the budget, and returns its size.
+func (n *node) reserveWrite(request *wire.PutBlobRequest, dataBytes int) (int64, error) {
+	size := int64(dataBytes + len(request.Bucket) + len(request.Key) + len(request.Descriptor) + writeOverheadBytes)
+	if !n.memory.writes.TryAcquire(size) {
+		return 0, model.Errorf(model.CodeOverloaded, "data node %s has no memory for another write of %d bytes", n.registration.Name, dataBytes)
+	}
+	return size, nil
 }
 
 func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(error)) {
@@ -92,7 +102,8 @@ func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(
 	n.store.PutAsync(blob, func(err error) {
 		n.monitor.writes.end(time.Since(startedAt))
 		if err == nil {
-			if err = n.checkGeneration(blob.Ref.ID); err != nil {
+			err = n.checkGeneration(blob.Ref.ID)
+			if err != nil {
 				n.reconciler.ReportLateWrite(blob.Ref.ID)
 			}
 		}
@@ -104,39 +115,27 @@ func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, r
 	payload.Release()
 	read := readRequest{GetBlobRequest: request, responder: responder, receivedAt: time.Now()}
 	n.monitor.reads.begin()
-	if request.Length < wire.BulkPayloadSize && n.cachedReadCount.Load() >= minCachedReadCount {
-		n.serveRead(read, read.receivedAt)
-		return
-	}
 	select {
 	case n.reads <- read:
 	default:
-		n.finishRead(read, read.receivedAt, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads", n.registration.Name, maxQueuedReads))
+		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads", n.registration.Name, maxQueuedReads))
 	}
 }
 
 func (n *node) serveReads() {
 	for read := range n.reads {
-		n.serveRead(read, time.Now())
+		// A longer read is refused without a buffer.
+		bufferBytes := min(int64(read.Length), model.MaxBlobSize)
+		_ = n.memory.reads.Acquire(context.Background(), bufferBytes) // Only the context could fail it.
+		data, err := n.readRange(read.GetBlobRequest)
+		n.finishRead(read, data, err)
+		n.memory.reads.Release(bufferBytes)
 	}
 }
 
-func (n *node) serveRead(read readRequest, start time.Time) {
-	data, err := n.readRange(read.GetBlobRequest)
-	end := time.Now()
-	if read.Length < wire.BulkPayloadSize {
-		if end.Sub(start) > maxCachedReadTime {
-			n.cachedReadCount.Store(0)
-		} else if n.cachedReadCount.Load() < minCachedReadCount {
-			n.cachedReadCount.Add(1)
-		}
-	}
-	n.finishRead(read, end, data, err)
-}
-
-func (n *node) finishRead(read readRequest, end time.Time, data *buffer.Buffer, err error) {
+func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
+	latency := time.Since(read.receivedAt)
 	read.responder.Respond(nil, data, err)
-	latency := end.Sub(read.receivedAt)
 	n.monitor.reads.end(latency)
 	n.metrics.reads.record(latency, data.Len(), err)
 	data.Release()

@@ -50,6 +50,10 @@ type Config struct {
 	Weight uint32
 	// CapacityBytes limits the stored data. Zero leaves only the file system's limit.
 	CapacityBytes int64
+	// MemoryBytes bounds the memory of the process, apart from the blob catalog. It defaults to DefaultMemoryBytes.
+	MemoryBytes int64
+	// SetHeapLimit is debug.SetMemoryLimit if the node has its process to itself, and otherwise nil.
+	SetHeapLimit func(bytes int64) int64
 	// ScrubInterval defaults to DefaultScrubInterval.
 	ScrubInterval time.Duration
 	// FS defaults to the operating system's file system.
@@ -83,8 +87,11 @@ type node struct {
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError atomic.Pointer[error]
 	reads          chan readRequest
-	// cachedReadCount is the number of consecutive small reads that were fast.
-	cachedReadCount atomic.Int32
+	// handlers tracks the goroutines that the inline handlers start.
+	handlers sync.WaitGroup
+	memory   memoryBudget
+	// setHeapLimit may be nil.
+	setHeapLimit func(bytes int64) int64
 	// fetchSlots holds a token for each peer's fetch that is being served.
 	fetchSlots chan struct{}
 }
@@ -99,11 +106,17 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := checkMounted(config.Directory); err != nil {
 		return err
 	}
+	memory, err := newMemoryBudget(cmp.Or(config.MemoryBytes, DefaultMemoryBytes))
+	if err != nil {
+		return err
+	}
 	n := &node{
-		logger:     config.Logger,
-		budget:     reconcile.NewBudget(),
-		reads:      make(chan readRequest, maxQueuedReads),
-		fetchSlots: make(chan struct{}, maxConcurrentFetches),
+		memory:       memory,
+		setHeapLimit: config.SetHeapLimit,
+		logger:       config.Logger,
+		budget:       reconcile.NewBudget(),
+		reads:        make(chan readRequest, maxQueuedReads),
+		fetchSlots:   make(chan struct{}, maxConcurrentFetches),
 	}
 	n.store, err = blobstore.Open(blobstore.Options{
 		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes, OnCorrupt: n.handleCorruption,
@@ -160,11 +173,14 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
+	server.SetSendBudget(n.memory.getResponseBytes())
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var background, readers sync.WaitGroup
-	for _, run := range []func(context.Context){n.sendHeartbeats, n.monitorDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run} {
+	for _, run := range []func(context.Context){
+		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
+	} {
 		background.Go(func() { run(ctx) })
 	}
 	for range readerCount {
@@ -182,6 +198,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	server.Shutdown(drainCtx)
 	close(n.reads)
 	readers.Wait()
+	n.handlers.Wait()
 	background.Wait()
 	if err := n.reconciler.SaveCheckpoint(); err != nil {
 		n.logger.Warn("cannot save the progress of collection; the next start repeats it", "error", err)

@@ -58,11 +58,11 @@ func (p peers) storeDataKeys(ctx context.Context, outcome reconcile.FetchOutcome
 
 func (n *node) handleFetch(request *wire.FetchBlobsRequest, payload *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse]) {
 	payload.Release()
-	go func() {
+	n.handlers.Go(func() {
 		response, data, err := n.serveFetch(responder.Context(), request)
 		responder.Respond(response, data, err)
 		data.Release()
-	}()
+	})
 }
 
 func (n *node) serveFetch(ctx context.Context, request *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/data/reconcile"
 )
 
@@ -75,7 +76,8 @@ func (m *diskMonitor) takeSample() reconcile.ForegroundSample {
 	m.stalledSamples = extendRun(m.stalledSamples, isStalled)
 	m.slowSamples, m.normalSamples = extendRun(m.slowSamples, isSlow), extendRun(m.normalSamples, !isSlow)
 	m.isStalled.Store(m.stalledSamples >= stalledSampleCount)
-	m.isSlow.Store(m.slowSamples >= slowSampleCount || m.isSlow.Load() && m.normalSamples < recoverySampleCount)
+	isRecovering := m.isSlow.Load() && m.normalSamples < recoverySampleCount
+	m.isSlow.Store(m.slowSamples >= slowSampleCount || isRecovering)
 	return sample
 }
 
@@ -86,27 +88,19 @@ func extendRun(length int, continues bool) int {
 	return 0
 }
 
-// monitorDisk samples the requests and checks the directory. The check runs beside the sampling,
-// because it blocks on a disk that hangs.
-func (n *node) monitorDisk(ctx context.Context) {
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
-	checking := make(chan struct{}, 1)
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			checking <- struct{}{}
-			return
-		}
+// sampleRequests updates what follows the load: the disk's health, the background share and the heap's limit.
+func (n *node) sampleRequests(ctx context.Context) {
+	wait.Repeat(ctx, sampleInterval, func() {
 		n.budget.ObserveForeground(n.monitor.takeSample())
-		select {
-		case checking <- struct{}{}:
-			go func() {
-				_ = n.store.CheckDisk() // Usage reports the outcome.
-				<-checking
-			}()
-		default:
+		if n.setHeapLimit != nil {
+			n.setHeapLimit(n.memory.computeHeapLimit(n.store.CountCatalogHeapBytes()))
 		}
-	}
+	})
+}
+
+// checkDisk runs apart from sampleRequests, because it blocks on a disk that hangs.
+func (n *node) checkDisk(ctx context.Context) {
+	wait.Repeat(ctx, sampleInterval, func() {
+		_ = n.store.CheckDisk() // Usage reports the outcome.
+	})
 }

@@ -1,0 +1,60 @@
+package datanode
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// DefaultMemoryBytes lets a disk of 250 MB/s queue a second of writes.
+	DefaultMemoryBytes = 1 << 30
+	// MinMemoryBytes gives each share of the budget room for two blobs of the largest size.
+	MinMemoryBytes = 256 << 20
+
+	// The shares of the budget, as divisors. The rest is for backfill, scrub and compaction, whose
+	// steps have fixed sizes, for the requests that are arriving, and for the garbage collector.
+	writeShareDivisor    = 4
+	responseShareDivisor = 4
+	readShareDivisor     = 12
+	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
+	runtimeShareDivisor = 8
+
+	// writeOverheadBytes is charged for each write besides its data and label.
+	writeOverheadBytes = 1 << 10
+
+	// This does not compile unless the smallest share holds two blobs.
+	_ = uint(MinMemoryBytes/readShareDivisor - 2*model.MaxBlobSize)
+)
+
+// memoryBudget bounds the memory of a data node, apart from the blob catalog (I9).
+type memoryBudget struct {
+	totalBytes int64
+	// writes covers a blob from its arrival until its acknowledgement. A write without room is refused.
+	writes *semaphore.Weighted
+	// reads covers a read's buffer until the response is queued. A read without room waits.
+	reads *semaphore.Weighted
+}
+
+func newMemoryBudget(totalBytes int64) (memoryBudget, error) {
+	if totalBytes < MinMemoryBytes {
+		return memoryBudget{}, fmt.Errorf("a data node needs a memory budget of at least %s, not %s",
+			humanize.IBytes(MinMemoryBytes), humanize.IBytes(uint64(max(0, totalBytes))))
+	}
+	return memoryBudget{
+		totalBytes: totalBytes,
+		writes:     semaphore.NewWeighted(totalBytes / writeShareDivisor),
+		reads:      semaphore.NewWeighted(totalBytes / readShareDivisor),
+	}, nil
+}
+
+// getResponseBytes returns the share of the responses that wait for their peers.
+func (b memoryBudget) getResponseBytes() int64 { return b.totalBytes / responseShareDivisor }
+
+// computeHeapLimit returns the garbage collector's limit while the catalog takes catalogBytes of the heap.
+func (b memoryBudget) computeHeapLimit(catalogBytes int64) int64 {
+	return b.totalBytes - b.totalBytes/runtimeShareDivisor + catalogBytes
+}
