@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"regexp"
-	"strconv"
 	"testing"
 	"time"
 
@@ -57,14 +55,6 @@ func sendRequest(t *testing.T, request *http.Request) io.Reader {
 	return response.Body
 }
 
-func readPeakMemory(t *testing.T, pid int) (peakBytes int) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	require.NoError(t, err)
-	kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)[1]))
-	require.NoError(t, err)
-	return kibibytes << 10
-}
-
 func TestStreamsFiveGibibytesInBoundedMemory(t *testing.T) {
 	if os.Getenv("PHOTOSTORE_TEST_LARGE") == "" {
 		t.Skip("set PHOTOSTORE_TEST_LARGE=1 to write 5 GiB to the temporary directory")
@@ -78,7 +68,7 @@ func TestStreamsFiveGibibytesInBoundedMemory(t *testing.T) {
 	_, err := io.Copy(received, sendRequest(t, presignRequest(t, bucket, http.MethodGet, "video")))
 	require.NoError(t, err)
 	assert.Equal(t, sent.Sum(nil), received.Sum(nil))
-	peakBytes := readPeakMemory(t, cluster.GetNode("gateway-1").PID)
+	peakBytes := cluster.ReadPeakMemory("gateway-1")
 	t.Logf("peak resident memory: %d MiB", peakBytes>>20)
 	assert.Less(t, peakBytes, 512<<20)
 }

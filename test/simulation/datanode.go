@@ -256,7 +256,7 @@ func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, del
 				respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeWrongCluster, "%s has another disk", source.name))
 				return
 			}
-			response, payload, err := reconcile.ServeFetch(source.running.store, fetch.Request.Blobs)
+			response, payload, err := reconcile.ServeFetch(source.running.store, &fetch.Request)
 			requireSuccess(err, "serve a fetch")
 			respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))}, nil)
 			payload.Release()

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/codec"
@@ -105,12 +108,17 @@ type incomingFrame struct {
 	head    *buffer.Buffer
 	// payload is nil if the frame has none.
 	payload *buffer.Buffer
+	// isPayloadDiscarded means that the reader's budget had no room for the payload.
+	isPayloadDiscarded bool
 }
 
 // frameReader parses frames from a stream.
 type frameReader struct {
 	source io.Reader
 	header [headerSize]byte
+	// budget, unless it is nil, covers each large payload while it arrives. holdsBudget is set meanwhile.
+	budget      *semaphore.Weighted
+	holdsBudget atomic.Bool
 }
 
 // readFrame returns the next frame. The caller releases its head and payload.
@@ -131,8 +139,7 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	frame.method, frame.message = frame.head.Bytes[:methodSize], frame.head.Bytes[methodSize:]
 	_, err := io.ReadFull(r.source, frame.head.Bytes)
 	if err == nil && payloadSize > 0 {
-		frame.payload = buffer.Get(payloadSize)
-		_, err = io.ReadFull(r.source, frame.payload.Bytes)
+		err = r.readPayload(&frame, payloadSize)
 	}
 	if err != nil {
 		frame.head.Release()

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
@@ -35,6 +37,8 @@ type Server struct {
 	goroutines  sync.WaitGroup
 	isDraining  atomic.Bool
 	sendBudget  sendBudget
+	// receiveBudget is nil without SetReceiveBudget.
+	receiveBudget *semaphore.Weighted
 
 	getRequiredFormat func() model.Format
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]

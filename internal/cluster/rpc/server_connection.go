@@ -28,6 +28,7 @@ type serverConnection struct {
 	cancel         context.CancelFunc
 	queue          *sendQueue
 	transport      socket
+	reader         frameReader
 	activeRequests atomic.Int32
 	// peerFormat is set by the handshake.
 	peerFormat model.Format
@@ -36,6 +37,7 @@ type serverConnection struct {
 	receivedBytesAtTick uint64
 	sentBytesAtTick     uint64
 	stalledTicks        int
+	silentTicks         int
 }
 
 func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
@@ -66,9 +68,9 @@ func (c *serverConnection) run() {
 }
 
 func (c *serverConnection) readFrames(stream *tls.Conn) error {
-	reader := frameReader{source: stream}
+	c.reader.source, c.reader.budget = stream, c.server.receiveBudget
 	for {
-		frame, err := reader.readFrame()
+		frame, err := c.reader.readFrame()
 		if err != nil {
 			return err
 		}
@@ -91,6 +93,8 @@ func (c *serverConnection) dispatchRequest(frame incomingFrame) {
 		refusal = model.Errorf(model.CodeUnavailable, "%s is shutting down", c.transport.LocalAddr())
 	case activeRequests > maxActiveRequests:
 		refusal = model.Errorf(model.CodeOverloaded, "%s has %d unanswered requests from this client", c.transport.LocalAddr(), maxActiveRequests)
+	case frame.isPayloadDiscarded:
+		refusal = model.Errorf(model.CodeOverloaded, "%s has no memory for another payload", c.transport.LocalAddr())
 	default:
 		serve(frame, c)
 		return
@@ -128,9 +132,15 @@ func (c *serverConnection) queueAnswer(kind frameKind, callID uint64, message an
 func (c *serverConnection) isBusy() bool { return c.activeRequests.Load() > 0 || !c.queue.isEmpty() }
 
 // checkLiveness runs once for each watchdog tick. It answers traffic that got no other answer
-// with a keepalive, and drops a client that does not read.
+// with a keepalive, and drops a client that does not read, or that stops within a budgeted payload.
 func (c *serverConnection) checkLiveness() {
 	receivedBytes, sentBytes := c.transport.receivedBytes.Load(), c.transport.sentBytes.Load()
+	c.silentTicks++
+	if receivedBytes != c.receivedBytesAtTick || !c.reader.holdsBudget.Load() {
+		c.silentTicks = 0
+	} else if c.silentTicks >= maxSilentTicks {
+		c.cancel()
+	}
 	switch {
 	case sentBytes != c.sentBytesAtTick:
 		c.stalledTicks = 0

@@ -19,6 +19,18 @@ type FetchBlobsRequest struct {
 	Blobs  []model.BlobRef `cbor:"2,keyasint"`
 }
 
+// MeasurePayload returns the total size of the blobs, or an error if the request exceeds the limits.
+func (r *FetchBlobsRequest) MeasurePayload() (totalBytes int, err error) {
+	for _, ref := range r.Blobs {
+		totalBytes += int(ref.Size)
+	}
+	if len(r.Blobs) > MaxFetchCount || totalBytes > model.MaxBlobSize {
+		return 0, model.Errorf(model.CodeInvalidArgument, "a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",
+			len(r.Blobs), totalBytes, MaxFetchCount, model.MaxBlobSize)
+	}
+	return totalBytes, nil
+}
+
 // FetchBlobsResponse has one result for each requested blob, in order.
 type FetchBlobsResponse struct {
 	Results []FetchResult `cbor:"1,keyasint"`

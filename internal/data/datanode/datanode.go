@@ -118,6 +118,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		reads:        make(chan readRequest, maxQueuedReads),
 		fetchSlots:   make(chan struct{}, maxConcurrentFetches),
 	}
+	n.budget.LimitStepBytes(memory.getBackfillBytes())
 	n.store, err = blobstore.Open(blobstore.Options{
 		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes, OnCorrupt: n.handleCorruption,
 	})
@@ -173,6 +174,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
+	server.SetReceiveBudget(n.memory.getArrivalBytes())
 	server.SetSendBudget(n.memory.getResponseBytes())
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxConcurrentFetches bounds the disk queue and the memory that peers' backfills take.
+	// maxConcurrentFetches bounds the disk queue that peers' backfills take.
 	maxConcurrentFetches = 4
 	// maxFetchDelay is how long a fetch waits for the budget before the peer is told to go elsewhere.
 	maxFetchDelay = 3 * time.Second
@@ -56,29 +56,45 @@ func (p peers) storeDataKeys(ctx context.Context, outcome reconcile.FetchOutcome
 	return outcome
 }
 
-func (n *node) handleFetch(request *wire.FetchBlobsRequest, payload *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse]) {
+func (n *node) handleFetch(
+	request *wire.FetchBlobsRequest, payload *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse],
+) {
 	payload.Release()
 	n.handlers.Go(func() {
-		response, data, err := n.serveFetch(responder.Context(), request)
-		responder.Respond(response, data, err)
-		data.Release()
+		if err := n.serveFetch(request, responder); err != nil {
+			responder.Respond(nil, nil, err)
+		}
 	})
 }
 
-func (n *node) serveFetch(ctx context.Context, request *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
+// serveFetch responds unless it returns an error.
+func (n *node) serveFetch(request *wire.FetchBlobsRequest, responder rpc.Responder[wire.FetchBlobsResponse]) error {
 	if err := n.checkDiskID(request.DiskID); err != nil {
-		return nil, nil, err
+		return err
 	}
-	if !n.acquireFetchSlot(ctx) {
-		return nil, nil, model.Errorf(model.CodeOverloaded, "data node %s has used up its background budget", n.registration.Name)
+	totalBytes, err := request.MeasurePayload()
+	if err != nil {
+		return err
+	}
+	if !n.acquireFetchSlot(responder.Context()) {
+		return model.Errorf(model.CodeOverloaded, "data node %s has used up its background budget", n.registration.Name)
 	}
 	defer func() { <-n.fetchSlots }()
+	if err := n.memory.reads.Acquire(responder.Context(), int64(totalBytes)); err != nil {
+		return err
+	}
+	defer n.memory.reads.Release(int64(totalBytes))
 
 	start := time.Now()
-	response, data, err := reconcile.ServeFetch(n.store, request.Blobs)
+	response, data, err := reconcile.ServeFetch(n.store, request)
+	if err != nil {
+		return err
+	}
+	defer data.Release()
 	n.budget.ChargeServing(start, time.Now(), int64(data.Len()))
 	n.metrics.servedBackfillBytes.Add(float64(data.Len()))
-	return response, data, err
+	responder.Respond(response, data, nil)
+	return nil
 }
 
 // acquireFetchSlot waits for a slot and for the budget, and reports whether it got both in time.

@@ -10,16 +10,18 @@ import (
 )
 
 const (
-	// DefaultMemoryBytes lets a disk of 250 MB/s queue a second of writes.
+	// DefaultMemoryBytes lets a disk of 200 MB/s queue a second of writes.
 	DefaultMemoryBytes = 1 << 30
 	// MinMemoryBytes gives each share of the budget room for two blobs of the largest size.
 	MinMemoryBytes = 256 << 20
 
-	// The shares of the budget, as divisors. The rest is for backfill, scrub and compaction, whose
-	// steps have fixed sizes, for the requests that are arriving, and for the garbage collector.
-	writeShareDivisor    = 4
-	responseShareDivisor = 4
+	// The shares of the budget, as divisors. The rest is for the scrub and compaction, whose
+	// steps hold one blob, for the buffers' unused ends, and for the garbage collector.
+	writeShareDivisor    = 5
+	responseShareDivisor = 6
+	arrivalShareDivisor  = 8
 	readShareDivisor     = 12
+	backfillShareDivisor = 16
 	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
 	runtimeShareDivisor = 8
 
@@ -35,7 +37,7 @@ type memoryBudget struct {
 	totalBytes int64
 	// writes covers a blob from its arrival until its acknowledgement. A write without room is refused.
 	writes *semaphore.Weighted
-	// reads covers a read's buffer until the response is queued. A read without room waits.
+	// reads covers the buffer of a read or of a peer's fetch until the response is queued. A read without room waits.
 	reads *semaphore.Weighted
 }
 
@@ -53,6 +55,12 @@ func newMemoryBudget(totalBytes int64) (memoryBudget, error) {
 
 // getResponseBytes returns the share of the responses that wait for their peers.
 func (b memoryBudget) getResponseBytes() int64 { return b.totalBytes / responseShareDivisor }
+
+// getArrivalBytes returns the share of the payloads that peers are sending.
+func (b memoryBudget) getArrivalBytes() int64 { return b.totalBytes / arrivalShareDivisor }
+
+// getBackfillBytes returns the share of the blobs that this node is copying from others.
+func (b memoryBudget) getBackfillBytes() int64 { return b.totalBytes / backfillShareDivisor }
 
 // computeHeapLimit returns the garbage collector's limit while the catalog takes catalogBytes of the heap.
 func (b memoryBudget) computeHeapLimit(catalogBytes int64) int64 {

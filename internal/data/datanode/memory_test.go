@@ -17,7 +17,7 @@ import (
 func (c *testCluster) stallSegments(kind errorfs.OpKind) (stall func() (resume func()), stalledCount *atomic.Int32) {
 	var gate sync.RWMutex
 	stalledCount = new(atomic.Int32)
-	c.config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	c.config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == kind && strings.HasSuffix(op.Path, ".segment") {
 			stalledCount.Add(1)
 			defer stalledCount.Add(-1)

@@ -57,6 +57,8 @@ type pacer struct {
 type Budget struct {
 	mutex sync.Mutex
 	share float64
+	// stepLimitBytes bounds the memory of one backfill step.
+	stepLimitBytes int64
 	// baseline is the mean latency of reads in the samples without background work.
 	baseline       time.Duration
 	wasCharged     bool
@@ -66,7 +68,14 @@ type Budget struct {
 }
 
 // NewBudget returns a budget without a cap.
-func NewBudget() *Budget { return &Budget{share: maxShare} }
+func NewBudget() *Budget { return &Budget{share: maxShare, stepLimitBytes: maxStepBytes} }
+
+// LimitStepBytes bounds what one backfill step copies, apart from its last blob.
+func (b *Budget) LimitStepBytes(limitBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.stepLimitBytes = limitBytes
+}
 
 // SetLimits adopts the operator's cap and pause.
 func (b *Budget) SetLimits(settings model.Settings) {
@@ -142,6 +151,7 @@ func (b *Budget) getAllowance() allowance {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	available := allowance{bytes: int64(maxStepBytes * b.share), blobs: int(maxStepBlobs * b.share)}
+	available.bytes = min(available.bytes, b.stepLimitBytes)
 	if b.bytesPerSecond > 0 {
 		available.bytes = min(available.bytes, 1+int64(float64(b.bytesPerSecond)*cappedStepDuration.Seconds()))
 	}

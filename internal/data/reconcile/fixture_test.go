@@ -338,7 +338,7 @@ func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(Fetc
 			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeUnavailable, "connection refused")})
 			continue
 		}
-		response, payload, err := ServeFetch(node.store, request.Blobs)
+		response, payload, err := ServeFetch(node.store, &request)
 		if node.editPayload != nil {
 			node.editPayload(payload.Bytes)
 		}

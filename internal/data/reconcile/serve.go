@@ -8,15 +8,12 @@ import (
 )
 
 // ServeFetch reads and verifies the blobs that a peer's backfill asks for. The caller releases the payload.
-func ServeFetch(store *blobstore.Store, refs []model.BlobRef) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
-	totalBytes := 0
-	for _, ref := range refs {
-		totalBytes += int(ref.Size)
+func ServeFetch(store *blobstore.Store, request *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
+	totalBytes, err := request.MeasurePayload()
+	if err != nil {
+		return nil, nil, err
 	}
-	if len(refs) > wire.MaxFetchCount || totalBytes > model.MaxBlobSize {
-		return nil, nil, model.Errorf(model.CodeInvalidArgument, "a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",
-			len(refs), totalBytes, wire.MaxFetchCount, model.MaxBlobSize)
-	}
+	refs := request.Blobs
 	response := &wire.FetchBlobsResponse{Results: make([]wire.FetchResult, len(refs)), Descriptors: map[int][]byte{}}
 	payload, offset := buffer.Get(totalBytes), 0
 	for index, ref := range refs {

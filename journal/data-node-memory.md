@@ -1,0 +1,27 @@
+# The data node's memory
+
+## Problem
+
+Each queue of a data node had its own limit: 512 MiB of writes, 32 readers of up to 8 MiB, and the responses that peers had not read.
+Nothing bounded the sum, and the garbage collector doubled it. The test has 16 peers that ask for 4 GiB and stop reading, and 64
+concurrent writes of 8 MiB.
+
+| Design | Budget | Peak resident |
+|---|--:|--:|
+| Separate limits, with 256 MiB for all responses | none | 968 to 1,035 MiB (three runs) |
+| Shares for writes, reads and responses, and a heap limit | 256 MiB | 288 MiB (one run) |
+| Also a share for arriving payloads | 256 MiB | 188 to 220 MiB (eight runs) |
+
+The wrong guess was that payloads in transit are few. The transport allocated each before a handler could refuse it, one for each
+connection: 128 MiB in the test, and up to 864 MiB with 27 gateways. A connection now waits up to a second for its share, which slows its
+sender through TCP, and then discards the payload and answers Overloaded. A peer that stops within a payload is disconnected after 5 s,
+since a paused gateway would otherwise hold the share for good. Peers' fetches and backfill got their shares after these runs, and the
+writes' share fell from a quarter to a fifth: 205 to 214 MiB (three runs).
+
+A read waits for its share, because the buffers that it waits for are released by the disk alone. A write is refused, because its
+bytes are in memory already.
+
+## Small reads on the connection's goroutine
+
+They were removed. The counter that enabled them was never reset by a read that hung, so every connection that delivered a small read
+then blocked, with its writes. Their gain had been within the noise (`transport.md`).
