@@ -41,3 +41,30 @@ passed 300,000 inputs.
 
 `test/s3api` failed once under the race detector, at a load average above 100 on 32 cores, and its output was
 not kept. Six further runs with the detector passed, one of them with 32 tests at once on 2 cores. The cause is unknown.
+
+## Requests with two readings
+
+A review found requests that did more than their sender meant. Most had one of three causes.
+
+- **encoding/xml drops what does not fit.** The reported case was a lifecycle rule without a filter. The same parser also read
+  `<Filter>tmp/</Filter>` as an empty filter, and kept the last of two `<Prefix>` or `<ETag>` elements. Checking each struct by hand would
+  miss the next one, so `xmldoc.Parse` derives a schema from the Go type. Stored CORS documents are loaded without it, since an older
+  release accepted them. The decoder also builds all attributes of a tag before any limit sees the token: 16 bodies of 4 MB took a gateway to
+  2,588 MiB. With a tag limited to 1 KiB before it is decoded, and decoded documents charged to the budget, the peak was 187 MiB.
+- **Empty was taken as absent**, for `<ETag>`, `<VersionId>`, `If-Match` and `If-None-Match`.
+- **Nothing in a request says whether it is virtual-host or path style.** Version 4 signs both alike. Guessing virtual-host style would
+  redirect the writes of working clients. Guessing from the number of labels in the host would be wrong for some deployments. The gateway
+  refuses the request if the host begins with an existing bucket and the path names another. That breaks an endpoint such as
+  `photos.example.com` beside a bucket `photos` until it is listed in `--domain`; a refusal that names the flag was preferred to a photo in the wrong bucket.
+  The lookup is cached for each host and configuration version, so a request pays one map read.
+
+## What only the real clients showed
+
+- The JavaScript SDK v2 moves `Cache-Control` and metadata into a presigned query, and still lists them as signed headers.
+  A test with the Go signer passed while the real SDK got 403.
+- Signers disagree on tabs and on bytes outside ASCII. The other two forms are tried only after a mismatch, and only if a header has such a byte.
+- The AWS provider for OpenTofu timed out on a lifecycle configuration because it waits to read back
+  `x-amz-transition-default-minimum-object-size`.
+
+A checksum that is named only in CompleteMultipartUpload could have been computed for every part in advance. That costs every upload
+a hash and covers one algorithm, so the gateway reads the parts back in that rare case.

@@ -1,0 +1,25 @@
+# A request log that no request waits for
+
+## Problem
+
+Nobody could tell who had deleted a photo. A log of every mutation has to be on by default, at 8,000 writes a second, and its
+destination is a disk or a pipe that can stall.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Log through the node's logger | One system call for each line, under one mutex. A full pipe stops every write. Not built |
+| Store the record in the index | Durable and ordered, but it adds to every Raft entry and needs its own expiry. Not built |
+| Refuse writes while the log is stalled | A full log disk becomes an outage. Not built |
+| A bounded buffer that drops, counts and marks the gap | Chosen. BENCH |
+
+The price is that a killed gateway loses the lines of about its last 10 ms. "log opened" without a preceding "log closed" shows that.
+
+## Details that were not obvious
+
+- Unsigned requests are free to send, so they could fill the buffer and displace the line that matters. They and the reads may use only half of it.
+- systemd's journal drops a service's lines beyond 10,000 in 30 s by default, which would take the gateway's error messages too.
+  The shipped unit therefore writes to a file.
+- Standard output and standard error often share a pipe. Writes end at a line and stay within `PIPE_BUF`, so the two logs do not interleave.
+- The line of a failed signature has no `access_key`. Otherwise anyone could put another's key beside a delete.
