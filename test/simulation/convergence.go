@@ -98,6 +98,9 @@ func (s *simulation) checkDisks() error {
 		if record == nil || record.StartID != node.running.registration.StartID {
 			return fmt.Errorf("%s is not registered", node.name)
 		}
+		if record.Health.IsFull {
+			return fmt.Errorf("%s has room again, and the map still shows it as full", node.name)
+		}
 		var flipped []model.BlobID
 		for _, id := range slices.SortedFunc(maps.Keys(node.disk.blobs), model.BlobID.Compare) {
 			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || placement.LocateBlob(id).FindOwner(record.ID) == nil {
