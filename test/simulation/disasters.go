@@ -30,6 +30,8 @@ func ListDisasters() []Disaster {
 		{"loss-of-all-replicas", (*simulation).runLossOfAllReplicas},
 		{"full-racks", (*simulation).runFullRacks},
 		{"crash-loop", (*simulation).runCrashLoop},
+		{"forgotten-term", (*simulation).runForgottenTerm},
+		{"sole-voter-rollback", (*simulation).runSoleVoterRollback},
 	}
 }
 
