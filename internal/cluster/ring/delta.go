@@ -57,7 +57,7 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 	if delta.Header.Epoch <= m.Epoch() {
 		return m, nil
 	}
-	next := newDraft(m, delta.Header.Epoch)
+	next := newMapBuilder(m, delta.Header.Epoch)
 	for _, node := range delta.Nodes {
 		if node == nil || node.ID == 0 || node.ID > next.MaxNodeID()+1 {
 			return nil, fmt.Errorf("delta to epoch %d lacks node %d", next.Epoch(), next.MaxNodeID()+1)

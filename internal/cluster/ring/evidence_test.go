@@ -12,8 +12,8 @@ import (
 	"photostore/internal/cluster/ring/ringtest"
 )
 
-func countCopies(placement *ring.Map) int {
-	return placement.MeasureRedundancy(placement.GetPartition(0)).CopyCount
+func countCopies(placementMap *ring.Map) int {
+	return placementMap.MeasureRedundancy(placementMap.GetPartition(0)).CopyCount
 }
 
 func TestFormerOwnerCountsOnlyWithEvidence(t *testing.T) {
@@ -22,8 +22,8 @@ func TestFormerOwnerCountsOnlyWithEvidence(t *testing.T) {
 	movedTwice := moveOwners(t, moved, 1, 2, 5)
 	down := ring.Health{IsDown: true}
 	for name, testCase := range map[string]struct {
-		placement *ring.Map
-		expected  int
+		placementMap *ring.Map
+		expected     int
 	}{
 		"moved":                       {moved, 3},
 		"moved twice":                 {movedTwice, 3},
@@ -37,7 +37,7 @@ func TestFormerOwnerCountsOnlyWithEvidence(t *testing.T) {
 		"restored during a move":      {moved.RevokeAllConfirmations(model.NewestFormat), 0},
 		"moved after a restore":       {moveOwners(t, owned.RevokeAllConfirmations(model.NewestFormat), 1, 4, 5), 0},
 	} {
-		require.Equal(t, testCase.expected, countCopies(testCase.placement), name)
+		require.Equal(t, testCase.expected, countCopies(testCase.placementMap), name)
 	}
 }
 
@@ -49,8 +49,8 @@ func TestRedundancyNeverExceedsTheRealCopies(t *testing.T) {
 		for index := range registrations {
 			registrations[index].Rack = string(rune('a' + index%3))
 		}
-		placement := ringtest.NewMap(t, 1, 3, registrations)
-		placement = ringtest.ApplyMovesToEmpty(t, placement, ringtest.NewMove(placement, 0, 1, 2, 3))
+		placementMap := ringtest.NewMap(t, 1, 3, registrations)
+		placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2, 3))
 		var blobs []map[model.NodeID]bool
 		setCopies := func(node model.NodeID, isStored bool) {
 			for _, holders := range blobs {
@@ -58,35 +58,35 @@ func TestRedundancyNeverExceedsTheRealCopies(t *testing.T) {
 			}
 		}
 		for range 40 {
-			node, partition := model.NodeID(1+random.IntN(6)), placement.GetPartition(0)
+			node, partition := model.NodeID(1+random.IntN(6)), placementMap.GetPartition(0)
 			switch random.IntN(8) {
 			case 0, 1:
 				order := random.Perm(6)
-				placement = moveOwners(t, placement, model.NodeID(order[0]+1), model.NodeID(order[1]+1), model.NodeID(order[2]+1))
+				placementMap = moveOwners(t, placementMap, model.NodeID(order[0]+1), model.NodeID(order[1]+1), model.NodeID(order[2]+1))
 			case 2:
-				placement = restartNode(t, placement, node)
+				placementMap = restartNode(t, placementMap, node)
 				setCopies(node, false)
 			case 3:
-				placement = reportLoss(t, placement, node)
+				placementMap = reportLoss(t, placementMap, node)
 				setCopies(node, false)
 			case 4:
-				placement = setHealth(t, placement, node, ring.Health{IsDown: random.IntN(2) == 0})
+				placementMap = setHealth(t, placementMap, node, ring.Health{IsDown: random.IntN(2) == 0})
 			default:
 				node = partition.Owners[random.IntN(3)].Node
 				setCopies(node, true)
-				placement = confirmPartition(t, placement, node, placement.Epoch())
+				placementMap = confirmPartition(t, placementMap, node, placementMap.Epoch())
 			}
-			partition = placement.GetPartition(0)
+			partition = placementMap.GetPartition(0)
 			written := map[model.NodeID]bool{}
 			for _, owner := range partition.Owners {
 				written[owner.Node] = true
 			}
 			blobs = append(blobs, written)
 
-			measured := placement.MeasureRedundancy(partition)
+			measured := placementMap.MeasureRedundancy(partition)
 			for _, holders := range blobs {
 				copyCount, racks := 0, map[string]bool{}
-				for holder := range placement.Nodes() {
+				for holder := range placementMap.Nodes() {
 					holders[holder.ID] = holders[holder.ID] && partition.IsHolder(holder.ID)
 					if holders[holder.ID] && !holder.Health.IsDown {
 						copyCount++
@@ -113,21 +113,21 @@ func TestNodeIsKeptWhileItMayHoldTheOnlyCopiesAfterARestore(t *testing.T) {
 }
 
 func TestFormat1MapHasNoFieldOfFormat2(t *testing.T) {
-	placement := newOwnedMap(t)
-	restarted := placement.GetNode(1).Registration
+	placementMap := newOwnedMap(t)
+	restarted := placementMap.GetNode(1).Registration
 	restarted.StartID++
-	before := placement.GetNode(1).IncarnationSince
+	before := placementMap.GetNode(1).IncarnationSince
 	for _, change := range []ring.Change{
-		{Moves: []ring.Move{ringtest.NewMove(placement, 0, 1, 2, 4)}}, {Register: []ring.Registration{restarted}},
+		{Moves: []ring.Move{ringtest.NewMove(placementMap, 0, 1, 2, 4)}}, {Register: []ring.Registration{restarted}},
 	} {
 		var err error
-		placement, err = placement.Apply(&change, ring.Environment{Format: model.Format1})
+		placementMap, err = placementMap.Apply(&change, ring.Environment{Format: model.Format1})
 		require.NoError(t, err)
 	}
-	require.Zero(t, placement.GetNode(1).Health)
-	require.Equal(t, before, placement.GetNode(1).IncarnationSince)
+	require.Zero(t, placementMap.GetNode(1).Health)
+	require.Equal(t, before, placementMap.GetNode(1).IncarnationSince)
 	var elements []any
-	require.NoError(t, codec.Unmarshal(codec.Marshal(*placement.GetPartition(0)), &elements))
+	require.NoError(t, codec.Unmarshal(codec.Marshal(*placementMap.GetPartition(0)), &elements))
 	require.Len(t, elements, 5)
 }
 

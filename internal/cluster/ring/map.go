@@ -152,8 +152,8 @@ func (m *Map) PartitionsChangedSince(epoch model.Epoch) iter.Seq[*Partition] {
 	}
 }
 
-// draft builds the successor of a map. It copies a chunk, or the node list, at the first write.
-type draft struct {
+// mapBuilder builds the successor of a map. It copies a chunk, or the node list, at the first write.
+type mapBuilder struct {
 	*Map
 	base           *Map
 	environment    Environment
@@ -161,56 +161,56 @@ type draft struct {
 	isChanged      bool
 }
 
-func newDraft(base *Map, epoch model.Epoch) *draft {
+func newMapBuilder(base *Map, epoch model.Epoch) *mapBuilder {
 	next := &Map{header: base.header, nodes: base.nodes, chunks: slices.Clone(base.chunks)}
 	next.header.Epoch = epoch
-	return &draft{Map: next, base: base}
+	return &mapBuilder{Map: next, base: base}
 }
 
 // putNode stores a record whose ID is at most MaxNodeID()+1.
-func (d *draft) putNode(node *Node) {
-	if !d.hasCopiedNodes {
-		d.nodes, d.hasCopiedNodes = slices.Clone(d.nodes), true
+func (b *mapBuilder) putNode(node *Node) {
+	if !b.hasCopiedNodes {
+		b.nodes, b.hasCopiedNodes = slices.Clone(b.nodes), true
 	}
-	if node.ID > d.MaxNodeID() {
-		d.nodes = append(d.nodes, nil)
+	if node.ID > b.MaxNodeID() {
+		b.nodes = append(b.nodes, nil)
 	}
-	d.nodes[node.ID-1], d.isChanged = node, true
+	b.nodes[node.ID-1], b.isChanged = node, true
 }
 
-func (d *draft) putPartition(partition *Partition) {
+func (b *mapBuilder) putPartition(partition *Partition) {
 	index := partition.ID / chunkSize
-	group := d.chunks[index]
-	if group == d.base.chunks[index] {
+	group := b.chunks[index]
+	if group == b.base.chunks[index] {
 		group = &chunk{version: group.version, partitions: slices.Clone(group.partitions)}
-		d.chunks[index] = group
+		b.chunks[index] = group
 	}
 	group.version = max(group.version, partition.Version)
-	group.partitions[partition.ID%chunkSize], d.isChanged = partition, true
+	group.partitions[partition.ID%chunkSize], b.isChanged = partition, true
 }
 
 // editNode stores and returns a mutable copy of the record.
-func (d *draft) editNode(node *Node) *Node {
+func (b *mapBuilder) editNode(node *Node) *Node {
 	edited := *node
-	edited.Version = d.Epoch()
-	d.putNode(&edited)
+	edited.Version = b.Epoch()
+	b.putNode(&edited)
 	return &edited
 }
 
 // editPartition stores and returns a mutable copy of the record.
-func (d *draft) editPartition(partition *Partition) *Partition {
+func (b *mapBuilder) editPartition(partition *Partition) *Partition {
 	edited := *partition
 	edited.Owners, edited.FormerOwners = slices.Clone(partition.Owners), slices.Clone(partition.FormerOwners)
 	edited.RetainedRanges = slices.Clone(partition.RetainedRanges)
-	edited.Version = d.Epoch()
-	d.putPartition(&edited)
+	edited.Version = b.Epoch()
+	b.putPartition(&edited)
 	return &edited
 }
 
 // startIncarnation revokes all evidence of a node that editNode returned.
-func (d *draft) startIncarnation(node *Node) {
+func (b *mapBuilder) startIncarnation(node *Node) {
 	node.Incarnation++
-	if d.environment.Format >= model.Format2 {
-		node.IncarnationSince = d.Epoch()
+	if b.environment.Format >= model.Format2 {
+		node.IncarnationSince = b.Epoch()
 	}
 }

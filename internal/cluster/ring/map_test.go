@@ -15,37 +15,37 @@ import (
 
 // newOwnedMap returns 5 nodes and one partition, which nodes 1 to 3 own and have confirmed.
 func newOwnedMap(t *testing.T) *ring.Map {
-	placement := ringtest.NewMap(t, 1, 3, ringtest.NewRegistrations(1, 5))
-	return ringtest.ApplyMovesToEmpty(t, placement, ringtest.NewMove(placement, 0, 1, 2, 3))
+	placementMap := ringtest.NewMap(t, 1, 3, ringtest.NewRegistrations(1, 5))
+	return ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2, 3))
 }
 
-func moveOwners(t *testing.T, placement *ring.Map, owners ...model.NodeID) *ring.Map {
-	return ringtest.ApplyChange(t, placement, ring.Change{Moves: []ring.Move{ringtest.NewMove(placement, 0, owners...)}})
+func moveOwners(t *testing.T, placementMap *ring.Map, owners ...model.NodeID) *ring.Map {
+	return ringtest.ApplyChange(t, placementMap, ring.Change{Moves: []ring.Move{ringtest.NewMove(placementMap, 0, owners...)}})
 }
 
-func confirmPartition(t *testing.T, placement *ring.Map, node model.NodeID, epoch model.Epoch) *ring.Map {
-	confirm := &ring.Confirm{Node: node, Incarnation: placement.GetNode(node).Incarnation, Partitions: []ring.Confirmation{{Epoch: epoch}}}
-	return ringtest.ApplyChange(t, placement, ring.Change{Confirm: confirm})
+func confirmPartition(t *testing.T, placementMap *ring.Map, node model.NodeID, epoch model.Epoch) *ring.Map {
+	confirm := &ring.Confirm{Node: node, Incarnation: placementMap.GetNode(node).Incarnation, Partitions: []ring.Confirmation{{Epoch: epoch}}}
+	return ringtest.ApplyChange(t, placementMap, ring.Change{Confirm: confirm})
 }
 
-func setHealth(t *testing.T, placement *ring.Map, node model.NodeID, health ring.Health) *ring.Map {
-	return ringtest.ApplyChange(t, placement, ring.Change{Health: []ring.HealthChange{{Node: node, Incarnation: placement.GetNode(node).Incarnation, Health: health}}})
+func setHealth(t *testing.T, placementMap *ring.Map, node model.NodeID, health ring.Health) *ring.Map {
+	return ringtest.ApplyChange(t, placementMap, ring.Change{Health: []ring.HealthChange{{Node: node, Incarnation: placementMap.GetNode(node).Incarnation, Health: health}}})
 }
 
-func restartNode(t *testing.T, placement *ring.Map, node model.NodeID) *ring.Map {
-	registration := placement.GetNode(node).Registration
+func restartNode(t *testing.T, placementMap *ring.Map, node model.NodeID) *ring.Map {
+	registration := placementMap.GetNode(node).Registration
 	registration.StartID++
-	return ringtest.ApplyChange(t, placement, ring.Change{Register: []ring.Registration{registration}})
+	return ringtest.ApplyChange(t, placementMap, ring.Change{Register: []ring.Registration{registration}})
 }
 
-func reportLoss(t *testing.T, placement *ring.Map, node model.NodeID) *ring.Map {
-	return ringtest.ApplyChange(t, placement, ring.Change{Loss: &ring.Loss{Node: node, Partitions: []model.PartitionID{0}}})
+func reportLoss(t *testing.T, placementMap *ring.Map, node model.NodeID) *ring.Map {
+	return ringtest.ApplyChange(t, placementMap, ring.Change{Loss: &ring.Loss{Node: node, Partitions: []model.PartitionID{0}}})
 }
 
-func requireRefusal(t *testing.T, placement *ring.Map, change ring.Change, expected model.Code) {
-	next, err := placement.Apply(&change, ringtest.NewEnvironment(false))
+func requireRefusal(t *testing.T, placementMap *ring.Map, change ring.Change, expected model.Code) {
+	next, err := placementMap.Apply(&change, ringtest.NewEnvironment(false))
 	require.Equal(t, expected, model.CodeOf(err))
-	require.Same(t, placement, next)
+	require.Same(t, placementMap, next)
 }
 
 func TestFormerOwnerStaysUntilAllOwnersAreLiveAndConfirmed(t *testing.T) {
@@ -59,10 +59,10 @@ func TestFormerOwnerStaysUntilAllOwnersAreLiveAndConfirmed(t *testing.T) {
 		"restart": {restartNode(t, moved, 1)},
 		"loss":    {reportLoss(t, moved, 1)},
 	} {
-		placement := confirmPartition(t, testCase.disturbed, 4, moved.Epoch())
-		require.Equal(t, []model.NodeID{3}, placement.GetPartition(0).FormerOwners, name)
-		placement = setHealth(t, placement, 1, ring.Health{})
-		require.Empty(t, confirmPartition(t, placement, 1, placement.Epoch()).GetPartition(0).FormerOwners, name)
+		placementMap := confirmPartition(t, testCase.disturbed, 4, moved.Epoch())
+		require.Equal(t, []model.NodeID{3}, placementMap.GetPartition(0).FormerOwners, name)
+		placementMap = setHealth(t, placementMap, 1, ring.Health{})
+		require.Empty(t, confirmPartition(t, placementMap, 1, placementMap.Epoch()).GetPartition(0).FormerOwners, name)
 	}
 }
 
@@ -79,24 +79,24 @@ func TestConfirmationDoesNotSurviveLeavingOrLoss(t *testing.T) {
 }
 
 func TestCheckAcksRequiresTheCurrentOwners(t *testing.T) {
-	placement := newOwnedMap(t)
-	epoch := placement.Epoch()
+	placementMap := newOwnedMap(t)
+	epoch := placementMap.Epoch()
 	listAcks := func(nodes ...model.NodeID) (acks []model.Ack) {
 		for _, node := range nodes {
 			acks = append(acks, model.Ack{Node: node, Incarnation: 1})
 		}
 		return acks
 	}
-	require.NoError(t, placement.CheckAcks(model.BlobID{}, listAcks(3, 1, 2), epoch))
-	require.NoError(t, restartNode(t, placement, 5).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch))
+	require.NoError(t, placementMap.CheckAcks(model.BlobID{}, listAcks(3, 1, 2), epoch))
+	require.NoError(t, restartNode(t, placementMap, 5).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch))
 	for name, err := range map[string]error{
-		"too few":          placement.CheckAcks(model.BlobID{}, listAcks(1, 2), epoch),
-		"repeated":         placement.CheckAcks(model.BlobID{}, listAcks(1, 2, 2), epoch),
-		"not an owner":     placement.CheckAcks(model.BlobID{}, listAcks(1, 2, 4), epoch),
-		"future epoch":     placement.CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
-		"restart":          restartNode(t, placement, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
-		"loss":             reportLoss(t, placement, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
-		"left and is back": moveOwners(t, moveOwners(t, placement, 1, 2, 4), 1, 2, 3).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
+		"too few":          placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2), epoch),
+		"repeated":         placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 2), epoch),
+		"not an owner":     placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 4), epoch),
+		"future epoch":     placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
+		"restart":          restartNode(t, placementMap, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
+		"loss":             reportLoss(t, placementMap, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
+		"left and is back": moveOwners(t, moveOwners(t, placementMap, 1, 2, 4), 1, 2, 3).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
 		"no owners":        ringtest.NewMap(t, 1, 3, ringtest.NewRegistrations(1, 1)).CheckAcks(model.BlobID{}, nil, 1),
 	} {
 		require.Equal(t, model.CodeStalePlacement, model.CodeOf(err), name)
@@ -104,69 +104,69 @@ func TestCheckAcksRequiresTheCurrentOwners(t *testing.T) {
 }
 
 func TestInvalidMovesAreSkipped(t *testing.T) {
-	placement := newOwnedMap(t)
-	stale, outOfRange := ringtest.NewMove(placement, 0, 1, 2, 4), ringtest.NewMove(placement, 0, 1, 2, 4)
+	placementMap := newOwnedMap(t)
+	stale, outOfRange := ringtest.NewMove(placementMap, 0, 1, 2, 4), ringtest.NewMove(placementMap, 0, 1, 2, 4)
 	stale.ChangedEpoch--
 	outOfRange.Partition = 1
-	moves := []ring.Move{stale, outOfRange, ringtest.NewMove(placement, 0, 1, 2), ringtest.NewMove(placement, 0, 1, 4, 4), ringtest.NewMove(placement, 0, 1, 2, 9)}
-	require.Same(t, placement, ringtest.ApplyChange(t, placement, ring.Change{Moves: moves}))
+	moves := []ring.Move{stale, outOfRange, ringtest.NewMove(placementMap, 0, 1, 2), ringtest.NewMove(placementMap, 0, 1, 4, 4), ringtest.NewMove(placementMap, 0, 1, 2, 9)}
+	require.Same(t, placementMap, ringtest.ApplyChange(t, placementMap, ring.Change{Moves: moves}))
 }
 
 func TestEmptyDiskIsANewNode(t *testing.T) {
-	placement := newOwnedMap(t)
+	placementMap := newOwnedMap(t)
 	wiped := ringtest.NewRegistration(1)
 	wiped.Disk = 99
-	require.Same(t, placement, ringtest.ApplyChange(t, placement, ring.Change{Register: ringtest.NewRegistrations(1, 1)}))
+	require.Same(t, placementMap, ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(1, 1)}))
 
 	elsewhere := wiped
 	elsewhere.Address = "other:1"
-	require.Equal(t, model.CodeConflict, model.CodeOf(placement.CheckRegistration(&elsewhere)))
-	require.NoError(t, setHealth(t, placement, 1, ring.Health{IsDown: true}).CheckRegistration(&elsewhere))
+	require.Equal(t, model.CodeConflict, model.CodeOf(placementMap.CheckRegistration(&elsewhere)))
+	require.NoError(t, setHealth(t, placementMap, 1, ring.Health{IsDown: true}).CheckRegistration(&elsewhere))
 
-	placement = ringtest.ApplyChange(t, placement, ring.Change{Register: []ring.Registration{wiped}})
-	require.EqualValues(t, 6, placement.FindNodeByName("data-1").ID)
-	require.True(t, placement.GetNode(1).Health.IsDead)
-	require.Equal(t, 2, placement.CountConfirmedOwners(placement.GetPartition(0)))
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: []ring.Registration{wiped}})
+	require.EqualValues(t, 6, placementMap.FindNodeByName("data-1").ID)
+	require.True(t, placementMap.GetNode(1).Health.IsDead)
+	require.Equal(t, 2, placementMap.CountConfirmedOwners(placementMap.GetPartition(0)))
 
-	placement = restartNode(t, placement, 1)
-	require.EqualValues(t, 1, placement.FindNodeByName("data-1").ID, "the original disk is mounted again")
-	require.Equal(t, ring.NodeReplaced, placement.GetNode(6).State)
+	placementMap = restartNode(t, placementMap, 1)
+	require.EqualValues(t, 1, placementMap.FindNodeByName("data-1").ID, "the original disk is mounted again")
+	require.Equal(t, ring.NodeReplaced, placementMap.GetNode(6).State)
 }
 
 func TestRetirementEndsOnlyWhenNothingIsHeld(t *testing.T) {
-	placement := newOwnedMap(t)
-	requireRefusal(t, placement, ring.Change{Retire: []model.NodeID{3, 4, 5}}, model.CodeInvalidRequest)
-	requireRefusal(t, placement, ring.Change{Retire: []model.NodeID{9}}, model.CodeNotFound)
-	requireRefusal(t, placement, ring.Change{SetWeight: &ring.SetWeight{Node: 1}}, model.CodeInvalidArgument)
+	placementMap := newOwnedMap(t)
+	requireRefusal(t, placementMap, ring.Change{Retire: []model.NodeID{3, 4, 5}}, model.CodeInvalidRequest)
+	requireRefusal(t, placementMap, ring.Change{Retire: []model.NodeID{9}}, model.CodeNotFound)
+	requireRefusal(t, placementMap, ring.Change{SetWeight: &ring.SetWeight{Node: 1}}, model.CodeInvalidArgument)
 
-	placement = moveOwners(t, ringtest.ApplyChange(t, placement, ring.Change{Retire: []model.NodeID{3}}), 1, 2, 4)
-	requireRefusal(t, placement, ring.Change{FinishRetirement: []model.NodeID{3}}, model.CodeInvalidRequest)
-	requireRefusal(t, setHealth(t, placement, 3, ring.Health{IsDown: true}), ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
+	placementMap = moveOwners(t, ringtest.ApplyChange(t, placementMap, ring.Change{Retire: []model.NodeID{3}}), 1, 2, 4)
+	requireRefusal(t, placementMap, ring.Change{FinishRetirement: []model.NodeID{3}}, model.CodeInvalidRequest)
+	requireRefusal(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}), ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
 
-	placement = ringtest.ApplyChange(t, confirmPartition(t, placement, 4, placement.Epoch()), ring.Change{FinishRetirement: []model.NodeID{3}})
-	require.Same(t, placement, moveOwners(t, placement, 1, 2, 3), "a retired node never becomes an owner")
-	requireRefusal(t, placement, ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
+	placementMap = ringtest.ApplyChange(t, confirmPartition(t, placementMap, 4, placementMap.Epoch()), ring.Change{FinishRetirement: []model.NodeID{3}})
+	require.Same(t, placementMap, moveOwners(t, placementMap, 1, 2, 3), "a retired node never becomes an owner")
+	requireRefusal(t, placementMap, ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
 
-	placement = ringtest.ApplyChange(t, setHealth(t, placement, 3, ring.Health{IsDown: true}), ring.Change{Forget: []model.NodeID{3}})
-	require.Nil(t, placement.GetNode(3))
-	placement = ringtest.ApplyChange(t, placement, ring.Change{Register: ringtest.NewRegistrations(3, 3)})
-	require.EqualValues(t, 6, placement.FindNodeByName("data-3").ID)
+	placementMap = ringtest.ApplyChange(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}), ring.Change{Forget: []model.NodeID{3}})
+	require.Nil(t, placementMap.GetNode(3))
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(3, 3)})
+	require.EqualValues(t, 6, placementMap.FindNodeByName("data-3").ID)
 }
 
 func TestReadOrder(t *testing.T) {
-	placement := setHealth(t, moveOwners(t, newOwnedMap(t), 4, 1, 2), 1, ring.Health{IsDown: true})
-	order, confirmedCount := placement.AppendReadOrder(nil, placement.GetPartition(0))
-	require.Equal(t, []*ring.Node{placement.GetNode(2), placement.GetNode(4), placement.GetNode(3), placement.GetNode(1)}, order)
+	placementMap := setHealth(t, moveOwners(t, newOwnedMap(t), 4, 1, 2), 1, ring.Health{IsDown: true})
+	order, confirmedCount := placementMap.AppendReadOrder(nil, placementMap.GetPartition(0))
+	require.Equal(t, []*ring.Node{placementMap.GetNode(2), placementMap.GetNode(4), placementMap.GetNode(3), placementMap.GetNode(1)}, order)
 	require.Equal(t, 1, confirmedCount)
 }
 
 func TestWritesAvoidDegradedPartitionsWhileOthersExist(t *testing.T) {
-	placement := ringtest.NewMap(t, 2, 2, ringtest.NewRegistrations(1, 4))
-	require.Empty(t, placement.ListWritablePartitions())
-	placement = ringtest.ApplyMovesToEmpty(t, placement, ringtest.NewMove(placement, 0, 1, 2), ringtest.NewMove(placement, 1, 3, 4))
-	placement = ringtest.ApplyChange(t, placement, ring.Change{Retire: []model.NodeID{1}})
-	require.Equal(t, []model.PartitionID{1}, placement.ListWritablePartitions())
-	require.Equal(t, []model.PartitionID{0}, setHealth(t, placement, 4, ring.Health{IsFull: true}).ListWritablePartitions())
+	placementMap := ringtest.NewMap(t, 2, 2, ringtest.NewRegistrations(1, 4))
+	require.Empty(t, placementMap.ListWritablePartitions())
+	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2), ringtest.NewMove(placementMap, 1, 3, 4))
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Retire: []model.NodeID{1}})
+	require.Equal(t, []model.PartitionID{1}, placementMap.ListWritablePartitions())
+	require.Equal(t, []model.PartitionID{0}, setHealth(t, placementMap, 4, ring.Health{IsFull: true}).ListWritablePartitions())
 }
 
 func TestDeltasReproduceEveryLaterMap(t *testing.T) {
@@ -174,20 +174,20 @@ func TestDeltasReproduceEveryLaterMap(t *testing.T) {
 	history := []*ring.Map{ringtest.NewMap(t, 512, 3, ringtest.NewRegistrations(1, 6))}
 	encodings := [][]byte{codec.Marshal(history[0].DeltaSince(0))}
 	for range 200 {
-		placement := history[len(history)-1]
-		nodes := slices.Collect(placement.Nodes())
+		placementMap := history[len(history)-1]
+		nodes := slices.Collect(placementMap.Nodes())
 		random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		node, partition := nodes[0], model.PartitionID(random.IntN(8)*64)
 		changes := []ring.Change{
-			{Register: ringtest.NewRegistrations(int(placement.MaxNodeID())+1, int(placement.MaxNodeID())+1)},
-			{Moves: []ring.Move{ringtest.NewMove(placement, partition, node.ID, nodes[1].ID, nodes[2].ID)}},
-			{Confirm: &ring.Confirm{Node: node.ID, Incarnation: 1, Partitions: []ring.Confirmation{{Partition: partition, Epoch: placement.Epoch()}}}},
+			{Register: ringtest.NewRegistrations(int(placementMap.MaxNodeID())+1, int(placementMap.MaxNodeID())+1)},
+			{Moves: []ring.Move{ringtest.NewMove(placementMap, partition, node.ID, nodes[1].ID, nodes[2].ID)}},
+			{Confirm: &ring.Confirm{Node: node.ID, Incarnation: 1, Partitions: []ring.Confirmation{{Partition: partition, Epoch: placementMap.Epoch()}}}},
 			{Health: []ring.HealthChange{{Node: node.ID, Incarnation: 1, Health: ring.Health{IsDown: !node.Health.IsDown}}}},
 			{Forget: []model.NodeID{node.ID}},
 		}
 		var change ring.Change
 		require.NoError(t, codec.Unmarshal(codec.Marshal(changes[random.IntN(len(changes)-max(0, 7-len(nodes)))]), &change))
-		next, _ := placement.Apply(&change, ringtest.NewEnvironment(false))
+		next, _ := placementMap.Apply(&change, ringtest.NewEnvironment(false))
 		history, encodings = append(history, next), append(encodings, codec.Marshal(next.DeltaSince(0)))
 	}
 	latest := history[len(history)-1]

@@ -34,57 +34,57 @@ func (m *Map) countNodes(matches func(*Node) bool) int {
 	return count
 }
 
-func (d *draft) registerNodes(registrations []Registration) {
+func (b *mapBuilder) registerNodes(registrations []Registration) {
 	for _, registration := range registrations {
-		if d.CheckRegistration(&registration) == nil {
-			d.registerNode(registration)
+		if b.CheckRegistration(&registration) == nil {
+			b.registerNode(registration)
 		}
 	}
 }
 
-func (d *draft) registerNode(registration Registration) {
-	node := d.FindNodeByDisk(registration.Disk)
+func (b *mapBuilder) registerNode(registration Registration) {
+	node := b.FindNodeByDisk(registration.Disk)
 	if node == nil {
-		node = &Node{Registration: registration, ID: d.MaxNodeID() + 1}
+		node = &Node{Registration: registration, ID: b.MaxNodeID() + 1}
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
 		return
 	}
-	if other := d.FindNodeByName(registration.Name); other != nil && other.ID != node.ID {
-		other = d.editNode(other)
+	if other := b.FindNodeByName(registration.Name); other != nil && other.ID != node.ID {
+		other = b.editNode(other)
 		other.State, other.Health = NodeReplaced, Health{IsDown: true, IsDead: true}
 	}
-	node = d.editNode(node)
+	node = b.editNode(node)
 	registration.Weight = node.Weight
 	node.Registration = registration
 	if node.Incarnation > 0 {
-		node.Health = node.Health.RecordReturn(d.environment.Format)
+		node.Health = node.Health.RecordReturn(b.environment.Format)
 	}
-	d.startIncarnation(node)
+	b.startIncarnation(node)
 	if node.State == NodeReplaced {
 		node.State = NodeActive
 	}
 }
 
-func (d *draft) setHealth(changes []HealthChange) {
+func (b *mapBuilder) setHealth(changes []HealthChange) {
 	hasRecovery := false
 	for _, change := range changes {
-		node := d.GetNode(change.Node)
+		node := b.GetNode(change.Node)
 		if node == nil || node.Incarnation != change.Incarnation || node.State == NodeReplaced || node.Health == change.Health {
 			continue
 		}
 		hasRecovery = hasRecovery || node.Health.IsDown && !change.Health.IsDown
-		d.editNode(node).Health = change.Health
+		b.editNode(node).Health = change.Health
 	}
 	if hasRecovery {
-		for partition := range d.base.Partitions() {
-			d.releaseFormerOwners(partition)
+		for partition := range b.base.Partitions() {
+			b.releaseFormerOwners(partition)
 		}
 	}
 }
 
-func (d *draft) visitNodes(ids []model.NodeID, visit func(*Node) error) error {
+func (b *mapBuilder) visitNodes(ids []model.NodeID, visit func(*Node) error) error {
 	for _, id := range ids {
-		node := d.GetNode(id)
+		node := b.GetNode(id)
 		if node == nil {
 			return model.Errorf(model.CodeNotFound, "no data node has ID %d", id)
 		}
@@ -95,49 +95,49 @@ func (d *draft) visitNodes(ids []model.NodeID, visit func(*Node) error) error {
 	return nil
 }
 
-func (d *draft) retireNode(node *Node) error {
+func (b *mapBuilder) retireNode(node *Node) error {
 	if node.State != NodeActive {
 		return nil
 	}
-	d.editNode(node).State = NodeRetiring
-	if remaining := d.countNodes((*Node).IsMember); remaining < d.ReplicaCount() {
-		return model.Errorf(model.CodeInvalidRequest, "retiring %s would leave %d data nodes for %d replicas: add a node first", node.Name, remaining, d.ReplicaCount())
+	b.editNode(node).State = NodeRetiring
+	if remaining := b.countNodes((*Node).IsMember); remaining < b.ReplicaCount() {
+		return model.Errorf(model.CodeInvalidRequest, "retiring %s would leave %d data nodes for %d replicas: add a node first", node.Name, remaining, b.ReplicaCount())
 	}
 	return nil
 }
 
-func (d *draft) cancelRetirement(node *Node) error {
+func (b *mapBuilder) cancelRetirement(node *Node) error {
 	if node.State == NodeRetiring || node.State == NodeRetired {
-		d.editNode(node).State = NodeActive
+		b.editNode(node).State = NodeActive
 	}
 	return nil
 }
 
-func (d *draft) finishRetirement(node *Node) error {
+func (b *mapBuilder) finishRetirement(node *Node) error {
 	if node.State != NodeRetiring {
 		return nil
 	}
-	d.editNode(node).State = NodeRetired
-	return d.checkHoldsNothing(node)
+	b.editNode(node).State = NodeRetired
+	return b.checkHoldsNothing(node)
 }
 
-func (d *draft) setWeight(node *Node, weight uint32) error {
+func (b *mapBuilder) setWeight(node *Node, weight uint32) error {
 	if node.Weight != weight {
-		d.editNode(node).Weight = weight
+		b.editNode(node).Weight = weight
 	}
 	return validateWeight(weight)
 }
 
-func (d *draft) forgetNode(node *Node) error {
+func (b *mapBuilder) forgetNode(node *Node) error {
 	if !node.Health.IsDown {
 		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first", node.Name)
 	}
-	d.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: d.Epoch(), CopiedBytes: node.CopiedBytes})
-	return d.checkHoldsNothing(node)
+	b.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: b.Epoch(), CopiedBytes: node.CopiedBytes})
+	return b.checkHoldsNothing(node)
 }
 
-func (d *draft) checkHoldsNothing(node *Node) error {
-	for partition := range d.Partitions() {
+func (b *mapBuilder) checkHoldsNothing(node *Node) error {
+	for partition := range b.Partitions() {
 		if partition.IsHolder(node.ID) {
 			return model.Errorf(model.CodeInvalidRequest, "data node %s still holds partition %d: retire it and wait until it is drained", node.Name, partition.ID)
 		}

@@ -24,24 +24,24 @@ func (m *Map) CountConfirmedOwners(partition *Partition) int {
 }
 
 // releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
-func (d *draft) releaseFormerOwners(partition *Partition) {
-	if len(partition.FormerOwners) == 0 || d.CountConfirmedOwners(partition) < d.ReplicaCount() {
+func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
+	if len(partition.FormerOwners) == 0 || b.CountConfirmedOwners(partition) < b.ReplicaCount() {
 		return
 	}
-	partition = d.editPartition(partition)
+	partition = b.editPartition(partition)
 	partition.FormerOwners, partition.RetainedRanges = nil, nil
 	for index := range partition.Owners {
 		partition.Owners[index].SubstituteFor = 0
 	}
 }
 
-func (d *draft) isMoveValid(move Move) bool {
-	if !d.HasPartition(move.Partition) || len(move.Owners) != d.ReplicaCount() {
+func (b *mapBuilder) isMoveValid(move Move) bool {
+	if !b.HasPartition(move.Partition) || len(move.Owners) != b.ReplicaCount() {
 		return false
 	}
-	partition := d.GetPartition(move.Partition)
+	partition := b.GetPartition(move.Partition)
 	for index, claim := range move.Owners {
-		node := d.GetNode(claim.Node)
+		node := b.GetNode(claim.Node)
 		isRepeated := slices.ContainsFunc(move.Owners[:index], func(other Claim) bool { return other.Node == claim.Node })
 		if node == nil || isRepeated {
 			return false
@@ -53,35 +53,35 @@ func (d *draft) isMoveValid(move Move) bool {
 	return partition.ChangedEpoch == move.ChangedEpoch
 }
 
-func (d *draft) moveOwners(moves []Move) {
+func (b *mapBuilder) moveOwners(moves []Move) {
 	for _, move := range moves {
-		if !d.isMoveValid(move) {
+		if !b.isMoveValid(move) {
 			continue
 		}
-		previous := d.GetPartition(move.Partition)
-		partition := d.editPartition(previous)
+		previous := b.GetPartition(move.Partition)
+		partition := b.editPartition(previous)
 		partition.Owners = make([]Owner, len(move.Owners))
 		for index, claim := range move.Owners {
-			owner := Owner{Node: claim.Node, Since: d.Epoch()}
+			owner := Owner{Node: claim.Node, Since: b.Epoch()}
 			if kept := previous.FindOwner(claim.Node); kept != nil {
 				owner = *kept
 			} else {
-				partition.ChangedEpoch = d.Epoch()
+				partition.ChangedEpoch = b.Epoch()
 			}
 			partition.Owners[index] = owner
 		}
-		if d.environment.IsPartitionEmpty != nil && d.environment.IsPartitionEmpty(partition.ID) {
+		if b.environment.IsPartitionEmpty != nil && b.environment.IsPartitionEmpty(partition.ID) {
 			partition.FormerOwners, partition.RetainedRanges = nil, nil
 			for index, owner := range partition.Owners {
-				partition.Owners[index].Confirmed = d.GetNode(owner.Node).Incarnation
+				partition.Owners[index].Confirmed = b.GetNode(owner.Node).Incarnation
 				partition.Owners[index].SubstituteFor = 0
 			}
 			continue
 		}
 		// A replaced owner stays a holder even if it never confirmed: it has the blobs that it acknowledged.
 		partition.FormerOwners = slices.DeleteFunc(previous.ListHolders(), func(id model.NodeID) bool { return partition.FindOwner(id) != nil })
-		if d.environment.Format >= model.Format2 {
-			partition.RetainedRanges = d.listRetainedRanges(previous, partition)
+		if b.environment.Format >= model.Format2 {
+			partition.RetainedRanges = b.listRetainedRanges(previous, partition)
 		}
 		for index, claim := range move.Owners {
 			partition.Owners[index].SubstituteFor = 0
@@ -92,41 +92,41 @@ func (d *draft) moveOwners(moves []Move) {
 	}
 }
 
-func (d *draft) confirmPartitions(confirm *Confirm) error {
-	node := d.GetNode(confirm.Node)
+func (b *mapBuilder) confirmPartitions(confirm *Confirm) error {
+	node := b.GetNode(confirm.Node)
 	if node == nil || node.Incarnation != confirm.Incarnation {
 		return model.Errorf(model.CodeStalePlacement, "incarnation %d of data node %d is not current", confirm.Incarnation, confirm.Node)
 	}
 	if confirm.CopiedBytes > node.CopiedBytes {
-		d.editNode(node).CopiedBytes = confirm.CopiedBytes
+		b.editNode(node).CopiedBytes = confirm.CopiedBytes
 	}
 	for _, confirmation := range confirm.Partitions {
-		partition, owner := d.findOwner(confirmation.Partition, confirm.Node)
+		partition, owner := b.findOwner(confirmation.Partition, confirm.Node)
 		if owner == nil || confirmation.Epoch < owner.Since || owner.Confirmed == confirm.Incarnation {
 			continue
 		}
-		partition = d.editPartition(partition)
+		partition = b.editPartition(partition)
 		partition.FindOwner(confirm.Node).Confirmed = confirm.Incarnation
-		d.releaseFormerOwners(partition)
+		b.releaseFormerOwners(partition)
 	}
 	return nil
 }
 
-func (d *draft) revokeConfirmations(loss *Loss) {
+func (b *mapBuilder) revokeConfirmations(loss *Loss) {
 	isOfLossNode := func(retained CopyRange) bool { return retained.Node == loss.Node }
 	for _, id := range loss.Partitions {
-		partition, owner := d.findOwner(id, loss.Node)
+		partition, owner := b.findOwner(id, loss.Node)
 		if partition != nil && slices.ContainsFunc(partition.RetainedRanges, isOfLossNode) {
-			partition = d.editPartition(partition)
+			partition = b.editPartition(partition)
 			partition.RetainedRanges = slices.DeleteFunc(partition.RetainedRanges, isOfLossNode)
 		}
 		if owner == nil {
 			continue
 		}
-		partition = d.editPartition(partition)
-		partition.ChangedEpoch = d.Epoch()
+		partition = b.editPartition(partition)
+		partition.ChangedEpoch = b.Epoch()
 		owner = partition.FindOwner(loss.Node)
-		owner.Confirmed, owner.Since = 0, d.Epoch()
+		owner.Confirmed, owner.Since = 0, b.Epoch()
 	}
 }
 

@@ -35,22 +35,22 @@ type View struct {
 // Controller is the decision logic for one term of leadership. It starts no goroutine, reads no
 // clock and performs no I/O. It is safe for concurrent use.
 type Controller struct {
-	monitor *monitor
+	detector *failureDetector
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// members are the inputs of survey.plan, which is reused until they change or isPlanStale is set.
+	// members are the inputs of summary.plan, which is reused until they change or isPlanStale is set.
 	members          []*ring.Node
 	membersChangedAt time.Time
 	isPlanStale      bool
-	survey           *survey
+	summary          *placementSummary
 	// progress is indexed by node ID.
 	progress []progress
 	copyRate rateEstimator
 }
 
 // New returns a controller that has received no heartbeat.
-func New() *Controller { return &Controller{monitor: newMonitor()} }
+func New() *Controller { return &Controller{detector: newFailureDetector()} }
 
 // HandleHeartbeat records a heartbeat, and queues the node's registration if the map lacks it.
 func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
@@ -58,26 +58,26 @@ func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) 
 		return nil, model.Errorf(model.CodeWrongCluster, "the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
 			request.Registration.Name, request.Cluster, view.State.Cluster)
 	}
-	return c.monitor.recordHeartbeat(view, request)
+	return c.detector.recordHeartbeat(view, request)
 }
 
 // Step returns the next change to propose, or nil. The caller calls it again when the proposal has
 // ended, whatever its outcome, or after StepInterval.
 func (c *Controller) Step(now time.Time, view View) *ring.Change {
-	if change := c.monitor.detectChange(now, view); change != nil {
+	if change := c.detector.detectChange(now, view); change != nil {
 		return change
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.refreshSurvey(now, view.Map)
-	fleet := c.monitor.buildFleetReport(view.Map)
+	c.refreshSummary(now, view.Map)
+	fleet := c.detector.buildFleetReport(view.Map)
 	c.trackProgress(now, fleet, view.Settings.BackgroundPaused)
 	// A new leader changes no owner before it knows which nodes are up.
 	if !fleet.isComplete {
 		return nil
 	}
 	c.copyRate.addSample(now, fleet.copiedBytes)
-	if moves := listSubstitutions(c.survey); len(moves) > 0 {
+	if moves := listSubstitutions(c.summary); len(moves) > 0 {
 		c.isPlanStale = true
 		return &ring.Change{Moves: moves}
 	}
@@ -85,46 +85,46 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 		return &ring.Change{Moves: moves}
 	}
 	// The state machine would refuse to remove a node that may hold the only copies after a restore.
-	if !view.Settings.CollectionEnabled && len(c.survey.unavailable) > 0 {
+	if !view.Settings.CollectionEnabled && len(c.summary.unavailable) > 0 {
 		return nil
 	}
-	if drained := c.survey.listDrainedNodes(ring.NodeRetiring); len(drained) > 0 {
+	if drained := c.summary.listDrainedNodes(ring.NodeRetiring); len(drained) > 0 {
 		return &ring.Change{FinishRetirement: drained}
 	}
-	if drained := c.survey.listDrainedNodes(ring.NodeReplaced); len(drained) > 0 {
+	if drained := c.summary.listDrainedNodes(ring.NodeReplaced); len(drained) > 0 {
 		return &ring.Change{Forget: drained}
 	}
 	return nil
 }
 
 func (c *Controller) listPlannedMoves(now time.Time, settings model.Settings, fleet fleetReport) []ring.Move {
-	if len(c.survey.pending) == 0 {
+	if len(c.summary.pending) == 0 {
 		return nil
 	}
 	lastKind := moveRebalance
 	if settings.BackgroundPaused || fleet.blobCount > 0 && now.Sub(c.membersChangedAt) < membershipDelay {
 		lastKind = moveRestore
 	}
-	dispatch := newDispatcher(c.survey, fleet, c.progress)
+	dispatch := newDispatcher(c.summary, fleet, c.progress)
 	moves := dispatch.listMoves(lastKind)
 	c.isPlanStale = c.isPlanStale || dispatch.isOffPlan
 	return moves
 }
 
-// refreshSurvey brings the survey, and if necessary the plan, up to the given map.
-func (c *Controller) refreshSurvey(now time.Time, placement *ring.Map) {
-	if c.survey != nil && placement.Epoch() <= c.survey.placement.Epoch() {
+// refreshSummary brings the summary, and if necessary the plan, up to the given map.
+func (c *Controller) refreshSummary(now time.Time, placementMap *ring.Map) {
+	if c.summary != nil && placementMap.Epoch() <= c.summary.placementMap.Epoch() {
 		return
 	}
-	members := planner.ListMembers(placement)
+	members := planner.ListMembers(placementMap)
 	if !slices.EqualFunc(members, c.members, isEqualForPlanning) {
 		c.members, c.membersChangedAt, c.isPlanStale = members, now, true
 	}
-	if c.survey != nil && !c.isPlanStale {
-		c.survey = newSurvey(placement, c.survey.plan)
+	if c.summary != nil && !c.isPlanStale {
+		c.summary = summarizePlacement(placementMap, c.summary.plan)
 		return
 	}
-	c.survey, c.isPlanStale = newSurvey(placement, planner.ComputePlan(placement)), false
+	c.summary, c.isPlanStale = summarizePlacement(placementMap, planner.ComputePlan(placementMap)), false
 }
 
 func isEqualForPlanning(a, b *ring.Node) bool {

@@ -256,9 +256,9 @@ func TestPreviewMatchesRetirement(t *testing.T) {
 }
 
 func TestPartlyAssignedNewClusterIsSafeAndUnsettled(t *testing.T) {
-	placement := ringtest.NewMap(t, partitionCount, 3, ringtest.NewRegistrations(1, 3))
-	placement = ringtest.ApplyMovesToEmpty(t, placement, ringtest.NewMove(placement, 0, 1, 2, 3))
-	status := controller.New().BuildStatus(time.Time{}, controller.View{Map: placement})
+	placementMap := ringtest.NewMap(t, partitionCount, 3, ringtest.NewRegistrations(1, 3))
+	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2, 3))
+	status := controller.New().BuildStatus(time.Time{}, controller.View{Map: placementMap})
 	controller.Summarize(status)
 	require.Equal(t, statusapi.SafetySafe, status.Safety)
 	require.False(t, status.IsSettled)
@@ -314,9 +314,9 @@ func TestRandomEventsKeepThreeCopiesAndConverge(t *testing.T) {
 	}
 }
 
-func countStorableNodes(placement *ring.Map) int {
+func countStorableNodes(placementMap *ring.Map) int {
 	count := 0
-	for node := range placement.Nodes() {
+	for node := range placementMap.Nodes() {
 		if node.CanStore() && node.State != ring.NodeRetired {
 			count++
 		}

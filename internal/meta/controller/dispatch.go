@@ -33,17 +33,17 @@ type progress struct {
 	isStalled      bool
 }
 
-// trackProgress updates c.progress from the survey and the reports.
+// trackProgress updates c.progress from the summary and the reports.
 func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bool) {
-	c.progress = append(c.progress, make([]progress, len(c.survey.nodes)-len(c.progress))...)
-	for node := range c.survey.placement.Nodes() {
+	c.progress = append(c.progress, make([]progress, len(c.summary.nodes)-len(c.progress))...)
+	for node := range c.summary.placementMap.Nodes() {
 		state := &c.progress[node.ID]
-		copiedBytes, backfillCount := fleet.observations[node.ID].report.CopiedBytes, len(c.survey.nodes[node.ID].backfills)
+		copiedBytes, backfillCount := fleet.observations[node.ID].report.CopiedBytes, len(c.summary.nodes[node.ID].backfills)
 		switch {
 		case isPaused || state.backfillCount == 0 || backfillCount < state.backfillCount || copiedBytes != state.copiedBytes:
 			state.advancedAt, state.isStalled = now, false
 		case now.Sub(state.advancedAt) >= stallTimeout:
-			state.advancedAt, state.isStalled, state.stalledThrough = now, true, c.survey.placement.Epoch()
+			state.advancedAt, state.isStalled, state.stalledThrough = now, true, c.summary.placementMap.Epoch()
 		}
 		state.copiedBytes, state.backfillCount = copiedBytes, backfillCount
 	}
@@ -54,7 +54,7 @@ type inFlight struct{ total, active, repairs int }
 
 // dispatcher selects the pending moves that start in one change.
 type dispatcher struct {
-	*survey
+	*placementSummary
 	window int
 	// inFlight is indexed by node ID.
 	inFlight []inFlight
@@ -65,13 +65,13 @@ type dispatcher struct {
 	selector  *ownerSelector
 }
 
-func newDispatcher(s *survey, fleet fleetReport, nodeProgress []progress) *dispatcher {
-	d := &dispatcher{survey: s, window: s.placement.PartitionCount(), inFlight: make([]inFlight, len(s.nodes)), selector: newOwnerSelector(s)}
+func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress) *dispatcher {
+	d := &dispatcher{placementSummary: s, window: s.placementMap.PartitionCount(), inFlight: make([]inFlight, len(s.nodes)), selector: newOwnerSelector(s)}
 	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
-		vnodeCount := int64(s.placement.PartitionCount() * s.placement.ReplicaCount())
+		vnodeCount := int64(s.placementMap.PartitionCount() * s.placementMap.ReplicaCount())
 		d.window = max(minWindow, int(windowBytes*vnodeCount/cost))
 	}
-	for node := range s.placement.Nodes() {
+	for node := range s.placementMap.Nodes() {
 		counts := &d.inFlight[node.ID]
 		for _, running := range s.nodes[node.ID].backfills {
 			if running.lacksSource {
@@ -116,18 +116,18 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	isAvailable := true
 	for position, id := range plannedIDs {
 		planned[position].Node = id
-		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placement.GetNode(id).CanStore())
+		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placementMap.GetNode(id).CanStore())
 	}
 	if isAvailable && d.reserveWindows(pending, planned) {
 		return planned
 	}
 	for position, owner := range partition.Owners {
-		incoming := d.placement.GetNode(plannedIDs[position])
-		isUrgent := pending.kind != moveRepair || needsRepair(d.placement.GetNode(owner.Node))
+		incoming := d.placementMap.GetNode(plannedIDs[position])
+		isUrgent := pending.kind != moveRepair || needsRepair(d.placementMap.GetNode(owner.Node))
 		if !isUrgent || slices.Contains(plannedIDs, owner.Node) || partition.FindOwner(incoming.ID) != nil || !incoming.CanStore() {
 			continue
 		}
-		claims := listCurrentClaims(d.placement, partition)
+		claims := listCurrentClaims(d.placementMap, partition)
 		overlapLimit := max(d.countOverlaps(claims), d.countOverlaps(planned))
 		claims[position] = planned[position]
 		if d.countOverlaps(claims) <= overlapLimit && d.reserveWindows(pending, claims) {
@@ -155,14 +155,14 @@ func (d *dispatcher) selectOffPlanClaims(pending pendingMove, plannedIDs []model
 	}
 	isRetiring := func(node *ring.Node) bool { return node.State == ring.NodeRetiring }
 	hasRetiringOwner := slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {
-		return isRetiring(d.placement.GetNode(owner.Node))
+		return isRetiring(d.placementMap.GetNode(owner.Node))
 	})
-	isFull := func(id model.NodeID) bool { return d.placement.GetNode(id).Health.IsFull }
+	isFull := func(id model.NodeID) bool { return d.placementMap.GetNode(id).Health.IsFull }
 	if !hasRetiringOwner || !slices.ContainsFunc(plannedIDs, isFull) {
 		return nil
 	}
 	claims := d.selector.replaceOwners(partition, func(node *ring.Node) bool { return !node.IsMember() })
-	if d.countOverlaps(claims) > d.countOverlaps(listCurrentClaims(d.placement, partition)) {
+	if d.countOverlaps(claims) > d.countOverlaps(listCurrentClaims(d.placementMap, partition)) {
 		return nil
 	}
 	return claims
@@ -173,7 +173,7 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 	count := 0
 	for position, claim := range claims {
 		for _, other := range claims[:position] {
-			count += ring.CountSharedDomains(d.placement.GetNode(claim.Node), d.placement.GetNode(other.Node))
+			count += ring.CountSharedDomains(d.placementMap.GetNode(claim.Node), d.placementMap.GetNode(other.Node))
 		}
 	}
 	return count

@@ -46,9 +46,9 @@ type fakeFleet struct {
 
 // newFleet returns a settled cluster with N=3 in which every partition holds data.
 func newFleet(t testing.TB, partitionCount int, registrations []ring.Registration) *fakeFleet {
-	placement, err := ring.NewMap(partitionCount, 3)
+	placementMap, err := ring.NewMap(partitionCount, 3)
 	require.NoError(t, err)
-	view := controller.View{State: indexquery.State{Cluster: 1, Format: model.NewestFormat}, Map: placement, Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true}}
+	view := controller.View{State: indexquery.State{Cluster: 1, Format: model.NewestFormat}, Map: placementMap, Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true}}
 	f := &fakeFleet{t: t, now: time.Unix(1e9, 0), view: view, controller: controller.New()}
 	f.addNodes(registrations)
 	f.runUntil(time.Second, f.isSettled)

@@ -18,10 +18,10 @@ import (
 const stablePeriod = time.Minute
 
 // assessHealth returns the health that the map should show for the node. The caller holds the mutex.
-func (m *monitor) assessHealth(now time.Time, node *ring.Node, view View) ring.Health {
-	seen := m.observations[node.ID]
+func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View) ring.Health {
+	seen := d.observations[node.ID]
 	switch {
-	case m.clock-seen.receivedAt > missedHeartbeatLimit*m.interval:
+	case d.clock-seen.receivedAt > missedHeartbeatLimit*d.interval:
 		return assessSilentNode(now, node.Health, view.Settings.RepairDelay)
 	case seen.incarnation != node.Incarnation:
 		return node.Health
@@ -29,7 +29,7 @@ func (m *monitor) assessHealth(now time.Time, node *ring.Node, view View) ring.H
 		downSince := cmp.Or(node.Health.DownSince, now.UnixMilli())
 		return ring.Health{IsDown: true, IsDead: true, DownSince: downSince, ReturnCount: node.Health.ReturnCount}
 	}
-	health := m.assessRunningNode(now, node, view)
+	health := d.assessRunningNode(now, node, view)
 	health.IsFull, health.IsSlow = seen.report.IsFull, seen.report.IsSlow
 	return health
 }
@@ -44,13 +44,13 @@ func assessSilentNode(now time.Time, health ring.Health, repairDelay time.Durati
 	return health
 }
 
-func (m *monitor) assessRunningNode(now time.Time, node *ring.Node, view View) ring.Health {
+func (d *failureDetector) assessRunningNode(now time.Time, node *ring.Node, view View) ring.Health {
 	health, repairDelay := node.Health, view.Settings.RepairDelay
 	if health.IsDown {
 		return health.RecordReturn(view.State.Format)
 	}
-	uptime := m.clock - m.upSince[node.ID]
-	if health.ReturnCount == 0 || uptime >= repairDelay || (uptime >= stablePeriod && m.isVerified(node.ID)) {
+	uptime := d.clock - d.upSince[node.ID]
+	if health.ReturnCount == 0 || uptime >= repairDelay || (uptime >= stablePeriod && d.isVerified(node.ID)) {
 		return ring.Health{}
 	}
 	// A node that restarts within the detection window is never seen as down.
@@ -61,10 +61,10 @@ func (m *monitor) assessRunningNode(now time.Time, node *ring.Node, view View) r
 }
 
 // isVerified reports whether the node has confirmed every partition that it has to.
-func (m *monitor) isVerified(node model.NodeID) bool {
-	for id := range m.heldPartitions[node] {
-		owner := m.placement.GetPartition(id).FindOwner(node)
-		if owner != nil && owner.SubstituteFor == 0 && !m.placement.IsConfirmed(*owner) {
+func (d *failureDetector) isVerified(node model.NodeID) bool {
+	for id := range d.heldPartitions[node] {
+		owner := d.placementMap.GetPartition(id).FindOwner(node)
+		if owner != nil && owner.SubstituteFor == 0 && !d.placementMap.IsConfirmed(*owner) {
 			return false
 		}
 	}

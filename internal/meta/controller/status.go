@@ -18,16 +18,16 @@ const maxListedPartitions = 100
 func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.refreshSurvey(now, view.Map)
-	s, settings := c.survey, view.Settings
-	fleet := c.monitor.buildFleetReport(s.placement)
+	c.refreshSummary(now, view.Map)
+	s, settings := c.summary, view.Settings
+	fleet := c.detector.buildFleetReport(s.placementMap)
 	status := &statusapi.Status{
-		Epoch:        s.placement.Epoch(),
+		Epoch:        s.placementMap.Epoch(),
 		IsSettled:    s.isSettled() && fleet.isCurrent,
 		CopiedBytes:  fleet.copiedBytes,
-		ReplicaCount: s.placement.ReplicaCount(),
+		ReplicaCount: s.placementMap.ReplicaCount(),
 		Partitions: statusapi.PartitionCounts{
-			Total: s.placement.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
+			Total: s.placementMap.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
 			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, s.unavailable[:min(len(s.unavailable), maxListedPartitions)]...),
 		},
 		Movement: c.describeMovement(fleet),
@@ -40,7 +40,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		MetaNodes: []statusapi.MetaNodeStatus{},
 		Gateways:  []statusapi.GatewayStatus{},
 	}
-	for node := range s.placement.Nodes() {
+	for node := range s.placementMap.Nodes() {
 		described := c.describeNode(node, fleet.observations[node.ID])
 		if node.Health.IsDown && !node.Health.IsDead {
 			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(now)
@@ -56,7 +56,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 }
 
 func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.DataNodeStatus {
-	counts, report := c.survey.nodes[node.ID], seen.report
+	counts, report := c.summary.nodes[node.ID], seen.report
 	described := statusapi.DataNodeStatus{
 		Name: node.Name, State: node.FormatState(), VnodeCount: counts.owned, BlobCount: report.BlobCount, BlobBytes: report.BlobBytes,
 		ID: node.ID, Incarnation: node.Incarnation, Address: node.Address, Host: node.Host, Rack: node.Rack, Weight: node.Weight,
@@ -66,22 +66,22 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		UnavailableVnodes: counts.unavailable, IsCrashLooping: node.Health.IsCrashLooping(),
 		DiskError: report.DiskError, Blockers: report.Blockers,
 	}
-	if c.survey.plan != nil {
-		described.TargetVnodes = c.survey.plan.GetTarget(node.ID)
+	if c.summary.plan != nil {
+		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
 	}
 	return described
 }
 
 // estimateBytes returns the size of vnodeCount vnodes of mean size.
-func estimateBytes(placement *ring.Map, fleet fleetReport, vnodeCount int) int64 {
-	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(placement.PartitionCount()*placement.ReplicaCount()))
+func estimateBytes(placementMap *ring.Map, fleet fleetReport, vnodeCount int) int64 {
+	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(placementMap.PartitionCount()*placementMap.ReplicaCount()))
 }
 
 func (c *Controller) describeMovement(fleet fleetReport) statusapi.Movement {
-	s := c.survey
+	s := c.summary
 	movement := statusapi.Movement{
 		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes, RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
-		RemainingBytes: estimateBytes(s.placement, fleet, s.plannedVnodes+s.copyingVnodes),
+		RemainingBytes: estimateBytes(s.placementMap, fleet, s.plannedVnodes+s.copyingVnodes),
 	}
 	if rate := c.copyRate.getRate(); rate > 0 && movement.RemainingBytes > 0 {
 		movement.BytesPerSecond, movement.RemainingSeconds = rate, (movement.RemainingBytes+rate-1)/rate
@@ -91,14 +91,14 @@ func (c *Controller) describeMovement(fleet fleetReport) statusapi.Movement {
 
 // countDomainsPerPartition returns the fewest units of the plan's FailureDomain in which a partition
 // has verified copies, and the number that the plan gives it.
-func (s *survey) countDomainsPerPartition() (verifiedCount, expectedCount int) {
+func (s *placementSummary) countDomainsPerPartition() (verifiedCount, expectedCount int) {
 	switch s.plan.FailureDomain {
 	case "rack":
 		return s.lowest.RackCount, s.plan.MinRackCount
 	case "host":
 		return s.lowest.HostCount, s.plan.MinHostCount
 	}
-	return s.lowest.CopyCount, s.placement.ReplicaCount()
+	return s.lowest.CopyCount, s.placementMap.ReplicaCount()
 }
 
 func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusapi.Spread {
@@ -127,32 +127,32 @@ func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusa
 
 // PreviewChange returns what would move after the change, or the error that would refuse it.
 func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.Preview, error) {
-	placement, err := view.Map.Apply(change, ring.Environment{
+	placementMap, err := view.Map.Apply(change, ring.Environment{
 		Format: view.State.Format, IsCollectionOff: !view.Settings.CollectionEnabled,
 	})
 	if err != nil {
 		return nil, err
 	}
-	plan := planner.ComputePlan(placement)
+	plan := planner.ComputePlan(placementMap)
 	if plan == nil {
-		return nil, model.Errorf(model.CodeInvalidRequest, "the cluster would have fewer than %d data nodes: add a node first", placement.ReplicaCount())
+		return nil, model.Errorf(model.CodeInvalidRequest, "the cluster would have fewer than %d data nodes: add a node first", placementMap.ReplicaCount())
 	}
-	s, fleet := newSurvey(placement, plan), c.monitor.buildFleetReport(view.Map)
+	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
 	vnodesAfter := make([]int, len(s.nodes))
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		for _, id := range plan.GetOwners(partition.ID) {
 			vnodesAfter[id]++
 		}
 	}
 	preview := &statusapi.Preview{
-		MovedVnodes: s.plannedVnodes, TotalVnodes: placement.PartitionCount() * placement.ReplicaCount(),
-		MovedBytes: estimateBytes(placement, fleet, s.plannedVnodes), Nodes: []statusapi.NodePreview{},
+		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.PartitionCount() * placementMap.ReplicaCount(),
+		MovedBytes: estimateBytes(placementMap, fleet, s.plannedVnodes), Nodes: []statusapi.NodePreview{},
 	}
-	for node := range placement.Nodes() {
+	for node := range placementMap.Nodes() {
 		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {
 			preview.Nodes = append(preview.Nodes, statusapi.NodePreview{
 				Name: node.Name, VnodesBefore: before, VnodesAfter: after,
-				BytesAfter: estimateBytes(placement, fleet, after), CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
+				BytesAfter: estimateBytes(placementMap, fleet, after), CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
 			})
 		}
 	}

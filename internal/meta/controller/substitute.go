@@ -17,15 +17,15 @@ const (
 
 // ownerSelector chooses owners outside the plan, from the nodes that can store blobs now.
 type ownerSelector struct {
-	placement  *ring.Map
-	candidates []*ring.Node
+	placementMap *ring.Map
+	candidates   []*ring.Node
 	// loads is indexed by node ID, and counts the vnodes that a node has yet to confirm.
 	loads []int
 }
 
-func newOwnerSelector(s *survey) *ownerSelector {
-	selector := &ownerSelector{placement: s.placement, loads: make([]int, len(s.nodes))}
-	for node := range s.placement.Nodes() {
+func newOwnerSelector(s *placementSummary) *ownerSelector {
+	selector := &ownerSelector{placementMap: s.placementMap, loads: make([]int, len(s.nodes))}
+	for node := range s.placementMap.Nodes() {
 		if node.CanStore() && (node.State == ring.NodeActive || node.State == ring.NodeRetiring) {
 			selector.candidates = append(selector.candidates, node)
 			selector.loads[node.ID] = s.nodes[node.ID].unconfirmed
@@ -55,7 +55,7 @@ func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExclude
 		}
 		for index, claim := range claims {
 			if index != position {
-				penalty += ring.CountSharedDomains(candidate, o.placement.GetNode(claim.Node))
+				penalty += ring.CountSharedDomains(candidate, o.placementMap.GetNode(claim.Node))
 			}
 		}
 		if best == nil || penalty < bestPenalty || (penalty == bestPenalty && load < bestLoad) {
@@ -72,31 +72,31 @@ func newMove(partition *ring.Partition, claims []ring.Claim) ring.Move {
 // isBackfillDeferrable reports whether the partition's substitutes may go on without copying its
 // blobs. That requires that the partition regains N verified copies without them, and that no former
 // owner waits for its release.
-func isBackfillDeferrable(placement *ring.Map, partition *ring.Partition) bool {
+func isBackfillDeferrable(placementMap *ring.Map, partition *ring.Partition) bool {
 	isRecoveryExpected := false
 	for _, id := range partition.FormerOwners {
-		if !placement.GetNode(id).IsMember() {
+		if !placementMap.GetNode(id).IsMember() {
 			return false
 		}
 	}
 	for _, id := range partition.ListHolders() {
-		isRecoveryExpected = isRecoveryExpected || placement.GetNode(id).Health.IsDown
+		isRecoveryExpected = isRecoveryExpected || placementMap.GetNode(id).Health.IsDown
 	}
 	for _, owner := range partition.Owners {
-		isVerifying := owner.SubstituteFor == 0 && !placement.IsConfirmed(owner)
-		isReturning := owner.SubstituteFor != 0 && placement.GetNode(owner.SubstituteFor).CanStore()
+		isVerifying := owner.SubstituteFor == 0 && !placementMap.IsConfirmed(owner)
+		isReturning := owner.SubstituteFor != 0 && placementMap.GetNode(owner.SubstituteFor).CanStore()
 		isRecoveryExpected = isRecoveryExpected || isVerifying || isReturning
 	}
-	return isRecoveryExpected || placement.MeasureRedundancy(partition).CopyCount == placement.ReplicaCount()
+	return isRecoveryExpected || placementMap.MeasureRedundancy(partition).CopyCount == placementMap.ReplicaCount()
 }
 
 // listCurrentClaims returns the partition's owners. A substitute that may no longer defer its
 // backfill becomes an ordinary owner.
-func listCurrentClaims(placement *ring.Map, partition *ring.Partition) []ring.Claim {
+func listCurrentClaims(placementMap *ring.Map, partition *ring.Partition) []ring.Claim {
 	claims := make([]ring.Claim, len(partition.Owners))
 	for position, owner := range partition.Owners {
 		claims[position].Node = owner.Node
-		if owner.SubstituteFor != 0 && isBackfillDeferrable(placement, partition) {
+		if owner.SubstituteFor != 0 && isBackfillDeferrable(placementMap, partition) {
 			claims[position].SubstituteFor = owner.SubstituteFor
 		}
 	}
@@ -106,9 +106,9 @@ func listCurrentClaims(placement *ring.Map, partition *ring.Partition) []ring.Cl
 // replaceOwners returns the partition's claims without the owners for which mustReplace holds, as
 // far as there are candidates. The replacement of a member is a substitute.
 func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace func(*ring.Node) bool) []ring.Claim {
-	claims := listCurrentClaims(o.placement, partition)
+	claims := listCurrentClaims(o.placementMap, partition)
 	for position, claim := range claims {
-		node := o.placement.GetNode(claim.Node)
+		node := o.placementMap.GetNode(claim.Node)
 		if !mustReplace(node) {
 			continue
 		}
@@ -127,31 +127,31 @@ func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace fun
 
 // listSubstitutions returns the moves that keep enough partitions writable, or nil. It changes
 // the partitions that need the fewest substitutes.
-func listSubstitutions(s *survey) []ring.Move {
-	placement := s.placement
-	if s.writableCount*minWritableDivisor >= placement.PartitionCount() {
+func listSubstitutions(s *placementSummary) []ring.Move {
+	placementMap := s.placementMap
+	if s.writableCount*minWritableDivisor >= placementMap.PartitionCount() {
 		return nil
 	}
 	selector := newOwnerSelector(s)
-	if len(selector.candidates) < placement.ReplicaCount() {
+	if len(selector.candidates) < placementMap.ReplicaCount() {
 		return nil
 	}
 	cannotStore := func(node *ring.Node) bool { return !node.CanStore() }
-	byUnavailableCount := make([][]model.PartitionID, placement.ReplicaCount()+1)
-	for partition := range placement.Partitions() {
+	byUnavailableCount := make([][]model.PartitionID, placementMap.ReplicaCount()+1)
+	for partition := range placementMap.Partitions() {
 		count := 0
 		for _, owner := range partition.Owners {
-			if cannotStore(placement.GetNode(owner.Node)) {
+			if cannotStore(placementMap.GetNode(owner.Node)) {
 				count++
 			}
 		}
 		byUnavailableCount[count] = append(byUnavailableCount[count], partition.ID)
 	}
 	unwritable := slices.Concat(byUnavailableCount[1:]...)
-	moveCount := max(1, placement.PartitionCount()/restoredWritableDivisor-s.writableCount)
+	moveCount := max(1, placementMap.PartitionCount()/restoredWritableDivisor-s.writableCount)
 	var moves []ring.Move
 	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
-		partition := placement.GetPartition(id)
+		partition := placementMap.GetPartition(id)
 		moves = append(moves, newMove(partition, selector.replaceOwners(partition, cannotStore)))
 	}
 	return moves

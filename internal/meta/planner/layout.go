@@ -29,21 +29,21 @@ type layout struct {
 }
 
 // newLayout keeps the current owners that are members and respect the failure domains.
-func newLayout(placement *ring.Map, domains *topology) *layout {
-	slotCount := placement.PartitionCount() * placement.ReplicaCount()
+func newLayout(placementMap *ring.Map, domains *topology) *layout {
+	slotCount := placementMap.PartitionCount() * placementMap.ReplicaCount()
 	l := &layout{
 		topology:     domains,
-		replicaCount: placement.ReplicaCount(),
+		replicaCount: placementMap.ReplicaCount(),
 		slots:        slices.Repeat([]int32{vacant}, slotCount),
 		isCopied:     make([]bool, slotCount),
 		vnodeCounts:  make([]int, len(domains.members)),
-		random:       rand.New(rand.NewPCG(uint64(placement.Epoch()), uint64(len(domains.members)))),
+		random:       rand.New(rand.NewPCG(uint64(placementMap.Epoch()), uint64(len(domains.members)))),
 	}
-	memberIndexes := slices.Repeat([]int32{vacant}, int(placement.MaxNodeID())+1)
+	memberIndexes := slices.Repeat([]int32{vacant}, int(placementMap.MaxNodeID())+1)
 	for index, candidate := range domains.members {
 		memberIndexes[candidate.node.ID] = int32(index)
 	}
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		for position, owner := range partition.Owners {
 			// A substitute stands for the member that it replaces until that one is dead.
 			index := memberIndexes[owner.SubstituteFor]
@@ -56,7 +56,7 @@ func newLayout(placement *ring.Map, domains *topology) *layout {
 			}
 		}
 	}
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		l.removeConflicts(l.getFirstSlot(partition.ID))
 	}
 	return l

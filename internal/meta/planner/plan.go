@@ -48,43 +48,43 @@ func (p *Plan) GetTarget(node model.NodeID) float64 {
 
 // ListMembers returns the nodes among which a plan divides the ring. Retiring nodes are included
 // only if failures have left fewer than N others.
-func ListMembers(placement *ring.Map) []*ring.Node {
+func ListMembers(placementMap *ring.Map) []*ring.Node {
 	var members, retiring []*ring.Node
-	for node := range placement.Nodes() {
+	for node := range placementMap.Nodes() {
 		if node.IsMember() {
 			members = append(members, node)
 		} else if node.State == ring.NodeRetiring && !node.Health.IsDead {
 			retiring = append(retiring, node)
 		}
 	}
-	shortage := max(0, placement.ReplicaCount()-len(members))
+	shortage := max(0, placementMap.ReplicaCount()-len(members))
 	return append(members, retiring[:min(shortage, len(retiring))]...)
 }
 
 // ComputePlan returns the plan for the map, or nil if it has fewer than N members.
-func ComputePlan(placement *ring.Map) *Plan {
-	nodes := ListMembers(placement)
-	if len(nodes) < placement.ReplicaCount() {
+func ComputePlan(placementMap *ring.Map) *Plan {
+	nodes := ListMembers(placementMap)
+	if len(nodes) < placementMap.ReplicaCount() {
 		return nil
 	}
-	draft := newLayout(placement, newTopology(nodes, placement.PartitionCount(), placement.ReplicaCount()))
-	draft.balance()
+	builder := newLayout(placementMap, newTopology(nodes, placementMap.PartitionCount(), placementMap.ReplicaCount()))
+	builder.balance()
 
-	plan := &Plan{replicaCount: placement.ReplicaCount(), owners: make([]model.NodeID, len(draft.slots)), targets: make([]float64, placement.MaxNodeID()+1)}
-	for slot, index := range draft.slots {
+	plan := &Plan{replicaCount: placementMap.ReplicaCount(), owners: make([]model.NodeID, len(builder.slots)), targets: make([]float64, placementMap.MaxNodeID()+1)}
+	for slot, index := range builder.slots {
 		plan.owners[slot] = nodes[index].ID
 	}
-	for _, planned := range draft.members {
+	for _, planned := range builder.members {
 		plan.targets[planned.node.ID] = planned.target
 	}
-	plan.MinRackCount = (plan.replicaCount + draft.rackLimit - 1) / draft.rackLimit
-	plan.MinHostCount = (plan.replicaCount + draft.hostLimit - 1) / draft.hostLimit
+	plan.MinRackCount = (plan.replicaCount + builder.rackLimit - 1) / builder.rackLimit
+	plan.MinHostCount = (plan.replicaCount + builder.hostLimit - 1) / builder.hostLimit
 	hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" })
 	switch {
-	case hasRacks && draft.rackCount > 1:
-		plan.FailureDomain, plan.FailureDomainCount = "rack", draft.rackCount
-	case draft.hostCount > 1:
-		plan.FailureDomain, plan.FailureDomainCount = "host", draft.hostCount
+	case hasRacks && builder.rackCount > 1:
+		plan.FailureDomain, plan.FailureDomainCount = "rack", builder.rackCount
+	case builder.hostCount > 1:
+		plan.FailureDomain, plan.FailureDomainCount = "host", builder.hostCount
 	default:
 		plan.FailureDomain, plan.FailureDomainCount = "node", len(nodes)
 	}

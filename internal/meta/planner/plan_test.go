@@ -16,11 +16,11 @@ import (
 )
 
 // executePlan returns the map with the planned owners, and the number of vnodes that moved.
-func executePlan(t testing.TB, placement *ring.Map) (next *ring.Map, movedCount int) {
-	plan := planner.ComputePlan(placement)
+func executePlan(t testing.TB, placementMap *ring.Map) (next *ring.Map, movedCount int) {
+	plan := planner.ComputePlan(placementMap)
 	require.NotNil(t, plan)
 	var moves []ring.Move
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		countBefore := movedCount
 		for _, id := range plan.GetOwners(partition.ID) {
 			if partition.FindOwner(id) == nil {
@@ -28,18 +28,18 @@ func executePlan(t testing.TB, placement *ring.Map) (next *ring.Map, movedCount 
 			}
 		}
 		if movedCount > countBefore {
-			moves = append(moves, ringtest.NewMove(placement, partition.ID, plan.GetOwners(partition.ID)...))
+			moves = append(moves, ringtest.NewMove(placementMap, partition.ID, plan.GetOwners(partition.ID)...))
 		}
 	}
 	if len(moves) == 0 {
-		return placement, 0
+		return placementMap, 0
 	}
-	return ringtest.ApplyMovesToEmpty(t, placement, moves...), movedCount
+	return ringtest.ApplyMovesToEmpty(t, placementMap, moves...), movedCount
 }
 
-func countVnodes(placement *ring.Map) map[model.NodeID]int {
+func countVnodes(placementMap *ring.Map) map[model.NodeID]int {
 	counts := map[model.NodeID]int{}
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		for _, owner := range partition.Owners {
 			counts[owner.Node]++
 		}
@@ -48,12 +48,12 @@ func countVnodes(placement *ring.Map) map[model.NodeID]int {
 }
 
 // requireBalanced checks the targets, the failure domains, and that a further plan moves nothing.
-func requireBalanced(t testing.TB, placement *ring.Map) {
-	plan, counts := planner.ComputePlan(placement), countVnodes(placement)
-	for node := range placement.Nodes() {
+func requireBalanced(t testing.TB, placementMap *ring.Map) {
+	plan, counts := planner.ComputePlan(placementMap), countVnodes(placementMap)
+	for node := range placementMap.Nodes() {
 		require.Less(t, math.Abs(float64(counts[node.ID])-plan.GetTarget(node.ID)), 1.0, "%s has %d vnodes", node.Name, counts[node.ID])
 	}
-	members := planner.ListMembers(placement)
+	members := planner.ListMembers(placementMap)
 	for _, getLabel := range []func(*ring.Node) string{
 		func(node *ring.Node) string { return node.Rack },
 		func(node *ring.Node) string { return node.Host },
@@ -62,20 +62,20 @@ func requireBalanced(t testing.TB, placement *ring.Map) {
 		for _, node := range members {
 			labels[getLabel(node)] = true
 		}
-		for partition := range placement.Partitions() {
+		for partition := range placementMap.Partitions() {
 			var used []string
 			for _, owner := range partition.Owners {
-				if label := getLabel(placement.GetNode(owner.Node)); !slices.Contains(used, label) {
+				if label := getLabel(placementMap.GetNode(owner.Node)); !slices.Contains(used, label) {
 					used = append(used, label)
 				}
 			}
 			// With 2 domains and more than 3 replicas, a limit per domain does not imply the use of all.
-			if expected := min(len(labels), placement.ReplicaCount()); len(used) < expected && (expected == placement.ReplicaCount() || placement.ReplicaCount() <= 3) && !labels[""] {
+			if expected := min(len(labels), placementMap.ReplicaCount()); len(used) < expected && (expected == placementMap.ReplicaCount() || placementMap.ReplicaCount() <= 3) && !labels[""] {
 				t.Fatalf("partition %d is in domains %v; expected %d domains", partition.ID, used, expected)
 			}
 		}
 	}
-	_, movedCount := executePlan(t, placement)
+	_, movedCount := executePlan(t, placementMap)
 	require.Zero(t, movedCount)
 }
 
@@ -88,38 +88,38 @@ func addRacks(registrations []ring.Registration, rackCount int) []ring.Registrat
 
 func TestGrowthFrom300To330MovesOnlyTheNewShare(t *testing.T) {
 	for _, rackCount := range []int{1, 3, 10} {
-		placement, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, addRacks(ringtest.NewRegistrations(1, 300), rackCount)))
-		placement = ringtest.ApplyChange(t, placement, ring.Change{Register: addRacks(ringtest.NewRegistrations(301, 330), rackCount)})
-		placement, movedCount := executePlan(t, placement)
+		placementMap, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, addRacks(ringtest.NewRegistrations(1, 300), rackCount)))
+		placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: addRacks(ringtest.NewRegistrations(301, 330), rackCount)})
+		placementMap, movedCount := executePlan(t, placementMap)
 		movedPercent := 100 * float64(movedCount) / (65536 * 3)
 		t.Logf("%d racks: %.3f%% of vnodes moved", rackCount, movedPercent)
 		require.LessOrEqual(t, movedPercent, 9.3)
-		requireBalanced(t, placement)
+		requireBalanced(t, placementMap)
 	}
 }
 
 func TestYearOfChurnDoesNotDrift(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	placement, _ := executePlan(t, ringtest.NewMap(t, 16384, 3, addRacks(ringtest.NewRegistrations(1, 300), 10)))
+	placementMap, _ := executePlan(t, ringtest.NewMap(t, 16384, 3, addRacks(ringtest.NewRegistrations(1, 300), 10)))
 	for month := range 12 {
 		joining := addRacks(ringtest.NewRegistrations(301+15*month, 315+15*month), 10)
 		for index := range joining {
 			joining[index].Weight += uint32(10 * month)
 		}
-		members, before := planner.ListMembers(placement), countVnodes(placement)
+		members, before := planner.ListMembers(placementMap), countVnodes(placementMap)
 		var retiring []model.NodeID
 		for _, index := range random.Perm(len(members))[:15] {
 			retiring = append(retiring, members[index].ID)
 		}
-		placement = ringtest.ApplyChange(t, ringtest.ApplyChange(t, placement, ring.Change{Register: joining}), ring.Change{Retire: retiring})
+		placementMap = ringtest.ApplyChange(t, ringtest.ApplyChange(t, placementMap, ring.Change{Register: joining}), ring.Change{Retire: retiring})
 		var movedCount, minimumCount int
-		placement, movedCount = executePlan(t, placement)
-		for id, count := range countVnodes(placement) {
+		placementMap, movedCount = executePlan(t, placementMap)
+		for id, count := range countVnodes(placementMap) {
 			minimumCount += max(0, count-before[id])
 		}
 		t.Logf("month %d: moved %d vnodes, minimum %d", month+1, movedCount, minimumCount)
 		require.LessOrEqual(t, float64(movedCount), 1.02*float64(minimumCount))
-		requireBalanced(t, placement)
+		requireBalanced(t, placementMap)
 	}
 }
 
@@ -139,15 +139,15 @@ func TestRandomClustersConverge(t *testing.T) {
 				}
 				return registrations
 			}
-			placement := ringtest.NewMap(t, 1<<random.IntN(13), replicaCount, drawNodes(1, nodeCount))
+			placementMap := ringtest.NewMap(t, 1<<random.IntN(13), replicaCount, drawNodes(1, nodeCount))
 			for _, change := range []ring.Change{
 				{SetWeight: &ring.SetWeight{Node: 1, Weight: 2}},
 				{Register: drawNodes(nodeCount+1, nodeCount+1+nodeCount/10)},
 				{SetWeight: &ring.SetWeight{Node: model.NodeID(nodeCount), Weight: 500}},
 				{Retire: []model.NodeID{1}},
 			} {
-				placement, _ = executePlan(t, ringtest.ApplyChange(t, placement, change))
-				requireBalanced(t, placement)
+				placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, change))
+				requireBalanced(t, placementMap)
 			}
 		})
 	}
@@ -158,8 +158,8 @@ func TestTargetsFollowWeightsUpToTheDomainLimit(t *testing.T) {
 	for index, host := range []string{"a", "a", "b", "c", "d"} {
 		registrations[index].Host, registrations[index].Weight = host, []uint32{3000, 1000, 100, 100, 200}[index]
 	}
-	placement, _ := executePlan(t, ringtest.NewMap(t, 1024, 3, registrations))
-	require.Equal(t, map[model.NodeID]int{1: 768, 2: 256, 3: 512, 4: 512, 5: 1024}, countVnodes(placement))
+	placementMap, _ := executePlan(t, ringtest.NewMap(t, 1024, 3, registrations))
+	require.Equal(t, map[model.NodeID]int{1: 768, 2: 256, 3: 512, 4: 512, 5: 1024}, countVnodes(placementMap))
 }
 
 func TestNoPlanWithFewerThanNMembers(t *testing.T) {
@@ -167,12 +167,12 @@ func TestNoPlanWithFewerThanNMembers(t *testing.T) {
 }
 
 func TestEveryPeerSharesInARepair(t *testing.T) {
-	placement, _ := executePlan(t, ringtest.NewMap(t, 4096, 3, ringtest.NewRegistrations(1, 3)))
+	placementMap, _ := executePlan(t, ringtest.NewMap(t, 4096, 3, ringtest.NewRegistrations(1, 3)))
 	for number := 4; number <= 30; number++ {
-		placement, _ = executePlan(t, ringtest.ApplyChange(t, placement, ring.Change{Register: ringtest.NewRegistrations(number, number)}))
+		placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(number, number)}))
 	}
 	sharedCounts := map[model.NodeID]int{}
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		if partition.IsHolder(1) {
 			for _, id := range partition.ListHolders() {
 				sharedCounts[id]++
@@ -191,8 +191,8 @@ func BenchmarkComputePlan(b *testing.B) {
 		balanced, _ := executePlan(b, created)
 		joining := addRacks(ringtest.NewRegistrations(size.nodeCount+1, size.nodeCount+1+size.nodeCount/10), size.rackCount)
 		for _, input := range []struct {
-			name      string
-			placement *ring.Map
+			name         string
+			placementMap *ring.Map
 		}{
 			{"create", created},
 			{"join", ringtest.ApplyChange(b, balanced, ring.Change{Register: joining})},
@@ -200,7 +200,7 @@ func BenchmarkComputePlan(b *testing.B) {
 		} {
 			b.Run(fmt.Sprintf("nodes=%d/racks=%d/%s", size.nodeCount, size.rackCount, input.name), func(b *testing.B) {
 				for b.Loop() {
-					planner.ComputePlan(input.placement)
+					planner.ComputePlan(input.placementMap)
 				}
 			})
 		}

@@ -42,9 +42,9 @@ func measureTokenRing(nodeCount, tokenCount int) float64 {
 
 func TestPlanIsMoreEvenThanRandomTokens(t *testing.T) {
 	for _, nodeCount := range []int{330, 1000} {
-		placement, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, ringtest.NewRegistrations(1, nodeCount*10/11)))
-		placement, _ = executePlan(t, ringtest.ApplyChange(t, placement, ring.Change{Register: ringtest.NewRegistrations(nodeCount*10/11+1, nodeCount)}))
-		plannedRatio := float64(slices.Max(slices.Collect(maps.Values(countVnodes(placement))))*nodeCount) / (65536 * 3)
+		placementMap, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, ringtest.NewRegistrations(1, nodeCount*10/11)))
+		placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(nodeCount*10/11+1, nodeCount)}))
+		plannedRatio := float64(slices.Max(slices.Collect(maps.Values(countVnodes(placementMap))))*nodeCount) / (65536 * 3)
 		require.Less(t, plannedRatio, 1.005)
 		for _, tokenCount := range []int{16, 256, 1024} {
 			tokenRatio := measureTokenRing(nodeCount, tokenCount)

@@ -27,9 +27,9 @@ func NewRegistrations(first, last int) []ring.Registration {
 
 // NewMap returns a map with the given nodes and no owners.
 func NewMap(t require.TestingT, partitionCount, replicaCount int, registrations []ring.Registration) *ring.Map {
-	placement, err := ring.NewMap(partitionCount, replicaCount)
+	placementMap, err := ring.NewMap(partitionCount, replicaCount)
 	require.NoError(t, err)
-	return ApplyChange(t, placement, ring.Change{Register: registrations})
+	return ApplyChange(t, placementMap, ring.Change{Register: registrations})
 }
 
 // NewEnvironment returns that of a new cluster in which either all partitions are empty, or none.
@@ -38,22 +38,22 @@ func NewEnvironment(isEmpty bool) ring.Environment {
 }
 
 // ApplyChange applies a change that must succeed, as if every partition held blobs.
-func ApplyChange(t require.TestingT, placement *ring.Map, change ring.Change) *ring.Map {
-	next, err := placement.Apply(&change, NewEnvironment(false))
+func ApplyChange(t require.TestingT, placementMap *ring.Map, change ring.Change) *ring.Map {
+	next, err := placementMap.Apply(&change, NewEnvironment(false))
 	require.NoError(t, err)
 	return next
 }
 
 // ApplyMovesToEmpty applies moves as if no partition held blobs, so that they complete at once.
-func ApplyMovesToEmpty(t require.TestingT, placement *ring.Map, moves ...ring.Move) *ring.Map {
-	next, err := placement.Apply(&ring.Change{Moves: moves}, NewEnvironment(true))
+func ApplyMovesToEmpty(t require.TestingT, placementMap *ring.Map, moves ...ring.Move) *ring.Map {
+	next, err := placementMap.Apply(&ring.Change{Moves: moves}, NewEnvironment(true))
 	require.NoError(t, err)
 	return next
 }
 
 // NewMove returns a move of the partition to the given owners.
-func NewMove(placement *ring.Map, partition model.PartitionID, owners ...model.NodeID) ring.Move {
-	move := ring.Move{Partition: partition, ChangedEpoch: placement.GetPartition(partition).ChangedEpoch}
+func NewMove(placementMap *ring.Map, partition model.PartitionID, owners ...model.NodeID) ring.Move {
+	move := ring.Move{Partition: partition, ChangedEpoch: placementMap.GetPartition(partition).ChangedEpoch}
 	for _, id := range owners {
 		move.Owners = append(move.Owners, ring.Claim{Node: id})
 	}

@@ -51,10 +51,10 @@ type nodeCounts struct {
 	backfills   []backfill
 }
 
-// survey is the result of one pass over a map and its plan.
-type survey struct {
-	placement *ring.Map
-	plan      *planner.Plan
+// placementSummary is the result of one pass over a map and its plan.
+type placementSummary struct {
+	placementMap *ring.Map
+	plan         *planner.Plan
 	// nodes is indexed by node ID.
 	nodes []nodeCounts
 	// pending is sorted by kind and then by fewest copies.
@@ -73,15 +73,15 @@ type survey struct {
 	copyingVnodes int
 }
 
-func newSurvey(placement *ring.Map, plan *planner.Plan) *survey {
-	s := &survey{placement: placement, plan: plan, nodes: make([]nodeCounts, placement.MaxNodeID()+1), byCopyCount: make([]int, placement.ReplicaCount()+1)}
-	replicaCount := placement.ReplicaCount()
+func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSummary {
+	s := &placementSummary{placementMap: placementMap, plan: plan, nodes: make([]nodeCounts, placementMap.MaxNodeID()+1), byCopyCount: make([]int, placementMap.ReplicaCount()+1)}
+	replicaCount := placementMap.ReplicaCount()
 	s.lowest = ring.Redundancy{CopyCount: replicaCount, RackCount: replicaCount, HostCount: replicaCount}
-	for partition := range placement.Partitions() {
-		redundancy := placement.MeasureRedundancy(partition)
+	for partition := range placementMap.Partitions() {
+		redundancy := placementMap.MeasureRedundancy(partition)
 		s.recordRedundancy(partition, redundancy)
 		s.countHolders(partition, redundancy.CopyCount)
-		if placement.GetWritability(partition) != ring.Unwritable {
+		if placementMap.GetWritability(partition) != ring.Unwritable {
 			s.writableCount++
 		}
 		if plan != nil {
@@ -95,7 +95,7 @@ func newSurvey(placement *ring.Map, plan *planner.Plan) *survey {
 }
 
 // recordRedundancy counts a partition by its copies and by their spread.
-func (s *survey) recordRedundancy(partition *ring.Partition, redundancy ring.Redundancy) {
+func (s *placementSummary) recordRedundancy(partition *ring.Partition, redundancy ring.Redundancy) {
 	s.byCopyCount[redundancy.CopyCount]++
 	s.lowest.CopyCount = min(s.lowest.CopyCount, redundancy.CopyCount)
 	s.lowest.RackCount = min(s.lowest.RackCount, redundancy.RackCount)
@@ -106,7 +106,7 @@ func (s *survey) recordRedundancy(partition *ring.Partition, redundancy ring.Red
 			s.nodes[id].unavailable++
 		}
 	}
-	if s.plan == nil || redundancy.CopyCount < s.placement.ReplicaCount() {
+	if s.plan == nil || redundancy.CopyCount < s.placementMap.ReplicaCount() {
 		return
 	}
 	if redundancy.RackCount < s.plan.MinRackCount || redundancy.HostCount < s.plan.MinHostCount {
@@ -114,16 +114,16 @@ func (s *survey) recordRedundancy(partition *ring.Partition, redundancy ring.Red
 	}
 }
 
-func (s *survey) countHolders(partition *ring.Partition, copyCount int) {
+func (s *placementSummary) countHolders(partition *ring.Partition, copyCount int) {
 	isReplacement := false
 	for _, id := range partition.FormerOwners {
 		s.nodes[id].retained++
-		isReplacement = isReplacement || needsRepair(s.placement.GetNode(id))
+		isReplacement = isReplacement || needsRepair(s.placementMap.GetNode(id))
 	}
 	for _, owner := range partition.Owners {
 		counts := &s.nodes[owner.Node]
 		counts.owned++
-		if s.placement.IsConfirmed(owner) {
+		if s.placementMap.IsConfirmed(owner) {
 			continue
 		}
 		counts.unconfirmed++
@@ -143,7 +143,7 @@ func (s *survey) countHolders(partition *ring.Partition, copyCount int) {
 	}
 }
 
-func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
+func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount int) {
 	planned := s.plan.GetOwners(partition.ID)
 	move := pendingMove{partition: partition, kind: moveRebalance, copyCount: copyCount}
 	isPending := len(partition.Owners) == 0
@@ -159,8 +159,8 @@ func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
 		if owner.SubstituteFor == 0 {
 			s.plannedVnodes++
 		}
-		switch node := s.placement.GetNode(owner.Node); {
-		case needsRepair(node) || (owner.SubstituteFor != 0 && !isBackfillDeferrable(s.placement, partition)):
+		switch node := s.placementMap.GetNode(owner.Node); {
+		case needsRepair(node) || (owner.SubstituteFor != 0 && !isBackfillDeferrable(s.placementMap, partition)):
 			move.kind = moveRepair
 			s.repairVnodes++
 		case owner.SubstituteFor != 0:
@@ -179,9 +179,9 @@ func (s *survey) compareWithPlan(partition *ring.Partition, copyCount int) {
 }
 
 // listDrainedNodes returns the nodes in the given state that hold no partition.
-func (s *survey) listDrainedNodes(state ring.NodeState) []model.NodeID {
+func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID {
 	var drained []model.NodeID
-	for node := range s.placement.Nodes() {
+	for node := range s.placementMap.Nodes() {
 		if counts := s.nodes[node.ID]; node.State == state && counts.owned+counts.retained == 0 {
 			drained = append(drained, node.ID)
 		}
@@ -190,7 +190,7 @@ func (s *survey) listDrainedNodes(state ring.NodeState) []model.NodeID {
 }
 
 // isSettled reports whether every partition has exactly its planned owners, live and confirmed.
-func (s *survey) isSettled() bool {
+func (s *placementSummary) isSettled() bool {
 	return s.plan != nil && len(s.pending) == 0 && s.runningVnodes == 0 &&
-		s.byCopyCount[s.placement.ReplicaCount()] == s.placement.PartitionCount() && len(s.listDrainedNodes(ring.NodeRetiring)) == 0
+		s.byCopyCount[s.placementMap.ReplicaCount()] == s.placementMap.PartitionCount() && len(s.listDrainedNodes(ring.NodeRetiring)) == 0
 }

@@ -35,7 +35,7 @@ type observation struct {
 	incarnation     model.Incarnation
 	report          wire.NodeReport
 	assignmentEpoch model.Epoch
-	// receivedAt is a reading of monitor.clock. Before an incarnation's first heartbeat it is the
+	// receivedAt is a reading of failureDetector.clock. Before an incarnation's first heartbeat it is the
 	// start of the first detection window.
 	receivedAt time.Duration
 }
@@ -45,17 +45,17 @@ func (o observation) getCopiedBytes(node *ring.Node) int64 {
 	return max(o.report.CopiedBytes, node.CopiedBytes)
 }
 
-// monitor records heartbeats and detects failures. It has its own lock, so that planning never
+// failureDetector records heartbeats and detects failures. It has its own lock, so that planning never
 // delays a heartbeat.
-type monitor struct {
+type failureDetector struct {
 	mutex sync.Mutex
 	// clock is the time for which this leader has been able to receive heartbeats.
 	clock    time.Duration
 	lastStep time.Time
-	// placement is the newest map that the monitor has seen, and the next three fields describe it.
-	placement   *ring.Map
-	nodesByDisk map[model.DiskID]*ring.Node
-	interval    time.Duration
+	// placementMap is the newest map that the detector has seen, and the next three fields describe it.
+	placementMap *ring.Map
+	nodesByDisk  map[model.DiskID]*ring.Node
+	interval     time.Duration
 	// assignmentEpochs holds the epoch at which each node's assignment last changed, or a later one.
 	assignmentEpochs map[model.NodeID]model.Epoch
 	// heldPartitions saves a scan of the whole map for each assignment.
@@ -66,8 +66,8 @@ type monitor struct {
 	registrations map[model.DiskID]ring.Registration
 }
 
-func newMonitor() *monitor {
-	return &monitor{
+func newFailureDetector() *failureDetector {
+	return &failureDetector{
 		nodesByDisk:      map[model.DiskID]*ring.Node{},
 		assignmentEpochs: map[model.NodeID]model.Epoch{},
 		heldPartitions:   map[model.NodeID]map[model.PartitionID]bool{},
@@ -78,32 +78,32 @@ func newMonitor() *monitor {
 }
 
 // followMap adopts a newer map and notes whose assignments it changes. The caller holds the mutex.
-func (m *monitor) followMap(next *ring.Map) {
-	previous := m.placement
+func (d *failureDetector) followMap(next *ring.Map) {
+	previous := d.placementMap
 	if previous != nil && next.Epoch() <= previous.Epoch() {
 		return
 	}
-	m.placement = next
-	maps.DeleteFunc(m.nodesByDisk, func(_ model.DiskID, node *ring.Node) bool {
+	d.placementMap = next
+	maps.DeleteFunc(d.nodesByDisk, func(_ model.DiskID, node *ring.Node) bool {
 		if next.GetNode(node.ID) != nil {
 			return false
 		}
-		delete(m.observations, node.ID)
-		delete(m.assignmentEpochs, node.ID)
-		delete(m.heldPartitions, node.ID)
-		delete(m.upSince, node.ID)
+		delete(d.observations, node.ID)
+		delete(d.assignmentEpochs, node.ID)
+		delete(d.heldPartitions, node.ID)
+		delete(d.upSince, node.ID)
 		return true
 	})
 	for node := range next.Nodes() {
 		if previous == nil || node.Version > previous.Epoch() {
-			m.followNode(node)
+			d.followNode(node)
 		}
 	}
-	m.interval = max(baseHeartbeatInterval, baseHeartbeatInterval*time.Duration(len(m.nodesByDisk))/nodesPerBaseInterval)
+	d.interval = max(baseHeartbeatInterval, baseHeartbeatInterval*time.Duration(len(d.nodesByDisk))/nodesPerBaseInterval)
 	if previous == nil {
 		for partition := range next.Partitions() {
 			for _, id := range partition.ListHolders() {
-				m.heldPartitions[id][partition.ID] = true
+				d.heldPartitions[id][partition.ID] = true
 			}
 		}
 		return
@@ -114,93 +114,93 @@ func (m *monitor) followMap(next *ring.Map) {
 			if next.GetNode(id) == nil || previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) {
 				continue
 			}
-			m.assignmentEpochs[id] = next.Epoch()
+			d.assignmentEpochs[id] = next.Epoch()
 			if partition.IsHolder(id) {
-				m.heldPartitions[id][partition.ID] = true
+				d.heldPartitions[id][partition.ID] = true
 			} else {
-				delete(m.heldPartitions[id], partition.ID)
+				delete(d.heldPartitions[id], partition.ID)
 			}
 		}
 	}
 }
 
 // followNode adopts a changed record. A new incarnation gets a full detection window.
-func (m *monitor) followNode(node *ring.Node) {
-	known := m.nodesByDisk[node.Disk]
+func (d *failureDetector) followNode(node *ring.Node) {
+	known := d.nodesByDisk[node.Disk]
 	if known == nil {
-		m.heldPartitions[node.ID] = map[model.PartitionID]bool{}
+		d.heldPartitions[node.ID] = map[model.PartitionID]bool{}
 	}
 	if known == nil || known.Incarnation != node.Incarnation {
-		seen := m.observations[node.ID]
-		seen.receivedAt = m.clock + leaderDiscoveryTime
-		m.observations[node.ID] = seen
+		seen := d.observations[node.ID]
+		seen.receivedAt = d.clock + leaderDiscoveryTime
+		d.observations[node.ID] = seen
 	}
 	if known == nil || known.Incarnation != node.Incarnation || known.Health.IsDown {
-		m.upSince[node.ID] = m.clock
+		d.upSince[node.ID] = d.clock
 	}
-	m.nodesByDisk[node.Disk], m.assignmentEpochs[node.ID] = node, m.placement.Epoch()
+	d.nodesByDisk[node.Disk], d.assignmentEpochs[node.ID] = node, d.placementMap.Epoch()
 }
 
-func (m *monitor) buildAssignment(node *ring.Node) *ring.Assignment {
+func (d *failureDetector) buildAssignment(node *ring.Node) *ring.Assignment {
 	var partitions []*ring.Partition
-	for _, id := range slices.Sorted(maps.Keys(m.heldPartitions[node.ID])) {
-		partitions = append(partitions, m.placement.GetPartition(id))
+	for _, id := range slices.Sorted(maps.Keys(d.heldPartitions[node.ID])) {
+		partitions = append(partitions, d.placementMap.GetPartition(id))
 	}
-	return m.placement.BuildAssignment(node, slices.Values(partitions))
+	return d.placementMap.BuildAssignment(node, slices.Values(partitions))
 }
 
-func (m *monitor) recordHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.followMap(view.Map)
-	reply := &wire.HeartbeatReply{State: view.State, Settings: view.Settings, Interval: m.interval}
+func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.followMap(view.Map)
+	reply := &wire.HeartbeatReply{State: view.State, Settings: view.Settings, Interval: d.interval}
 	registration := request.Registration
-	node := m.nodesByDisk[registration.Disk]
+	node := d.nodesByDisk[registration.Disk]
 	if node == nil || node.StartID != registration.StartID || node.State == ring.NodeReplaced {
-		if err := m.placement.CheckRegistration(&registration); err != nil {
+		if err := d.placementMap.CheckRegistration(&registration); err != nil {
 			return nil, err
 		}
-		if request.Report.DiskError == "" && len(m.registrations) < maxRegistrationCount {
-			m.registrations[registration.Disk] = registration
+		if request.Report.DiskError == "" && len(d.registrations) < maxRegistrationCount {
+			d.registrations[registration.Disk] = registration
 		}
 		return reply, nil
 	}
 
-	current := observation{incarnation: node.Incarnation, report: request.Report, receivedAt: m.clock}
+	current := observation{incarnation: node.Incarnation, report: request.Report, receivedAt: d.clock}
 	current.report.Blockers = request.Report.Blockers[:min(len(request.Report.Blockers), wire.MaxBlockerCount)]
 	// The count of a process that has just restarted may lack what its predecessor did not save.
-	current.report.CopiedBytes = max(current.report.CopiedBytes, m.observations[node.ID].report.CopiedBytes)
+	current.report.CopiedBytes = max(current.report.CopiedBytes, d.observations[node.ID].report.CopiedBytes)
 	if request.Lineage == view.State.Lineage {
 		current.assignmentEpoch = request.AssignmentEpoch
 	}
-	m.observations[node.ID] = current
-	if current.assignmentEpoch < m.assignmentEpochs[node.ID] {
-		reply.Assignment = m.buildAssignment(node)
+	d.observations[node.ID] = current
+	if current.assignmentEpoch < d.assignmentEpochs[node.ID] {
+		reply.Assignment = d.buildAssignment(node)
 	}
 	return reply, nil
 }
 
 // detectChange advances the clock, and returns the registrations or else the health changes that
 // the map lacks, or nil.
-func (m *monitor) detectChange(now time.Time, view View) *ring.Change {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.followMap(view.Map)
-	if !m.lastStep.IsZero() {
-		m.clock += min(now.Sub(m.lastStep), maxClockStep)
+func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.followMap(view.Map)
+	if !d.lastStep.IsZero() {
+		d.clock += min(now.Sub(d.lastStep), maxClockStep)
 	}
-	m.lastStep = now
+	d.lastStep = now
 
-	if len(m.registrations) > 0 {
-		registrations := slices.SortedFunc(maps.Values(m.registrations), func(a, b ring.Registration) int {
+	if len(d.registrations) > 0 {
+		registrations := slices.SortedFunc(maps.Values(d.registrations), func(a, b ring.Registration) int {
 			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Disk, b.Disk))
 		})
-		clear(m.registrations)
+		clear(d.registrations)
 		return &ring.Change{Register: registrations}
 	}
 	var changes []ring.HealthChange
-	for node := range m.placement.Nodes() {
-		health := m.assessHealth(now, node, view)
+	for node := range d.placementMap.Nodes() {
+		health := d.assessHealth(now, node, view)
 		if health != node.Health && node.State != ring.NodeReplaced {
 			changes = append(changes, ring.HealthChange{Node: node.ID, Incarnation: node.Incarnation, Health: health})
 		}
@@ -211,7 +211,7 @@ func (m *monitor) detectChange(now time.Time, view View) *ring.Change {
 	return &ring.Change{Health: changes}
 }
 
-// fleetReport is a copy of the monitor's observations.
+// fleetReport is a copy of the detector's observations.
 type fleetReport struct {
 	observations map[model.NodeID]observation
 	// isComplete means that every node that the map shows as up has reported to this leader.
@@ -222,13 +222,13 @@ type fleetReport struct {
 	blobCount, blobBytes, copiedBytes int64
 }
 
-func (m *monitor) buildFleetReport(placement *ring.Map) fleetReport {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.followMap(placement)
-	fleet := fleetReport{observations: maps.Clone(m.observations), isComplete: true, isCurrent: len(m.registrations) == 0, copiedBytes: m.placement.SumCopiedBytes()}
-	for node := range m.placement.Nodes() {
-		seen := m.observations[node.ID]
+func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.followMap(placementMap)
+	fleet := fleetReport{observations: maps.Clone(d.observations), isComplete: true, isCurrent: len(d.registrations) == 0, copiedBytes: d.placementMap.SumCopiedBytes()}
+	for node := range d.placementMap.Nodes() {
+		seen := d.observations[node.ID]
 		fleet.copiedBytes += seen.getCopiedBytes(node) - node.CopiedBytes
 		if node.State == ring.NodeActive || node.State == ring.NodeRetiring {
 			fleet.blobCount += seen.report.BlobCount
@@ -237,11 +237,11 @@ func (m *monitor) buildFleetReport(placement *ring.Map) fleetReport {
 		if node.Health.IsDown {
 			continue
 		}
-		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || m.clock > leaderDiscoveryTime+missedHeartbeatLimit*m.interval)
+		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || d.clock > leaderDiscoveryTime+missedHeartbeatLimit*d.interval)
 		// A node in a crash loop either fails again or gets a new share.
 		fleet.isCurrent = fleet.isCurrent && !node.Health.IsDead
-		isRecent := seen.incarnation == node.Incarnation && m.clock-seen.receivedAt <= lateHeartbeatLimit*m.interval
-		fleet.isCurrent = fleet.isCurrent && isRecent && seen.assignmentEpoch >= m.assignmentEpochs[node.ID]
+		isRecent := seen.incarnation == node.Incarnation && d.clock-seen.receivedAt <= lateHeartbeatLimit*d.interval
+		fleet.isCurrent = fleet.isCurrent && isRecent && seen.assignmentEpoch >= d.assignmentEpochs[node.ID]
 	}
 	return fleet
 }
