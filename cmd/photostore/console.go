@@ -9,8 +9,11 @@ import (
 	"net/http"
 	"time"
 
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/console"
+	"photostore/internal/ops/fsck"
 )
 
 // consoleTimeout bounds a request, a response and an idle connection.
@@ -40,13 +43,13 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	token := rand.Text()
 	pageURL := fmt.Sprintf("http://%s/%s/", listener.Addr(), token)
 	if !c.JSON {
-		fmt.Printf("Open %s\nAnyone with this URL can read the status. Press Ctrl-C to stop.\n", pageURL)
+		fmt.Printf("Open %s\nAnyone with this URL can read the status and look up objects. Press Ctrl-C to stop.\n", pageURL)
 	} else if err := printJSON(map[string]string{"url": pageURL}); err != nil {
 		return err
 	}
 
 	server := &http.Server{
-		Handler:     console.NewHandler(token, func(ctx context.Context) (*statusapi.Status, error) { return requestStatus(ctx, client) }),
+		Handler:     console.NewHandler(token, &consoleCluster{flags: &c.clusterFlags, client: client}),
 		ReadTimeout: consoleTimeout, WriteTimeout: consoleTimeout,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
@@ -54,4 +57,27 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// consoleCluster implements console.Cluster.
+type consoleCluster struct {
+	flags  *clusterFlags
+	client *metaclient.Client
+}
+
+func (c *consoleCluster) ReadStatus(ctx context.Context) (*statusapi.Status, error) {
+	status, err := requestStatus(ctx, c.client)
+	if err != nil {
+		return c.flags.describeOutage(ctx, c.client, err), nil
+	}
+	return status, nil
+}
+
+func (c *consoleCluster) ListBuckets(ctx context.Context) ([]indexquery.BucketUsage, error) {
+	result, _, err := c.client.Query(ctx, indexquery.Query{BucketUsage: true})
+	return result.BucketUsage, err
+}
+
+func (c *consoleCluster) LocateObject(ctx context.Context, bucket, key string) (*fsck.Location, error) {
+	return fsck.LocateObject(ctx, c.client, bucket, key, false)
 }

@@ -33,7 +33,12 @@ func (f *clusterFlags) connect() (*metaclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials}), nil
+	client := metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials})
+	if err := f.checkSecret(client); err != nil {
+		client.Close()
+		return nil, err
+	}
+	return client, nil
 }
 
 // outputFlags select the output format of a command.

@@ -32,7 +32,8 @@ type commandLine struct {
 
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
 	Console    consoleCommand    `cmd:"" help:"Serve a read-only web page of the status."`
-	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes."`
+	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes, and check that they may be stopped."`
+	Object     objectCommand     `cmd:"" help:"Locate the copies of an object."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
 	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds."`

@@ -17,11 +17,12 @@ import (
 )
 
 type nodeCommand struct {
-	List   nodeListCommand   `cmd:"" help:"List the data nodes."`
-	Retire nodeRetireCommand `cmd:"" help:"Move all data off data nodes, so that they can be switched off."`
-	Keep   nodeKeepCommand   `cmd:"" help:"Cancel the retirement of data nodes."`
-	Weight nodeWeightCommand `cmd:"" help:"Change a data node's share of the data."`
-	Forget nodeForgetCommand `cmd:"" help:"Remove stopped data nodes that hold no data from the cluster."`
+	List             nodeListCommand             `cmd:"" help:"List the data nodes."`
+	Retire           nodeRetireCommand           `cmd:"" help:"Move all data off data nodes, so that they can be switched off. Nodes that retire together move the least data."`
+	CheckStop        nodeCheckStopCommand        `cmd:"" help:"Check that data nodes may be stopped together, as for a restart."`
+	CancelRetirement nodeCancelRetirementCommand `cmd:"" aliases:"keep" help:"Cancel the retirement of data nodes."`
+	Weight           nodeWeightCommand           `cmd:"" help:"Change a data node's share of the data."`
+	Forget           nodeForgetCommand           `cmd:"" help:"Remove stopped data nodes that are retired, or dead and repaired."`
 }
 
 type nodeListCommand struct{ adminFlags }
@@ -51,7 +52,7 @@ type nodeChangeFlags struct {
 
 // nodeChange describes a command that changes the named nodes.
 type nodeChange struct {
-	names       []string
+	selection   nodeSelection
 	buildChange func(ids []model.NodeID) ring.Change
 	// wait, unless nil, runs after the commit.
 	wait func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error
@@ -66,17 +67,13 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 		return err
 	}
 	defer client.Close()
-	placement, err := client.RefreshMap(ctx)
+	placementMap, err := client.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
-	var ids []model.NodeID
-	for _, name := range command.names {
-		node := placement.FindNodeByName(name)
-		if node == nil {
-			return fmt.Errorf("no data node is named %q; `photostore node list` shows the names", name)
-		}
-		ids = append(ids, node.ID)
+	ids, names, err := command.selection.resolveNodes(placementMap)
+	if err != nil {
+		return err
 	}
 	change := command.buildChange(ids)
 	if c.DryRun {
@@ -91,7 +88,7 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 		}
 	}
 	if !c.JSON {
-		fmt.Printf("%s: %s\n", strings.Join(command.names, ", "), command.message)
+		fmt.Printf("%s: %s\n", strings.Join(names, ", "), command.message)
 		return nil
 	}
 	status, err := requestStatus(ctx, client)
@@ -126,13 +123,13 @@ func (c *nodeChangeFlags) previewChange(ctx context.Context, client *metaclient.
 
 type nodeRetireCommand struct {
 	nodeChangeFlags
-	Names []string `arg:"" name:"name" help:"Names of the data nodes. Nodes that retire together move the least data."`
-	Wait  bool     `help:"Show progress, and return when the nodes are safe to switch off."`
+	nodeSelection
+	Wait bool `help:"Show progress, and return when the nodes are safe to switch off."`
 }
 
 func (c *nodeRetireCommand) Run(ctx context.Context) error {
 	command := nodeChange{
-		names:       c.Names,
+		selection:   c.nodeSelection,
 		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Retire: ids} },
 		message:     "retiring; do not switch off yet. To follow the progress, repeat this command with --wait",
 	}
@@ -166,20 +163,20 @@ func describeRetirement(status *statusapi.Status, ids []model.NodeID) (progress 
 	progress = fmt.Sprintf("%d partitions left to hand over; cluster: %s", heldCount, formatMovement(status))
 	for _, advice := range status.Advice {
 		if advice.DelaysMoves {
-			progress += fmt.Sprintf("\n  may be blocked by %s (%s)", advice.Problem, advice.Remedy)
+			progress += strings.TrimSuffix(fmt.Sprintf("\n  may be blocked by %s; %s: %s", advice.Problem, advice.Remedy, advice.Command), ": ")
 		}
 	}
 	return progress, isDone, nil
 }
 
-type nodeKeepCommand struct {
+type nodeCancelRetirementCommand struct {
 	nodeChangeFlags
-	Names []string `arg:"" name:"name" help:"Names of retiring or retired data nodes."`
+	nodeSelection
 }
 
-func (c *nodeKeepCommand) Run(ctx context.Context) error {
+func (c *nodeCancelRetirementCommand) Run(ctx context.Context) error {
 	return c.changeNodes(ctx, nodeChange{
-		names:       c.Names,
+		selection:   c.nodeSelection,
 		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{CancelRetirement: ids} },
 		message:     "active",
 	})
@@ -193,7 +190,7 @@ type nodeWeightCommand struct {
 
 func (c *nodeWeightCommand) Run(ctx context.Context) error {
 	return c.changeNodes(ctx, nodeChange{
-		names: []string{c.Name},
+		selection: nodeSelection{Names: []string{c.Name}},
 		buildChange: func(ids []model.NodeID) ring.Change {
 			return ring.Change{SetWeight: &ring.SetWeight{Node: ids[0], Weight: c.Weight}}
 		},
@@ -203,12 +200,12 @@ func (c *nodeWeightCommand) Run(ctx context.Context) error {
 
 type nodeForgetCommand struct {
 	nodeChangeFlags
-	Names []string `arg:"" name:"name" help:"Names of stopped data nodes that are retired, or dead and repaired."`
+	nodeSelection
 }
 
 func (c *nodeForgetCommand) Run(ctx context.Context) error {
 	return c.changeNodes(ctx, nodeChange{
-		names:       c.Names,
+		selection:   c.nodeSelection,
 		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Forget: ids} },
 		message:     "removed from the cluster",
 	})

@@ -22,6 +22,7 @@ func newDegradedStatus() *statusapi.Status {
 		DataNodes: []statusapi.DataNodeStatus{
 			{ID: 1, Name: "data-1", State: "retiring", IsRetiring: true, VnodeCount: 3, RetainedVnodes: 2},
 			{ID: 2, Name: "data-2", State: "down", RepairInSeconds: 300},
+			{ID: 3, Name: "data-3", State: "up"}, {ID: 4, Name: "data-4", State: "up"}, {ID: 5, Name: "data-5", State: "up"},
 		},
 		MetaNodes: []statusapi.MetaNodeStatus{{Name: "meta-1", Role: "leader", IsUp: true}, {Name: "meta-2", Role: "follower", IsUp: true}, {Name: "meta-3", Role: "follower"}},
 	}
@@ -36,7 +37,7 @@ func TestStatusNamesTheRiskAndTheNextCommand(t *testing.T) {
 		"DEGRADED: 8 of 16 partitions have 2 of 3 live copies",
 		"1 more data node failures, 0 more metadata node failures",
 		"of 3 racks", "ends in about 1m30s", "meta-3 down",
-		"data-2: down; repair starts in 5m0s", "photostore node retire data-2 --wait",
+		"data-2: down; repair starts in 5m0s", "photostore node retire --wait data-2",
 	} {
 		require.Contains(t, output.String(), expected)
 	}

@@ -44,6 +44,7 @@ type backgroundCommand struct {
 	Pause       backgroundPauseCommand  `cmd:"" help:"Pause background work."`
 	Resume      backgroundResumeCommand `cmd:"" help:"Resume background work."`
 	RepairDelay repairDelayCommand      `cmd:"" help:"Set how long a data node stays down before it is replaced."`
+	GCGrace     gcGraceCommand          `cmd:"" name:"gc-grace" help:"Set how long deleted and abandoned bytes are kept."`
 }
 
 type backgroundShowCommand struct{ adminFlags }
@@ -82,6 +83,15 @@ type repairDelayCommand struct {
 
 func (c *repairDelayCommand) Run(ctx context.Context) error {
 	return c.updateSettings(ctx, &indexcmd.UpdateSettings{RepairDelay: &c.Delay})
+}
+
+type gcGraceCommand struct {
+	adminFlags
+	Grace time.Duration `arg:"" help:"A duration, such as 15m or 2h. It also bounds how long a write may take to commit."`
+}
+
+func (c *gcGraceCommand) Run(ctx context.Context) error {
+	return c.updateSettings(ctx, &indexcmd.UpdateSettings{GCGrace: &c.Grace})
 }
 
 type collectionCommand struct {

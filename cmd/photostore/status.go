@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,11 +26,18 @@ const maxStatusNodeCount = 12
 type statusCommand struct{ adminFlags }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	status, err := c.fetchStatus(ctx)
+	client, err := c.connect()
 	if err != nil {
 		return err
 	}
-	if c.JSON {
+	defer client.Close()
+	status, err := requestStatus(ctx, client)
+	switch {
+	case err != nil && !c.JSON && ctx.Err() == nil:
+		return errors.Join(writeOutage(os.Stdout, c.describeOutage(ctx, client, err)), err)
+	case err != nil:
+		return err
+	case c.JSON:
 		return printJSON(status)
 	}
 	return writeStatus(os.Stdout, status)
@@ -55,6 +63,7 @@ func requestStatus(ctx context.Context, client *metaclient.Client) (*statusapi.S
 
 func writeStatus(output io.Writer, status *statusapi.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeClientService(table, status.Clients)
 	fmt.Fprintf(table, "Safety\t%s\n", formatSafety(status))
 	fmt.Fprintf(table, "Tolerates\t%d more data node failures, %d more metadata node failures\n", status.FailuresTolerated.DataNodes, status.FailuresTolerated.MetaNodes)
 	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
@@ -74,10 +83,34 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 		fmt.Fprintln(table)
 		writeNodeRows(table, status.DataNodes)
 	}
-	for _, advice := range status.Advice {
-		fmt.Fprintf(table, "\n! %s\n  Next: %s\n", advice.Problem, advice.Remedy)
-	}
+	writeAdvice(table, status.Advice)
 	return table.Flush()
+}
+
+// writeOutage writes a status that describeOutage returned.
+func writeOutage(output io.Writer, status *statusapi.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeClientService(table, status.Clients)
+	fmt.Fprintln(table, "Safety\tUNKNOWN: only a metadata leader knows the copies")
+	writeAdvice(table, status.Advice)
+	fmt.Fprintln(table)
+	return table.Flush()
+}
+
+func writeClientService(table io.Writer, service statusapi.ClientService) {
+	formatService := func(service statusapi.Service) string {
+		return strings.ToUpper(string(cmp.Or(service.State, statusapi.ServiceUnknown))) + selectText(service.Reason == "", "", ": "+service.Reason)
+	}
+	fmt.Fprintf(table, "Reads\t%s\nWrites\t%s\n", formatService(service.Reads), formatService(service.Writes))
+}
+
+func writeAdvice(table io.Writer, all []statusapi.Advice) {
+	for _, advice := range all {
+		fmt.Fprintf(table, "\n! %s\n  Next: %s\n", advice.Problem, advice.Remedy)
+		if advice.Command != "" {
+			fmt.Fprintf(table, "    %s\n", advice.Command)
+		}
+	}
 }
 
 func selectText(condition bool, ifTrue, ifFalse string) string {
@@ -140,8 +173,10 @@ func formatMovement(status *statusapi.Status) string {
 	case movement.PlannedVnodes+movement.RunningVnodes == 0:
 		text = "nothing is being copied"
 	default:
-		text = fmt.Sprintf("%d vnodes running, %d planned, %d of them repairs; about %s left",
-			movement.RunningVnodes, movement.PlannedVnodes, movement.RepairVnodes, formatBytes(movement.RemainingBytes))
+		finishedCount := max(0, movement.TotalVnodes-movement.RunningVnodes-movement.PlannedVnodes)
+		text = fmt.Sprintf("%s: %d vnodes done, %d running, %d planned, %d of them repairs; about %s left",
+			cmp.Or(movement.State, "moving"), finishedCount, movement.RunningVnodes, movement.PlannedVnodes,
+			movement.RepairVnodes, formatBytes(movement.RemainingBytes))
 	}
 	if movement.RemainingSeconds > 0 {
 		text += fmt.Sprintf(" at %s/s, ends in about %s", formatBytes(movement.BytesPerSecond), time.Duration(movement.RemainingSeconds)*time.Second)
@@ -149,7 +184,7 @@ func formatMovement(status *statusapi.Status) string {
 	if movement.DeferredVnodes > 0 {
 		text += fmt.Sprintf("; %d vnodes have substitutes", movement.DeferredVnodes)
 	}
-	if status.Settings.BackgroundPaused {
+	if status.Settings.BackgroundPaused && movement.State != "paused" {
 		text += "; paused"
 	}
 	return text
@@ -165,11 +200,21 @@ func formatTraffic(traffic statusapi.Traffic) string {
 
 func formatDataNodes(nodes []statusapi.DataNodeStatus) string {
 	var states []string
-	var storedBytes int64
+	var storedBytes, freeBytes int64
 	for _, node := range nodes {
-		states, storedBytes = append(states, node.State), storedBytes+node.BlobBytes
+		states = append(states, node.State)
+		if node.State == "up" || node.State == "slow" {
+			freeBytes += node.FreeBytes
+		}
+		if node.VnodeCount+node.RetainedVnodes > 0 {
+			storedBytes += node.BlobBytes
+		}
 	}
-	return fmt.Sprintf("%s; %s in replicas", formatStateCounts(states), formatBytes(storedBytes))
+	isIncomplete := slices.ContainsFunc(nodes, func(node statusapi.DataNodeStatus) bool {
+		return !node.IsUsageKnown && node.VnodeCount+node.RetainedVnodes > 0
+	})
+	return fmt.Sprintf("%s; %s%s in replicas, %s free", formatStateCounts(states),
+		selectText(isIncomplete, "at least ", ""), formatBytes(storedBytes), formatBytes(freeBytes))
 }
 
 // formatStateCounts returns, for example, "5 up, 1 down".
@@ -189,7 +234,15 @@ func formatStateCounts(states []string) string {
 func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
 	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE")
 	for _, node := range nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%d\t%d\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"), cmp.Or(node.Host, "-"),
-			node.Weight, node.VnodeCount, node.TargetVnodes, node.UnconfirmedVnodes, node.BlobCount, formatBytes(node.BlobBytes), formatBytes(node.FreeBytes))
+		vnodes := fmt.Sprint(node.VnodeCount)
+		if node.RetainedVnodes > 0 {
+			vnodes += fmt.Sprintf(" + %d still needed", node.RetainedVnodes)
+		}
+		usage := "unknown\tunknown\tunknown"
+		if node.IsUsageKnown {
+			usage = fmt.Sprintf("%d\t%s\t%s", node.BlobCount, formatBytes(node.BlobBytes), formatBytes(node.FreeBytes))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"),
+			cmp.Or(node.Host, "-"), node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage)
 	}
 }

@@ -2,16 +2,15 @@ package operations
 
 import (
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -41,22 +40,9 @@ func fetchPage(t *testing.T, url string) (statusCode int, body string) {
 	return response.StatusCode, string(content)
 }
 
-func TestConsoleShowsTheCluster(t *testing.T) {
+func TestConsoleServesOnlyItsToken(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{
-		MetaNodeCount: 1, DataNodeCount: 4, GatewayCount: 1, RackCount: 3, Arguments: map[string][]string{"data-4": {"--rack=<b>rack</b>"}},
-	})
-	load := cluster.StartLoad(harness.LoadOptions{Rate: 50})
-	defer load.Stop()
-	cluster.WaitForStatus(func(status *statusapi.Status) error {
-		if status.Traffic.Reads.P99Milliseconds == 0 || status.Traffic.Writes.PerSecond == 0 {
-			return errors.New("the status shows no traffic")
-		}
-		return nil
-	})
-	cluster.Kill("data-2")
-	cluster.WaitForState("data-2", "down")
-
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
 	url := startConsole(t, cluster)
 	require.Regexp(t, `^http://127\.0\.0\.1:\d+/[A-Z2-7]{26}/$`, url)
 	statusCode, body := fetchPage(t, url+"status")
@@ -64,26 +50,97 @@ func TestConsoleShowsTheCluster(t *testing.T) {
 	require.Contains(t, body, `"leader":"meta-1"`)
 	statusCode, _ = fetchPage(t, url[:len(url)-27]+"status")
 	require.Equal(t, http.StatusForbidden, statusCode)
+}
 
-	t.Run("in Chromium", func(t *testing.T) {
-		harness.SkipWithoutPrograms(t)
-		renderPage := func() string {
-			// Virtual time stands still during a fetch, so the page has finished its first poll.
-			arguments := append(harness.ListChromiumArguments(t.TempDir()), "--virtual-time-budget=500", "--dump-dom", url)
-			return harness.RequireSuccess(t, harness.NewCommand(t, nil, "chromium", arguments...))
-		}
-		page := renderPage()
-		require.Contains(t, page, `<p id="error" role="alert" hidden="">`)
-		require.Equal(t, 4, strings.Count(page, `<div class="node"`))
-		require.Regexp(t, `aria-label="data-2 on [^"]*" data-state="down"`, page)
-		require.Contains(t, page, `>DEGRADED</p>`)
-		require.Contains(t, page, `<td>meta-1</td><td>leader</td>`)
-		require.Contains(t, page, `<td>gateway-1</td>`)
-		require.Contains(t, page, `photostore node retire data-2 --wait`)
-		require.Contains(t, page, `<div class="rack-name">&lt;b&gt;rack&lt;/b&gt;</div>`)
+func TestConsoleShowsWhatClientsExperience(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t)
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, GatewayCount: 1})
+	load := cluster.StartLoad(harness.LoadOptions{Rate: 50})
+	page := openPage(t, startConsole(t, cluster))
+	page.waitForText("title", "^SAFE")
+	page.waitForText("#reads", `WORKING\s+[1-9]\d*/s`)
+	page.waitForText("#advice", "Nothing needs an operator")
+	load.Stop()
 
-		load.Stop()
-		require.NoError(t, cluster.Dev.Stop(t.Context()))
-		require.Contains(t, renderPage(), `role="alert">No current status: no majority of the metadata nodes`)
+	cluster.Kill("gateway-1")
+	page.waitForText("#reads", `REFUSED\s+no gateway is up`)
+	page.waitForText("#advice", "gateway-1: gateway down")
+	page.waitForText("title", "^REFUSED")
+	cluster.Start("gateway-1")
+	page.waitForText("title", "^SAFE")
+
+	cluster.Kill("data-3")
+	page.waitForText("#writes", `REFUSED\s+fewer than 3 data nodes`)
+	page.waitForText("#reads", "WORKING")
+	require.NotContains(t, page.readText("#advice"), "retire", "the command would be refused")
+
+	cluster.Kill("meta-1", "meta-2")
+	page.waitForText("#safety", "UNKNOWN")
+	page.waitForText("title", "^REFUSED")
+	page.waitForText("#advice", "2 of 3 metadata nodes do not answer: "+cluster.GetNode("meta-1").Address)
+	require.NotRegexp(t, "SAFE|WORKING|dial", page.readText("body"))
+	page.saveScreenshot("no-majority")
+}
+
+func TestConsoleFollowsDataNodes(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t)
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 7, GatewayCount: 1, RackCount: 3,
+		Arguments: map[string][]string{"data-7": {"--rack=<b>rack</b>"}},
 	})
+	cluster.CreateBucket("photos").PutRandomObjects("photo-", 300, 1000)
+	page := openPage(t, startConsole(t, cluster))
+	page.waitForText("#racks", "<b>rack</b>")
+	page.run(chromedp.Click(`.node[aria-label^="data-2 "]`))
+	page.waitForText("#node-detail", `^data-2 on \S+: up; [1-9]\d* blobs`)
+	cluster.Kill("data-2", "data-5")
+	page.waitForText("#node-detail", `^data-2 on \S+: down`)
+	page.waitForText("#advice code", "^photostore node retire --wait data-2 data-5$")
+	page.waitForText("#racks", "no usable disk")
+	page.waitForText("title", "^DEGRADED")
+
+	// A new leader has never heard from the nodes that are down.
+	cluster.Kill("meta-1")
+	cluster.Start("meta-1")
+	page.waitForText("#node-detail", "down; usage unknown")
+	page.waitForText("#fleet-totals", "at least")
+
+	// The repairs start and cannot copy, so the nodes' copies are still needed.
+	cluster.Run("background", "pause")
+	cluster.Run("node", "retire", "data-2")
+	page.waitForText("#movement", "^Paused")
+	page.waitForText("#nodes", `data-2\s.*\+ \d+ still needed`)
+	require.NotContains(t, page.readText("#advice"), "cannot confirm")
+	page.waitForText("#movement", `Vnodes: [1-9]\d* done`)
+	page.run(chromedp.Reload())
+	page.waitForText("#movement", `Vnodes: [1-9]\d* done`)
+	page.saveScreenshot("desktop")
+
+	page.run(chromedp.EmulateViewport(360, 740))
+	page.run(chromedp.Focus("#node-filter"), chromedp.KeyEvent("down"), chromedp.KeyEvent(kb.Tab))
+	require.Equal(t, "Data nodes", evaluate[string](page, "document.activeElement.ariaLabel"))
+	require.Equal(t, 2, evaluate[int](page, `document.querySelectorAll("#nodes tr:has(td)").length`))
+	require.LessOrEqual(t, evaluate[int](page, "document.documentElement.scrollWidth"), 360)
+	page.saveScreenshot("phone")
+}
+
+func TestConsoleListsBucketsAndLocatesPhotos(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t)
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	const key = "2026/<i>lake & view+1.jpg"
+	cluster.CreateBucket("photos").PutRandomObject(key, 2048)
+	page := openPage(t, startConsole(t, cluster))
+	page.waitForText("#buckets", `photos\s+1\s+2 KiB`)
+
+	page.run(chromedp.Focus("#lookup-bucket"), chromedp.KeyEvent("photos"+kb.Tab+key+kb.Enter))
+	page.waitForText("#lookup-result", "^3 of 3 copies are intact")
+	cluster.Kill("data-1")
+	page.run(chromedp.KeyEvent(kb.Enter))
+	page.waitForText("#lookup-result", `(?s)^2 of 3 copies are intact.*data-1\s.*unreachable`)
+	page.saveScreenshot("lookup")
+	page.run(chromedp.KeyEvent("x" + kb.Enter))
+	page.waitForText("#lookup-result", `no object with the key "2026/<i>lake`)
 }

@@ -17,6 +17,8 @@ const (
 	SafetyDegraded Safety = "degraded"
 	// SafetyUnavailable means that some partition has no verified live copy, or that none is writable.
 	SafetyUnavailable Safety = "unavailable"
+	// SafetyUnknown means that no leader has answered, so there is no current evidence.
+	SafetyUnknown Safety = "unknown"
 )
 
 // Status is the leader's report on the cluster. Its JSON form is the output of `status --json`,
@@ -30,7 +32,11 @@ type Status struct {
 	// CopiedBytes is the total that backfill has copied.
 	CopiedBytes int64 `json:"copied_bytes"`
 
-	// Safety, FailuresTolerated and Advice are derived from the other fields by controller.Summarize.
+	// IsLeaderNew means that gateways may not have found the leader yet.
+	IsLeaderNew bool `json:"leader_is_new"`
+
+	// These four are derived from the other fields by controller.Summarize.
+	Clients           ClientService     `json:"clients"`
 	Safety            Safety            `json:"safety"`
 	FailuresTolerated FailuresTolerated `json:"failures_tolerated"`
 	Advice            []Advice          `json:"advice"`
@@ -48,6 +54,30 @@ type Status struct {
 	Gateways  []GatewayStatus  `json:"gateways"`
 }
 
+// ServiceState says how one class of S3 requests is answered.
+type ServiceState string
+
+// The states of the service.
+const (
+	ServiceWorking ServiceState = "working"
+	// ServicePartial means that some requests of the class are refused.
+	ServicePartial ServiceState = "partial"
+	ServiceRefused ServiceState = "refused"
+	ServiceUnknown ServiceState = "unknown"
+)
+
+// Service is the state of one class of requests and, unless it is working, the reason.
+type Service struct {
+	State  ServiceState `json:"state"`
+	Reason string       `json:"reason"`
+}
+
+// ClientService is what S3 clients experience.
+type ClientService struct {
+	Reads  Service `json:"reads"`
+	Writes Service `json:"writes"`
+}
+
 // FailuresTolerated counts the further node failures, in the worst case, after which every object
 // is still readable.
 type FailuresTolerated struct {
@@ -59,6 +89,8 @@ type FailuresTolerated struct {
 type Advice struct {
 	Problem string `json:"problem"`
 	Remedy  string `json:"remedy"`
+	// Command, unless empty, can be pasted into a shell. It names every affected node.
+	Command string `json:"command"`
 	// DelaysMoves means that the problem can hold up a retirement or a rebalance.
 	DelaysMoves bool `json:"delays_moves"`
 }
@@ -90,6 +122,11 @@ type Spread struct {
 
 // Movement describes the outstanding work in vnodes.
 type Movement struct {
+	// State is "settled", "moving", "paused", "blocked" or "idle". A blocked movement has work of which
+	// none can advance. An idle cluster has no work but is not settled, as while a node is down.
+	State string `json:"state"`
+	// TotalVnodes is the planned and running vnodes, plus those finished since this leader last saw none.
+	TotalVnodes int `json:"total_vnodes"`
 	// PlannedVnodes have no new owner yet; RunningVnodes are being copied or verified.
 	PlannedVnodes int `json:"planned_vnodes"`
 	RunningVnodes int `json:"running_vnodes"`
@@ -129,6 +166,8 @@ type DataNodeStatus struct {
 	Rack         string            `json:"rack"`
 	Weight       uint32            `json:"weight"`
 	TargetVnodes float64           `json:"target_vnodes"`
+	// IsUsageKnown is false until the node reports to this leader. Its blobs and bytes are then zero.
+	IsUsageKnown bool `json:"usage_known"`
 	// UnconfirmedVnodes are those of VnodeCount that the node has yet to copy or verify.
 	UnconfirmedVnodes int `json:"unconfirmed_vnodes"`
 	// UnavailableVnodes counts the partitions without a verified copy of which the node is a holder.
@@ -193,4 +232,15 @@ type NodePreview struct {
 type Blocker struct {
 	Partition model.PartitionID `cbor:"1,keyasint" json:"partition"`
 	Reason    string            `cbor:"2,keyasint" json:"reason"`
+}
+
+// StopAssessment says whether some data nodes may be stopped together, as for a restart.
+type StopAssessment struct {
+	IsSafe bool `json:"safe"`
+	// Reason is empty if IsSafe is set.
+	Reason string `json:"reason"`
+	// RemainingCopies is the fewest verified copies that a partition of these nodes would have without them.
+	RemainingCopies int `json:"remaining_copies"`
+	// RepairDelaySeconds is how long they may stay down before they are replaced.
+	RepairDelaySeconds float64 `json:"repair_delay_seconds"`
 }

@@ -51,6 +51,8 @@ type NodeReport struct {
 	// copies that the node no longer holds, as of AssignmentEpoch.
 	BacklogCount int                 `cbor:"9,keyasint,omitempty"`
 	Blockers     []statusapi.Blocker `cbor:"10,keyasint,omitempty"`
+	// BlockedCount is the number of partitions that have a blocker, listed or not.
+	BlockedCount int `cbor:"20,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest. Its view is the leader's and is not linearizable.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
@@ -12,4 +13,6 @@ var (
 	MethodGetStatus = rpc.Method[rpc.Empty, statusapi.Status]{Name: "cluster.status"}
 	// MethodPreviewChange reports what a change would move, and changes nothing.
 	MethodPreviewChange = rpc.Method[ring.Change, statusapi.Preview]{Name: "cluster.preview"}
+	// MethodAssessStop reports whether the data nodes may be stopped together, and changes nothing.
+	MethodAssessStop = rpc.Method[[]model.NodeID, statusapi.StopAssessment]{Name: "cluster.assess-stop"}
 )

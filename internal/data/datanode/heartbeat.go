@@ -58,7 +58,7 @@ func (n *node) buildReport(assignmentEpoch model.Epoch) wire.NodeReport {
 	report := wire.NodeReport{
 		BlobCount: usage.Blobs, BlobBytes: usage.Bytes, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
-		IsFull: usage.Full, IsSlow: health.isSlow,
+		BlockedCount: progress.BlockedCount, IsFull: usage.Full, IsSlow: health.isSlow,
 	}
 	if progress.Epoch != assignmentEpoch {
 		// The reconciler has not looked at the newest assignment yet.

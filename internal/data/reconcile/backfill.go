@@ -274,8 +274,8 @@ func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 	return nil
 }
 
-func (r *Reconciler) listBlockers() []statusapi.Blocker {
-	var blockers []statusapi.Blocker
+// listBlockers returns the first wire.MaxBlockerCount blockers, and the number of all.
+func (r *Reconciler) listBlockers() (blockers []statusapi.Blocker, blockedCount int) {
 	for _, task := range r.backfill.queue {
 		reason := task.blocker
 		if r.settings.BackgroundPaused && !task.pending.isEmpty() {
@@ -283,11 +283,13 @@ func (r *Reconciler) listBlockers() []statusapi.Blocker {
 		} else if r.lastError != nil {
 			reason = r.lastError.Error()
 		}
-		if reason != "" {
-			if blockers = append(blockers, statusapi.Blocker{Partition: task.partition, Reason: reason}); len(blockers) == wire.MaxBlockerCount {
-				break
-			}
+		if reason == "" {
+			continue
+		}
+		blockedCount++
+		if len(blockers) < wire.MaxBlockerCount {
+			blockers = append(blockers, statusapi.Blocker{Partition: task.partition, Reason: reason})
 		}
 	}
-	return blockers
+	return blockers, blockedCount
 }

@@ -65,7 +65,9 @@ type Progress struct {
 	Epoch        model.Epoch
 	BacklogCount int
 	CopiedBytes  int64
+	// Blockers has the reasons of the first of the BlockedCount partitions that cannot advance.
 	Blockers     []statusapi.Blocker
+	BlockedCount int
 }
 
 // inbox holds what other goroutines have told the reconciler since its last step.
@@ -295,8 +297,8 @@ func (r *Reconciler) publishProgress() {
 		Epoch:        r.assignment.Header.Epoch,
 		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) + len(r.losses) + len(r.collection.dropping),
 		CopiedBytes:  r.checkpoint.CopiedBytes,
-		Blockers:     r.listBlockers(),
 	}
+	progress.Blockers, progress.BlockedCount = r.listBlockers()
 	r.metrics.backlog.Set(float64(progress.BacklogCount))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -47,6 +47,7 @@ type Controller struct {
 	// progress is indexed by node ID.
 	progress []progress
 	copyRate rateEstimator
+	movement movementProgress
 }
 
 // New returns a controller that has received no heartbeat.
@@ -122,9 +123,10 @@ func (c *Controller) refreshSummary(now time.Time, placementMap *ring.Map) {
 	}
 	if c.summary != nil && !c.isPlanStale {
 		c.summary = summarizePlacement(placementMap, c.summary.plan)
-		return
+	} else {
+		c.summary, c.isPlanStale = summarizePlacement(placementMap, planner.ComputePlan(placementMap)), false
 	}
-	c.summary, c.isPlanStale = summarizePlacement(placementMap, planner.ComputePlan(placementMap)), false
+	c.movement.recordOutstanding(c.summary.plannedVnodes + c.summary.runningVnodes)
 }
 
 func isEqualForPlanning(a, b *ring.Node) bool {

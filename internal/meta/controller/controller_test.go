@@ -43,7 +43,7 @@ func TestShortOutageCopiesNothing(t *testing.T) {
 	require.Equal(t, statusapi.SafetyDegraded, status.Safety)
 	require.Equal(t, 1, status.FailuresTolerated.DataNodes)
 	require.False(t, status.IsSettled)
-	require.Contains(t, status.Advice[0].Remedy, "photostore node retire data-1")
+	require.Contains(t, status.Advice[0].Command, "photostore node retire --wait data-1")
 	f.restartNodes(1)
 	f.requireBalanced()
 	require.Zero(t, f.countCopiedVnodes())

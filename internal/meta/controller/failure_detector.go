@@ -38,6 +38,8 @@ type observation struct {
 	// receivedAt is a reading of failureDetector.clock. Before an incarnation's first heartbeat it is the
 	// start of the first detection window.
 	receivedAt time.Duration
+	// sequence is the value of failureDetector.heartbeatCount after this heartbeat.
+	sequence uint64
 }
 
 // getCopiedBytes returns what backfill has copied to node, which may not have reported to this leader.
@@ -50,8 +52,9 @@ func (o observation) getCopiedBytes(node *ring.Node) int64 {
 type failureDetector struct {
 	mutex sync.Mutex
 	// clock is the time for which this leader has been able to receive heartbeats.
-	clock    time.Duration
-	lastStep time.Time
+	clock          time.Duration
+	lastStep       time.Time
+	heartbeatCount uint64
 	// placementMap is the newest map that the detector has seen, and the next three fields describe it.
 	placementMap *ring.Map
 	nodesByDisk  map[model.DiskID]*ring.Node
@@ -166,7 +169,10 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 		return reply, nil
 	}
 
-	current := observation{incarnation: node.Incarnation, report: request.Report, receivedAt: d.clock}
+	d.heartbeatCount++
+	current := observation{
+		incarnation: node.Incarnation, report: request.Report, receivedAt: d.clock, sequence: d.heartbeatCount,
+	}
 	current.report.Blockers = request.Report.Blockers[:min(len(request.Report.Blockers), wire.MaxBlockerCount)]
 	// The count of a process that has just restarted may lack what its predecessor did not save.
 	current.report.CopiedBytes = max(current.report.CopiedBytes, d.observations[node.ID].report.CopiedBytes)
@@ -220,13 +226,20 @@ type fleetReport struct {
 	// and that no node waits to register.
 	isCurrent                         bool
 	blobCount, blobBytes, copiedBytes int64
+	// leadershipTime, interval and heartbeatCount are the detector's clock, interval and heartbeatCount.
+	leadershipTime, interval time.Duration
+	heartbeatCount           uint64
 }
 
 func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.followMap(placementMap)
-	fleet := fleetReport{observations: maps.Clone(d.observations), isComplete: true, isCurrent: len(d.registrations) == 0, copiedBytes: d.placementMap.SumCopiedBytes()}
+	fleet := fleetReport{
+		observations: maps.Clone(d.observations), isComplete: true, isCurrent: len(d.registrations) == 0,
+		copiedBytes:    d.placementMap.SumCopiedBytes(),
+		leadershipTime: d.clock, interval: d.interval, heartbeatCount: d.heartbeatCount,
+	}
 	for node := range d.placementMap.Nodes() {
 		seen := d.observations[node.ID]
 		fleet.copiedBytes += seen.getCopiedBytes(node) - node.CopiedBytes

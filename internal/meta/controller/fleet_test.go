@@ -101,6 +101,7 @@ func (f *fakeFleet) applyChange(change ring.Change) {
 
 func (f *fakeFleet) getStatus() *statusapi.Status {
 	status := f.controller.BuildStatus(f.now, f.view)
+	status.Gateways = []statusapi.GatewayStatus{{Name: "gateway-1", IsUp: true}}
 	controller.Summarize(status)
 	return status
 }

@@ -128,3 +128,32 @@ func TestSeparateOutagesEachGetTheRepairDelay(t *testing.T) {
 	f.requireBalanced()
 	require.Zero(t, f.countCopiedVnodes())
 }
+
+func TestMovementIsBlockedOnlyWhenNothingCanAdvance(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	f.view.Settings.RepairDelay = time.Hour
+	f.addNodes(ringtest.NewRegistrations(7, 7))
+	f.runFor(3 * time.Second)
+	moving := f.getStatus().Movement
+	require.Equal(t, "moving", moving.State)
+	require.Greater(t, moving.TotalVnodes, moving.PlannedVnodes+moving.RunningVnodes)
+
+	f.stopNodes(7)
+	f.runFor(3 * time.Second)
+	blocked := f.getStatus().Movement
+	require.Equal(t, "blocked", blocked.State)
+	require.Zero(t, blocked.RemainingSeconds)
+	f.restartNodes(7)
+	f.requireBalanced()
+	require.Zero(t, f.getStatus().Movement.TotalVnodes)
+}
+
+func TestAdviceCommandNamesEveryNodeAndQuotesIt(t *testing.T) {
+	registrations := ringtest.NewRegistrations(1, 12)
+	registrations[0].Name, registrations[1].Name = "it's $(x)", "-f"
+	f := newFleet(t, partitionCount, registrations)
+	f.stopNodes(1, 2, 3, 4, 5, 6, 7)
+	f.runFor(3 * time.Second)
+	require.Equal(t, `photostore node retire --wait -- -f data-3 data-4 data-5 data-6 data-7 'it'\''s $(x)'`,
+		f.getStatus().Advice[1].Command)
+}

@@ -7,11 +7,15 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/planner"
 )
 
 // maxListedPartitions bounds statusapi.PartitionCounts.Unavailable.
 const maxListedPartitions = 100
+
+// gatewayDiscoveryTime is how long a running gateway may take to report to a new leader.
+const gatewayDiscoveryTime = 3 * wire.GatewayHeartbeatInterval
 
 // BuildStatus reports on the map and the data nodes. The caller adds the leader's name, the
 // metadata nodes and the gateways, and then calls Summarize.
@@ -25,12 +29,13 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		Epoch:        s.placementMap.Epoch(),
 		IsSettled:    s.isSettled() && fleet.isCurrent,
 		CopiedBytes:  fleet.copiedBytes,
+		IsLeaderNew:  fleet.leadershipTime < gatewayDiscoveryTime,
 		ReplicaCount: s.placementMap.ReplicaCount(),
 		Partitions: statusapi.PartitionCounts{
 			Total: s.placementMap.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
 			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, s.unavailable[:min(len(s.unavailable), maxListedPartitions)]...),
 		},
-		Movement: c.describeMovement(fleet),
+		Movement: c.describeMovement(fleet, settings),
 		Settings: statusapi.SettingsStatus{
 			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),
 			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
@@ -62,7 +67,8 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		ID: node.ID, Incarnation: node.Incarnation, Address: node.Address, Host: node.Host, Rack: node.Rack, Weight: node.Weight,
 		UnconfirmedVnodes: counts.unconfirmed, RetainedVnodes: counts.retained, BacklogCount: report.BacklogCount,
 		CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes, CopiedBytes: seen.getCopiedBytes(node),
-		IsRetiring: node.State == ring.NodeRetiring, IsStalled: int(node.ID) < len(c.progress) && c.progress[node.ID].isStalled,
+		IsRetiring: node.State == ring.NodeRetiring, IsStalled: c.isStalled(node.ID),
+		IsUsageKnown:      seen.incarnation != 0,
 		UnavailableVnodes: counts.unavailable, IsCrashLooping: node.Health.IsCrashLooping(),
 		DiskError: report.DiskError, Blockers: report.Blockers,
 	}
@@ -70,23 +76,6 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
 	}
 	return described
-}
-
-// estimateBytes returns the size of vnodeCount vnodes of mean size.
-func estimateBytes(placementMap *ring.Map, fleet fleetReport, vnodeCount int) int64 {
-	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(placementMap.PartitionCount()*placementMap.ReplicaCount()))
-}
-
-func (c *Controller) describeMovement(fleet fleetReport) statusapi.Movement {
-	s := c.summary
-	movement := statusapi.Movement{
-		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes, RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
-		RemainingBytes: estimateBytes(s.placementMap, fleet, s.plannedVnodes+s.copyingVnodes),
-	}
-	if rate := c.copyRate.getRate(); rate > 0 && movement.RemainingBytes > 0 {
-		movement.BytesPerSecond, movement.RemainingSeconds = rate, (movement.RemainingBytes+rate-1)/rate
-	}
-	return movement
 }
 
 // countDomainsPerPartition returns the fewest units of the plan's FailureDomain in which a partition

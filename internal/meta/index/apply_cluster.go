@@ -1,10 +1,15 @@
 package index
 
 import (
+	"time"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 )
+
+// minGCGrace keeps a change of the grace period from fencing ordinary writes.
+const minGCGrace = time.Second
 
 func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexcmd.Initialize) error {
 	if cluster == 0 {
@@ -41,6 +46,13 @@ func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	assignIfSet(&settings.IndexFull, command.IndexFull)
 	if err := settings.Validate(); err != nil {
 		return err
+	}
+	// Invariants I4 and I5 compare generations and never durations, so the grace period may change at
+	// any time. It only sets how soon the next generation starts and how long deleted blobs remain.
+	if t.Format >= model.Format2 && command.GCGrace != nil && settings.GCGrace < minGCGrace {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the collection grace period is %v, expected at least %v: a write that takes longer is refused",
+			settings.GCGrace, minGCGrace)
 	}
 	isCollectionStarting := settings.CollectionEnabled && !t.Settings.CollectionEnabled
 	if t.Format >= model.Format2 && isCollectionStarting && !command.AllowUnverifiedCopies {

@@ -23,6 +23,7 @@ func (n *node) registerControllerHandlers(server *rpc.Server) {
 	handleOnLeader(n, server, wire.MethodPreviewChange, func(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {
 		return runner.PreviewChange(change)
 	})
+	handleOnLeader(n, server, wire.MethodAssessStop, n.assessStop)
 	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, func(_ context.Context, _ *controller.Runner, report *statusapi.GatewayStatus) (*rpc.Empty, error) {
 		n.gateways.recordReport(*report, time.Now())
 		return nil, nil
@@ -57,6 +58,15 @@ func (n *node) buildStatus(ctx context.Context, runner *controller.Runner) (*sta
 	status.Gateways = n.gateways.listGateways(time.Now())
 	controller.Summarize(status)
 	return status, nil
+}
+
+func (n *node) assessStop(
+	ctx context.Context, runner *controller.Runner, ids *[]model.NodeID,
+) (*statusapi.StopAssessment, error) {
+	if err := n.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return runner.AssessStop(ctx, *ids)
 }
 
 // GetView implements controller.Cluster.

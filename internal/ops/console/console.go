@@ -1,4 +1,4 @@
-// Package console serves a read-only web page of the cluster's status.
+// Package console serves a read-only web page of the cluster's status, its buckets and the copies of an object.
 package console
 
 import (
@@ -11,11 +11,14 @@ import (
 	"sync"
 	"time"
 
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/fsck"
 )
 
-// statusLifetime bounds the leader's load to two reports a second, however many pages are open.
-const statusLifetime = 500 * time.Millisecond
+// reportLifetime bounds the leader's load to two reports a second, however many pages are open.
+const reportLifetime = 500 * time.Millisecond
 
 // contentSecurityPolicy allows only the embedded files, and no assignment of markup from a script.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
@@ -24,21 +27,25 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 //go:embed assets
 var assets embed.FS
 
+// Cluster is the source of what the console shows. Its methods are called concurrently.
+type Cluster interface {
+	// ReadStatus returns a status with statusapi.SafetyUnknown if no leader answers.
+	ReadStatus(ctx context.Context) (*statusapi.Status, error)
+	ListBuckets(ctx context.Context) ([]indexquery.BucketUsage, error)
+	LocateObject(ctx context.Context, bucket, key string) (*fsck.Location, error)
+}
+
 // Handler serves the page at /TOKEN/, and refuses every request whose path lacks the token.
 type Handler struct {
-	token       string
-	fetchStatus func(context.Context) (*statusapi.Status, error)
-
-	// mutex guards the outcome of the last fetch, and is held during a fetch.
-	mutex     sync.Mutex
-	status    *statusapi.Status
-	err       error
-	fetchedAt time.Time
+	token   string
+	cluster Cluster
+	status  sharedReport[*statusapi.Status]
+	buckets sharedReport[[]indexquery.BucketUsage]
 }
 
 // NewHandler returns a Handler. token must be unguessable and valid as a path segment.
-func NewHandler(token string, fetchStatus func(context.Context) (*statusapi.Status, error)) *Handler {
-	return &Handler{token: token, fetchStatus: fetchStatus}
+func NewHandler(token string, cluster Cluster) *Handler {
+	return &Handler{token: token, cluster: cluster}
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -58,29 +65,49 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case !hasSlash:
 		http.Redirect(writer, request, "/"+h.token+"/", http.StatusFound)
 	case name == "status":
-		h.serveStatus(writer, request)
+		status, err := h.status.getValue(request.Context(), h.cluster.ReadStatus)
+		writeResult(writer, status, err)
+	case name == "buckets":
+		buckets, err := h.buckets.getValue(request.Context(), h.cluster.ListBuckets)
+		writeResult(writer, buckets, err)
+	case name == "object":
+		query := request.URL.Query()
+		location, err := h.cluster.LocateObject(request.Context(), query.Get("bucket"), query.Get("key"))
+		writeResult(writer, location, err)
 	default:
 		http.ServeFileFS(writer, request, assets, strings.TrimSuffix("assets/"+name, "/"))
 	}
 }
 
-func (h *Handler) serveStatus(writer http.ResponseWriter, request *http.Request) {
-	status, err := h.getStatus(request.Context())
-	if err != nil {
+// writeResult sends value as JSON, or err as plain text.
+func writeResult(writer http.ResponseWriter, value any, err error) {
+	switch {
+	case model.CodeOf(err) == model.CodeNotFound:
+		http.Error(writer, err.Error(), http.StatusNotFound)
+	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
+	default:
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(value) // A failed write means that the client has left.
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(status) // A failed write means that the client has left.
 }
 
-func (h *Handler) getStatus(ctx context.Context) (*statusapi.Status, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if time.Since(h.fetchedAt) >= statusLifetime {
+// sharedReport keeps the outcome of a fetch for reportLifetime.
+type sharedReport[Value any] struct {
+	// mutex guards the other fields, and is held during a fetch.
+	mutex     sync.Mutex
+	value     Value
+	err       error
+	fetchedAt time.Time
+}
+
+func (r *sharedReport[Value]) getValue(ctx context.Context, fetch func(context.Context) (Value, error)) (Value, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.fetchedAt) >= reportLifetime {
 		// Other requests share the outcome, so the fetch outlives its own request.
-		h.status, h.err = h.fetchStatus(context.WithoutCancel(ctx))
-		h.fetchedAt = time.Now()
+		r.value, r.err = fetch(context.WithoutCancel(ctx))
+		r.fetchedAt = time.Now()
 	}
-	return h.status, h.err
+	return r.value, r.err
 }

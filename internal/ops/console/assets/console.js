@@ -1,71 +1,129 @@
 // @ts-check
-// Polls the status and renders everything around the picture of the data nodes.
+// Polls the status and renders it: first what clients experience, then what is at risk, then what to do.
 import { renderFleet } from "./fleet.js";
-import { createElement, createNote, formatBytes, formatCount, formatDuration, formatNumber, getElement, setChildren, setFill } from "./view.js";
+import { pollBuckets } from "./objects.js";
+import {
+  createElement, createNote, createRows, fetchJSON, formatBytes, formatCount, formatDuration, formatError, formatNumber,
+  setChildren, setFill,
+} from "./view.js";
 
 /**
- * The fields of wire.Status that the page shows.
+ * The fields of statusapi.Status that the page shows. A status whose safety is "unknown" has only
+ * clients, advice and meta_nodes.
  * @typedef {{per_second: number, p50_ms: number, p99_ms: number}} RequestRates
- * @typedef {{reads: RequestRates, writes: RequestRates, errors_per_second: number, sent_bytes_per_second: number, received_bytes_per_second: number}} Traffic
- * @typedef {{safety: string, settled: boolean, epoch: number, replicas: number, traffic: Traffic,
- *   failures_tolerated: {data_nodes: number, meta_nodes: number}, partitions: {total: number, by_copy_count: number[]},
- *   spread: {fullest_node: string, max_bytes_ratio: number}, settings: {background_paused: boolean},
- *   movement: {planned_vnodes: number, running_vnodes: number, repair_vnodes: number, remaining_bytes: number, bytes_per_second: number, remaining_seconds: number},
- *   advice: {problem: string, remedy: string}[], data_nodes: import("./fleet.js").DataNode[] | null,
- *   meta_nodes: {name: string, role: string, up: boolean, lag_entries: number}[], gateways: {name: string, up: boolean, traffic: Traffic}[]}} Status
+ * @typedef {{reads: RequestRates, writes: RequestRates, errors_per_second: number,
+ *   sent_bytes_per_second: number, received_bytes_per_second: number}} Traffic
+ * @typedef {{state: string, reason: string}} Service
+ * @typedef {{problem: string, remedy: string, command?: string}} Advice
+ * @typedef {{safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
+ *   meta_nodes: {name: string, role: string, up: boolean, lag_entries: number}[]}} Outage
+ * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic,
+ *   failures_tolerated: {data_nodes: number, meta_nodes: number},
+ *   partitions: {total: number, by_copy_count: number[], under_spread: number},
+ *   spread: {fullest_node: string, max_bytes_ratio: number, failure_domain: string, verified_domain_count: number},
+ *   movement: {state: string, total_vnodes: number, planned_vnodes: number, running_vnodes: number,
+ *     repair_vnodes: number, remaining_bytes: number, bytes_per_second: number, remaining_seconds: number},
+ *   data_nodes: import("./fleet.js").DataNode[], gateways: {name: string, up: boolean, traffic: Traffic}[]}} Status
  */
 
 const pollIntervalMilliseconds = 1000;
-const requestTimeoutMilliseconds = 15000;
 const historyLength = 60;
+
+/** @type {Record<string, string>} */
+const movementHeadlines = { settled: "Settled", idle: "Nothing is moving", moving: "Moving", paused: "Paused", blocked: "Blocked" };
 
 /** @type {Traffic[]} */
 const trafficHistory = [];
-/** The most vnodes that were outstanding since this page last saw none. It is the 0% of the progress bar. */
-let peakVnodeCount = 0;
 
 /** @type {(text: string, state?: string) => HTMLElement} */
 const createHeadline = (text, state = "") => createElement("p", { class: "headline", "data-state": state }, text);
 
+/** @type {(service: Service) => HTMLElement[]} */
+const describeService = ({ state, reason }) => [createHeadline(state.toUpperCase(), state), createNote(reason)];
+
 /** @type {(status: Status) => void} */
-function renderSafety({ safety, replicas, partitions, failures_tolerated: tolerated, traffic }) {
-  const deficientCount = partitions.by_copy_count.slice(0, replicas).reduce((total, count) => total + count, 0);
-  setChildren("safety", createHeadline(safety.toUpperCase(), safety),
-    createNote(deficientCount === 0 ? `Every object has ${replicas} live copies` : `${formatCount(deficientCount, "partition")} with under ${replicas} live copies`),
-    createNote(`Can lose ${formatCount(tolerated.data_nodes, "more data node")}, ${formatCount(tolerated.meta_nodes, "Raft member")}`),
-    createNote(`${formatNumber(traffic.errors_per_second)} server errors/s`));
+function renderSafety({ safety, replicas, partitions, spread, failures_tolerated: tolerated }) {
+  const copyNotes = partitions.by_copy_count.slice(0, replicas).flatMap((count, copyCount) =>
+    (count > 0 ? [`${formatCount(count, "partition")} with ${copyCount} of ${replicas} verified copies`] : []));
+  const notes = [
+    ...(copyNotes.length > 0 ? copyNotes : [`Every object has ${replicas} verified copies`]),
+    spread.failure_domain && `Each is in at least ${formatCount(spread.verified_domain_count, spread.failure_domain)}` +
+      (partitions.under_spread > 0 ? ", which is too few" : ""),
+    `Can lose ${formatCount(tolerated.data_nodes, "more data node")}, ${formatCount(tolerated.meta_nodes, "Raft member")}`,
+  ];
+  setChildren("safety", createHeadline(safety.toUpperCase(), safety), ...notes.map(createNote));
 }
 
 /** @type {(status: Status) => void} */
-function renderMovement({ settled, movement, spread, settings }) {
+function renderMovement({ movement, spread }) {
   const vnodeCount = movement.planned_vnodes + movement.running_vnodes;
-  peakVnodeCount = vnodeCount === 0 ? 0 : Math.max(peakVnodeCount, vnodeCount);
+  const text = movement.remaining_seconds > 0
+    ? `About ${formatDuration(movement.remaining_seconds)} left` : movementHeadlines[movement.state] ?? "Unknown";
+  const headline = createHeadline(text, movement.state);
   if (vnodeCount === 0) {
-    setChildren("movement", createHeadline(settled ? "Settled" : "Nothing is moving"),
-      createNote(spread.fullest_node && `The fullest node, ${spread.fullest_node}, has ${spread.max_bytes_ratio.toFixed(3)} times its share`));
+    const ratio = spread.max_bytes_ratio.toFixed(3);
+    setChildren("movement", headline,
+      createNote(spread.fullest_node && `The fullest node, ${spread.fullest_node}, has ${ratio} times its share`));
     return;
   }
-  const estimate = movement.remaining_seconds > 0 ? `About ${formatDuration(movement.remaining_seconds)} left` : "Moving";
-  setChildren("movement", createHeadline(settings.background_paused ? "Paused" : estimate),
+  const finishedCount = Math.max(0, movement.total_vnodes - vnodeCount);
+  setChildren("movement", headline,
     createNote(`${formatBytes(movement.remaining_bytes)} to copy at ${formatBytes(movement.bytes_per_second)}/s`),
-    createElement("progress", { max: `${peakVnodeCount}`, value: `${peakVnodeCount - vnodeCount}`, title: "Progress since this page was opened" }),
-    createNote(`Vnodes: ${formatNumber(movement.running_vnodes)} running, ${formatNumber(movement.planned_vnodes)} planned` +
+    createElement("progress", { max: `${finishedCount + vnodeCount}`, value: `${finishedCount}`, "aria-label": "Vnodes done" }),
+    createNote(`Vnodes: ${formatNumber(finishedCount)} done, ${formatNumber(movement.running_vnodes)} running, ` +
+      `${formatNumber(movement.planned_vnodes)} planned` +
       (movement.repair_vnodes > 0 ? `, ${formatCount(movement.repair_vnodes, "repair")}` : "")));
 }
 
-/** @type {(kind: "reads" | "writes", rates: RequestRates, bytesPerSecond: number) => void} */
-function renderRequests(kind, rates, bytesPerSecond) {
-  const history = trafficHistory.map((traffic) => traffic[kind].per_second);
+/** @type {(status: Status, kind: "reads" | "writes", bytesPerSecond: number) => void} */
+function renderRequests({ clients, traffic }, kind, bytesPerSecond) {
+  const rates = traffic[kind];
+  const history = trafficHistory.map((sample) => sample[kind].per_second);
   const peakRate = Math.max(1, ...history);
-  setChildren(kind, createHeadline(`${formatNumber(rates.per_second)}/s`),
-    createNote(`p50 ${formatNumber(rates.p50_ms)} ms · p99 ${formatNumber(rates.p99_ms)} ms · ${formatBytes(bytesPerSecond)}/s`),
-    createElement("div", { class: "chart", title: "Request rate in the last minute" }, ...history.map((rate) => setFill(createElement("i", {}), rate / peakRate))));
+  const bars = history.map((rate) => setFill(createElement("i", {}), rate / peakRate));
+  setChildren(kind, ...describeService(clients[kind]),
+    createNote(`${formatNumber(rates.per_second)}/s · p50 ${formatNumber(rates.p50_ms)} ms · ` +
+      `p99 ${formatNumber(rates.p99_ms)} ms · ${formatBytes(bytesPerSecond)}/s`),
+    createElement("div", { class: "chart", title: "Request rate in the last minute" }, ...bars));
 }
 
-/** @type {(id: string, headings: string[], rows: {state: string, cells: string[]}[]) => void} */
-function renderTable(id, headings, rows) {
-  setChildren(id, createElement("tr", {}, ...headings.map((text) => createElement("th", {}, text))),
-    ...rows.map(({ state, cells }) => createElement("tr", { "data-state": state }, ...cells.map((text) => createElement("td", {}, text)))));
+/** @type {(advice: Advice[]) => void} */
+function renderAdvice(advice) {
+  const steps = advice.flatMap(({ problem, remedy, command }) => [
+    createElement("p", {}, createElement("strong", {}, problem), ` → ${remedy}`),
+    ...(command ? [createElement("code", {}, command)] : []),
+  ]);
+  setChildren("advice", ...(steps.length > 0 ? steps : [createNote("Nothing needs an operator.")]));
+}
+
+/** The title names the most serious state. @type {(status: Outage) => string} */
+function formatTitle({ clients: { reads, writes }, safety }) {
+  if (reads.state === writes.state && reads.state !== "working") return reads.state.toUpperCase();
+  return writes.state === "refused" ? "WRITES REFUSED" : safety.toUpperCase();
+}
+
+/** Renders the parts that every status has, and hides the others if it has no more. @type {(status: Outage) => void} */
+function renderCommon(status) {
+  document.title = `${formatTitle(status)} · photostore`;
+  setChildren("updated", `Updated ${new Date().toLocaleTimeString()}`);
+  renderAdvice(status.advice);
+  setChildren("members", ...createRows(["Name", "Role", "Lag in entries"], status.meta_nodes.map((member) => {
+    const state = member.up ? member.role || "up" : "down";
+    return { state, cells: [member.name, state, member.up && member.role ? formatNumber(member.lag_entries) : "–"] };
+  })));
+  for (const section of document.querySelectorAll("[data-needs-leader]")) {
+    section.toggleAttribute("hidden", status.safety === "unknown");
+  }
+}
+
+/** @type {(status: Outage) => void} */
+function renderOutage(status) {
+  renderCommon(status);
+  setChildren("settings");
+  setChildren("reads", ...describeService(status.clients.reads));
+  setChildren("writes", ...describeService(status.clients.writes));
+  setChildren("safety", createHeadline("UNKNOWN", "unknown"), createNote("Only a metadata leader knows the copies"));
+  setChildren("movement", createHeadline("Unknown", "unknown"));
 }
 
 /** @type {(status: Status) => void} */
@@ -73,37 +131,34 @@ function renderStatus(status) {
   const { traffic } = status;
   trafficHistory.push(traffic);
   if (trafficHistory.length > historyLength) trafficHistory.shift();
-  document.title = `${status.safety.toUpperCase()} · photostore`;
-  setChildren("settings", `${formatCount(status.replicas, "replica")} · ${formatCount(status.partitions.total, "partition")} · map epoch ${formatNumber(status.epoch)}`);
-  setChildren("updated", `Updated ${new Date().toLocaleTimeString()}`);
+  renderCommon(status);
+  setChildren("settings", `${formatCount(status.replicas, "replica")} · ${formatCount(status.partitions.total, "partition")} · ` +
+    `map epoch ${formatNumber(status.epoch)} · ${formatNumber(traffic.errors_per_second)} server errors/s`);
+  renderRequests(status, "reads", traffic.sent_bytes_per_second);
+  renderRequests(status, "writes", traffic.received_bytes_per_second);
   renderSafety(status);
   renderMovement(status);
-  renderRequests("reads", traffic.reads, traffic.sent_bytes_per_second);
-  renderRequests("writes", traffic.writes, traffic.received_bytes_per_second);
-  renderFleet(status.data_nodes ?? []);
-  renderTable("members", ["Name", "Role", "Lag in entries"], status.meta_nodes.map((member) => {
-    const state = member.up ? member.role : "down";
-    return { state, cells: [member.name, state, formatNumber(member.lag_entries)] };
-  }));
-  renderTable("gateways", ["Name", "Reads/s", "p99 ms", "Writes/s", "p99 ms"], status.gateways.map(({ name, up, traffic: { reads, writes } }) =>
-    up ? { state: "", cells: [name, ...[reads.per_second, reads.p99_ms, writes.per_second, writes.p99_ms].map(formatNumber)] } : { state: "down", cells: [name, "down"] }));
-  const steps = status.advice.flatMap(({ problem, remedy }) => [createElement("p", {}, problem), createElement("code", {}, remedy)]);
-  setChildren("advice", ...(steps.length > 0 ? steps : [createNote("Nothing needs an operator.")]));
+  renderFleet(status.data_nodes);
+  const gatewayRows = status.gateways.map(({ name, up, traffic: { reads, writes } }) => (up
+    ? { cells: [name, ...[reads.per_second, reads.p99_ms, writes.per_second, writes.p99_ms].map(formatNumber)] }
+    : { state: "down", cells: [name, "down"] }));
+  setChildren("gateways", ...createRows(["Name", "Reads/s", "p99 ms", "Writes/s", "p99 ms"], gatewayRows));
 }
 
 /** @returns {Promise<void>} */
 async function pollStatus() {
   try {
-    const response = await fetch("status", { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
-    if (!response.ok) throw new Error(await response.text());
-    renderStatus(await response.json());
-    getElement("error").hidden = true;
-    getElement("content").hidden = false;
+    const status = await fetchJSON("status");
+    (status.safety === "unknown" ? renderOutage : renderStatus)(status);
   } catch (error) {
-    setChildren("error", `No current status: ${error instanceof Error ? error.message : error}`);
-    getElement("error").hidden = false;
+    const service = { state: "unknown", reason: "the console does not answer" };
+    renderOutage({
+      safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [],
+      advice: [{ problem: `no current status: ${formatError(error)}`, remedy: "start the console and open its new URL", command: "photostore console" }],
+    });
   }
   setTimeout(pollStatus, pollIntervalMilliseconds);
 }
 
 pollStatus();
+pollBuckets();

@@ -1,55 +1,121 @@
 // @ts-check
-// The picture of the data nodes: one row for each rack, and one cell for each node.
-import { createElement, createNote, formatBytes, formatCount, formatNumber, getElement, setChildren, setFill } from "./view.js";
+// The data nodes: a picture with one row for each rack and one cell for each node, and a table.
+import {
+  createElement, createNote, createRows, formatBytes, formatCount, formatNumber, getElement, setChildren, setFill,
+} from "./view.js";
 
 /**
- * The fields of wire.DataNodeStatus that the page shows.
- * @typedef {{name: string, state: string, rack: string, host: string, vnodes: number, target_vnodes: number,
- *   unconfirmed_vnodes: number, blobs: number, bytes: number, capacity_bytes: number, free_bytes: number, disk_error?: string}} DataNode
+ * The fields of statusapi.DataNodeStatus that the page shows.
+ * @typedef {{id: number, name: string, state: string, rack: string, host: string, vnodes: number, target_vnodes: number,
+ *   unconfirmed_vnodes: number, retained_vnodes: number, usage_known: boolean, blobs: number, bytes: number,
+ *   capacity_bytes: number, free_bytes: number, disk_error?: string}} DataNode
  */
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+/** The order of the table. */
+const stateOrder = ["dead", "down", "full", "slow", "replaced", "retiring", "receiving", "retired", "up"];
+const filterInput = /** @type {HTMLInputElement} */ (getElement("node-filter"));
+
+/** The nodes of the last status, in name order. @type {DataNode[]} */
+let currentNodes = [];
+let selectedID = 0;
 
 /** @type {(nodes: DataNode[], getValue: (node: DataNode) => number) => number} */
 const sumNodes = (nodes, getValue) => nodes.reduce((total, node) => total + getValue(node), 0);
 
-/** @type {(nodes: DataNode[]) => number} */
-const computeFill = (nodes) => sumNodes(nodes, (node) => node.capacity_bytes - node.free_bytes) / (sumNodes(nodes, (node) => node.capacity_bytes) || 1);
+/** A node that is full has no usable bytes, whatever its reserve. @type {(node: DataNode) => number} */
+const getFreeBytes = (node) => (node.state === "full" ? 0 : node.free_bytes);
 
-/** @type {(nodes: DataNode[]) => string} */
-const formatFill = (nodes) => `${formatNumber(100 * computeFill(nodes))}% full`;
+/** @type {(nodes: DataNode[]) => number} */
+function computeFill(nodes) {
+  const capacityBytes = sumNodes(nodes, (node) => node.capacity_bytes);
+  return capacityBytes > 0 ? 1 - sumNodes(nodes, getFreeBytes) / capacityBytes : 0;
+}
+
+/** Describes the space of those nodes that are running and keep a share. @type {(nodes: DataNode[]) => string} */
+function formatSpace(nodes) {
+  const members = nodes.filter((node) => node.usage_known && ["up", "slow", "full"].includes(node.state));
+  if (members.length === 0) return "no usable disk";
+  return `${formatNumber(100 * computeFill(members))}% full, ${formatBytes(sumNodes(members, getFreeBytes))} free`;
+}
 
 /** @type {(node: DataNode) => string} */
 const getDisplayState = (node) => (node.state === "up" && node.unconfirmed_vnodes > 0 ? "receiving" : node.state);
 
 /** @type {(node: DataNode) => string} */
+const formatVnodes = (node) =>
+  formatNumber(node.vnodes) + (node.retained_vnodes > 0 ? ` + ${formatNumber(node.retained_vnodes)} still needed` : "");
+
+/** @type {(node: DataNode) => string} */
 function describeNode(node) {
-  return `${node.name} on ${node.host}: ${node.state}; ${formatFill([node])}; ${formatCount(node.blobs, "blob")}, ${formatBytes(node.bytes)}; ` +
-    `${formatCount(node.vnodes, "vnode")}, target ${formatNumber(node.target_vnodes)}, ${node.unconfirmed_vnodes} to copy or verify` +
+  const usage = node.usage_known
+    ? `${formatCount(node.blobs, "blob")}, ${formatBytes(node.bytes)}, ${formatBytes(getFreeBytes(node))} free` : "usage unknown";
+  return `${node.name} on ${node.host}: ${node.state}; ${usage}; vnodes: ${formatVnodes(node)}, ` +
+    `target ${formatNumber(node.target_vnodes)}, ${node.unconfirmed_vnodes} to copy or verify` +
     (node.disk_error ? `; disk error: ${node.disk_error}` : "");
+}
+
+function renderSelection() {
+  const selected = currentNodes.find((node) => node.id === selectedID);
+  setChildren("node-detail", selected ? describeNode(selected) : "Point at a node or tap it for its details.");
 }
 
 /** @type {(node: DataNode) => HTMLElement} */
 function createCell(node) {
-  const description = describeNode(node);
-  const cell = createElement("div", { class: "node", role: "img", "aria-label": description, "data-state": getDisplayState(node) });
-  cell.onpointerenter = () => getElement("node-detail").replaceChildren(description);
+  const cell = createElement("div", {
+    class: "node", role: "img", "aria-label": describeNode(node), "data-state": getDisplayState(node), "data-id": `${node.id}`,
+  });
   return setFill(cell, computeFill([node]));
+}
+
+function renderTable() {
+  const words = filterInput.value.toLowerCase().split(/\s+/);
+  const rows = currentNodes
+    .filter((node) => {
+      const text = [node.name, getDisplayState(node), node.rack, node.host].join(" ").toLowerCase();
+      return words.every((word) => text.includes(word));
+    })
+    .sort((a, b) => stateOrder.indexOf(getDisplayState(a)) - stateOrder.indexOf(getDisplayState(b)))
+    .map((node) => {
+      const usage = [formatNumber(node.blobs), formatBytes(node.bytes), formatBytes(getFreeBytes(node))];
+      return {
+        state: getDisplayState(node) === "up" ? "" : getDisplayState(node),
+        cells: [
+          node.name, node.disk_error ? `${node.state}: ${node.disk_error}` : getDisplayState(node),
+          node.rack || "–", node.host || "–", formatVnodes(node), formatNumber(node.target_vnodes),
+          formatNumber(node.unconfirmed_vnodes), ...(node.usage_known ? usage : usage.fill("unknown")),
+        ],
+      };
+    });
+  const headings = ["Name", "State", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free"];
+  setChildren("nodes", ...createRows(headings, rows));
 }
 
 /** @type {(nodes: DataNode[]) => void} */
 export function renderFleet(nodes) {
+  currentNodes = nodes.toSorted((a, b) => compareNames(a.name, b.name));
   // A host without a rack is a failure domain of its own.
-  const racks = Map.groupBy(nodes.toSorted((a, b) => compareNames(a.name, b.name)), (node) => node.rack || node.host);
+  const racks = Map.groupBy(currentNodes, (node) => node.rack || node.host);
   setChildren("racks", ...[...racks].sort(([a], [b]) => compareNames(a, b)).flatMap(([name, members]) => [
     createElement("div", { class: "rack-name" }, name),
     createElement("div", { class: "rack" }, ...members.map(createCell)),
-    createNote(formatFill(members)),
+    createNote(formatSpace(members)),
   ]));
   const states = [...Map.groupBy(nodes, getDisplayState)].sort(([, a], [, b]) => b.length - a.length);
-  setChildren("legend", ...states.map(([state, members]) =>
-    createElement("span", {}, createElement("i", { class: "node", "data-state": state }), `${members.length} ${state}`)),
-  createNote("The height of a bar is the used part of its disk"));
+  const legend = states.map(([state, members]) =>
+    createElement("span", {}, createElement("i", { class: "node", "data-state": state }), `${members.length} ${state}`));
+  setChildren("legend", ...legend, createNote("The height of a bar is the used part of its disk"));
+  const holders = nodes.filter((node) => node.vnodes + node.retained_vnodes > 0);
+  const qualifier = holders.every((node) => node.usage_known) ? "" : "at least ";
   setChildren("fleet-totals", `${formatCount(nodes.length, "node")} in ${formatCount(racks.size, "failure domain")} · ` +
-    `${formatBytes(sumNodes(nodes, (node) => node.bytes))} in replicas · ${formatFill(nodes)}`);
+    `${qualifier}${formatBytes(sumNodes(holders, (node) => node.bytes))} in replicas · ${formatSpace(nodes)}`);
+  renderSelection();
+  renderTable();
 }
+
+filterInput.oninput = renderTable;
+// pointerover would also fire when the page moves under a resting pointer.
+getElement("racks").onpointermove = getElement("racks").onpointerdown = ({ target }) => {
+  selectedID = Number(/** @type {HTMLElement} */ (target).dataset.id ?? selectedID);
+  renderSelection();
+};

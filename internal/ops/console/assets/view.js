@@ -1,5 +1,7 @@
 // @ts-check
-// Element construction and number formats. Strings only ever become text nodes or attribute values.
+// Element construction, requests and number formats. Strings only ever become text nodes or attribute values.
+
+const requestTimeoutMilliseconds = 15000;
 
 /**
  * @param {string} tag
@@ -36,6 +38,28 @@ export function setFill(element, fraction) {
 
 /** @type {(text: string) => HTMLElement} */
 export const createNote = (text) => createElement("p", { class: "note" }, text);
+
+/** @typedef {{state?: string, cells: string[]}} Row */
+
+/** @type {(headings: string[], rows: Row[]) => HTMLElement[]} */
+export const createRows = (headings, rows) => [
+  createElement("tr", {}, ...headings.map((text) => createElement("th", { scope: "col" }, text))),
+  ...rows.map(({ state = "", cells }) => createElement("tr", { "data-state": state },
+    ...cells.map((text, column) => createElement("td", { "data-heading": headings[column] }, text)))),
+];
+
+/**
+ * Returns the JSON at a path of the console, or throws an Error with the server's message.
+ * @type {(path: string) => Promise<any>}
+ */
+export async function fetchJSON(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+/** @type {(error: unknown) => string} */
+export const formatError = (error) => (error instanceof Error ? error.message : String(error));
 
 /** @type {(value: number) => string} */
 export const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });

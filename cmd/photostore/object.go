@@ -1,0 +1,55 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"photostore/internal/ops/fsck"
+)
+
+type objectCommand struct {
+	Locate objectLocateCommand `cmd:"" help:"Show which data nodes hold an object, and whether the copies are intact."`
+}
+
+type objectLocateCommand struct {
+	adminFlags
+	Bucket string `arg:"" help:"Name of the bucket."`
+	Key    string `arg:"" help:"Key of the object."`
+	Deep   bool   `help:"Verify every byte even of an object larger than 64 MiB."`
+}
+
+func (c *objectLocateCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	location, err := fsck.LocateObject(ctx, client, c.Bucket, c.Key, c.Deep)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(location)
+	}
+	fmt.Printf("%q in %s: %s, ETag %s, written %s\n", location.Key, location.Bucket, formatBytes(location.Size),
+		location.ETag, location.ModifiedAt.Format(time.RFC3339))
+	if len(location.Blobs) == 0 {
+		fmt.Println("It is empty, so only the index holds it.")
+		return nil
+	}
+	fmt.Printf("%d of %d copies are intact; %s\n\n", location.IntactCopyCount, location.ReplicaCount,
+		selectText(location.IsVerified, "every byte was verified", "give --deep to verify every byte"))
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "BLOB\tPARTITION\tNODE\tRACK\tHOST\tCOPY")
+	for _, blob := range location.Blobs {
+		for _, stored := range blob.Copies {
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", blob.ID, blob.Partition, stored.Node,
+				cmp.Or(stored.Rack, "-"), cmp.Or(stored.Host, "-"), stored.State)
+		}
+	}
+	return table.Flush()
+}

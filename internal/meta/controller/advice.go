@@ -1,0 +1,230 @@
+package controller
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"photostore/internal/cluster/statusapi"
+)
+
+const (
+	// maxListedNames bounds the nodes that a problem names. Its command names all of them.
+	maxListedNames = 5
+	// A remedy with retireCommand has the form "X, or Y", where Y describes the command.
+	retireCommand = "photostore node retire --wait"
+	forgetCommand = "photostore node forget"
+)
+
+// plainShellWord matches the arguments that need no quotes.
+var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
+
+// listAdvice returns first what stops clients, then what is at risk, and then everything else.
+func listAdvice(status *statusapi.Status) []statusapi.Advice {
+	all := slices.Concat(adviseOnClients(status), adviseOnRedundancy(status), adviseOnDataNodes(status), adviseOnSettings(status))
+	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
+}
+
+func adviseOnClients(status *statusapi.Status) (all []statusapi.Advice) {
+	var downGatewayNames, downMetaNames []string
+	for _, gateway := range status.Gateways {
+		if !gateway.IsUp {
+			downGatewayNames = append(downGatewayNames, gateway.Name)
+		}
+	}
+	switch {
+	case len(downGatewayNames) > 0:
+		all = append(all, statusapi.Advice{Problem: formatNames(downGatewayNames) + ": gateway down", Remedy: "start it again"})
+	case len(status.Gateways) == 0 && !status.IsLeaderNew:
+		all = append(all, statusapi.Advice{Problem: "no gateway is up", Remedy: "start one", Command: "photostore gateway --help"})
+	}
+	if status.Settings.IndexFull {
+		all = append(all, statusapi.Advice{
+			Problem: "a metadata disk is nearly full, so new objects are refused",
+			Remedy:  "free or add space on the metadata disks",
+		})
+	}
+	if status.Spread.FailureDomain == "" {
+		all = append(all, statusapi.Advice{
+			Problem: fmt.Sprintf("fewer than %d data nodes can hold replicas", status.ReplicaCount),
+			Remedy:  "start more", Command: "photostore data --help", DelaysMoves: true,
+		})
+	}
+	for _, node := range status.MetaNodes {
+		if !node.IsUp {
+			downMetaNames = append(downMetaNames, node.Name)
+		}
+	}
+	if len(downMetaNames) > 0 {
+		all = append(all, statusapi.Advice{Problem: formatNames(downMetaNames) + ": metadata node down", Remedy: "start it again"})
+	}
+	return all
+}
+
+func adviseOnRedundancy(status *statusapi.Status) (all []statusapi.Advice) {
+	partitions := status.Partitions
+	if count := partitions.ByCopyCount[0]; count > 0 {
+		var holderNames []string
+		for _, node := range status.DataNodes {
+			if node.UnavailableVnodes > 0 && slices.Contains([]string{"down", "dead", "replaced"}, node.State) {
+				holderNames = append(holderNames, node.Name)
+			}
+		}
+		advice := statusapi.Advice{
+			Problem: fmt.Sprintf("%d of %d partitions have no verified copy", count, partitions.Total),
+			Remedy:  "if that lasts, list the affected objects", Command: "photostore fsck", DelaysMoves: true,
+		}
+		if len(holderNames) > 0 {
+			advice.Problem += "; they were held by " + strings.Join(holderNames, ", ")
+			advice.Remedy = "start those nodes on their old disks; if you cannot, list the affected objects"
+		}
+		all = append(all, advice)
+	}
+	if partitions.UnderSpread > 0 {
+		all = append(all, statusapi.Advice{
+			Problem: fmt.Sprintf("%d of %d partitions have their copies in too few racks or hosts",
+				partitions.UnderSpread, partitions.Total),
+			Remedy: "give every rack and host a running node with free space; the copies then move by themselves",
+		})
+	}
+	return all
+}
+
+func adviseOnSettings(status *statusapi.Status) (all []statusapi.Advice) {
+	if status.Settings.BackgroundPaused {
+		all = append(all, statusapi.Advice{
+			Problem: "background work is paused, so nothing is repaired or moved",
+			Remedy:  "resume it", Command: "photostore background resume", DelaysMoves: true,
+		})
+	}
+	if !status.Settings.CollectionEnabled {
+		all = append(all, statusapi.Advice{
+			Problem: "garbage collection is off, so no space is reclaimed",
+			Remedy:  "after a restore, wait for every copy and run photostore fsck; then turn it on",
+			Command: "photostore collection on",
+		})
+	}
+	return all
+}
+
+// nodeDiagnosis is the most serious condition of a data node. Nodes with the same condition share
+// one piece of advice, which takes its details from the first of them.
+type nodeDiagnosis struct {
+	condition string
+	advice    statusapi.Advice
+	// nodeCommand, unless empty, is a command that takes the names of the nodes as its arguments.
+	nodeCommand string
+}
+
+// conditionOrder lists the conditions from the most to the least serious.
+var conditionOrder = []string{
+	"failed", "repairing", "crash loop", "down", "full", "blocked", "stalled", "slow", "dead", "retired",
+}
+
+func adviseOnDataNodes(status *statusapi.Status) (all []statusapi.Advice) {
+	diagnoses, names := map[string]nodeDiagnosis{}, map[string][]string{}
+	for _, node := range status.DataNodes {
+		diagnosis := diagnoseDataNode(status, node)
+		if len(names[diagnosis.condition]) == 0 {
+			diagnoses[diagnosis.condition] = diagnosis
+		}
+		names[diagnosis.condition] = append(names[diagnosis.condition], node.Name)
+	}
+	for _, condition := range conditionOrder {
+		diagnosis, exists := diagnoses[condition]
+		if !exists {
+			continue
+		}
+		advice := diagnosis.advice
+		advice.Problem = formatNames(names[condition]) + ": " + advice.Problem
+		if diagnosis.nodeCommand == retireCommand && !canRetire(status, names[condition]) {
+			advice.Remedy, _, _ = strings.Cut(advice.Remedy, ", or ")
+		} else if diagnosis.nodeCommand != "" {
+			advice.Command = formatCommand(diagnosis.nodeCommand, names[condition])
+		}
+		all = append(all, advice)
+	}
+	return all
+}
+
+// canRetire reports whether N members would remain without the named nodes.
+func canRetire(status *statusapi.Status, names []string) bool {
+	remainingCount := 0
+	for _, node := range status.DataNodes {
+		isMember := !node.IsRetiring && slices.Contains([]string{"up", "slow", "full", "down"}, node.State)
+		if isMember && !slices.Contains(names, node.Name) {
+			remainingCount++
+		}
+	}
+	return remainingCount >= status.ReplicaCount
+}
+
+func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) nodeDiagnosis {
+	diagnose := func(condition, problem, remedy, nodeCommand string, delaysMoves bool) nodeDiagnosis {
+		return nodeDiagnosis{condition, statusapi.Advice{Problem: problem, Remedy: remedy, DelaysMoves: delaysMoves}, nodeCommand}
+	}
+	isDown := node.State == "down" || node.State == "dead"
+	isEmpty := node.VnodeCount+node.RetainedVnodes == 0
+	// After a restore, a disk that the map shows as empty may have the only copies.
+	mayHoldOnlyCopies := !status.Settings.CollectionEnabled && status.Partitions.ByCopyCount[0] > 0
+	switch {
+	case isEmpty && mayHoldOnlyCopies:
+		return nodeDiagnosis{}
+	case node.State == "retired":
+		return diagnose("retired", "retired and safe to switch off", "stop it, then remove it", forgetCommand, false)
+	case node.DiskError != "":
+		return diagnose("failed", "the disk has failed: "+node.DiskError,
+			"replace the disk and start the node on the empty directory", "", false)
+	case isDown && node.IsCrashLooping:
+		return diagnose("crash loop", "keeps failing after each start", "read its log, or remove it", retireCommand, false)
+	case node.State == "down" && node.IsRetiring:
+		return diagnose("repairing", "down; its copies are not all restored yet",
+			"keep its disk until the repair has ended, or start it again", "", false)
+	case node.State == "down":
+		problem := fmt.Sprintf("down; repair starts in %s", time.Duration(node.RepairInSeconds)*time.Second)
+		return diagnose("down", problem, "start it again, or repair now", retireCommand, true)
+	case node.State == "dead" && !isEmpty:
+		return diagnose("repairing", "dead; its copies are not all restored yet",
+			"keep its disk until the repair has ended, or start it again", "", !node.IsRetiring)
+	case node.State == "dead":
+		return diagnose("dead", "dead; all its copies are restored", "start it again, or remove it", forgetCommand, false)
+	case node.State == "full":
+		return diagnose("full", "the disk is full and takes no writes or moves",
+			"add data nodes, or lower its weight with photostore node weight", "", true)
+	case len(node.Blockers) > 0 && !status.Settings.BackgroundPaused:
+		problem := fmt.Sprintf("cannot confirm partition %d: %s", node.Blockers[0].Partition, node.Blockers[0].Reason)
+		diagnosis := diagnose("blocked", problem, "if that lasts, list the affected objects", "", true)
+		diagnosis.advice.Command = "photostore fsck"
+		return diagnosis
+	case node.IsStalled:
+		return diagnose("stalled", fmt.Sprintf("backfill has made no progress for %s", stallTimeout),
+			"read its log, and check its disk and network", "", true)
+	case node.State == "slow":
+		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand, false)
+	}
+	return nodeDiagnosis{}
+}
+
+func formatNames(names []string) string {
+	if len(names) > maxListedNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return strings.Join(names, ", ")
+}
+
+// formatCommand appends the arguments so that neither a shell nor the command takes one for syntax.
+func formatCommand(command string, arguments []string) string {
+	words := []string{command}
+	if slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "-") }) {
+		words = append(words, "--")
+	}
+	for _, argument := range arguments {
+		if !plainShellWord.MatchString(argument) {
+			argument = "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+		}
+		words = append(words, argument)
+	}
+	return strings.Join(words, " ")
+}

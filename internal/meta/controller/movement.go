@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+)
+
+// movementProgress counts the vnodes that were finished since none was outstanding.
+type movementProgress struct{ outstandingCount, finishedCount int }
+
+func (p *movementProgress) recordOutstanding(count int) {
+	p.finishedCount += max(0, p.outstandingCount-count)
+	p.outstandingCount = count
+	if count == 0 {
+		p.finishedCount = 0
+	}
+}
+
+// estimateBytes returns the size of vnodeCount vnodes of mean size.
+func estimateBytes(placementMap *ring.Map, fleet fleetReport, vnodeCount int) int64 {
+	totalCount := placementMap.PartitionCount() * placementMap.ReplicaCount()
+	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(totalCount))
+}
+
+func (c *Controller) describeMovement(fleet fleetReport, settings model.Settings) statusapi.Movement {
+	s := c.summary
+	movement := statusapi.Movement{
+		State:         c.classifyMovement(fleet, settings),
+		TotalVnodes:   c.movement.outstandingCount + c.movement.finishedCount,
+		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes,
+		RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
+		RemainingBytes: estimateBytes(s.placementMap, fleet, s.plannedVnodes+s.copyingVnodes),
+	}
+	rate := c.copyRate.getRate()
+	if movement.State == "moving" && rate > 0 && movement.RemainingBytes > 0 {
+		movement.BytesPerSecond, movement.RemainingSeconds = rate, (movement.RemainingBytes+rate-1)/rate
+	}
+	return movement
+}
+
+// classifyMovement returns statusapi.Movement.State.
+func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings) string {
+	s := c.summary
+	switch {
+	case s.isSettled() && fleet.isCurrent:
+		return "settled"
+	case s.plannedVnodes+s.runningVnodes == 0:
+		return "idle"
+	case settings.BackgroundPaused:
+		return "paused"
+	case c.hasAdvancingBackfill(fleet) || c.hasStartableMove(fleet):
+		return "moving"
+	}
+	return "blocked"
+}
+
+// hasAdvancingBackfill reports whether a running node has a backfill that is not known to be blocked.
+func (c *Controller) hasAdvancingBackfill(fleet fleetReport) bool {
+	for node := range c.summary.placementMap.Nodes() {
+		backfills := c.summary.nodes[node.ID].backfills
+		if node.Health.IsDown || c.isStalled(node.ID) || len(backfills) == 0 {
+			continue
+		}
+		report := fleet.observations[node.ID].report
+		if max(report.BlockedCount, len(report.Blockers)) < len(backfills) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasStartableMove reports whether the dispatcher would start a move.
+func (c *Controller) hasStartableMove(fleet fleetReport) bool {
+	nodeProgress := slices.Concat(c.progress, make([]progress, len(c.summary.nodes)-len(c.progress)))
+	return len(newDispatcher(c.summary, fleet, nodeProgress).listMoves(moveRebalance)) > 0
+}
+
+func (c *Controller) isStalled(node model.NodeID) bool {
+	return int(node) < len(c.progress) && c.progress[node].isStalled
+}

@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+)
+
+// AssessStop reports whether the data nodes may be stopped together.
+//
+// The map shows a node as up for some seconds after it has stopped, which is just when a rolling
+// restart asks about the next host. So only nodes that send a heartbeat after this call count as up.
+func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi.StopAssessment, error) {
+	start := r.controller.detector.buildFleetReport(r.cluster.GetView().Map)
+	deadline := time.Now().Add(2 * start.interval)
+	for {
+		if err := wait.Sleep(ctx, StepInterval); err != nil {
+			return nil, err
+		}
+		view := r.cluster.GetView()
+		fleet := r.controller.detector.buildFleetReport(view.Map)
+		var silentIDs []model.NodeID
+		for node := range view.Map.Nodes() {
+			seen := fleet.observations[node.ID]
+			hasReported := seen.sequence > start.heartbeatCount && seen.report.DiskError == ""
+			if !node.Health.IsDown && !hasReported {
+				silentIDs = append(silentIDs, node.ID)
+			}
+		}
+		if len(silentIDs) == 0 || time.Now().After(deadline) {
+			return assessStop(view, ids, silentIDs), nil
+		}
+	}
+}
+
+// assessStop allows the stop if every partition that the nodes hold has N verified copies now, and
+// keeps one without them, and if N other nodes can take writes. The nodes in silentIDs count as down.
+func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessment {
+	placementMap, replicaCount := view.Map, view.Map.ReplicaCount()
+	absentIDs := slices.Concat(ids, silentIDs)
+	assessment := &statusapi.StopAssessment{
+		RemainingCopies: replicaCount, RepairDelaySeconds: view.Settings.RepairDelay.Seconds(),
+	}
+	isRunning := func(id model.NodeID) bool {
+		node := placementMap.GetNode(id)
+		return node != nil && !node.Health.IsDown
+	}
+	// Stopping a node that is already down changes nothing.
+	runningIDs := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !isRunning(id) })
+	degradedCount := 0
+	for partition := range placementMap.Partitions() {
+		if !slices.ContainsFunc(runningIDs, partition.IsHolder) {
+			continue
+		}
+		if placementMap.MeasureRedundancy(partition, silentIDs...).CopyCount < replicaCount {
+			degradedCount++
+		}
+		remainingCount := placementMap.MeasureRedundancy(partition, absentIDs...).CopyCount
+		assessment.RemainingCopies = min(assessment.RemainingCopies, remainingCount)
+	}
+	writableCount := 0
+	for node := range placementMap.Nodes() {
+		if node.CanStore() && node.State != ring.NodeRetired && !slices.Contains(absentIDs, node.ID) {
+			writableCount++
+		}
+	}
+	switch {
+	case degradedCount > 0:
+		assessment.Reason = fmt.Sprintf("%d of their partitions have fewer than %d verified copies", degradedCount, replicaCount)
+	case assessment.RemainingCopies == 0:
+		assessment.Reason = "they hold every copy of some partitions; stop fewer nodes at a time"
+	case writableCount < replicaCount:
+		assessment.Reason = fmt.Sprintf("only %d other data nodes can store blobs, and a write needs %d", writableCount, replicaCount)
+	}
+	assessment.IsSafe = assessment.Reason == ""
+	return assessment
+}
