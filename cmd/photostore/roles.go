@@ -75,11 +75,16 @@ type metaCommand struct {
 	Advertise string   `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is --listen."`
 	CacheSize byteSize `default:"1GiB" help:"Size of the index's caches and write buffers. The process needs up to three times as much."`
 	Reserve   byteSize `placeholder:"SIZE" help:"Free disk space below which new objects are refused. The default is 2% of the disk, from 512MiB to 16GiB."`
+
+	ErasureInterval time.Duration `default:"24h" help:"Time between the passes that remove deleted keys and metadata from the files."`
 	secretFlags
 	nodeFlags
 }
 
 func (c *metaCommand) Run(ctx context.Context) error {
+	if c.ErasureInterval <= 0 {
+		return fmt.Errorf("--erasure-interval is %v, expected a positive duration", c.ErasureInterval)
+	}
 	advertiseAddress := cmp.Or(c.Advertise, c.Listen)
 	if host, port, err := net.SplitHostPort(advertiseAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
 		return fmt.Errorf("other nodes cannot connect to %q; give --listen or --advertise this host's own name or address, and a fixed port", advertiseAddress)
@@ -88,7 +93,8 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
 			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
-			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+			ErasureInterval: c.ErasureInterval,
+			Logger:          node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
 		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/minio/crc64nvme"
 
+	"photostore/internal/base/erasure"
 	"photostore/internal/base/fsync"
 	"photostore/internal/cluster/model"
 )
@@ -51,7 +52,9 @@ func (x *Index) getNextDatabaseName() string {
 func (x *Index) switchDatabase(name string, mustExist bool) error {
 	options := buildOptions(&x.config, x.cache)
 	options.ErrorIfNotExists = mustExist
-	database, err := pebble.Open(x.config.FS.PathJoin(x.config.Directory, name), options)
+	directory := x.config.FS.PathJoin(x.config.Directory, name)
+	x.eraser = erasure.Configure(options, directory)
+	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return err
 	}

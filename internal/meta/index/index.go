@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"photostore/internal/base/erasure"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -53,6 +54,8 @@ type Index struct {
 	rowCache     *rowCache
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction atomic.Pointer[context.CancelFunc]
+	eraser           *erasure.Eraser
+	cancelErasure    atomic.Pointer[context.CancelFunc]
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex

@@ -57,5 +57,8 @@ func (x *Index) lockDatabase() {
 	if cancel := x.cancelCompaction.Load(); cancel != nil {
 		(*cancel)()
 	}
+	if cancel := x.cancelErasure.Load(); cancel != nil {
+		(*cancel)()
+	}
 	x.databaseLock.Lock()
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Credentials      *rpc.Credentials
 	// CacheBytes is index.Config.CacheBytes.
 	CacheBytes int64
+	// ErasureInterval separates the passes that remove deleted keys and metadata from the files.
+	ErasureInterval time.Duration
 	// ReserveBytes is consensus.Config.ReserveBytes.
 	ReserveBytes      uint64
 	Logger            *slog.Logger
@@ -105,6 +107,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
+	workers.Go(func() { n.runErasure(ctx, indexDirectory, &config) })
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	config.Logger.Info("metadata node started", "address", config.AdvertiseAddress)

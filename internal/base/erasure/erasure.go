@@ -1,0 +1,189 @@
+// Package erasure removes the bytes of deleted rows from the files of a Pebble database.
+//
+// Pebble keeps such bytes for as long as nothing else makes it rewrite them, in three kinds of file.
+// After one pass, none holds a row that was deleted or overwritten before the pass began:
+//
+//  1. Tables. The pass compacts the key space, one chunk at a time, into the last level. A table that
+//     arrives there without a merge, or under a snapshot, keeps its dead rows and tombstones. The pass
+//     then deletes a probe key inside that table, whose compaction rewrites it.
+//  2. Write-ahead logs. A recycled log keeps its old tail. The pass flushes, with recycling off, until
+//     every log has been replaced.
+//  3. Manifests, which name the first and last key of each table. The flushes go on until they too have
+//     been replaced.
+//
+// The file system may still hold the freed blocks.
+package erasure
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// chunkBytes bounds the tables of the last level that one step covers.
+	chunkBytes = 1 << 30
+	// probeSuffixSize exceeds the size of every key, so no probe key names a row.
+	probeSuffixSize = 8 << 10
+)
+
+// endKey follows every key.
+var endKey = []byte{0xff}
+
+// Cursor is the position of a pass. The zero value is its start. It stays valid across restarts.
+type Cursor struct {
+	// NextKey is where the compaction of tables continues.
+	NextKey []byte `json:"next_key,omitempty"`
+	IsDone  bool   `json:"is_done,omitempty"`
+}
+
+// Eraser serves one open database. Its steps must not run concurrently.
+type Eraser struct {
+	vfs.FS
+	directory  string
+	chunkBytes uint64
+
+	mutex sync.Mutex
+	// lastOldFile, unless zero, is the highest number of the logs and manifests that must be replaced.
+	lastOldFile uint64
+}
+
+// Configure adjusts the options with which the database in directory is about to be opened.
+func Configure(options *pebble.Options, directory string) *Eraser {
+	eraser := &Eraser{FS: options.FS, directory: directory, chunkBytes: chunkBytes}
+	options.FS = eraser
+	// Pebble then starts a new manifest whenever the edits outnumber the tables.
+	options.MaxManifestFileSize = 1
+	return eraser
+}
+
+// ReuseForWrite implements vfs.FS. While logs are being replaced it reuses no file.
+func (e *Eraser) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lastOldFile == 0 {
+		return e.FS.ReuseForWrite(oldPath, newPath, category)
+	}
+	if err := e.Remove(oldPath); err != nil {
+		return nil, err
+	}
+	return e.Create(newPath, category)
+}
+
+// Unwrap implements vfs.FS.
+func (e *Eraser) Unwrap() vfs.FS { return e.FS }
+
+// RunStep does the next bounded part of a pass and returns the new cursor. While database has a
+// snapshot, which would keep dead rows, it returns cursor unchanged.
+func (e *Eraser) RunStep(ctx context.Context, database *pebble.DB, cursor Cursor) (Cursor, error) {
+	if bytes.Equal(cursor.NextKey, endKey) {
+		isDone, err := e.replaceLogs(database)
+		if isDone {
+			return Cursor{IsDone: true}, nil
+		}
+		return cursor, err
+	}
+	if database.Metrics().Snapshots.Count > 0 {
+		return cursor, nil
+	}
+	end, err := e.findChunkEnd(database, cursor.NextKey)
+	if err == nil {
+		err = compactChunk(ctx, database, cursor.NextKey, end)
+	}
+	if err != nil {
+		return cursor, err
+	}
+	return Cursor{NextKey: end}, nil
+}
+
+func (e *Eraser) findChunkEnd(database *pebble.DB, start []byte) ([]byte, error) {
+	levels, err := database.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	var size uint64
+	for _, table := range levels[len(levels)-1] {
+		if bytes.Compare(table.Largest.UserKey, start) <= 0 {
+			continue
+		}
+		size += table.Size
+		if size >= e.chunkBytes {
+			return slices.Clone(table.Largest.UserKey), nil
+		}
+	}
+	return endKey, nil
+}
+
+func compactChunk(ctx context.Context, database *pebble.DB, start, end []byte) error {
+	if err := database.Compact(ctx, start, end, false); err != nil {
+		return err
+	}
+	levels, err := database.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(append([]byte{}, start...), append(slices.Clip(end), 0)))
+	if err != nil {
+		return err
+	}
+	hasProbe := false
+	for _, table := range levels[len(levels)-1] {
+		// A table of one key has no room for a probe. Pebble drops it by itself if that key is deleted.
+		if table.Properties.NumDeletions > 0 || table.Properties.SnapshotPinnedKeys > 0 {
+			probe := buildProbeKey(table.Smallest.UserKey)
+			start, end = slices.MinFunc([][]byte{start, probe}, bytes.Compare), slices.MaxFunc([][]byte{end, probe}, bytes.Compare)
+			hasProbe = true
+			err = errors.Join(err, database.Delete(probe, pebble.NoSync))
+		}
+	}
+	if err != nil || !hasProbe {
+		return err
+	}
+	return database.Compact(ctx, start, end, false)
+}
+
+// buildProbeKey returns a key that sorts between key and every greater key that exists.
+func buildProbeKey(key []byte) []byte {
+	return slices.Concat(key, make([]byte, probeSuffixSize))
+}
+
+// replaceLogs flushes once, unless every log and manifest is newer than the first call of the pass.
+func (e *Eraser) replaceLogs(database *pebble.DB) (isDone bool, err error) {
+	if isDone, err = e.checkLogsReplaced(); isDone || err != nil {
+		return isDone, err
+	}
+	// An empty flush would add no edit to the manifest.
+	if err := database.Delete(buildProbeKey(nil), pebble.NoSync); err != nil {
+		return false, err
+	}
+	return false, database.Flush()
+}
+
+func (e *Eraser) checkLogsReplaced() (bool, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	names, err := e.List(e.directory)
+	if err != nil {
+		return false, err
+	}
+	var numbers []uint64
+	for _, name := range names {
+		digits := strings.TrimSuffix(strings.TrimPrefix(name, "MANIFEST-"), ".log")
+		if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	switch {
+	case len(numbers) == 0:
+		return false, errors.New("the database directory " + e.directory + " has no log and no manifest")
+	case e.lastOldFile == 0:
+		e.lastOldFile = slices.Max(numbers)
+	case slices.Min(numbers) > e.lastOldFile:
+		e.lastOldFile = 0
+		return true, nil
+	}
+	return false, nil
+}

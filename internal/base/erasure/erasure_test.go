@@ -1,0 +1,89 @@
+package erasure
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// deadPattern matches the suffix of a deleted key and an overwritten or deleted value.
+var deadPattern = regexp.MustCompile(`dead-(key|value)`)
+
+func listFilesWithDeadRows(t *testing.T, directory string) (names []string) {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		// Pebble may remove an obsolete file at any time.
+		content, _ := os.ReadFile(filepath.Join(directory, entry.Name()))
+		if deadPattern.Match(content) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}
+
+func TestPassLeavesNoDeadRowInAnyFile(t *testing.T) {
+	const keyCount = 3000
+	for seed := range uint64(6) {
+		random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		options := &pebble.Options{FS: vfs.Default, MemTableSize: 64 << 10, FormatMajorVersion: pebble.FormatNewest}
+		options.TargetFileSizes[0] = 8 << 10
+		options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		eraser := Configure(options, directory)
+		eraser.chunkBytes = 32 << 10
+		database, err := pebble.Open(directory, options)
+		require.NoError(t, err)
+
+		liveValue := bytes.Repeat([]byte("live"), 20)
+		formatKey := func(number int, suffix string) []byte { return fmt.Appendf(nil, "%05d%s", number, suffix) }
+		order := random.Perm(keyCount)
+		for _, number := range order {
+			require.NoError(t, database.Set(formatKey(number, ""), liveValue, pebble.NoSync))
+		}
+		// Few rows die, so that Pebble sees no reason to compact them.
+		dying := order[:keyCount/100]
+		for _, number := range dying {
+			require.NoError(t, database.Set(formatKey(number, ""), []byte("dead-value"), pebble.NoSync))
+			require.NoError(t, database.Set(formatKey(number, "dead-key"), liveValue, pebble.NoSync))
+		}
+		require.NoError(t, database.Compact(t.Context(), nil, endKey, false))
+		snapshot := database.NewSnapshot()
+		for _, number := range dying {
+			require.NoError(t, database.Set(formatKey(number, ""), liveValue, pebble.NoSync))
+			require.NoError(t, database.Delete(formatKey(number, "dead-key"), pebble.Sync))
+		}
+		if seed%2 == 0 {
+			require.NoError(t, database.Compact(t.Context(), nil, endKey, false))
+		}
+		cursor, err := eraser.RunStep(t.Context(), database, Cursor{})
+		require.NoError(t, err)
+		require.Zero(t, cursor, "the snapshot holds the pass")
+		require.NoError(t, snapshot.Close())
+		require.NotEmpty(t, listFilesWithDeadRows(t, directory))
+
+		for !cursor.IsDone {
+			cursor, err = eraser.RunStep(t.Context(), database, cursor)
+			require.NoError(t, err)
+		}
+		iterator, err := database.NewIter(nil)
+		require.NoError(t, err)
+		rowCount := 0
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			require.Equal(t, liveValue, iterator.Value())
+			rowCount++
+		}
+		require.Equal(t, keyCount, rowCount)
+		require.NoError(t, iterator.Close())
+		require.NoError(t, database.Close())
+		require.Empty(t, listFilesWithDeadRows(t, directory), "seed %d", seed)
+	}
+}

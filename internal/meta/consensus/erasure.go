@@ -1,0 +1,14 @@
+package consensus
+
+import (
+	"context"
+
+	"photostore/internal/base/erasure"
+	"photostore/internal/cluster/model"
+)
+
+// EraseLog does one step of a pass that removes the applied entries up to index from the disk.
+// It must return before Close is called.
+func (n *Node) EraseLog(ctx context.Context, index model.LogIndex, cursor erasure.Cursor) (erasure.Cursor, error) {
+	return n.storage.EraseLog(ctx, uint64(index), cursor)
+}

@@ -1,0 +1,12 @@
+package raftlog
+
+import (
+	"context"
+
+	"photostore/internal/base/erasure"
+)
+
+// EraseTruncatedEntries does one step of a pass that removes truncated entries from the files.
+func (l *Log) EraseTruncatedEntries(ctx context.Context, cursor erasure.Cursor) (erasure.Cursor, error) {
+	return l.eraser.RunStep(ctx, l.database, cursor)
+}

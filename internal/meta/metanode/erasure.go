@@ -1,0 +1,132 @@
+package metanode
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/erasure"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// DefaultErasureInterval applies if Config.ErasureInterval is zero.
+	DefaultErasureInterval = 24 * time.Hour
+	erasureProgressVersion = 1
+	// After each step the node rests for erasurePauseFactor times its duration, and for at least
+	// 1/maxErasureStepsPerInterval of the interval, which is 10 s by default.
+	erasurePauseFactor         = 4
+	maxErasureStepsPerInterval = 8640
+	minErasurePause            = 10 * time.Millisecond
+)
+
+// erasureMark is an instant, and the log index that the node had applied by then.
+type erasureMark struct {
+	Time  time.Time      `json:"time"`
+	Index model.LogIndex `json:"index"`
+}
+
+// erasureProgress schedules the passes that remove deleted keys and metadata from the node's files.
+// It is stored after each step, so that restarts do not postpone them.
+//
+// A pass covers the index, and the Raft log up to the start of the previous pass. Members that are
+// briefly behind can therefore still catch up from the log.
+type erasureProgress struct {
+	Version int `json:"version"`
+	// Start is the start of the current or last pass, and PreviousStart that of the one before.
+	Start         erasureMark    `json:"start"`
+	PreviousStart erasureMark    `json:"previous_start"`
+	Log           erasure.Cursor `json:"log"`
+	Index         erasure.Cursor `json:"index"`
+	// ErasedUntil is the PreviousStart of the last complete pass.
+	ErasedUntil time.Time `json:"erased_until"`
+}
+
+// startPassIfDue reports whether a pass is in progress.
+func (p *erasureProgress) startPassIfDue(now erasureMark, interval time.Duration) bool {
+	// The absolute value keeps a clock that was wrong from postponing the pass.
+	if p.Index.IsDone && now.Time.Sub(p.Start.Time).Abs() >= interval {
+		p.PreviousStart, p.Start = p.Start, now
+		p.Log, p.Index = erasure.Cursor{}, erasure.Cursor{}
+	}
+	return !p.Index.IsDone
+}
+
+func (p *erasureProgress) storeProgress(path string) error {
+	encoded, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+func (n *node) markErasure() erasureMark {
+	return erasureMark{Time: time.Now(), Index: n.index.GetPosition().Index}
+}
+
+// loadErasureProgress schedules the first pass one interval from now if path has no usable record.
+func (n *node) loadErasureProgress(path string) (progress erasureProgress) {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &progress)
+	}
+	if err == nil && progress.Version == erasureProgressVersion {
+		return progress
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("ignoring the progress of erasure", "file", path, "version", progress.Version, "error", err)
+	}
+	progress = erasureProgress{Version: erasureProgressVersion, Start: n.markErasure(), Index: erasure.Cursor{IsDone: true}}
+	if err := progress.storeProgress(path); err != nil {
+		n.logger.Warn("cannot store the progress of erasure", "error", err)
+	}
+	return progress
+}
+
+// runErasure runs a pass in each interval until ctx ends.
+func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Config) {
+	interval := cmp.Or(config.ErasureInterval, DefaultErasureInterval)
+	erasedUntil := promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "photostore_index_erased_until_seconds",
+		Help: "Unix time before which every deleted key and attribute has left this node's files, or 0.",
+	})
+	path := filepath.Join(indexDirectory, "erasure.json")
+	progress := n.loadErasureProgress(path)
+	minPause := max(minErasurePause, interval/maxErasureStepsPerInterval)
+	for pause := minPause; ; {
+		erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix())))
+		if wait.Sleep(ctx, pause) != nil {
+			return
+		}
+		start := time.Now()
+		if progress.startPassIfDue(n.markErasure(), interval) {
+			err := errors.Join(n.runErasureStep(ctx, &progress), progress.storeProgress(path))
+			if err != nil && ctx.Err() == nil {
+				n.logger.Warn("a step of erasure failed and will be repeated", "error", err)
+			}
+		}
+		pause = max(minPause, erasurePauseFactor*time.Since(start))
+	}
+}
+
+func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress) (err error) {
+	if !progress.Log.IsDone {
+		progress.Log, err = n.group.EraseLog(ctx, progress.PreviousStart.Index, progress.Log)
+		return err
+	}
+	progress.Index, err = n.index.EraseDeletedRows(ctx, progress.Index)
+	if progress.Index.IsDone {
+		progress.ErasedUntil = progress.PreviousStart.Time
+	}
+	return err
+}
