@@ -30,6 +30,7 @@ type PutRequest struct {
 	Key        string
 	Attributes model.Attributes
 	Condition  indexcmd.Condition
+	Source     indexcmd.SelfCopy
 	Payload    Payload
 }
 
@@ -58,6 +59,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		}
 		return indexcmd.Command{PutObject: &indexcmd.PutObject{
 			Bucket: request.Bucket.ID, Object: object, Placement: placement, Upload: upload.uploadID, Condition: request.Condition,
+			Source: request.Source,
 		}}
 	})
 	if err != nil {

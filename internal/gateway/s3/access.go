@@ -109,7 +109,7 @@ func (h *Handler) authorizeRead(r *request, bucket *model.Bucket, key string, ve
 	if !isPublic {
 		return r.newAccessDeniedError(bucket.Name)
 	}
-	return nil
+	return h.authorizeVersionID(r, bucket.Name, key, version)
 }
 
 // servePreflight answers a CORS preflight request, which browsers never sign.

@@ -149,7 +149,7 @@ func (h *Handler) completeUpload(r *request) error {
 	}
 	if completed := page.Upload.Completed; completed != nil {
 		if completed.MD5 != object.MD5 {
-			return model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed with other parts", formatID(page.Upload.ID))
+			return model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed with other parts", r.formatUploadID(page.Upload.ID))
 		}
 		return r.writeCompletion(completed)
 	}

@@ -24,7 +24,7 @@ type copySource struct {
 func (r *request) isCopy() bool { return r.Header[copySourceHeader] != nil }
 
 // parseCopySource splits off the version first, and then decodes the path once. A plus sign is a space.
-func parseCopySource(text string) (bucket, key string, version model.VersionID, err error) {
+func parseCopySource(codec *model.IDCodec, text string) (bucket, key string, version model.VersionID, err error) {
 	rawPath, versionText, hasVersion := strings.Cut(text, "?versionId=")
 	path, err := url.QueryUnescape(rawPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
@@ -35,7 +35,7 @@ func parseCopySource(text string) (bucket, key string, version model.VersionID, 
 		return "", "", 0, newNoSuchBucketError(bucket)
 	}
 	if hasVersion {
-		if version, err = parseVersionID(versionText); err != nil {
+		if version, err = parseVersionID(codec, versionText); err != nil {
 			return "", "", 0, err
 		}
 	}
@@ -43,7 +43,7 @@ func parseCopySource(text string) (bucket, key string, version model.VersionID, 
 }
 
 func (h *Handler) resolveCopySource(r *request) (copySource, error) {
-	bucketName, key, version, err := parseCopySource(r.getHeader(copySourceHeader))
+	bucketName, key, version, err := parseCopySource(r.getIDCodec(), r.getHeader(copySourceHeader))
 	if err != nil {
 		return copySource{}, err
 	}
@@ -111,7 +111,11 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	if err != nil {
 		return err
 	}
-	if source.bucket.ID == r.bucket.ID && source.object.Key == r.key && source.isLatest {
+	isSelfCopy := source.bucket.ID == r.bucket.ID && source.object.Key == r.key
+	if isSelfCopy {
+		put.Source.Version = source.object.Version
+	}
+	if isSelfCopy && source.isLatest {
 		changesStorage := r.getHeader("X-Amz-Storage-Class") != "" || r.asksForEncryption()
 		if !replacesHeaders && !replacesTags && algorithm == model.ChecksumNone && !changesStorage {
 			return model.Errorf(model.CodeInvalidRequest, "a copy of an object onto itself must replace its metadata, tags, checksum or encryption")
@@ -126,6 +130,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 		put.Attributes.Tags = nil
 		if r.hasObjectRight(source.bucket.Name, source.object.Key, model.RightRead) {
 			put.Attributes.Tags = source.object.Attributes.Tags
+			put.Source.KeepsTags = isSelfCopy
 		}
 	}
 	object, err := h.storeCopy(r, put, source, cmp.Or(algorithm, source.object.Checksum.Algorithm))
@@ -143,7 +148,8 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 func (h *Handler) storeCopy(r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm) (*model.Object, error) {
 	replacesSource := put.Condition.IfVersion != 0 && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
 	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
-		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition}})
+		rewrite := &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source}
+		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: rewrite})
 		object := *source.object
 		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
 		return &object, err

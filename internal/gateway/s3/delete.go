@@ -32,7 +32,7 @@ func (h *Handler) deleteObject(r *request) error {
 	}
 	if result.IsDeleteMarker {
 		r.setHeader(deleteMarkerHeader, "true")
-		r.setHeader(versionHeader, formatVersionID(result.Version, result.IsNullVersion))
+		r.setHeader(versionHeader, r.formatVersionID(result.Version, result.IsNullVersion))
 	} else if r.version != model.LatestVersion {
 		r.setHeader(versionHeader, r.query.GetValue("versionId"))
 	}
@@ -65,13 +65,13 @@ type deleteEntry struct {
 	Other     *xmldoc.Unsupported `xml:",any"`
 }
 
-func (e *deleteEntry) buildCommand(bucket model.BucketID) (command *indexcmd.DeleteObject, err error) {
+func (e *deleteEntry) buildCommand(codec *model.IDCodec, bucket model.BucketID) (command *indexcmd.DeleteObject, err error) {
 	command = &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: bucket, Key: e.Key}}
 	if e.Key == "" {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the key is empty")
 	}
 	if e.VersionID != nil {
-		if command.Version, err = parseVersionID(*e.VersionID); err != nil {
+		if command.Version, err = parseVersionID(codec, *e.VersionID); err != nil {
 			return nil, model.Errorf(model.CodeNoSuchVersion, "%s", err)
 		}
 	}
@@ -97,7 +97,7 @@ func (h *Handler) deleteObjects(r *request) error {
 	entryIndexes := make([]int, 0, len(list.Entries))
 	r.loggedDeletions = make([]logSubject, len(list.Entries))
 	for index, entry := range list.Entries {
-		command, err := entry.buildCommand(r.bucket.ID)
+		command, err := entry.buildCommand(r.getIDCodec(), r.bucket.ID)
 		if err == nil {
 			err = r.authorizeDelete(entry.Key)
 		}
@@ -124,10 +124,10 @@ func (h *Handler) deleteObjects(r *request) error {
 			continue
 		}
 		if result.IsDeleteMarker {
-			logged.version = formatVersionID(result.Version, result.IsNullVersion)
+			logged.version = r.formatVersionID(result.Version, result.IsNullVersion)
 		}
 		if !list.Quiet {
-			entry.addResult(document, result)
+			entry.addResult(r, document, result)
 		}
 	}
 	// Clients retry a failed request, but many never read the errors in a 200.
@@ -145,12 +145,12 @@ func (e *deleteEntry) addName(document *xmldoc.Builder) {
 	}
 }
 
-func (e *deleteEntry) addResult(document *xmldoc.Builder, result indexcmd.CommandResult) {
+func (e *deleteEntry) addResult(r *request, document *xmldoc.Builder, result indexcmd.CommandResult) {
 	document.Open("Deleted")
 	e.addName(document)
 	if result.IsDeleteMarker {
 		document.AddBool("DeleteMarker", true)
-		document.AddText("DeleteMarkerVersionId", formatVersionID(result.Version, result.IsNullVersion))
+		document.AddText("DeleteMarkerVersionId", r.formatVersionID(result.Version, result.IsNullVersion))
 	}
 	document.Close("Deleted")
 }

@@ -33,6 +33,8 @@ import (
 
 // Index reads and changes metadata. *metaclient.Client implements it and documents the methods.
 type Index interface {
+	GetState() indexquery.State
+	RefreshState(ctx context.Context) (indexquery.State, error)
 	Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (metaclient.Resolution, error)
 	GetCachedAccessKey(accessKeyID string) *model.AccessKey
 	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
@@ -97,8 +99,8 @@ func NewHandler(config Config) *Handler {
 
 // ServeRequest answers one request. Its changes are committed on behalf of requester (invariant I6).
 func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Request, requester metaclient.Requester) {
-	r := &request{Request: httpRequest, response: response{writer: writer}, requester: requester}
-	r.requestID = formatID(rand.Uint64())
+	r := &request{Request: httpRequest, response: response{writer: writer}, requester: requester, index: h.index}
+	r.requestID = formatRequestID(rand.Uint64())
 	r.setHeader("x-amz-request-id", r.requestID)
 	defer func() {
 		h.documentMemory.Release(r.documentSize)
@@ -225,20 +227,11 @@ func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {
 	return err
 }
 
-// formatID returns a request, version or upload ID as 16 hexadecimal digits.
-func formatID[ID ~uint64](id ID) string {
+// formatRequestID returns id as 16 hexadecimal digits.
+func formatRequestID(id uint64) string {
 	var digits [32]byte
-	padded := strconv.AppendUint(append(digits[:0], "0000000000000000"...), uint64(id), 16)
+	padded := strconv.AppendUint(append(digits[:0], "0000000000000000"...), id, 16)
 	return string(padded[len(padded)-16:])
-}
-
-// parseID is the inverse of formatID. It returns zero, which is no valid ID, for any other text.
-func parseID[ID ~uint64](text string) ID {
-	id, err := strconv.ParseUint(text, 16, 64)
-	if err != nil || len(text) != 16 {
-		return 0
-	}
-	return ID(id)
 }
 
 func newNoSuchBucketError(name string) error {

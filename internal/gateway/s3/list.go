@@ -159,14 +159,14 @@ func (h *Handler) resolveVersionMarker(r *request, key, marker string) (model.Ve
 	if key == "" {
 		return 0, model.Errorf(model.CodeInvalidArgument, "version-id-marker needs a key-marker")
 	}
-	version, err := parseVersionID(marker)
+	version, err := parseVersionID(r.getIDCodec(), marker)
 	if err != nil || version != model.NullVersion {
 		return version, err
 	}
 	resolution, err := h.index.Resolve(r.Context(), "", r.bucketName, key, version)
 	if resolution.Object == nil {
 		// The position is unknown. Repeating the key's versions is safer than skipping some.
-		return model.NullVersion - 1, err
+		return model.UnassignedID, err
 	}
 	return resolution.Object.Version, nil
 }
@@ -192,7 +192,7 @@ func (h *Handler) listVersions(r *request) error {
 		l.addKey(document, "NextKeyMarker", page.NextKey)
 		// The marker is a position, never "null", so it stays valid when its version is deleted.
 		if page.NextVersion != 0 {
-			document.AddText("NextVersionIdMarker", formatID(page.NextVersion))
+			document.AddText("NextVersionIdMarker", r.formatVersionID(page.NextVersion, false))
 		}
 	}
 	for index := range page.Objects {
@@ -202,7 +202,7 @@ func (h *Handler) listVersions(r *request) error {
 		}
 		document.Open(element)
 		l.addObjectFields(document, object, true)
-		document.AddText("VersionId", formatVersionID(object.Version, object.IsNullVersion))
+		document.AddText("VersionId", r.formatVersionID(object.Version, object.IsNullVersion))
 		document.AddBool("IsLatest", object.IsLatest)
 		document.Close(element)
 	}
@@ -217,7 +217,7 @@ func (h *Handler) listUploads(r *request) error {
 	marker := r.query.GetValue("upload-id-marker")
 	query := &indexquery.ListUploadsQuery{Range: l.ListRange}
 	if l.After != "" && marker != "" {
-		if query.AfterUpload = parseID[model.UploadID](marker); query.AfterUpload == 0 {
+		if query.AfterUpload = r.parseUploadID(marker); query.AfterUpload == 0 {
 			return model.Errorf(model.CodeInvalidArgument, "the upload-id-marker %.64q is not valid", marker)
 		}
 	}
@@ -234,7 +234,7 @@ func (h *Handler) listUploads(r *request) error {
 	if page.IsTruncated {
 		l.addKey(document, "NextKeyMarker", page.NextKey)
 		if page.NextUpload != 0 {
-			document.AddText("NextUploadIdMarker", formatID(page.NextUpload))
+			document.AddText("NextUploadIdMarker", r.formatUploadID(page.NextUpload))
 		}
 	}
 	for index := range page.Uploads {
@@ -242,7 +242,7 @@ func (h *Handler) listUploads(r *request) error {
 		document.Open("Upload")
 		l.addKey(document, "Key", upload.Key)
 		document.AddTime("Initiated", upload.CreatedAt)
-		addUploadFields(document, upload)
+		r.addUploadFields(document, upload)
 		document.Close("Upload")
 	}
 	return r.writeDocument(document)

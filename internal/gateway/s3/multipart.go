@@ -28,7 +28,7 @@ func (r *request) parsePartNumber() (int, error) {
 
 // getUploadRef has the ID zero, which the index never assigns, if uploadId is malformed.
 func (r *request) getUploadRef() indexcmd.UploadRef {
-	return indexcmd.UploadRef{Target: r.getTarget(), ID: parseID[model.UploadID](r.query.GetValue("uploadId"))}
+	return indexcmd.UploadRef{Target: r.getTarget(), ID: r.parseUploadID(r.query.GetValue("uploadId"))}
 }
 
 // parseUploadChecksum returns the algorithm and type of the checksum that a new upload will have.
@@ -67,7 +67,7 @@ func (h *Handler) createUpload(r *request) (err error) {
 	document := xmldoc.NewBuilder("InitiateMultipartUploadResult", 0)
 	document.AddText("Bucket", r.bucketName)
 	document.AddText("Key", r.key)
-	document.AddText("UploadId", formatID(result.Upload))
+	document.AddText("UploadId", r.formatUploadID(result.Upload))
 	return r.writeDocument(document)
 }
 
@@ -102,7 +102,7 @@ func (h *Handler) queryParts(r *request, page partRange) (*indexquery.PartPage, 
 func (h *Handler) queryOpenUpload(r *request, page partRange) (*indexquery.PartPage, error) {
 	parts, err := h.queryParts(r, page)
 	if err == nil && parts.Upload.Completed != nil {
-		return nil, model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed", formatID(parts.Upload.ID))
+		return nil, model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed", r.formatUploadID(parts.Upload.ID))
 	}
 	return parts, err
 }
@@ -160,7 +160,7 @@ func (h *Handler) listParts(r *request) error {
 	document := xmldoc.NewBuilder("ListPartsResult", len(page.Parts)*listedEntrySize)
 	document.AddText("Bucket", r.bucketName)
 	document.AddText("Key", r.key)
-	addUploadFields(document, &page.Upload)
+	r.addUploadFields(document, &page.Upload)
 	lastNumber := selected.afterNumber
 	for _, part := range page.Parts {
 		lastNumber = part.Number
@@ -176,8 +176,8 @@ func (h *Handler) listParts(r *request) error {
 	return r.writeDocument(document)
 }
 
-func addUploadFields(document *xmldoc.Builder, upload *model.Upload) {
-	document.AddText("UploadId", formatID(upload.ID))
+func (r *request) addUploadFields(document *xmldoc.Builder, upload *model.Upload) {
+	document.AddText("UploadId", r.formatUploadID(upload.ID))
 	document.AddMarkup("<Initiator>" + ownerMarkup + "</Initiator><Owner>" + ownerMarkup + "</Owner><StorageClass>STANDARD</StorageClass>")
 	document.AddOptionalText("ChecksumAlgorithm", describeChecksum(upload.Checksum.Algorithm).name)
 	addChecksumType(document, upload.Checksum)

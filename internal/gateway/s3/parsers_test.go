@@ -53,7 +53,7 @@ func FuzzRequestDocuments(f *testing.F) {
 		var deletions deleteList
 		if xmldoc.Parse(data, &deletions) == nil {
 			for _, entry := range deletions.Entries {
-				if command, err := entry.buildCommand(1); err == nil {
+				if command, err := entry.buildCommand(model.NewIDCodec(model.IDKey{}), 1); err == nil {
 					require.NotEmpty(t, command.Target.Key)
 					require.Equal(t, entry.VersionID == nil, command.Version == model.LatestVersion)
 				}
@@ -78,7 +78,7 @@ func FuzzEscapedKeyIsDecodedOnce(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, key, decoded)
 		if key != "" && validateKey(key) == nil {
-			_, sourceKey, version, err := parseCopySource("/photos/" + escapeKey(key))
+			_, sourceKey, version, err := parseCopySource(model.NewIDCodec(model.IDKey{}), "/photos/"+escapeKey(key))
 			require.NoError(t, err)
 			require.Equal(t, key, sourceKey)
 			require.Equal(t, model.LatestVersion, version)

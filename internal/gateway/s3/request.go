@@ -26,6 +26,9 @@ type request struct {
 	*http.Request
 	response
 
+	index Index
+	// idCodec is set on first use.
+	idCodec       *model.IDCodec
 	requester     metaclient.Requester
 	requestID     string
 	bucketName    string
@@ -83,10 +86,7 @@ func (r *request) parseTarget(domains domainList) (err error) {
 	if r.query, err = sigv4.ParseQuery(r.URL.RawQuery); err != nil {
 		return err
 	}
-	if text, isPresent := r.query.FindValue("versionId"); isPresent {
-		r.version, err = parseVersionID(text)
-	}
-	return err
+	return r.parseVersionParameter()
 }
 
 func validateKey(key string) error {
@@ -97,24 +97,6 @@ func validateKey(key string) error {
 		return model.Errorf(apierror.InvalidURI, "the key %.200q is not valid UTF-8", key)
 	}
 	return nil
-}
-
-func parseVersionID(text string) (model.VersionID, error) {
-	if text == "null" {
-		return model.NullVersion, nil
-	}
-	version := parseID[model.VersionID](text)
-	if version == model.LatestVersion || version == model.NullVersion {
-		return 0, model.Errorf(model.CodeInvalidArgument, "the version ID %.64q is not valid", text)
-	}
-	return version, nil
-}
-
-func formatVersionID(version model.VersionID, isNull bool) string {
-	if isNull {
-		return "null"
-	}
-	return formatID(version)
 }
 
 func (r *request) getTarget() indexcmd.ObjectKey {

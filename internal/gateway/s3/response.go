@@ -39,9 +39,9 @@ func (r *response) setTimeHeader(name string, unixMilliseconds int64) {
 }
 
 // setVersionHeader names a version, unless the bucket has never had versioning.
-func (r *response) setVersionHeader(name string, bucket *model.Bucket, version model.VersionID, isNull bool) {
+func (r *request) setVersionHeader(name string, bucket *model.Bucket, version model.VersionID, isNull bool) {
 	if !isNull || bucket.Versioning != model.VersioningOff {
-		r.setHeader(name, formatVersionID(version, isNull))
+		r.setHeader(name, r.formatVersionID(version, isNull))
 	}
 }
 

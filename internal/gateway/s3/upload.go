@@ -50,7 +50,7 @@ func (h *Handler) storeObject(r *request, put objects.PutRequest) (*model.Object
 // describeNewVersion omits the ID of the null version, as S3 does after a write.
 func (r *request) describeNewVersion(object *model.Object) {
 	if !object.IsNullVersion {
-		r.setHeader(versionHeader, formatID(object.Version))
+		r.setHeader(versionHeader, r.formatVersionID(object.Version, false))
 	}
 	r.setExpirationHeader(object)
 	r.setEncryptionHeader(object.IsSealed())
