@@ -120,6 +120,9 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	if err = r.parseTarget(h.domains); err != nil {
 		return err
 	}
+	if err = r.parseVersionParameter(); err != nil {
+		return err
+	}
 	if r.Method == http.MethodOptions {
 		return h.servePreflight(r)
 	}

@@ -58,7 +58,7 @@ type request struct {
 	loggedDeletions []logSubject
 }
 
-// parseTarget takes the bucket, key and version from the URL. The path is never cleaned.
+// parseTarget takes the bucket, key and query from the URL. The path is never cleaned.
 func (r *request) parseTarget(domains domainList) (err error) {
 	path := strings.TrimPrefix(sigv4.DecodePath(r.Request), "/")
 	host := normalizeHost(r.Host)
@@ -83,10 +83,8 @@ func (r *request) parseTarget(domains domainList) (err error) {
 	if err = validateKey(r.key); err != nil {
 		return err
 	}
-	if r.query, err = sigv4.ParseQuery(r.URL.RawQuery); err != nil {
-		return err
-	}
-	return r.parseVersionParameter()
+	r.query, err = sigv4.ParseQuery(r.URL.RawQuery)
+	return err
 }
 
 func validateKey(key string) error {
