@@ -8,8 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func enableDirectIO(vfs.File) error { return errors.ErrUnsupported }
+// MeasureGeometry describes the file system of a regular file.
+func MeasureGeometry(vfs.File) Geometry { return Geometry{alignment: minAlignment} }
 
-func readOnce(file vfs.File, destination []byte, offset int64) (int, error) {
-	return file.ReadAt(destination, offset)
-}
+// EnableDirectIO is not supported on this system.
+func EnableDirectIO(vfs.File) error { return errors.ErrUnsupported }
+
+// EvictPages does nothing on this system.
+func EvictPages(vfs.File, int64, int64) {}
+
+func readDirect(vfs.File, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }

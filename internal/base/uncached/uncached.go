@@ -1,41 +1,35 @@
 // Package uncached reads files from the storage medium instead of the page cache, so that a
-// verification finds what a restart would read. It evicts nothing from the cache.
+// verification finds what a restart would read. It evicts pages only where direct I/O is in doubt.
 package uncached
 
 import (
 	"errors"
 	"io"
 	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// windowBytes is the size of one read from the medium.
-	windowBytes = 1 << 20
-	// alignment is at least the sector size of every file system.
-	alignment = 64 << 10
-)
+// windowBytes is the size of one read of a wrapped file from the medium.
+const windowBytes = 1 << 20
 
-// Wrap returns fileSystem with an Open that bypasses the page cache, where the file system allows it.
+// Wrap returns fileSystem with an Open that bypasses the page cache.
 func Wrap(fileSystem vfs.FS) vfs.FS { return directFS{fileSystem} }
 
 type directFS struct{ vfs.FS }
 
 func (d directFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(name)
-	if err != nil || enableDirectIO(file) != nil {
+	if err != nil || file.Fd() == vfs.InvalidFd {
 		return file, err
 	}
-	memory := make([]byte, windowBytes+alignment)
-	padding := -uintptr(unsafe.Pointer(unsafe.SliceData(memory))) % alignment
-	return &directFile{File: file, window: memory[padding:padding]}, nil
+	return &directFile{File: file, medium: NewReader(file, MeasureGeometry(file)), window: make([]byte, 0, windowBytes)}, nil
 }
 
 // directFile serves reads of any size and offset from an aligned window of the file.
 type directFile struct {
 	vfs.File
+	medium *Reader
 	// readOffset is the position of Read.
 	readOffset int64
 
@@ -72,7 +66,7 @@ func (f *directFile) isInWindow(position int64) bool {
 // moveWindow reads the window that holds position, or returns io.EOF.
 func (f *directFile) moveWindow(position int64) error {
 	f.window, f.windowOffset = f.window[:0], position-position%windowBytes
-	count, err := readOnce(f.File, f.window[:windowBytes], f.windowOffset)
+	count, err := f.medium.ReadAt(f.window[:windowBytes], f.windowOffset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}

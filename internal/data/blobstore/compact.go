@@ -212,7 +212,7 @@ func (s *Store) freeCopiedPrefix(c *compaction) error {
 	if err := s.syncDeletions(); err != nil {
 		return err
 	}
-	prefix := extent{start: c.freedOffset, end: s.directory.geometry.alignDown(int64(c.remaining[0].offset))}
+	prefix := extent{start: c.freedOffset, end: s.directory.geometry.AlignDown(int64(c.remaining[0].offset))}
 	c.freedOffset = prefix.end
 	return s.editSegment(c.segment, func(file vfs.File) error {
 		_, err := s.deallocateBlocks(c.segment, file, prefix)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/fsync"
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
 
@@ -49,7 +50,7 @@ type directory struct {
 	lock   io.Closer
 	// lockInode identifies the lock file, which is open and so keeps its number from being reused.
 	lockInode uint64
-	geometry  geometry
+	geometry  uncached.Geometry
 }
 
 func openDirectory(fs vfs.FS, path string) (*directory, error) {
@@ -95,7 +96,7 @@ func (d *directory) loadGeometry() error {
 	if err != nil {
 		return err
 	}
-	d.geometry = measureGeometry(file)
+	d.geometry = uncached.MeasureGeometry(file)
 	return file.Close()
 }
 
@@ -113,6 +114,17 @@ func (d *directory) getPath(name string) string { return d.fs.PathJoin(d.path, n
 // openForWriting opens the named file, and creates it if it is missing.
 func (d *directory) openForWriting(name string) (vfs.File, error) {
 	return d.fs.OpenReadWrite(d.getPath(name), vfs.WriteCategoryUnspecified)
+}
+
+// readMedium calls read with a segment as the disk holds it. Every decision that a copy is intact
+// rests on it, and not on the page cache.
+func (d *directory) readMedium(number segmentNumber, read func(io.ReaderAt) error) error {
+	file, err := d.fs.Open(d.getPath(number.formatFileName(segmentSuffix)))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return read(uncached.NewReader(file, d.geometry))
 }
 
 func (d *directory) statSegment(number segmentNumber) (vfs.FileInfo, error) {

@@ -29,6 +29,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/uncached"
 )
 
 const (
@@ -103,7 +104,7 @@ func (s *Store) eraseNextExtents(seg *segment) error {
 		for _, erased := range mergeExtents(extents) {
 			if seg.hasRecoveredErasures {
 				// The cache may hold zeros that a failed write-back never stored.
-				evictPages(file, erased)
+				uncached.EvictPages(file, erased.start, erased.end)
 			}
 			if err := s.eraseExtent(seg, file, erased); err != nil {
 				return err
@@ -171,7 +172,7 @@ func (s *Store) eraseExtent(seg *segment, file vfs.File, erased extent) error {
 // deallocateBlocks turns the whole blocks of an extent into a hole, and returns the hole. It is
 // empty on a file system without holes, where copying reclaims the space.
 func (s *Store) deallocateBlocks(seg *segment, file vfs.File, garbage extent) (extent, error) {
-	hole := extent{start: s.directory.geometry.alignUp(garbage.start), end: s.directory.geometry.alignDown(garbage.end)}
+	hole := extent{start: s.directory.geometry.AlignUp(garbage.start), end: s.directory.geometry.AlignDown(garbage.end)}
 	noHole := extent{start: garbage.start, end: garbage.start}
 	if hole.getSize() <= 0 {
 		return noHole, nil
@@ -202,7 +203,7 @@ func overwriteWithZeros(file vfs.File, erased extent) error {
 	defer content.Release()
 	for start := erased.start; start < erased.end; start += stepBytes {
 		chunk := content.Bytes[:min(erased.end-start, stepBytes)]
-		length, err := (&salvageReader{file: file}).ReadAt(chunk, start)
+		length, err := (&zeroFillingReader{file: file}).ReadAt(chunk, start)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
 
@@ -76,7 +77,7 @@ func (s *Store) verifyRecord(file io.ReaderAt, e entry) error {
 
 func (s *Store) evictRecord(e entry) {
 	if reader, err := s.readers.acquire(e.segment); err == nil {
-		evictPages(reader.File, e.getExtent())
+		uncached.EvictPages(reader.File, int64(e.offset), e.getEndOffset())
 		reader.release()
 	}
 }
@@ -88,12 +89,7 @@ func (s *Store) getAddress(e entry) recordAddress {
 // readSegment calls read with a segment's file.
 func (s *Store) readSegment(number segmentNumber, source readSource, read func(io.ReaderAt) error) error {
 	if source == fromMedium {
-		reader, err := s.directory.openMedium(number)
-		if err != nil {
-			return err
-		}
-		defer reader.release()
-		return read(reader)
+		return s.directory.readMedium(number, read)
 	}
 	reader, err := s.readers.acquire(number)
 	if err != nil {

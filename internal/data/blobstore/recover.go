@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
 
@@ -243,18 +244,19 @@ func (s *Store) rebuildIndexFile(seg *segment, size int64) ([]entry, error) {
 	if err := syncFile(file); err != nil {
 		return nil, err
 	}
-	evictPages(file, extent{end: size})
-	medium, err := s.directory.openMedium(number)
+	uncached.EvictPages(file, 0, size)
+	var reader zeroFillingReader
+	var entries []entry
+	err = s.directory.readMedium(number, func(medium io.ReaderAt) (err error) {
+		reader.file = medium
+		entries, err = scanSegment(io.NewSectionReader(&reader, 0, size), size, recordAddress{disk: s.diskID, segment: number})
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer medium.release()
-	reader := salvageReader{file: medium}
-	entries, err := scanSegment(io.NewSectionReader(&reader, 0, size), size, recordAddress{disk: s.diskID, segment: number})
-	if err != nil {
-		return nil, err
-	}
-	if seg.hasUnreadablePages = reader.unreadablePageCount > 0; seg.hasUnreadablePages {
+	seg.hasUnreadablePages = reader.unreadablePageCount > 0
+	if seg.hasUnreadablePages {
 		s.options.Logger.Error("segment has unreadable pages; their blobs will be copied from other nodes",
 			"segment", number, "pages", reader.unreadablePageCount, "records", len(entries))
 		return entries, nil

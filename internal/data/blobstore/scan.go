@@ -7,13 +7,13 @@ import (
 	"io"
 )
 
-// salvageReader reads the pages that the disk cannot return as zeros, which a scan skips.
-type salvageReader struct {
+// zeroFillingReader reads the pages that the disk cannot return as zeros, which a scan skips.
+type zeroFillingReader struct {
 	file                io.ReaderAt
 	unreadablePageCount int
 }
 
-func (r *salvageReader) ReadAt(buffer []byte, offset int64) (int, error) {
+func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := r.file.ReadAt(buffer, offset)
 	if !isUnreadable(err) {
 		return count, err

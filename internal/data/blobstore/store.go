@@ -11,7 +11,7 @@
 //     erased (erase.go).
 //   - A segment is removed durably before its deletion file is.
 //
-// Recovery, the scrub and Verify read the medium and not the page cache (medium.go).
+// Recovery, the scrub and Verify read the medium and not the page cache (readMedium).
 //
 // docs/formats.md specifies the files. All methods are safe for concurrent use.
 package blobstore

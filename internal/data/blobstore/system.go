@@ -8,15 +8,18 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/uncached"
 )
 
-// statBlockSize is the unit of Stat_t.Blocks.
-const statBlockSize = 512
-
-var (
-	errChecksumMismatch = errors.New("checksum mismatch")
-	errUnreadable       = errors.New("the disk returned fewer bytes than the file holds")
+const (
+	// statBlockSize is the unit of Stat_t.Blocks.
+	statBlockSize = 512
+	// pageSize is the unit in which the kernel fails a read.
+	pageSize = 4096
 )
+
+var errChecksumMismatch = errors.New("checksum mismatch")
 
 func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 
@@ -35,7 +38,7 @@ func isTransient(err error) bool {
 
 // isUnreadable reports whether the disk cannot return the blocks that a read asked for.
 func isUnreadable(err error) bool {
-	return errors.Is(err, errUnreadable) || isAnyOf(err, corruptionErrors...)
+	return errors.Is(err, uncached.ErrShortRead) || isAnyOf(err, corruptionErrors...)
 }
 
 // isCorruption reports whether a record's bytes are wrong, unreadable or absent from their file.

@@ -7,58 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxFolioBytes is the largest unit of the page cache. The kernel evicts only whole units.
-const maxFolioBytes = 2 << 20
-
 // corruptionErrors are the errors by which Linux file systems report a damaged block or inode.
 var corruptionErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN, unix.ENODATA, unix.EILSEQ}
-
-// measureGeometry describes the file system of a regular file.
-func measureGeometry(file vfs.File) geometry {
-	result := geometry{alignment: pageSize}
-	if file.Fd() == vfs.InvalidFd {
-		return result
-	}
-	// A block is never smaller than a sector. Network file systems report a transfer size instead.
-	var fileSystem unix.Statfs_t
-	if unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && maxAlignment%max(1, fileSystem.Bsize) == 0 {
-		result.alignment = max(result.alignment, fileSystem.Bsize)
-	}
-	var status unix.Statx_t
-	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
-	if err == nil && status.Mask&unix.STATX_DIOALIGN != 0 && status.Dio_offset_align != 0 {
-		result.alignment = max(result.alignment, int64(status.Dio_offset_align), int64(status.Dio_mem_align))
-		result.isDirectIOConfirmed = true
-	}
-	return result
-}
-
-func enableDirectIO(file vfs.File) error {
-	if file.Fd() == vfs.InvalidFd {
-		return errors.ErrUnsupported
-	}
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return err
-}
-
-// readDirect makes one read. ReadAt would continue at the unaligned end of the file, and fail there.
-func readDirect(file vfs.File, destination []byte, offset int64) (int, error) {
-	for {
-		length, err := unix.Pread(int(file.Fd()), destination, offset)
-		if !errors.Is(err, unix.EINTR) {
-			return length, err
-		}
-	}
-}
-
-// evictPages drops the clean pages in and around an extent from the page cache.
-func evictPages(file vfs.File, pages extent) {
-	if file.Fd() != vfs.InvalidFd {
-		start := pages.start / maxFolioBytes * maxFolioBytes
-		// The call fails only for a file that has no pages.
-		_ = unix.Fadvise(int(file.Fd()), start, roundUp(pages.end, maxFolioBytes)-start, unix.FADV_DONTNEED)
-	}
-}
 
 // punchHole deallocates an extent, which then reads as zeros.
 func punchHole(file vfs.File, hole extent) error {

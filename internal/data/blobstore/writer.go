@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/uncached"
 )
 
 const (
@@ -55,7 +57,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 		}
 	}
 	file, start, recordsEnd, writeEnd := w.planWrite(batch, s.directory.geometry, !s.Usage().Full)
-	content := s.directory.geometry.getAlignedBuffer(writeEnd - start)
+	content := s.directory.geometry.GetAlignedBuffer(writeEnd - start)
 	defer content.Release()
 	entries, position := w.entries, 0
 	for index := range batch {
@@ -88,7 +90,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 // planWrite chooses the file and the extent for a batch. The next batch starts at or after
 // recordsEnd, and the bytes from the last record to writeEnd are zeros.
 func (w *segmentWriter) planWrite(
-	batch []writeRequest, fileSystem geometry, zeroFill bool,
+	batch []writeRequest, fileSystem uncached.Geometry, zeroFill bool,
 ) (file vfs.File, start, recordsEnd, writeEnd int64) {
 	batchBytes, largestRecordBytes := 0, 0
 	for index := range batch {
@@ -96,8 +98,8 @@ func (w *segmentWriter) planWrite(
 		batchBytes, largestRecordBytes = batchBytes+size, max(largestRecordBytes, size)
 	}
 	if largestRecordBytes >= minDirectBytes && w.directFile != nil {
-		start = fileSystem.alignUp(w.offset)
-		writeEnd = fileSystem.alignUp(start + int64(batchBytes))
+		start = fileSystem.AlignUp(w.offset)
+		writeEnd = fileSystem.AlignUp(start + int64(batchBytes))
 		return w.directFile, start, writeEnd, writeEnd
 	}
 	recordsEnd = w.offset + int64(batchBytes)
@@ -122,7 +124,7 @@ func (s *Store) createSegment() error {
 	}
 	*w = segmentWriter{lastNumber: number, segment: &segment{number: number}, file: file}
 	if directFile, err := s.directory.openForWriting(name); err == nil {
-		if enableDirectIO(directFile) == nil {
+		if uncached.EnableDirectIO(directFile) == nil {
 			w.directFile = directFile
 		} else {
 			_ = directFile.Close() // Nothing was written through it.
