@@ -34,7 +34,11 @@ func newMetaClient(owner *process) *metaClient {
 	return &metaClient{process: owner, session: owner.random.Uint64() | 1, leader: drawElement(&owner.scheduler, owner.metaNodes...)}
 }
 
-func (c *metaClient) observeState(state indexquery.State) {
+// GetState implements datanode.StateTracker.
+func (c *metaClient) GetState() indexquery.State { return c.state }
+
+// ObserveState implements datanode.StateTracker.
+func (c *metaClient) ObserveState(state indexquery.State) {
 	witness := c.state.Witness.Merge(state.Witness)
 	if state.Lineage > c.state.Lineage || state.Lineage == c.state.Lineage && state.Index >= c.state.Index {
 		c.state = state
@@ -68,7 +72,7 @@ func (c *metaClient) QueryAll(_ context.Context, queries []indexquery.Query) ([]
 				reportViolation("P2: %s answered a read from log index %d, although %d was applied before the read began",
 					target.name, response.State.Index, committedIndex)
 			}
-			c.observeState(response.State)
+			c.ObserveState(response.State)
 			return response.Results, response.State, nil
 		}
 		if c.now >= deadline {
@@ -124,7 +128,7 @@ func (c *metaClient) commitBatch(commands []indexcmd.Command, request *mutation)
 		if err != nil {
 			continue
 		}
-		c.observeState(response.State)
+		c.ObserveState(response.State)
 		var result indexcmd.BatchResult
 		requireSuccess(codec.Unmarshal(response.Result, &result), "decode a batch result")
 		if result.Error != nil {

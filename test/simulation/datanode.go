@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
+	"photostore/internal/data/datanode"
 	"photostore/internal/data/reconcile"
 )
 
@@ -38,7 +39,7 @@ type dataNode struct {
 	fullUntil time.Duration
 }
 
-// dataProcess drives the production blob store, reconciler and maintainer, as package datanode does.
+// dataProcess drives the production blob store, membership, reconciler and maintainer, as package datanode does.
 type dataProcess struct {
 	*metaClient
 	node         *dataNode
@@ -46,11 +47,7 @@ type dataProcess struct {
 	reconciler   *reconcile.Reconciler
 	maintainer   *reconcile.Maintainer
 	registration ring.Registration
-	// assignmentEpoch is zero until the process is registered.
-	assignmentEpoch   model.Epoch
-	assignmentLineage model.Lineage
-	ack               model.Ack
-	floor             model.Generation
+	membership   *datanode.Membership
 	// wakeReconciler ends the reconciler's sleep.
 	wakeReconciler func(struct{})
 	// viewIndex is the log index of the reconciler's last genuine view.
@@ -80,9 +77,12 @@ func (s *simulation) startDataNode(node *dataNode) {
 	d.registration = ring.Registration{
 		Disk: identity.DiskID, StartID: s.random.Uint64() | 1, Name: node.name, Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
 	}
-	d.state.Witness = identity.Witness
+	d.ObserveState(indexquery.State{Cluster: identity.ClusterID, Lineage: identity.Lineage, Index: identity.HighestIndex, Witness: identity.Witness})
 	d.reconciler = reconcile.New(reconcile.Config{
 		Store: d.store, Index: d, Peers: d, Budget: budget, Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
+	})
+	d.membership = datanode.NewMembership(datanode.MembershipConfig{
+		Registration: d.registration, Store: d.store, Reconciler: d.reconciler, States: d.metaClient, Logger: logger,
 	})
 	d.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
 		Store: d.store, Budget: budget, ScrubInterval: scrubInterval, Clock: d.readMonotonicClock, Logger: logger,
@@ -145,23 +145,18 @@ func (d *dataProcess) handleCorruption(id model.BlobID) {
 
 func (d *dataProcess) sendHeartbeats() {
 	for {
-		usage, progress := d.store.Usage(), d.reconciler.GetProgress()
-		request := &wire.HeartbeatRequest{
-			Cluster: d.store.Identity().ClusterID, Registration: d.registration, Lineage: d.assignmentLineage, AssignmentEpoch: d.assignmentEpoch,
-			Report: wire.NodeReport{
-				BlobCount: usage.Blobs, BlobBytes: usage.Bytes * d.byteScale, CopiedBytes: progress.CopiedBytes,
-				BacklogCount: progress.BacklogCount, Blockers: progress.Blockers, IsFull: d.isFull(),
-			},
-		}
-		if usage.Failure != nil {
-			request.Report.DiskError, request.Report.BacklogCount = usage.Failure.Error(), 0
-		} else if progress.Epoch != d.assignmentEpoch {
-			request.Report.BacklogCount++
-		}
+		request := d.membership.BuildRequest()
+		request.Report.BlobBytes *= d.byteScale
+		request.Report.CapacityBytes, request.Report.FreeBytes, request.Report.IsFull = 0, 0, d.isFull()
 		received, err := callLeader(d.metaClient, func(leader *metaProcess, respond func(*wire.HeartbeatReply, error)) {
 			leader.handleHeartbeat(request, respond)
 		})
-		if err == nil && d.applyReply(*received) {
+		if err == nil {
+			reply := *received // A duplicated packet shares the original.
+			err = d.membership.ApplyReply(&reply)
+		}
+		if err == nil && d.membership.HasAssignment() {
+			d.signalReconciler()
 			d.sleep(received.Interval)
 		} else {
 			d.sleep(2 * retryDelay)
@@ -169,50 +164,27 @@ func (d *dataProcess) sendHeartbeats() {
 	}
 }
 
-// applyReply reports whether the process is registered.
-func (d *dataProcess) applyReply(received wire.HeartbeatReply) bool {
-	if received.State.Lineage < d.state.Lineage {
-		return false
-	}
-	d.observeState(received.State)
-	if received.State.Lineage != d.assignmentLineage {
-		d.assignmentLineage, d.assignmentEpoch, d.floor = received.State.Lineage, 0, 0
-	}
-	d.floor = max(d.floor, received.State.Floor)
-	if assignment := received.Assignment; assignment != nil && assignment.Header.Epoch < d.assignmentEpoch {
-		received.Assignment = nil
-	} else if assignment != nil {
-		if identity := d.store.Identity(); identity.ClusterID == 0 {
-			identity.ClusterID, identity.Lineage, identity.PartitionCount = received.State.Cluster, received.State.Lineage, assignment.Header.PartitionCount
-			if d.store.SaveIdentity(identity) != nil {
-				return false
-			}
-		}
-		d.ack, d.assignmentEpoch = model.Ack{Node: assignment.Node.ID, Incarnation: assignment.Node.Incarnation}, assignment.Header.Epoch
-	}
-	if d.assignmentEpoch != 0 {
-		d.reconciler.ObserveHeartbeat(&received)
-		d.signalReconciler()
-	}
-	return d.assignmentEpoch != 0
-}
-
 func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond func(model.Ack, error)) {
-	errRejected := model.Errorf(model.CodeStalePlacement, "the disk is full, or its ID or the generation is out of date")
-	if disk != d.registration.Disk || d.assignmentEpoch == 0 || d.isFull() || blob.Ref.ID.Generation() < d.floor {
-		respond(model.Ack{}, errRejected)
+	if disk != d.registration.Disk || d.isFull() {
+		respond(model.Ack{}, model.Errorf(model.CodeUnavailable, "%s is full or has another disk", d.host.name))
+		return
+	}
+	if err := d.membership.CheckGeneration(blob.Ref.ID); err != nil {
+		respond(model.Ack{}, err)
 		return
 	}
 	d.runAfter(d.drawDiskDelay(d.diskStalledUntil), func() {
 		d.store.PutAsync(blob, func(err error) {
-			if err == nil && blob.Ref.ID.Generation() < d.floor {
-				d.countPath(pathLateWrite)
-				d.reconciler.ReportLateWrite(blob.Ref.ID)
-				d.signalReconciler()
-				err = errRejected
+			if err == nil {
+				err = d.membership.CheckStoredBlob(blob.Ref.ID)
 			}
-			if d.isStoreChanged = true; !d.injector.isDetached {
-				respond(d.ack, err)
+			if model.CodeOf(err) == model.CodeStalePlacement {
+				d.countPath(pathLateWrite)
+				d.signalReconciler()
+			}
+			d.isStoreChanged = true
+			if !d.injector.isDetached {
+				respond(d.membership.GetAck(), err)
 			}
 		})
 		d.runAfter(d.drawDiskDelay(0), d.store.CommitQueuedWrites)

@@ -330,7 +330,7 @@ func (s *simulation) retireDataNode() {
 	}
 	s.recordFault("retire %s", record.Name)
 	s.operator.startTask(func() {
-		s.operator.observeState(s.oracle.reference.GetState())
+		s.operator.ObserveState(s.oracle.reference.GetState())
 		// The index may refuse the retirement, and either outcome is valid.
 		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{MapChange: &ring.Change{Retire: []model.NodeID{record.ID}}})
 	})

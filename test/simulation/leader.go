@@ -17,6 +17,8 @@ const maintenanceInterval = 100 * time.Millisecond
 // leadership is one term in which a member runs the controller and the planner.
 type leadership struct {
 	term uint64
+	// client commits the leader's own commands.
+	client *metaClient
 	// controller is nil until the member has passed a read barrier.
 	controller *controller.Controller
 	// clockOffset is fixed for the term, because the controller takes differences from the
@@ -32,13 +34,13 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 	if m.leadership != nil || !isLeader {
 		return
 	}
-	current := &leadership{term: term, clockOffset: m.host.clockOffset}
+	current := &leadership{term: term, client: newMetaClient(m.process), clockOffset: m.host.clockOffset}
 	m.leadership = current
 	m.startTask(func() {
 		for await(m.process, m.core.Read) != nil && m.leadership == current {
 			m.sleep(maintenanceInterval)
 		}
-		m.client.observeState(m.addGroupStatus(m.index.GetState()))
+		current.client.ObserveState(m.addGroupStatus(m.index.GetState()))
 		current.controller = controller.New()
 		m.startTask(func() { m.runMaintenance(current) })
 		m.runController(current)
@@ -53,7 +55,7 @@ func (m *metaProcess) runController(current *leadership) {
 	for m.leadership == current {
 		view := m.getView()
 		if change := current.controller.Step(m.readMonotonicClock().Add(current.clockOffset), view); change != nil {
-			_, err := m.client.Commit(context.Background(), indexcmd.Command{MapChange: change})
+			_, err := current.client.Commit(context.Background(), indexcmd.Command{MapChange: change})
 			if err == nil && m.index.GetMap().Epoch() > view.Map.Epoch() {
 				continue
 			}
@@ -66,7 +68,7 @@ func (m *metaProcess) runMaintenance(current *leadership) {
 	planner, startedAt := index.NewMaintenancePlanner(m.index), m.now
 	for m.leadership == current {
 		if commands := planner.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 {
-			if _, err := m.client.commitBatch(commands, nil); err == nil {
+			if _, err := current.client.commitBatch(commands, nil); err == nil {
 				continue
 			}
 		}
@@ -82,11 +84,16 @@ func (m *metaProcess) getController() *controller.Controller {
 }
 
 func (m *metaProcess) handleHeartbeat(request *wire.HeartbeatRequest, respond func(*wire.HeartbeatReply, error)) {
-	if running := m.getController(); running != nil {
+	// A data node that finds no leader brings its witness to the members with its next read.
+	m.core.ObserveWitness(request.Witness)
+	running := m.getController()
+	if running == nil {
+		respond(nil, model.Errorf(model.CodeNotLeader, "%s is not the leader", m.host.name))
+	} else if err := m.core.CheckWitness(request.Witness); err != nil {
+		respond(nil, err)
+	} else {
 		respond(running.HandleHeartbeat(m.getView(), request))
-		return
 	}
-	respond(nil, model.Errorf(model.CodeNotLeader, "%s is not the leader", m.host.name))
 }
 
 // findLeader returns the member with a controller and the highest term, or nil.

@@ -43,7 +43,6 @@ type metaProcess struct {
 	index      *index.Index
 	storage    *replica.Storage
 	core       *replica.Core
-	client     *metaClient
 	leadership *leadership
 
 	appends          []replica.AppendTask
@@ -101,8 +100,10 @@ func (s *simulation) startMetaNode(node *metaNode) {
 	requireSuccess(err, "open the index of "+node.name)
 	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
 	requireSuccess(err, "open the log of "+node.name)
-	m.core = replica.NewCore(replica.Config{Name: node.name, Address: node.name, Random: s.random, Logger: logger}, m.storage)
-	m.client, m.afterStep, node.running = newMetaClient(m.process), m.dispatchOutput, m
+	m.core = replica.NewCore(replica.Config{
+		Name: node.name, Address: node.name, Random: s.random, Logger: logger,
+	}, m.storage)
+	m.afterStep, node.running = m.dispatchOutput, m
 	m.repeatEvery(replica.TickInterval, func() {
 		if node.wasRolledBack {
 			m.core.ObserveWitness(s.oracle.witness)
@@ -249,6 +250,9 @@ func (m *metaProcess) addGroupStatus(state indexquery.State) indexquery.State {
 func (m *metaProcess) handleRead(request *wire.ReadRequest, respond func(*wire.ReadResponse, error)) {
 	m.core.ObserveWitness(request.Witness)
 	m.core.Read(func(err error) {
+		if err == nil {
+			err = m.core.CheckWitness(request.Witness)
+		}
 		if err != nil {
 			respond(nil, err)
 			return
@@ -262,6 +266,9 @@ func (m *metaProcess) handleRead(request *wire.ReadRequest, respond func(*wire.R
 func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
 	m.core.ObserveWitness(request.Witness)
 	m.core.Propose(request.Batch, func(result []byte, _ model.LogIndex, err error) {
+		if err == nil {
+			err = m.core.CheckWitness(request.Witness)
+		}
 		respond(&wire.CommitResponse{State: m.addGroupStatus(m.index.GetState()), Result: result}, err)
 	})
 }

@@ -187,7 +187,7 @@ func (s *simulation) formCluster() {
 	s.operator = &gateway{metaClient: newMetaClient(s.startProcess(s.addHost("operator")))}
 	s.waitUntil(s.checkMembers)
 	s.runOperatorTask(func() error {
-		s.operator.observeState(s.findLeader().getView().State)
+		s.operator.ObserveState(s.findLeader().getView().State)
 		_, err := s.operator.Commit(context.Background(), indexcmd.Command{CreateBucket: bucket})
 		return err
 	})

@@ -32,18 +32,6 @@ func (n *node) checkDiskID(expected model.DiskID) error {
 	return nil
 }
 
-// checkGeneration enforces invariant I4.
-func (n *node) checkGeneration(id model.BlobID) error {
-	current := n.membership.Load()
-	if current == nil {
-		return n.newUnregisteredError()
-	}
-	if id.Generation() < current.floor {
-		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, below the floor %d", id, id.Generation(), current.floor)
-	}
-	return nil
-}
-
 func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
 	receivedAt := time.Now()
 	var reservedBytes int64
@@ -51,7 +39,7 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 		n.memory.writes.Release(reservedBytes)
 		var response *wire.PutBlobResponse
 		if err == nil {
-			response = &wire.PutBlobResponse{Ack: n.membership.Load().ack}
+			response = &wire.PutBlobResponse{Ack: n.membership.GetAck()}
 		}
 		responder.Respond(response, nil, err)
 		n.metrics.writes.record(time.Since(receivedAt), payload.Len(), err)
@@ -59,7 +47,7 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 	}
 	err := n.checkDiskID(request.DiskID)
 	if err == nil {
-		err = n.checkGeneration(request.ID)
+		err = n.membership.CheckGeneration(request.ID)
 	}
 	if err == nil {
 		reservedBytes, err = n.reserveWrite(request, payload.Len())
@@ -102,10 +90,7 @@ func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(
 	n.store.PutAsync(blob, func(err error) {
 		n.monitor.writes.end(time.Since(startedAt))
 		if err == nil {
-			err = n.checkGeneration(blob.Ref.ID)
-			if err != nil {
-				n.reconciler.ReportLateWrite(blob.Ref.ID)
-			}
+			err = n.membership.CheckStoredBlob(blob.Ref.ID)
 		}
 		respond(err)
 	})

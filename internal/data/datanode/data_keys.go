@@ -131,7 +131,7 @@ func (n *node) openDataKeys(config *Config) {
 		store: keystore.New(config.FS, config.Directory, wrappers), wrappers: wrappers, index: n.meta, logger: n.logger,
 		checkDisk: func() error {
 			if n.store.Identity().ClusterID == 0 {
-				return n.newUnregisteredError()
+				return n.membership.CheckRegistered()
 			}
 			return n.store.Usage().Failure
 		},

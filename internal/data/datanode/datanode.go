@@ -64,12 +64,6 @@ type Config struct {
 	SetReadinessCheck func(check func() error)
 }
 
-// membership is what the node needs to know of the cluster in order to take a write.
-type membership struct {
-	ack   model.Ack
-	floor model.Generation
-}
-
 type node struct {
 	logger       *slog.Logger
 	registration ring.Registration
@@ -82,8 +76,7 @@ type node struct {
 	metrics      *metrics
 	monitor      diskMonitor
 
-	// membership is nil until this process is registered.
-	membership atomic.Pointer[membership]
+	membership *Membership
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError atomic.Pointer[error]
 	reads          chan readRequest
@@ -139,6 +132,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.reconciler = reconcile.New(reconcile.Config{
 		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys}, Budget: n.budget,
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Metrics: config.Metrics,
+	})
+	n.membership = NewMembership(MembershipConfig{
+		Registration: n.registration, Store: n.store, Reconciler: n.reconciler, States: n.meta, Logger: config.Logger,
 	})
 	n.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
 		Store: n.store, Budget: n.budget, ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),
@@ -221,12 +217,5 @@ func (n *node) checkReadiness() error {
 	if err := n.heartbeatError.Load(); err != nil && *err != nil {
 		return fmt.Errorf("the last heartbeat failed: %w", *err)
 	}
-	if n.membership.Load() == nil {
-		return n.newUnregisteredError()
-	}
-	return nil
-}
-
-func (n *node) newUnregisteredError() error {
-	return model.Errorf(model.CodeUnavailable, "data node %s has not registered with the metadata leader yet", n.registration.Name)
+	return n.membership.CheckRegistered()
 }

@@ -1,0 +1,153 @@
+package datanode
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/blobstore"
+	"photostore/internal/data/reconcile"
+)
+
+// StateTracker keeps the newest state that the metadata nodes have sent to a process.
+type StateTracker interface {
+	GetState() indexquery.State
+	ObserveState(indexquery.State)
+}
+
+// MembershipConfig holds the parts of the data node that a Membership reports on and informs.
+type MembershipConfig struct {
+	Registration ring.Registration
+	Store        *blobstore.Store
+	Reconciler   *reconcile.Reconciler
+	States       StateTracker
+	Logger       *slog.Logger
+}
+
+// Membership decides what a data node tells the leader, which replies it believes, and which writes
+// it acknowledges (I4, I10). It uses no network, clock or goroutine, so the simulation runs it too.
+//
+// One goroutine calls BuildRequest, ApplyReply and HasAssignment. Any may call the other methods.
+type Membership struct {
+	config MembershipConfig
+	// lineage and assignmentEpoch identify the last assignment. The epoch is zero before the first
+	// assignment of a lineage.
+	lineage         model.Lineage
+	assignmentEpoch model.Epoch
+	// writeState is nil until this process is registered.
+	writeState atomic.Pointer[writeState]
+}
+
+// writeState is what the node needs to know of the cluster in order to take a write.
+type writeState struct {
+	ack   model.Ack
+	floor model.Generation
+}
+
+// NewMembership returns the membership of a process that has not registered.
+func NewMembership(config MembershipConfig) *Membership { return &Membership{config: config} }
+
+// BuildRequest returns the next heartbeat.
+func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
+	usage, progress := m.config.Store.Usage(), m.config.Reconciler.GetProgress()
+	report := wire.NodeReport{
+		BlobCount: usage.Blobs, BlobBytes: usage.Bytes, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
+		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
+		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
+	}
+	if progress.Epoch != m.assignmentEpoch {
+		// The reconciler has not looked at the newest assignment yet.
+		report.BacklogCount = max(report.BacklogCount, 1)
+	}
+	if usage.Failure != nil {
+		report.DiskError, report.BacklogCount = usage.Failure.Error(), 0
+	}
+	return &wire.HeartbeatRequest{
+		Cluster: m.config.Store.Identity().ClusterID, Registration: m.config.Registration, Report: report,
+		Lineage: m.lineage, AssignmentEpoch: m.assignmentEpoch, Witness: m.config.States.GetState().Witness,
+	}
+}
+
+// HasAssignment reports whether the node has received an assignment in the current lineage.
+func (m *Membership) HasAssignment() bool { return m.assignmentEpoch != 0 }
+
+// ApplyReply adopts the reply to a heartbeat, unless it is from another cluster or an earlier lineage.
+func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
+	state := reply.State
+	if cluster := m.config.Store.Identity().ClusterID; cluster != 0 && state.Cluster != cluster {
+		return model.Errorf(model.CodeWrongCluster, "the metadata nodes belong to cluster %016x and this disk to %016x", state.Cluster, cluster)
+	}
+	if known := m.config.States.GetState().Lineage; state.Lineage < known {
+		return model.Errorf(model.CodeWrongCluster, "the metadata nodes have lineage %d, but the index was restored as lineage %d", state.Lineage, known)
+	}
+	m.config.States.ObserveState(state)
+	next := writeState{floor: state.Floor}
+	if previous := m.writeState.Load(); previous != nil && state.Lineage == m.lineage {
+		next = writeState{ack: previous.ack, floor: max(previous.floor, state.Floor)}
+	} else {
+		m.assignmentEpoch = 0
+	}
+	if assignment := reply.Assignment; assignment != nil && assignment.Header.Epoch < m.assignmentEpoch {
+		reply.Assignment = nil // It comes from a leader that has been replaced.
+	} else if assignment != nil {
+		if err := m.joinCluster(state, assignment.Header.PartitionCount); err != nil {
+			return err
+		}
+		if ack := (model.Ack{Node: assignment.Node.ID, Incarnation: assignment.Node.Incarnation}); ack != next.ack {
+			m.config.Logger.Info("registered", "id", ack.Node, "incarnation", ack.Incarnation, "partitions", len(assignment.Partitions))
+			next.ack = ack
+		}
+		m.lineage, m.assignmentEpoch = state.Lineage, assignment.Header.Epoch
+	}
+	if m.HasAssignment() {
+		m.writeState.Store(&next)
+		m.config.Reconciler.ObserveHeartbeat(reply)
+	}
+	return nil
+}
+
+// joinCluster binds a new disk to the cluster, durably and before its first blob (I10).
+func (m *Membership) joinCluster(state indexquery.State, partitionCount int) error {
+	identity := m.config.Store.Identity()
+	if identity.ClusterID != 0 {
+		return nil
+	}
+	identity.ClusterID, identity.Lineage, identity.PartitionCount = state.Cluster, state.Lineage, partitionCount
+	identity.HighestIndex, identity.Witness = state.Index, state.Witness
+	return m.config.Store.SaveIdentity(identity)
+}
+
+// CheckRegistered returns an error until the leader has registered this process.
+func (m *Membership) CheckRegistered() error {
+	if m.writeState.Load() == nil {
+		return model.Errorf(model.CodeUnavailable, "data node %s has not registered with the metadata leader yet", m.config.Registration.Name)
+	}
+	return nil
+}
+
+// CheckGeneration returns an error unless the node may store the new blob (I4).
+func (m *Membership) CheckGeneration(id model.BlobID) error {
+	if err := m.CheckRegistered(); err != nil {
+		return err
+	}
+	if floor := m.writeState.Load().floor; id.Generation() < floor {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, below the floor %d", id, id.Generation(), floor)
+	}
+	return nil
+}
+
+// CheckStoredBlob repeats CheckGeneration after the write. If the floor has passed the blob meanwhile,
+// collection may have missed it, so the reconciler is told.
+func (m *Membership) CheckStoredBlob(id model.BlobID) error {
+	err := m.CheckGeneration(id)
+	if err != nil {
+		m.config.Reconciler.ReportLateWrite(id)
+	}
+	return err
+}
+
+// GetAck returns the acknowledgement of a write that has passed CheckStoredBlob.
+func (m *Membership) GetAck() model.Ack { return m.writeState.Load().ack }
