@@ -12,7 +12,7 @@ destination is a disk or a pipe that can stall.
 | Log through the node's logger | One system call for each line, under one mutex. A full pipe stops every write. Not built |
 | Store the record in the index | Durable and ordered, but it adds to every Raft entry and needs its own expiry. Not built |
 | Refuse writes while the log is stalled | A full log disk becomes an outage. Not built |
-| A bounded buffer that drops, counts and marks the gap | Chosen. BENCH |
+| A bounded buffer that drops, counts and marks the gap | Chosen. A line costs 1.6 to 1.7 µs (`BenchmarkAddLine`, three runs), or 1.3% of one core at 8,000 a second |
 
 The price is that a killed gateway loses the lines of about its last 10 ms. "log opened" without a preceding "log closed" shows that.
 

@@ -35,6 +35,8 @@ type keyDescription struct {
 	DeniesDeletes bool                `json:"denies_deletes,omitempty"`
 }
 
+var rightNames = map[model.Right]string{model.RightRead: "read", model.RightWrite: "write", model.RightOwner: "owner"}
+
 func describeKey(key model.AccessKey) keyDescription {
 	description := keyDescription{ID: key.ID, Secret: key.Secret, Name: key.Name, Rights: map[string][]string{}}
 	description.Prefixes, description.DeniesDeletes = key.Prefixes, key.DeniesDeletes
@@ -42,7 +44,7 @@ func describeKey(key model.AccessKey) keyDescription {
 		description.CreatedAt = time.UnixMilli(key.CreatedAt).UTC()
 	}
 	for bucket, rights := range key.Rights {
-		for right, name := range map[model.Right]string{model.RightRead: "read", model.RightWrite: "write", model.RightOwner: "owner"} {
+		for right, name := range rightNames {
 			if rights&right != 0 {
 				description.Rights[bucket] = append(description.Rights[bucket], name)
 			}

@@ -61,7 +61,8 @@ func (f *rightsFlags) applyRights(key *model.AccessKey) error {
 	case len(key.Rights) == 0:
 		return errors.New("the key needs a right: pass --read, --write or --owner with a bucket name or '*'")
 	case len(f.Owner) > 0 && f.isRestricted():
-		return errors.New("--owner excludes --prefix and --deny-deletes, which an owner could evade with a policy or a lifecycle rule")
+		return errors.New("--owner excludes --prefix and --deny-deletes, " +
+			"which an owner could evade with a policy or a lifecycle rule")
 	case len(f.Prefix) > maxPrefixCount:
 		return fmt.Errorf("the key has %d prefixes, and the limit is %d", len(f.Prefix), maxPrefixCount)
 	case strings.ContainsFunc(key.Name, unicode.IsControl):
@@ -85,7 +86,8 @@ func (f *rightsFlags) storeKey(ctx context.Context, key *model.AccessKey) error 
 		return err
 	}
 	if f.isRestricted() && state.Format < model.Format2 {
-		return errors.New("--prefix and --deny-deletes need every process of the cluster to be upgraded, because release 0.1.0 ignores them")
+		return errors.New("--prefix and --deny-deletes need every process of the cluster to be upgraded, " +
+			"because release 0.1.0 ignores them")
 	}
 	_, err = client.Commit(ctx, indexcmd.Command{CreateAccessKey: key})
 	return err
@@ -127,7 +129,8 @@ func (c *keyImportCommand) Run(ctx context.Context) error {
 	secret := strings.TrimSpace(line)
 	isText := utf8.ValidString(secret) && !strings.ContainsFunc(secret, unicode.IsControl)
 	if len(secret) < minSecretSize || len(secret) > maxSecretSize || !isText {
-		return fmt.Errorf("the first line of standard input must be the secret access key: %d to %d bytes of text", minSecretSize, maxSecretSize)
+		return fmt.Errorf("the first line of standard input must be the secret access key: %d to %d bytes of text",
+			minSecretSize, maxSecretSize)
 	}
 	key := model.AccessKey{ID: c.ID, Secret: secret, Name: c.Name}
 	if err := c.storeKey(ctx, &key); err != nil {

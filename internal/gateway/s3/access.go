@@ -20,11 +20,13 @@ func (r *request) hasObjectRight(bucketName, key string, rights model.Right) boo
 
 func (r *request) newAccessDeniedError(bucketName string) error {
 	if r.accessKey == nil {
-		return model.Errorf(apierror.AccessDenied, "%s needs a signature, because the resource is not public", r.operation.name)
+		return model.Errorf(apierror.AccessDenied,
+			"%s needs a signature, because the resource is not public", r.operation.name)
 	}
 	const format = "the access key %s lacks the right for %s in the bucket %q"
 	if len(r.accessKey.Prefixes) > 0 {
-		return model.Errorf(apierror.AccessDenied, format+", or the key is outside its prefixes", r.accessKey.ID, r.operation.name, bucketName)
+		return model.Errorf(apierror.AccessDenied,
+			format+", or the key is outside its prefixes", r.accessKey.ID, r.operation.name, bucketName)
 	}
 	return model.Errorf(apierror.AccessDenied, format, r.accessKey.ID, r.operation.name, bucketName)
 }
@@ -42,7 +44,8 @@ func requireSignature(_ *Handler, r *request) error { return r.requireAccess(r.a
 // refuseSignature authorizes a browser POST, whose signature is in the form and is checked later.
 func refuseSignature(_ *Handler, r *request) error {
 	if r.signature != nil {
-		return model.Errorf(model.CodeInvalidArgument, "a POST upload must be signed in its form, not in a header or the URL")
+		return model.Errorf(model.CodeInvalidArgument,
+			"a POST upload must be signed in its form, not in a header or the URL")
 	}
 	return nil
 }
@@ -59,7 +62,8 @@ func requireRight(rights model.Right) step {
 func requireMembership(action policy.Action) step {
 	return func(h *Handler, r *request) error {
 		isMember := r.hasBucketRight(r.bucketName, model.RightRead|model.RightWrite)
-		return r.requireAccess(isMember || h.settings.getSettings(r.bucket).allowsEveryone(policy.Access{Action: action, Bucket: r.bucketName}))
+		access := policy.Access{Action: action, Bucket: r.bucketName}
+		return r.requireAccess(isMember || h.settings.getSettings(r.bucket).allowsEveryone(access))
 	}
 }
 
@@ -91,7 +95,9 @@ func requireReadableObject(h *Handler, r *request) error {
 }
 
 // authorizeRead admits a caller who may read the object or, if there is none, may learn that.
-func (h *Handler) authorizeRead(r *request, bucket *model.Bucket, key string, version model.VersionID, object *model.Object) error {
+func (h *Handler) authorizeRead(
+	r *request, bucket *model.Bucket, key string, version model.VersionID, object *model.Object,
+) error {
 	if r.hasObjectRight(bucket.Name, key, model.RightRead) {
 		return nil
 	}
@@ -104,7 +110,8 @@ func (h *Handler) authorizeRead(r *request, bucket *model.Bucket, key string, ve
 	if object != nil && !object.IsDeleteMarker {
 		isPublic = isPublic || settings.hasPublicACL(object)
 	} else {
-		isPublic = isPublic || settings.allowsEveryone(policy.Access{Action: policy.ListBucket, Bucket: bucket.Name, Prefix: key})
+		listing := policy.Access{Action: policy.ListBucket, Bucket: bucket.Name, Prefix: key}
+		isPublic = isPublic || settings.allowsEveryone(listing)
 	}
 	if !isPublic {
 		return r.newAccessDeniedError(bucket.Name)
@@ -116,7 +123,8 @@ func (h *Handler) authorizeRead(r *request, bucket *model.Bucket, key string, ve
 func (h *Handler) servePreflight(r *request) error {
 	origin, method := r.getHeader("Origin"), r.getHeader("Access-Control-Request-Method")
 	if origin == "" || method == "" || r.bucketName == "" {
-		return model.Errorf(model.CodeInvalidRequest, "a preflight request needs a bucket and the headers Origin and Access-Control-Request-Method")
+		return model.Errorf(model.CodeInvalidRequest,
+			"a preflight request needs a bucket and the headers Origin and Access-Control-Request-Method")
 	}
 	resolution, err := h.index.Resolve(r.Context(), "", r.bucketName, "", model.LatestVersion)
 	if err != nil {
@@ -127,7 +135,9 @@ func (h *Handler) servePreflight(r *request) error {
 	}
 	configuration := &h.settings.getSettings(resolution.Bucket).cors
 	if !configuration.SetHeaders(r.writer.Header(), origin, method, r.getHeader("Access-Control-Request-Headers")) {
-		return model.Errorf(apierror.AccessForbidden, "no CORS rule of the bucket allows the origin %.200q with the method %.16q and the requested headers", origin, method)
+		return model.Errorf(apierror.AccessForbidden,
+			"no CORS rule of the bucket allows the origin %.200q with the method %.16q and the requested headers",
+			origin, method)
 	}
 	return r.writeStatus(http.StatusOK)
 }

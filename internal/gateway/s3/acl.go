@@ -131,7 +131,8 @@ func (h *Handler) putObjectACL(r *request) error {
 	}
 	// Whoever publishes an object can then read it.
 	if isPublic && !r.hasObjectRight(r.bucketName, r.key, model.RightRead) {
-		return model.Errorf(apierror.AccessDenied, "the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
+		return model.Errorf(apierror.AccessDenied,
+			"the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
 	}
 	return h.updateObject(r, indexcmd.UpdateObject{IsPublic: &isPublic}, http.StatusOK)
 }

@@ -16,7 +16,8 @@ type domainList []string
 
 func parseDomainList(text string) (domains domainList) {
 	for domain := range strings.SplitSeq(text, ",") {
-		if domain = normalizeHost(strings.Trim(domain, " .")); domain != "" {
+		domain = normalizeHost(strings.Trim(domain, " ."))
+		if domain != "" {
 			domains = append(domains, domain)
 		}
 	}

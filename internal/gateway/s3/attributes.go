@@ -19,10 +19,14 @@ const (
 	defaultContentType    = "binary/octet-stream"
 )
 
+var contentHeaderNames = []string{
+	"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires",
+}
+
 // getContentHeaderName returns the canonical name of a standard header that is stored with an
 // object, or "" for any other name.
 func getContentHeaderName(name string) string {
-	for _, canonicalName := range [...]string{"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires"} {
+	for _, canonicalName := range contentHeaderNames {
 		if len(name) == len(canonicalName) && strings.EqualFold(name, canonicalName) {
 			return canonicalName
 		}
@@ -65,16 +69,20 @@ func parseStoredHeaders(header http.Header) ([]model.Pair, error) {
 		}
 		if isMetadata {
 			metadataSize += len(metadataName) + measureMetadataValue(value)
-		} else if contentHeadersSize += len(value); value == "" {
-			continue
+		} else {
+			contentHeadersSize += len(value)
 		}
-		stored = append(stored, model.Pair{Name: strings.ToLower(name), Value: value})
+		if isMetadata || value != "" {
+			stored = append(stored, model.Pair{Name: strings.ToLower(name), Value: value})
+		}
 	}
 	if metadataSize > maxMetadataSize {
-		return nil, model.Errorf(apierror.MetadataTooLarge, "the user metadata has %d bytes, and the limit is %d", metadataSize, maxMetadataSize)
+		return nil, model.Errorf(apierror.MetadataTooLarge,
+			"the user metadata has %d bytes, and the limit is %d", metadataSize, maxMetadataSize)
 	}
 	if contentHeadersSize > maxContentHeadersSize {
-		return nil, model.Errorf(apierror.MetadataTooLarge, "the content headers have %d bytes, and the limit is %d", contentHeadersSize, maxContentHeadersSize)
+		return nil, model.Errorf(apierror.MetadataTooLarge,
+			"the content headers have %d bytes, and the limit is %d", contentHeadersSize, maxContentHeadersSize)
 	}
 	slices.SortFunc(stored, comparePairNames)
 	return stored, nil
@@ -97,7 +105,8 @@ func validateHeader(name, value string) error {
 	isInvalidInName := func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) }
 	isInvalidInValue := func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }
 	if strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(value, isInvalidInValue) {
-		return model.Errorf(model.CodeInvalidArgument, "the name or value of %.64q contains a character that an HTTP header cannot carry", name)
+		return model.Errorf(model.CodeInvalidArgument,
+			"the name or value of %.64q contains a character that an HTTP header cannot carry", name)
 	}
 	return nil
 }

@@ -53,11 +53,19 @@ func (e *expectedDigests) verifyDigests(actual objects.Digests) (err error) {
 	return nil
 }
 
+// buildPayload returns a payload that is verified against the digests. size is -1 if it is unknown.
+func (e *expectedDigests) buildPayload(reader io.Reader, size, maxSize int64) objects.Payload {
+	return objects.Payload{
+		Reader: reader, Size: size, MaxSize: maxSize, ChecksumAlgorithm: e.checksum.Algorithm, Verify: e.verifyDigests,
+	}
+}
+
 // parseExpectedDigests reads Content-MD5 and the checksum header.
 func parseExpectedDigests(header http.Header) (expected expectedDigests, err error) {
 	if values, isPresent := header["Content-Md5"]; isPresent {
 		if expected.md5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(expected.md5) != md5.Size {
-			return expected, model.Errorf(apierror.InvalidDigest, "Content-MD5 must be %d bytes in base64, not %.64q", md5.Size, values[0])
+			return expected, model.Errorf(apierror.InvalidDigest,
+				"Content-MD5 must be %d bytes in base64, not %.64q", md5.Size, values[0])
 		}
 	}
 	algorithm, text, err := findChecksumHeader(header)
@@ -82,24 +90,28 @@ func (r *request) openPayload(maxSize int64) (objects.Payload, error) {
 	}
 	if body.TrailerName != "" {
 		if expected.checksum.Algorithm != model.ChecksumNone {
-			return objects.Payload{}, model.Errorf(model.CodeInvalidRequest, "the request has both a checksum header and a checksum trailer")
+			return objects.Payload{}, model.Errorf(model.CodeInvalidRequest,
+				"the request has both a checksum header and a checksum trailer")
 		}
 		expected.trailer = body
-		if expected.checksum.Algorithm, err = parseChecksumAlgorithm(strings.TrimPrefix(body.TrailerName, "x-amz-checksum-")); err != nil {
+		algorithmName := strings.TrimPrefix(body.TrailerName, "x-amz-checksum-")
+		if expected.checksum.Algorithm, err = parseChecksumAlgorithm(algorithmName); err != nil {
 			return objects.Payload{}, err
 		}
 	}
 	if body.Size > maxSize {
-		return objects.Payload{}, model.Errorf(model.CodeEntityTooLarge, "the body has %d bytes, and the limit is %d", body.Size, maxSize)
+		return objects.Payload{}, model.Errorf(model.CodeEntityTooLarge,
+			"the body has %d bytes, and the limit is %d", body.Size, maxSize)
 	}
-	return objects.Payload{Reader: body, Size: body.Size, MaxSize: maxSize, ChecksumAlgorithm: expected.checksum.Algorithm, Verify: expected.verifyDigests}, nil
+	return expected.buildPayload(body, body.Size, maxSize), nil
 }
 
 // openObjectPayload is openPayload for an object or a part. A request that declares no body at all
 // is a mistake, and must not replace an object by an empty one.
 func (r *request) openObjectPayload() (objects.Payload, error) {
 	if r.ContentLength == 0 && r.Header["Content-Length"] == nil {
-		return objects.Payload{}, model.Errorf(apierror.MissingContentLength, "an upload needs Content-Length or Transfer-Encoding")
+		return objects.Payload{}, model.Errorf(apierror.MissingContentLength,
+			"an upload needs Content-Length or Transfer-Encoding")
 	}
 	return r.openPayload(maxPayloadSize)
 }
@@ -112,7 +124,8 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	reader := documentReader{source: payload.Reader, request: r, memory: h.documentMemory, deadline: time.Now().Add(documentTimeout)}
+	deadline := time.Now().Add(documentTimeout)
+	reader := documentReader{source: payload.Reader, request: r, memory: h.documentMemory, deadline: deadline}
 	data, err := io.ReadAll(io.LimitReader(reader, maxSize+1))
 	if err != nil {
 		return nil, err
@@ -149,7 +162,8 @@ func (d documentReader) Read(buffer []byte) (int, error) {
 // reserveDocumentMemory takes size bytes of memory until the request ends.
 func (r *request) reserveDocumentMemory(memory *semaphore.Weighted, size int64) error {
 	if !memory.TryAcquire(size) {
-		return model.Errorf(model.CodeOverloaded, "the gateway holds its limit of %d bytes of request documents", maxDocumentMemory)
+		return model.Errorf(model.CodeOverloaded,
+			"the gateway holds its limit of %d bytes of request documents", maxDocumentMemory)
 	}
 	r.documentSize += size
 	return nil

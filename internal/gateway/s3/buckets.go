@@ -36,7 +36,9 @@ func ValidateBucketName(name string) error {
 		isValid = err != nil
 	}
 	if !isValid {
-		return model.Errorf(apierror.InvalidBucketName, "the bucket name %.64q must be a DNS name of 3 to %d lower-case letters, digits, hyphens and dots, and not an IP address", name, maxBucketNameSize)
+		return model.Errorf(apierror.InvalidBucketName,
+			"the bucket name %.64q must be a DNS name of 3 to %d lower-case letters, digits, hyphens and dots, "+
+				"and not an IP address", name, maxBucketNameSize)
 	}
 	return nil
 }
@@ -55,10 +57,12 @@ func (h *Handler) listBuckets(r *request) error {
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><Buckets>")
 	isTruncated := false
 	for _, bucket := range result.Buckets {
-		if bucket.Name <= lastName || !strings.HasPrefix(bucket.Name, prefix) || !r.hasBucketRight(bucket.Name, model.RightRead|model.RightWrite) {
+		isInRange := bucket.Name > lastName && strings.HasPrefix(bucket.Name, prefix)
+		if !isInRange || !r.hasBucketRight(bucket.Name, model.RightRead|model.RightWrite) {
 			continue
 		}
-		if isTruncated = limit == 0; isTruncated {
+		if limit == 0 {
+			isTruncated = true
 			break
 		}
 		limit, lastName = limit-1, bucket.Name
@@ -203,7 +207,8 @@ func (h *Handler) putVersioning(r *request) error {
 	case configuration.Status == "Suspended":
 		update.Versioning = model.VersioningSuspended
 	default:
-		return model.Errorf(apierror.MalformedXML, "the versioning Status must be Enabled or Suspended, not %.64q", configuration.Status)
+		return model.Errorf(apierror.MalformedXML,
+			"the versioning Status must be Enabled or Suspended, not %.64q", configuration.Status)
 	}
 	return h.updateBucket(r, update, http.StatusOK)
 }

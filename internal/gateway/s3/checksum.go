@@ -66,7 +66,8 @@ func decodeChecksum(algorithm model.ChecksumAlgorithm, text string) ([]byte, err
 	specification := describeChecksum(algorithm)
 	value, err := base64.StdEncoding.DecodeString(text)
 	if err != nil || len(value) != specification.size {
-		return nil, model.Errorf(apierror.BadDigest, "%s must be %d bytes in base64, not %.64q", specification.header, specification.size, text)
+		return nil, model.Errorf(apierror.BadDigest,
+			"%s must be %d bytes in base64, not %.64q", specification.header, specification.size, text)
 	}
 	return value, nil
 }

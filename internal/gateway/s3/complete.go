@@ -31,12 +31,14 @@ type partList struct {
 // computeMD5 validates the list and returns the digest of its parts' digests.
 func (l *partList) computeMD5() ([md5.Size]byte, error) {
 	if count := len(l.Parts); count == 0 || count > maxPartCount {
-		return [md5.Size]byte{}, model.Errorf(apierror.MalformedXML, "CompleteMultipartUpload takes 1 to %d parts, not %d", maxPartCount, count)
+		return [md5.Size]byte{}, model.Errorf(apierror.MalformedXML,
+			"CompleteMultipartUpload takes 1 to %d parts, not %d", maxPartCount, count)
 	}
 	var joined []byte
 	for index, part := range l.Parts {
 		if index > 0 && part.PartNumber <= l.Parts[index-1].PartNumber {
-			return [md5.Size]byte{}, model.Errorf(apierror.InvalidPartOrder, "part %d follows part %d, but the numbers must ascend", part.PartNumber, l.Parts[index-1].PartNumber)
+			return [md5.Size]byte{}, model.Errorf(apierror.InvalidPartOrder,
+				"part %d follows part %d, but the numbers must ascend", part.PartNumber, l.Parts[index-1].PartNumber)
 		}
 		// A malformed tag matches no stored part, which selectParts reports.
 		joined, _ = hex.AppendDecode(joined, []byte(unquoteETag(part.ETag)))
@@ -46,24 +48,30 @@ func (l *partList) computeMD5() ([md5.Size]byte, error) {
 
 // selectParts returns the stored parts that the list names. stored is in ascending order.
 func (l *partList) selectParts(stored []model.Part) ([]model.Part, error) {
+	compareNumber := func(part model.Part, number int) int { return part.Number - number }
 	selected := make([]model.Part, len(l.Parts))
 	for index, listed := range l.Parts {
-		position, isStored := slices.BinarySearchFunc(stored, listed.PartNumber, func(part model.Part, number int) int { return part.Number - number })
+		position, isStored := slices.BinarySearchFunc(stored, listed.PartNumber, compareNumber)
 		if !isStored || unquoteETag(listed.ETag) != hex.EncodeToString(stored[position].MD5[:]) {
-			return nil, model.Errorf(model.CodeInvalidPart, "the upload has no part %d with the ETag %.64q", listed.PartNumber, listed.ETag)
+			return nil, model.Errorf(model.CodeInvalidPart,
+				"the upload has no part %d with the ETag %.64q", listed.PartNumber, listed.ETag)
 		}
 		part := stored[position]
 		for _, checksum := range listed.Checksums {
 			name, isChecksum := strings.CutPrefix(checksum.XMLName.Local, "Checksum")
-			if isChecksum && checksum.Value != "" && (name != describeChecksum(part.Checksum.Algorithm).name || checksum.Value != formatChecksum(part.Checksum, 0)) {
-				return nil, model.Errorf(model.CodeInvalidPart, "part %d does not have the listed %.64s checksum", part.Number, name)
+			hasSameAlgorithm := name == describeChecksum(part.Checksum.Algorithm).name
+			isMatch := hasSameAlgorithm && checksum.Value == formatChecksum(part.Checksum, 0)
+			if isChecksum && checksum.Value != "" && !isMatch {
+				return nil, model.Errorf(model.CodeInvalidPart,
+					"part %d does not have the listed %.64s checksum", part.Number, name)
 			}
 		}
 		selected[index] = part
 	}
 	for _, part := range selected[:len(selected)-1] {
 		if part.Size < minPartSize {
-			return nil, model.Errorf(apierror.EntityTooSmall, "part %d has %d bytes, and every part but the last needs %d", part.Number, part.Size, minPartSize)
+			return nil, model.Errorf(apierror.EntityTooSmall,
+				"part %d has %d bytes, and every part but the last needs %d", part.Number, part.Size, minPartSize)
 		}
 	}
 	return selected, nil
@@ -105,20 +113,25 @@ func (c objectClaims) getChecksumKind(upload *model.Upload) model.Checksum {
 	if upload.Checksum.Algorithm != model.ChecksumNone || c.algorithm == model.ChecksumNone {
 		return upload.Checksum
 	}
-	isComposite := describeChecksum(c.algorithm).polynomial == 0 || c.checksumType == "COMPOSITE" || strings.Contains(c.checksum, "-")
+	isCRC := describeChecksum(c.algorithm).polynomial != 0
+	isComposite := !isCRC || c.checksumType == "COMPOSITE" || strings.Contains(c.checksum, "-")
 	return model.Checksum{Algorithm: c.algorithm, IsComposite: isComposite}
 }
 
 func (c objectClaims) verifyObject(object *model.Object) error {
 	checksum := object.Checksum
+	// Clients send a composite checksum with or without the number of parts.
+	hasSameValue := c.checksum == formatChecksum(checksum, object.PartCount) || c.checksum == formatChecksum(checksum, 0)
 	switch {
 	case c.size != "" && c.size != strconv.FormatInt(object.Size, 10):
-		return model.Errorf(model.CodeInvalidRequest, "the parts have %d bytes, but x-amz-mp-object-size is %.64q", object.Size, c.size)
+		return model.Errorf(model.CodeInvalidRequest,
+			"the parts have %d bytes, but x-amz-mp-object-size is %.64q", object.Size, c.size)
 	case c.checksumType != "" && checksum.Value != nil && c.checksumType != formatChecksumType(checksum):
-		return model.Errorf(apierror.BadDigest, "the upload's checksum type is %s, not %.64q", formatChecksumType(checksum), c.checksumType)
+		return model.Errorf(apierror.BadDigest,
+			"the upload's checksum type is %s, not %.64q", formatChecksumType(checksum), c.checksumType)
 	case c.algorithm == model.ChecksumNone:
 		return nil
-	case c.algorithm != checksum.Algorithm, c.checksum != formatChecksum(checksum, object.PartCount) && c.checksum != formatChecksum(checksum, 0):
+	case c.algorithm != checksum.Algorithm, !hasSameValue:
 		return newChecksumMismatchError(c.algorithm)
 	}
 	return nil
@@ -149,7 +162,8 @@ func (h *Handler) completeUpload(r *request) error {
 	}
 	if completed := page.Upload.Completed; completed != nil {
 		if completed.MD5 != object.MD5 {
-			return model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed with other parts", r.formatUploadID(page.Upload.ID))
+			return model.Errorf(model.CodeNoSuchUpload,
+				"the upload %s has been completed with other parts", r.formatUploadID(page.Upload.ID))
 		}
 		return r.writeCompletion(completed)
 	}

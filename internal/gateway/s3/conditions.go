@@ -48,7 +48,8 @@ func parseDate(text string) (seconds int64, isValid bool) {
 func matchETagList(list string, object *model.Object) bool {
 	tag := object.FormatETag()
 	for candidate := range strings.SplitSeq(list, ",") {
-		if candidate = unquoteETag(candidate); candidate == tag || candidate == "*" {
+		candidate = unquoteETag(candidate)
+		if candidate == tag || candidate == "*" {
 			return true
 		}
 	}

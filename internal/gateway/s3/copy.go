@@ -29,7 +29,8 @@ func parseCopySource(codec *model.IDCodec, text string) (bucket, key string, ver
 	path, err := url.QueryUnescape(rawPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || key == "" {
-		return "", "", 0, model.Errorf(model.CodeInvalidArgument, "x-amz-copy-source must be a URL-encoded BUCKET/KEY, not %.200q", text)
+		return "", "", 0, model.Errorf(model.CodeInvalidArgument,
+			"x-amz-copy-source must be a URL-encoded BUCKET/KEY, not %.200q", text)
 	}
 	if ValidateBucketName(bucket) != nil {
 		return "", "", 0, newNoSuchBucketError(bucket)
@@ -70,7 +71,8 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
 	}.evaluate(source.object)
 	if err == nil && !isModified {
-		err = model.Errorf(model.CodePreconditionFailed, "the source fails x-amz-copy-source-if-none-match or x-amz-copy-source-if-modified-since")
+		err = model.Errorf(model.CodePreconditionFailed,
+			"the source fails x-amz-copy-source-if-none-match or x-amz-copy-source-if-modified-since")
 	}
 	r.setVersionHeader("x-amz-copy-source-version-id", source.bucket, source.object.Version, source.object.IsNullVersion)
 	return source, err
@@ -78,7 +80,9 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 
 func (h *Handler) openCopySource(r *request, source copySource, selected byteRange) (*objects.Reader, error) {
 	if selected.length > maxPayloadSize {
-		return nil, model.Errorf(model.CodeInvalidRequest, "the copy has %d bytes, and the limit for one request is %d: use UploadPartCopy", selected.length, int64(maxPayloadSize))
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"the copy has %d bytes, and the limit for one request is %d: use UploadPartCopy", selected.length,
+			int64(maxPayloadSize))
 	}
 	return h.objects.OpenReader(r.Context(), source.object, selected.offset, selected.length)
 }
@@ -89,7 +93,8 @@ func (r *request) parseDirective(header string) (isReplaced bool, err error) {
 	case "", "COPY", "REPLACE":
 		return directive == "REPLACE", nil
 	default:
-		return false, model.Errorf(model.CodeInvalidArgument, "%s must be COPY or REPLACE, not %.64q", strings.ToLower(header), directive)
+		return false, model.Errorf(model.CodeInvalidArgument,
+			"%s must be COPY or REPLACE, not %.64q", strings.ToLower(header), directive)
 	}
 }
 
@@ -118,7 +123,8 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	if isSelfCopy && source.isLatest {
 		changesStorage := r.getHeader("X-Amz-Storage-Class") != "" || r.asksForEncryption()
 		if !replacesHeaders && !replacesTags && algorithm == model.ChecksumNone && !changesStorage {
-			return model.Errorf(model.CodeInvalidRequest, "a copy of an object onto itself must replace its metadata, tags, checksum or encryption")
+			return model.Errorf(model.CodeInvalidRequest,
+				"a copy of an object onto itself must replace its metadata, tags, checksum or encryption")
 		}
 		put.Condition.IfVersion = source.object.Version
 	}
@@ -145,10 +151,15 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 
 // storeCopy writes new blobs, unless the copy replaces its own source and keeps its checksum.
 // A copy that asks for encryption always writes them, under the newest data key.
-func (h *Handler) storeCopy(r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm) (*model.Object, error) {
-	replacesSource := put.Condition.IfVersion != 0 && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
+func (h *Handler) storeCopy(
+	r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm,
+) (*model.Object, error) {
+	isOntoSource := put.Condition.IfVersion != 0
+	replacesSource := isOntoSource && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
 	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
-		rewrite := &indexcmd.RewriteObject{Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source}
+		rewrite := &indexcmd.RewriteObject{
+			Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
+		}
 		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: rewrite})
 		object := *source.object
 		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt

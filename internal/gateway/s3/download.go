@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -82,7 +83,8 @@ type selection struct {
 
 func (r *request) selectBytes() (selected selection, err error) {
 	rangeText := r.getHeader("Range")
-	if _, selected.isPart = r.query.FindValue("partNumber"); selected.isPart {
+	_, selected.isPart = r.query.FindValue("partNumber")
+	if selected.isPart {
 		number, err := r.parsePartNumber()
 		if err != nil {
 			return selected, err
@@ -134,14 +136,20 @@ func (h *Handler) getObject(r *request) error {
 	if reader == nil {
 		return nil
 	}
-	if _, err := reader.WriteTo(r.writer); err != nil {
-		if model.CodeOf(err) != model.CodeInternal {
+	h.sendObjectBytes(r, reader)
+	return nil
+}
+
+// sendObjectBytes sends the body of a download, whose header is complete.
+func (h *Handler) sendObjectBytes(r *request, source io.WriterTo) {
+	if _, err := source.WriteTo(&r.response); err != nil {
+		// A failed write means that the client has left, which is no fault of the cluster.
+		if !r.hasFailedWrite {
 			h.logRequestFailure(r, slog.LevelError, err)
 		}
 		// Closing the connection short of Content-Length is the only way left to report the error.
 		panic(http.ErrAbortHandler)
 	}
-	return nil
 }
 
 func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair) {
@@ -187,7 +195,8 @@ func (h *Handler) getObjectAttributes(r *request) error {
 	document := xmldoc.NewBuilder("GetObjectAttributesResponse", 0)
 	isAdded := map[string]bool{}
 	for name := range strings.SplitSeq(strings.Join(r.Header["X-Amz-Object-Attributes"], ","), ",") {
-		if name = strings.TrimSpace(name); isAdded[name] {
+		name = strings.TrimSpace(name)
+		if isAdded[name] {
 			continue
 		}
 		isAdded[name] = true
@@ -210,7 +219,8 @@ func (h *Handler) getObjectAttributes(r *request) error {
 				return err
 			}
 		default:
-			return model.Errorf(model.CodeInvalidArgument, "x-amz-object-attributes names the unknown attribute %.64q", name)
+			return model.Errorf(model.CodeInvalidArgument,
+				"x-amz-object-attributes names the unknown attribute %.64q", name)
 		}
 	}
 	r.setTimeHeader("Last-Modified", object.ModifiedAt)
@@ -229,7 +239,8 @@ func (r *request) addObjectParts(document *xmldoc.Builder) error {
 		if part.Number <= lastNumber {
 			continue
 		}
-		if isTruncated = count == page.limit; isTruncated {
+		if count == page.limit {
+			isTruncated = true
 			break
 		}
 		lastNumber, count = part.Number, count+1

@@ -23,7 +23,8 @@ func (h *Handler) checkEncryption(algorithm string) error {
 	case strings.HasPrefix(algorithm, "aws:"):
 		return apierror.Unsupported("server-side encryption with %.64q", algorithm)
 	case algorithm != encryptionAlgorithm:
-		return model.Errorf(model.CodeInvalidArgument, "the server-side encryption is %.64q, expected %s", algorithm, encryptionAlgorithm)
+		return model.Errorf(model.CodeInvalidArgument,
+			"the server-side encryption is %.64q, expected %s", algorithm, encryptionAlgorithm)
 	case !h.objects.IsSealing():
 		return apierror.Unsupported("server-side encryption before every process of the cluster has been upgraded")
 	}

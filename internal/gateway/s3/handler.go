@@ -222,7 +222,8 @@ func (h *Handler) writeError(r *request, err error) {
 }
 
 func (h *Handler) logRequestFailure(r *request, level slog.Level, err error) {
-	h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.requestID, "method", r.Method, "bucket", r.bucketName, "key", r.key, "error", err)
+	h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.requestID, "method", r.Method, "bucket",
+		r.bucketName, "key", r.key, "error", err)
 }
 
 func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {

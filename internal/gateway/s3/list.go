@@ -26,10 +26,12 @@ func (r *request) parseListing(after, limitParameter, limitElement string) (l li
 	l.Bucket, l.After = r.bucket.ID, after
 	l.Prefix, l.Delimiter = r.query.GetValue("prefix"), r.query.GetValue("delimiter")
 	if size := max(len(l.Prefix), len(l.Delimiter), len(after)); size > 2*model.MaxKeySize {
-		return l, model.Errorf(model.CodeInvalidArgument, "a prefix, delimiter or marker has %d bytes, and the limit is %d", size, 2*model.MaxKeySize)
+		return l, model.Errorf(model.CodeInvalidArgument,
+			"a prefix, delimiter or marker has %d bytes, and the limit is %d", size, 2*model.MaxKeySize)
 	}
 	encoding := r.query.GetValue("encoding-type")
-	if l.isURLEncoded = strings.EqualFold(encoding, "url"); encoding != "" && !l.isURLEncoded {
+	l.isURLEncoded = strings.EqualFold(encoding, "url")
+	if encoding != "" && !l.isURLEncoded {
 		return l, model.Errorf(model.CodeInvalidArgument, "encoding-type must be url, not %.64q", encoding)
 	}
 	l.Limit, err = parseCount(limitParameter, r.query.GetValue(limitParameter), model.MaxListCount, model.MaxListCount)
@@ -45,7 +47,9 @@ func (l *listing) addKey(document *xmldoc.Builder, name, key string) {
 }
 
 // startDocument writes the elements that all listings share.
-func (l *listing) startDocument(root, bucketElement string, entryCount int, commonPrefixes []string, isTruncated bool) *xmldoc.Builder {
+func (l *listing) startDocument(
+	root, bucketElement string, entryCount int, commonPrefixes []string, isTruncated bool,
+) *xmldoc.Builder {
 	document := xmldoc.NewBuilder(root, entryCount*(listedEntrySize+len(l.Prefix)))
 	document.AddText(bucketElement, l.bucketName)
 	l.addKey(document, "Prefix", l.Prefix)
@@ -181,7 +185,8 @@ func (h *Handler) listVersions(r *request) error {
 	if err != nil {
 		return err
 	}
-	page, err := h.queryObjects(r, indexquery.ListObjectsQuery{Range: l.ListRange, AllVersions: true, AfterVersion: afterVersion})
+	query := indexquery.ListObjectsQuery{Range: l.ListRange, AllVersions: true, AfterVersion: afterVersion}
+	page, err := h.queryObjects(r, query)
 	if err != nil {
 		return err
 	}
@@ -217,7 +222,8 @@ func (h *Handler) listUploads(r *request) error {
 	marker := r.query.GetValue("upload-id-marker")
 	query := &indexquery.ListUploadsQuery{Range: l.ListRange}
 	if l.After != "" && marker != "" {
-		if query.AfterUpload = r.parseUploadID(marker); query.AfterUpload == 0 {
+		query.AfterUpload = r.parseUploadID(marker)
+		if query.AfterUpload == 0 {
 			return model.Errorf(model.CodeInvalidArgument, "the upload-id-marker %.64q is not valid", marker)
 		}
 	}
@@ -228,7 +234,8 @@ func (h *Handler) listUploads(r *request) error {
 		}
 	}
 	page := result.Uploads
-	document := l.startDocument("ListMultipartUploadsResult", "Bucket", len(page.Uploads), page.CommonPrefixes, page.IsTruncated)
+	document := l.startDocument("ListMultipartUploadsResult", "Bucket",
+		len(page.Uploads), page.CommonPrefixes, page.IsTruncated)
 	l.addKey(document, "KeyMarker", l.After)
 	document.AddText("UploadIdMarker", marker)
 	if page.IsTruncated {

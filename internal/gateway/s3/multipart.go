@@ -42,7 +42,8 @@ func (r *request) parseUploadChecksum() (checksum model.Checksum, err error) {
 	case checksumType == "", checksumType == "COMPOSITE" && canBeComposite:
 		checksum.IsComposite = canBeComposite
 	case checksumType != "FULL_OBJECT" || specification.polynomial == 0:
-		return checksum, model.Errorf(model.CodeInvalidRequest, "the checksum type %.64q cannot be used with the algorithm %q", checksumType, specification.name)
+		return checksum, model.Errorf(model.CodeInvalidRequest,
+			"the checksum type %.64q cannot be used with the algorithm %q", checksumType, specification.name)
 	}
 	return checksum, nil
 }
@@ -55,7 +56,8 @@ func (h *Handler) createUpload(r *request) (err error) {
 	if upload.Checksum, err = r.parseUploadChecksum(); err != nil {
 		return err
 	}
-	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}})
+	command := &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}
+	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CreateUpload: command})
 	if err != nil {
 		return err
 	}
@@ -102,7 +104,8 @@ func (h *Handler) queryParts(r *request, page partRange) (*indexquery.PartPage, 
 func (h *Handler) queryOpenUpload(r *request, page partRange) (*indexquery.PartPage, error) {
 	parts, err := h.queryParts(r, page)
 	if err == nil && parts.Upload.Completed != nil {
-		return nil, model.Errorf(model.CodeNoSuchUpload, "the upload %s has been completed", r.formatUploadID(parts.Upload.ID))
+		return nil, model.Errorf(model.CodeNoSuchUpload,
+			"the upload %s has been completed", r.formatUploadID(parts.Upload.ID))
 	}
 	return parts, err
 }
@@ -127,7 +130,8 @@ func (h *Handler) uploadPart(r *request) (err error) {
 	if sent := part.Payload.ChecksumAlgorithm; sent == model.ChecksumNone {
 		part.Payload.ChecksumAlgorithm = algorithm
 	} else if algorithm != model.ChecksumNone && sent != algorithm {
-		return model.Errorf(model.CodeInvalidRequest, "the part has a %s checksum, but the upload was created with %s", describeChecksum(sent).name, describeChecksum(algorithm).name)
+		return model.Errorf(model.CodeInvalidRequest, "the part has a %s checksum, but the upload was created with %s",
+			describeChecksum(sent).name, describeChecksum(algorithm).name)
 	}
 	stored, err := h.objects.PutPart(r.Context(), part)
 	if err != nil {
@@ -178,7 +182,8 @@ func (h *Handler) listParts(r *request) error {
 
 func (r *request) addUploadFields(document *xmldoc.Builder, upload *model.Upload) {
 	document.AddText("UploadId", r.formatUploadID(upload.ID))
-	document.AddMarkup("<Initiator>" + ownerMarkup + "</Initiator><Owner>" + ownerMarkup + "</Owner><StorageClass>STANDARD</StorageClass>")
+	document.AddMarkup("<Initiator>" + ownerMarkup + "</Initiator><Owner>" + ownerMarkup + "</Owner>")
+	document.AddMarkup("<StorageClass>STANDARD</StorageClass>")
 	document.AddOptionalText("ChecksumAlgorithm", describeChecksum(upload.Checksum.Algorithm).name)
 	addChecksumType(document, upload.Checksum)
 }

@@ -23,7 +23,9 @@ func (h *Handler) fillPartChecksums(r *request, parts []model.Part, algorithm mo
 		if algorithm == model.ChecksumNone || part.Checksum.Algorithm == algorithm || ctx.Err() != nil {
 			continue
 		}
-		query := &indexquery.ListPartsQuery{Upload: r.getUploadRef(), AfterNumber: part.Number - 1, Limit: 1, IncludeBlobs: true}
+		query := &indexquery.ListPartsQuery{
+			Upload: r.getUploadRef(), AfterNumber: part.Number - 1, Limit: 1, IncludeBlobs: true,
+		}
 		group.Go(func() error {
 			if err := r.requireFormat2("a checksum that the parts lack"); err != nil {
 				return err
@@ -44,7 +46,9 @@ func (h *Handler) fillPartChecksums(r *request, parts []model.Part, algorithm mo
 	return group.Wait()
 }
 
-func (h *Handler) computePartChecksum(ctx context.Context, part *model.Part, algorithm model.ChecksumAlgorithm) (model.Checksum, error) {
+func (h *Handler) computePartChecksum(
+	ctx context.Context, part *model.Part, algorithm model.ChecksumAlgorithm,
+) (model.Checksum, error) {
 	reader, err := h.objects.OpenReader(ctx, &model.Object{Size: part.Size, Blobs: part.Blobs, Seals: part.Seals}, 0, part.Size)
 	if err != nil {
 		return model.Checksum{}, err

@@ -44,7 +44,8 @@ func (h *Handler) putPublicAccessBlock(r *request) error {
 // requireFormat2 refuses a setting that a gateway of release 0.1.0 would not enforce.
 func (r *request) requireFormat2(setting string) error {
 	if r.format < model.Format2 {
-		return model.Errorf(model.CodeInvalidRequest, "%s can be set once every process of the cluster is upgraded", setting)
+		return model.Errorf(model.CodeInvalidRequest,
+			"%s can be set once every process of the cluster is upgraded", setting)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -22,7 +23,8 @@ func parseRangeBounds(text string) (first, last int64, isValid bool) {
 	firstText, lastText, hasHyphen := strings.Cut(strings.TrimSpace(bounds), "-")
 	first, isFirstValid := parseRangeBound(firstText)
 	last, isLastValid := parseRangeBound(lastText)
-	return first, last, hasUnit && hasHyphen && isFirstValid && isLastValid && max(first, last) >= 0 && (last < 0 || first <= last)
+	hasBound, isAscending := max(first, last) >= 0, last < 0 || first <= last
+	return first, last, hasUnit && hasHyphen && isFirstValid && isLastValid && hasBound && isAscending
 }
 
 func parseRangeBound(text string) (int64, bool) {
@@ -46,7 +48,8 @@ func parseRange(text string, size int64) (byteRange, error) {
 		last = size - 1
 	}
 	if first >= size {
-		return byteRange{}, model.Errorf(apierror.InvalidRange, "the range %.64q selects no byte of an object of %d bytes", text, size)
+		return byteRange{}, model.Errorf(apierror.InvalidRange,
+			"the range %.64q selects no byte of an object of %d bytes", text, size)
 	}
 	return byteRange{offset: first, length: last - first + 1, isPartial: true}, nil
 }
@@ -58,10 +61,12 @@ func parseCopyRange(text string, size int64) (byteRange, error) {
 	}
 	first, last, isValid := parseRangeBounds(text)
 	if !isValid || first < 0 || last < 0 {
-		return byteRange{}, model.Errorf(model.CodeInvalidArgument, "x-amz-copy-source-range must have the form bytes=FIRST-LAST, not %.64q", text)
+		return byteRange{}, model.Errorf(model.CodeInvalidArgument,
+			"x-amz-copy-source-range must have the form bytes=FIRST-LAST, not %.64q", text)
 	}
 	if last >= size {
-		return byteRange{}, model.Errorf(apierror.InvalidRange, "x-amz-copy-source-range %.64q exceeds the source of %d bytes", text, size)
+		return byteRange{}, model.Errorf(apierror.InvalidRange,
+			"x-amz-copy-source-range %.64q exceeds the source of %d bytes", text, size)
 	}
 	return byteRange{offset: first, length: last - first + 1}, nil
 }
@@ -84,5 +89,5 @@ func locatePart(object *model.Object, position int) (byteRange, model.Checksum, 
 }
 
 func (r byteRange) formatContentRange(size int64) string {
-	return "bytes " + strconv.FormatInt(r.offset, 10) + "-" + strconv.FormatInt(r.offset+r.length-1, 10) + "/" + strconv.FormatInt(size, 10)
+	return fmt.Sprintf("bytes %d-%d/%d", r.offset, r.offset+r.length-1, size)
 }

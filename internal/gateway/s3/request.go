@@ -130,7 +130,8 @@ func (r *request) moveQueryToHeaders() error {
 			continue // Version 2 signs the header and not the parameter.
 		}
 		if isPresent && !isStandard && strings.Join(values, ",") != parameter.Value {
-			return model.Errorf(model.CodeInvalidArgument, "the header and the query parameter %.64q differ", parameter.Name)
+			return model.Errorf(model.CodeInvalidArgument,
+				"the header and the query parameter %.64q differ", parameter.Name)
 		}
 		r.Header[name] = []string{parameter.Value}
 	}
@@ -165,6 +166,10 @@ func checkHeaders(header http.Header) error {
 	return nil
 }
 
+var unsupportedFeaturePrefixes = []string{
+	"Server-Side-Encryption-", "Copy-Source-Server-Side", "Object-Lock-", "Grant-", "If-Match-", "Rename-",
+}
+
 func isUnsupportedFeature(feature, value string) bool {
 	switch feature {
 	case "Date", "Content-Sha256":
@@ -176,7 +181,7 @@ func isUnsupportedFeature(feature, value string) bool {
 	case "Website-Redirect-Location", "Write-Offset-Bytes", "Mfa":
 		return true
 	}
-	for _, prefix := range [...]string{"Server-Side-Encryption-", "Copy-Source-Server-Side", "Object-Lock-", "Grant-", "If-Match-", "Rename-"} {
+	for _, prefix := range unsupportedFeaturePrefixes {
 		if strings.HasPrefix(feature, prefix) {
 			return true
 		}

@@ -11,8 +11,9 @@ import (
 
 // response writes an HTTP response.
 type response struct {
-	writer http.ResponseWriter
-	status int
+	writer         http.ResponseWriter
+	status         int
+	hasFailedWrite bool
 	// values backs the one-element slices of the header map, which saves an allocation for each.
 	values     [9]string
 	valueCount int
@@ -49,6 +50,13 @@ func (r *request) setVersionHeader(name string, bucket *model.Bucket, version mo
 func (r *response) setStatus(status int) {
 	r.status = status
 	r.writer.WriteHeader(status)
+}
+
+// Write sends a part of the body.
+func (r *response) Write(data []byte) (int, error) {
+	count, err := r.writer.Write(data)
+	r.hasFailedWrite = r.hasFailedWrite || err != nil
+	return count, err
 }
 
 // writeBody ignores write errors, which mean that the client has disconnected.

@@ -65,7 +65,9 @@ func normalizeTags(tags []model.Pair, maxCount int) ([]model.Pair, error) {
 	slices.SortFunc(tags, comparePairNames)
 	for index, tag := range tags {
 		if tag.Name == "" || !isValidTagText(tag.Name, maxTagKeyLength) || !isValidTagText(tag.Value, maxTagValueLength) {
-			return nil, model.Errorf(apierror.InvalidTag, "the tag %.64q needs a key of 1 to %d and a value of at most %d printable characters", tag.Name, maxTagKeyLength, maxTagValueLength)
+			return nil, model.Errorf(apierror.InvalidTag,
+				"the tag %.64q needs a key of 1 to %d and a value of at most %d printable characters", tag.Name,
+				maxTagKeyLength, maxTagValueLength)
 		}
 		if index > 0 && tags[index-1].Name == tag.Name {
 			return nil, model.Errorf(apierror.InvalidTag, "the tag key %q occurs twice", tag.Name)

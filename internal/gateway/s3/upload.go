@@ -146,7 +146,7 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 		}
 	}
 	expected, err := parseExpectedDigests(header)
-	put.Payload = objects.Payload{Reader: form, Size: -1, MaxSize: maxPayloadSize, ChecksumAlgorithm: expected.checksum.Algorithm, Verify: expected.verifyDigests}
+	put.Payload = expected.buildPayload(form, -1, maxPayloadSize)
 	if r.ContentLength >= 0 {
 		put.Payload.MaxSize = min(r.ContentLength, maxPayloadSize)
 	}

@@ -52,11 +52,14 @@ func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 	}
 	body.TrailerName = strings.ToLower(request.Header.Get("X-Amz-Trailer"))
 	if body.TrailerName != "" && payloadHash != streamingSignedTrailer && payloadHash != streamingUnsignedTrailer {
-		return nil, model.Errorf(model.CodeInvalidRequest, "x-amz-trailer requires x-amz-content-sha256 to be %s or %s.", streamingUnsignedTrailer, streamingSignedTrailer)
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"x-amz-trailer requires x-amz-content-sha256 to be %s or %s.", streamingUnsignedTrailer,
+			streamingSignedTrailer)
 	}
 
 	if !strings.HasPrefix(payloadHash, "STREAMING-") && announcesChunks(request) {
-		return nil, model.Errorf(model.CodeInvalidArgument, "An aws-chunked body requires a STREAMING value in x-amz-content-sha256.")
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"An aws-chunked body requires a STREAMING value in x-amz-content-sha256.")
 	}
 
 	switch payloadHash {
@@ -64,7 +67,8 @@ func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 		return body, nil
 	case streamingSigned, streamingSignedTrailer:
 		if signature == nil || signature.key == nil {
-			return nil, model.Errorf(model.CodeInvalidRequest, "Signed chunks require a request that is signed with %s.", algorithmV4)
+			return nil, model.Errorf(model.CodeInvalidRequest,
+				"Signed chunks require a request that is signed with %s.", algorithmV4)
 		}
 		body.chunks = newChunkReader(request.Body, signature, body.TrailerName)
 	case streamingUnsignedTrailer:
@@ -72,7 +76,9 @@ func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 	default:
 		digest, err := hex.DecodeString(payloadHash)
 		if err != nil || len(digest) != sha256.Size {
-			return nil, model.Errorf(model.CodeInvalidArgument, "x-amz-content-sha256 must be a hexadecimal SHA-256 digest, %s or a supported STREAMING value.", unsignedPayload)
+			return nil, model.Errorf(model.CodeInvalidArgument,
+				"x-amz-content-sha256 must be a hexadecimal SHA-256 digest, %s or a supported STREAMING value.",
+				unsignedPayload)
 		}
 		body.hash, body.expectedDigest = sha256.New(), digest
 		return body, nil

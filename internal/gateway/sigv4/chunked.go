@@ -130,7 +130,8 @@ func (r *chunkReader) readTrailer() error {
 		case name != "" && name == r.trailerName && r.trailerValue == "":
 			r.trailerValue = value
 		default:
-			return model.Errorf(CodeMalformedTrailer, "The trailer %.64q is repeated or is not announced in x-amz-trailer.", name)
+			return model.Errorf(CodeMalformedTrailer,
+				"The trailer %.64q is repeated or is not announced in x-amz-trailer.", name)
 		}
 		if errors.Is(err, io.EOF) {
 			return r.verifyTrailer(trailerSignature)
@@ -144,7 +145,8 @@ func (r *chunkReader) verifyTrailer(trailerSignature string) error {
 		return nil
 	}
 	if r.trailerValue == "" {
-		return model.Errorf(CodeMalformedTrailer, "The trailer %.64q is announced in x-amz-trailer but is missing.", r.trailerName)
+		return model.Errorf(CodeMalformedTrailer,
+			"The trailer %.64q is announced in x-amz-trailer but is missing.", r.trailerName)
 	}
 	if r.signature == nil {
 		return nil

@@ -76,7 +76,8 @@ func ParseRequest(request *http.Request) (*Signature, error) {
 		return nil, err
 	}
 	authorization, hasHeader := request.Header["Authorization"]
-	hasQueryV4 := query.hasParameter("X-Amz-Algorithm") || query.hasParameter("X-Amz-Credential") || query.hasParameter("X-Amz-Signature")
+	hasQueryV4 := query.hasParameter("X-Amz-Algorithm") || query.hasParameter("X-Amz-Credential") ||
+		query.hasParameter("X-Amz-Signature")
 	hasQueryV2 := query.hasParameter("AWSAccessKeyId") || query.hasParameter("Signature")
 	if !hasHeader && !hasQueryV4 && !hasQueryV2 {
 		return nil, nil
@@ -85,7 +86,8 @@ func ParseRequest(request *http.Request) (*Signature, error) {
 	signature := &Signature{query: query, IsPresigned: !hasHeader}
 	switch {
 	case hasHeader && (hasQueryV4 || hasQueryV2), hasQueryV4 && hasQueryV2:
-		err = model.Errorf(model.CodeInvalidArgument, "Only one of the Authorization header, X-Amz-Signature and Signature may be specified.")
+		err = model.Errorf(model.CodeInvalidArgument,
+			"Only one of the Authorization header, X-Amz-Signature and Signature may be specified.")
 	case hasHeader:
 		err = signature.parseHeader(authorization[0], request.Header)
 	case hasQueryV4:
@@ -143,7 +145,8 @@ func (s *Signature) parseHeader(authorization string, header http.Header) error 
 		}
 	}
 	if s.signedHeaders == "" || s.value == "" {
-		return model.Errorf(CodeAuthorizationHeaderMalformed, "The Authorization header must have Credential, SignedHeaders and Signature.")
+		return model.Errorf(CodeAuthorizationHeaderMalformed,
+			"The Authorization header must have Credential, SignedHeaders and Signature.")
 	}
 	if err := s.parseRequestTime(header); err != nil {
 		return err
@@ -192,7 +195,8 @@ func (s *Signature) parsePresignedV4() error {
 	}
 	lifetime := time.Duration(seconds) * time.Second
 	if lifetime <= 0 || lifetime > maxPresignLifetime {
-		return model.Errorf(CodeAccessDenied, "X-Amz-Expires is %d, but must be between 1 and %.0f seconds.", seconds, maxPresignLifetime.Seconds())
+		return model.Errorf(CodeAccessDenied,
+			"X-Amz-Expires is %d, but must be between 1 and %.0f seconds.", seconds, maxPresignLifetime.Seconds())
 	}
 	s.expiresAt = s.signedAt.Add(lifetime)
 	return s.parseCredential(s.query.GetValue("X-Amz-Credential"), code)

@@ -22,7 +22,8 @@ func ParseQuery(rawQuery string) (Query, error) {
 		name, nameErr := url.QueryUnescape(rawName)
 		value, valueErr := url.QueryUnescape(rawValue)
 		if nameErr != nil || valueErr != nil {
-			return nil, model.Errorf(model.CodeInvalidArgument, "The query parameter %.64q has an invalid percent-encoding.", rawName)
+			return nil, model.Errorf(model.CodeInvalidArgument,
+				"The query parameter %.64q has an invalid percent-encoding.", rawName)
 		}
 		query = append(query, model.Pair{Name: name, Value: value})
 	}

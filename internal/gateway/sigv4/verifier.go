@@ -67,7 +67,8 @@ func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, h
 		if key.matchesRequest(request, signature, emptySHA256) {
 			if request.ContentLength != 0 {
 				return model.Errorf(CodeSignatureDoesNotMatch, "The signature covers an empty body, but the request has one. "+
-					"Send x-amz-content-sha256 with the digest of the body or %s. With curl 7, use --data-binary.", unsignedPayload)
+					"Send x-amz-content-sha256 with the digest of the body or %s. "+
+					"With curl 7, use --data-binary.", unsignedPayload)
 			}
 			signature.key = key
 			return nil
@@ -97,7 +98,8 @@ func (v *Verifier) VerifyPolicy(signature *Signature, secret, policy string) err
 }
 
 func newMismatchError(subject string) error {
-	return model.Errorf(CodeSignatureDoesNotMatch, "The %s signature differs from the calculated one. Check the secret access key and the signing method.", subject)
+	return model.Errorf(CodeSignatureDoesNotMatch,
+		"The %s signature differs from the calculated one. Check the secret access key and the signing method.", subject)
 }
 
 func (v *Verifier) getSigningKey(secret, scope string) *signingKey {
@@ -145,7 +147,8 @@ func (v *Verifier) bufferAndHashBody(request *http.Request) (string, error) {
 	size := request.ContentLength
 	if size < 0 || size > maxBufferedBodySize {
 		return "", model.Errorf(CodeSignatureDoesNotMatch,
-			"The signature differs from the calculated one. A signed body of unknown length or over %d bytes requires x-amz-content-sha256.", maxBufferedBodySize)
+			"The signature differs from the calculated one. "+
+				"A signed body of unknown length or over %d bytes requires x-amz-content-sha256.", maxBufferedBodySize)
 	}
 	if !v.bufferedBytes.TryAcquire(size) {
 		return "", model.Errorf(model.CodeOverloaded, "Too many requests without x-amz-content-sha256 are in progress.")
@@ -166,8 +169,10 @@ func checkSignedHeaders(header http.Header, signedHeaders string) error {
 	}
 	for name := range header {
 		// The signature covers the payload hash by itself, and CloudFront adds X-Amz-Cf-Id.
-		if strings.HasPrefix(name, "X-Amz-") && name != contentSHA256Header && name != "X-Amz-Cf-Id" && !containsName(signedHeaders, name) {
-			return model.Errorf(CodeAccessDenied, "The header %s is present in the request but is not signed.", strings.ToLower(name))
+		needsSignature := strings.HasPrefix(name, "X-Amz-") && name != contentSHA256Header && name != "X-Amz-Cf-Id"
+		if needsSignature && !containsName(signedHeaders, name) {
+			return model.Errorf(CodeAccessDenied,
+				"The header %s is present in the request but is not signed.", strings.ToLower(name))
 		}
 	}
 	return nil

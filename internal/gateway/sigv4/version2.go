@@ -18,7 +18,8 @@ func (s *Signature) parseHeaderV2(parameters string, header http.Header) error {
 	s.IsVersion2 = true
 	s.AccessKeyID, s.value, _ = strings.Cut(parameters, ":")
 	if s.AccessKeyID == "" || s.value == "" {
-		return model.Errorf(model.CodeInvalidArgument, "The Authorization header must have the format AWS ACCESS_KEY_ID:SIGNATURE.")
+		return model.Errorf(model.CodeInvalidArgument,
+			"The Authorization header must have the format AWS ACCESS_KEY_ID:SIGNATURE.")
 	}
 	return s.parseRequestTime(header)
 }

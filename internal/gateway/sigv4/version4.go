@@ -71,7 +71,10 @@ type canonicalRequest struct {
 // matchesRequest tries the canonical form of the URL, and then the forms that clients sign without
 // normalizing: SDKs sign the path as they send it, and curl before version 8 also the query.
 func (k *signingKey) matchesRequest(request *http.Request, signature *Signature, payloadHash string) bool {
-	canonical := canonicalRequest{EscapeURI(DecodePath(request), true), formatCanonicalQuery(signature.query), payloadHash, reduceSpaces}
+	canonical := canonicalRequest{
+		path: EscapeURI(DecodePath(request), true), query: formatCanonicalQuery(signature.query),
+		payloadHash: payloadHash, form: reduceSpaces,
+	}
 	if k.matchesAnyHeaderForm(request, signature, canonical) {
 		return true
 	}
@@ -164,7 +167,8 @@ func formatCanonicalQuery(query Query) string {
 	escaped := make([]model.Pair, 0, len(query))
 	for _, parameter := range query {
 		if parameter.Name != "X-Amz-Signature" {
-			escaped = append(escaped, model.Pair{Name: EscapeURI(parameter.Name, false), Value: EscapeURI(parameter.Value, false)})
+			name, value := EscapeURI(parameter.Name, false), EscapeURI(parameter.Value, false)
+			escaped = append(escaped, model.Pair{Name: name, Value: value})
 		}
 	}
 	slices.SortFunc(escaped, comparePairs)

@@ -44,7 +44,8 @@ func Parse(data []byte) (Configuration, error) {
 		return Configuration{}, err
 	}
 	if count := len(configuration.Rules); count == 0 || count > maxRuleCount {
-		return Configuration{}, model.Errorf(apierror.MalformedXML, "a CORS configuration needs 1 to %d rules, not %d", maxRuleCount, count)
+		return Configuration{}, model.Errorf(apierror.MalformedXML,
+			"a CORS configuration needs 1 to %d rules, not %d", maxRuleCount, count)
 	}
 	for _, entry := range configuration.Rules {
 		if err := entry.validate(); err != nil {
@@ -66,14 +67,17 @@ func (r *rule) validate() error {
 	if len(r.Origins) == 0 || len(r.Methods) == 0 {
 		return model.Errorf(apierror.MalformedXML, "a CORSRule needs AllowedOrigin and AllowedMethod")
 	}
+	validMethods := []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}
 	for _, method := range r.Methods {
-		if !slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}, method) {
-			return model.Errorf(model.CodeInvalidRequest, "AllowedMethod %.64q is not GET, HEAD, PUT, POST or DELETE", method)
+		if !slices.Contains(validMethods, method) {
+			return model.Errorf(model.CodeInvalidRequest,
+				"AllowedMethod %.64q is not GET, HEAD, PUT, POST or DELETE", method)
 		}
 	}
 	for _, pattern := range slices.Concat(r.Origins, r.Headers) {
 		if strings.Count(pattern, "*") > 1 || strings.Contains(pattern, "?") {
-			return model.Errorf(model.CodeInvalidRequest, "the origin or header %.200q may contain one * and no other wildcard", pattern)
+			return model.Errorf(model.CodeInvalidRequest,
+				"the origin or header %.200q may contain one * and no other wildcard", pattern)
 		}
 	}
 	return nil
@@ -90,7 +94,7 @@ func (c *Configuration) SetHeaders(response http.Header, origin, method, request
 	if origin == "" {
 		return false
 	}
-	headers := strings.FieldsFunc(strings.ToLower(requestedHeaders), func(r rune) bool { return r == ',' || r == ' ' || r == '\t' })
+	headers := strings.Fields(strings.ReplaceAll(strings.ToLower(requestedHeaders), ",", " "))
 	for _, entry := range c.Rules {
 		if entry.allowsRequest(origin, method, headers) {
 			entry.setHeaders(response, origin, headers)

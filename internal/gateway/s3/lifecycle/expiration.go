@@ -25,5 +25,6 @@ func FormatExpiration(rules []model.LifecycleRule, object *model.Object) string 
 	if earliestTime == 0 {
 		return ""
 	}
-	return `expiry-date="` + time.UnixMilli(earliestTime).UTC().Format(http.TimeFormat) + `", rule-id="` + url.PathEscape(ruleID) + `"`
+	date := time.UnixMilli(earliestTime).UTC().Format(http.TimeFormat)
+	return `expiry-date="` + date + `", rule-id="` + url.PathEscape(ruleID) + `"`
 }

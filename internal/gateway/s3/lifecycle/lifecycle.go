@@ -80,10 +80,12 @@ func Parse(data []byte, transitionSize string) ([]model.LifecycleRule, []byte, e
 	case "varies_by_storage_class":
 		document.TransitionSize = transitionSize
 	default:
-		return nil, nil, model.Errorf(model.CodeInvalidArgument, "%.64q is not a minimum object size for transitions", transitionSize)
+		return nil, nil, model.Errorf(model.CodeInvalidArgument,
+			"%.64q is not a minimum object size for transitions", transitionSize)
 	}
 	if count := len(document.Rules); count == 0 || count > maxRuleCount {
-		return nil, nil, model.Errorf(apierror.MalformedXML, "a lifecycle configuration needs 1 to %d rules, not %d", maxRuleCount, count)
+		return nil, nil, model.Errorf(apierror.MalformedXML,
+			"a lifecycle configuration needs 1 to %d rules, not %d", maxRuleCount, count)
 	}
 	rules := make([]model.LifecycleRule, len(document.Rules))
 	seenIDs := map[string]bool{}
@@ -93,11 +95,13 @@ func Parse(data []byte, transitionSize string) ([]model.LifecycleRule, []byte, e
 			entry.ID = rand.Text()
 		}
 		if len(entry.ID) > maxRuleIDSize || seenIDs[entry.ID] {
-			return nil, nil, model.Errorf(model.CodeInvalidArgument, "the rule ID %.64q must be unique and at most %d bytes", entry.ID, maxRuleIDSize)
+			return nil, nil, model.Errorf(model.CodeInvalidArgument,
+				"the rule ID %.64q must be unique and at most %d bytes", entry.ID, maxRuleIDSize)
 		}
 		seenIDs[entry.ID] = true
 		if entry.Status != "Enabled" && entry.Status != "Disabled" {
-			return nil, nil, model.Errorf(apierror.MalformedXML, "the Status of rule %q must be Enabled or Disabled", entry.ID)
+			return nil, nil, model.Errorf(apierror.MalformedXML,
+				"the Status of rule %q must be Enabled or Disabled", entry.ID)
 		}
 		rules[index] = model.LifecycleRule{ID: entry.ID, IsEnabled: entry.Status == "Enabled"}
 		if err := entry.convertFilter(&rules[index]); err != nil {
@@ -122,7 +126,8 @@ func GetTransitionSize(document []byte) string {
 
 func (r *rule) convertFilter(converted *model.LifecycleRule) error {
 	if r.Filter == nil && r.Prefix == nil {
-		return model.Errorf(apierror.MalformedXML, "rule %q needs Filter or Prefix; an empty Filter selects every object", r.ID)
+		return model.Errorf(apierror.MalformedXML,
+			"rule %q needs Filter or Prefix; an empty Filter selects every object", r.ID)
 	}
 	filter := predicates{Prefix: r.Prefix}
 	if r.Filter != nil {
@@ -130,7 +135,8 @@ func (r *rule) convertFilter(converted *model.LifecycleRule) error {
 		hasPredicate := filter.Prefix != nil && *filter.Prefix != "" || len(filter.Tags) > 0 ||
 			filter.ObjectSizeGreaterThan != nil || filter.ObjectSizeLessThan != nil
 		if r.Prefix != nil && *r.Prefix != "" || r.Filter.And != nil && hasPredicate {
-			return model.Errorf(apierror.MalformedXML, "rule %q must have all its predicates in one of Prefix, Filter and And", r.ID)
+			return model.Errorf(apierror.MalformedXML,
+				"rule %q must have all its predicates in one of Prefix, Filter and And", r.ID)
 		}
 		if r.Filter.And != nil {
 			filter = *r.Filter.And
@@ -172,12 +178,14 @@ func (r *rule) convertActions(converted *model.LifecycleRule) error {
 	}
 	for _, dayCount := range dayCounts {
 		if dayCount < 1 || dayCount > maxDayCount {
-			return model.Errorf(model.CodeInvalidArgument, "a number of days in rule %q is %d and must be 1 to %d", r.ID, dayCount, maxDayCount)
+			return model.Errorf(model.CodeInvalidArgument,
+				"a number of days in rule %q is %d and must be 1 to %d", r.ID, dayCount, maxDayCount)
 		}
 	}
 	filtersContent := len(converted.Tags) > 0 || converted.SizeGreaterThan != nil || converted.SizeLessThan != nil
 	if filtersContent && (converted.AbortUploadDays > 0 || converted.ExpiresDeleteMarkers) {
-		return model.Errorf(model.CodeInvalidRequest, "rule %q cannot select uploads or delete markers by tag or size", r.ID)
+		return model.Errorf(model.CodeInvalidRequest,
+			"rule %q cannot select uploads or delete markers by tag or size", r.ID)
 	}
 	return nil
 }
@@ -191,11 +199,13 @@ func (r *rule) convertExpiration(converted *model.LifecycleRule) error {
 	case action.Days == nil && action.Date != nil && !converted.ExpiresDeleteMarkers:
 		date, err := time.Parse(time.RFC3339, *action.Date)
 		if err != nil || date.Unix() <= 0 || !date.Equal(date.Truncate(24*time.Hour)) {
-			return model.Errorf(model.CodeInvalidArgument, "the Date %.64q in rule %q must be midnight UTC in ISO 8601 format", *action.Date, r.ID)
+			return model.Errorf(model.CodeInvalidArgument,
+				"the Date %.64q in rule %q must be midnight UTC in ISO 8601 format", *action.Date, r.ID)
 		}
 		converted.ExpirationDate = date.UnixMilli()
 	case action.Days != nil || action.Date != nil || action.ExpiredObjectDeleteMarker == nil:
-		return model.Errorf(apierror.MalformedXML, "the Expiration in rule %q needs exactly one of Days, Date and ExpiredObjectDeleteMarker", r.ID)
+		return model.Errorf(apierror.MalformedXML,
+			"the Expiration in rule %q needs exactly one of Days, Date and ExpiredObjectDeleteMarker", r.ID)
 	}
 	return nil
 }

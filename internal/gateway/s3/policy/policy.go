@@ -112,7 +112,8 @@ func (s *statement) listGrants(bucket string) ([]grant, error) {
 	case s.NotPrincipal != nil || s.NotAction != nil || s.NotResource != nil:
 		return nil, apierror.Unsupported("a policy statement with NotPrincipal, NotAction or NotResource")
 	case s.Effect != "Allow" || s.Principal == nil || len(s.Action) == 0 || len(s.Resource) == 0:
-		return nil, model.Errorf(apierror.MalformedPolicy, "a policy statement needs Effect Allow, Principal, Action and Resource")
+		return nil, model.Errorf(apierror.MalformedPolicy,
+			"a policy statement needs Effect Allow, Principal, Action and Resource")
 	case !isEveryone(s.Principal):
 		return nil, apierror.Unsupported(`a policy Principal other than "*"`)
 	}
@@ -143,7 +144,8 @@ func (s *statement) listGrants(bucket string) ([]grant, error) {
 func parseResource(resource, bucket string) (string, error) {
 	pattern, isARN := strings.CutPrefix(resource, arnPrefix)
 	if name, _, _ := strings.Cut(pattern, "/"); !isARN || !MatchPattern(name, bucket) {
-		return "", model.Errorf(apierror.MalformedPolicy, "the policy Resource %.200q is not in %s%s", resource, arnPrefix, bucket)
+		return "", model.Errorf(apierror.MalformedPolicy,
+			"the policy Resource %.200q is not in %s%s", resource, arnPrefix, bucket)
 	}
 	if hasVariable(pattern) {
 		return "", apierror.Unsupported("a variable in the policy Resource %.200q", resource)

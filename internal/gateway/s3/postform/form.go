@@ -38,7 +38,8 @@ type Form struct {
 func Parse(contentType string, body io.Reader) (*Form, error) {
 	mediaType, parameters, err := mime.ParseMediaType(contentType)
 	if err != nil || mediaType != "multipart/form-data" {
-		return nil, model.Errorf(apierror.MalformedPOSTRequest, "the Content-Type of a POST to a bucket must be multipart/form-data, not %.100q", contentType)
+		return nil, model.Errorf(apierror.MalformedPOSTRequest,
+			"the Content-Type of a POST to a bucket must be multipart/form-data, not %.100q", contentType)
 	}
 	// The multipart reader asks for 4 KiB at a time, which would be one system call each.
 	buffered := bufio.NewReaderSize(body, 64<<10)
@@ -53,7 +54,8 @@ func Parse(contentType string, body io.Reader) (*Form, error) {
 		limited.N = math.MaxInt64
 		return form, form.expandFields(fileName)
 	case limited.N == 0:
-		return nil, model.Errorf(apierror.MaxPostPreDataLengthExceeded, "the form fields before the file exceed %d bytes", MaxFieldsSize)
+		return nil, model.Errorf(apierror.MaxPostPreDataLengthExceeded,
+			"the form fields before the file exceed %d bytes", MaxFieldsSize)
 	default:
 		return nil, model.Errorf(apierror.MalformedPOSTRequest, "the form is not valid: %.200s", err)
 	}
@@ -102,7 +104,8 @@ func (f *Form) expandFields(fileName string) error {
 		}
 		insertedSize += strings.Count(template, variable) * len(text)
 		if insertedSize > MaxFieldsSize {
-			return model.Errorf(apierror.MaxPostPreDataLengthExceeded, "%s expands to more than %d bytes", variable, MaxFieldsSize)
+			return model.Errorf(apierror.MaxPostPreDataLengthExceeded,
+				"%s expands to more than %d bytes", variable, MaxFieldsSize)
 		}
 		f.Fields[name] = strings.ReplaceAll(template, variable, text)
 	}
@@ -131,7 +134,8 @@ func (f *Form) Read(buffer []byte) (int, error) {
 	case f.size > f.maxSize:
 		return 0, model.Errorf(model.CodeEntityTooLarge, "the file exceeds the policy's maximum of %d bytes", f.maxSize)
 	case isComplete && f.size < f.minSize:
-		return 0, model.Errorf(apierror.EntityTooSmall, "the file has %d bytes, and the policy's minimum is %d", f.size, f.minSize)
+		return 0, model.Errorf(apierror.EntityTooSmall,
+			"the file has %d bytes, and the policy's minimum is %d", f.size, f.minSize)
 	case err != nil && !isComplete:
 		return 0, model.Errorf(model.CodeIncompleteBody, "the form ended within the file: %.200s", err)
 	case isComplete:

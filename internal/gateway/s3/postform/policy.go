@@ -39,7 +39,8 @@ func (f *Form) CheckPolicy(bucket string, now time.Time) error {
 			value, matchesTemplate = bucket, false
 		}
 		if !matchesTemplate && !entry.accepts(value) {
-			return model.Errorf(apierror.AccessDenied, "the value %.200q of the field %.64q fails a condition of the POST policy", value, entry.field)
+			return model.Errorf(apierror.AccessDenied,
+				"the value %.200q of the field %.64q fails a condition of the POST policy", value, entry.field)
 		}
 	}
 	if !isNamed["bucket"] {
@@ -82,18 +83,21 @@ func (f *Form) parsePolicy() (time.Time, []condition, error) {
 	var document map[string]json.RawMessage
 	data, err := base64.StdEncoding.DecodeString(f.Fields["policy"])
 	if err != nil || json.Unmarshal(convertToStrictJSON(data), &document) != nil {
-		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument, "the POST policy is not a JSON object in base64")
+		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument,
+			"the POST policy is not a JSON object in base64")
 	}
 	var expiration time.Time
 	var entries []json.RawMessage
 	if json.Unmarshal(document["expiration"], &expiration) != nil || json.Unmarshal(document["conditions"], &entries) != nil {
-		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument, "the POST policy needs an ISO 8601 expiration and a list of conditions")
+		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument,
+			"the POST policy needs an ISO 8601 expiration and a list of conditions")
 	}
 	var conditions []condition
 	for _, entry := range entries {
 		parsed, isValid := f.parseCondition(entry)
 		if !isValid {
-			return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument, "the POST policy condition %.200s is not valid", entry)
+			return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument,
+				"the POST policy condition %.200s is not valid", entry)
 		}
 		conditions = append(conditions, parsed...)
 	}

@@ -37,8 +37,8 @@ func buildSchema(elementType reflect.Type) *schema {
 	}
 	for _, field := range reflect.VisibleFields(elementType) {
 		name, option, _ := strings.Cut(field.Tag.Get("xml"), ",")
-		isElement := field.IsExported() && !field.Anonymous && field.Name != "XMLName" && (option == "" || option == "any" || option == "omitempty")
-		if !isElement {
+		isElement := option != "chardata" && !strings.HasPrefix(option, "attr") && field.Name != "XMLName"
+		if !isElement || !field.IsExported() || field.Anonymous {
 			continue
 		}
 		child := buildSchema(field.Type)
