@@ -17,6 +17,8 @@ var (
 	MethodRaftStep = rpc.Method[RaftMessage, rpc.Empty]{Name: "raft.step", Lane: rpc.LaneControl}
 	// MethodRaftProbe exchanges reports.
 	MethodRaftProbe = rpc.Method[MemberReport, MemberReport]{Name: "raft.probe", Lane: rpc.LaneControl}
+	// MethodRaftWatch returns after about a second. A follower uses it to notice a reset connection.
+	MethodRaftWatch = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.watch", Lane: rpc.LaneControl}
 	// MethodOpenCheckpoint creates a checkpoint of the index, or renews an earlier one.
 	MethodOpenCheckpoint = rpc.Method[OpenCheckpointRequest, Checkpoint]{Name: "raft.checkpoint.open", Lane: rpc.LaneBackground}
 	// MethodReadCheckpoint returns a range of a file as the response's payload.

@@ -21,6 +21,7 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 	wire.MethodRaftProbe.Handle(server, func(_ context.Context, report *wire.MemberReport) (*wire.MemberReport, error) {
 		return queryCore(n, func(core *replica.Core) (*wire.MemberReport, error) { return new(core.HandleProbe(*report)), nil })
 	})
+	wire.MethodRaftWatch.Handle(server, n.handleWatch)
 
 	wire.MethodOpenCheckpoint.Handle(server, n.openCheckpoint)
 	wire.MethodReadCheckpoint.HandleInline(server, func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {

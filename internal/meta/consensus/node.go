@@ -156,6 +156,7 @@ func Open(config Config) (*Node, error) {
 	n.workers.Go(func() { runQueue(n, n.prefetches, n.executePrefetches) })
 	n.workers.Go(n.runTicker)
 	n.workers.Go(n.runMaintenance)
+	n.workers.Go(n.watchLeaders)
 	return n, nil
 }
 
@@ -247,13 +248,20 @@ func (n *Node) WaitForLeadership(ctx context.Context) (context.Context, error) {
 	if err != nil {
 		return nil, err
 	}
-	termCtx, cancel := context.WithCancel(ctx)
+	// The goroutine of deriveContext cancels the context.
+	termCtx, _ := n.deriveContext(ctx, func(status Status) bool { return !status.IsLeader || status.Term != elected.Term })
+	return termCtx, nil
+}
+
+// deriveContext returns a context that ends with parent, with the node, or when the status satisfies
+// hasEnded, which is restricted as in waitForStatus.
+func (n *Node) deriveContext(parent context.Context, hasEnded func(Status) bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
 	go func() {
 		defer cancel()
-		// Every error also ends the leadership.
-		_, _ = n.waitForStatus(ctx, func(status Status) bool { return !status.IsLeader || status.Term != elected.Term })
+		_, _ = n.waitForStatus(ctx, hasEnded) // Every error also ends the context.
 	}()
-	return termCtx, nil
+	return ctx, cancel
 }
 
 // Propose replicates data and returns the result of its application on this member, the leader.

@@ -37,8 +37,9 @@ type member struct {
 	appends  []replica.AppendTask
 	applies  []replica.ApplyTask
 
-	// isPaused stops the process, isIsolated its network, and isDiskStalled its log writes.
-	isPaused, isIsolated, isDiskStalled bool
+	// isPaused stops the process, isIsolated its network, isDiskStalled its log writes, and
+	// isApplyStalled its state machine.
+	isPaused, isIsolated, isDiskStalled, isApplyStalled bool
 }
 
 // packet is a message, a probe or a reply on its way.
@@ -71,6 +72,7 @@ type cluster struct {
 	isFenceExpected bool
 	tickCount       int
 	messageCounts   map[raftpb.MessageType]int
+	sentEntryCount  int
 }
 
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
@@ -155,6 +157,7 @@ func (c *cluster) dispatchOutput(m *member) {
 	for _, envelope := range output.Messages {
 		receiver, message := c.findMember(envelope.Address), proto.CloneOf(envelope.Message)
 		c.messageCounts[message.GetType()]++
+		c.sentEntryCount += len(message.GetEntries())
 		c.packets = append(c.packets, packet{sender: m, receiver: receiver, deliver: func() { receiver.core.Step(m.name, message) }})
 	}
 	// A reply reaches only the process that asked.
@@ -225,7 +228,7 @@ func (c *cluster) runRound() {
 		if !m.isDiskStalled && !c.drawFault() {
 			c.executeAppends(m)
 		}
-		if tasks := m.applies; len(tasks) > 0 && !c.drawFault() {
+		if tasks := m.applies; len(tasks) > 0 && !m.isApplyStalled && !c.drawFault() {
 			m.applies = nil
 			result, err := m.storage.Apply(tasks)
 			require.NoError(c.t, err)

@@ -101,13 +101,6 @@ type Core struct {
 	health           healthState
 }
 
-// taskQueue tracks the tasks that Storage has not completed.
-type taskQueue struct {
-	count int
-	// idleTicks is the time since the last completion, while count is not zero.
-	idleTicks int
-}
-
 // NewCore returns the core for a storage that was just opened.
 func NewCore(config Config, storage *Storage) *Core {
 	c := &Core{
@@ -138,11 +131,8 @@ func NewCore(config Config, storage *Storage) *Core {
 func (c *Core) Tick() {
 	c.now++
 	c.state.TicksSinceChecksum++
-	for _, queue := range []*taskQueue{&c.appends, &c.applies} {
-		if queue.count > 0 {
-			queue.idleTicks++
-		}
-	}
+	c.appends.tick(c.lastEntry.Index)
+	c.applies.tick(c.state.Commit)
 	c.expireReads()
 	c.sendProbes()
 	switch {
@@ -177,16 +167,28 @@ func (c *Core) Step(senderAddress string, message *raftpb.Message) {
 	if findMemberByID(c.record.Members, sender) < 0 {
 		c.senderAddresses[sender] = senderAddress
 	} else {
+		c.measureLeaderSilence(sender)
 		c.getPeer(sender).heardAt = c.now
 	}
-	if !c.filterForkedMessage(message) || !c.filterMessage(message) {
+	if !c.filterForkedMessage(message) {
+		return
+	}
+	// A message that is filtered out still shows that the leader runs.
+	if sender == c.leader && message.GetTerm() == c.state.Term {
+		c.noteLeaderMessage()
+	}
+	c.processMessage(message)
+}
+
+func (c *Core) processMessage(message *raftpb.Message) {
+	if !c.filterMessage(message) {
 		return
 	}
 	c.stepRaft(message)
-	if sender == c.leader && message.GetTerm() == c.state.Term {
-		c.resetElectionTimer()
-	}
 	c.collectReady()
+	if message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote {
+		c.campaignIfDue()
+	}
 }
 
 // stepRaft passes a message from a peer, or from this member to itself, to Raft.
@@ -207,6 +209,8 @@ func (c *Core) filterMessage(message *raftpb.Message) bool {
 		return c.canCampaign()
 	case raftpb.MsgHeartbeat:
 		return c.filterHeartbeat(message)
+	case raftpb.MsgHeartbeatResp:
+		return c.filterHeartbeatResponse(message)
 	case raftpb.MsgApp:
 		return c.appends.count < maxPendingAppends && !c.snapshot.isInstalling
 	case raftpb.MsgAppResp:
@@ -246,12 +250,10 @@ func (c *Core) collectReady() {
 		case raftpb.MsgStorageApply:
 			c.applies.count++
 			c.output.Applies = append(c.output.Applies, ApplyTask{message})
-		case raftpb.MsgVote:
-			if message.GetTerm() == c.election.drawnTerm {
+		default:
+			if c.filterOutgoingMessage(message) {
 				c.sendMessage(message)
 			}
-		default:
-			c.sendMessage(message)
 		}
 	}
 	if ready.SoftState != nil {
@@ -260,6 +262,17 @@ func (c *Core) collectReady() {
 	for _, state := range ready.ReadStates {
 		c.confirmReads(state)
 	}
+}
+
+// filterOutgoingMessage reports whether a message of Raft should be sent.
+func (c *Core) filterOutgoingMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote:
+		return message.GetTerm() == c.election.drawnTerm
+	case raftpb.MsgHeartbeat:
+		return c.filterOutgoingHeartbeat(message)
+	}
+	return true
 }
 
 func (c *Core) changeRole(role raft.StateType, leader uint64) {
@@ -278,8 +291,10 @@ func (c *Core) changeRole(role raft.StateType, leader uint64) {
 		c.election.leaderSince = c.now
 	}
 	c.role, c.leader = role, leader
-	if leader != raft.None || role == raft.StateCandidate {
-		c.resetElectionTimer()
+	if leader != raft.None {
+		c.noteLeaderMessage()
+	} else if role == raft.StateCandidate {
+		c.awaitCandidacy()
 	}
 }
 
@@ -415,7 +430,7 @@ func (c *Core) startNode() {
 	c.state.Commit = max(c.state.Commit, c.record.Applied.Index)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.state.ID,
-		ElectionTick:              leaderTimeoutTicks,
+		ElectionTick:              maxLeaderTimeoutTicks,
 		HeartbeatTick:             1,
 		Storage:                   raftStorage{c.log, c},
 		Applied:                   c.record.Applied.Index,

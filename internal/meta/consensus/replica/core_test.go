@@ -48,14 +48,15 @@ func TestFailoverTicks(t *testing.T) {
 		for range size {
 			leader := c.waitForLeader()
 			leader.isPaused = true
-			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 16, "frozen leader")
+			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 7, "frozen leader")
+			c.runTicks(ticksPerSecond) // A leader that returns sooner lengthens the timeout.
 			leader.isPaused = false
 			c.commit(1)
 			c.requireConverged()
 
 			leader = c.waitForLeader()
 			c.crash(leader)
-			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 6, "killed leader")
+			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 5, "killed leader")
 			c.start(leader)
 			c.requireConverged()
 		}
@@ -196,4 +197,67 @@ func TestLeaderLearnsOfLowDisk(t *testing.T) {
 	c.waitUntil("the leader knows", func() bool { return leader.core.GetStatus().LowDiskMember == follower.name })
 	c.crash(follower)
 	c.waitUntil("the report has expired", func() bool { return leader.core.GetStatus().LowDiskMember == "" })
+}
+
+// A resumed leader answers the heartbeats that every read round has queued for it.
+func TestResumedLeaderIsSentEachEntryFewTimes(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	old := c.waitForLeader()
+	old.isPaused = true
+	leader := c.waitForLeader()
+	const entryCount = 100
+	for range entryCount {
+		c.startProposal(leader)
+		for range roundsPerTick / 2 {
+			c.startRead(leader)
+			c.runRound()
+			c.runRound()
+		}
+		c.runTicks(1)
+	}
+	old.isPaused, c.sentEntryCount = false, 0
+	c.requireConverged()
+	require.Less(t, c.sentEntryCount, 5*entryCount)
+}
+
+// One slow command delays every member's apply, though not by exactly the same time.
+func TestLeaderStaysWhenAllAppliesAreSlow(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, term := c.waitForLeader(), c.waitForLeader().core.GetStatus().Term
+	for _, slowTicks := range []int{ticksPerSecond, 2 * ticksPerSecond, 4 * ticksPerSecond} {
+		for _, m := range c.members {
+			m.isApplyStalled = true
+		}
+		proposal := c.startProposal(leader)
+		c.runTicks(slowTicks)
+		for _, m := range c.members {
+			m.isApplyStalled = m == leader
+		}
+		c.runTicks(slowTicks * 3 / 4)
+		leader.isApplyStalled = false
+		require.NoError(t, c.waitForOutcome(proposal))
+		require.Equal(t, term, c.waitForLeader().core.GetStatus().Term)
+	}
+
+	leader.isApplyStalled = true
+	c.startProposal(leader)
+	ticks := c.waitUntil("another member leads", func() bool { return c.findLeader() != nil && c.findLeader() != leader })
+	require.Less(t, ticks, 3*ticksPerSecond)
+}
+
+func TestTimeoutAdaptsToLeaderThatIsOftenDescheduled(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	term := c.waitForLeader().core.GetStatus().Term
+	for pauseTicks := 2; pauseTicks <= 10; pauseTicks++ {
+		leader := c.waitForLeader()
+		leader.isPaused = true
+		c.runTicks(pauseTicks)
+		leader.isPaused = false
+		c.runTicks(ticksPerSecond)
+	}
+	require.Equal(t, term, c.waitForLeader().core.GetStatus().Term)
+
+	c.runTicks(60 * ticksPerSecond)
+	c.waitForLeader().isPaused = true
+	require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 7)
 }

@@ -7,26 +7,38 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// The core runs the election timer itself. Raft's own timer is random between one and two timeouts
-// and draws from a global source. Here the voters campaign in the order of the member list, so the
-// first one starts just after the timeout, split votes are rare, and a seed fixes the outcome.
 const (
-	// leaderTimeoutTicks is how long a follower refuses other candidates after a message from its
-	// leader, and how long a leader continues without a majority.
-	leaderTimeoutTicks = 12
-	// campaignTicks exceeds leaderTimeoutTicks by the difference between two members' tick phases.
-	campaignTicks = leaderTimeoutTicks + 2
-	// staggerTicks separates the campaigns of two voters. It allows for one round trip and one sync.
+	// minLeaderTimeoutTicks and maxLeaderTimeoutTicks bound the silence after which a follower gives
+	// up its leader. The upper bound is also how long a leader continues without a majority, and how
+	// long a candidacy may take.
+	minLeaderTimeoutTicks = 5
+	maxLeaderTimeoutTicks = 12
+	// silenceMemoryTicks is how long one silence of a running leader lengthens the timeout.
+	silenceMemoryTicks = 30 * ticksPerSecond
+	// staggerTicks separates the campaigns of two voters. It allows for a pre-vote and one sync.
 	staggerTicks = 3
 	// maxTermIncrement makes two elections from one term collide with a probability of 2^-32, and
 	// leaves room for 2^32 elections.
 	maxTermIncrement = 1 << 32
 )
 
+// electionState is the election timer. Raft's own timer is random between one and two timeouts and
+// draws from a global source, so only a leader passes ticks to Raft.
+//
+// A follower ignores candidates until its leader has been silent for the timeout, or refuses
+// connections. The voters then campaign in the order of the member list, so split votes are rare and
+// a seed fixes the outcome. The timeout is short while the leader's messages arrive regularly, and
+// grows with the longest recent silence that a leader has survived, as on an overloaded host.
 type electionState struct {
-	// heardLeaderAt and leaderSince are values of Core.now.
+	// heardLeaderAt, leaderSince, campaignAt and longestSilenceAt are values of Core.now.
 	heardLeaderAt, leaderSince int
 	campaignAt                 int
+	// timedOutLeader is the last leader that this member gave up, until it is heard again.
+	timedOutLeader                        uint64
+	longestSilenceTicks, longestSilenceAt int
+	// deferredRequest is the last pre-vote request that came while the leader was still trusted. The
+	// members' ticks are out of phase, so it is often just a little early.
+	deferredRequest *raftpb.Message
 	// drawnTerm is the term of this member's last candidacy.
 	drawnTerm         uint64
 	leaderChangeCount int
@@ -34,9 +46,34 @@ type electionState struct {
 	isDraining bool
 }
 
-func (c *Core) resetElectionTimer() {
-	c.election.heardLeaderAt = c.now
-	c.election.campaignAt = c.now + campaignTicks + c.getCampaignDelay()
+// noteLeaderMessage restarts the timer after a message from the current leader.
+func (c *Core) noteLeaderMessage() {
+	election := &c.election
+	election.heardLeaderAt, election.deferredRequest = c.now, nil
+	election.campaignAt = c.now + c.getLeaderTimeout() + c.getCampaignDelay()
+}
+
+// measureLeaderSilence takes the sender of any message. It also counts a silence that has cost the
+// leader its term, since a longer timeout would have avoided that election.
+func (c *Core) measureLeaderSilence(sender uint64) {
+	election := &c.election
+	silentTicks := c.now - c.getPeer(sender).heardAt
+	isLongest := silentTicks >= election.longestSilenceTicks || c.now-election.longestSilenceAt >= silenceMemoryTicks
+	if (sender == c.leader || sender == election.timedOutLeader) && silentTicks < maxLeaderTimeoutTicks && isLongest {
+		election.longestSilenceTicks, election.longestSilenceAt = silentTicks, c.now
+	}
+	if sender == election.timedOutLeader {
+		election.timedOutLeader = raft.None
+	}
+}
+
+func (c *Core) getLeaderTimeout() int {
+	return min(max(2*c.election.longestSilenceTicks, minLeaderTimeoutTicks), maxLeaderTimeoutTicks)
+}
+
+// awaitCandidacy postpones the next campaign while a candidate collects votes, which need syncs.
+func (c *Core) awaitCandidacy() {
+	c.election.campaignAt = c.now + maxLeaderTimeoutTicks + c.getCampaignDelay()
 }
 
 // getCampaignDelay returns the ticks that are reserved for the voters before this one.
@@ -54,15 +91,26 @@ func (c *Core) getCampaignDelay() int {
 }
 
 func (c *Core) tickElection() {
-	// This advances the leader timeout of Raft without starting a campaign.
-	c.node.TickQuiesced()
-	if c.now < c.election.campaignAt {
-		return
+	if c.leader != raft.None && c.now-c.election.heardLeaderAt >= c.getLeaderTimeout() {
+		c.election.timedOutLeader = c.leader
+		c.abandonLeader()
 	}
-	if c.canCampaign() {
+	c.campaignIfDue()
+}
+
+// abandonLeader starts the election, in which this member now votes.
+func (c *Core) abandonLeader() {
+	c.election.campaignAt = c.now + c.getCampaignDelay()
+	c.forgetLeader()
+	if request := c.election.deferredRequest; request != nil {
+		c.election.deferredRequest = nil
+		c.processMessage(request)
+	}
+}
+
+func (c *Core) campaignIfDue() {
+	if c.node != nil && c.leader == raft.None && c.now >= c.election.campaignAt && c.canCampaign() {
 		c.startCampaign()
-	} else {
-		c.forgetLeader()
 	}
 }
 
@@ -107,10 +155,15 @@ func (c *Core) canCampaign() bool {
 }
 
 func (c *Core) filterVoteRequest(message *raftpb.Message) bool {
+	isPreVote := message.GetType() == raftpb.MsgPreVote
+	isNewTerm := message.GetTerm() > c.state.Term
+	if isPreVote && isNewTerm && c.leader != raft.None {
+		c.election.deferredRequest = message
+		return false
+	}
 	candidateEntry := model.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
-	hasLeader := c.leader != raft.None && c.now-c.election.heardLeaderAt < leaderTimeoutTicks
 	if candidateEntry.IsBefore(c.lastEntry) {
-		if !hasLeader && c.role == raft.StateFollower {
+		if isNewTerm && (c.role == raft.StateFollower || !isPreVote) {
 			// The candidate will not get this vote, so waiting for its turn to end gains nothing.
 			c.election.campaignAt = c.now
 		}
@@ -120,21 +173,27 @@ func (c *Core) filterVoteRequest(message *raftpb.Message) bool {
 	if !c.isElectable(candidateEntry) {
 		return false
 	}
-	if message.GetType() == raftpb.MsgVote && message.GetTerm() > c.state.Term {
-		c.election.campaignAt = c.now + campaignTicks + c.getCampaignDelay()
+	if !isPreVote && isNewTerm {
+		c.awaitCandidacy()
 	}
 	return true
+}
+
+// ProbeLeader reports that a connection to the leader has failed.
+func (c *Core) ProbeLeader() {
+	if index := findMemberByID(c.record.Members, c.leader); index >= 0 && c.role == raft.StateFollower {
+		c.output.Probes = append(c.output.Probes, c.record.Members[index])
+	}
 }
 
 // HandleProbeRefusal reports that nothing listens at the address of member. If that is the leader,
 // its process has ended and the election need not wait for the timeout. A mistake is harmless,
 // because the other voters refuse the pre-vote while they hear from the leader.
 func (c *Core) HandleProbeRefusal(member model.Member) {
-	if c.role != raft.StateFollower || member.ID != c.leader || c.now-c.election.heardLeaderAt < silenceTicks {
-		return
+	if c.role == raft.StateFollower && member.ID == c.leader {
+		c.abandonLeader()
+		c.campaignIfDue()
 	}
-	c.election.campaignAt = c.now + 1 + c.getCampaignDelay()
-	c.forgetLeader()
 }
 
 // StartDraining stops this member from campaigning, and starts a transfer if it leads.
@@ -144,7 +203,7 @@ func (c *Core) StartDraining() (isTransferring bool) {
 }
 
 // TransferLeadership starts to move leadership to the named voter or, if name is empty, to the
-// healthy voter with the longest log. Raft abandons a transfer after leaderTimeoutTicks.
+// healthy voter with the longest log. Raft abandons a transfer after maxLeaderTimeoutTicks.
 func (c *Core) TransferLeadership(name string) error {
 	if c.role != raft.StateLeader {
 		return c.newNotLeaderError()

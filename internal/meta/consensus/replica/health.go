@@ -19,6 +19,37 @@ type healthState struct {
 	checksums checksumState
 }
 
+// taskQueue tracks the tasks that Storage has not completed.
+type taskQueue struct {
+	count int
+	// idleTicks is the time since the last completion, while count is not zero.
+	idleTicks int
+	// requiredIndex is a log index that covers the tasks in progress. overtakenTicks, unless zero, is
+	// the value of idleTicks at which a leader first saw that its successor had reached that index.
+	requiredIndex  uint64
+	overtakenTicks int
+}
+
+// tick takes the highest log index that a task in the queue can hold.
+func (q *taskQueue) tick(highestIndex uint64) {
+	if q.count == 0 {
+		return
+	}
+	if q.idleTicks == 0 {
+		q.requiredIndex = highestIndex
+	}
+	q.idleTicks++
+}
+
+// isOvertaken reports whether the queue has stalled on work that took another member, which has
+// reached otherIndex, at most half as long. Work that is slow on every member is no reason to move.
+func (q *taskQueue) isOvertaken(otherIndex uint64) bool {
+	if q.overtakenTicks == 0 && otherIndex >= q.requiredIndex {
+		q.overtakenTicks = q.idleTicks
+	}
+	return q.overtakenTicks > 0 && q.idleTicks >= max(stallTicks, 2*q.overtakenTicks)
+}
+
 // Status is a summary of one member. Two values can be compared with ==.
 type Status struct {
 	IsInitialized bool
@@ -89,19 +120,20 @@ func (c *Core) isStalled() bool {
 	return max(c.appends.idleTicks, c.applies.idleTicks) >= stallTicks
 }
 
-// transferIfUnhealthy replaces a leader that Raft would keep, because heartbeats need no disk. It
-// requires a successor that has synced the whole log, so nothing moves when all disks stall.
+// transferIfUnhealthy replaces a leader that Raft would keep, because heartbeats need no disk.
 func (c *Core) transferIfUnhealthy() {
-	isHealthy := !c.isStalled() && !c.health.isCorrupt
-	if isHealthy || c.node.BasicStatus().LeadTransferee != raft.None {
+	isWaiting := max(c.appends.idleTicks, c.applies.idleTicks) > 1
+	if (!isWaiting && !c.health.isCorrupt) || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	successor, matchIndex := c.chooseSuccessor("")
-	requiredIndex := c.lastEntry.Index
-	if c.health.isCorrupt {
-		requiredIndex = c.state.Commit
+	if successor == raft.None {
+		return
 	}
-	if successor == raft.None || matchIndex < requiredIndex {
+	isAppendOvertaken := c.appends.isOvertaken(matchIndex)
+	isApplyOvertaken := c.applies.isOvertaken(c.getPeer(successor).report.Applied.Index)
+	isUnhealthy := isAppendOvertaken || isApplyOvertaken || c.health.isCorrupt
+	if !isUnhealthy || matchIndex < c.state.Commit {
 		return
 	}
 	c.config.Logger.Warn("the disk has stalled or is corrupt; transferring leadership",

@@ -18,20 +18,22 @@ const (
 // peer is what this member knows about another. The times are values of Core.now.
 type peer struct {
 	heardAt, probedAt, reportedAt int
-	report                        wire.MemberReport
+	// sentHeartbeatAt and answeredHeartbeatAt pace the heartbeats of a peer that has fallen behind.
+	sentHeartbeatAt, answeredHeartbeatAt int
+	report                               wire.MemberReport
 	// previousCommit is the leader's commit index at the previous tick.
 	previousCommit uint64
 }
 
 func (c *Core) getPeer(id uint64) *peer {
 	if c.peers[id] == nil {
-		c.peers[id] = &peer{heardAt: -leaderTimeoutTicks, probedAt: -reportTicks}
+		c.peers[id] = &peer{heardAt: -maxLeaderTimeoutTicks, probedAt: -reportTicks}
 	}
 	return c.peers[id]
 }
 
 func (c *Core) isReachable(id uint64) bool {
-	return id == c.state.ID || c.now-c.getPeer(id).heardAt < leaderTimeoutTicks
+	return id == c.state.ID || c.now-c.getPeer(id).heardAt < maxLeaderTimeoutTicks
 }
 
 // sendProbes probes every member while no leader is known. Otherwise a follower probes its leader

@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
+)
+
+const (
+	// watchDuration is how long a member holds a call of wire.MethodRaftWatch.
+	watchDuration = time.Second
+	// minWatchRetryDelay follows the first failed call.
+	minWatchRetryDelay = 5 * time.Millisecond
+)
+
+// watchLeaders keeps a call open to the leader. If the leader's process ends, its kernel resets the
+// connection, and the election starts without a timeout.
+func (n *Node) watchLeaders() {
+	isFollowing := func(status Status) bool { return status.Leader != "" && status.Leader != n.config.Address }
+	for n.ctx.Err() == nil {
+		status, err := n.waitForStatus(n.ctx, isFollowing)
+		if err != nil {
+			return
+		}
+		ctx, cancel := n.deriveContext(n.ctx, func(current Status) bool { return current.Leader != status.Leader })
+		n.watchLeader(ctx, status.Leader)
+		cancel()
+	}
+}
+
+// watchLeader repeats the call until ctx ends. It backs off, because release 0.1.0 refuses every call.
+func (n *Node) watchLeader(ctx context.Context, address string) {
+	for retryDelay := minWatchRetryDelay; ctx.Err() == nil; {
+		_, err := wire.MethodRaftWatch.Call(ctx, n.client, address, &rpc.Empty{})
+		if err == nil || ctx.Err() != nil {
+			retryDelay = minWatchRetryDelay
+			continue
+		}
+		// Both calls fail only after ctx has ended.
+		_ = n.updateCore((*replica.Core).ProbeLeader)
+		_ = wait.Sleep(ctx, retryDelay)
+		retryDelay = min(2*retryDelay, watchDuration)
+	}
+}
+
+func (n *Node) handleWatch(context.Context, *rpc.Empty) (*rpc.Empty, error) {
+	if wait.Sleep(n.ctx, watchDuration) != nil {
+		return nil, n.newStoppedError(model.CodeUnavailable)
+	}
+	return nil, nil
+}
