@@ -64,6 +64,10 @@ func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMor
 // maxQueuedBatches bounds the batches that wait for a slot (invariant I9).
 const maxQueuedBatches = 256
 
+func newLookupOverloadError() error {
+	return model.Errorf(model.CodeOverloaded, "%d batches of lookups are waiting for the metadata nodes", maxQueuedBatches)
+}
+
 // batcher merges concurrent reads. A read only joins a batch that has not been sent yet, so its
 // answer is never older than its arrival. Equal items in a batch are sent once.
 type batcher[Item comparable, Result any] struct {
@@ -89,7 +93,7 @@ type readBatch[Item comparable, Result any] struct {
 func (b *batcher[Item, Result]) submit(ctx context.Context, item Item) (result Result, index int, err error) {
 	batch, index := b.enqueue(item)
 	if batch == nil {
-		return result, 0, model.Errorf(model.CodeOverloaded, "%d batches of lookups are waiting for the metadata nodes", maxQueuedBatches)
+		return result, 0, newLookupOverloadError()
 	}
 	select {
 	case <-batch.done:

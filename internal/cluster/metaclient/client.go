@@ -45,7 +45,8 @@ type Config struct {
 	// Addresses are some of the metadata nodes. The client learns the others.
 	Addresses   []string
 	Credentials *rpc.Credentials
-	// FollowMap keeps GetMap and GetState current in the background.
+	// FollowMap keeps GetMap and GetState current in the background, and makes lookups quorum reads.
+	// It suits a gateway, since it keeps connections to all members.
 	FollowMap bool
 	// IsBackground marks a client for which no user waits. It asks a further member only after
 	// backgroundHedgeDelay, so that a thousand such clients do not overload a late or new leader.
@@ -71,7 +72,9 @@ type Client struct {
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
 	mapOutdated chan struct{}
 
-	lookups      batcher[indexquery.ResolveQuery, *wire.ReadResponse]
+	lookups batcher[indexquery.ResolveQuery, *wire.ReadResponse]
+	// quorumReader is nil unless Config.FollowMap is set.
+	quorumReader *quorumReader
 	mapRefreshes batcher[struct{}, *cachedMap]
 
 	session        uint64
@@ -82,6 +85,7 @@ type Client struct {
 
 	lookupBatchSizes, commitBatchSizes prometheus.Histogram
 	conflicts, delayedConflicts        prometheus.Counter
+	lookupHedges, unconfirmedLookups   prometheus.Counter
 }
 
 // New returns a client that connects on first use. The caller closes it.
@@ -100,6 +104,12 @@ func New(config Config) *Client {
 		commits:          commitQueue{blocked: map[indexcmd.ObjectKey][]*proposal{}},
 		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size", "Distinct lookups in each batch sent to a metadata node."),
 		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
+		lookupHedges: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "photostore_lookup_hedges_total", Help: "Batches of lookups that were sent to another member because the first was late.",
+		}),
+		unconfirmedLookups: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "photostore_lookups_unconfirmed_total", Help: "Lookups that a quorum read did not confirm, and that needed the leader.",
+		}),
 		conflicts: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
 		}),
@@ -127,6 +137,7 @@ func New(config Config) *Client {
 	c.workers.Go(func() { c.mapRefreshes.run(ctx) })
 	c.workers.Go(func() { c.runCommits(ctx) })
 	if config.FollowMap {
+		c.quorumReader = newQuorumReader(c)
 		c.workers.Go(func() { c.followMap(ctx) })
 		c.workers.Go(func() { c.probeMembers(ctx) })
 	}

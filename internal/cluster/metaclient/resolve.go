@@ -98,7 +98,22 @@ func storeRecord[Record any](records *sync.Map, name string, record *Record) *Re
 	return stored.(*Record)
 }
 
+// lookUp tries a quorum read first. Members of release 0.1.0 do not serve one.
 func (c *Client) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
+	if known := c.state.Load(); c.quorumReader != nil && known.Format >= model.Format2 && len(known.Members) > 0 {
+		outcome, err := c.quorumReader.lookUp(query)
+		if err != nil {
+			return nil, nil, err
+		}
+		if outcome.Result != nil && outcome.Result.Error == nil {
+			return outcome.Result, outcome.State, nil
+		}
+		c.unconfirmedLookups.Inc()
+	}
+	return c.lookUpWithReadIndex(ctx, query)
+}
+
+func (c *Client) lookUpWithReadIndex(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
 	response, index, err := c.lookups.submit(ctx, query)
 	if err != nil {
 		return nil, nil, err
@@ -121,7 +136,7 @@ func (c *Client) sendLookups(ctx context.Context, lookups []indexquery.ResolveQu
 
 // RefreshState returns the state of a view that is at least as new as the call.
 func (c *Client) RefreshState(ctx context.Context) (indexquery.State, error) {
-	_, state, err := c.lookUp(ctx, indexquery.ResolveQuery{})
+	_, state, err := c.lookUpWithReadIndex(ctx, indexquery.ResolveQuery{})
 	if err != nil {
 		return indexquery.State{}, err
 	}

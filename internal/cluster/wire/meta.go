@@ -5,6 +5,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/quorumread"
 	"photostore/internal/cluster/rpc"
 )
 
@@ -12,6 +13,8 @@ import (
 var (
 	// MethodRead is answered by any member, after a ReadIndex round that began after it arrived.
 	MethodRead = rpc.Method[ReadRequest, ReadResponse]{Name: "index.read"}
+	// MethodQuorumRead is answered by any voter at once. Its answers need a quorumread.Round's confirmation.
+	MethodQuorumRead = rpc.Method[quorumread.Request, quorumread.Response]{Name: "index.quorum"}
 	// MethodCommit is answered by the leader, after the batch has been applied.
 	MethodCommit = rpc.Method[CommitRequest, CommitResponse]{Name: "index.commit"}
 	// MethodInitialize creates a cluster. It is sent to one of the empty metadata nodes.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"photostore/internal/base/average"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
@@ -29,8 +30,6 @@ const (
 	maxHedgeBudget     = 64 << 20
 	callOverhead       = 64 << 10
 
-	// latencySmoothing is the reciprocal of a new sample's weight in the mean latency.
-	latencySmoothing = 16
 	// sizeClassCount covers the powers of two from callOverhead to model.MaxBlobSize.
 	sizeClassCount = 9
 )
@@ -45,7 +44,7 @@ type healthTracker struct {
 	checkRoute func(address string)
 	// nodes maps a model.NodeID to its *nodeHealth.
 	nodes            sync.Map
-	meanLatencies    [sizeClassCount]atomic.Int64
+	meanLatencies    [sizeClassCount]average.Latency
 	hedgeBudget      atomic.Int64
 	hedges, failures prometheus.Counter
 }
@@ -148,14 +147,13 @@ func isBlobLevelError(err error) bool {
 func getSizeClass(size int) int { return bits.Len(uint(size / callOverhead)) }
 
 func (t *healthTracker) getMeanLatency(size int) time.Duration {
-	return time.Duration(t.meanLatencies[getSizeClass(size)].Load())
+	return t.meanLatencies[getSizeClass(size)].Get()
 }
 
 // recordSuccess updates the mean latency and the hedge budget. Both are estimates, so a race
 // may lose an update or overshoot the limit slightly.
 func (t *healthTracker) recordSuccess(size int, latency time.Duration) {
-	mean := t.getMeanLatency(size)
-	t.meanLatencies[getSizeClass(size)].Store(int64(mean + (latency-mean)/latencySmoothing))
+	t.meanLatencies[getSizeClass(size)].AddSample(latency)
 	if t.hedgeBudget.Load() < maxHedgeBudget {
 		t.hedgeBudget.Add(int64(size+callOverhead) / hedgeBudgetDivisor)
 	}

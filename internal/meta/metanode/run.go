@@ -100,6 +100,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
 	server.ServeRelay(relayClient)
 	n.registerIndexHandlers(server)
+	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)
 	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load))
 	config.SetReadinessCheck(n.group.CheckReady)

@@ -97,6 +97,7 @@ type Core struct {
 	fork             forkState
 	proposals        proposalQueue
 	reads            readQueue
+	catchUp          catchUpState
 	snapshot         snapshotState
 	health           healthState
 }
@@ -135,6 +136,7 @@ func (c *Core) Tick() {
 	c.applies.tick(c.state.Commit)
 	c.expireReads()
 	c.sendProbes()
+	c.tickCatchUp()
 	switch {
 	case c.node == nil:
 	case c.role == raft.StateLeader:

@@ -70,6 +70,8 @@ type Status struct {
 	// LeaderChangeCount is the number of times that this process has learned of a leader.
 	LeaderChangeCount   int
 	IsFenced, IsCorrupt bool
+	// QuorumReadID is the Raft ID while this member answers quorum reads, and otherwise zero.
+	QuorumReadID uint64
 }
 
 // GetStatus returns the current summary.
@@ -86,6 +88,7 @@ func (c *Core) GetStatus() Status {
 		LowDiskMember:     c.findLowDiskMember(),
 		HasDiverged:       checksums.divergedIndex != 0 && checksums.divergedIndex == checksums.last.Index,
 		LeaderChangeCount: c.election.leaderChangeCount,
+		QuorumReadID:      c.getQuorumReadID(),
 		IsFenced:          c.state.Fence.IsSet(),
 		IsCorrupt:         c.health.isCorrupt,
 		InstallCount:      c.snapshot.installCount,

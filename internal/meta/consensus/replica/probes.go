@@ -111,6 +111,7 @@ func (c *Core) HandleProbe(report wire.MemberReport) wire.MemberReport {
 // HandleProbeReply takes the report of the node at the address of member.
 func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
 	c.learnFromReport(report)
+	c.noteProbeReply(report)
 	if report.ID != member.ID {
 		c.replaceMember(member, report)
 	}

@@ -115,6 +115,7 @@ func (c *Core) confirmReads(state raft.ReadState) {
 	if round == queue.lastRound {
 		queue.isRoundInFlight = false
 	}
+	c.noteConfirmedRound(state.Index)
 	reads := takeReads(&queue.unconfirmed, func(read pendingRead) bool { return read.round <= round })
 	if state.Index > c.record.Applied.Index+maxReadLagEntries || state.Index > c.record.Applied.Index && c.isStalled() {
 		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, state.Index-c.record.Applied.Index))

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/quorumread"
 	"photostore/internal/meta/consensus/raftlog"
 )
 
@@ -60,6 +62,8 @@ type Storage struct {
 
 	initialState  raftlog.State
 	initialRecord Record
+	// changes covers every entry that was appended to log.
+	changes atomic.Pointer[quorumread.ChangeTable]
 }
 
 // OpenStorage opens the log below directory and aligns it with the state of machine.
@@ -80,11 +84,14 @@ func OpenStorage(fileSystem vfs.FS, directory string, machine StateMachine, logg
 	if err := s.alignLog(logger); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
+	s.changes.Load().RecordGlobalChange(log.GetLastEntry().Index)
 	return s, nil
 }
 
 func newStorage(fileSystem vfs.FS, directory string, log *raftlog.Log, machine StateMachine) *Storage {
-	return &Storage{log: log, machine: machine, fileSystem: fileSystem, stagedDirectory: fileSystem.PathJoin(directory, "staged")}
+	s := &Storage{log: log, machine: machine, fileSystem: fileSystem, stagedDirectory: fileSystem.PathJoin(directory, "staged")}
+	s.changes.Store(new(quorumread.ChangeTable))
+	return s
 }
 
 // alignLog makes the log continue from the applied entry.
@@ -122,6 +129,7 @@ func (s *Storage) Append(tasks []AppendTask) error {
 	var entries []*raftpb.Entry
 	mustSync := false
 	for index, task := range tasks {
+		s.recordChanges(&task)
 		if task.isDiscard {
 			if err := s.log.Discard(); err != nil {
 				return err

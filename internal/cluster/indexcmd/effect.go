@@ -1,0 +1,34 @@
+package indexcmd
+
+// Effect says which lookups can have another answer after a command. A lookup reads one key, its
+// bucket and an access key. The zero value means none.
+type Effect struct {
+	// Key, unless empty, is the only key whose versions can change. It may be in any bucket.
+	Key string
+	// IsGlobal means that any lookup can be affected.
+	IsGlobal bool
+}
+
+// GetEffect is conservative: a command that it does not list is global.
+func (c *Command) GetEffect() Effect {
+	if target, hasKey := c.GetObjectKey(); hasKey {
+		return Effect{Key: target.Key}
+	}
+	switch {
+	case c.Maintenance != nil:
+		return c.Maintenance.getEffect()
+	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil, c.MapChange != nil:
+		return Effect{}
+	}
+	return Effect{IsGlobal: true}
+}
+
+func (m *Maintenance) getEffect() Effect {
+	switch {
+	case m.ExpireVersion != nil:
+		return Effect{Key: m.ExpireVersion.Target.Key}
+	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.ExpireUpload != nil, m.CountUsage:
+		return Effect{}
+	}
+	return Effect{IsGlobal: true}
+}

@@ -1,0 +1,251 @@
+package metaclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/quorumread"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// minRoundHedgeDelay is the least time for which a member's answers are awaited after a
+	// majority has responded. Beyond it, the round waits as long again as the majority took.
+	minRoundHedgeDelay = 3 * time.Millisecond
+	// A round is left to ReadIndex after roundTimeoutFactor times its usual latency, and at least
+	// minRoundTimeout. That is long, so that a saturated group does not get every lookup twice.
+	roundTimeoutFactor = 4
+	minRoundTimeout    = 250 * time.Millisecond
+)
+
+// quorumReader runs the rounds of package quorumread on the network.
+//
+// It has no goroutine. One round is sent at a time while rounds return quickly, which makes them as
+// large as the load allows and adds no delay to an idle client. Whoever ends that wait sends the
+// next: a lookup that finds no round in flight, the response that completes a majority, or a timer.
+type quorumReader struct {
+	client *Client
+	origin time.Time
+
+	mutex   sync.Mutex
+	tracker quorumread.Tracker
+	// queue has the rounds that were not sent. Only the last can have room.
+	queue []*lookupRound
+	// inFlightCount counts the rounds that wait for a majority. The newest was sent at sentAt.
+	inFlightCount int
+	sentAt        time.Duration
+	// overlapTimer is armed while isOverlapPending.
+	overlapTimer     *time.Timer
+	isOverlapPending bool
+}
+
+// lookupRound is a set of distinct lookups. Its fields belong to quorumReader.mutex.
+type lookupRound struct {
+	queries []indexquery.ResolveQuery
+	waiters []*lookupWaiter
+	byQuery map[indexquery.ResolveQuery]*lookupWaiter
+
+	round  *quorumread.Round
+	sentAt time.Duration
+	// timer first starts the hedge, and then abandons the round.
+	timer      *time.Timer
+	isInFlight bool
+}
+
+// lookupWaiter is shared by the equal lookups of a round. outcome is set before done ends.
+type lookupWaiter struct {
+	done    sync.WaitGroup
+	outcome quorumread.Outcome
+}
+
+// pendingWork is what must be done after quorumReader.mutex is released.
+type pendingWork struct {
+	calls   []roundCall
+	decided []*lookupWaiter
+}
+
+type roundCall struct {
+	round *lookupRound
+	call  *quorumread.Call
+}
+
+func newQuorumReader(client *Client) *quorumReader {
+	r := &quorumReader{client: client, origin: time.Now()}
+	r.overlapTimer = time.AfterFunc(time.Hour, r.endOverlapDelay)
+	r.overlapTimer.Stop()
+	return r
+}
+
+// lookUp returns within a few round timeouts. An outcome without a result needs ReadIndex.
+func (r *quorumReader) lookUp(query indexquery.ResolveQuery) (quorumread.Outcome, error) {
+	waiter := r.startLookup(query)
+	if waiter == nil {
+		return quorumread.Outcome{}, newLookupOverloadError()
+	}
+	waiter.done.Wait()
+	return waiter.outcome, nil
+}
+
+func (r *quorumReader) getTime() time.Duration { return time.Since(r.origin) }
+
+// startLookup adds query to a round that has not been sent. It returns nil if too many wait.
+func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *lookupWaiter) {
+	r.update(func(*pendingWork) {
+		if len(r.queue) == 0 || len(r.queue[len(r.queue)-1].queries) == maxLookupsPerBatch {
+			if len(r.queue) == maxQueuedBatches {
+				return
+			}
+			r.queue = append(r.queue, &lookupRound{byQuery: map[indexquery.ResolveQuery]*lookupWaiter{}})
+		}
+		open := r.queue[len(r.queue)-1]
+		waiter = open.byQuery[query]
+		if waiter == nil {
+			waiter = &lookupWaiter{}
+			waiter.done.Add(1)
+			open.byQuery[query], open.queries, open.waiters = waiter, append(open.queries, query), append(open.waiters, waiter)
+		}
+	})
+	return waiter
+}
+
+// update runs change under the mutex, and then sends the rounds that are due.
+func (r *quorumReader) update(change func(*pendingWork)) {
+	var work pendingWork
+	r.mutex.Lock()
+	change(&work)
+	r.startDueRounds(&work)
+	r.mutex.Unlock()
+	for _, next := range work.calls {
+		r.sendCall(next)
+	}
+	for _, waiter := range work.decided {
+		waiter.done.Done()
+	}
+}
+
+func (r *quorumReader) startDueRounds(work *pendingWork) {
+	for len(r.queue) > 0 && r.inFlightCount < maxBatchesInFlight {
+		isUrgent := r.inFlightCount == 0 || len(r.queue) > 1
+		if !isUrgent && r.isOverlapPending {
+			return
+		}
+		now := r.getTime()
+		if delay := r.sentAt + lookupOverlapDelay - now; !isUrgent && delay > 0 {
+			r.isOverlapPending = true
+			r.overlapTimer.Reset(delay)
+			return
+		}
+		next := r.queue[0]
+		r.queue = slices.Delete(r.queue, 0, 1)
+		r.startRound(now, next, work)
+	}
+}
+
+func (r *quorumReader) endOverlapDelay() {
+	r.update(func(*pendingWork) { r.isOverlapPending = false })
+}
+
+func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pendingWork) {
+	state := r.client.state.Load()
+	members, knownIndex := r.tracker.ListMembers(now, state.Members)
+	if !slices.ContainsFunc(members, func(member quorumread.Member) bool { return member.IsPreferred }) {
+		work.decided = append(work.decided, next.waiters...)
+		return
+	}
+	var calls []*quorumread.Call
+	next.round, calls = quorumread.StartRound(next.queries, members, state.Witness, knownIndex)
+	next.byQuery, next.sentAt, next.isInFlight = nil, now, true
+	next.timer = time.AfterFunc(r.getRoundTimeout(), func() { r.update(func(work *pendingWork) { r.handleTimeout(next, work) }) })
+	r.inFlightCount, r.sentAt = r.inFlightCount+1, now
+	r.client.lookupBatchSizes.Observe(float64(len(next.queries)))
+	for _, call := range calls {
+		r.queueCall(now, next, call, work)
+	}
+}
+
+func (r *quorumReader) getRoundTimeout() time.Duration {
+	return max(roundTimeoutFactor*r.tracker.GetMajorityLatency(), minRoundTimeout)
+}
+
+func (r *quorumReader) queueCall(now time.Duration, current *lookupRound, call *quorumread.Call, work *pendingWork) {
+	r.tracker.BeginCall(now, call.Address)
+	work.calls = append(work.calls, roundCall{current, call})
+}
+
+func (r *quorumReader) sendCall(next roundCall) {
+	client, startedAt := r.client, r.getTime()
+	wire.MethodQuorumRead.Start(context.Background(), client.transport, next.call.Address, &next.call.Request, nil,
+		func(response *quorumread.Response, _ *buffer.Buffer, err error) {
+			if err != nil || !client.observeQuorumResponse(response) {
+				response = nil
+			}
+			r.update(func(work *pendingWork) {
+				now := r.getTime()
+				r.tracker.EndCall(now, startedAt, next.call.Address, response)
+				r.handleResponse(now, next, response, work)
+			})
+		})
+}
+
+func (r *quorumReader) handleResponse(now time.Duration, ended roundCall, response *quorumread.Response, work *pendingWork) {
+	current := ended.round
+	if current.round.IsFinished() {
+		return
+	}
+	r.deliverOutcomes(current, current.round.RecordResponse(ended.call, response), work)
+	if current.isInFlight && current.round.HasMajority() {
+		r.endFlight(current)
+		current.timer.Reset(max(now-current.sentAt, minRoundHedgeDelay))
+	}
+	if current.round.NeedsHedge() {
+		r.handleTimeout(current, work)
+	}
+}
+
+// handleTimeout hedges the round if it still can, and otherwise abandons it.
+func (r *quorumReader) handleTimeout(current *lookupRound, work *pendingWork) {
+	now := r.getTime()
+	if hedge := current.round.Hedge(); hedge != nil {
+		r.client.lookupHedges.Inc()
+		r.queueCall(now, current, hedge, work)
+		current.timer.Reset(max(roundTimeoutFactor*(now-current.sentAt), minLookupHedgeDelay))
+		return
+	}
+	r.deliverOutcomes(current, current.round.Abandon(), work)
+}
+
+func (r *quorumReader) deliverOutcomes(current *lookupRound, outcomes []quorumread.Outcome, work *pendingWork) {
+	for _, outcome := range outcomes {
+		waiter := current.waiters[outcome.Position]
+		waiter.outcome, work.decided = outcome, append(work.decided, waiter)
+	}
+	if current.round.IsFinished() {
+		current.timer.Stop()
+		r.endFlight(current)
+	}
+}
+
+func (r *quorumReader) endFlight(current *lookupRound) {
+	if current.isInFlight {
+		current.isInFlight = false
+		r.inFlightCount--
+	}
+}
+
+// observeQuorumResponse reports whether the response belongs to the known cluster and to no earlier
+// lineage. Its member may be behind. The client adopts a newer state only from a log that continues
+// the history that it has seen (invariant I10).
+func (c *Client) observeQuorumResponse(response *quorumread.Response) bool {
+	known, state := c.state.Load(), &response.State
+	if state.Cluster != known.Cluster || state.Lineage < known.Lineage {
+		return false
+	}
+	if response.Probe.HoldsWitness && state.Index > known.Index {
+		c.ObserveState(*state)
+	}
+	return true
+}

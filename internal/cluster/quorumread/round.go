@@ -1,0 +1,200 @@
+package quorumread
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// Outcome ends one lookup of a Round.
+type Outcome struct {
+	// Position is the lookup's index in the round.
+	Position int
+	// Result and State are nil unless the answer is confirmed. The lookup then needs ReadIndex.
+	Result *indexquery.QueryResult
+	State  *indexquery.State
+}
+
+// Call is a request for the member at Address. Its end is passed to Round.RecordResponse.
+type Call struct {
+	Address string
+	Request Request
+	// positions has the index in the round of each of Request.Lookups.
+	positions []int
+	response  *Response
+	hasEnded  bool
+}
+
+// Round decides a set of lookups that have all begun. Each gets exactly one Outcome.
+type Round struct {
+	lookups []indexquery.ResolveQuery
+	witness model.Witness
+	// probeCalls has one call for each member. answerCalls also has the hedge, if there is one.
+	probeCalls, answerCalls []*Call
+	isDecided               []bool
+	undecidedCount          int
+	hasHedged               bool
+}
+
+// Member is the destination of one request of a Round.
+type Member struct {
+	Address string
+	// IsPreferred is unset for a member that is slow or behind. It then gets no lookups.
+	IsPreferred bool
+	// IsSkipped is set for a member that gets no request at all.
+	IsSkipped bool
+}
+
+// StartRound returns the round and the calls to send. members has the same order in every gateway,
+// and at least one is preferred. knownIndex is one that the preferred members have likely applied.
+func StartRound(lookups []indexquery.ResolveQuery, members []Member, witness model.Witness, knownIndex model.LogIndex) (*Round, []*Call) {
+	round := &Round{lookups: lookups, witness: witness, isDecided: make([]bool, len(lookups)), undecidedCount: len(lookups)}
+	slots := make([]Slot, len(lookups))
+	calls := make([]Call, len(members))
+	var preferredCalls []*Call
+	for index, member := range members {
+		calls[index] = Call{Address: member.Address, Request: Request{Witness: witness, Slots: slots, KnownIndex: knownIndex}}
+		if member.IsPreferred {
+			preferredCalls = append(preferredCalls, &calls[index])
+		}
+		if !member.IsSkipped {
+			round.probeCalls = append(round.probeCalls, &calls[index])
+		}
+	}
+	for position, lookup := range lookups {
+		slots[position] = ComputeSlot(lookup.Key)
+		// Only the keys of a member that is not preferred move, so the others' caches stay warm.
+		index, rest := int(slots[position])%len(members), int(slots[position])/len(members)
+		call := &calls[index]
+		if !members[index].IsPreferred {
+			call = preferredCalls[rest%len(preferredCalls)]
+		}
+		call.addLookup(position, lookup)
+	}
+	round.answerCalls = slices.Clip(round.probeCalls)
+	return round, round.probeCalls
+}
+
+func (c *Call) addLookup(position int, lookup indexquery.ResolveQuery) {
+	c.positions, c.Request.Lookups = append(c.positions, position), append(c.Request.Lookups, lookup)
+}
+
+// IsFinished reports whether every lookup has its outcome.
+func (r *Round) IsFinished() bool { return r.undecidedCount == 0 }
+
+// HasMajority reports whether a majority of the voters have responded.
+func (r *Round) HasMajority() bool {
+	return slices.ContainsFunc(r.probeCalls, func(call *Call) bool {
+		return call.response != nil && len(r.listProbes(call.response)) > len(call.response.Voters)/2
+	})
+}
+
+// RecordResponse takes the end of a call, with a nil response if it failed, and returns the lookups
+// that this decides.
+func (r *Round) RecordResponse(ended *Call, response *Response) (outcomes []Outcome) {
+	ended.hasEnded = true
+	if response != nil && len(response.Results) == len(ended.positions) {
+		ended.response = response
+	}
+	for _, call := range r.answerCalls {
+		if call.response != nil && !r.IsFinished() {
+			outcomes = r.appendDecisions(outcomes, call)
+		}
+	}
+	isWaiting := slices.ContainsFunc(r.answerCalls, func(call *Call) bool { return !call.hasEnded })
+	if !isWaiting && !r.canHedge() {
+		outcomes = append(outcomes, r.Abandon()...)
+	}
+	return outcomes
+}
+
+// appendDecisions judges the answers of call by the probes that have arrived. Once a majority has,
+// an answer that it does not confirm is given up: a further probe would rarely change that.
+func (r *Round) appendDecisions(outcomes []Outcome, call *Call) []Outcome {
+	answer := call.response
+	probes, majority := r.listProbes(answer), len(answer.Voters)/2+1
+	holdsWitness := slices.ContainsFunc(probes, func(probe *Probe) bool { return probe.HoldsWitness })
+	if len(probes) < majority || !holdsWitness {
+		return outcomes
+	}
+	for offset, position := range call.positions {
+		if r.isDecided[position] {
+			continue
+		}
+		confirmationCount := 0
+		for _, probe := range probes {
+			if probe.getLastChange(position) <= answer.Applied.Index {
+				confirmationCount++
+			}
+		}
+		outcome := Outcome{Position: position}
+		if confirmationCount >= majority {
+			outcome.Result, outcome.State = &answer.Results[offset], &answer.State
+		}
+		outcomes = append(outcomes, r.decide(outcome))
+	}
+	return outcomes
+}
+
+// listProbes returns one probe for each of the answer's voters whose log can be compared with it.
+func (r *Round) listProbes(answer *Response) (probes []*Probe) {
+	for _, voter := range answer.Voters {
+		index := slices.IndexFunc(r.probeCalls, func(call *Call) bool { return call.response != nil && call.response.MemberID == voter })
+		if index < 0 {
+			continue
+		}
+		sender := r.probeCalls[index].response
+		if sender.Applied.Group == answer.Applied.Group && sender.Applied.Term == answer.Applied.Term {
+			probes = append(probes, &sender.Probe)
+		}
+	}
+	return probes
+}
+
+func (r *Round) decide(outcome Outcome) Outcome {
+	r.isDecided[outcome.Position] = true
+	r.undecidedCount--
+	return outcome
+}
+
+// NeedsHedge reports whether a member has failed to answer lookups that another could answer now.
+func (r *Round) NeedsHedge() bool {
+	hasFailed := func(call *Call) bool { return call.hasEnded && call.response == nil && len(call.positions) > 0 }
+	isAnyWaiting := slices.ContainsFunc(r.probeCalls, func(call *Call) bool { return !call.hasEnded })
+	return r.canHedge() && (!isAnyWaiting || slices.ContainsFunc(r.probeCalls, hasFailed))
+}
+
+func (r *Round) canHedge() bool { return !r.IsFinished() && !r.hasHedged && r.HasMajority() }
+
+// Hedge asks the responder that has applied the most for the undecided lookups. The probes remain
+// valid for its answers. It returns nil if there is nothing to ask, or no majority has responded.
+func (r *Round) Hedge() *Call {
+	if !r.canHedge() {
+		return nil
+	}
+	var best *Call
+	for _, call := range r.probeCalls {
+		if call.response != nil && (best == nil || call.response.Applied.Index > best.response.Applied.Index) {
+			best = call
+		}
+	}
+	hedge := &Call{Address: best.Address, Request: Request{Witness: r.witness}}
+	for position, lookup := range r.lookups {
+		if !r.isDecided[position] {
+			hedge.addLookup(position, lookup)
+		}
+	}
+	r.hasHedged, r.answerCalls = true, append(r.answerCalls, hedge)
+	return hedge
+}
+
+// Abandon leaves the undecided lookups to ReadIndex.
+func (r *Round) Abandon() (outcomes []Outcome) {
+	for position, isDecided := range r.isDecided {
+		if !isDecided {
+			outcomes = append(outcomes, r.decide(Outcome{Position: position}))
+		}
+	}
+	return outcomes
+}

@@ -1,0 +1,122 @@
+package quorumread
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"photostore/internal/base/average"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// A member is slow if its latency, or its present silence, exceeds slowFactor times the
+	// majority's latency plus slowMargin.
+	slowFactor = 2
+	slowMargin = 2 * time.Millisecond
+	// A member is behind if it lacks an entry that a majority had applied one to two lagIntervals ago.
+	lagInterval = 50 * time.Millisecond
+	// maxPendingCalls bounds the requests that a frozen member finds when it resumes.
+	maxPendingCalls = 32
+)
+
+// Tracker decides which members keep up. A wrong decision costs time, never correctness. Its
+// times are readings of one monotonic clock. It is not safe for concurrent use.
+type Tracker struct {
+	members map[string]*memberRecord
+	// majorityIndexes holds what a majority had applied at the last two samples, the older first.
+	majorityIndexes [2]model.LogIndex
+	sampledAt       time.Duration
+	// majorityLatency is the mean latency within which a majority responds.
+	majorityLatency time.Duration
+}
+
+type memberRecord struct {
+	latency      average.Latency
+	applied      model.LogIndex
+	isServing    bool
+	pendingCount int
+	// silentSince is the later of the last response and the start of the oldest pending call.
+	silentSince time.Duration
+}
+
+// GetMajorityLatency returns the usual time of a round, as of the last ListMembers.
+func (t *Tracker) GetMajorityLatency() time.Duration { return t.majorityLatency }
+
+func (t *Tracker) getRecord(address string) *memberRecord {
+	if t.members[address] == nil {
+		if t.members == nil {
+			t.members = map[string]*memberRecord{}
+		}
+		t.members[address] = &memberRecord{}
+	}
+	return t.members[address]
+}
+
+// ListMembers returns the arguments of StartRound for the members at addresses, which is not empty.
+func (t *Tracker) ListMembers(now time.Duration, addresses []string) (members []Member, knownIndex model.LogIndex) {
+	if now-t.sampledAt >= lagInterval {
+		t.sampleMajority(now, addresses)
+	}
+	slowLatency := slowFactor*t.majorityLatency + slowMargin
+	members, knownIndex = make([]Member, len(addresses)), math.MaxUint64
+	for index, address := range addresses {
+		record := t.getRecord(address)
+		isSilent := record.pendingCount > 0 && now-record.silentSince > slowLatency
+		keepsUp := record.isServing && !isSilent && record.latency.Get() <= slowLatency && record.applied >= t.majorityIndexes[0]
+		isSkipped := record.pendingCount >= maxPendingCalls
+		members[index] = Member{Address: address, IsSkipped: isSkipped, IsPreferred: keepsUp && !isSkipped}
+		if members[index].IsPreferred {
+			knownIndex = min(knownIndex, record.applied)
+		}
+	}
+	if knownIndex != math.MaxUint64 {
+		return members, knownIndex
+	}
+	for index := range members {
+		members[index].IsPreferred = !members[index].IsSkipped
+	}
+	return members, 0
+}
+
+func (t *Tracker) sampleMajority(now time.Duration, addresses []string) {
+	maps.DeleteFunc(t.members, func(address string, record *memberRecord) bool {
+		return record.pendingCount == 0 && !slices.Contains(addresses, address)
+	})
+	var latencies []time.Duration
+	var indexes []model.LogIndex
+	for _, address := range addresses {
+		record := t.getRecord(address)
+		indexes = append(indexes, record.applied)
+		if record.isServing {
+			latencies = append(latencies, record.latency.Get())
+		}
+	}
+	slices.Sort(latencies)
+	slices.Sort(indexes)
+	if len(latencies) > 0 {
+		t.majorityLatency = latencies[min(len(addresses)/2, len(latencies)-1)]
+	}
+	t.majorityIndexes, t.sampledAt = [2]model.LogIndex{t.majorityIndexes[1], indexes[(len(indexes)-1)/2]}, now
+}
+
+// BeginCall records a request to address.
+func (t *Tracker) BeginCall(now time.Duration, address string) {
+	record := t.getRecord(address)
+	if record.pendingCount == 0 {
+		record.silentSince = now
+	}
+	record.pendingCount++
+}
+
+// EndCall records the end of a call that began at startedAt. response is nil if it failed.
+func (t *Tracker) EndCall(now, startedAt time.Duration, address string, response *Response) {
+	record := t.getRecord(address)
+	record.pendingCount--
+	record.silentSince, record.isServing = now, response != nil
+	if response != nil {
+		record.latency.AddSample(now - startedAt)
+		record.applied = response.Applied.Index
+	}
+}

@@ -1,0 +1,22 @@
+package metanode
+
+import (
+	"context"
+
+	"photostore/internal/cluster/quorumread"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+func (n *node) registerQuorumReadHandler(server *rpc.Server) {
+	wire.MethodQuorumRead.Handle(server, func(_ context.Context, request *quorumread.Request) (*quorumread.Response, error) {
+		response, err := n.group.AnswerQuorumRead(request, n.index.LookUp)
+		if err != nil {
+			return nil, err
+		}
+		limitResponseSize(response.Results)
+		status := n.group.GetStatus()
+		response.State.Leader, response.State.Members = status.Leader, status.Members
+		return response, nil
+	})
+}
