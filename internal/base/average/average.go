@@ -11,7 +11,7 @@ const (
 	smoothing = 16
 	// outageFactor times a sample is the largest average that is kept. A larger one stems from an
 	// outage that has ended.
-	outageFactor = 64
+	outageFactor = 16
 )
 
 // Latency is an exponentially weighted moving average. The zero value has no sample. It is safe for

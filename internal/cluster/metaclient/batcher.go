@@ -13,16 +13,16 @@ import (
 // the load allows and adds no delay to an idle client. When a batch is late or full, the next one
 // is sent beside it.
 type pipeline struct {
-	// getOverlapDelay returns how long a batch is awaited before the next one is sent.
-	getOverlapDelay func() time.Duration
+	// overlapDelay is how long a batch is awaited before the next one is sent.
+	overlapDelay time.Duration
 	// slots holds a token for each batch in flight.
 	slots chan struct{}
 	// pending holds a token when there may be work to take.
 	pending chan struct{}
 }
 
-func newPipeline(getOverlapDelay func() time.Duration, maxInFlight int) pipeline {
-	return pipeline{getOverlapDelay: getOverlapDelay, slots: make(chan struct{}, maxInFlight), pending: make(chan struct{}, 1)}
+func newPipeline(overlapDelay time.Duration, maxInFlight int) pipeline {
+	return pipeline{overlapDelay: overlapDelay, slots: make(chan struct{}, maxInFlight), pending: make(chan struct{}, 1)}
 }
 
 func (p pipeline) signalWork() { wait.Notify(p.pending) }
@@ -30,7 +30,7 @@ func (p pipeline) signalWork() { wait.Notify(p.pending) }
 // run dispatches batches until ctx ends. takeBatch returns a function that sends the next batch,
 // or nil if there is none, and whether more work was left behind.
 func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMore bool)) {
-	overlap := time.NewTimer(p.getOverlapDelay())
+	overlap := time.NewTimer(p.overlapDelay)
 	for {
 		select {
 		case <-p.pending:
@@ -53,7 +53,7 @@ func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMor
 			p.signalWork()
 			continue
 		}
-		overlap.Reset(p.getOverlapDelay())
+		overlap.Reset(p.overlapDelay)
 		select {
 		case <-sent:
 		case <-overlap.C:

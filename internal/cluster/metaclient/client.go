@@ -29,10 +29,6 @@ const (
 	// one is sent beside it. They bound the rate of messages that one client sends to a slow group.
 	lookupOverlapDelay = 2 * time.Millisecond
 	commitOverlapDelay = 4 * time.Millisecond
-	// A large group sends twice the messages for each batch, so it gets fewer and larger batches.
-	// journal/fleet.md has the measurements.
-	largeGroupLookupOverlapDelay = 4 * time.Millisecond
-	largeGroupCommitOverlapDelay = 25 * time.Millisecond
 	// The commands for a hot key yield to other gateways for keyHoldFactor round trips, within these
 	// bounds. The batch of a gateway that keeps losing grows, and so takes longer than one round trip.
 	keyHoldFactor   = 3
@@ -127,10 +123,10 @@ func New(config Config) *Client {
 	c.state.Store(&indexquery.State{})
 	c.config.Store(&configCache{})
 	c.placement.Store(&cachedMap{})
-	c.commitPipeline = newPipeline(c.router.selectByGroupSize(commitOverlapDelay, largeGroupCommitOverlapDelay), maxBatchesInFlight)
-	c.lookups.pipeline = newPipeline(c.router.selectByGroupSize(lookupOverlapDelay, largeGroupLookupOverlapDelay), maxBatchesInFlight)
+	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
+	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
-	c.mapRefreshes.pipeline = newPipeline(func() time.Duration { return 0 }, 1)
+	c.mapRefreshes.pipeline = newPipeline(0, 1)
 	c.mapRefreshes.maxItemCount, c.mapRefreshes.send = maxLookupsPerBatch, c.fetchMap
 
 	c.workers.Go(func() { c.lookups.run(ctx) })

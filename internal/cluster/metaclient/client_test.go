@@ -195,7 +195,7 @@ func TestReadRefusesIndexOlderThanOneSeen(t *testing.T) {
 
 func TestReadNeverJoinsBatchThatWasSent(t *testing.T) {
 	var clock atomic.Int64
-	reads := batcher[int, int64]{pipeline: newPipeline(func() time.Duration { return lookupOverlapDelay }, 4), maxItemCount: 8}
+	reads := batcher[int, int64]{pipeline: newPipeline(lookupOverlapDelay, 4), maxItemCount: 8}
 	reads.send = func(context.Context, []int) (int64, error) { return clock.Add(1), nil }
 	go reads.run(t.Context())
 	var readers sync.WaitGroup

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"photostore/internal/base/average"
 )
 
 const (
@@ -29,7 +31,7 @@ type router struct {
 	addresses   []string
 	memberCount int
 	// latencies holds a moving average of each address's read latency.
-	latencies map[string]time.Duration
+	latencies map[string]*average.Latency
 	leader    string
 	// leaderCtx ends when another leader becomes known.
 	leaderCtx    context.Context
@@ -37,7 +39,7 @@ type router struct {
 }
 
 func newRouter(seeds []string) *router {
-	r := &router{seeds: seeds, addresses: slices.Clone(seeds), latencies: map[string]time.Duration{}}
+	r := &router{seeds: seeds, addresses: slices.Clone(seeds), latencies: map[string]*average.Latency{}}
 	// Clients that start together begin with different members.
 	rand.Shuffle(len(seeds), func(i, j int) { r.addresses[i], r.addresses[j] = r.addresses[j], r.addresses[i] })
 	r.leaderCtx, r.cancelLeader = context.WithCancel(context.Background())
@@ -71,18 +73,6 @@ func (r *router) getLeader() (string, context.Context) {
 	return r.leader, r.leaderCtx
 }
 
-// selectByGroupSize returns a function that yields small or large, according to the current group.
-func (r *router) selectByGroupSize(small, large time.Duration) func() time.Duration {
-	return func() time.Duration {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.memberCount > maxSmallGroupSize {
-			return large
-		}
-		return small
-	}
-}
-
 // getAddresses returns the members and the seeds. The caller does not modify them.
 func (r *router) getAddresses() []string {
 	r.mutex.Lock()
@@ -97,11 +87,11 @@ func (r *router) chooseReader(excluded []string) (best string, bestLatency time.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, address := range r.addresses {
-		if latency := r.latencies[address]; !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
+		if latency := r.getLatency(address).Get(); !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
 			best, bestLatency = address, latency
 		}
 	}
-	leaderLatency := r.latencies[r.leader]
+	leaderLatency := r.getLatency(r.leader).Get()
 	if r.memberCount > maxSmallGroupSize && r.leader != "" && !slices.Contains(excluded, r.leader) && leaderLatency <= leaderPreference*bestLatency {
 		return r.leader, leaderLatency
 	}
@@ -112,11 +102,12 @@ func (r *router) chooseReader(excluded []string) (best string, bestLatency time.
 func (r *router) recordLatency(address string, sample time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	average, isKnown := r.latencies[address]
-	// An average that is far above the sample stems from an outage that has ended.
-	if !isKnown || average > 16*sample {
-		r.latencies[address] = sample
-		return
+	r.getLatency(address).AddSample(sample)
+}
+
+func (r *router) getLatency(address string) *average.Latency {
+	if r.latencies[address] == nil {
+		r.latencies[address] = &average.Latency{}
 	}
-	r.latencies[address] = average + (sample-average)/8
+	return r.latencies[address]
 }

@@ -33,12 +33,3 @@ func TestOnlyALargeGroupPrefersItsLeaderForReads(t *testing.T) {
 		})
 	}
 }
-
-func TestOverlapDelayFollowsTheGroupSize(t *testing.T) {
-	r := newRouter([]string{"a"})
-	getDelay := r.selectByGroupSize(time.Second, time.Minute)
-	r.updateGroup("a", []string{"a", "b", "c"})
-	require.Equal(t, time.Second, getDelay())
-	r.updateGroup("a", []string{"a", "b", "c", "d", "e"})
-	require.Equal(t, time.Minute, getDelay())
-}
