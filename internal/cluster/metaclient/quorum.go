@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -30,6 +31,8 @@ const (
 type quorumReader struct {
 	client *Client
 	origin time.Time
+	// confirmedAt is a value of getTime.
+	confirmedAt atomic.Int64
 
 	mutex   sync.Mutex
 	tracker quorumread.Tracker
@@ -80,14 +83,9 @@ func newQuorumReader(client *Client) *quorumReader {
 	return r
 }
 
-// lookUp returns within a few round timeouts. An outcome without a result needs ReadIndex.
-func (r *quorumReader) lookUp(query indexquery.ResolveQuery) (quorumread.Outcome, error) {
-	waiter := r.startLookup(query)
-	if waiter == nil {
-		return quorumread.Outcome{}, newLookupOverloadError()
-	}
-	waiter.done.Wait()
-	return waiter.outcome, nil
+// getConfirmationAge returns the time since a majority last responded.
+func (r *quorumReader) getConfirmationAge() time.Duration {
+	return r.getTime() - time.Duration(r.confirmedAt.Load())
 }
 
 func (r *quorumReader) getTime() time.Duration { return time.Since(r.origin) }
@@ -196,11 +194,13 @@ func (r *quorumReader) handleResponse(now time.Duration, ended roundCall, respon
 	if current.round.IsFinished() {
 		return
 	}
-	r.deliverOutcomes(current, current.round.RecordResponse(ended.call, response), work)
+	outcomes := current.round.RecordResponse(ended.call, response)
 	if current.isInFlight && current.round.HasMajority() {
+		r.confirmedAt.Store(int64(now))
 		r.endFlight(current)
 		current.timer.Reset(max(now-current.sentAt, minRoundHedgeDelay))
 	}
+	r.deliverOutcomes(current, outcomes, work)
 	if current.round.NeedsHedge() {
 		r.handleTimeout(current, work)
 	}

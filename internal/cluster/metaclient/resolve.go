@@ -98,18 +98,32 @@ func storeRecord[Record any](records *sync.Map, name string, record *Record) *Re
 	return stored.(*Record)
 }
 
-// lookUp tries a quorum read first. Members of release 0.1.0 do not serve one.
+// usesQuorumReads is false while the group may have members of release 0.1.0.
+func (c *Client) usesQuorumReads(known *indexquery.State) bool {
+	return c.quorumReader != nil && known.Format >= model.Format2 && len(known.Members) > 0
+}
+
 func (c *Client) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
-	if known := c.state.Load(); c.quorumReader != nil && known.Format >= model.Format2 && len(known.Members) > 0 {
-		outcome, err := c.quorumReader.lookUp(query)
-		if err != nil {
-			return nil, nil, err
-		}
-		if outcome.Result != nil && outcome.Result.Error == nil {
-			return outcome.Result, outcome.State, nil
-		}
-		c.unconfirmedLookups.Inc()
+	if !c.usesQuorumReads(c.state.Load()) {
+		return c.lookUpWithReadIndex(ctx, query)
 	}
+	waiter := c.quorumReader.startLookup(query)
+	if waiter == nil {
+		return nil, nil, newLookupOverloadError()
+	}
+	return c.awaitLookup(ctx, query, waiter)
+}
+
+// awaitLookup returns the answer of a quorum read, or repeats query if that is not confirmed. A
+// round ends within a few timeouts, so the wait for it ignores ctx.
+func (c *Client) awaitLookup(
+	ctx context.Context, query indexquery.ResolveQuery, waiter *lookupWaiter,
+) (*indexquery.QueryResult, *indexquery.State, error) {
+	waiter.done.Wait()
+	if outcome := waiter.outcome; outcome.Result != nil && outcome.Result.Error == nil {
+		return outcome.Result, outcome.State, nil
+	}
+	c.unconfirmedLookups.Inc()
 	return c.lookUpWithReadIndex(ctx, query)
 }
 

@@ -1,7 +1,7 @@
 // Package s3 serves the S3 API over HTTP: it routes and authorizes requests, and translates them
 // into commands and queries for the index and transfers for the object store.
 //
-// Every request begins with one linearizable lookup of its access key, bucket and object. A revoked
+// Every request rests on one linearizable lookup of its access key, bucket and object. A revoked
 // key or a private object therefore takes effect at once on every gateway (promises P2 and P4).
 package s3
 
@@ -37,6 +37,7 @@ type Index interface {
 	RefreshState(ctx context.Context) (indexquery.State, error)
 	Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (metaclient.Resolution, error)
 	GetCachedAccessKey(accessKeyID string) *model.AccessKey
+	ResolveFromCache(accessKeyID, bucket string) *metaclient.CachedResolution
 	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
 	CommitFor(ctx context.Context, requester metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error)
 	CommitAllFor(
@@ -132,9 +133,17 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	if r.signature, err = sigv4.ParseRequest(r.Request); err != nil {
 		return err
 	}
+	if cached := h.resolveOptimistically(r); cached != nil {
+		return h.serveOptimisticPut(r, cached)
+	}
 	if err = h.resolveRequest(r); err != nil {
 		return err
 	}
+	return h.authorizeAndServe(r)
+}
+
+// authorizeAndServe continues a request whose records have been resolved.
+func (h *Handler) authorizeAndServe(r *request) (err error) {
 	if err = h.checkAddressing(r); err != nil {
 		return err
 	}
@@ -158,8 +167,7 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	return r.operation.serve(h, r)
 }
 
-// resolveRequest looks up the records that the request names, and sets the CORS headers, which
-// error responses carry too.
+// resolveRequest looks up the records that the request names.
 func (h *Handler) resolveRequest(r *request) error {
 	var accessKeyID, key string
 	if r.signature != nil {
@@ -175,6 +183,11 @@ func (h *Handler) resolveRequest(r *request) error {
 	if err != nil {
 		return err
 	}
+	return h.applyResolution(r, resolution)
+}
+
+// applyResolution also sets the CORS headers, which error responses carry too.
+func (h *Handler) applyResolution(r *request, resolution metaclient.Resolution) error {
 	r.accessKey, r.bucket, r.object = resolution.AccessKey, resolution.Bucket, resolution.Object
 	r.format = resolution.State.Format
 	r.configVersion = configVersion{resolution.State.Lineage, resolution.State.ConfigVersion}
@@ -183,7 +196,7 @@ func (h *Handler) resolveRequest(r *request) error {
 		h.settings.getSettings(r.bucket).cors.SetHeaders(r.writer.Header(), r.getHeader("Origin"), method, "")
 	}
 	if r.signature != nil && r.accessKey == nil {
-		return newUnknownAccessKeyError(accessKeyID)
+		return newUnknownAccessKeyError(r.signature.AccessKeyID)
 	}
 	return nil
 }

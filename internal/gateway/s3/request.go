@@ -52,6 +52,9 @@ type request struct {
 	// object is set only if operation.readsObject. It may be nil or a delete marker.
 	object *model.Object
 
+	// confirmConfig is nil unless accessKey and bucket may be out of date; see serveOptimisticPut.
+	confirmConfig func() error
+
 	// documentSize is the request's share of Handler.documentMemory.
 	documentSize int64
 	// loggedDeletions has one entry for each key of DeleteObjects.

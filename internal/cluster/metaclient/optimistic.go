@@ -1,0 +1,47 @@
+package metaclient
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// maxUnconfirmedAge bounds how long a revoked access key can store orphans through a gateway that
+// is cut off from the metadata group.
+const maxUnconfirmedAge = time.Second
+
+// CachedResolution holds an access key and a bucket that may be out of date, and the lookup that
+// will tell. Nothing that rests on them may be committed or answered before Confirm.
+type CachedResolution struct {
+	Resolution
+	client *Client
+	cache  *configCache
+	waiter *lookupWaiter
+}
+
+// ResolveFromCache returns at once, so that a caller can store a blob while the lookup runs. It
+// returns nil unless both records are cached and a lookup has recently succeeded.
+func (c *Client) ResolveFromCache(accessKeyID, bucket string) *CachedResolution {
+	known, cache := c.state.Load(), c.config.Load()
+	if !c.usesQuorumReads(known) || !cache.isCurrent(known) || c.quorumReader.getConfirmationAge() > maxUnconfirmedAge {
+		return nil
+	}
+	cachedKey, _ := loadRecord[model.AccessKey](&cache.accessKeys, accessKeyID)
+	cachedBucket, _ := loadRecord[model.Bucket](&cache.buckets, bucket)
+	if cachedKey == nil || cachedBucket == nil {
+		return nil
+	}
+	waiter := c.quorumReader.startLookup(indexquery.ResolveQuery{})
+	if waiter == nil {
+		return nil
+	}
+	return &CachedResolution{Resolution{AccessKey: cachedKey, Bucket: cachedBucket, State: known}, c, cache, waiter}
+}
+
+// Confirm reports whether the records were current at some time since ResolveFromCache began.
+func (r *CachedResolution) Confirm(ctx context.Context) (isCurrent bool, err error) {
+	_, state, err := r.client.awaitLookup(ctx, indexquery.ResolveQuery{}, r.waiter)
+	return err == nil && r.cache.isCurrent(state), err
+}
