@@ -22,9 +22,10 @@ type transaction struct {
 	state
 	*applyCaches
 	rowReader
-	writes   *pebble.Batch
-	metrics  *metrics
-	rowCache *rowCache
+	writes         *pebble.Batch
+	metrics        *metrics
+	rowCache       *rowCache
+	sampleDeletion func(rowKey []byte)
 
 	// currentRows and absentBlobs hold the prefetched rows. Writes keep them up to date.
 	currentRows map[indexcmd.ObjectKey]*versionRow
@@ -74,14 +75,15 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 	return x.useDatabase(func() error {
 		writes := x.database.NewIndexedBatch()
 		t := &transaction{
-			state:       *x.state.Load(),
-			applyCaches: x.applyCaches,
-			rowReader:   rowReader{createIterator: writes.NewIter, isMutable: true, historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan},
-			openedUsage: map[model.BucketID]*indexquery.Usage{},
-			writes:      writes,
-			metrics:     x.metrics,
-			rowCache:    x.rowCache,
-			batch:       batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
+			state:          *x.state.Load(),
+			applyCaches:    x.applyCaches,
+			rowReader:      rowReader{createIterator: writes.NewIter, isMutable: true, historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan},
+			openedUsage:    map[model.BucketID]*indexquery.Usage{},
+			writes:         writes,
+			metrics:        x.metrics,
+			rowCache:       x.rowCache,
+			sampleDeletion: x.sampleDeletion,
+			batch:          batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
 		}
 		t.Position = position
 		run(t)

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"syscall"
@@ -89,9 +90,14 @@ func BenchmarkListPage(b *testing.B) {
 				page := f.query(indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{Range: listRange}}).Objects
 				require.Equal(b, model.MaxListCount, len(page.Objects)+len(page.CommonPrefixes))
 			}
+			if scenario.isDeleted {
+				time.Sleep(*listDelay)
+				f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
+			}
 			start := time.Now()
 			listPage()
 			firstDuration := time.Since(start)
+			time.Sleep(time.Millisecond)
 			for f.cancelCompaction.Load() != nil {
 				time.Sleep(time.Millisecond)
 			}
@@ -101,6 +107,29 @@ func BenchmarkListPage(b *testing.B) {
 				listPage()
 			}
 			b.ReportMetric(float64(firstDuration), "first-ns")
+		})
+	}
+}
+
+var listDelay = flag.Duration("list-delay", 0, "time between the last delete and the first read of BenchmarkListPage")
+
+// BenchmarkLifecycleScan measures the leader's scan of versions that no rule selects.
+func BenchmarkLifecycleScan(b *testing.B) {
+	const versionCount = 20 * versionsPerScanStep
+	for _, ruleCount := range []int{1, maxLifecycleRules} {
+		b.Run(fmt.Sprint(ruleCount, " rules"), func(b *testing.B) {
+			f := newDiskFixture(b)
+			var rules []model.LifecycleRule
+			for number := range ruleCount {
+				rules = append(rules, model.LifecycleRule{IsEnabled: true, Prefix: formatKey(number)[:4+min(number, 7)], ExpirationDays: 30})
+			}
+			bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: rules})
+			f.commitMany(versionCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
+			for b.Loop() {
+				var scan lifecycleScan
+				require.NoError(b, f.readView(func(v *view) { require.Empty(b, scan.planStep(v, 0)) }))
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*versionsPerScanStep), "ns/version")
 		})
 	}
 }

@@ -54,6 +54,7 @@ type Index struct {
 	rowCache     *rowCache
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction atomic.Pointer[context.CancelFunc]
+	sampler          tombstoneSampler
 	eraser           *erasure.Eraser
 	cancelErasure    atomic.Pointer[context.CancelFunc]
 

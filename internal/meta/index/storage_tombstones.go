@@ -3,13 +3,22 @@ package index
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"photostore/internal/cluster/model"
 )
 
 // maxStepsPerSpan is the number of deleted rows that a read may step over between two
 // seeks before that span is compacted. It is about a millisecond of work.
 const maxStepsPerSpan = 16 << 10
+
+const (
+	deletionsPerSample = maxStepsPerSpan / 4
+	maxSampleCount     = 64
+)
 
 // Pebble keeps a tombstone for a deleted row until a compaction takes it to the last level, and an
 // iterator steps over each one. A listing that meets many therefore has its span compacted in the
@@ -38,18 +47,22 @@ func (c *tableCursor) endSpan() {
 
 // compactSpan starts to compact the rows from start to end, unless another span is in progress.
 func (x *Index) compactSpan(start, end []byte) {
+	if x.cancelCompaction.Load() == nil {
+		go x.runCompaction(start, end)
+	}
+}
+
+// runCompaction is compactSpan on the caller's goroutine.
+func (x *Index) runCompaction(start, end []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	if !x.cancelCompaction.CompareAndSwap(nil, &cancel) {
-		cancel()
 		return
 	}
-	go func() {
-		defer x.cancelCompaction.Store(nil)
-		defer cancel()
-		if err := x.useDatabase(func() error { return x.database.Compact(ctx, start, end, true) }); err != nil {
-			x.config.Logger.Debug("compact deleted rows", "error", err)
-		}
-	}()
+	defer x.cancelCompaction.Store(nil)
+	if err := x.useDatabase(func() error { return x.database.Compact(ctx, start, end, true) }); err != nil {
+		x.config.Logger.Debug("compact deleted rows", "error", err)
+	}
 }
 
 // lockDatabase takes databaseLock exclusively, without waiting for a compaction to finish.
@@ -61,4 +74,80 @@ func (x *Index) lockDatabase() {
 		(*cancel)()
 	}
 	x.databaseLock.Lock()
+}
+
+// tombstoneSampler finds runs of tombstones before a listing meets them. It takes one in
+// deletionsPerSample deleted versions, and reads a page to each side of it in the background.
+type tombstoneSampler struct {
+	mutex         sync.Mutex
+	deletionCount int
+	// rowKeys are the samples that remain to be checked, oldest first.
+	rowKeys   [][]byte
+	isRunning bool
+}
+
+// sampleDeletion is called for each row of a version that Apply deletes.
+func (x *Index) sampleDeletion(rowKey []byte) {
+	s := &x.sampler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deletionCount++
+	if s.deletionCount%deletionsPerSample != 0 {
+		return
+	}
+	s.rowKeys = append(s.rowKeys[max(0, len(s.rowKeys)-maxSampleCount+1):], rowKey)
+	if !s.isRunning {
+		s.isRunning = true
+		go x.checkSamples()
+	}
+}
+
+// takeSample returns nil, and ends the run, if no sample remains.
+func (s *tombstoneSampler) takeSample() (rowKey []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRunning = len(s.rowKeys) > 0
+	if s.isRunning {
+		rowKey, s.rowKeys = s.rowKeys[0], s.rowKeys[1:]
+	}
+	return rowKey
+}
+
+// checkSamples works for at most a fifth of the time, because each compaction flushes the memtable.
+func (x *Index) checkSamples() {
+	for rowKey := x.sampler.takeSample(); rowKey != nil; rowKey = x.sampler.takeSample() {
+		start := time.Now()
+		var lower, upper []byte
+		if x.readView(func(v *view) { lower, upper = v.findTombstoneRun(rowKey) }) == nil && lower != nil {
+			x.runCompaction(lower, upper)
+		}
+		time.Sleep(scanPauseFactor * time.Since(start))
+	}
+}
+
+// findTombstoneRun returns the span of a page to each side of rowKey, or nil if it has few tombstones.
+func (r *rowReader) findTombstoneRun(rowKey []byte) (lower, upper []byte) {
+	lower = rowKey[:numberKeySize]
+	upper = computePrefixEnd(lower)
+	iterator := r.openIterator(lower, upper)
+	if iterator == nil {
+		return nil, nil
+	}
+	defer r.closeIterator(iterator)
+	skipPage := func(isValid bool, step func() bool, bound []byte) []byte {
+		for rowCount := 0; isValid && rowCount < model.MaxListCount; rowCount++ {
+			isValid = step()
+		}
+		if isValid {
+			return slices.Clone(iterator.Key())
+		}
+		return bound
+	}
+	lower = skipPage(iterator.SeekLT(rowKey), iterator.Prev, lower)
+	upper = skipPage(iterator.SeekGE(rowKey), iterator.Next, upper)
+	statistics := iterator.Stats()
+	if statistics.ForwardStepCount[pebble.InternalIterCall]+statistics.ReverseStepCount[pebble.InternalIterCall] <= maxStepsPerSpan {
+		return nil, nil
+	}
+	return lower, upper
 }

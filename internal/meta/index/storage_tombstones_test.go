@@ -4,34 +4,55 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
-func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
+// newTombstoneFixture returns a bucket with one key more than deletedCount.
+func newTombstoneFixture(t *testing.T, deletedCount int) (*fixture, model.BucketID) {
 	// All rows fit into the memtables, where Pebble's own compactions do not see the tombstones.
 	index, err := Open(Config{Directory: "/index", FS: vfs.NewMem(), CacheBytes: DefaultCacheBytes})
 	require.NoError(t, err)
-	defer index.Close()
+	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	f := initializeFixture(t, index, 1, testPartitionCount, model.NewestFormat)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	f.commitMany(maxStepsPerSpan+2, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
-	f.commitMany(maxStepsPerSpan+1, func(i int) indexcmd.Command { return buildDelete(bucket, formatKey(i), model.LatestVersion) })
-	countSteps := func() (stepCount int) {
-		f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}}) // A new view sees the new files.
-		require.NoError(t, f.readView(func(v *view) {
-			cursor := v.openTableCursor(tableCurrent, bucket, "")
-			defer cursor.close()
-			cursor.seekKey("")
-			require.Equal(t, formatKey(maxStepsPerSpan+1), cursor.getKey())
-			stepCount = cursor.iterator.Stats().ForwardStepCount[pebble.InternalIterCall]
-		}))
-		return stepCount
-	}
-	require.Greater(t, countSteps(), maxStepsPerSpan)
-	require.Eventually(t, func() bool { return countSteps() < model.MaxListCount }, time.Minute, 10*time.Millisecond)
+	f.commitMany(deletedCount+1, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
+	return f, bucket
+}
+
+// countTombstones returns the dead rows before the bucket's first key. A listing has them compacted.
+func (f *fixture) countTombstones(bucket model.BucketID, isListing bool) (tombstoneCount int) {
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}}) // A new view sees the new files.
+	require.NoError(f, f.readView(func(v *view) {
+		if !isListing {
+			v.compactSpan = nil
+		}
+		_, err := v.listObjects(&indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: 1}})
+		require.NoError(f, err)
+		tombstoneCount = v.tombstoneCount
+	}))
+	return tombstoneCount
+}
+
+func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
+	const deletedCount = maxStepsPerSpan + 1
+	f, bucket := newTombstoneFixture(t, deletedCount)
+	f.sampler.isRunning = true // No sample is checked.
+	f.commitMany(deletedCount, func(i int) indexcmd.Command { return buildDelete(bucket, formatKey(i), model.LatestVersion) })
+	require.Greater(t, f.countTombstones(bucket, true), maxStepsPerSpan)
+	require.Eventually(t, func() bool { return f.countTombstones(bucket, true) < model.MaxListCount }, time.Minute, 10*time.Millisecond)
+}
+
+func TestMassDeletionIsCompactedWithoutAListing(t *testing.T) {
+	const deletedCount = 4 * maxStepsPerSpan
+	f, bucket := newTombstoneFixture(t, deletedCount)
+	order := f.random.Perm(deletedCount)
+	f.commitMany(deletedCount, func(i int) indexcmd.Command { return buildDelete(bucket, formatKey(order[i]), model.LatestVersion) })
+	// The last sample may be checked before the last batch is visible.
+	const maxTombstoneCount = maxStepsPerSpan + 2*deletionsPerSample
+	require.Eventually(t, func() bool { return f.countTombstones(bucket, false) < maxTombstoneCount }, time.Minute, 10*time.Millisecond)
 }
