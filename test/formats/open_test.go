@@ -25,30 +25,37 @@ func TestArchivedClustersOpenWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			cluster := startArchivedCluster(t, path)
-			checkContent(t, cluster)
-			cluster.Run("member", "verify")
-			// A node that could not read its directory would have been refilled by the others.
-			for _, name := range cluster.ListNames(harness.RoleData) {
-				require.Zero(t, cluster.ReadMetric(name, "photostore_backfill_blobs_total"), name)
-			}
-			require.Len(t, cluster.GetStatus().DataNodes, 3)
-
-			members := cluster.ListNames(harness.RoleMeta)
-			for _, name := range members {
-				cluster.Wipe(name)
-			}
-			cluster.Start(members...)
-			cluster.Run("restore", filepath.Join(cluster.Dev.Directory, backupDirectory))
-			cluster.WaitUntilSettled()
-			cluster.WaitForReadiness("gateway-1")
-			checkContent(t, cluster)
-		})
+		t.Run(filepath.Base(path), func(t *testing.T) { checkArchive(t, path) })
 	}
 }
 
-// startArchivedCluster runs the archive's directories with a new cluster secret and a new gateway.
+// checkArchive reads the archive from the members' directories, from the backup, and from the data disks alone.
+func checkArchive(t *testing.T, path string) {
+	cluster := startArchivedCluster(t, path)
+	checkContent(t, cluster)
+	cluster.Run("member", "verify")
+	// A node that could not read its directory would have been refilled by the others.
+	for _, name := range cluster.ListNames(harness.RoleData) {
+		require.Zero(t, cluster.ReadMetric(name, "photostore_backfill_blobs_total"), name)
+	}
+	require.Len(t, cluster.GetStatus().DataNodes, 3)
+
+	members := cluster.ListNames(harness.RoleMeta)
+	for _, name := range members {
+		cluster.Wipe(name)
+	}
+	cluster.Start(members...)
+	cluster.Run("restore", filepath.Join(cluster.Dev.Directory, backupDirectory))
+	cluster.WaitUntilSettled()
+	cluster.WaitForReadiness("gateway-1")
+	checkContent(t, cluster)
+	if readFormat2Content(t, cluster) != nil {
+		checkSalvage(t, cluster)
+	}
+}
+
+// startArchivedCluster runs the archive's directories with a new gateway. An archive of format 1
+// gets a new cluster secret.
 func startArchivedCluster(t *testing.T, path string) *harness.Cluster {
 	cluster := createCluster(t)
 	archive, err := zip.OpenReader(path)
@@ -63,6 +70,9 @@ func startArchivedCluster(t *testing.T, path string) *harness.Cluster {
 		layout.IsInitialized, layout.AccessKeyID, layout.SecretAccessKey = true, key.ID, key.Secret
 		return nil
 	}))
+	if content := readFormat2Content(t, cluster); content != nil {
+		require.NoError(t, os.WriteFile(cluster.Dev.GetSecretPath(), content.ClusterSecret, 0o600))
+	}
 	cluster.StartAll()
 	cluster.WaitForReadiness(cluster.ListNames(harness.RoleMeta, harness.RoleData)...)
 	cluster.WaitUntilSettled()
@@ -76,6 +86,9 @@ func checkContent(t *testing.T, cluster *harness.Cluster) {
 	require.Zero(t, report.Dangling+report.UnderReplicated+report.Corrupt, "%+v", report)
 	require.Contains(t, cluster.Run("key", "list"), "reader")
 
+	if content := readFormat2Content(t, cluster); content != nil {
+		checkFormat2Content(t, cluster, content)
+	}
 	bucket := cluster.OpenBucket(plainBucket, "gateway-1")
 	checkPlainObjects(t, bucket)
 	checkBucketDocuments(t, bucket)

@@ -50,8 +50,8 @@ func TestUpgradedClusterSealsNewObjectsAndCopies(t *testing.T) {
 	require.Empty(t, getEncryption("open"), "its first part is not sealed")
 }
 
-func TestFormat1RecordsAreSalvagedWithoutABackup(t *testing.T) {
-	cluster := startUpgradedCluster(t)
+// salvageWithoutBackup loses every metadata disk, and rebuilds the objects from the data disks.
+func salvageWithoutBackup(t *testing.T, cluster *harness.Cluster) {
 	members := cluster.ListNames(harness.RoleMeta)
 	for _, name := range members {
 		cluster.Wipe(name)
@@ -72,6 +72,11 @@ func TestFormat1RecordsAreSalvagedWithoutABackup(t *testing.T) {
 	cluster.WaitForReadiness("gateway-1")
 	cluster.Run("salvage")
 	cluster.Run("collection", "on")
+}
+
+func TestFormat1RecordsAreSalvagedWithoutABackup(t *testing.T) {
+	cluster := startUpgradedCluster(t)
+	salvageWithoutBackup(t, cluster)
 
 	salvaged, fragments := cluster.OpenBucket("salvaged-photos", "gateway-1"), cluster.OpenBucket("fragments-photos", "gateway-1")
 	for _, key := range []string{"public/photo", "tagged", unicodeKey, "unflushed"} {

@@ -3,6 +3,7 @@ package formats
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -19,12 +20,17 @@ import (
 
 var archivePath = flag.String("archive", "", "new file to which TestWriteArchive writes a cluster")
 
-// TestWriteArchive stores a cluster that has had one clean restart and ends with a crash, so that
-// it has sealed and open segments, and a Raft log to replay.
+// TestWriteArchive writes an archive of the current format and checks it. Without -archive it keeps nothing.
 func TestWriteArchive(t *testing.T) {
-	if *archivePath == "" {
-		t.Skip("give -archive FILE to store a cluster of the current format")
+	path := cmp.Or(*archivePath, filepath.Join(t.TempDir(), "current.zip"))
+	if t.Run("write", func(t *testing.T) { writeArchive(t, path) }) {
+		t.Run("open", func(t *testing.T) { checkArchive(t, path) })
 	}
+}
+
+// writeArchive stores a cluster that has had one clean restart and ends with a crash, so that
+// it has sealed and open segments, and a Raft log to replay.
+func writeArchive(t *testing.T, path string) {
 	cluster, staging := createCluster(t), t.TempDir()
 	cluster.StartAll()
 	cluster.WaitUntilSettled()
@@ -33,9 +39,12 @@ func TestWriteArchive(t *testing.T) {
 	plain.PutRandomObject("collected", 100)
 	require.NoError(t, plain.DeleteObject(t.Context(), "collected"))
 	writePlainObjects(t, plain)
+	// The objects before and after this line have different data keys.
+	cluster.Run("data-key", "rotate")
 	writeUploads(t, plain)
 	writeBucketDocuments(t, plain)
 	writeVersions(t, cluster.CreateBucket(versionedBucket))
+	writeFormat2Content(t, cluster, staging)
 	harness.WaitUntil(t, func() error {
 		if cluster.ReadMetric("data-1", "photostore_collected_blobs_total") == 0 {
 			return errors.New("data-1 has recorded no deletion")
@@ -59,7 +68,7 @@ func TestWriteArchive(t *testing.T) {
 	encodedKey, err := json.Marshal(accessKey{layout.AccessKeyID, layout.SecretAccessKey})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(staging, accessKeyFile), encodedKey, 0o600))
-	file, err := os.OpenFile(*archivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close()))
