@@ -100,7 +100,7 @@ func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
 	for index := range oldObjectCount {
 		r.oldObjects = append(r.oldObjects, bucket.PutRandomObject(strconv.Itoa(index), 1<<10))
 	}
-	r.recorder = r.cluster.StartRecording(history.Config{Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, HasProxy: true, OmitsAttributesAndBuckets: true})
+	r.recorder = r.cluster.StartRecording(history.Config{Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, HasProxy: true})
 	return r
 }
 

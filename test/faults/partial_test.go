@@ -94,9 +94,12 @@ func (r *run) cutLinks(nodes []string, role devcluster.Role, dropped direction) 
 	})
 }
 
-// pauseManyDataNodes leaves N data nodes that take writes.
+// pauseManyDataNodes leaves N data nodes that take writes, of one rack if possible, so that no partition
+// has all its owners among them.
 func (r *run) pauseManyDataNodes(string) func() {
-	names := r.shuffleNodes(harness.RoleData)
+	rack := r.drawRack()
+	others := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool { return slices.Contains(rack, name) })
+	names := slices.Concat(rack, others)
 	for _, node := range r.cluster.GetStatus().DataNodes {
 		if node.IsRetiring || node.State == "retired" {
 			names = slices.DeleteFunc(names, func(name string) bool { return name == node.Name })
