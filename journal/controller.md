@@ -88,3 +88,18 @@ objects of 1 KiB, and 2,000 requests a second for 15 s from the start of the joi
 
 The slow seconds were not attributed to a cause: the 91 process starts and the election both fall in
 that window. The leader's idle CPU was not profiled; the controller's own share, from the benchmarks above, is under 1%.
+
+## Joins in a series
+
+Thirty nodes that joined 300 more than 2 s apart moved 9.5% of the data instead of 9.09%. That is no fault of the planner: if each
+join settles before the next, the sum of 1/301 to 1/330 is 9.5%. It needs a cluster that copies a node's share within the gap, so the
+only remedy is to wait. A longer fixed delay would slow every single join. A join that follows another within 15 s now waits for twice
+the gap, up to 15 s. In the simulated fleet, 10 nodes that join 30 at gaps of 6 s copied 213 vnodes before and at most 198 after; the
+minimum is 192. Gaps above 15 s are unchanged.
+
+## A frozen source
+
+The reconcile loop waits for every fetch of a step, and the transport needs about 6 s to notice a frozen peer. A shorter timeout
+does not work, because a healthy source may wait 3 s for its budget. A ping alone does not either: behind a saturated link it can
+be late for every source, and nothing would ever be copied. A source is now given up when neither a ping's answer nor any other
+byte has arrived from it for 500 ms, at the earliest 700 ms into the fetch.

@@ -126,6 +126,9 @@ func formatSafety(status *statusapi.Status) string {
 	if len(status.DataNodes) == 0 {
 		return strings.ToUpper(string(status.Safety)) + ": no data node has joined"
 	}
+	if status.Safety == statusapi.SafetyUnknown {
+		return "UNKNOWN: some data nodes have yet to report to the new leader"
+	}
 	partitions := status.Partitions
 	var details []string
 	for copyCount, count := range partitions.ByCopyCount[:status.ReplicaCount] {
@@ -139,8 +142,8 @@ func formatSafety(status *statusapi.Status) string {
 	if partitions.UnderSpread > 0 {
 		details = append(details, fmt.Sprintf("%d partitions are in too few racks or hosts", partitions.UnderSpread))
 	}
-	if slices.ContainsFunc(status.MetaNodes, func(node statusapi.MetaNodeStatus) bool { return !node.IsUp }) {
-		details = append(details, "a metadata node is down")
+	if slices.ContainsFunc(status.MetaNodes, func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }) {
+		details = append(details, "a metadata node is down or faulty")
 	}
 	if partitions.Writable < partitions.Total {
 		details = append(details, fmt.Sprintf("%d partitions take writes", partitions.Writable))

@@ -17,7 +17,7 @@ const (
 	SafetyDegraded Safety = "degraded"
 	// SafetyUnavailable means that some partition has no verified live copy, or that none is writable.
 	SafetyUnavailable Safety = "unavailable"
-	// SafetyUnknown means that no leader has answered, so there is no current evidence.
+	// SafetyUnknown means that no leader has answered, or that some data nodes have yet to report to it.
 	SafetyUnknown Safety = "unknown"
 )
 
@@ -197,6 +197,8 @@ type MetaNodeStatus struct {
 	// Role is "leader", "follower" or "learner".
 	Role string `json:"role"`
 	IsUp bool   `json:"up"`
+	// Problem, unless empty, is why a member that may be up cannot be relied on.
+	Problem string `json:"problem,omitempty"`
 	// LagEntries is the number of log entries by which the member trails the leader.
 	LagEntries uint64 `json:"lag_entries"`
 }

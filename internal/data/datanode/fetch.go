@@ -1,7 +1,10 @@
 package datanode
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -19,7 +22,13 @@ const (
 	maxFetchDelay = 3 * time.Second
 	// fetchTimeout ends a fetch from a peer that runs but whose disk hangs.
 	fetchTimeout = 30 * time.Second
+	// A source whose fetches take longer than livenessInterval is pinged, and given up if it does not
+	// answer within livenessTimeout. A source that only waits for its budget or its disk answers.
+	livenessInterval = 200 * time.Millisecond
+	livenessTimeout  = 500 * time.Millisecond
 )
+
+var errUnresponsiveSource = model.Errorf(model.CodeUnavailable, "the node has sent nothing for %s", livenessTimeout)
 
 // peers implements reconcile.Peers over the transport.
 type peers struct {
@@ -28,17 +37,42 @@ type peers struct {
 }
 
 func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	sourceContexts := map[string]context.Context{}
 	outcomes := make(chan reconcile.FetchOutcome, len(fetches))
 	for index := range fetches {
 		fetch := &fetches[index]
-		wire.MethodFetchBlobs.Start(ctx, p.client, fetch.Address, &fetch.Request, nil, func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
+		if sourceContexts[fetch.Address] == nil {
+			sourceContext, cancelSource := context.WithCancelCause(ctx)
+			sourceContexts[fetch.Address] = sourceContext
+			watchers.Go(func() {
+				p.waitWhileResponsive(ctx, fetch.Address)
+				cancelSource(errUnresponsiveSource)
+			})
+		}
+		wire.MethodFetchBlobs.Start(sourceContexts[fetch.Address], p.client, fetch.Address, &fetch.Request, nil, func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
 			outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
 		})
 	}
 	for range fetches {
-		deliver(p.storeDataKeys(ctx, <-outcomes))
+		outcome := <-outcomes
+		if errors.Is(outcome.Err, context.Canceled) {
+			outcome.Err = cmp.Or(context.Cause(sourceContexts[fetches[outcome.Index].Address]), outcome.Err)
+		}
+		deliver(p.storeDataKeys(ctx, outcome))
+	}
+}
+
+// waitWhileResponsive returns when ctx ends or the peer fails to answer a ping. The transport would
+// take about 6 s to notice a frozen peer, and the reconcile loop waits for every fetch of a step.
+func (p peers) waitWhileResponsive(ctx context.Context, address string) {
+	for wait.Sleep(ctx, livenessInterval) == nil {
+		if !p.client.IsResponsive(ctx, address, livenessTimeout) {
+			return
+		}
 	}
 }
 

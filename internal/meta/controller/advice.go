@@ -53,8 +53,15 @@ func adviseOnClients(status *statusapi.Status) (all []statusapi.Advice) {
 		})
 	}
 	for _, node := range status.MetaNodes {
-		if !node.IsUp {
+		if !node.IsUp && node.Problem == "" {
 			downMetaNames = append(downMetaNames, node.Name)
+		}
+	}
+	for _, node := range status.MetaNodes {
+		if node.Problem != "" {
+			all = append(all, statusapi.Advice{
+				Problem: node.Name + ": " + node.Problem, Remedy: "inspect the group", Command: "photostore member list",
+			})
 		}
 	}
 	if len(downMetaNames) > 0 {
@@ -68,7 +75,7 @@ func adviseOnRedundancy(status *statusapi.Status) (all []statusapi.Advice) {
 	if count := partitions.ByCopyCount[0]; count > 0 {
 		var holderNames []string
 		for _, node := range status.DataNodes {
-			if node.UnavailableVnodes > 0 && slices.Contains([]string{"down", "dead", "replaced"}, node.State) {
+			if node.UnavailableVnodes > 0 && hasFailed(node) {
 				holderNames = append(holderNames, node.Name)
 			}
 		}

@@ -20,9 +20,11 @@ import (
 const (
 	// StepInterval is the delay after a Step that returned no change.
 	StepInterval = 100 * time.Millisecond
-	// membershipDelay is how long the members must be unchanged before rebalancing starts. Nodes
-	// that join together then share one plan, and no vnode moves twice.
-	membershipDelay = 2 * time.Second
+	// Rebalancing starts when the members have been unchanged for minMembershipDelay, so that nodes
+	// that join together share one plan and no vnode moves twice. A join that follows another within
+	// maxMembershipDelay suggests a series, and waits for twice the gap between the two.
+	minMembershipDelay = 2 * time.Second
+	maxMembershipDelay = 15 * time.Second
 )
 
 // View is the leader's applied state.
@@ -40,10 +42,11 @@ type Controller struct {
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
 	// members are the inputs of summary.plan, which is reused until they change or isPlanStale is set.
-	members          []*ring.Node
-	membersChangedAt time.Time
-	isPlanStale      bool
-	summary          *placementSummary
+	members []*ring.Node
+	// rebalanceAt is when rebalancing may start, and joinedAt the last join of a cluster with blobs.
+	rebalanceAt, joinedAt time.Time
+	isPlanStale           bool
+	summary               *placementSummary
 	// progress is indexed by node ID.
 	progress []progress
 	copyRate rateEstimator
@@ -103,7 +106,7 @@ func (c *Controller) listPlannedMoves(now time.Time, settings model.Settings, fl
 		return nil
 	}
 	lastKind := moveRebalance
-	if settings.BackgroundPaused || fleet.blobCount > 0 && now.Sub(c.membersChangedAt) < membershipDelay {
+	if settings.BackgroundPaused || (fleet.blobCount > 0 && now.Before(c.rebalanceAt)) {
 		lastKind = moveRestore
 	}
 	dispatch := newDispatcher(c.summary, fleet, c.progress)
@@ -119,7 +122,8 @@ func (c *Controller) refreshSummary(now time.Time, placementMap *ring.Map) {
 	}
 	members := planner.ListMembers(placementMap)
 	if !slices.EqualFunc(members, c.members, isEqualForPlanning) {
-		c.members, c.membersChangedAt, c.isPlanStale = members, now, true
+		c.postponeRebalancing(now, placementMap)
+		c.members, c.isPlanStale = members, true
 	}
 	if c.summary != nil && !c.isPlanStale {
 		c.summary = summarizePlacement(placementMap, c.summary.plan)
@@ -127,6 +131,19 @@ func (c *Controller) refreshSummary(now time.Time, placementMap *ring.Map) {
 		c.summary, c.isPlanStale = summarizePlacement(placementMap, planner.ComputePlan(placementMap)), false
 	}
 	c.movement.recordOutstanding(c.summary.plannedVnodes + c.summary.runningVnodes)
+}
+
+// postponeRebalancing sets rebalanceAt for a map whose members differ from those of c.summary.
+func (c *Controller) postponeRebalancing(now time.Time, placementMap *ring.Map) {
+	delay := minMembershipDelay
+	isJoin := c.summary != nil && placementMap.MaxNodeID() > c.summary.placementMap.MaxNodeID()
+	if isJoin && c.detector.buildFleetReport(placementMap).blobCount > 0 {
+		if gap := now.Sub(c.joinedAt); gap < maxMembershipDelay {
+			delay = min(max(2*gap, minMembershipDelay), maxMembershipDelay)
+		}
+		c.joinedAt = now
+	}
+	c.rebalanceAt = now.Add(delay)
 }
 
 func isEqualForPlanning(a, b *ring.Node) bool {

@@ -255,13 +255,21 @@ func TestPreviewMatchesRetirement(t *testing.T) {
 	require.Equal(t, "retired", decoded.DataNodes[0].State)
 }
 
-func TestPartlyAssignedNewClusterIsSafeAndUnsettled(t *testing.T) {
+func TestPartlyAssignedNewClusterLacksNoCopyAndIsUnsettled(t *testing.T) {
 	placementMap := ringtest.NewMap(t, partitionCount, 3, ringtest.NewRegistrations(1, 3))
 	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2, 3))
 	status := controller.New().BuildStatus(time.Time{}, controller.View{Map: placementMap})
 	controller.Summarize(status)
-	require.Equal(t, statusapi.SafetySafe, status.Safety)
+	require.Equal(t, partitionCount, status.Partitions.ByCopyCount[3])
 	require.False(t, status.IsSettled)
+}
+
+func TestNewLeaderIsNotSafeBeforeTheNodesReport(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	f.controller = controller.New()
+	require.Equal(t, statusapi.SafetyUnknown, f.getStatus().Safety)
+	f.runStep()
+	require.Equal(t, statusapi.SafetySafe, f.getStatus().Safety)
 }
 
 func TestPausedLeaderMarksNoNodeDown(t *testing.T) {
@@ -361,4 +369,15 @@ func BenchmarkThousandNodes(b *testing.B) {
 			b.ReportMetric(float64(len(codec.Marshal(f.view.Map.DeltaSince(0)))), "bytes")
 		}
 	})
+}
+
+func TestNodesThatJoinInASeriesShareOnePlan(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 30))
+	for number := 31; number <= 40; number++ {
+		f.addNodes(ringtest.NewRegistrations(number, number))
+		f.runFor(6 * time.Second)
+	}
+	f.requireBalanced()
+	// Only the first node, which starts before the series is known, gets more than its final share.
+	require.LessOrEqual(t, f.countCopiedVnodes(), vnodeCount/4+vnodeCount/31-vnodeCount/40+1)
 }

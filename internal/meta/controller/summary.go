@@ -14,7 +14,7 @@ func Summarize(status *statusapi.Status) {
 	for _, node := range status.MetaNodes {
 		if node.Role != "learner" {
 			voterCount++
-			if node.IsUp {
+			if node.IsUp && node.Problem == "" {
 				liveVoterCount++
 			}
 		}
@@ -28,6 +28,8 @@ func Summarize(status *statusapi.Status) {
 		status.Safety = statusapi.SafetyUnavailable
 	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || liveVoterCount < voterCount:
 		status.Safety = statusapi.SafetyDegraded
+	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
+		status.Safety = statusapi.SafetyUnknown
 	default:
 		status.Safety = statusapi.SafetySafe
 	}
@@ -37,6 +39,11 @@ func Summarize(status *statusapi.Status) {
 		status.Traffic.AddGateway(gateway.Traffic)
 	}
 	status.Advice = listAdvice(status)
+}
+
+// isUnreportedHolder reports whether the node's copies count only on the word of an earlier leader.
+func isUnreportedHolder(node statusapi.DataNodeStatus) bool {
+	return !node.IsUsageKnown && !hasFailed(node) && node.VnodeCount+node.RetainedVnodes > 0
 }
 
 func assessClientService(status *statusapi.Status) statusapi.ClientService {
@@ -67,4 +74,8 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 		}
 	}
 	return service
+}
+
+func hasFailed(node statusapi.DataNodeStatus) bool {
+	return node.State == "down" || node.State == "dead" || node.State == "replaced"
 }

@@ -29,7 +29,7 @@ var assets embed.FS
 
 // Cluster is the source of what the console shows. Its methods are called concurrently.
 type Cluster interface {
-	// ReadStatus returns a status with statusapi.SafetyUnknown if no leader answers.
+	// ReadStatus returns a status without a Leader if none answers.
 	ReadStatus(ctx context.Context) (*statusapi.Status, error)
 	ListBuckets(ctx context.Context) ([]indexquery.BucketUsage, error)
 	LocateObject(ctx context.Context, bucket, key string) (*fsck.Location, error)

@@ -8,14 +8,14 @@ import {
 } from "./view.js";
 
 /**
- * The fields of statusapi.Status that the page shows. A status whose safety is "unknown" has only
+ * The fields of statusapi.Status that the page shows. A status without a leader has only
  * clients, advice and meta_nodes.
  * @typedef {{per_second: number, p50_ms: number, p99_ms: number}} RequestRates
  * @typedef {{reads: RequestRates, writes: RequestRates, errors_per_second: number,
  *   sent_bytes_per_second: number, received_bytes_per_second: number}} Traffic
  * @typedef {{state: string, reason: string}} Service
  * @typedef {{problem: string, remedy: string, command?: string}} Advice
- * @typedef {{safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
+ * @typedef {{leader: string, safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
  *   meta_nodes: {name: string, role: string, up: boolean, lag_entries: number}[]}} Outage
  * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic,
  *   failures_tolerated: {data_nodes: number, meta_nodes: number},
@@ -51,7 +51,8 @@ function renderSafety({ safety, replicas, partitions, spread, failures_tolerated
       (partitions.under_spread > 0 ? ", which is too few" : ""),
     `Can lose ${formatCount(tolerated.data_nodes, "more data node")}, ${formatCount(tolerated.meta_nodes, "Raft member")}`,
   ];
-  setChildren("safety", createHeadline(safety.toUpperCase(), safety), ...notes.map(createNote));
+  const knownNotes = safety === "unknown" ? ["Some data nodes have yet to report to the new leader"] : notes;
+  setChildren("safety", createHeadline(safety.toUpperCase(), safety), ...knownNotes.map(createNote));
 }
 
 /** @type {(status: Status) => void} */
@@ -112,7 +113,7 @@ function renderCommon(status) {
     return { state, cells: [member.name, state, member.up && member.role ? formatNumber(member.lag_entries) : "–"] };
   })));
   for (const section of document.querySelectorAll("[data-needs-leader]")) {
-    section.toggleAttribute("hidden", status.safety === "unknown");
+    section.toggleAttribute("hidden", !status.leader);
   }
 }
 
@@ -149,11 +150,11 @@ function renderStatus(status) {
 async function pollStatus() {
   try {
     const status = await fetchJSON("status");
-    (status.safety === "unknown" ? renderOutage : renderStatus)(status);
+    (status.leader ? renderStatus : renderOutage)(status);
   } catch (error) {
     const service = { state: "unknown", reason: "the console does not answer" };
     renderOutage({
-      safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [],
+      leader: "", safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [],
       advice: [{ problem: `no current status: ${formatError(error)}`, remedy: "start the console and open its new URL", command: "photostore console" }],
     });
   }

@@ -1,0 +1,27 @@
+package rpc
+
+import (
+	"context"
+	"time"
+)
+
+// IsResponsive reports whether the peer answers a ping within timeout, or sends anything else
+// meanwhile. A peer behind a saturated link therefore counts as responsive, and a frozen one does not.
+func (c *Client) IsResponsive(ctx context.Context, address string, timeout time.Duration) bool {
+	receivedBytes := c.countReceivedBytes(address)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, _ = methodPing.Call(ctx, c, address, &Empty{}) // A refusal is an answer too.
+	return ctx.Err() == nil || c.countReceivedBytes(address) != receivedBytes
+}
+
+func (c *Client) countReceivedBytes(address string) (total uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, connection := range c.connections {
+		if key.address == address {
+			total += uint64(connection.transport.receivedBytes.Load())
+		}
+	}
+	return total
+}
