@@ -80,5 +80,5 @@ func TestClusterSecretRotatesUnderLoad(t *testing.T) {
 	require.NoError(t, os.WriteFile(oldPath, content, 0o600))
 	result := cluster.TryRun("status", "--secret-file", oldPath)
 	require.NotZero(t, result.ExitCode)
-	require.Contains(t, result.Stderr, "the same cluster secret")
+	require.Contains(t, result.Stderr, "wrong cluster secret")
 }

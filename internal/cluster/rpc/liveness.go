@@ -20,7 +20,7 @@ func (c *Client) countReceivedBytes(address string) (total uint64) {
 	defer c.mutex.Unlock()
 	for key, connection := range c.connections {
 		if key.address == address {
-			total += uint64(connection.transport.receivedBytes.Load())
+			total += connection.transport.receivedBytes.Load()
 		}
 	}
 	return total
