@@ -15,6 +15,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/datanode"
+	"photostore/internal/data/pacing"
 	"photostore/internal/data/reconcile"
 )
 
@@ -45,7 +46,7 @@ type dataProcess struct {
 	node         *dataNode
 	store        *blobstore.Store
 	reconciler   *reconcile.Reconciler
-	maintainer   *reconcile.Maintainer
+	maintainer   *datanode.Maintainer
 	registration ring.Registration
 	membership   *datanode.Membership
 	// wakeReconciler ends the reconciler's sleep.
@@ -64,7 +65,7 @@ func (s *simulation) findDataNode(name string) *dataNode {
 
 func (s *simulation) startDataNode(node *dataNode) {
 	d := &dataProcess{metaClient: newMetaClient(s.startProcess(node.host)), node: node}
-	logger, budget := s.newLogger(node.name), reconcile.NewBudget()
+	logger, budget := s.newLogger(node.name), pacing.NewBudget()
 	diskID := make([]byte, 8)
 	s.drawBytes(diskID)
 	var err error
@@ -73,18 +74,18 @@ func (s *simulation) startDataNode(node *dataNode) {
 		ManualCommit: true, Random: bytes.NewReader(diskID), OnCorrupt: d.handleCorruption,
 	})
 	requireSuccess(err, "open the store of "+node.name)
-	identity := d.store.Identity()
+	identity := d.store.GetIdentity()
 	d.registration = ring.Registration{
 		Disk: identity.DiskID, StartID: s.random.Uint64() | 1, Name: node.name, Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
 	}
-	d.ObserveState(indexquery.State{Cluster: identity.ClusterID, Lineage: identity.Lineage, Index: identity.HighestIndex, Witness: identity.Witness})
-	d.reconciler = reconcile.New(reconcile.Config{
+	d.reconciler, err = reconcile.New(reconcile.Config{
 		Store: d.store, Index: d, Peers: d, Budget: budget, Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
 	})
+	requireSuccess(err, "start the reconciler of "+node.name)
 	d.membership = datanode.NewMembership(datanode.MembershipConfig{
 		Registration: d.registration, Store: d.store, Reconciler: d.reconciler, States: d.metaClient, Logger: logger,
 	})
-	d.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
+	d.maintainer = datanode.NewMaintainer(datanode.MaintainerConfig{
 		Store: d.store, Budget: budget, ScrubInterval: scrubInterval, Clock: d.readMonotonicClock, Logger: logger,
 	})
 	node.running, d.afterStep = d, d.finishStep
@@ -116,7 +117,7 @@ func (s *simulation) stopDataNode(node *dataNode) {
 }
 
 func (d *dataProcess) finishStep() {
-	if d.isStoreChanged || d.store.Usage().Blobs != int64(len(d.node.disk.blobs)) {
+	if d.isStoreChanged || d.store.GetUsage().Blobs != int64(len(d.node.disk.blobs)) {
 		d.isStoreChanged = false
 		d.oracle.observeStore(d)
 	}

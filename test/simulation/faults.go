@@ -62,7 +62,7 @@ func (s *simulation) drawRate(limit float64) float64 { return max(0, limit*(2*s.
 func (s *simulation) stopFaults() {
 	s.lossRate, s.duplicationRate, s.lateRate, s.faultRates = 0, 0, 0, faultRates{}
 	for _, node := range s.dataNodes {
-		if d := node.running; d != nil && d.store.Usage().Failure != nil {
+		if d := node.running; d != nil && d.store.GetUsage().Failure != nil {
 			s.crashDataNode(node, true)
 		} else if d != nil {
 			d.injector = faultInjector{}

@@ -148,7 +148,7 @@ func (o *oracle) checkBlobCopies(placement *ring.Map, id model.BlobID) {
 
 func (d *dataProcess) listBlobs() blobSet {
 	listed := make(blobSet, len(d.node.disk.blobs))
-	for _, partition := range d.store.Partitions() {
+	for _, partition := range d.store.ListPartitions() {
 		for _, entry := range d.store.List(partition, model.BlobID{}, math.MaxInt32) {
 			listed[entry.Ref.ID] = true
 		}

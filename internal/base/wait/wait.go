@@ -35,3 +35,18 @@ func Notify(wakeups chan<- struct{}) {
 	default:
 	}
 }
+
+// RunSteps calls step until ctx ends: at once, and then after the delay that step returned or after
+// a token in wakeups, which may be nil. A worker that is a step function can also run on a simulated clock.
+func RunSteps(ctx context.Context, wakeups <-chan struct{}, step func() time.Duration) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		timer.Reset(step())
+		select {
+		case <-timer.C:
+		case <-wakeups:
+		case <-ctx.Done():
+		}
+	}
+}

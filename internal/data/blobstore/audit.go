@@ -2,7 +2,7 @@ package blobstore
 
 import "photostore/internal/cluster/model"
 
-// Auditor checks blobs against the files on the disk, and so does not rely on the in-memory index
+// Auditor checks blobs against the files on the disk, and so does not rely on the catalog
 // alone. It caches the files' sizes, so it serves one batch of checks on one goroutine.
 type Auditor struct {
 	store *Store

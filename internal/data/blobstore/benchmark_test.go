@@ -118,7 +118,7 @@ func BenchmarkOpen(b *testing.B) {
 		b.StartTimer()
 		store, err := Open(options)
 		require.NoError(b, err)
-		require.EqualValues(b, blobCount, store.Usage().Blobs)
+		require.EqualValues(b, blobCount, store.GetUsage().Blobs)
 		require.NoError(b, store.Close())
 	}
 	var usage syscall.Rusage

@@ -87,10 +87,10 @@ type segment struct {
 	number segmentNumber
 	// allocatedBytes is the length of the file's records, less the holes.
 	allocatedBytes int64
-	// liveBytes, liveCount and corruptCount describe the records that the index refers to.
+	// liveBytes, liveCount and corruptCount describe the records that the catalog refers to.
 	liveBytes               int64
 	liveCount, corruptCount int
-	// unsyncedDeletions are the records that left the index and are not yet in the deletion file.
+	// unsyncedDeletions are the records that left the catalog and are not yet in the deletion file.
 	unsyncedDeletions []entry
 	// pendingErasures are the extents that belong to no live record and may still hold bytes.
 	pendingErasures []extent
@@ -122,7 +122,7 @@ func (s *segment) needsErasure() bool { return len(s.pendingErasures) > 0 }
 
 func (s *segment) getGarbageBytes() int64 { return max(0, s.allocatedBytes-s.liveBytes) }
 
-// catalog is the in-memory index and the space accounting. It performs no I/O and no locking.
+// catalog is the in-memory table of blobs and the space accounting. It performs no I/O and no locking.
 type catalog struct {
 	partitionCount int
 	// partitions holds only the partitions that have entries.
@@ -164,7 +164,7 @@ func (c *catalog) findEntry(id model.BlobID) (entry, bool) {
 	return entry{}, false
 }
 
-// containsRecord reports whether the index still refers to the record of e.
+// containsRecord reports whether the catalog still refers to the record of e.
 func (c *catalog) containsRecord(e entry) bool {
 	current, found := c.findEntry(e.id)
 	return found && current.isSameRecord(e)
@@ -222,7 +222,7 @@ func (c *catalog) deleteEntry(id model.BlobID) {
 	}
 }
 
-// discardRecord schedules the deletion of a record that the index does not refer to.
+// discardRecord schedules the deletion of a record that the catalog does not refer to.
 func (c *catalog) discardRecord(e entry) {
 	s := c.segments[e.segment]
 	s.unsyncedDeletions = append(s.unsyncedDeletions, e)

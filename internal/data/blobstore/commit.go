@@ -23,7 +23,7 @@ const (
 type writeRequest struct {
 	blob  Blob
 	table []byte
-	// source is set by compaction: the copy takes effect only if the index still refers to source.
+	// source is set by compaction: the copy takes effect only if the catalog still refers to source.
 	source *entry
 	done   func(error)
 }

@@ -131,7 +131,7 @@ func (s *Store) sealSegment(seg *segment) {
 // reads the catalog, so the result does not depend on the segment's files being intact.
 func (s *Store) collectEntries(number segmentNumber) []entry {
 	var entries []entry
-	for _, id := range s.Partitions() {
+	for _, id := range s.ListPartitions() {
 		s.mutex.RLock()
 		for _, e := range s.catalog.getEntries(id) {
 			if e.segment == number {
@@ -178,7 +178,7 @@ func (s *Store) removeSegment(seg *segment) error {
 func (s *Store) copyRecords() (Progress, error) {
 	c := s.compaction
 	limitBytes := stepBytes
-	if s.Usage().Full {
+	if s.GetUsage().Full {
 		limitBytes = fullDiskStepBytes
 		if err := s.freeCopiedPrefix(c); err != nil {
 			return Progress{}, err

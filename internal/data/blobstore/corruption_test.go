@@ -20,7 +20,7 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) }})
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 4*blockSize)[0]
 	id, partition := blob.Ref.ID, blob.Ref.ID.Partition(testPartitionCount)
-	expectedDigest := store.DigestBelow(partition, math.MaxUint32)
+	expectedDigest := store.ComputeDigestBelow(partition, math.MaxUint32)
 	flipRecordByte(t, store, id, headerSize+blockSize+100)
 
 	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 4*blockSize)))
@@ -29,25 +29,25 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	require.NoError(t, store.Get(id, 2*blockSize, make([]byte, 100)), "the other blocks stay readable")
 	require.Equal(t, []model.BlobID{id}, reported)
 	require.Equal(t, []Entry{{Ref: blob.Ref, Corrupt: true}}, store.List(partition, model.BlobID{}, 10))
-	require.NotEqual(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
+	require.NotEqual(t, expectedDigest, store.ComputeDigestBelow(partition, math.MaxUint32))
 
 	require.NoError(t, putBlob(store, blob))
 	requireStored(t, store, blob)
-	require.Equal(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
-	require.Zero(t, store.Usage().CorruptBlobs)
+	require.Equal(t, expectedDigest, store.ComputeDigestBelow(partition, math.MaxUint32))
+	require.Zero(t, store.GetUsage().CorruptBlobs)
 }
 
 func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	seenDigests := map[model.Digest]bool{}
 	blobs := putBlobs(t, store, newBlobGenerator(4), 50*testPartitionCount, 50)
-	for _, partition := range store.Partitions() {
-		seenDigests[store.DigestBelow(partition, math.MaxUint32)] = true
+	for _, partition := range store.ListPartitions() {
+		seenDigests[store.ComputeDigestBelow(partition, math.MaxUint32)] = true
 	}
 	for _, blob := range blobs {
 		flipRecordByte(t, store, blob.Ref.ID, headerSize)
 		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
-		digest := store.DigestBelow(blob.Ref.ID.Partition(testPartitionCount), math.MaxUint32)
+		digest := store.ComputeDigestBelow(blob.Ref.ID.Partition(testPartitionCount), math.MaxUint32)
 		require.False(t, seenDigests[digest], "blob %s cancels the effect of earlier corrupt blobs", blob.Ref.ID)
 		seenDigests[digest] = true
 	}
@@ -61,7 +61,7 @@ func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
 		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
 		flipRecordByte(t, store, blob.Ref.ID, offset)
 		require.NoError(t, store.Verify(blob.Ref.ID))
-		require.Zero(t, store.Usage().CorruptBlobs)
+		require.Zero(t, store.GetUsage().CorruptBlobs)
 	}
 }
 
@@ -71,12 +71,12 @@ func TestScrubFindsCorruptionAndRemovedSegments(t *testing.T) {
 	store.sealSegment(store.catalog.segments[1])
 	blobs := putBlobs(t, store, generator, 3000, 100)
 	require.Equal(t, store.catalog.liveBytes, runUntilDone(t, store.ScrubStep), "a pass reads each record once")
-	require.Zero(t, store.Usage().CorruptBlobs)
+	require.Zero(t, store.GetUsage().CorruptBlobs)
 
 	flipRecordByte(t, store, blobs[1234].Ref.ID, headerSize)
 	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
 	runUntilDone(t, store.ScrubStep)
-	require.EqualValues(t, 11, store.Usage().CorruptBlobs)
+	require.EqualValues(t, 11, store.GetUsage().CorruptBlobs)
 }
 
 func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
@@ -89,7 +89,7 @@ func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
 
 	store = openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})})
 	requireStored(t, store, slices.Concat(blobs[:3], blobs[4:9], blobs[10:19])...)
-	require.EqualValues(t, 1, store.Usage().CorruptBlobs)
+	require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
 	requireCode(t, model.CodeBlobMissing, store.Verify(blobs[3].Ref.ID))
 	requireCode(t, model.CodeBlobCorrupt, store.Verify(blobs[9].Ref.ID))
 	requireCode(t, model.CodeBlobMissing, store.Verify(blobs[19].Ref.ID))
@@ -109,7 +109,7 @@ func TestRecoveryOfTruncatedSegment(t *testing.T) {
 		}
 
 		store = openStore(t, options)
-		require.EqualValues(t, 7, store.Usage().Blobs)
+		require.EqualValues(t, 7, store.GetUsage().Blobs)
 		requireStored(t, store, append(blobs[:7], putBlobs(t, store, generator, 3, 5000)...)...)
 	}
 }
@@ -125,7 +125,7 @@ func TestCorruptIndexFileIsRebuilt(t *testing.T) {
 
 		store = openStore(t, options)
 		requireStored(t, store, blobs...)
-		require.EqualValues(t, len(blobs), store.Usage().Blobs)
+		require.EqualValues(t, len(blobs), store.GetUsage().Blobs)
 	})
 }
 
@@ -141,7 +141,7 @@ func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
 	require.NoError(t, store.Sync())
 	flipRecordByte(t, store, outer.Ref.ID, 0)
 
-	require.Zero(t, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).Usage().Blobs)
+	require.Zero(t, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).GetUsage().Blobs)
 }
 
 // FuzzScanSegment overwrites part of a valid segment and truncates it. The scan must return every
@@ -200,7 +200,7 @@ func TestRemovedActiveSegmentIsReportedAndTakesNoMoreWrites(t *testing.T) {
 	putBlobs(t, store, generator, 3, 100)
 	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
 	require.NoError(t, store.CheckDisk())
-	require.EqualValues(t, 3, store.Usage().CorruptBlobs)
+	require.EqualValues(t, 3, store.GetUsage().CorruptBlobs)
 	blobs := putBlobs(t, store, generator, 3, 100)
 	require.NoError(t, store.Close())
 	requireStored(t, openStore(t, options), blobs...)
@@ -263,7 +263,7 @@ func TestCorruptFlagSurvivesARestart(t *testing.T) {
 		require.Equal(t, expectedCount == 0, store.Verify(id) == nil)
 		require.NoError(t, store.Close())
 		store = openStore(t, options)
-		require.EqualValues(t, expectedCount, store.Usage().CorruptBlobs)
+		require.EqualValues(t, expectedCount, store.GetUsage().CorruptBlobs)
 	}
 }
 
@@ -281,7 +281,7 @@ func TestOnlyDamageMarksACopyCorrupt(t *testing.T) {
 		_, err := readWholeBlob(store, putBlobs(t, store, newBlobGenerator(12), 1, 100)[0])
 		require.ErrorContains(t, err, cause.Error())
 		require.Equal(t, expected.isCorrupt, model.CodeOf(err) == model.CodeBlobCorrupt, cause)
-		require.Equal(t, expected.isCorrupt, store.Usage().CorruptBlobs == 1, cause)
-		require.Equal(t, expected.isDiskFailed, store.Usage().Failure != nil, cause)
+		require.Equal(t, expected.isCorrupt, store.GetUsage().CorruptBlobs == 1, cause)
+		require.Equal(t, expected.isDiskFailed, store.GetUsage().Failure != nil, cause)
 	}
 }

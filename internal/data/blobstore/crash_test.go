@@ -148,7 +148,7 @@ func TestCrashesLoseNoAcknowledgedBlobAndRestoreNoSyncedDeletion(t *testing.T) {
 			for range 12 {
 				c.restart()
 				c.checkRecoveredState()
-				for c.store.Usage().Failure == nil {
+				for c.store.GetUsage().Failure == nil {
 					c.runRandomOperation()
 				}
 			}

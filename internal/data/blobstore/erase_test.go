@@ -103,7 +103,7 @@ func TestReplacedRecordOnABadSectorDoesNotFailTheDisk(t *testing.T) {
 	require.Error(t, store.Verify(blobs[1].Ref.ID))
 	require.NoError(t, putBlob(store, blobs[1]))
 	runUntilDone(t, store.EraseStep)
-	require.NoError(t, store.Usage().Failure)
+	require.NoError(t, store.GetUsage().Failure)
 	requireStored(t, store, blobs...)
 }
 

@@ -12,7 +12,7 @@ import (
 // error is fs.ErrNotExist if there is none.
 func ReadIdentity(fs vfs.FS, path string) (Identity, error) {
 	stored, err := (&directory{fs: fs, path: path}).readIdentity()
-	return stored.Identity, err
+	return stored.identity, err
 }
 
 // checkOwnership returns an error unless the directory holds a store or may be formatted. It only

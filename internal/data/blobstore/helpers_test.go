@@ -55,7 +55,7 @@ func openStore(t testing.TB, options Options) *Store {
 	store, err := Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
-	if identity := store.Identity(); identity.PartitionCount == 0 {
+	if identity := store.GetIdentity(); identity.PartitionCount == 0 {
 		identity.ClusterID, identity.PartitionCount = 7, testPartitionCount
 		require.NoError(t, store.SaveIdentity(identity))
 	}

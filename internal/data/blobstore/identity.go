@@ -1,11 +1,14 @@
 package blobstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math/bits"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
@@ -19,60 +22,68 @@ const (
 )
 
 // Identity binds a directory to a cluster (invariant I10). A new directory has only DiskID and HasPathName.
+//
+// The identity file also holds the state that must change atomically with these fields. The store
+// does not interpret it. Its owner embeds Identity in a struct, whose CBOR keys are 3, 4 and 6 to 19.
 type Identity struct {
 	DiskID    model.DiskID    `cbor:"1,keyasint"`
 	ClusterID model.ClusterID `cbor:"2,keyasint"`
-	Lineage   model.Lineage   `cbor:"3,keyasint"`
-	// HighestIndex is the highest log index of Lineage that the node has recorded.
-	HighestIndex model.LogIndex `cbor:"4,keyasint"`
 	// PartitionCount must be set before the first write, and never changes afterwards.
 	PartitionCount int `cbor:"5,keyasint"`
-	// Witness is the newest committed log position that the node has recorded (invariant I8).
-	Witness model.Witness `cbor:"6,keyasint,omitzero"`
-	// The orphans of the generations below SweptFloor are deleted, and so are the blobs that left
-	// the index in the generations below DeletionCursor.
-	SweptFloor     model.Generation `cbor:"7,keyasint,omitempty"`
-	DeletionCursor model.Generation `cbor:"8,keyasint,omitempty"`
-	// CopiedBytes is what backfill has copied to this disk in total.
-	CopiedBytes int64 `cbor:"9,keyasint,omitempty"`
 	// HasPathName is set in every new directory. The default name of its node depends on its whole path.
 	HasPathName bool `cbor:"20,keyasint,omitempty"`
 }
 
+// IdentityRecord is an Identity, or a struct that embeds one.
+type IdentityRecord interface{ extractIdentity() Identity }
+
+func (i Identity) extractIdentity() Identity { return i }
+
 type identityFile struct {
-	Version  int      `cbor:"1,keyasint"`
-	Identity Identity `cbor:"2,keyasint"`
+	Version int `cbor:"1,keyasint"`
+	// Record is the encoded IdentityRecord, and identity the store's part of it.
+	Record   cbor.RawMessage `cbor:"2,keyasint"`
+	identity Identity
 }
 
-// Identity returns the stored identity.
-func (s *Store) Identity() Identity {
+func newIdentityFile(version int, record IdentityRecord) identityFile {
+	return identityFile{Version: version, Record: codec.Marshal(record), identity: record.extractIdentity()}
+}
+
+// GetIdentity returns the stored identity.
+func (s *Store) GetIdentity() Identity {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.identity
 }
 
-// SaveIdentity replaces the stored identity atomically and durably. DiskID cannot change, and
+// DecodeIdentity fills record, which is a pointer, with what SaveIdentity has stored.
+func (s *Store) DecodeIdentity(record IdentityRecord) error {
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	return codec.Unmarshal(s.identityRecord, record)
+}
+
+// SaveIdentity replaces the stored record atomically and durably. DiskID cannot change, and
 // ClusterID and PartitionCount can be set only once.
-func (s *Store) SaveIdentity(identity Identity) error {
+func (s *Store) SaveIdentity(record IdentityRecord) error {
 	s.identityMutex.Lock()
 	defer s.identityMutex.Unlock()
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	current := s.Identity()
-	if identity == current {
-		return nil
-	}
-	if err := checkIdentityChange(current, identity); err != nil {
+	file := newIdentityFile(s.directoryVersion, record)
+	if err := checkIdentityChange(s.GetIdentity(), file.identity); err != nil {
 		return err
 	}
-	if err := s.directory.writeIdentity(identityFile{Version: s.directoryVersion, Identity: identity}); err != nil {
+	if err := s.directory.writeIdentity(file); err != nil {
 		return s.classifyWriteError(err)
 	}
+	s.identityRecord = file.Record
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.identity = identity
-	s.catalog.partitionCount = identity.PartitionCount
+	s.identity = file.identity
+	s.catalog.partitionCount = file.identity.PartitionCount
 	return nil
 }
 
@@ -83,7 +94,7 @@ func (s *Store) raiseDirectoryVersion(version int) error {
 	}
 	s.identityMutex.Lock()
 	defer s.identityMutex.Unlock()
-	if err := s.directory.writeIdentity(identityFile{Version: version, Identity: s.Identity()}); err != nil {
+	if err := s.directory.writeIdentity(identityFile{Version: version, Record: s.identityRecord}); err != nil {
 		return err
 	}
 	s.directoryVersion = version
@@ -99,7 +110,7 @@ func (s *Store) checkDirectory() error {
 		return err
 	}
 	stored, err := s.directory.readIdentity()
-	if err == nil && (stored.Identity != s.Identity() || getInode(lockInfo) != s.directory.lockInode) {
+	if err == nil && (!bytes.Equal(stored.Record, s.identityRecord) || getInode(lockInfo) != s.directory.lockInode) {
 		return errors.New("another program has replaced the directory's files")
 	}
 	return err
@@ -139,6 +150,9 @@ func (d *directory) readIdentity() (identityFile, error) {
 		err = fmt.Errorf("the directory has format version %d, and this program reads versions %d to %d",
 			file.Version, directoryVersion1, directoryVersion2)
 	}
+	if err == nil {
+		err = codec.Unmarshal(file.Record, &file.identity)
+	}
 	return file, err
 }
 
@@ -149,6 +163,6 @@ func (d *directory) createIdentity(random io.Reader) (identityFile, error) {
 		return identityFile{}, fmt.Errorf("generate DiskID: %w", err)
 	}
 	diskID := model.DiskID(max(1, binary.LittleEndian.Uint64(entropy[:])))
-	file := identityFile{Version: directoryVersion1, Identity: Identity{DiskID: diskID, HasPathName: true}}
+	file := newIdentityFile(directoryVersion1, Identity{DiskID: diskID, HasPathName: true})
 	return file, d.writeIdentity(file)
 }

@@ -10,16 +10,16 @@ type Entry struct {
 	Corrupt bool
 }
 
-// Partitions returns the partitions that hold blobs, in ascending order.
-func (s *Store) Partitions() []model.PartitionID {
+// ListPartitions returns the partitions that hold blobs, in ascending order.
+func (s *Store) ListPartitions() []model.PartitionID {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.catalog.listPartitions()
 }
 
-// DigestBelow returns the digest of a partition's generations below bound. While they include a
+// ComputeDigestBelow returns the digest of a partition's generations below bound. While they include a
 // corrupt copy, it differs from that of any set of blobs. Its cost follows the number of other blobs.
-func (s *Store) DigestBelow(id model.PartitionID, bound model.Generation) model.Digest {
+func (s *Store) ComputeDigestBelow(id model.PartitionID, bound model.Generation) model.Digest {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	p := s.catalog.partitions[id]

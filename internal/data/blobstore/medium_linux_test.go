@@ -82,7 +82,7 @@ func TestScrubAndDeepAuditFindDamageThatTheCacheHides(t *testing.T) {
 
 	requireCode(t, model.CodeBlobCorrupt, store.NewAuditor().CheckBlob(blobs[1].Ref, true))
 	runUntilDone(t, store.ScrubStep)
-	require.EqualValues(t, 2, store.Usage().CorruptBlobs)
+	require.EqualValues(t, 2, store.GetUsage().CorruptBlobs)
 }
 
 func TestRestartKeepsTheCopyThatTheMediumHolds(t *testing.T) {
@@ -125,7 +125,7 @@ func TestRestartDoesNotListABlobThatOnlyTheCacheHolds(t *testing.T) {
 
 	store = disk.openStore()
 	requireStored(t, store, blobs[0])
-	require.EqualValues(t, 1, store.Usage().Blobs)
+	require.EqualValues(t, 1, store.GetUsage().Blobs)
 }
 
 func TestStoreWorksWithSectorsOf16KiB(t *testing.T) {
@@ -144,7 +144,7 @@ func testEveryKindOfIO(t *testing.T, disk loopDisk) {
 
 	store = disk.openStore()
 	runUntilDone(t, store.ScrubStep)
-	require.Zero(t, store.Usage().CorruptBlobs)
+	require.Zero(t, store.GetUsage().CorruptBlobs)
 	requireStored(t, store, kept...)
 	requireErased(t, store, deleted...)
 }

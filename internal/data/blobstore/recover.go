@@ -35,7 +35,7 @@ func (s *Store) recoverState() error {
 	if err != nil {
 		return fmt.Errorf("load identity (an empty directory joins as a new node): %w", err)
 	}
-	s.identity, s.directoryVersion = stored.Identity, stored.Version
+	s.identity, s.identityRecord, s.directoryVersion = stored.identity, stored.Record, stored.Version
 	s.diskID = s.identity.DiskID
 	if err := s.directory.loadGeometry(); err != nil {
 		return err

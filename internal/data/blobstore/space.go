@@ -50,8 +50,8 @@ type Usage struct {
 	Failure error
 }
 
-// Usage returns the current usage. It performs no I/O.
-func (s *Store) Usage() Usage {
+// GetUsage returns the current usage. It performs no I/O.
+func (s *Store) GetUsage() Usage {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return Usage{
@@ -158,7 +158,7 @@ func (s *Store) runWithReserve(operation func() error) error {
 // updateReserveFile keeps the reserve file within a factor of two of its target size. The caller
 // holds maintenanceMutex.
 func (s *Store) updateReserveFile() error {
-	usage := s.Usage()
+	usage := s.GetUsage()
 	targetBytes := min(usage.Bytes/reserveDivisor/reserveUnit*reserveUnit, maxReserveBytes)
 	if usage.Full || (s.reserveFileBytes >= targetBytes/2 && s.reserveFileBytes <= targetBytes*2) {
 		return nil

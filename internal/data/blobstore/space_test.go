@@ -22,19 +22,19 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 				emptyBytes := measureDirectory(t, options)
 				blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
 				runUntilDone(t, store.CompactStep)
-				require.Less(t, measureDirectory(t, options), store.Usage().Bytes*3/2)
+				require.Less(t, measureDirectory(t, options), store.GetUsage().Bytes*3/2)
 				require.NoError(t, store.Close())
 
 				store = openStore(t, options)
 				requireStored(t, store, blobs...)
-				require.EqualValues(t, len(blobs), store.Usage().Blobs)
+				require.EqualValues(t, len(blobs), store.GetUsage().Blobs)
 				require.Zero(t, runUntilDone(t, store.CompactStep), "a restart creates no work")
 				for _, blob := range blobs {
 					require.NoError(t, store.Delete(blob.Ref.ID))
 				}
 				runUntilDone(t, store.CompactStep)
 				require.Equal(t, emptyBytes, measureDirectory(t, options))
-				require.Zero(t, store.Usage().FileBytes)
+				require.Zero(t, store.GetUsage().FileBytes)
 			})
 		})
 	}
@@ -49,7 +49,7 @@ func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
 		corrupt := blobs[5]
 		flipRecordByte(t, store, corrupt.Ref.ID, headerSize)
 		runUntilDone(t, store.CompactStep)
-		require.EqualValues(t, 1, store.Usage().CorruptBlobs)
+		require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
 		flipRecordByte(t, store, corrupt.Ref.ID, headerSize)
 		requireStored(t, store, blobs...)
 
@@ -66,7 +66,7 @@ func fillStore(t *testing.T, store *Store, generator blobGenerator) (blobs []Blo
 		blob := generator.generateBlob(30_000)
 		if err := putBlob(store, blob); err != nil {
 			requireCode(t, model.CodeDiskFull, err)
-			require.True(t, store.Usage().Full)
+			require.True(t, store.GetUsage().Full)
 			return blobs
 		}
 		blobs = append(blobs, blob)
@@ -80,7 +80,7 @@ func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
 		blobs := fillStore(t, store, generator)
 		require.NoError(t, store.Close())
 		store = openStore(t, options)
-		require.True(t, store.Usage().Full)
+		require.True(t, store.GetUsage().Full)
 		requireStored(t, store, blobs...)
 
 		// A fifth is less garbage than a disk with free space would compact.
@@ -124,7 +124,7 @@ func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
 	requireStored(t, store, blobs...)
 	blobs = deleteAllButEvery(t, store, blobs, 2)
 	runUntilDone(t, store.CompactStep)
-	require.Zero(t, store.Usage().GarbageBytes)
+	require.Zero(t, store.GetUsage().GarbageBytes)
 	require.NoError(t, store.CheckDisk())
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
 }
@@ -145,7 +145,7 @@ func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
 			requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(100)))
 			require.ErrorContains(t, store.CheckDisk(), cause.Error())
 		}
-		require.EqualValues(t, 3, store.Usage().Blobs)
+		require.EqualValues(t, 3, store.GetUsage().Blobs)
 		requireStored(t, store, blobs...)
 	}
 }

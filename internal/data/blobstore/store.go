@@ -62,8 +62,9 @@ type Store struct {
 	readers   *readerCache
 	queue     commitQueue
 
-	// identityMutex serializes the uses of the identity file.
-	identityMutex sync.Mutex
+	// identityMutex serializes the uses of the identity file, and guards identityRecord.
+	identityMutex  sync.Mutex
+	identityRecord []byte
 	// directoryVersion changes only under both commitMutex and identityMutex.
 	directoryVersion int
 

@@ -66,7 +66,7 @@ func TestPutRejectsInvalidBlobs(t *testing.T) {
 		testCase.modify(&blob)
 		require.Equal(t, testCase.expected, model.CodeOf(putBlob(store, blob)), name)
 	}
-	require.EqualValues(t, 1, store.Usage().Blobs)
+	require.EqualValues(t, 1, store.GetUsage().Blobs)
 	requireStored(t, store, stored)
 	require.NoError(t, store.Close())
 	requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(1)))
@@ -80,7 +80,7 @@ func TestWriteQueueIsBounded(t *testing.T) {
 	for range maxQueuedWrites + 5 {
 		store.PutAsync(generator.generateBlob(1), func(err error) { resultCounts[model.CodeOf(err)]++ })
 	}
-	require.Zero(t, store.Usage().Blobs, "a queued blob is not visible")
+	require.Zero(t, store.GetUsage().Blobs, "a queued blob is not visible")
 	require.NoError(t, store.Sync())
 	require.Equal(t, map[model.Code]int{"": maxQueuedWrites, model.CodeOverloaded: 5}, resultCounts)
 }
@@ -89,8 +89,8 @@ func TestListAndDigestsFollowGenerations(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(4), 3000, 10), 3)
 	slices.SortFunc(blobs, func(a, b Blob) int { return a.Ref.ID.Compare(b.Ref.ID) })
-	require.Len(t, store.Partitions(), testPartitionCount)
-	for _, partition := range store.Partitions() {
+	require.Len(t, store.ListPartitions(), testPartitionCount)
+	for _, partition := range store.ListPartitions() {
 		var expectedDigest, expectedOldDigest model.Digest
 		var expectedNew []Entry
 		for _, blob := range blobs {
@@ -104,8 +104,8 @@ func TestListAndDigestsFollowGenerations(t *testing.T) {
 				expectedNew = append(expectedNew, Entry{Ref: blob.Ref})
 			}
 		}
-		require.Equal(t, expectedDigest, store.DigestBelow(partition, math.MaxUint32))
-		require.Equal(t, expectedOldDigest, store.DigestBelow(partition, 2))
+		require.Equal(t, expectedDigest, store.ComputeDigestBelow(partition, math.MaxUint32))
+		require.Equal(t, expectedOldDigest, store.ComputeDigestBelow(partition, 2))
 		require.Equal(t, expectedNew, store.List(partition, model.FirstBlobID(2), 1000))
 		require.Equal(t, expectedNew[3:5], store.List(partition, expectedNew[3].Ref.ID, 2))
 	}
@@ -120,7 +120,7 @@ func TestIdentityIsDurableAndBoundToOneCluster(t *testing.T) {
 	_, err = Open(Options{FS: fs, Directory: "/node/data"})
 	require.ErrorContains(t, err, "another process")
 
-	identity := Identity{DiskID: store.Identity().DiskID, ClusterID: 9, Lineage: 2, HighestIndex: 77, PartitionCount: 48}
+	identity := Identity{DiskID: store.GetIdentity().DiskID, ClusterID: 9, PartitionCount: 48}
 	requireCode(t, model.CodeInvalidArgument, store.SaveIdentity(identity))
 	identity.PartitionCount = 64
 	require.NoError(t, store.SaveIdentity(identity))
@@ -133,7 +133,7 @@ func TestIdentityIsDurableAndBoundToOneCluster(t *testing.T) {
 		modify(&changed)
 		require.Error(t, store.SaveIdentity(changed))
 	}
-	require.Equal(t, identity, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).Identity())
+	require.Equal(t, identity, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).GetIdentity())
 }
 
 func TestOpenRefusesSegmentsWithoutValidIdentity(t *testing.T) {
@@ -160,7 +160,7 @@ func TestWipedDirectoryFailsTheDisk(t *testing.T) {
 	require.NoError(t, store.CheckDisk())
 	require.NoError(t, os.RemoveAll(directory))
 	requireCode(t, model.CodeUnavailable, store.CheckDisk())
-	require.Error(t, store.Usage().Failure)
+	require.Error(t, store.GetUsage().Failure)
 	requireCode(t, model.CodeUnavailable, putBlob(store, newBlobGenerator(7).generateBlob(1)))
 }
 
@@ -208,7 +208,7 @@ func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
 		require.NoError(t, store.Close())
 		store = openStore(t, options)
 		requireStored(t, store, slices.Concat(kept...)...)
-		require.EqualValues(t, len(slices.Concat(kept...)), store.Usage().Blobs)
+		require.EqualValues(t, len(slices.Concat(kept...)), store.GetUsage().Blobs)
 	})
 }
 
@@ -250,4 +250,21 @@ func TestLargePartitionGrowsAndShrinksInOrder(t *testing.T) {
 		expected = slices.Delete(expected, index, index+1)
 	}
 	require.Nil(t, p.mapping)
+}
+
+func TestIdentityFileKeepsTheFieldsOfItsOwner(t *testing.T) {
+	type extendedIdentity struct {
+		Identity
+		Cursor int `cbor:"3,keyasint"`
+	}
+	options := Options{FS: vfs.NewMem()}
+	store := openStore(t, options)
+	expected := extendedIdentity{Identity: store.GetIdentity(), Cursor: 77}
+	require.NoError(t, store.SaveIdentity(expected))
+	require.NoError(t, store.raiseDirectoryVersion(directoryVersion2))
+	require.NoError(t, store.Close())
+
+	var actual extendedIdentity
+	require.NoError(t, openStore(t, options).DecodeIdentity(&actual))
+	require.Equal(t, expected, actual)
 }

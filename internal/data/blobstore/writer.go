@@ -56,7 +56,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 			return nil, 0, err
 		}
 	}
-	file, start, recordsEnd, writeEnd := w.planWrite(batch, s.directory.geometry, !s.Usage().Full)
+	file, start, recordsEnd, writeEnd := w.planWrite(batch, s.directory.geometry, !s.GetUsage().Full)
 	content := s.directory.geometry.GetAlignedBuffer(writeEnd - start)
 	defer content.Release()
 	entries, position := w.entries, 0

@@ -10,11 +10,11 @@ import (
 )
 
 func (n *node) handleDescribeCluster(context.Context, *rpc.Empty) (*wire.DescribeClusterResponse, error) {
-	identity, state := n.store.Identity(), n.meta.GetState()
-	if identity.ClusterID == 0 {
+	saved, state := n.reconciler.GetSavedCheckpoint(), n.meta.GetState()
+	if saved.ClusterID == 0 {
 		return nil, model.Errorf(model.CodeInvalidRequest, "data node %s has never joined a cluster", n.registration.Name)
 	}
-	return &wire.DescribeClusterResponse{PartitionCount: identity.PartitionCount, Adoption: indexcmd.Adoption{
-		Cluster: identity.ClusterID, Lineage: max(identity.Lineage, state.Lineage), Generation: max(identity.DeletionCursor, state.Generation),
+	return &wire.DescribeClusterResponse{PartitionCount: saved.PartitionCount, Adoption: indexcmd.Adoption{
+		Cluster: saved.ClusterID, Lineage: max(saved.Lineage, state.Lineage), Generation: max(saved.DeletionCursor, state.Generation),
 	}}, nil
 }

@@ -30,7 +30,7 @@ func registerAuditHandlers(server *rpc.Server, store *blobstore.Store) {
 }
 
 func (d auditServer) checkDiskID(expected model.DiskID) error {
-	if actual := d.store.Identity().DiskID; actual != expected {
+	if actual := d.store.GetIdentity().DiskID; actual != expected {
 		return model.Errorf(model.CodeWrongCluster, "this node has disk %x, not %x", actual, expected)
 	}
 	return nil
@@ -73,7 +73,7 @@ func (d auditServer) listPage(request *wire.ListCopiesRequest, limit int) (page 
 }
 
 func (d auditServer) getPosition(entry blobstore.Entry) *wire.CopyPosition {
-	return &wire.CopyPosition{Partition: entry.Ref.ID.Partition(d.store.Identity().PartitionCount), ID: entry.Ref.ID}
+	return &wire.CopyPosition{Partition: entry.Ref.ID.Partition(d.store.GetIdentity().PartitionCount), ID: entry.Ref.ID}
 }
 
 func (d auditServer) listCopies(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListCopiesResponse, error) {

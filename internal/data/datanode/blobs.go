@@ -86,9 +86,9 @@ func (n *node) reserveWrite(request *wire.PutBlobRequest, dataBytes int) (int64,
 }
 
 func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(error)) {
-	n.monitor.writes.begin()
+	n.health.writes.begin()
 	n.store.PutAsync(blob, func(err error) {
-		n.monitor.writes.end(time.Since(startedAt))
+		n.health.writes.end(time.Since(startedAt))
 		if err == nil {
 			err = n.membership.CheckStoredBlob(blob.Ref.ID)
 		}
@@ -99,7 +99,7 @@ func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(
 func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 	payload.Release()
 	read := readRequest{GetBlobRequest: request, responder: responder, receivedAt: time.Now()}
-	n.monitor.reads.begin()
+	n.health.reads.begin()
 	select {
 	case n.reads <- read:
 	default:
@@ -121,7 +121,7 @@ func (n *node) serveReads() {
 func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
 	latency := time.Since(read.receivedAt)
 	read.responder.Respond(nil, data, err)
-	n.monitor.reads.end(latency)
+	n.health.reads.end(latency)
 	n.metrics.reads.record(latency, data.Len(), err)
 	data.Release()
 }

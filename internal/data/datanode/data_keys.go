@@ -130,10 +130,10 @@ func (n *node) openDataKeys(config *Config) {
 	n.keys = &keySynchronizer{
 		store: keystore.New(config.FS, config.Directory, wrappers), wrappers: wrappers, index: n.meta, logger: n.logger,
 		checkDisk: func() error {
-			if n.store.Identity().ClusterID == 0 {
+			if n.store.GetIdentity().ClusterID == 0 {
 				return n.membership.CheckRegistered()
 			}
-			return n.store.Usage().Failure
+			return n.store.GetUsage().Failure
 		},
 	}
 	if _, err := n.keys.store.Save(nil); err != nil {

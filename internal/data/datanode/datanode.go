@@ -17,13 +17,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
+	"photostore/internal/data/pacing"
 	"photostore/internal/data/reconcile"
 )
 
@@ -70,11 +70,11 @@ type node struct {
 	store        *blobstore.Store
 	meta         *metaclient.Client
 	keys         *keySynchronizer
-	budget       *reconcile.Budget
+	budget       *pacing.Budget
 	reconciler   *reconcile.Reconciler
-	maintainer   *reconcile.Maintainer
+	maintainer   *Maintainer
 	metrics      *metrics
-	monitor      diskMonitor
+	health       diskHealthTracker
 
 	membership *Membership
 	// heartbeatError is the outcome of the last heartbeat.
@@ -107,7 +107,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		memory:       memory,
 		setHeapLimit: config.SetHeapLimit,
 		logger:       config.Logger,
-		budget:       reconcile.NewBudget(),
+		budget:       pacing.NewBudget(),
 		reads:        make(chan readRequest, maxQueuedReads),
 		fetchSlots:   make(chan struct{}, maxConcurrentFetches),
 	}
@@ -126,17 +126,18 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.registration = newRegistration(&config, n.store, listener.Addr())
 	n.meta = metaclient.New(metaclient.Config{Addresses: config.MetaAddresses, Credentials: config.Credentials, IsBackground: true})
 	defer n.meta.Close()
-	identity := n.store.Identity()
-	n.meta.ObserveState(indexquery.State{Cluster: identity.ClusterID, Lineage: identity.Lineage, Index: identity.HighestIndex, Witness: identity.Witness})
 	n.openDataKeys(&config)
-	n.reconciler = reconcile.New(reconcile.Config{
+	n.reconciler, err = reconcile.New(reconcile.Config{
 		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys}, Budget: n.budget,
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Metrics: config.Metrics,
 	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	n.membership = NewMembership(MembershipConfig{
 		Registration: n.registration, Store: n.store, Reconciler: n.reconciler, States: n.meta, Logger: config.Logger,
 	})
-	n.maintainer = reconcile.NewMaintainer(reconcile.MaintainerConfig{
+	n.maintainer = NewMaintainer(MaintainerConfig{
 		Store: n.store, Budget: n.budget, ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),
 		Clock: time.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -144,15 +145,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.SetReadinessCheck != nil {
 		config.SetReadinessCheck(n.checkReadiness)
 	}
-	n.logger.Info("data node started", "address", n.registration.Address, "disk", fmt.Sprintf("%016x", identity.DiskID), "blobs", n.store.Usage().Blobs)
+	n.logger.Info("data node started", "address", n.registration.Address, "disk", fmt.Sprintf("%016x", n.registration.Disk), "blobs", n.store.GetUsage().Blobs)
 	return n.serve(ctx, rpc.NewServer(config.Credentials, config.Logger), listener)
 }
 
 func newRegistration(config *Config, store *blobstore.Store, listenAddress net.Addr) ring.Registration {
 	const gibibyte = 1 << 30
-	capacityWeight := uint32(min(max((store.Usage().CapacityBytes+gibibyte/2)/gibibyte, 1), ring.MaxWeight))
+	capacityWeight := uint32(min(max((store.GetUsage().CapacityBytes+gibibyte/2)/gibibyte, 1), ring.MaxWeight))
 	return ring.Registration{
-		Disk:    store.Identity().DiskID,
+		Disk:    store.GetIdentity().DiskID,
 		StartID: rand.Uint64() | 1,
 		Name:    config.Name,
 		Address: cmp.Or(config.AdvertiseAddress, listenAddress.String()),
@@ -211,7 +212,7 @@ func (n *node) handleCorruption(id model.BlobID) {
 }
 
 func (n *node) checkReadiness() error {
-	if err := n.store.Usage().Failure; err != nil {
+	if err := n.store.GetUsage().Failure; err != nil {
 		return err
 	}
 	if err := n.heartbeatError.Load(); err != nil && *err != nil {

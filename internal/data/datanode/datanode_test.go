@@ -213,20 +213,20 @@ func TestFullDiskIsReportedAndServesReads(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestMonitorReportsAHangingDiskAndItsRecovery(t *testing.T) {
-	var monitor diskMonitor
+func TestHealthTrackerReportsAHangingDiskAndItsRecovery(t *testing.T) {
+	var health diskHealthTracker
 	takeSamples := func(count int) diskHealth {
 		for range count {
-			monitor.takeSample()
+			health.takeSample()
 		}
-		return monitor.getHealth()
+		return health.getHealth()
 	}
 	require.Equal(t, diskHealth{}, takeSamples(stalledSampleCount+1), "an idle disk is healthy")
-	monitor.writes.begin()
+	health.writes.begin()
 	require.Equal(t, diskHealth{}, takeSamples(slowSampleCount))
 	require.Equal(t, diskHealth{isSlow: true}, takeSamples(1))
 	require.Equal(t, diskHealth{isSlow: true, isStalled: true}, takeSamples(stalledSampleCount))
-	monitor.writes.end(time.Minute)
+	health.writes.end(time.Minute)
 	require.Equal(t, diskHealth{isSlow: true}, takeSamples(recoverySampleCount))
 	require.Equal(t, diskHealth{}, takeSamples(1))
 }

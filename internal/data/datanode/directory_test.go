@@ -20,7 +20,7 @@ func TestDefaultNameIdentifiesThePathAndNeverChanges(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, suffix, FormatDefaultNameSuffix(first), "a restart keeps the name")
 
-	identity := store.Identity()
+	identity := store.GetIdentity()
 	identity.HasPathName = false
 	require.NoError(t, store.SaveIdentity(identity))
 	require.NoError(t, store.Close())

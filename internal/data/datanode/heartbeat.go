@@ -50,9 +50,9 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 	}
 }
 
-// addHealth adds what the monitor has measured of the disk.
+// addHealth adds what the health tracker has measured of the disk.
 func (n *node) addHealth(report *wire.NodeReport) {
-	health := n.monitor.getHealth()
+	health := n.health.getHealth()
 	report.IsSlow = health.isSlow
 	if report.DiskError == "" && health.isStalled {
 		report.DiskError = "the disk has completed no request for " + (stalledSampleCount * sampleInterval).String()

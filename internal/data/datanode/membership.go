@@ -47,12 +47,19 @@ type writeState struct {
 	floor model.Generation
 }
 
-// NewMembership returns the membership of a process that has not registered.
-func NewMembership(config MembershipConfig) *Membership { return &Membership{config: config} }
+// NewMembership returns the membership of a process that has not registered. It tells config.States
+// how far the disk has followed the index.
+func NewMembership(config MembershipConfig) *Membership {
+	saved := config.Reconciler.GetSavedCheckpoint()
+	config.States.ObserveState(indexquery.State{
+		Cluster: saved.ClusterID, Lineage: saved.Lineage, Index: saved.HighestIndex, Witness: saved.Witness,
+	})
+	return &Membership{config: config}
+}
 
 // BuildRequest returns the next heartbeat.
 func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
-	usage, progress := m.config.Store.Usage(), m.config.Reconciler.GetProgress()
+	usage, progress := m.config.Store.GetUsage(), m.config.Reconciler.GetProgress()
 	report := wire.NodeReport{
 		BlobCount: usage.Blobs, BlobBytes: usage.Bytes, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
@@ -66,7 +73,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		report.DiskError, report.BacklogCount = usage.Failure.Error(), 0
 	}
 	return &wire.HeartbeatRequest{
-		Cluster: m.config.Store.Identity().ClusterID, Registration: m.config.Registration, Report: report,
+		Cluster: m.config.Store.GetIdentity().ClusterID, Registration: m.config.Registration, Report: report,
 		Lineage: m.lineage, AssignmentEpoch: m.assignmentEpoch, Witness: m.config.States.GetState().Witness,
 	}
 }
@@ -77,7 +84,7 @@ func (m *Membership) HasAssignment() bool { return m.assignmentEpoch != 0 }
 // ApplyReply adopts the reply to a heartbeat, unless it is from another cluster or an earlier lineage.
 func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 	state := reply.State
-	if cluster := m.config.Store.Identity().ClusterID; cluster != 0 && state.Cluster != cluster {
+	if cluster := m.config.Store.GetIdentity().ClusterID; cluster != 0 && state.Cluster != cluster {
 		return model.Errorf(model.CodeWrongCluster, "the metadata nodes belong to cluster %016x and this disk to %016x", state.Cluster, cluster)
 	}
 	if known := m.config.States.GetState().Lineage; state.Lineage < known {
@@ -93,7 +100,7 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 	if assignment := reply.Assignment; assignment != nil && assignment.Header.Epoch < m.assignmentEpoch {
 		reply.Assignment = nil // It comes from a leader that has been replaced.
 	} else if assignment != nil {
-		if err := m.joinCluster(state, assignment.Header.PartitionCount); err != nil {
+		if err := m.config.Reconciler.JoinCluster(state, assignment.Header.PartitionCount); err != nil {
 			return err
 		}
 		if ack := (model.Ack{Node: assignment.Node.ID, Incarnation: assignment.Node.Incarnation}); ack != next.ack {
@@ -107,17 +114,6 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 		m.config.Reconciler.ObserveHeartbeat(reply)
 	}
 	return nil
-}
-
-// joinCluster binds a new disk to the cluster, durably and before its first blob (I10).
-func (m *Membership) joinCluster(state indexquery.State, partitionCount int) error {
-	identity := m.config.Store.Identity()
-	if identity.ClusterID != 0 {
-		return nil
-	}
-	identity.ClusterID, identity.Lineage, identity.PartitionCount = state.Cluster, state.Lineage, partitionCount
-	identity.HighestIndex, identity.Witness = state.Index, state.Witness
-	return m.config.Store.SaveIdentity(identity)
 }
 
 // CheckRegistered returns an error until the leader has registered this process.

@@ -8,7 +8,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/reconcile"
+	"photostore/internal/data/pacing"
 )
 
 type metrics struct {
@@ -33,10 +33,10 @@ func (m *requestMetrics) record(latency time.Duration, bytes int, err error) {
 	m.bytes.Add(float64(bytes))
 }
 
-func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget *reconcile.Budget) *metrics {
+func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget *pacing.Budget) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(blobstore.Usage) int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(store.Usage())) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(store.GetUsage())) })
 	}
 	addGauge("photostore_data_blobs", "Stored blobs.", func(usage blobstore.Usage) int64 { return usage.Blobs })
 	addGauge("photostore_data_blob_bytes", "Size of the stored blobs.", func(usage blobstore.Usage) int64 { return usage.Bytes })

@@ -12,6 +12,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/data/pacing"
 )
 
 const (
@@ -34,7 +35,7 @@ type backfillTask struct {
 	firstEpoch model.Epoch
 	isDone     bool
 	// pending is the work that the last page showed and the budget did not allow.
-	pending allowance
+	pending pacing.StepQuota
 
 	// firstFailure is the first blob that this attempt could not copy, and the start of the next.
 	firstFailure *model.BlobID
@@ -53,7 +54,7 @@ type backfillState struct {
 	queue         []*backfillTask
 	confirmations []ring.Confirmation
 	confirmAt     time.Time
-	pacer         pacer
+	pacer         pacing.Pacer
 	// peerRetryAt says until when a peer that failed is left out.
 	peerRetryAt map[model.NodeID]time.Time
 }
@@ -104,34 +105,33 @@ func (b *backfillState) sortQueue() {
 	})
 }
 
-// scheduleBackfill includes in next the time at which backfill has work.
-func (r *Reconciler) scheduleBackfill(next *alarm) {
-	b := &r.backfill
-	if len(b.confirmations) > 0 {
-		next.include(b.confirmAt)
-	}
-	for _, task := range b.queue {
+func (r *Reconciler) getBackfillDueTime() time.Time {
+	dueTime := dueNever
+	for _, task := range r.backfill.queue {
 		switch {
-		case task.pending.isEmpty():
-			next.include(task.retryAt)
+		case task.pending.IsEmpty():
+			dueTime = pickEarlier(dueTime, task.retryAt)
 		case !r.settings.BackgroundPaused:
-			next.include(r.Budget.getReadyTime(&b.pacer))
+			dueTime = pickEarlier(dueTime, r.Budget.GetReadyTime(&r.backfill.pacer))
 		}
 	}
+	return dueTime
 }
 
 // selectBackfills returns the most urgent tasks that fit one read of the index. Tasks that are not
 // known to need bytes run without a budget, so that a restarted node confirms even during a pause.
-func (r *Reconciler) selectBackfills(available allowance) (tasks []*backfillTask, scans []*scan) {
+func (r *Reconciler) selectBackfills(available pacing.StepQuota) (tasks []*backfillTask, scans []*scan) {
 	now, rowCount := r.Clock(), 0
 	for _, task := range r.backfill.queue {
 		if len(tasks) == maxScansPerRead || rowCount >= maxRowsPerRead {
 			break
 		}
-		if now.Before(task.retryAt) || task.isProbing && r.hasUnreadDeletions() || !task.pending.isEmpty() && available.isEmpty() {
+		awaitsDeletions := task.isProbing && r.hasUnreadDeletions()
+		awaitsBudget := !task.pending.IsEmpty() && available.IsEmpty()
+		if now.Before(task.retryAt) || awaitsDeletions || awaitsBudget {
 			continue
 		}
-		available.bytes, available.blobs = available.bytes-task.pending.bytes, available.blobs-task.pending.blobs
+		available.Bytes, available.Blobs = available.Bytes-task.pending.Bytes, available.Blobs-task.pending.Blobs
 		tasks, scans, rowCount = append(tasks, task), append(scans, &task.scan), rowCount+task.pageSize
 	}
 	return tasks, scans
@@ -141,9 +141,9 @@ func (r *Reconciler) selectBackfills(available allowance) (tasks []*backfillTask
 func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	b := &r.backfill
 	start := r.Clock()
-	var available allowance
-	if !r.settings.BackgroundPaused && !start.Before(r.Budget.getReadyTime(&b.pacer)) {
-		available = r.Budget.getAllowance()
+	var available pacing.StepQuota
+	if !r.settings.BackgroundPaused && !start.Before(r.Budget.GetReadyTime(&b.pacer)) {
+		available = r.Budget.GetStepQuota()
 	}
 	tasks, scans := r.selectBackfills(available)
 	if len(tasks) == 0 {
@@ -165,13 +165,13 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	}
 	if len(pulls) > 0 {
 		copiedBytes := r.copyBlobs(ctx, pulls)
-		r.Budget.charge(&b.pacer, start, r.Clock(), copiedBytes)
+		r.Budget.Charge(&b.pacer, start, r.Clock(), copiedBytes)
 	}
 	for _, p := range pulls {
 		r.recordPull(p)
 	}
 	for index, task := range tasks {
-		if !task.isDone && task.pending.isEmpty() {
+		if !task.isDone && task.pending.IsEmpty() {
 			r.advanceBackfill(task, comparisons[index].next)
 		}
 	}
@@ -184,20 +184,20 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 
 // planPulls returns the page's missing blobs that fit available, and leaves the task at the first
 // that does not. The next step lists it again, since it may have been purged by then.
-func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available *allowance) []*pull {
+func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available *pacing.StepQuota) []*pull {
 	var pulls []*pull
 	sources, equalCount := listSources(result.page, r.assignment.Node.ID)
-	task.pending = allowance{}
+	task.pending = pacing.StepQuota{}
 	for _, ref := range result.missing {
-		if !available.isEmpty() {
-			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1
+		if !available.IsEmpty() {
+			available.Bytes, available.Blobs = available.Bytes-int64(ref.Size), available.Blobs-1
 			pulls = append(pulls, &pull{task: task, ref: ref, sources: rotateSources(sources, equalCount, ref.ID)})
 			continue
 		}
-		if task.pending.blobs == 0 {
+		if task.pending.Blobs == 0 {
 			task.from, task.pageSize = ref.ID, min(max(task.pageSize/2, 2*len(pulls), minPageSize), maxPageSize)
 		}
-		task.pending.bytes, task.pending.blobs = task.pending.bytes+max(1, int64(ref.Size)), task.pending.blobs+1
+		task.pending.Bytes, task.pending.Blobs = task.pending.Bytes+max(1, int64(ref.Size)), task.pending.Blobs+1
 	}
 	return pulls
 }
@@ -256,14 +256,21 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 	}
 }
 
-// confirmPartitions commits the confirmations once they are due. Every blob that the store lists
-// is durable, so no fsync is needed.
+func (r *Reconciler) getConfirmationDueTime() time.Time {
+	switch b := &r.backfill; {
+	case len(b.confirmations) == 0:
+		return dueNever
+	case len(b.queue) == 0 || len(b.confirmations) >= maxConfirmationCount:
+		return dueNow
+	default:
+		return b.confirmAt
+	}
+}
+
+// confirmPartitions commits the confirmations. Every blob that the store lists is durable, so no
+// fsync is needed.
 func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 	b := &r.backfill
-	isDue := len(b.queue) == 0 || len(b.confirmations) >= maxConfirmationCount || !r.Clock().Before(b.confirmAt)
-	if len(b.confirmations) == 0 || !isDue {
-		return nil
-	}
 	node := &r.assignment.Node
 	confirm := &ring.Confirm{Node: node.ID, Incarnation: node.Incarnation, Partitions: slices.Clip(b.confirmations), CopiedBytes: r.checkpoint.CopiedBytes}
 	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}}); err != nil {
@@ -278,7 +285,7 @@ func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 func (r *Reconciler) listBlockers() (blockers []statusapi.Blocker, blockedCount int) {
 	for _, task := range r.backfill.queue {
 		reason := task.blocker
-		if r.settings.BackgroundPaused && !task.pending.isEmpty() {
+		if r.settings.BackgroundPaused && !task.pending.IsEmpty() {
 			reason = "background traffic is paused"
 		} else if r.lastError != nil {
 			reason = r.lastError.Error()

@@ -31,7 +31,7 @@ func TestMovedCopiesAboveTheFloorStayUntilItPasses(t *testing.T) {
 	f.writeBlobs(20, 100)
 	f.moveAll(2, 3)
 	f.runFor(time.Minute)
-	require.EqualValues(t, 20, f.getNode(1).store.Usage().Blobs)
+	require.EqualValues(t, 20, f.getNode(1).store.GetUsage().Blobs)
 	f.passGrace()
 	f.requireConverged()
 }
@@ -94,7 +94,7 @@ func TestBackfillRejectsBadBytesAndUsesAnotherSource(t *testing.T) {
 	f.getNode(1).isUnreachable = true
 	f.moveAll(2, 3)
 	f.runFor(time.Minute)
-	require.Zero(t, f.getNode(3).store.Usage().Blobs)
+	require.Zero(t, f.getNode(3).store.GetUsage().Blobs)
 	require.False(t, f.isConfirmed(3, refs[0]))
 
 	f.getNode(1).isUnreachable = false
@@ -115,7 +115,7 @@ func TestBlobIsLostOnlyWhenEveryHolderReportsItMissing(t *testing.T) {
 	f.runFor(time.Minute)
 	require.False(t, f.isConfirmed(3, refs[0]))
 	require.Zero(t, testutil.ToFloat64(lostBlobs))
-	require.EqualValues(t, 19, f.getNode(3).store.Usage().Blobs, "the other blobs are copied meanwhile")
+	require.EqualValues(t, 19, f.getNode(3).store.GetUsage().Blobs, "the other blobs are copied meanwhile")
 	require.Contains(t, f.getNode(3).reconciler.GetProgress().Blockers[0].Reason, refs[0].ID.String())
 
 	f.getNode(1).isUnreachable = false
@@ -146,7 +146,7 @@ func TestPauseStopsCopyingButNotConfirmation(t *testing.T) {
 	f.runFor(time.Minute)
 	require.Equal(t, readCount, f.readCount)
 	require.True(t, f.isConfirmed(2, refs[0]))
-	require.Zero(t, f.getNode(3).store.Usage().Blobs)
+	require.Zero(t, f.getNode(3).store.GetUsage().Blobs)
 
 	f.settings.BackgroundPaused = false
 	f.runFor(2 * time.Second)
@@ -160,7 +160,7 @@ func TestCapLimitsTheCopyRateAndCanBeLifted(t *testing.T) {
 	f.settings.BackgroundBytesPerSecond = 10_000
 	f.moveAll(2, 3)
 	f.runFor(10 * time.Second)
-	require.InDelta(t, 100_000, f.getNode(3).store.Usage().Bytes, 5000)
+	require.InDelta(t, 100_000, f.getNode(3).store.GetUsage().Bytes, 5000)
 
 	f.settings.BackgroundBytesPerSecond = 0
 	f.runFor(2 * time.Second)
@@ -175,5 +175,5 @@ func TestRepairPrecedesRebalancing(t *testing.T) {
 	f.changeMap(ring.Change{Health: []ring.HealthChange{{Node: 4, Incarnation: 1, Health: ring.Health{IsDown: true}}}})
 	f.moveAll(1, 3)
 	f.runFor(2 * time.Second)
-	require.Equal(t, []model.PartitionID{3}, f.getNode(3).store.Partitions())
+	require.Equal(t, []model.PartitionID{3}, f.getNode(3).store.ListPartitions())
 }

@@ -63,7 +63,7 @@ func (r *Reconciler) planCollection() {
 	if !r.settings.CollectionEnabled {
 		return
 	}
-	if r.Store.Usage().Blobs == 0 {
+	if r.Store.GetUsage().Blobs == 0 {
 		// Whatever is stored from now on is in a later view of the index, or is a late write.
 		r.checkpoint.SweptFloor = max(r.checkpoint.SweptFloor, r.state.Floor)
 		r.checkpoint.DeletionCursor, c.deletionsAfter = max(r.checkpoint.DeletionCursor, r.state.Generation), nil
@@ -79,7 +79,7 @@ func (r *Reconciler) planCollection() {
 		c.hasNewAssignment = false
 		r.planDrops()
 	}
-	if c.sweepCount == 0 && r.checkpoint.SweptFloor < r.state.Floor {
+	if r.isSweepDue() {
 		r.planSweep()
 	}
 	if c.auditCount == 0 && !r.Clock().Before(c.auditAt) {
@@ -114,7 +114,7 @@ func (r *Reconciler) planDrops() {
 	if c.dropping == nil {
 		c.dropping = map[model.PartitionID]struct{}{}
 	}
-	for _, partition := range r.Store.Partitions() {
+	for _, partition := range r.Store.ListPartitions() {
 		if _, isPlanned := c.dropping[partition]; !isPlanned && !r.isAssigned(partition) && r.hasBlobs(partition, 0, r.state.Floor) {
 			c.dropping[partition] = struct{}{}
 			c.tasks = append(c.tasks, &collectionTask{scan: r.newScan(partition, 0, 0, false), kind: collectDrop})
@@ -124,7 +124,7 @@ func (r *Reconciler) planDrops() {
 
 func (r *Reconciler) planSweep() {
 	from, until := r.checkpoint.SweptFloor, r.state.Floor
-	partitions := slices.DeleteFunc(r.Store.Partitions(), func(partition model.PartitionID) bool { return !r.hasBlobs(partition, from, until) })
+	partitions := slices.DeleteFunc(r.Store.ListPartitions(), func(partition model.PartitionID) bool { return !r.hasBlobs(partition, from, until) })
 	r.collection.sweepCount, r.collection.sweepFloor = len(partitions), until
 	if len(partitions) == 0 {
 		r.checkpoint.SweptFloor = until
@@ -133,7 +133,7 @@ func (r *Reconciler) planSweep() {
 }
 
 func (r *Reconciler) planAudit() {
-	partitions := r.Store.Partitions()
+	partitions := r.Store.ListPartitions()
 	for _, assigned := range r.assignment.Partitions {
 		partitions = append(partitions, assigned.Partition)
 	}
@@ -162,24 +162,28 @@ func (r *Reconciler) planLateWrites(oldest map[model.PartitionID]model.Generatio
 	}
 }
 
-// scheduleCollection includes in next the time at which collection has work.
-func (r *Reconciler) scheduleCollection(next *alarm) {
-	c := &r.collection
-	if !r.settings.CollectionEnabled {
-		return
+// getPlanningDueTime returns when planCollection has a sweep or an audit to plan.
+func (r *Reconciler) getPlanningDueTime() time.Time {
+	switch {
+	case !r.settings.CollectionEnabled:
+		return dueNever
+	case r.isSweepDue():
+		return dueNow
+	case r.collection.auditCount == 0:
+		return r.collection.auditAt
 	}
-	if len(c.tasks) > 0 {
-		next.include(c.tasks[0].dueAt)
+	return dueNever
+}
+
+func (r *Reconciler) isSweepDue() bool {
+	return r.collection.sweepCount == 0 && r.checkpoint.SweptFloor < r.state.Floor
+}
+
+func (r *Reconciler) getCollectionDueTime() time.Time {
+	if !r.settings.CollectionEnabled || len(r.collection.tasks) == 0 {
+		return dueNever
 	}
-	if c.sweepCount == 0 && r.checkpoint.SweptFloor < r.state.Floor {
-		next.include(time.Time{})
-	}
-	if c.auditCount == 0 {
-		next.include(c.auditAt)
-	}
-	if r.checkpoint.DeletionCursor < r.state.Generation {
-		next.include(r.getDeletionsDueAt())
-	}
+	return r.collection.tasks[0].dueAt
 }
 
 // collectGarbage advances the tasks that are due by one page each.
@@ -193,7 +197,7 @@ func (r *Reconciler) collectGarbage(ctx context.Context) error {
 		}
 		scans, rowCount = append(scans, &task.scan), rowCount+task.pageSize
 	}
-	if len(scans) == 0 || !r.settings.CollectionEnabled {
+	if len(scans) == 0 {
 		return nil
 	}
 	v, comparisons, err := r.compareScans(ctx, scans)
@@ -224,7 +228,8 @@ func (r *Reconciler) finishCollection(task *collectionTask) {
 	c := &r.collection
 	switch task.kind {
 	case collectSweep:
-		if c.sweepCount--; c.sweepCount == 0 {
+		c.sweepCount--
+		if c.sweepCount == 0 {
 			r.checkpoint.SweptFloor = max(r.checkpoint.SweptFloor, c.sweepFloor)
 		}
 	case collectDrop:
@@ -234,11 +239,14 @@ func (r *Reconciler) finishCollection(task *collectionTask) {
 	}
 }
 
-// getDeletionsDueAt ignores the jitter while a backfill waits, because its digests match only
+// getDeletionLogDueTime ignores the jitter while a backfill waits, because its digests match only
 // after the purged blobs are gone.
-func (r *Reconciler) getDeletionsDueAt() time.Time {
-	if len(r.backfill.queue) > 0 {
-		return time.Time{}
+func (r *Reconciler) getDeletionLogDueTime() time.Time {
+	switch {
+	case !r.hasUnreadDeletions():
+		return dueNever
+	case len(r.backfill.queue) > 0:
+		return dueNow
 	}
 	return r.collection.deletionsDueAt
 }
@@ -250,10 +258,7 @@ func (r *Reconciler) hasUnreadDeletions() bool {
 // applyDeletionLog deletes one page of the blobs that left the index in a past generation.
 func (r *Reconciler) applyDeletionLog(ctx context.Context) error {
 	c := &r.collection
-	if !r.hasUnreadDeletions() || r.Clock().Before(r.getDeletionsDueAt()) {
-		return nil
-	}
-	query := &indexquery.DeletionsQuery{Generation: r.checkpoint.DeletionCursor, Partitions: r.Store.Partitions(), After: c.deletionsAfter, Limit: maxRowsPerRead}
+	query := &indexquery.DeletionsQuery{Generation: r.checkpoint.DeletionCursor, Partitions: r.Store.ListPartitions(), After: c.deletionsAfter, Limit: maxRowsPerRead}
 	v, err := r.readView(ctx, []indexquery.Query{{Deletions: query}})
 	if err != nil {
 		return err

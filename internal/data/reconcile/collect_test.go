@@ -93,7 +93,7 @@ func TestUntrustworthyViewDeletesNothing(t *testing.T) {
 			f.editAnswer, f.readCount = editAnswer, 0
 			f.passGrace()
 			require.NotZero(t, f.readCount)
-			require.EqualValues(t, 30, f.getNode(1).store.Usage().Blobs)
+			require.EqualValues(t, 30, f.getNode(1).store.GetUsage().Blobs)
 
 			f.editAnswer = nil
 			f.runFor(2 * auditInterval)
@@ -119,7 +119,7 @@ func TestRestoredIndexDeletesNothingUntilCollectionIsEnabled(t *testing.T) {
 	f.restartNode(1, f.copyDisk(1))
 	f.passGrace()
 	for _, node := range f.nodes {
-		require.EqualValues(t, 40, node.store.Usage().Blobs)
+		require.EqualValues(t, 40, node.store.GetUsage().Blobs)
 	}
 
 	f.settings.CollectionEnabled = true

@@ -19,6 +19,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
+	"photostore/internal/data/pacing"
 )
 
 const (
@@ -88,18 +89,16 @@ func (f *fixture) startNode(node *testNode) {
 		OnCorrupt: func(id model.BlobID) { node.reconciler.ReportCorruption(id) },
 	})
 	require.NoError(f.t, err)
-	identity := store.Identity()
-	if identity.ClusterID == 0 {
-		identity.ClusterID, identity.Lineage, identity.PartitionCount = f.state.Cluster, f.state.Lineage, testPartitionCount
-		require.NoError(f.t, store.SaveIdentity(identity))
-	}
+	identity := store.GetIdentity()
 	name := fmt.Sprint(node.id)
 	f.changeMap(ring.Change{Register: []ring.Registration{{Disk: identity.DiskID, StartID: f.random.Uint64() | 1, Name: name, Address: name, Weight: 1}}})
 	node.store, node.epoch = store, 0
-	node.reconciler = New(Config{
-		Store: store, Index: f, Peers: f, Budget: NewBudget(),
+	node.reconciler, err = New(Config{
+		Store: store, Index: f, Peers: f, Budget: pacing.NewBudget(),
 		Clock: func() time.Time { return f.now }, Random: f.random, Logger: slog.New(slog.DiscardHandler),
 	})
+	require.NoError(f.t, err)
+	require.NoError(f.t, node.reconciler.JoinCluster(f.state, testPartitionCount))
 }
 
 // copyDisk returns what the node's disk would hold after a power loss now.

@@ -84,7 +84,7 @@ func rotateSources(sources []*ring.Node, equalCount int, id model.BlobID) []*rin
 // copyBlobs asks one source after the other for each blob until it is durable on this disk, and
 // returns the bytes that were copied.
 func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
-	isFull := r.Store.Usage().Full
+	isFull := r.Store.GetUsage().Full
 	var remaining []*pull
 	for _, p := range pulls {
 		// A copy that was flagged after a transient read error may be the only one.

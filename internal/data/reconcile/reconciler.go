@@ -1,9 +1,3 @@
-// Package reconcile makes a data node's disk agree with the index: it copies the blobs that the
-// node lacks, confirms partitions, and deletes what invariants I5 and I10 allow. It also paces the
-// scrub and the compaction.
-//
-// The work is done in bounded, synchronous steps that start no goroutine and take their time and
-// randomness from the configuration, so a simulator can drive them.
 package reconcile
 
 import (
@@ -26,6 +20,7 @@ import (
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
+	"photostore/internal/data/pacing"
 )
 
 const (
@@ -33,8 +28,6 @@ const (
 	maxIdleDelay = time.Minute
 	// errorDelay, with as much jitter again, follows a step that failed.
 	errorDelay = 500 * time.Millisecond
-	// checkpointInterval bounds the rate of the fsyncs that record progress.
-	checkpointInterval = 10 * time.Second
 )
 
 // Index is the metadata group. *metaclient.Client implements it.
@@ -47,11 +40,10 @@ type Index interface {
 
 // Config holds the dependencies of a Reconciler.
 type Config struct {
-	// Store has joined the cluster before the first assignment is observed.
 	Store  *blobstore.Store
 	Index  Index
 	Peers  Peers
-	Budget *Budget
+	Budget *pacing.Budget
 	Clock  func() time.Time
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -70,8 +62,8 @@ type Progress struct {
 	BlockedCount int
 }
 
-// inbox holds what other goroutines have told the reconciler since its last step.
-type inbox struct {
+// pendingEvents holds what other goroutines have told the reconciler since its last step.
+type pendingEvents struct {
 	state      indexquery.State
 	settings   model.Settings
 	assignment *ring.Assignment
@@ -81,29 +73,28 @@ type inbox struct {
 	lateWrites        map[model.PartitionID]model.Generation
 }
 
-// Reconciler is the reconcile loop of one data node.
-//
-// Every deletion and every copy happens in the step that read the view of the index that justifies
-// it, and steps never overlap. That is why copying and deleting cannot race (I5), and why a blob
-// that is purged during its copy is still found in the deletion log afterwards.
+// Reconciler is the reconcile loop of one data node. The package comment explains it.
 //
 // Step and SaveCheckpoint belong to one goroutine. The other methods may be called from any.
 type Reconciler struct {
 	Config
 	metrics *metrics
+	jobs    []job
 	wakeup  chan struct{}
 
-	// mutex guards inbox and progress.
-	mutex    sync.Mutex
-	inbox    inbox
-	progress Progress
+	// mutex guards events, progress and savedCheckpoint.
+	mutex           sync.Mutex
+	events          pendingEvents
+	savedCheckpoint Checkpoint
+	progress        Progress
 
-	// state, settings and assignment come from heartbeats. They schedule work and justify none.
+	// state, settings and assignment come from heartbeats, which are not linearizable. Use them only
+	// for scheduling; deletions and confirmations require readView.
 	state      indexquery.State
 	settings   model.Settings
 	assignment *ring.Assignment
-	// checkpoint is the store's identity with the progress that has not been saved yet.
-	checkpoint   blobstore.Identity
+	// checkpoint is savedCheckpoint with the progress that has not been saved yet.
+	checkpoint   Checkpoint
 	checkpointAt time.Time
 	// losses are the partitions whose confirmation has to be revoked.
 	losses     map[model.PartitionID]struct{}
@@ -115,18 +106,22 @@ type Reconciler struct {
 }
 
 // New returns a reconciler that does nothing until it has observed an assignment.
-func New(config Config) *Reconciler {
-	return &Reconciler{
+func New(config Config) (*Reconciler, error) {
+	r := &Reconciler{
 		Config:  config,
 		metrics: newMetrics(config.Metrics),
 		wakeup:  make(chan struct{}, 1),
-		inbox: inbox{
+		events: pendingEvents{
 			corruptPartitions: map[model.PartitionID]struct{}{},
 			lateWrites:        map[model.PartitionID]model.Generation{},
 		},
-		progress: Progress{CopiedBytes: config.Store.Identity().CopiedBytes},
-		losses:   map[model.PartitionID]struct{}{},
+		losses: map[model.PartitionID]struct{}{},
 	}
+	if err := config.Store.DecodeIdentity(&r.savedCheckpoint); err != nil {
+		return nil, fmt.Errorf("decode the reconcile checkpoint: %w", err)
+	}
+	r.jobs, r.progress.CopiedBytes = r.listJobs(), r.savedCheckpoint.CopiedBytes
+	return r, nil
 }
 
 // ObserveHeartbeat records a reply. The node must already refuse writes below the reply's floor.
@@ -135,32 +130,32 @@ func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 	r.Budget.SetLimits(reply.Settings)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if reply.Assignment != nil || reply.State.Index != r.inbox.state.Index || reply.Settings != r.inbox.settings {
+	if reply.Assignment != nil || reply.State.Index != r.events.state.Index || reply.Settings != r.events.settings {
 		wait.Notify(r.wakeup)
 	}
-	r.inbox.state, r.inbox.settings = reply.State, reply.Settings
+	r.events.state, r.events.settings = reply.State, reply.Settings
 	if reply.Assignment != nil {
-		r.inbox.assignment = reply.Assignment
+		r.events.assignment = reply.Assignment
 	}
 }
 
 // ReportCorruption schedules the repair of a stored blob that failed a verification.
 func (r *Reconciler) ReportCorruption(id model.BlobID) {
-	partition := id.Partition(r.Store.Identity().PartitionCount)
+	partition := id.Partition(r.Store.GetIdentity().PartitionCount)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.inbox.corruptPartitions[partition] = struct{}{}
+	r.events.corruptPartitions[partition] = struct{}{}
 	wait.Notify(r.wakeup)
 }
 
 // ReportLateWrite schedules the collection of a blob that became durable after the floor had
 // passed its generation, and which the sweep of that generation may therefore have missed.
 func (r *Reconciler) ReportLateWrite(id model.BlobID) {
-	partition := id.Partition(r.Store.Identity().PartitionCount)
+	partition := id.Partition(r.Store.GetIdentity().PartitionCount)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if oldest, isKnown := r.inbox.lateWrites[partition]; !isKnown || id.Generation() < oldest {
-		r.inbox.lateWrites[partition] = id.Generation()
+	if oldest, isKnown := r.events.lateWrites[partition]; !isKnown || id.Generation() < oldest {
+		r.events.lateWrites[partition] = id.Generation()
 	}
 	wait.Notify(r.wakeup)
 }
@@ -174,55 +169,35 @@ func (r *Reconciler) GetProgress() Progress {
 
 // Run calls Step until ctx ends.
 func (r *Reconciler) Run(ctx context.Context) {
-	runSteps(ctx, r.wakeup, func() time.Duration { return r.Step(ctx) })
+	wait.RunSteps(ctx, r.wakeup, func() time.Duration { return r.Step(ctx) })
 }
 
 // Step does a bounded amount of each kind of work that is due. It returns the delay until more is
 // due, unless something is observed or reported before.
 func (r *Reconciler) Step(ctx context.Context) time.Duration {
-	r.readInbox()
-	if r.assignment == nil || r.Store.Usage().Failure != nil {
+	r.adoptEvents()
+	if r.assignment == nil || r.Store.GetUsage().Failure != nil {
 		return maxIdleDelay
 	}
 	r.planCollection()
 	r.publishProgress()
 	if !r.Clock().Before(r.retryAt) {
-		r.recordOutcome(ctx, r.runDueWork(ctx))
+		failedJob, err := r.runDueJobs(ctx)
+		r.recordOutcome(ctx, failedJob, err)
 		r.publishProgress()
 	}
 	now := r.Clock()
 	if now.Before(r.retryAt) {
 		return r.retryAt.Sub(now)
 	}
-	next := alarm{now.Add(maxIdleDelay)}
-	if len(r.losses) > 0 {
-		next.include(now)
-	}
-	if r.checkpoint != r.Store.Identity() {
-		next.include(r.checkpointAt)
-	}
-	r.scheduleCollection(&next)
-	r.scheduleBackfill(&next)
-	return max(0, next.at.Sub(now))
-}
-
-func (r *Reconciler) runDueWork(ctx context.Context) error {
-	for _, work := range []func(context.Context) error{r.reportLosses, r.applyDeletionLog, r.collectGarbage, r.backfillPartitions, r.confirmPartitions} {
-		if err := work(ctx); err != nil {
-			return err
-		}
-	}
-	if r.Clock().Before(r.checkpointAt) {
-		return nil
-	}
-	return r.SaveCheckpoint()
+	return max(0, pickEarlier(r.findNextDueTime(), now.Add(maxIdleDelay)).Sub(now))
 }
 
 // recordOutcome schedules the retry after an error, and logs the first error of a series.
-func (r *Reconciler) recordOutcome(ctx context.Context, err error) {
+func (r *Reconciler) recordOutcome(ctx context.Context, failedJob string, err error) {
 	if err != nil && ctx.Err() == nil {
 		if r.lastError == nil {
-			r.Logger.Warn("reconciliation failed and will be retried", "error", err)
+			r.Logger.Warn("reconciliation failed and will be retried", "job", failedJob, "error", err)
 		}
 		r.metrics.failedSteps.Inc()
 		r.retryAt = r.Clock().Add(errorDelay + r.drawDelay(errorDelay))
@@ -230,38 +205,23 @@ func (r *Reconciler) recordOutcome(ctx context.Context, err error) {
 	r.lastError = err
 }
 
-// SaveCheckpoint makes the deletions so far durable, and then the progress that rests on them.
-func (r *Reconciler) SaveCheckpoint() error {
-	// The newest witness covers the newest blobs (I10).
+func (r *Reconciler) adoptEvents() {
 	r.mutex.Lock()
-	r.recordState(r.inbox.state)
-	r.mutex.Unlock()
-	if r.assignment == nil || r.checkpoint == r.Store.Identity() {
-		return nil
-	}
-	r.checkpointAt = r.Clock().Add(checkpointInterval)
-	if err := r.Store.Sync(); err != nil {
-		return err
-	}
-	return r.Store.SaveIdentity(r.checkpoint)
-}
-
-func (r *Reconciler) readInbox() {
-	r.mutex.Lock()
-	if r.inbox.assignment == nil {
+	if r.events.assignment == nil {
 		r.mutex.Unlock()
 		return
 	}
-	received := r.inbox
-	received.corruptPartitions, received.lateWrites = maps.Clone(received.corruptPartitions), maps.Clone(received.lateWrites)
-	clear(r.inbox.corruptPartitions)
-	clear(r.inbox.lateWrites)
+	received := r.events
+	received.corruptPartitions = maps.Clone(received.corruptPartitions)
+	received.lateWrites = maps.Clone(received.lateWrites)
+	clear(r.events.corruptPartitions)
+	clear(r.events.lateWrites)
 	r.mutex.Unlock()
 
 	previous := r.assignment
 	r.state, r.settings, r.assignment = received.state, received.settings, received.assignment
 	if previous == nil {
-		r.checkpoint = r.Store.Identity()
+		r.checkpoint = r.GetSavedCheckpoint()
 	}
 	isNewLineage := r.state.Lineage > r.checkpoint.Lineage
 	if isNewLineage {
@@ -272,9 +232,11 @@ func (r *Reconciler) readInbox() {
 	}
 	r.recordState(r.state)
 	if r.assignment != previous {
-		if previous == nil || isNewLineage || previous.Node.ID != r.assignment.Node.ID || previous.Node.Incarnation != r.assignment.Node.Incarnation {
+		node := &r.assignment.Node
+		isNewIncarnation := previous == nil || previous.Node.ID != node.ID || previous.Node.Incarnation != node.Incarnation
+		if isNewLineage || isNewIncarnation {
 			// A crash loses the part of the count that was confirmed but not saved.
-			r.checkpoint.CopiedBytes = max(r.checkpoint.CopiedBytes, r.assignment.Node.CopiedBytes)
+			r.checkpoint.CopiedBytes = max(r.checkpoint.CopiedBytes, node.CopiedBytes)
 			r.backfill = backfillState{peerRetryAt: map[model.NodeID]time.Time{}}
 		}
 		r.planBackfill()
@@ -282,14 +244,6 @@ func (r *Reconciler) readInbox() {
 	}
 	maps.Copy(r.losses, received.corruptPartitions)
 	r.planLateWrites(received.lateWrites)
-}
-
-// recordState remembers how far the index has come, for invariants I8 and I10.
-func (r *Reconciler) recordState(state indexquery.State) {
-	if state.Cluster == r.checkpoint.ClusterID && state.Lineage == r.checkpoint.Lineage {
-		r.checkpoint.HighestIndex = max(r.checkpoint.HighestIndex, state.Index)
-		r.checkpoint.Witness = r.checkpoint.Witness.Merge(state.Witness)
-	}
 }
 
 func (r *Reconciler) publishProgress() {
@@ -305,11 +259,15 @@ func (r *Reconciler) publishProgress() {
 	r.progress = progress
 }
 
+func (r *Reconciler) getLossDueTime() time.Time {
+	if len(r.losses) == 0 {
+		return dueNever
+	}
+	return dueNow
+}
+
 // reportLosses revokes the confirmations of damaged partitions. They come back as backfills.
 func (r *Reconciler) reportLosses(ctx context.Context) error {
-	if len(r.losses) == 0 {
-		return nil
-	}
 	loss := &ring.Loss{Node: r.assignment.Node.ID, Partitions: slices.Sorted(maps.Keys(r.losses))}
 	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Loss: loss}}); err != nil {
 		return fmt.Errorf("report damage in %d partitions: %w", len(loss.Partitions), err)

@@ -52,7 +52,8 @@ type comparison struct {
 func (r *Reconciler) newScan(partition model.PartitionID, from, until model.Generation, isProbing bool) scan {
 	created := scan{partition: partition, from: model.FirstBlobID(from), until: until, isProbing: isProbing && from > 0, pageSize: minPageSize}
 	for range r.listStored(partition, created.from, model.FirstBlobID(until)) {
-		if created.pageSize++; created.pageSize == maxPageSize {
+		created.pageSize++
+		if created.pageSize == maxPageSize {
 			break
 		}
 	}
@@ -119,7 +120,7 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 	}
 	if s.isProbing {
 		s.isProbing = false
-		if page.DigestBefore != r.Store.DigestBelow(s.partition, s.from.Generation()) {
+		if page.DigestBefore != r.Store.ComputeDigestBelow(s.partition, s.from.Generation()) {
 			r.metrics.digestMismatches.Inc()
 			result.next = &model.BlobID{}
 			return result, nil

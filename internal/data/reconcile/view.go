@@ -8,7 +8,6 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
-	"photostore/internal/data/blobstore"
 )
 
 var errCollectionDisabled = errors.New("collection is disabled")
@@ -22,7 +21,7 @@ type view struct {
 
 // checkView returns an error unless the node may act on a view with the given state (I10). The view
 // must also be as new as the assignment, so that it includes the node's current incarnation.
-func checkView(state indexquery.State, seen blobstore.Identity, assignmentEpoch model.Epoch) error {
+func checkView(state indexquery.State, seen Checkpoint, assignmentEpoch model.Epoch) error {
 	switch {
 	case state.Cluster != seen.ClusterID:
 		return model.Errorf(model.CodeWrongCluster, "the index belongs to cluster %016x and this disk to %016x", state.Cluster, seen.ClusterID)
@@ -46,8 +45,11 @@ func checkResults(queries []indexquery.Query, results []indexquery.QueryResult) 
 		if result.Error != nil {
 			return result.Error
 		}
-		if query.Settings && result.Settings == nil || query.Deletions != nil && result.Deletions == nil ||
-			query.Partition != nil && (result.Partition == nil || result.Partition.Record.ID != query.Partition.Partition) {
+		lacksSettings := query.Settings && result.Settings == nil
+		lacksDeletions := query.Deletions != nil && result.Deletions == nil
+		lacksPartition := query.Partition != nil &&
+			(result.Partition == nil || result.Partition.Record.ID != query.Partition.Partition)
+		if lacksSettings || lacksDeletions || lacksPartition {
 			return fmt.Errorf("the answer to query %d of %d lacks the requested page", index, len(queries))
 		}
 	}

@@ -1,4 +1,5 @@
-package reconcile
+// Package pacing decides how fast a data node's background work runs.
+package pacing
 
 import (
 	"sync"
@@ -18,8 +19,8 @@ const (
 	slowReadFactor   = 1.25
 	slowReadMargin   = time.Millisecond
 	slowWriteLatency = 60 * time.Millisecond
-	// maxRest bounds the rest after one step, whose duration may have been a peer's timeout.
-	maxRest = time.Second
+	// maxThrottleDelay bounds the delay after one step, whose duration may have been a peer's timeout.
+	maxThrottleDelay = time.Second
 
 	// One backfill step copies at most this much at a share of 1, and under an operator's cap
 	// at most what the cap allows in cappedStepDuration.
@@ -34,16 +35,17 @@ type ForegroundSample struct {
 	ReadLatency, WriteLatency time.Duration
 }
 
-// allowance is an amount of copying. The last blob may exceed it.
-type allowance struct {
-	bytes int64
-	blobs int
+// StepQuota is an amount of copying. The last blob may exceed it.
+type StepQuota struct {
+	Bytes int64
+	Blobs int
 }
 
-func (a allowance) isEmpty() bool { return a.bytes <= 0 || a.blobs <= 0 }
+// IsEmpty reports whether the quota covers no blob.
+func (q StepQuota) IsEmpty() bool { return q.Bytes <= 0 || q.Blobs <= 0 }
 
-// pacer spaces the steps of one background activity.
-type pacer struct {
+// Pacer spaces the steps of one background activity.
+type Pacer struct {
 	chargedAt, readyAt time.Time
 	// bytesPerSecond is the cap from which readyAt follows. Another cap makes readyAt void: one large
 	// blob under a low cap costs hours, which must not outlast that cap.
@@ -51,7 +53,7 @@ type pacer struct {
 }
 
 // Budget decides how fast background work runs. It hands out time and not bytes, so it needs no
-// knowledge of the disk: after each step, an activity rests in proportion to the step's duration.
+// knowledge of the disk: after each step, an activity waits in proportion to the step's duration.
 // The share is halved when the clients' latency rises, and otherwise grows by a constant. The
 // operator's cap applies on top of it, to each activity. A Budget is safe for concurrent use.
 type Budget struct {
@@ -64,7 +66,7 @@ type Budget struct {
 	wasCharged     bool
 	bytesPerSecond int64
 	isPaused       bool
-	serving        pacer
+	serving        Pacer
 }
 
 // NewBudget returns a budget without a cap.
@@ -88,7 +90,8 @@ func (b *Budget) SetLimits(settings model.Settings) {
 func (b *Budget) ObserveForeground(sample ForegroundSample) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	isSlowed := sample.ReadLatency > time.Duration(slowReadFactor*float64(b.baseline))+slowReadMargin || sample.WriteLatency > slowWriteLatency
+	slowReadLatency := time.Duration(slowReadFactor*float64(b.baseline)) + slowReadMargin
+	isSlowed := sample.ReadLatency > slowReadLatency || sample.WriteLatency > slowWriteLatency
 	switch {
 	case sample.ReadCount+sample.WriteCount == 0:
 		b.share = min(2*b.share, 1)
@@ -113,11 +116,11 @@ func (b *Budget) GetShare() float64 {
 
 // GetServingDelay returns how long a peer's fetch has to wait.
 func (b *Budget) GetServingDelay(now time.Time) time.Duration {
-	return max(0, b.getReadyTime(&b.serving).Sub(now))
+	return max(0, b.GetReadyTime(&b.serving).Sub(now))
 }
 
-// getReadyTime returns when the activity may take its next step.
-func (b *Budget) getReadyTime(p *pacer) time.Time {
+// GetReadyTime returns when the activity may take its next step.
+func (b *Budget) GetReadyTime(p *Pacer) time.Time {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if p.bytesPerSecond != b.bytesPerSecond {
@@ -128,15 +131,16 @@ func (b *Budget) getReadyTime(p *pacer) time.Time {
 
 // ChargeServing accounts for a peer's fetch that read bytes between start and end.
 func (b *Budget) ChargeServing(start, end time.Time, bytes int64) {
-	b.charge(&b.serving, start, end, bytes)
+	b.Charge(&b.serving, start, end, bytes)
 }
 
-func (b *Budget) charge(p *pacer, start, end time.Time, bytes int64) {
+// Charge accounts for a step of p's activity that moved bytes between start and end.
+func (b *Budget) Charge(p *Pacer, start, end time.Time, bytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.wasCharged = true
 	busy := end.Sub(start)
-	period := busy + min(time.Duration(float64(busy)*(1/b.share-1)), maxRest)
+	period := busy + min(time.Duration(float64(busy)*(1/b.share-1)), maxThrottleDelay)
 	if b.bytesPerSecond > 0 {
 		period = max(period, time.Duration(float64(bytes)/float64(b.bytesPerSecond)*float64(time.Second)))
 	}
@@ -147,18 +151,20 @@ func (b *Budget) charge(p *pacer, start, end time.Time, bytes int64) {
 	p.chargedAt, p.readyAt, p.bytesPerSecond = end, p.readyAt.Add(period), b.bytesPerSecond
 }
 
-func (b *Budget) getAllowance() allowance {
+// GetStepQuota returns what one step of backfill may copy.
+func (b *Budget) GetStepQuota() StepQuota {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	available := allowance{bytes: int64(maxStepBytes * b.share), blobs: int(maxStepBlobs * b.share)}
-	available.bytes = min(available.bytes, b.stepLimitBytes)
+	available := StepQuota{Bytes: int64(maxStepBytes * b.share), Blobs: int(maxStepBlobs * b.share)}
+	available.Bytes = min(available.Bytes, b.stepLimitBytes)
 	if b.bytesPerSecond > 0 {
-		available.bytes = min(available.bytes, 1+int64(float64(b.bytesPerSecond)*cappedStepDuration.Seconds()))
+		available.Bytes = min(available.Bytes, 1+int64(float64(b.bytesPerSecond)*cappedStepDuration.Seconds()))
 	}
 	return available
 }
 
-func (b *Budget) isPausedNow() bool {
+// IsPaused reports whether the operator has paused the background work.
+func (b *Budget) IsPaused() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.isPaused

@@ -1,4 +1,4 @@
-package reconcile
+package datanode
 
 import (
 	"context"
@@ -9,7 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/data/blobstore"
+	"photostore/internal/data/pacing"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 // MaintainerConfig holds the dependencies of a Maintainer.
 type MaintainerConfig struct {
 	Store  *blobstore.Store
-	Budget *Budget
+	Budget *pacing.Budget
 	// ScrubInterval is the duration of one pass over all blobs.
 	ScrubInterval time.Duration
 	Clock         func() time.Time
@@ -31,12 +33,12 @@ type MaintainerConfig struct {
 	Metrics prometheus.Registerer
 }
 
-// Maintainer runs the store's compaction and scrub within the budget. It needs no index.
+// Maintainer runs the store's erasure, and its compaction and scrub within the budget. It needs no index.
 type Maintainer struct {
 	MaintainerConfig
 	isScrubRequested atomic.Bool
 
-	pacer     pacer
+	pacer     pacing.Pacer
 	compactAt time.Time
 	eraseAt   time.Time
 	// scrubCredit is the number of bytes that the scrub owes as of creditedAt.
@@ -51,13 +53,15 @@ type Maintainer struct {
 
 // NewMaintainer returns a maintainer that does nothing until Step or Run is called.
 func NewMaintainer(config MaintainerConfig) *Maintainer {
-	factory := promauto.With(config.Metrics)
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
 	return &Maintainer{
 		MaintainerConfig: config,
 		creditedAt:       config.Clock(),
-		scrubbedBytes:    newCounter(factory, "photostore_scrub_bytes_total", "Bytes that the scrub has read and verified."),
-		scrubPasses:      newCounter(factory, "photostore_scrub_passes_total", "Completed passes of the scrub."),
-		compactedBytes:   newCounter(factory, "photostore_compaction_bytes_total", "Bytes that compaction has processed."),
+		scrubbedBytes:    newCounter("photostore_scrub_bytes_total", "Bytes that the scrub has read and verified."),
+		scrubPasses:      newCounter("photostore_scrub_passes_total", "Completed passes of the scrub."),
+		compactedBytes:   newCounter("photostore_compaction_bytes_total", "Bytes that compaction has processed."),
 	}
 }
 
@@ -66,38 +70,40 @@ func NewMaintainer(config MaintainerConfig) *Maintainer {
 func (m *Maintainer) RequestScrub() { m.isScrubRequested.Store(true) }
 
 // Run calls Step until ctx ends.
-func (m *Maintainer) Run(ctx context.Context) { runSteps(ctx, nil, m.Step) }
+func (m *Maintainer) Run(ctx context.Context) { wait.RunSteps(ctx, nil, m.Step) }
 
 // Step does one step of compaction and one of the scrub, where due, and returns the delay until the next.
 func (m *Maintainer) Step() time.Duration {
-	start, usage := m.Clock(), m.Store.Usage()
+	start, usage := m.Clock(), m.Store.GetUsage()
 	m.creditScrub(start, float64(usage.FileBytes-usage.GarbageBytes))
 	if usage.Failure == nil && m.eraseDeletedBlobs(start) {
 		return 0
 	}
-	isPaused := m.Budget.isPausedNow()
+	isPaused := m.Budget.IsPaused()
 	// A pause must not keep a full disk from reclaiming space.
-	if usage.Failure != nil || isPaused && !usage.Full {
+	isSuspended := isPaused && !usage.Full
+	if usage.Failure != nil || isSuspended {
 		return maintenanceInterval
 	}
-	if readyAt := m.Budget.getReadyTime(&m.pacer); start.Before(readyAt) {
+	if readyAt := m.Budget.GetReadyTime(&m.pacer); start.Before(readyAt) {
 		return min(readyAt.Sub(start), maintenanceInterval)
 	}
-	bytes, err := m.compact(start)
+	bytes, err := m.runCompactionStep(start)
 	if err == nil && m.scrubCredit > 0 && !isPaused {
 		var scrubbedBytes int64
-		scrubbedBytes, err = m.scrub()
+		scrubbedBytes, err = m.runScrubStep()
 		bytes += scrubbedBytes
 	}
 	if err != nil && !m.hasFailed {
 		m.Logger.Warn("disk maintenance failed and will be retried", "error", err)
 	}
-	if m.hasFailed = err != nil; m.hasFailed {
+	m.hasFailed = err != nil
+	if m.hasFailed {
 		return maintenanceInterval
 	}
 	end := m.Clock()
 	if bytes > 0 {
-		m.Budget.charge(&m.pacer, start, end, bytes)
+		m.Budget.Charge(&m.pacer, start, end, bytes)
 	}
 	if m.scrubCredit > 0 && !isPaused {
 		return 0
@@ -130,7 +136,7 @@ func (m *Maintainer) creditScrub(now time.Time, storedBytes float64) {
 	m.scrubCredit = min(m.scrubCredit, storedBytes)
 }
 
-func (m *Maintainer) compact(now time.Time) (int64, error) {
+func (m *Maintainer) runCompactionStep(now time.Time) (int64, error) {
 	if now.Before(m.compactAt) {
 		return 0, nil
 	}
@@ -142,13 +148,13 @@ func (m *Maintainer) compact(now time.Time) (int64, error) {
 	return progress.Bytes, err
 }
 
-func (m *Maintainer) scrub() (int64, error) {
+func (m *Maintainer) runScrubStep() (int64, error) {
 	progress, err := m.Store.ScrubStep()
 	m.scrubCredit -= float64(progress.Bytes)
 	m.scrubbedBytes.Add(float64(progress.Bytes))
 	if progress.Done {
 		m.scrubPasses.Inc()
-		if m.Store.Usage().Blobs == 0 {
+		if m.Store.GetUsage().Blobs == 0 {
 			m.scrubCredit = 0
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
-	"photostore/internal/data/reconcile"
+	"photostore/internal/data/pacing"
 )
 
 const (
@@ -51,8 +51,8 @@ type diskHealth struct {
 	isStalled bool
 }
 
-// diskMonitor judges the disk by the latency of the foreground requests.
-type diskMonitor struct {
+// diskHealthTracker judges the disk by the latency of the foreground requests.
+type diskHealthTracker struct {
 	reads, writes     requestMeter
 	isSlow, isStalled atomic.Bool
 
@@ -60,13 +60,13 @@ type diskMonitor struct {
 	slowSamples, normalSamples, stalledSamples int
 }
 
-func (m *diskMonitor) getHealth() diskHealth {
+func (m *diskHealthTracker) getHealth() diskHealth {
 	return diskHealth{isSlow: m.isSlow.Load(), isStalled: m.isStalled.Load()}
 }
 
 // takeSample updates the health, and returns the requests since the last sample.
-func (m *diskMonitor) takeSample() reconcile.ForegroundSample {
-	var sample reconcile.ForegroundSample
+func (m *diskHealthTracker) takeSample() pacing.ForegroundSample {
+	var sample pacing.ForegroundSample
 	var areReadsStalled, areWritesStalled bool
 	sample.ReadCount, sample.ReadLatency, areReadsStalled = m.reads.takeSample()
 	sample.WriteCount, sample.WriteLatency, areWritesStalled = m.writes.takeSample()
@@ -91,7 +91,7 @@ func extendRun(length int, continues bool) int {
 // sampleRequests updates what follows the load: the disk's health, the background share and the heap's limit.
 func (n *node) sampleRequests(ctx context.Context) {
 	wait.Repeat(ctx, sampleInterval, func() {
-		n.budget.ObserveForeground(n.monitor.takeSample())
+		n.budget.ObserveForeground(n.health.takeSample())
 		if n.setHeapLimit != nil {
 			n.setHeapLimit(n.memory.computeHeapLimit(n.store.CountCatalogHeapBytes()))
 		}
