@@ -142,9 +142,13 @@ func (c *nodeRetireCommand) Run(ctx context.Context) error {
 // waitForRetirement reports progress on standard error until the map shows the nodes as retired,
 // which it does only when other nodes have confirmed all their partitions. It outlasts elections.
 func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
-	return waitWithProgress(ctx,
+	err := waitWithProgress(ctx,
 		func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
 		func(status *statusapi.Status) (string, bool, error) { return describeRetirement(status, ids) })
+	if err != nil {
+		return err
+	}
+	return checkNothingToSalvage(ctx, client, ids)
 }
 
 // describeRetirement counts a node that has left the map as done: only one that holds nothing can.

@@ -135,3 +135,22 @@ func (c *collectionCommand) checkUnsalvagedUploads(ctx context.Context) (model.L
 	}
 	return report.Lineage, nil
 }
+
+// checkNothingToSalvage refuses to call retired nodes safe to switch off while they may hold uploads
+// that a restored index lacks. Retirement copies only the blobs that the index has.
+func checkNothingToSalvage(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
+	if isNeeded, err := salvage.NeedsSalvage(ctx, client); !isNeeded {
+		return err
+	}
+	status, err := requestStatus(ctx, client)
+	if err != nil {
+		return err
+	}
+	for _, node := range selectNodes(status, ids) {
+		if node.BlobCount > 0 {
+			return fmt.Errorf("%s is retired, but may hold uploads that the restored index lacks; "+
+				"keep it running until `photostore salvage` and `photostore collection on` have succeeded", node.Name)
+		}
+	}
+	return nil
+}

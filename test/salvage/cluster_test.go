@@ -18,14 +18,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/statusapi"
-	"photostore/internal/ops/devcluster"
 	"photostore/internal/ops/salvage"
 	"photostore/test/harness"
 )
 
 const minPartSize = 5 << 20
 
-// testCluster has one metadata node, and a gateway without a cache.
+// testCluster has one gateway, without a cache.
 type testCluster struct {
 	*harness.Cluster
 	t      *testing.T
@@ -33,9 +32,13 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, dataNodeCount int) *testCluster {
+	return startClusterWithMembers(t, 1, dataNodeCount)
+}
+
+func startClusterWithMembers(t *testing.T, metaNodeCount, dataNodeCount int) *testCluster {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{
-		MetaNodeCount: 1, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
+		MetaNodeCount: metaNodeCount, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
 		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
 	})
 	return &testCluster{Cluster: cluster, t: t, photos: cluster.CreateBucket("photos")}
@@ -49,9 +52,17 @@ func (c *testCluster) takeBackup() (directory string) {
 	return directory
 }
 
+func (c *testCluster) wipeMembers() {
+	members := c.ListNames(harness.RoleMeta)
+	c.Kill(members...)
+	for _, name := range members {
+		c.Wipe(name)
+	}
+	c.Start(members...)
+}
+
 func (c *testCluster) restoreBackup(directory string) {
-	c.Wipe("meta-1")
-	c.Start("meta-1")
+	c.wipeMembers()
 	c.Run("restore", directory)
 	c.WaitUntilSettled()
 	c.WaitForReadiness("gateway-1")
@@ -59,8 +70,7 @@ func (c *testCluster) restoreBackup(directory string) {
 
 // adoptDisks loses the index, and creates an empty one for the running data nodes with the given names.
 func (c *testCluster) adoptDisks(names ...string) {
-	c.Wipe("meta-1")
-	c.Start("meta-1")
+	c.wipeMembers()
 	var output string
 	harness.WaitUntil(c.t, func() error {
 		result := c.TryRun("init", "--json", "--gc-grace=4s", "--adopt", c.GetNode(names[0]).Address)
@@ -70,12 +80,7 @@ func (c *testCluster) adoptDisks(names ...string) {
 		}
 		return nil
 	})
-	var key map[string]string
-	require.NoError(c.t, json.Unmarshal([]byte(output), &key))
-	require.NoError(c.t, c.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
-		layout.AccessKeyID, layout.SecretAccessKey = key["access_key_id"], key["secret_access_key"]
-		return nil
-	}))
+	c.useAccessKey(output)
 	c.WaitForStatus(func(status *statusapi.Status) error {
 		if len(status.DataNodes) != len(names) {
 			return fmt.Errorf("%d data nodes have registered, expected %d", len(status.DataNodes), len(names))

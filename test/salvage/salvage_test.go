@@ -129,6 +129,7 @@ func TestSalvageRebuildsEverythingWithoutABackup(t *testing.T) {
 
 	c.adoptDisks(dataNodes...)
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "would delete 33 uploads")
+	require.Contains(t, c.TryRun("node", "retire", "--wait", "data-5").Stderr, "keep it running")
 	require.Equal(t, []string{"salvaged-other", "salvaged-photos"}, c.runSalvage(0).Buckets)
 	c.Run("collection", "on")
 	// Salvage writes the 33 objects in 34 blobs, and collection removes the originals.

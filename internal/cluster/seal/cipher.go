@@ -18,9 +18,7 @@ package seal
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -28,9 +26,8 @@ import (
 )
 
 const (
-	blobKeyInfo = "photostore blob key 1"
-	keySize     = 32
-	nonceSize   = 12
+	keySize   = 32
+	nonceSize = 12
 )
 
 // nonceKind is the last byte of a nonce.
@@ -61,13 +58,8 @@ func GenerateCipher(key *model.DataKey, contentSize int) *Cipher {
 
 // NewCipher returns the cipher that opens a blob with contentSize bytes. key is the one that seal names.
 func NewCipher(key *model.DataKey, seal model.Seal, contentSize int) *Cipher {
-	c := &Cipher{seal: seal, contentSize: contentSize}
-	c.aead = requireSuccess(cipher.NewGCM(deriveBlockCipher(key.Secret[:], c.seal.Salt[:], blobKeyInfo)))
-	return c
-}
-
-func deriveBlockCipher(secret, salt []byte, info string) cipher.Block {
-	return requireSuccess(aes.NewCipher(requireSuccess(hkdf.Key(sha256.New, secret, salt, info, keySize))))
+	blobKey := deriveBlobKey(&key.Secret, &seal.Salt)
+	return &Cipher{seal: seal, contentSize: contentSize, aead: requireSuccess(cipher.NewGCM(requireSuccess(aes.NewCipher(blobKey[:]))))}
 }
 
 // requireSuccess is for constructors that fail only for invalid sizes, which are constants here.

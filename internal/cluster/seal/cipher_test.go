@@ -2,6 +2,7 @@ package seal
 
 import (
 	"bytes"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -121,5 +122,21 @@ func BenchmarkSealAndOpen(b *testing.B) {
 				require.NoError(b, err)
 			}
 		})
+	}
+}
+
+func TestBlobKeyIsHKDF(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rapid.SliceOfN(rapid.Byte(), 48, 48).Draw(t, "secret and salt")
+		expected, err := hkdf.Key(sha256.New, random[:32], random[32:], blobKeyInfo, keySize)
+		require.NoError(t, err)
+		actual := deriveBlobKey((*[32]byte)(random), (*[16]byte)(random[32:]))
+		require.Equal(t, expected, actual[:])
+	})
+}
+
+func BenchmarkNewCipher(b *testing.B) {
+	for b.Loop() {
+		NewCipher(testKey, model.Seal{}, 4096)
 	}
 }

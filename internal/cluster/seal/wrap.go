@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -32,7 +33,8 @@ func NewWrappers(secrets []string) []Wrapper {
 	var wrappers []Wrapper
 	for _, secret := range secrets {
 		id := requireSuccess(hkdf.Key(sha256.New, []byte(secret), nil, wrapperIDInfo, 8))
-		aead := requireSuccess(cipher.NewGCMWithRandomNonce(deriveBlockCipher([]byte(secret), nil, wrappingKeyInfo)))
+		key := requireSuccess(hkdf.Key(sha256.New, []byte(secret), nil, wrappingKeyInfo, keySize))
+		aead := requireSuccess(cipher.NewGCMWithRandomNonce(requireSuccess(aes.NewCipher(key))))
 		wrappers = append(wrappers, Wrapper{ID: WrapperID(binary.BigEndian.Uint64(id)), aead: aead})
 	}
 	return wrappers

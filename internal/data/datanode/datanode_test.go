@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ type testCluster struct {
 	state       indexquery.State
 	heartbeat   wire.HeartbeatRequest
 	incarnation model.Incarnation
+	dataKeys    []model.DataKey
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -49,7 +51,8 @@ func newTestCluster(t testing.TB) *testCluster {
 		wire.MethodRead.Handle(server, func(_ context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			return &wire.ReadResponse{State: c.state, Results: make([]indexquery.QueryResult, len(request.Queries))}, nil
+			results := slices.Repeat([]indexquery.QueryResult{{DataKeys: c.dataKeys}}, len(request.Queries))
+			return &wire.ReadResponse{State: c.state, Results: results}, nil
 		})
 	})
 	c.setState(func(state *indexquery.State) {

@@ -55,6 +55,8 @@ type Store struct {
 	wrappers  map[seal.WrapperID]seal.Wrapper
 	// fileMutex serializes the access to the files.
 	fileMutex sync.Mutex
+	// syncError is a failed sync of the directory. A retry that succeeds would prove nothing (invariant I9).
+	syncError error
 	// stored has the IDs of the keys that are durable under every secret.
 	stored sync.Map
 }
@@ -159,10 +161,11 @@ func (s *Store) writeFiles(keys []model.DataKey, isIntact map[keyFile]bool) erro
 		// An earlier process may have ended between a rename and the sync of the directory.
 		needsSync = needsSync || !s.HasKey(key.ID)
 	}
-	if needsSync {
-		if err := fsync.SyncDirectory(s.fs, s.directory); err != nil {
-			return err
-		}
+	if needsSync && s.syncError == nil {
+		s.syncError = fsync.SyncDirectory(s.fs, s.directory)
+	}
+	if s.syncError != nil {
+		return s.syncError
 	}
 	for _, key := range keys {
 		s.stored.Store(key.ID, true)

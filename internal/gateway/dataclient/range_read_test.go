@@ -1,0 +1,59 @@
+package dataclient
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+)
+
+// countingKeySource has one key.
+type countingKeySource struct {
+	key       model.DataKey
+	callCount int
+}
+
+func (s *countingKeySource) GetKey(context.Context, model.DataKeyID) (*model.DataKey, error) {
+	s.callCount++
+	return &s.key, nil
+}
+
+// The fake nodes check no CRC, so only the tags can reveal the damage.
+func TestSealedRangesAreVerifiedByTheirTagsAndCachedOpen(t *testing.T) {
+	cluster, keys := startFakeCluster(t, 3), &countingKeySource{key: model.GenerateDataKey()}
+	client := New(Config{Maps: cluster, Transport: cluster.transport, Keys: keys})
+	content := strings.Repeat("0123456789", 20_000)
+	cipher := seal.GenerateCipher(&keys.key, len(content))
+	sealed := cipher.Seal(append(make([]byte, 0, model.ComputeSealedSize(len(content))), content...))
+	blob := cluster.writeText(t, client, string(sealed))
+	requireRange := func(client *Client, offset, length int) {
+		extent, err := client.ReadBlob(t.Context(), blob, cipher.GetSeal(), offset, length)
+		require.NoError(t, err)
+		defer extent.Release()
+		require.Equal(t, content[offset:][:length], string(extent.Bytes))
+	}
+
+	damaged := slices.Clone(sealed)
+	damaged[70_000] ^= 1
+	for intactID := range cluster.nodes {
+		for _, node := range cluster.nodes {
+			node.blobs.Store(blob.ID, damaged)
+		}
+		requireRange(client, 5, 100)
+		_, err := client.ReadBlob(t.Context(), blob, cipher.GetSeal(), model.BlockContentSize-1, 2)
+		require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+		cluster.nodes[intactID].blobs.Store(blob.ID, sealed)
+		requireRange(client, model.BlockContentSize-1, 2)
+	}
+
+	caching := New(Config{Maps: cluster, Transport: cluster.transport, Keys: keys, CacheBytes: 1 << 20})
+	requireRange(caching, 0, len(content))
+	keys.callCount = 0
+	requireRange(caching, 70_000, 100)
+	require.Zero(t, keys.callCount, "a cached blob is not opened again")
+}

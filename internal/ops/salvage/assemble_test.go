@@ -1,0 +1,140 @@
+package salvage
+
+import (
+	"crypto/md5"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+	"photostore/internal/cluster/wire"
+)
+
+const restoredLineage = 5
+
+var testKey = model.GenerateDataKey()
+
+// disk holds the records of one key. A record's CRC is its index, by which tests name it.
+type disk struct{ records []record }
+
+func (d *disk) addRecord(size int, descriptor *seal.Descriptor) model.Seal {
+	stored := wire.StoredRecord{Bucket: "photos", Key: "key", Ref: model.BlobRef{
+		ID: model.FirstBlobID(model.Generation(len(d.records))), Size: uint32(size), CRC: uint32(len(d.records)),
+	}}
+	cipher := seal.GenerateCipher(&testKey, size)
+	if descriptor != nil {
+		descriptor.WrittenAt = int64(1 + len(d.records))
+		stored.Ref.Size, stored.Descriptor = uint32(model.ComputeSealedSize(size)), cipher.SealDescriptor(descriptor, "photos", "key")
+	}
+	d.records = append(d.records, record{StoredRecord: stored})
+	return cipher.GetSeal()
+}
+
+func (d *disk) addPart(number int, content string) {
+	summary := &model.Object{MD5: md5.Sum([]byte(content))}
+	d.addRecord(len(content), &seal.Descriptor{Transfer: rand.Uint64(), Upload: 9, PartNumber: number, Summary: summary})
+}
+
+func (d *disk) addCompletion(partBits byte, contents ...string) {
+	var digests []byte
+	for _, content := range contents {
+		digest := md5.Sum([]byte(content))
+		digests = append(digests, digest[:]...)
+	}
+	d.addRecord(0, &seal.Descriptor{
+		Transfer: rand.Uint64(), Upload: 9, CompletedParts: []byte{partBits}, Summary: &model.Object{MD5: md5.Sum(digests)},
+	})
+}
+
+// assemble returns the records of each object and of the fragments, whatever the order of the input.
+func (d *disk) assemble(t *testing.T, indexed ...*model.Object) (objects [][]int, fragments []int) {
+	records := slices.Clone(d.records)
+	slices.Reverse(records)
+	pieces, failures := collectPieces(records, indexed, map[model.DataKeyID]*model.DataKey{testKey.ID: &testKey})
+	require.Empty(t, failures)
+	for _, found := range assembleUploads(pieces, restoredLineage) {
+		var indexes []int
+		for _, part := range found.pieces {
+			indexes = append(indexes, int(part.records[0].Ref.CRC))
+		}
+		if found.position == "" {
+			objects = append(objects, indexes)
+		} else {
+			fragments = append(fragments, indexes...)
+		}
+	}
+	return objects, fragments
+}
+
+func TestOnlyWholeRequestsBecomeObjects(t *testing.T) {
+	var d disk
+	d.addRecord(10, &seal.Descriptor{Transfer: 1})
+	d.addRecord(10, &seal.Descriptor{Transfer: 1, Index: 1, Summary: &model.Object{}})
+	d.addRecord(10, &seal.Descriptor{Transfer: 2})
+	d.addRecord(10, &seal.Descriptor{Transfer: 3})
+	d.addRecord(10, &seal.Descriptor{Transfer: 3, Index: 2, Summary: &model.Object{}})
+	d.addRecord(10, &seal.Descriptor{Transfer: 4, Lineage: restoredLineage, Summary: &model.Object{}})
+	linkedSeal := d.addRecord(10, &seal.Descriptor{Transfer: 5, Summary: &model.Object{}})
+	linked := &model.Object{Blobs: []model.BlobRef{d.records[6].Ref}, Seals: model.Seals{linkedSeal}}
+	linked.Blobs[0].ID[15]++
+	hedged := d.records[0]
+	hedged.Ref.ID[15]++
+	d.records = append(d.records, hedged)
+
+	objects, fragments := d.assemble(t, linked)
+	require.Equal(t, [][]int{{0, 1}}, objects)
+	require.Equal(t, []int{2, 3, 4}, fragments)
+}
+
+func TestCompletionSelectsThePartsThatHaveItsEntityTag(t *testing.T) {
+	var d disk
+	d.addPart(1, "first")
+	d.addPart(1, "written later, and never committed")
+	d.addPart(2, "replaced")
+	d.addPart(2, "second")
+	d.addPart(3, "left out")
+	_, fragments := d.assemble(t)
+	require.Len(t, fragments, 5, "an upload that was not completed")
+
+	d.addCompletion(0b110, "first", "second")
+	d.addCompletion(0b110, "first", "second")
+	objects, fragments := d.assemble(t)
+	require.Equal(t, [][]int{{0, 3, 5}}, objects)
+	require.Empty(t, fragments)
+
+	d.records = slices.Delete(d.records, 2, 4)
+	objects, fragments = d.assemble(t)
+	require.Empty(t, objects, "the last part is lost")
+	require.Equal(t, []int{0, 1, 4}, fragments)
+}
+
+func TestFormat1RecordsAreObjectsUnlessTheyCanBeParts(t *testing.T) {
+	for _, testCase := range []struct {
+		sizes       []int
+		objectCount int
+	}{
+		{[]int{100, 2 << 20}, 2}, {[]int{6 << 20}, 1}, {[]int{model.MaxContentSize}, 0}, {[]int{minPartSize, 100}, 0},
+	} {
+		var d disk
+		for _, size := range testCase.sizes {
+			d.addRecord(size, nil)
+		}
+		objects, fragments := d.assemble(t)
+		require.Len(t, objects, testCase.objectCount, testCase.sizes)
+		require.Len(t, fragments, len(testCase.sizes)-testCase.objectCount, testCase.sizes)
+	}
+}
+
+func TestDestinationsOfLongNamesAreValidAndDistinct(t *testing.T) {
+	fragment, prefix := &upload{position: "request-1"}, strings.Repeat("a", 62)
+	bucket, key := fragment.formatDestination(prefix+"1", strings.Repeat("写", model.MaxKeySize/3))
+	otherBucket, _ := fragment.formatDestination(prefix+"2", "key")
+	require.NotEqual(t, bucket, otherBucket)
+	require.Len(t, bucket, maxBucketNameSize)
+	require.True(t, utf8.ValidString(key) && len(key) <= model.MaxKeySize)
+}
