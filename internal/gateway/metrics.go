@@ -64,6 +64,14 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_transfer_memory_utilization", Help: "Share of the transfer memory that is reserved.",
 	}, func() float64 { return observed.memory.GetUtilization() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_gateway_cpu_saturated", Help: "1 while requests arrive faster than the gateway's cores can read them.",
+	}, func() float64 {
+		if observed.saturation.isSaturated.Load() {
+			return 1
+		}
+		return 0
+	})
 	return metrics
 }
 

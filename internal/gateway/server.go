@@ -47,6 +47,7 @@ type server struct {
 	sockets             *socketTable
 	readGate, writeGate *admission.Gate
 	memory              *objects.Memory
+	saturation          saturationDetector
 	pauses              pauseDetector
 	metrics             *serverMetrics
 	health              healthEndpoint
@@ -67,7 +68,8 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	s.metrics = newServerMetrics(config.Metrics, s)
 	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
 		return admission.NewGate(admission.Config{
-			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay, RecordRefusals: s.metrics.newRefusalRecorder(kind),
+			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay,
+			DefersRefusals: &s.saturation.isSaturated, RecordRefusals: s.metrics.newRefusalRecorder(kind),
 		})
 	}
 	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
@@ -131,6 +133,12 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 		workers.Go(func() { httpServer.Serve(listener) })
 	}
 	workers.Go(func() { s.runConnectionScan(workerCtx) })
+	workers.Go(func() {
+		err := s.saturation.runProbes(workerCtx, s.clock)
+		if err != nil {
+			s.config.Logger.Error("refusals will not be deferred", "error", err)
+		}
+	})
 	if s.certificates != nil {
 		workers.Go(func() { wait.Repeat(workerCtx, slowScanInterval, s.refreshCertificate) })
 	}

@@ -97,11 +97,17 @@ func TestTerminationFinishesAnUploadInProgress(t *testing.T) {
 	reader, writer := io.Pipe()
 	upload.Body, upload.ContentLength = reader, -1
 	upload.Header.Set("Expect", "100-continue")
-	pid := cluster.GetNode("gateway-1").PID
+	gateway := cluster.GetNode("gateway-1")
 	go func() {
 		_, _ = io.WriteString(writer, "before ")
-		assert.NoError(t, syscall.Kill(pid, syscall.SIGTERM))
-		time.Sleep(3 * time.Second)
+		assert.NoError(t, syscall.Kill(gateway.PID, syscall.SIGTERM))
+		assert.Eventually(t, func() bool {
+			connection, err := net.Dial("tcp", gateway.Address)
+			if err == nil {
+				connection.Close()
+			}
+			return err != nil
+		}, harness.Timeout, 50*time.Millisecond, "the listener closes")
 		_, _ = io.WriteString(writer, "after")
 		writer.Close()
 	}()

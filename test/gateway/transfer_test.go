@@ -25,7 +25,7 @@ import (
 func startSmallCluster(t *testing.T, options harness.Options, gatewayFlags ...string) (*harness.Cluster, *harness.Bucket) {
 	t.Parallel()
 	options.MetaNodeCount, options.DataNodeCount = 1, 3
-	options.Arguments = map[string][]string{"gateway": append(gatewayFlags, "--cache-size=0")}
+	options.Arguments = map[string][]string{"gateway": append([]string{"--cache-size=0"}, gatewayFlags...)}
 	cluster := harness.StartCluster(t, options)
 	return cluster, cluster.CreateBucket("photos")
 }

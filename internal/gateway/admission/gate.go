@@ -21,6 +21,9 @@ type Config struct {
 	Capacity int64
 	// TargetDelay is the longest wait in a queue during an overload.
 	TargetDelay time.Duration
+	// DefersRefusals, unless nil, is set while a refusal costs CPU that admitted requests need. An
+	// overloaded queue then refuses only after MaxWait.
+	DefersRefusals *atomic.Bool
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)
 }
@@ -188,7 +191,8 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 
 func (g *Gate) refuseWaiters(queueName string, checked *queue, now time.Time) {
 	stallTime, count := g.stalls.getStallTime(now), 0
-	for ; checked.shouldRefuseOldest(now, stallTime); count++ {
+	isDeferring := g.config.DefersRefusals != nil && g.config.DefersRefusals.Load()
+	for ; checked.shouldRefuseOldest(now, stallTime, isDeferring); count++ {
 		checked.refusedAt = now
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}

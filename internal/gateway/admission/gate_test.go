@@ -265,6 +265,23 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	})
 }
 
+func TestDeferredRefusalsKeepGoodputAndComeAfterMaxWait(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		traffic.service.gate.config.DefersRefusals = new(atomic.Bool)
+		traffic.service.gate.config.DefersRefusals.Store(true)
+		traffic.sendRequests(3*capacity, MaxWait+2*traffic.service.holdTime, 1)
+		start := time.Now()
+		traffic.sendRequests(3*capacity, 3*time.Second, 1)
+		during := traffic.summarizeOutcomes(start, time.Now())
+		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity)
+		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit())
+		assert.Positive(t, during.refusedCount)
+		assert.False(t, slices.ContainsFunc(traffic.outcomes, func(decided outcome) bool {
+			return decided.isRefused && decided.wait < MaxWait
+		}))
+	})
+}
+
 func TestCancelledWaiterUnblocksASmallerOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{Capacity: 4, TargetDelay: time.Second})

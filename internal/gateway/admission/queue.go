@@ -84,7 +84,7 @@ func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	return q.waiters.Back().Value.(*waiter)
 }
 
-func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration) bool {
+func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration, isDeferring bool) bool {
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
 	}
@@ -93,7 +93,7 @@ func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration) bool 
 		tolerance = overloadTolerance
 	}
 	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince) >= tolerance
-	return wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
+	return wait >= MaxWait || (isOverloaded && !isDeferring && wait >= q.targetDelay)
 }
 
 // precedes reports whether q is served before other. Queues that hold equally much take turns.

@@ -19,7 +19,7 @@ const (
 	// its connection, and connections are bounded.
 	maxUnmeteredSize = 32 << 10
 	// memoryTargetDelay is the longest wait for memory during an overload.
-	memoryTargetDelay = 50 * time.Millisecond
+	memoryTargetDelay = 250 * time.Millisecond
 	// resumeTimeout bounds the wait for memory of a transfer that has used the spool.
 	resumeTimeout = 30 * time.Second
 
