@@ -28,9 +28,8 @@ const (
 	writeTargetDelay = 75 * time.Millisecond
 
 	scanInterval = minStall / 2
-	// slowScanInterval separates scans for stalled clients while no resource is scarce, and checks
-	// of the certificate files.
-	slowScanInterval = time.Second
+	// certificateInterval separates checks of the certificate files.
+	certificateInterval = time.Second
 
 	// idleDrainDelay is how long open connections may still send a request after the listeners have
 	// closed. drainTimeout bounds the wait for the requests in progress.
@@ -140,7 +139,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 		}
 	})
 	if s.certificates != nil {
-		workers.Go(func() { wait.Repeat(workerCtx, slowScanInterval, s.refreshCertificate) })
+		workers.Go(func() { wait.Repeat(workerCtx, certificateInterval, s.refreshCertificate) })
 	}
 	<-ctx.Done()
 	s.drainConnections(httpServer)
@@ -164,18 +163,13 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 
 // runConnectionScan detects pauses of the process, and spools or evicts slow clients, until ctx ends.
 func (s *server) runConnectionScan(ctx context.Context) {
-	var scannedAt uptime
 	wait.Repeat(ctx, scanInterval, func() {
-		now := s.clock.getUptime()
-		s.pauses.recordProgress(now)
-		scarce := scarcity{
+		s.pauses.recordProgress(s.clock.getUptime())
+		evictedCount := s.sockets.scanSockets(scarcity{
 			shouldSpool: s.memory.ShouldSpool(), isMemoryExhausted: s.memory.IsExhausted(),
 			areConnectionsScarce: s.sockets.areConnectionsScarce(),
-		}
-		if scarce != (scarcity{}) || now-scannedAt >= slowScanInterval {
-			scannedAt = now
-			s.metrics.evictions.Add(float64(s.sockets.scanSockets(scarce)))
-		}
+		})
+		s.metrics.evictions.Add(float64(evictedCount))
 	})
 }
 

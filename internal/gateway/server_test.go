@@ -153,7 +153,7 @@ func TestSlowTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsExhausted(t *testin
 		gateway.sendText(t, formatRequest("GET", "/endless", 0))
 	}
 	require.Eventually(t, func() bool { return activeCount.Load() == 6 }, waitTimeout, pollInterval)
-	assert.Never(t, func() bool { return activeCount.Load() < 6 }, minEvictableWait+slowScanInterval, pollInterval)
+	assert.Never(t, func() bool { return activeCount.Load() < 6 }, 2*minEvictableWait, pollInterval)
 
 	require.Eventually(t, func() bool {
 		gateway.sockets.scanSockets(scarcity{isMemoryExhausted: true})
@@ -196,6 +196,22 @@ func TestSpooledResponseFreesItsHandlerAndArrivesIntact(t *testing.T) {
 			assert.Zero(t, gateway.sockets.spool.GetUsedSize())
 		}
 	}
+}
+
+func TestSlowReadersOfDocumentsAreSpooledWithoutMemoryPressure(t *testing.T) {
+	const clientCount = maxUnspooledCount + 8
+	var finishedCount atomic.Int32
+	document := make([]byte, 1<<20)
+	gateway := startServer(t, Config{SpoolBytes: 1 << 30}, func(writer http.ResponseWriter, request *http.Request) {
+		assert.NoError(t, request.Context().Value(socketKey{}).(*clientSocket).SetWriteBuffer(32<<10))
+		_, _ = writer.Write(document) // It fails when the test closes the connection.
+		finishedCount.Add(1)
+	})
+	for range clientCount {
+		gateway.sendText(t, formatRequest("GET", "/", 0))
+	}
+	require.Eventually(t, func() bool { return finishedCount.Load() >= clientCount-maxUnspooledCount }, waitTimeout, pollInterval)
+	assert.Positive(t, gateway.sockets.spool.GetUsedSize())
 }
 
 func TestFullSpoolAbortsTheResponse(t *testing.T) {

@@ -130,7 +130,7 @@ func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
 
 // interruptWrite makes a blocked write continue in the spool. It is called by the table's scan.
 func (s *clientSocket) interruptWrite() {
-	if s.canSpool.Load() && !s.isInterrupted.Swap(true) {
+	if !s.isInterrupted.Swap(true) {
 		_ = s.SetWriteDeadline(time.Unix(0, 1)) // The write reports a closed socket.
 	}
 }

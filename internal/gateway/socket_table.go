@@ -18,6 +18,9 @@ const (
 	minEvictableWait = time.Second
 	// evictionUtilization is the share of the connection limit at which slow clients are evicted.
 	evictionUtilization = 0.9
+	// maxUnspooledCount bounds the slow responses that stay in memory. Listings and other documents
+	// reserve no transfer memory, so its utilization does not show them.
+	maxUnspooledCount = 32
 	// evictionDivisor limits one scan to a share of the slow clients, the slowest first.
 	evictionDivisor = 16
 )
@@ -79,13 +82,16 @@ func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
 		wait   time.Duration
 	}
 	var stalled, slow []candidate
-	now := t.clock.getUptime()
+	now, hasSpoolRoom, unspooledCount := t.clock.getUptime(), t.spool.HasRoom(), 0
 	t.mutex.Lock()
 	for open := range t.sockets {
 		writeWait := open.writeWait.getWait(now)
 		wait := max(writeWait, open.readWait.getWait(now))
-		if scarce.shouldSpool && writeWait >= spool.SlowWait {
-			open.interruptWrite()
+		if writeWait >= spool.SlowWait && open.canSpool.Load() {
+			unspooledCount++
+			if scarce.shouldSpool || (unspooledCount > maxUnspooledCount && hasSpoolRoom) {
+				open.interruptWrite()
+			}
 		}
 		holdsScarceResource := scarce.areConnectionsScarce || (scarce.isMemoryExhausted && open.isInRequest.Load())
 		if holdsScarceResource && wait >= minEvictableWait {

@@ -112,7 +112,7 @@ func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 	bucket.RequireObject("uploaded", photo)
 	assert.Zero(t, cluster.ReadMetric("gateway-1", "photostore_gateway_evicted_connections_total"))
 	assert.Zero(t, cluster.ReadMetric("gateway-1", "photostore_gateway_spool_bytes"))
-	peakBytes := readPeakMemory(t, cluster.GetNode("gateway-1").PID)
+	peakBytes := cluster.ReadPeakMemory("gateway-1")
 	t.Logf("peak resident memory: %d MiB", peakBytes>>20)
 	assert.Less(t, peakBytes, memoryBytes)
 }
