@@ -22,7 +22,7 @@ type Config struct {
 	// TargetDelay is the longest wait in a queue during an overload.
 	TargetDelay time.Duration
 	// DefersRefusals, unless nil, is set while a refusal costs CPU that admitted requests need. An
-	// overloaded queue then refuses only after MaxWait.
+	// overloaded queue then refuses only after MaxDeferredWait.
 	DefersRefusals *atomic.Bool
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)

@@ -265,11 +265,11 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	})
 }
 
-func TestDeferredRefusalsKeepGoodputAndComeAfterMaxWait(t *testing.T) {
+func TestDeferredRefusalsKeepGoodputAndComeLate(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
 		traffic.service.gate.config.DefersRefusals = new(atomic.Bool)
 		traffic.service.gate.config.DefersRefusals.Store(true)
-		traffic.sendRequests(3*capacity, MaxWait+2*traffic.service.holdTime, 1)
+		traffic.sendRequests(3*capacity, MaxDeferredWait, 1)
 		start := time.Now()
 		traffic.sendRequests(3*capacity, 3*time.Second, 1)
 		during := traffic.summarizeOutcomes(start, time.Now())
@@ -277,7 +277,7 @@ func TestDeferredRefusalsKeepGoodputAndComeAfterMaxWait(t *testing.T) {
 		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit())
 		assert.Positive(t, during.refusedCount)
 		assert.False(t, slices.ContainsFunc(traffic.outcomes, func(decided outcome) bool {
-			return decided.isRefused && decided.wait < MaxWait
+			return decided.isRefused && decided.wait < MaxDeferredWait
 		}))
 	})
 }

@@ -9,6 +9,9 @@ import (
 const (
 	// MaxWait bounds a wait in a queue. It exceeds a metadata leader failover.
 	MaxWait = 2 * time.Second
+	// MaxDeferredWait replaces it while Config.DefersRefusals is set. A client with 4,096
+	// connections then causes about 500 refusals a second.
+	MaxDeferredWait = 8 * time.Second
 	// burstTolerance is how long a queue may stay non-empty before it counts as overloaded.
 	burstTolerance = time.Second
 	// overloadTolerance replaces burstTolerance for overloadMemory after a refusal. It exceeds the
@@ -77,8 +80,9 @@ func (q *queue) hasRecentRefusal(now time.Time) bool { return now.Sub(q.refusedA
 // keeps the others from being late too. After a stall that would make the oldest exceed MaxWait.
 func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	oldest := q.getOldest()
-	isDrainingStall := stallTime > q.initialStallTime && !q.hasRecentRefusal(now)
-	if q.neverRefuses || isDrainingStall || now.Sub(oldest.queuedAt) <= q.targetDelay/2 {
+	wait := now.Sub(oldest.queuedAt)
+	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait && !q.hasRecentRefusal(now)
+	if q.neverRefuses || isDrainingStall || wait <= q.targetDelay/2 {
 		return oldest
 	}
 	return q.waiters.Back().Value.(*waiter)
@@ -93,7 +97,10 @@ func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration, isDef
 		tolerance = overloadTolerance
 	}
 	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince) >= tolerance
-	return wait >= MaxWait || (isOverloaded && !isDeferring && wait >= q.targetDelay)
+	if isDeferring {
+		return wait >= MaxDeferredWait
+	}
+	return wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
 }
 
 // precedes reports whether q is served before other. Queues that hold equally much take turns.

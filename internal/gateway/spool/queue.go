@@ -77,7 +77,7 @@ func (q *Queue) storeTail() error {
 		return err
 	}
 	q.blocks = append(q.blocks, storedBlock{index, uint32(size), [tagSize]byte(sealed.Bytes[size:])})
-	_, err = q.file.file.WriteAt(sealed.Bytes[:size], int64(index)*BlockSize)
+	err = q.file.writeBlock(index, sealed.Bytes[:size])
 	if err != nil {
 		q.file.recordFailure()
 		return fmt.Errorf("write to the spool: %w", err)
@@ -112,7 +112,7 @@ func (q *Queue) loadBlock() error {
 	stored := q.blocks[0]
 	sealed := buffer.Get(BlockSize + tagSize)
 	defer sealed.Release()
-	_, err := q.file.file.ReadAt(sealed.Bytes[:stored.size], int64(stored.index)*BlockSize)
+	err := q.file.readBlock(stored.index, sealed.Bytes[:stored.size])
 	if err == nil {
 		q.head = buffer.Get(BlockSize)
 		ciphertext := append(sealed.Bytes[:stored.size], stored.tag[:]...)

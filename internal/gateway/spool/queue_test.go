@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,8 +24,12 @@ func openFile(t *testing.T, maxSize int64) *File {
 }
 
 func readStoredBytes(t *testing.T, file *File) []byte {
-	stored, err := io.ReadAll(io.NewSectionReader(file.file, 0, 1<<30))
-	require.NoError(t, err)
+	var stored []byte
+	for index := range file.stripes {
+		content, err := io.ReadAll(io.NewSectionReader(file.stripes[index].file, 0, 1<<30))
+		require.NoError(t, err)
+		stored = append(stored, content...)
+	}
 	return stored
 }
 
@@ -58,8 +63,8 @@ func TestInterleavedQueuesBehaveLikeBuffers(t *testing.T) {
 
 func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 	for name, damageFile := range map[string]func(*os.File) error{
-		"changed":   func(file *os.File) error { _, err := file.WriteAt([]byte("damage"), BlockSize+5); return err },
-		"truncated": func(file *os.File) error { return file.Truncate(BlockSize) },
+		"changed":   func(file *os.File) error { _, err := file.WriteAt([]byte("damage"), 5); return err },
+		"truncated": func(file *os.File) error { return file.Truncate(0) },
 	} {
 		file, content := openFile(t, 1<<20), bytes.Repeat([]byte("a photo."), 3*BlockSize/8)
 		queue := file.NewQueue()
@@ -70,7 +75,7 @@ func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 		assert.False(t, bytes.Contains(stored, []byte("a photo.")))
 		assert.NotEqual(t, stored[:64], stored[BlockSize:][:64], "each block has its own nonce")
 
-		require.NoError(t, damageFile(file.file))
+		require.NoError(t, damageFile(file.stripes[1].file))
 		var received bytes.Buffer
 		_, err = queue.WriteTo(&received)
 		assert.Error(t, err, name)
@@ -88,4 +93,32 @@ func TestFullFileRefusesWritesUntilAQueueCloses(t *testing.T) {
 	assert.False(t, file.HasRoom())
 	queue.Close()
 	assert.True(t, file.HasRoom())
+}
+
+// BenchmarkConcurrentDownloads spools 500 photos at once, and then reads them back.
+func BenchmarkConcurrentDownloads(b *testing.B) {
+	file, err := Open(b.TempDir(), 4<<30)
+	require.NoError(b, err)
+	defer file.Close()
+	photo, queues := make([]byte, 2_000_000), make([]*Queue, 500)
+	b.SetBytes(int64(len(queues) * len(photo)))
+	for b.Loop() {
+		var transfers sync.WaitGroup
+		for index := range queues {
+			queues[index] = file.NewQueue()
+			transfers.Go(func() {
+				_, err := queues[index].Write(photo)
+				assert.NoError(b, err)
+			})
+		}
+		transfers.Wait()
+		for _, queue := range queues {
+			transfers.Go(func() {
+				_, err := queue.WriteTo(io.Discard)
+				assert.NoError(b, err)
+				queue.Close()
+			})
+		}
+		transfers.Wait()
+	}
 }
