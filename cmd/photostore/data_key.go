@@ -100,7 +100,7 @@ func (c *dataKeySyncCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials})
+	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator()})
 	defer client.Close()
 	if err := checkSealingFormat(ctx, client); err != nil {
 		return err

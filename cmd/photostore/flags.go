@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
 	"os"
+	"os/user"
+	"strconv"
 
 	"github.com/dustin/go-humanize"
 
@@ -33,12 +36,22 @@ func (f *clusterFlags) connect() (*metaclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials})
+	client := metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials, Operator: getOperator()})
 	if err := f.checkSecret(client); err != nil {
 		client.Close()
 		return nil, err
 	}
 	return client, nil
+}
+
+// getOperator returns USER@HOST for the log of admin actions. Under sudo it names the invoking user.
+func getOperator() string {
+	name := strconv.Itoa(os.Getuid())
+	if current, err := user.Current(); err == nil {
+		name = current.Username
+	}
+	host, _ := os.Hostname() // An unknown host stays empty.
+	return cmp.Or(os.Getenv("SUDO_USER"), name) + "@" + host
 }
 
 // outputFlags select the output format of a command.

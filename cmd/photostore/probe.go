@@ -73,5 +73,9 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		status.Advice = []statusapi.Advice{{Problem: cause.Error(), Remedy: "read the logs of the metadata nodes"}}
 	}
 	status.Clients = statusapi.ClientService{Reads: service, Writes: service}
+	if 2*len(namesByState["up"]) > len(status.MetaNodes) {
+		// A majority answers lookups without a leader.
+		status.Clients.Reads.State = statusapi.ServiceUnknown
+	}
 	return status
 }

@@ -56,7 +56,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, FollowMap: true})
+	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator(), FollowMap: true})
 	defer client.Close()
 	if isNeeded, err := salvage.NeedsSalvage(ctx, client); err != nil {
 		return err

@@ -142,3 +142,36 @@ func TestStatusNamesAWrongSecretAndAMissingMajority(t *testing.T) {
 	require.Regexp(t, `^Reads +REFUSED.*\nWrites +REFUSED.*\nSafety +UNKNOWN`, result.Stdout)
 	require.Contains(t, result.Stdout, cluster.GetNode("meta-2").Address+", "+cluster.GetNode("meta-3").Address)
 }
+
+func TestEveryAdminActionIsLogged(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	var key struct {
+		ID     string `json:"access_key_id"`
+		Secret string `json:"secret_access_key"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(cluster.Run("key", "create", "app", "--owner", "*", "--json")), &key))
+	cluster.Run("key", "revoke", key.ID)
+	cluster.Run("collection", "off")
+	cluster.Run("background", "gc-grace", "1h")
+	cluster.Run("node", "weight", "data-2", "7")
+	cluster.TryRun("node", "retire", "data-1")
+	cluster.Run("member", "transfer", "meta-1")
+	cluster.Run("backup", filepath.Join(t.TempDir(), "backup"))
+
+	log := cluster.ReadLog("meta-1")
+	for _, pattern := range []string{
+		`action=Initialize `,
+		`action=CreateAccessKey details="id=` + key.ID + `.* operator=\S+@\S+ outcome=done`,
+		`action=RevokeAccessKey details="id=` + key.ID,
+		`action=UpdateSettings details="CollectionEnabled=false"`,
+		`action=UpdateSettings details="GCGrace=1h0m0s"`,
+		`action=SetWeight details="weight=7 data-2"`,
+		`action=Retire details=data-1 .*outcome="refused: .*add a node first`,
+		`action=TransferLeadership details=meta-1`,
+		`action=OpenCheckpoint `,
+	} {
+		require.Regexp(t, pattern, log)
+	}
+	require.NotContains(t, log, key.Secret)
+}

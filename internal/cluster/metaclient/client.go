@@ -47,6 +47,8 @@ type Config struct {
 	// IsBackground marks a client for which no user waits. It asks a further member only after
 	// backgroundHedgeDelay, so that a thousand such clients do not overload a late or new leader.
 	IsBackground bool
+	// Operator is set by admin commands. See wire.CommitRequest.
+	Operator string
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -59,6 +61,7 @@ type Client struct {
 	workers   sync.WaitGroup
 	// hedgeFloor is a lower bound on every hedge delay and on the interval between leader checks.
 	hedgeFloor time.Duration
+	operator   string
 
 	// state is replaced under stateMutex.
 	state      atomic.Pointer[indexquery.State]
@@ -92,6 +95,7 @@ func New(config Config) *Client {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
+		operator:         config.Operator,
 		transport:        rpc.NewClient(config.Credentials),
 		router:           newRouter(config.Addresses),
 		stop:             stop,

@@ -180,7 +180,7 @@ func (c *Client) buildBatch(batch *commitBatch, proposals []*proposal, known *in
 func (c *Client) proposeBatch(ctx context.Context, batch *indexcmd.Batch) (*indexcmd.BatchResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(batch)}
+	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(batch), Operator: c.operator}
 	var response *wire.CommitResponse
 	isRepeated, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
 		response, err = wire.MethodCommit.Call(ctx, c.transport, address, &request)

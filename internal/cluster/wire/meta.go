@@ -38,6 +38,8 @@ type ReadResponse struct {
 type CommitRequest struct {
 	Witness model.Witness `cbor:"1,keyasint,omitzero"`
 	Batch   []byte        `cbor:"2,keyasint"`
+	// Operator names the user and host of an admin command. The leader logs the batch if it is set.
+	Operator string `cbor:"20,keyasint,omitempty"`
 }
 
 // CommitResponse carries an encoded BatchResult, and a state that includes the batch.

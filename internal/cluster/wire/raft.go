@@ -151,6 +151,19 @@ func (s MemberStatus) GetRole() string {
 	return "follower"
 }
 
+// DescribeProblem returns why the member cannot be relied on although it may be reachable, or "".
+func (s MemberStatus) DescribeProblem() string {
+	switch {
+	case s.IsCorrupt:
+		return "its index is corrupt"
+	case s.HasDiverged:
+		return "its index differs from the leader's"
+	case s.IsStalled:
+		return "its disk has stalled"
+	}
+	return ""
+}
+
 // CheckpointID names a checkpoint on the member that created it.
 type CheckpointID uint64
 

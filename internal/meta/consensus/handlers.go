@@ -23,7 +23,10 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 	})
 	wire.MethodRaftWatch.Handle(server, n.handleWatch)
 
-	wire.MethodOpenCheckpoint.Handle(server, n.openCheckpoint)
+	wire.MethodOpenCheckpoint.Handle(server, func(ctx context.Context, request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
+		opened, err := n.openCheckpoint(ctx, request)
+		return opened, n.logAdminAction("OpenCheckpoint", "for a backup or a member's snapshot", err)
+	})
 	wire.MethodReadCheckpoint.HandleInline(server, func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 		go func() {
 			chunk, err := n.checkpoints.Read(request)
@@ -41,17 +44,17 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 		})
 	})
 	wire.MethodRestore.Handle(server, func(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {
-		return nil, n.Restore(ctx, request.Addresses, request.Directory)
+		return nil, n.logAdminAction("Restore", *request, n.Restore(ctx, request.Addresses, request.Directory))
 	})
 	wire.MethodResolveFork.Handle(server, func(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {
-		return nil, n.resolveFork(ctx, *addresses)
+		return nil, n.logAdminAction("ResolveFork", *addresses, n.resolveFork(ctx, *addresses))
 	})
 
-	handleAdminMethod(server, wire.MethodDiscardState, n.discardState)
+	handleAdminMethod(server, wire.MethodDiscardState, withAdminLog(n, "DiscardState", n.discardState))
 	handleAdminMethod(server, wire.MethodListMembers, n.listConfirmedMembers)
-	handleAdminMethod(server, wire.MethodAddMember, n.addMember)
-	handleAdminMethod(server, wire.MethodRemoveMember, n.removeMember)
-	handleAdminMethod(server, wire.MethodTransferLeadership, n.transferLeadership)
+	handleAdminMethod(server, wire.MethodAddMember, withAdminLog(n, "AddMember", n.addMember))
+	handleAdminMethod(server, wire.MethodRemoveMember, withAdminLog(n, "RemoveMember", n.removeMember))
+	handleAdminMethod(server, wire.MethodTransferLeadership, withAdminLog(n, "TransferLeadership", n.transferLeadership))
 	handleAdminMethod(server, wire.MethodRequestChecksum, func(ctx context.Context, _ rpc.Empty) (model.LogIndex, error) {
 		_, index, err := n.awaitProposal(ctx, (*replica.Core).RequestChecksum)
 		return index, err

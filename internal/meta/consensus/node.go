@@ -343,6 +343,7 @@ func (n *Node) ListMembers() []statusapi.MetaNodeStatus {
 	for _, member := range members {
 		statuses = append(statuses, statusapi.MetaNodeStatus{
 			Name: member.Name, Address: member.Address, Role: member.GetRole(), IsUp: member.IsReachable, LagEntries: member.LagEntries,
+			Problem: member.DescribeProblem(),
 		})
 	}
 	return statuses

@@ -109,7 +109,7 @@ func adviseOnSettings(status *statusapi.Status) (all []statusapi.Advice) {
 	if !status.Settings.CollectionEnabled {
 		all = append(all, statusapi.Advice{
 			Problem: "garbage collection is off, so no space is reclaimed",
-			Remedy:  "after a restore, wait for every copy and run photostore fsck; then turn it on",
+			Remedy:  "after a restore, wait for every copy and run photostore salvage; then turn it on",
 			Command: "photostore collection on",
 		})
 	}

@@ -63,7 +63,11 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	n.group.ObserveWitness(request.Witness)
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
+	placementMap := n.index.GetMap()
 	result, _, err := n.group.Propose(ctx, request.Batch)
+	if request.Operator != "" {
+		n.logAdminBatch(request, placementMap, result, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +106,7 @@ func (n *node) handleInitialize(ctx context.Context, request *wire.InitializeReq
 	case result.Results[0].Error != nil:
 		return nil, result.Results[0].Error
 	}
+	n.logger.Info("admin action", "action", "Initialize", "details", request.Addresses, "outcome", "done")
 	return nil, nil
 }
 

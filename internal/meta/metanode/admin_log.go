@@ -1,0 +1,100 @@
+package metanode
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+)
+
+// logAdminBatch logs each command of an operator's batch with its outcome. before is the map from before
+// the proposal. proposalError means that the batch may or may not have been applied.
+func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, encodedResult []byte, proposalError error) {
+	var batch indexcmd.Batch
+	if model.CodeOf(proposalError) == model.CodeNotLeader || codec.Unmarshal(request.Batch, &batch) != nil {
+		return // Nothing was proposed, or the state machine refuses it.
+	}
+	var result indexcmd.BatchResult
+	if proposalError == nil {
+		proposalError = codec.Unmarshal(encodedResult, &result)
+	}
+	for position := range batch.Commands {
+		var outcome string
+		switch {
+		case proposalError != nil:
+			outcome = "unknown: " + proposalError.Error()
+		case result.Error != nil:
+			outcome = "refused: " + result.Error.Error()
+		case position < len(result.Results) && result.Results[position].Error != nil:
+			outcome = "refused: " + result.Results[position].Error.Error()
+		default:
+			outcome = "done"
+		}
+		action, details := describeCommand(&batch.Commands[position], before)
+		n.logger.Info("admin action", "action", action, "details", details, "operator", request.Operator, "outcome", outcome)
+	}
+}
+
+// describeCommand returns the name of the command's operation and its arguments. Commands can hold
+// secrets, so only the arguments that are selected here are logged.
+func describeCommand(command *indexcmd.Command, placementMap *ring.Map) (action, details string) {
+	action = getOperationName(command)
+	switch {
+	case command.MapChange != nil:
+		return getOperationName(command.MapChange), describeMapChange(command.MapChange, placementMap)
+	case command.UpdateSettings != nil:
+		var assignments []string
+		for field, value := range reflect.ValueOf(*command.UpdateSettings).Fields() {
+			if !value.IsZero() {
+				assignments = append(assignments, fmt.Sprint(field.Name, "=", reflect.Indirect(value)))
+			}
+		}
+		return action, strings.Join(assignments, " ")
+	case command.CreateAccessKey != nil:
+		key := command.CreateAccessKey
+		return action, fmt.Sprintf("id=%s name=%q rights=%v prefixes=%q", key.ID, key.Name, key.Rights, key.Prefixes)
+	case command.RevokeAccessKey != nil:
+		return action, "id=" + *command.RevokeAccessKey
+	}
+	if target, hasTarget := command.GetObjectKey(); hasTarget {
+		details = fmt.Sprintf("bucket_id=%d key=%q", target.Bucket, target.Key)
+	}
+	return action, details
+}
+
+// getOperationName returns the name of the first field that is set in the struct that union points to.
+func getOperationName(union any) string {
+	for field, value := range reflect.ValueOf(union).Elem().Fields() {
+		if !value.IsZero() {
+			return field.Name
+		}
+	}
+	return ""
+}
+
+// describeMapChange names the nodes of a change.
+func describeMapChange(change *ring.Change, placementMap *ring.Map) string {
+	if placementMap == nil {
+		return "" // The cluster is not initialized.
+	}
+	ids := slices.Concat(change.Retire, change.CancelRetirement, change.Forget)
+	var words []string
+	if change.SetWeight != nil {
+		ids = append(ids, change.SetWeight.Node)
+		words = append(words, fmt.Sprint("weight=", change.SetWeight.Weight))
+	}
+	for _, id := range ids {
+		if node := placementMap.GetNode(id); node != nil {
+			words = append(words, node.Name)
+		} else {
+			words = append(words, fmt.Sprint("id=", id))
+		}
+	}
+	return strings.Join(words, " ")
+}
