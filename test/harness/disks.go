@@ -106,6 +106,28 @@ func (c *Cluster) CorruptBytes(name string, pattern []byte) {
 	}
 }
 
+// CorruptEveryCopy is CorruptBytes for each pattern on each data node. The nodes are paused for the
+// writes, because the scrub could otherwise repair the first copy from the last.
+func (c *Cluster) CorruptEveryCopy(patterns ...[]byte) {
+	c.t.Helper()
+	names := c.ListNames(RoleData)
+	invertedBytes := map[Location]byte{}
+	for _, name := range names {
+		for _, pattern := range patterns {
+			locations := c.FindBytes(name, pattern)
+			require.NotEmpty(c.t, locations, "%s does not hold the pattern", name)
+			for _, location := range locations {
+				invertedBytes[location] = ^c.ReadStoredBytes(location, 1)[0]
+			}
+		}
+	}
+	c.Pause(names...)
+	defer c.Resume(names...)
+	for location, inverted := range invertedBytes {
+		c.OverwriteBytes(location, []byte{inverted})
+	}
+}
+
 // OverwriteBytes writes content at location.
 func (c *Cluster) OverwriteBytes(location Location, content []byte) {
 	c.t.Helper()

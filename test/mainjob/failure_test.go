@@ -161,9 +161,7 @@ func TestCorruptReplicaIsNeverServed(t *testing.T) {
 	}
 
 	content := bucket.PutRandomObject("lost", 100000)
-	for _, name := range dataNodes {
-		cluster.CorruptBytes(name, content[50000:][:patternSize])
-	}
+	cluster.CorruptEveryCopy(content[50000:][:patternSize])
 	for _, byteRange := range []*string{nil, aws.String("bytes=49990-50010")} {
 		_, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: &bucket.Name, Key: aws.String("lost"), Range: byteRange})
 		require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError, "%v", err)
