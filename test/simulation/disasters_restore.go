@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,7 +39,8 @@ func (s *simulation) runRestore() {
 	}
 	retiredNodes := oldNodes[s.random.IntN(2):]
 	s.retireNodes(retiredNodes)
-	if s.drawChance(0.3) {
+	hasLaterDeletes := s.drawChance(0.3)
+	if hasLaterDeletes {
 		s.runLoad(2 * time.Second)
 	}
 	s.waitUntil(s.checkSettled)
@@ -57,6 +59,15 @@ func (s *simulation) runRestore() {
 	}
 	s.setBackgroundCap(0)
 	s.waitAtMost(repairTimeout, s.checkRepair)
+	// An object whose blobs were collected after the backup keeps collection off until it is deleted.
+	s.waitUntil(func() error {
+		s.enableCollection()
+		if !hasLaterDeletes && !s.waitForLeader().index.GetSettings().CollectionEnabled {
+			return errors.New("collection cannot be turned on")
+		}
+		return nil
+	})
+	s.runUntil(s.now + 3*s.settings.GCGrace)
 	s.waitUntil(s.checkProtectedBlobsAreReadable)
 }
 
