@@ -38,28 +38,47 @@ func (c *configCache) isCurrent(state *indexquery.State) bool {
 // lookup's own view has the cache's configuration version.
 func (c *Client) Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (Resolution, error) {
 	query := indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version}
+	if resolution, isResolved, err := c.resolveWithCache(ctx, accessKeyID, query); isResolved || err != nil {
+		return resolution, err
+	}
+	// Without the key, the requests that follow a change of the configuration share one lookup.
+	resolution, err := c.resolveWithConfig(ctx, accessKeyID, indexquery.ResolveQuery{Bucket: bucket})
+	isRefused := resolution.Bucket == nil || (accessKeyID != "" && resolution.AccessKey == nil)
+	if err != nil || key == "" || isRefused {
+		return resolution, err
+	}
+	if resolution, isResolved, err := c.resolveWithCache(ctx, accessKeyID, query); isResolved || err != nil {
+		return resolution, err
+	}
+	return c.resolveWithConfig(ctx, accessKeyID, query)
+}
+
+func (c *Client) resolveWithCache(
+	ctx context.Context, accessKeyID string, query indexquery.ResolveQuery,
+) (resolution Resolution, isResolved bool, err error) {
 	cache := c.config.Load()
 	cachedKey, hasKey := loadRecord[model.AccessKey](&cache.accessKeys, accessKeyID)
-	cachedBucket, hasBucket := loadRecord[model.Bucket](&cache.buckets, bucket)
-	if hasKey && hasBucket {
-		result, state, err := c.lookUp(ctx, query)
-		if err != nil {
-			return Resolution{}, err
-		}
-		if cache.isCurrent(state) {
-			return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state}, nil
-		}
+	cachedBucket, hasBucket := loadRecord[model.Bucket](&cache.buckets, query.Bucket)
+	if !hasKey || !hasBucket {
+		return Resolution{}, false, nil
 	}
+	result, state, err := c.lookUp(ctx, query)
+	if err != nil || !cache.isCurrent(state) {
+		return Resolution{}, false, err
+	}
+	return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state}, true, nil
+}
 
+func (c *Client) resolveWithConfig(ctx context.Context, accessKeyID string, query indexquery.ResolveQuery) (Resolution, error) {
 	query.IncludeConfig, query.AccessKeyID = true, accessKeyID
 	result, state, err := c.lookUp(ctx, query)
 	if err != nil {
 		return Resolution{}, err
 	}
-	cache = c.getConfigCache(state)
+	cache := c.getConfigCache(state)
 	return Resolution{
 		AccessKey: storeRecord(&cache.accessKeys, accessKeyID, result.AccessKey),
-		Bucket:    storeRecord(&cache.buckets, bucket, result.Bucket),
+		Bucket:    storeRecord(&cache.buckets, query.Bucket, result.Bucket),
 		Object:    result.Object,
 		State:     state,
 	}, nil

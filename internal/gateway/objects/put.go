@@ -21,6 +21,9 @@ type Payload struct {
 	ChecksumAlgorithm model.ChecksumAlgorithm
 	// Verify, unless nil, is called after io.EOF and before the commit. Its error is returned unchanged.
 	Verify func(Digests) error
+	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored.
+	// Its error is returned unchanged.
+	Authorize func() error
 }
 
 // PutRequest describes a new version of a key.

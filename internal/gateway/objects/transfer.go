@@ -238,6 +238,11 @@ func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buil
 				return indexcmd.Command{}, err
 			}
 		}
+		if t.payload.Authorize != nil {
+			if err := t.payload.Authorize(); err != nil {
+				return indexcmd.Command{}, err
+			}
+		}
 		return buildCommand(digests, slices.Concat(t.staged, last), placement), nil
 	}
 	if data.Len() > 0 {

@@ -10,7 +10,6 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/gateway/objects"
 )
 
 // maxOptimisticPutSize bounds the copy of the body. A larger body takes longer to arrive than a
@@ -68,20 +67,6 @@ func (h *Handler) serveOptimisticPut(r *request, cached *metaclient.CachedResolu
 		return err
 	}
 	return h.authorizeAndServe(r)
-}
-
-// requireConfirmedConfig makes the commit of payload wait for r.confirmConfig, if r has one.
-func (r *request) requireConfirmedConfig(payload *objects.Payload) {
-	verify, confirm := payload.Verify, r.confirmConfig
-	if confirm == nil {
-		return
-	}
-	payload.Verify = func(hashes objects.Digests) error {
-		if err := confirm(); err != nil {
-			return err
-		}
-		return verify(hashes)
-	}
 }
 
 type replacedBody struct {

@@ -29,7 +29,7 @@ func (h *Handler) putObject(r *request) (err error) {
 	if put.Payload, err = r.openObjectPayload(); err != nil {
 		return err
 	}
-	r.requireConfirmedConfig(&put.Payload)
+	put.Payload.Authorize = r.confirmConfig
 	if _, err := h.storeObject(r, put); err != nil {
 		return err
 	}
