@@ -51,7 +51,7 @@ func TestStalledUploadHoldsNoMemoryAndArrivesIntact(t *testing.T) {
 		for _, declaredSize := range []int64{int64(testCase.size), -1} {
 			t.Run(fmt.Sprint(testCase, declaredSize), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					store, _ := newFakeStore()
+					store, _ := newTestStore(t)
 					applyPressure(t, store, 1<<30)
 					data := source[:testCase.size]
 					stall := callbackReader(func() {
@@ -72,7 +72,7 @@ func TestStalledUploadHoldsNoMemoryAndArrivesIntact(t *testing.T) {
 
 func TestFastUploadUnderPressureNeverTouchesTheSpool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, _ := newFakeStore()
+		store, _ := newTestStore(t)
 		applyPressure(t, store, 1<<30)
 		for _, size := range []int{0, 5, model.MaxContentSize + 1<<20} {
 			data := generateBytes(size)
@@ -104,7 +104,7 @@ func TestSpooledUploadThatFailsCommitsNothing(t *testing.T) {
 		{io.MultiReader(bytes.NewReader(data), stall), 1 << 20, "the spool is full"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			store, cluster := newFakeStore()
+			store, cluster := newTestStore(t)
 			applyPressure(t, store, testCase.spoolSize)
 			_, err := putPayload(t, store, Payload{Reader: testCase.body, Size: int64(len(data))})
 			assert.ErrorContains(t, err, testCase.expected)
@@ -128,7 +128,7 @@ func (o *slowOutput) FlushSpool() error {
 }
 
 func TestSpooledDownloadHoldsNoMemoryBetweenBlobs(t *testing.T) {
-	store, _ := newFakeStore()
+	store, _ := newTestStore(t)
 	data := generateBytes(6*model.MaxContentSize + 1)
 	object := putBytes(t, store, data)
 	output := &slowOutput{}

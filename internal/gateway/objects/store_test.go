@@ -2,126 +2,29 @@ package objects
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"io"
-	mathrand "math/rand/v2"
-	"slices"
-	"sync"
+	"math/rand/v2"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/ring"
-	"photostore/internal/cluster/seal"
-	"photostore/internal/gateway/dataclient"
 )
-
-// fakeCluster is an Index and a Blobs in memory. It refuses a manifest with an unstaged blob.
-type fakeCluster struct {
-	mutex                      sync.Mutex
-	blobs                      map[model.BlobID][]byte
-	indexed                    map[model.BlobID]bool
-	generation                 model.Generation
-	staleCount                 int
-	committedCount, abortCount int
-	renewalCount               int
-}
-
-func newFakeStore() (*Store, *fakeCluster) {
-	cluster := &fakeCluster{blobs: map[model.BlobID][]byte{}, indexed: map[model.BlobID]bool{}}
-	return NewStore(cluster, cluster, cluster, NewMemory(MinMemoryBytes, nil, nil)), cluster
-}
-
-func (c *fakeCluster) WriteBlob(_ context.Context, _ dataclient.Label, data *buffer.Buffer) (dataclient.StoredBlob, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	ref := model.BlobRef{Size: uint32(data.Len())}
-	rand.Read(ref.ID[:])
-	c.blobs[ref.ID] = slices.Clone(data.Bytes)
-	return dataclient.StoredBlob{Ref: ref}, nil
-}
-
-func (c *fakeCluster) ReadBlob(_ context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int) (dataclient.Extent, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.blobs[blob.ID] == nil {
-		return dataclient.Extent{}, model.Errorf(model.CodeUnavailable, "no replica is readable")
-	}
-	cipher := seal.NewCipher(&testKey, blobSeal, blobSeal.GetContentSize(blob))
-	span := cipher.LocateRange(offset, length)
-	content, err := cipher.Open(span, slices.Clone(c.blobs[blob.ID][span.Offset:][:span.Length]))
-	if err != nil {
-		return dataclient.Extent{}, err
-	}
-	return dataclient.Extent{Bytes: content[span.SkippedSize:][:length]}, nil
-}
-
-var testKey = model.GenerateDataKey()
-
-func (c *fakeCluster) GetSealingKey(context.Context) (*model.DataKey, error) { return &testKey, nil }
-
-func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) { return nil, nil }
-
-func (c *fakeCluster) GetState() indexquery.State {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return indexquery.State{Generation: c.generation}
-}
-
-func (c *fakeCluster) CommitFor(_ context.Context, _ metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var blobs []model.BlobRef
-	switch {
-	case command.CreateUpload != nil:
-		return indexcmd.CommandResult{Upload: 7}, nil
-	case command.AbortUpload != nil:
-		c.abortCount++
-		return indexcmd.CommandResult{}, nil
-	case c.staleCount > 0:
-		c.staleCount--
-		return indexcmd.CommandResult{}, model.Errorf(model.CodeStalePlacement, "the owners changed")
-	case command.StageBlob != nil && command.StageBlob.Placement == nil:
-		c.renewalCount++
-		return indexcmd.CommandResult{}, nil
-	case command.StageBlob != nil:
-		c.indexed[command.StageBlob.Blob.ID] = true
-		return indexcmd.CommandResult{}, nil
-	case command.PutPart != nil:
-		blobs = command.PutPart.Part.Blobs
-	default:
-		blobs = command.PutObject.Object.Blobs
-	}
-	for index, blob := range blobs {
-		if isLast := index == len(blobs)-1; c.indexed[blob.ID] == isLast {
-			return indexcmd.CommandResult{}, errors.New("every blob but the last must be staged")
-		}
-	}
-	c.committedCount++
-	return indexcmd.CommandResult{Version: 1}, nil
-}
 
 func generateBytes(size int) []byte {
 	data := make([]byte, size)
-	_, _ = mathrand.NewChaCha8([32]byte{}).Read(data)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	return data
 }
 
 func putPayload(t *testing.T, store *Store, payload Payload) (*model.Object, error) {
-	return store.Put(t.Context(), PutRequest{Bucket: &model.Bucket{ID: 1, Name: "photos"}, Key: "key", Payload: payload})
+	return store.Put(t.Context(), PutRequest{Bucket: store.index.(*testCluster).bucket, Key: "key", Payload: payload})
 }
 
 func putBytes(t *testing.T, store *Store, data []byte) *model.Object {
@@ -146,7 +49,7 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 		data := source[:size]
 		expectedChecksum := sha256.Sum256(data)
 		for _, declaredSize := range []int64{int64(size), -1} {
-			store, _ := newFakeStore()
+			store, _ := newTestStore(t)
 			object, err := putPayload(t, store, Payload{
 				Reader: iotest.HalfReader(bytes.NewReader(data)), Size: declaredSize, MaxSize: 5 << 30, ChecksumAlgorithm: model.ChecksumSHA256,
 			})
@@ -161,7 +64,7 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 }
 
 func TestReadsRangesAcrossBlobs(t *testing.T) {
-	store, _ := newFakeStore()
+	store, _ := newTestStore(t)
 	data := generateBytes(2*model.MaxContentSize + 10)
 	object := putBytes(t, store, data)
 	boundaries := []int{0, 1, model.MaxContentSize - 1, model.MaxContentSize, 2*model.MaxContentSize + 1, len(data)}
@@ -175,13 +78,16 @@ func TestReadsRangesAcrossBlobs(t *testing.T) {
 }
 
 func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
-	store, _ := newFakeStore()
+	store, cluster := newTestStore(t)
+	upload := cluster.requireCommit(t, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+		Bucket: cluster.bucket.ID, Upload: model.Upload{Key: "copy"},
+	}}).Upload
 	data := generateBytes(6 * model.MaxContentSize)
 	source := putBytes(t, store, data)
 	reader, err := store.OpenReader(t.Context(), source, 0, source.Size)
 	require.NoError(t, err)
 	defer reader.Close()
-	part, err := store.PutPart(t.Context(), PartRequest{Bucket: &model.Bucket{ID: 1}, Upload: 3, Number: 1, Payload: Payload{Reader: reader, Size: source.Size}})
+	part, err := store.PutPart(t.Context(), PartRequest{Bucket: cluster.bucket, Key: "copy", Upload: upload, Number: 1, Payload: Payload{Reader: reader, Size: source.Size}})
 	require.NoError(t, err)
 	requireRange(t, store, &model.Object{Size: part.Size, Blobs: part.Blobs, Seals: part.Seals}, 0, data)
 }
@@ -199,21 +105,20 @@ func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 			"short":                     {Payload{Reader: bytes.NewReader(data), Size: size + 1}, model.CodeIncompleteBody},
 			"above the limit":           {Payload{Reader: bytes.NewReader(data), Size: -1, MaxSize: size - 1}, model.CodeEntityTooLarge},
 		} {
-			store, cluster := newFakeStore()
+			store, cluster := newTestStore(t)
 			_, err := putPayload(t, store, testCase.payload)
 			assert.Equal(t, testCase.expected, model.CodeOf(err), name)
 			assert.Zero(t, store.memory.GetUtilization(), name)
-			require.Eventually(t, func() bool {
-				cluster.mutex.Lock()
-				defer cluster.mutex.Unlock()
-				return cluster.committedCount == 0 && cluster.abortCount == int(size/model.MaxContentSize)
-			}, 10*time.Second, time.Millisecond, name)
+			store.Close()
+			assert.Zero(t, cluster.countCommands(func(command indexcmd.Command) bool { return command.PutObject != nil }), name)
+			abortCount := cluster.countCommands(func(command indexcmd.Command) bool { return command.AbortUpload != nil })
+			assert.EqualValues(t, size/model.MaxContentSize, abortCount, name)
 		}
 	}
 }
 
 func TestWritesAgainAfterAStalePlacement(t *testing.T) {
-	store, cluster := newFakeStore()
+	store, cluster := newTestStore(t)
 	data := generateBytes(model.MaxContentSize + 1)
 	cluster.staleCount = 3
 	requireRange(t, store, putBytes(t, store, data), 0, data)
@@ -225,27 +130,29 @@ func TestWritesAgainAfterAStalePlacement(t *testing.T) {
 }
 
 // generationAdvancer is an empty reader that starts the next generation.
-type generationAdvancer struct{ cluster *fakeCluster }
+type generationAdvancer struct{ cluster *testCluster }
 
 func (a generationAdvancer) Read([]byte) (int, error) {
 	a.cluster.mutex.Lock()
 	defer a.cluster.mutex.Unlock()
-	a.cluster.generation++
+	a.cluster.addedGenerations++
 	return 0, io.EOF
 }
 
 func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
-	store, cluster := newFakeStore()
+	store, cluster := newTestStore(t)
 	data := generateBytes(model.MaxContentSize + 30)
 	split := model.MaxContentSize + 10
 	slowReader := io.MultiReader(bytes.NewReader(data[:split]), generationAdvancer{cluster}, bytes.NewReader(data[split:]))
 	_, err := putPayload(t, store, Payload{Reader: slowReader, Size: int64(len(data))})
 	require.NoError(t, err)
-	assert.Equal(t, 1, cluster.renewalCount)
+	assert.Equal(t, 1, cluster.countCommands(func(command indexcmd.Command) bool {
+		return command.StageBlob != nil && command.StageBlob.Placement == nil
+	}))
 }
 
 func TestAnUnreadableBlobEndsTheStreamWithAnError(t *testing.T) {
-	store, cluster := newFakeStore()
+	store, cluster := newTestStore(t)
 	object := putBytes(t, store, generateBytes(2*model.MaxContentSize+1))
 	delete(cluster.blobs, object.Blobs[1].ID)
 
