@@ -43,7 +43,8 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	token := rand.Text()
 	pageURL := fmt.Sprintf("http://%s/%s/", listener.Addr(), token)
 	if !c.JSON {
-		fmt.Printf("Open %s\nAnyone with this URL can read the status and look up objects. Press Ctrl-C to stop.\n", pageURL)
+		fmt.Printf("Open %s\nAnyone with this URL can read the status and look up objects. Press Ctrl-C to stop.\n",
+			pageURL)
 	} else if err := printJSON(map[string]string{"url": pageURL}); err != nil {
 		return err
 	}

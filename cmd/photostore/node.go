@@ -99,7 +99,8 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 }
 
 func selectNodes(status *statusapi.Status, ids []model.NodeID) []statusapi.DataNodeStatus {
-	return slices.DeleteFunc(slices.Clone(status.DataNodes), func(node statusapi.DataNodeStatus) bool { return !slices.Contains(ids, node.ID) })
+	return slices.DeleteFunc(slices.Clone(status.DataNodes),
+		func(node statusapi.DataNodeStatus) bool { return !slices.Contains(ids, node.ID) })
 }
 
 func (c *nodeChangeFlags) previewChange(ctx context.Context, client *metaclient.Client, change *ring.Change) error {
@@ -111,12 +112,14 @@ func (c *nodeChangeFlags) previewChange(ctx context.Context, client *metaclient.
 		return printJSON(preview)
 	}
 	fmt.Printf("Dry run: %d of %d vnodes (%.2f%%, about %s) would move. Nothing was changed.\n",
-		preview.MovedVnodes, preview.TotalVnodes, 100*float64(preview.MovedVnodes)/float64(preview.TotalVnodes), formatBytes(preview.MovedBytes))
+		preview.MovedVnodes, preview.TotalVnodes, 100*float64(preview.MovedVnodes)/float64(preview.TotalVnodes),
+		formatBytes(preview.MovedBytes))
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nNAME\tVNODES NOW\tVNODES AFTER\tSTORED AFTER\tCAPACITY")
 	for _, node := range preview.Nodes {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s%s\n", node.Name, node.VnodesBefore, node.VnodesAfter, formatBytes(node.BytesAfter),
-			formatBytes(node.CapacityBytes), selectText(node.CapacityBytes > 0 && node.BytesAfter > node.CapacityBytes, " (exceeded)", ""))
+		isExceeded := node.CapacityBytes > 0 && node.BytesAfter > node.CapacityBytes
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s%s\n", node.Name, node.VnodesBefore, node.VnodesAfter,
+			formatBytes(node.BytesAfter), formatBytes(node.CapacityBytes), selectText(isExceeded, " (exceeded)", ""))
 	}
 	return table.Flush()
 }
@@ -167,7 +170,8 @@ func describeRetirement(status *statusapi.Status, ids []model.NodeID) (progress 
 	progress = fmt.Sprintf("%d partitions left to hand over; cluster: %s", heldCount, formatMovement(status))
 	for _, advice := range status.Advice {
 		if advice.DelaysMoves {
-			progress += strings.TrimSuffix(fmt.Sprintf("\n  may be blocked by %s; %s: %s", advice.Problem, advice.Remedy, advice.Command), ": ")
+			blocker := fmt.Sprintf("\n  may be blocked by %s; %s: %s", advice.Problem, advice.Remedy, advice.Command)
+			progress += strings.TrimSuffix(blocker, ": ")
 		}
 	}
 	return progress, isDone, nil

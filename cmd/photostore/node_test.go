@@ -16,15 +16,36 @@ func newDegradedStatus() *statusapi.Status {
 	status := &statusapi.Status{
 		ReplicaCount: 3,
 		Partitions:   statusapi.PartitionCounts{Total: 16, Writable: 8, ByCopyCount: []int{0, 0, 8, 8}},
-		Spread:       statusapi.Spread{FailureDomain: "rack", FailureDomainCount: 3, FullestNode: "data-1", MaxBytesRatio: 1.02},
-		Movement:     statusapi.Movement{PlannedVnodes: 3, RunningVnodes: 2, RemainingBytes: 90 << 20, BytesPerSecond: 1 << 20, RemainingSeconds: 90},
-		Settings:     statusapi.SettingsStatus{CollectionEnabled: true},
+		Spread: statusapi.Spread{
+			FailureDomain:      "rack",
+			FailureDomainCount: 3, VerifiedDomainCount: 2,
+			FullestNode:   "data-1",
+			MaxBytesRatio: 1.02,
+		},
+		Movement: statusapi.Movement{
+			PlannedVnodes:    3,
+			RunningVnodes:    2,
+			RemainingBytes:   90 << 20,
+			BytesPerSecond:   1 << 20,
+			RemainingSeconds: 90,
+		},
+		Settings: statusapi.SettingsStatus{CollectionEnabled: true},
 		DataNodes: []statusapi.DataNodeStatus{
 			{ID: 1, Name: "data-1", State: "retiring", IsRetiring: true, VnodeCount: 3, RetainedVnodes: 2},
 			{ID: 2, Name: "data-2", State: "down", RepairInSeconds: 300},
-			{ID: 3, Name: "data-3", State: "up"}, {ID: 4, Name: "data-4", State: "up"}, {ID: 5, Name: "data-5", State: "up"},
+			{
+				ID:    3,
+				Name:  "data-3",
+				State: "up",
+			},
+			{ID: 4, Name: "data-4", State: "up"},
+			{ID: 5, Name: "data-5", State: "up"},
 		},
-		MetaNodes: []statusapi.MetaNodeStatus{{Name: "meta-1", Role: "leader", IsUp: true}, {Name: "meta-2", Role: "follower", IsUp: true}, {Name: "meta-3", Role: "follower"}},
+		MetaNodes: []statusapi.MetaNodeStatus{
+			{Name: "meta-1", Role: "leader", IsUp: true},
+			{Name: "meta-2", Role: "follower", IsUp: true},
+			{Name: "meta-3", Role: "follower"},
+		},
 	}
 	controller.Summarize(status)
 	return status

@@ -54,7 +54,8 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 	}
 	addAdvice := func(state, problem, remedy, command string) {
 		if names := namesByState[state]; len(names) > 0 {
-			problem = fmt.Sprintf("%d of %d metadata nodes %s: %s", len(names), len(status.MetaNodes), problem, strings.Join(names, ", "))
+			problem = fmt.Sprintf("%d of %d metadata nodes %s: %s",
+				len(names), len(status.MetaNodes), problem, strings.Join(names, ", "))
 			status.Advice = append(status.Advice, statusapi.Advice{Problem: problem, Remedy: remedy, Command: command})
 		}
 	}
@@ -68,7 +69,8 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		"erase nothing, and compare the histories", "photostore member history")
 	addAdvice("down", "do not answer", downRemedy, "")
 	addAdvice("empty", "are empty",
-		"mount their directories; if a majority is lost, see photostore restore; only for a new cluster, photostore init", "")
+		"mount their directories; if a majority is lost, see photostore restore; only for a new cluster, photostore init",
+		"")
 	if len(status.Advice) == 0 {
 		status.Advice = []statusapi.Advice{{Problem: cause.Error(), Remedy: "read the logs of the metadata nodes"}}
 	}

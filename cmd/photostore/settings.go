@@ -31,10 +31,15 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 	if c.JSON {
 		return printJSON(settings)
 	}
-	fmt.Printf("Background work: %s, %s\n", selectText(settings.BackgroundPaused, "paused", "running"),
-		selectText(settings.BackgroundBytesPerSecond == 0, "no cap", "at most "+formatBytes(settings.BackgroundBytesPerSecond)+"/s per data node"))
+	fmt.Printf(
+		"Background work: %s, %s\n",
+		selectText(settings.BackgroundPaused, "paused", "running"),
+		selectText(settings.BackgroundBytesPerSecond == 0, "no cap",
+			"at most "+formatBytes(settings.BackgroundBytesPerSecond)+"/s per data node"),
+	)
 	fmt.Printf("Repair delay:    %s\n", time.Duration(settings.RepairDelaySeconds*float64(time.Second)))
-	fmt.Printf("Collection:      %s, after %s\n", selectText(settings.CollectionEnabled, "on", "off"), time.Duration(settings.GCGraceSeconds*float64(time.Second)))
+	fmt.Printf("Collection:      %s, after %s\n",
+		selectText(settings.CollectionEnabled, "on", "off"), time.Duration(settings.GCGraceSeconds*float64(time.Second)))
 	return nil
 }
 

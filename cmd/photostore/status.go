@@ -65,7 +65,8 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	writeClientService(table, status.Clients)
 	fmt.Fprintf(table, "Safety\t%s\n", formatSafety(status))
-	fmt.Fprintf(table, "Tolerates\t%d more data node failures, %d more metadata node failures\n", status.FailuresTolerated.DataNodes, status.FailuresTolerated.MetaNodes)
+	fmt.Fprintf(table, "Tolerates\t%d more data node failures, %d more metadata node failures\n",
+		status.FailuresTolerated.DataNodes, status.FailuresTolerated.MetaNodes)
 	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
 	fmt.Fprintf(table, "Movement\t%s\n", formatMovement(status))
 	fmt.Fprintf(table, "Data nodes\t%s\n", formatDataNodes(status.DataNodes))
@@ -99,7 +100,8 @@ func writeOutage(output io.Writer, status *statusapi.Status) error {
 
 func writeClientService(table io.Writer, service statusapi.ClientService) {
 	formatService := func(service statusapi.Service) string {
-		return strings.ToUpper(string(cmp.Or(service.State, statusapi.ServiceUnknown))) + selectText(service.Reason == "", "", ": "+service.Reason)
+		state := cmp.Or(service.State, statusapi.ServiceUnknown)
+		return strings.TrimSuffix(strings.ToUpper(string(state))+": "+service.Reason, ": ")
 	}
 	fmt.Fprintf(table, "Reads\t%s\nWrites\t%s\n", formatService(service.Reads), formatService(service.Writes))
 }
@@ -133,7 +135,8 @@ func formatSafety(status *statusapi.Status) string {
 	var details []string
 	for copyCount, count := range partitions.ByCopyCount[:status.ReplicaCount] {
 		if count > 0 {
-			details = append(details, fmt.Sprintf("%d of %d partitions have %d of %d live copies", count, partitions.Total, copyCount, status.ReplicaCount))
+			details = append(details, fmt.Sprintf("%d of %d partitions have %d of %d live copies",
+				count, partitions.Total, copyCount, status.ReplicaCount))
 		}
 	}
 	if len(details) == 0 {
@@ -142,7 +145,8 @@ func formatSafety(status *statusapi.Status) string {
 	if partitions.UnderSpread > 0 {
 		details = append(details, fmt.Sprintf("%d partitions are in too few racks or hosts", partitions.UnderSpread))
 	}
-	if slices.ContainsFunc(status.MetaNodes, func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }) {
+	isFaulty := func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }
+	if slices.ContainsFunc(status.MetaNodes, isFaulty) {
 		details = append(details, "a metadata node is down or faulty")
 	}
 	if partitions.Writable < partitions.Total {
@@ -158,11 +162,15 @@ func formatSpread(status *statusapi.Status) string {
 	}
 	text := fmt.Sprintf("every object is in at least %d of %d %ss",
 		spread.VerifiedDomainCount, spread.FailureDomainCount, spread.FailureDomain)
-	if spread.VerifiedDomainCount < spread.ExpectedDomainCount {
+	if spread.VerifiedDomainCount == 0 {
+		text = fmt.Sprintf("some objects have no verified copy in any of %d %ss",
+			spread.FailureDomainCount, spread.FailureDomain)
+	} else if spread.VerifiedDomainCount < spread.ExpectedDomainCount {
 		text += fmt.Sprintf(", expected %d", spread.ExpectedDomainCount)
 	}
 	if spread.FullestNode != "" {
-		text += fmt.Sprintf("; the fullest node, %s, has %.3f times its share of the bytes", spread.FullestNode, spread.MaxBytesRatio)
+		text += fmt.Sprintf("; the fullest node, %s, has %.3f times its share of the bytes",
+			spread.FullestNode, spread.MaxBytesRatio)
 	}
 	return text
 }
@@ -182,7 +190,8 @@ func formatMovement(status *statusapi.Status) string {
 			movement.RepairVnodes, formatBytes(movement.RemainingBytes))
 	}
 	if movement.RemainingSeconds > 0 {
-		text += fmt.Sprintf(" at %s/s, ends in about %s", formatBytes(movement.BytesPerSecond), time.Duration(movement.RemainingSeconds)*time.Second)
+		text += fmt.Sprintf(" at %s/s, ends in about %s",
+			formatBytes(movement.BytesPerSecond), time.Duration(movement.RemainingSeconds)*time.Second)
 	}
 	if movement.DeferredVnodes > 0 {
 		text += fmt.Sprintf("; %d vnodes have substitutes", movement.DeferredVnodes)
@@ -198,7 +207,8 @@ func formatTraffic(traffic statusapi.Traffic) string {
 		return "none"
 	}
 	return fmt.Sprintf("%.0f reads/s (p99 %.1f ms), %.0f writes/s (p99 %.1f ms), %.1f errors/s",
-		traffic.Reads.PerSecond, traffic.Reads.P99Milliseconds, traffic.Writes.PerSecond, traffic.Writes.P99Milliseconds, traffic.ErrorsPerSecond)
+		traffic.Reads.PerSecond, traffic.Reads.P99Milliseconds, traffic.Writes.PerSecond, traffic.Writes.P99Milliseconds,
+		traffic.ErrorsPerSecond)
 }
 
 func formatDataNodes(nodes []statusapi.DataNodeStatus) string {

@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have one live copy."
           remedy: Start the data nodes that are down, or retire them to start the repair now.
+      - alert: PhotostorePartitionsUnderSpread
+        expr: max(photostore_cluster_under_spread_partitions) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions have their copies in too few racks or hosts."
+          remedy: Give every rack and host a running data node with free space.
       - alert: PhotostoreNoWritablePartition
         expr: max(photostore_cluster_writable_partitions) == 0
         for: 1m

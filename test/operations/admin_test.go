@@ -62,7 +62,8 @@ func TestHostsRestartOneAfterTheOther(t *testing.T) {
 	cluster := startClusterWithHosts(t, 4)
 	load := cluster.StartLoad(harness.LoadOptions{})
 	for host := 1; host <= 4; host++ {
-		require.Contains(t, cluster.Run("node", "check-stop", "--wait", fmt.Sprint("--host=host-", host)), "at least 2 of 3 copies")
+		require.Contains(t, cluster.Run("node", "check-stop", "--wait", fmt.Sprint("--host=host-", host)),
+			"at least 2 of 3 copies")
 		names := []string{fmt.Sprint("data-", 2*host-1), fmt.Sprint("data-", 2*host)}
 		cluster.Terminate(names...)
 		// The map still shows the stopped nodes as up.
@@ -75,7 +76,8 @@ func TestHostsRestartOneAfterTheOther(t *testing.T) {
 
 	cluster.WaitUntilSettled()
 	require.Contains(t, cluster.TryRun("node", "check-stop", "--host=host-1,host-2,host-3").Stderr, "every copy")
-	require.Contains(t, cluster.TryRun("node", "check-stop", "--host=host-9").Stderr, `no data node is on the host "host-9"`)
+	require.Contains(t, cluster.TryRun("node", "check-stop", "--host=host-9").Stderr,
+		`no data node is on the host "host-9"`)
 }
 
 func TestHostRetiresWithOneCommand(t *testing.T) {
@@ -85,7 +87,8 @@ func TestHostRetiresWithOneCommand(t *testing.T) {
 	objects := bucket.PutRandomObjects("photo-", 50, 1000)
 	require.NotZero(t, cluster.TryRun("node", "retire").ExitCode)
 	require.NotZero(t, cluster.TryRun("node", "retire", "--rack", "").ExitCode)
-	require.Contains(t, cluster.Run("node", "retire", "--wait", "--host=host-2"), "data-3, data-4: retired and safe to switch off")
+	require.Contains(t, cluster.Run("node", "retire", "--wait", "--host=host-2"),
+		"data-3, data-4: retired and safe to switch off")
 	cluster.Kill("data-3", "data-4")
 	require.Zero(t, cluster.RunFsck().UnderReplicated)
 	bucket.RequireObjects(objects)

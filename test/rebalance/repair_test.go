@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
@@ -45,7 +46,7 @@ func TestWipedNodeIsRepairedWithoutTheDelay(t *testing.T) {
 	cluster.Wipe("data-1")
 	cluster.Start("data-1")
 	cluster.WaitForReadiness("data-1")
-	require.EqualValues(t, 200*1024, requireBalanced(t, cluster).CopiedBytes)
+	require.EqualValues(t, 200*(1024+model.SealTagSize), requireBalanced(t, cluster).CopiedBytes)
 }
 
 func TestWritesContinueWithHalfTheNodesDown(t *testing.T) {

@@ -116,7 +116,8 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 	case len(change.FinishRetirement) > 0:
 		err = cmp.Or(next.visitNodes(change.FinishRetirement, next.finishRetirement), m.checkRemovalSafety(environment))
 	case change.SetWeight != nil:
-		err = next.visitNodes([]model.NodeID{change.SetWeight.Node}, func(node *Node) error { return next.setWeight(node, change.SetWeight.Weight) })
+		err = next.visitNodes([]model.NodeID{change.SetWeight.Node},
+			func(node *Node) error { return next.setWeight(node, change.SetWeight.Weight) })
 	case len(change.Forget) > 0:
 		err = cmp.Or(next.visitNodes(change.Forget, next.forgetNode), m.checkRemovalSafety(environment))
 	default:

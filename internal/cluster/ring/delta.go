@@ -51,8 +51,10 @@ func LoadMap(delta *Delta) (*Map, error) {
 // ApplyDelta returns the map at the delta's epoch, or m itself if m is at least as new.
 // The delta must belong to the same cluster and lineage as m.
 func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
-	if delta.Since > m.Epoch() || delta.Header.PartitionCount != m.PartitionCount() || delta.Header.ReplicaCount != m.ReplicaCount() {
-		return nil, fmt.Errorf("delta %+v since epoch %d does not follow placement map %+v", delta.Header, delta.Since, m.header)
+	hasSameShape := delta.Header.PartitionCount == m.PartitionCount() && delta.Header.ReplicaCount == m.ReplicaCount()
+	if delta.Since > m.Epoch() || !hasSameShape {
+		return nil, fmt.Errorf("delta %+v since epoch %d does not follow placement map %+v",
+			delta.Header, delta.Since, m.header)
 	}
 	if delta.Header.Epoch <= m.Epoch() {
 		return m, nil

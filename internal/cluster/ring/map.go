@@ -36,10 +36,12 @@ type Map struct {
 // NewMap returns the map of a new cluster, at epoch 1 and without nodes.
 func NewMap(partitionCount, replicaCount int) (*Map, error) {
 	if partitionCount < 1 || partitionCount > model.MaxPartitionCount || bits.OnesCount(uint(partitionCount)) != 1 {
-		return nil, model.Errorf(model.CodeInvalidArgument, "partition count %d is not a power of two from 1 to %d", partitionCount, model.MaxPartitionCount)
+		return nil, model.Errorf(model.CodeInvalidArgument, "partition count %d is not a power of two from 1 to %d",
+			partitionCount, model.MaxPartitionCount)
 	}
 	if replicaCount < 1 || replicaCount > MaxReplicaCount {
-		return nil, model.Errorf(model.CodeInvalidArgument, "replica count %d is outside the range 1 to %d", replicaCount, MaxReplicaCount)
+		return nil, model.Errorf(model.CodeInvalidArgument, "replica count %d is outside the range 1 to %d",
+			replicaCount, MaxReplicaCount)
 	}
 	partitions := make([]*Partition, partitionCount)
 	for index := range partitions {

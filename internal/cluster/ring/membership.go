@@ -14,12 +14,21 @@ func (m *Map) CheckRegistration(registration *Registration) error {
 	sameDisk, sameName := m.FindNodeByDisk(registration.Disk), m.FindNodeByName(registration.Name)
 	for _, other := range []*Node{sameDisk, sameName} {
 		if other != nil && !other.Health.IsDown && other.Address != registration.Address {
-			return model.Errorf(model.CodeConflict, "data node %q at %s is running with the same name or disk ID as %q at %s: stop it, or use another name and data directory",
-				other.Name, other.Address, registration.Name, registration.Address)
+			return model.Errorf(
+				model.CodeConflict,
+				"data node %q at %s is running with the same name or disk ID as %q at %s: "+
+					"stop it, or use another name and data directory",
+				other.Name,
+				other.Address,
+				registration.Name,
+				registration.Address,
+			)
 		}
 	}
 	if sameDisk == nil && len(m.nodes) >= MaxNodeCount && m.countNodes(func(*Node) bool { return true }) >= MaxNodeCount {
-		return model.Errorf(model.CodeInvalidRequest, "the cluster has reached the limit of %d data nodes: forget retired nodes first", MaxNodeCount)
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster has reached the limit of %d data nodes: forget retired nodes first",
+			MaxNodeCount)
 	}
 	return nil
 }
@@ -69,10 +78,11 @@ func (b *mapBuilder) setHealth(changes []HealthChange) {
 	hasRecovery := false
 	for _, change := range changes {
 		node := b.GetNode(change.Node)
-		if node == nil || node.Incarnation != change.Incarnation || node.State == NodeReplaced || node.Health == change.Health {
+		isCurrent := node != nil && node.Incarnation == change.Incarnation && node.State != NodeReplaced
+		if !isCurrent || node.Health == change.Health {
 			continue
 		}
-		hasRecovery = hasRecovery || node.Health.IsDown && !change.Health.IsDown
+		hasRecovery = hasRecovery || (node.Health.IsDown && !change.Health.IsDown)
 		b.editNode(node).Health = change.Health
 	}
 	if hasRecovery {
@@ -101,7 +111,9 @@ func (b *mapBuilder) retireNode(node *Node) error {
 	}
 	b.editNode(node).State = NodeRetiring
 	if remaining := b.countNodes((*Node).IsMember); remaining < b.ReplicaCount() {
-		return model.Errorf(model.CodeInvalidRequest, "retiring %s would leave %d data nodes for %d replicas: add a node first", node.Name, remaining, b.ReplicaCount())
+		return model.Errorf(model.CodeInvalidRequest,
+			"retiring %s would leave %d data nodes for %d replicas: add a node first",
+			node.Name, remaining, b.ReplicaCount())
 	}
 	return nil
 }
@@ -130,7 +142,8 @@ func (b *mapBuilder) setWeight(node *Node, weight uint32) error {
 
 func (b *mapBuilder) forgetNode(node *Node) error {
 	if !node.Health.IsDown {
-		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first", node.Name)
+		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first",
+			node.Name)
 	}
 	b.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: b.Epoch(), CopiedBytes: node.CopiedBytes})
 	return b.checkHoldsNothing(node)
@@ -139,7 +152,9 @@ func (b *mapBuilder) forgetNode(node *Node) error {
 func (b *mapBuilder) checkHoldsNothing(node *Node) error {
 	for partition := range b.Partitions() {
 		if partition.IsHolder(node.ID) {
-			return model.Errorf(model.CodeInvalidRequest, "data node %s still holds partition %d: retire it and wait until it is drained", node.Name, partition.ID)
+			return model.Errorf(model.CodeInvalidRequest,
+				"data node %s still holds partition %d: retire it and wait until it is drained",
+				node.Name, partition.ID)
 		}
 	}
 	return nil

@@ -120,10 +120,14 @@ func (n *Node) FormatState() string {
 
 func (r *Registration) validate() error {
 	if r.Disk == 0 || r.StartID == 0 || r.Name == "" || r.Address == "" {
-		return model.Errorf(model.CodeInvalidArgument, "registration of data node %q needs a disk ID, a start ID, a name and an address", r.Name)
+		return model.Errorf(model.CodeInvalidArgument,
+			"registration of data node %q needs a disk ID, a start ID, a name and an address",
+			r.Name)
 	}
 	if size := max(len(r.Name), len(r.Address), len(r.Host), len(r.Rack)); size > maxLabelSize {
-		return model.Errorf(model.CodeInvalidArgument, "a data node's name, address, host or rack has %d bytes; the limit is %d", size, maxLabelSize)
+		return model.Errorf(model.CodeInvalidArgument,
+			"a data node's name, address, host or rack has %d bytes; the limit is %d",
+			size, maxLabelSize)
 	}
 	return validateWeight(r.Weight)
 }

@@ -79,7 +79,8 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 			continue
 		}
 		// A replaced owner stays a holder even if it never confirmed: it has the blobs that it acknowledged.
-		partition.FormerOwners = slices.DeleteFunc(previous.ListHolders(), func(id model.NodeID) bool { return partition.FindOwner(id) != nil })
+		partition.FormerOwners = slices.DeleteFunc(previous.ListHolders(),
+			func(id model.NodeID) bool { return partition.FindOwner(id) != nil })
 		if b.environment.Format >= model.Format2 {
 			partition.RetainedRanges = b.listRetainedRanges(previous, partition)
 		}
@@ -95,7 +96,8 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 func (b *mapBuilder) confirmPartitions(confirm *Confirm) error {
 	node := b.GetNode(confirm.Node)
 	if node == nil || node.Incarnation != confirm.Incarnation {
-		return model.Errorf(model.CodeStalePlacement, "incarnation %d of data node %d is not current", confirm.Incarnation, confirm.Node)
+		return model.Errorf(model.CodeStalePlacement, "incarnation %d of data node %d is not current",
+			confirm.Incarnation, confirm.Node)
 	}
 	if confirm.CopiedBytes > node.CopiedBytes {
 		b.editNode(node).CopiedBytes = confirm.CopiedBytes

@@ -86,15 +86,20 @@ func (m *Map) AppendReadOrder(nodes []*Node, partition *Partition) (order []*Nod
 func (m *Map) CheckAcks(blob model.BlobID, acks []model.Ack, epoch model.Epoch) error {
 	partition := m.LocateBlob(blob)
 	if epoch < partition.ChangedEpoch || epoch > m.Epoch() {
-		return model.Errorf(model.CodeStalePlacement, "blob %s was placed at epoch %d; partition %d accepts epochs %d to %d", blob, epoch, partition.ID, partition.ChangedEpoch, m.Epoch())
+		return model.Errorf(model.CodeStalePlacement,
+			"blob %s was placed at epoch %d; partition %d accepts epochs %d to %d",
+			blob, epoch, partition.ID, partition.ChangedEpoch, m.Epoch())
 	}
 	if len(partition.Owners) == 0 || len(acks) != len(partition.Owners) {
-		return model.Errorf(model.CodeStalePlacement, "blob %s has %d acknowledgements; partition %d has %d owners", blob, len(acks), partition.ID, len(partition.Owners))
+		return model.Errorf(model.CodeStalePlacement, "blob %s has %d acknowledgements; partition %d has %d owners",
+			blob, len(acks), partition.ID, len(partition.Owners))
 	}
 	for _, owner := range partition.Owners {
 		node := m.GetNode(owner.Node)
 		if !slices.Contains(acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
-			return model.Errorf(model.CodeStalePlacement, "blob %s has no acknowledgement from incarnation %d of %s, an owner of partition %d", blob, node.Incarnation, node.Name, partition.ID)
+			return model.Errorf(model.CodeStalePlacement,
+				"blob %s has no acknowledgement from incarnation %d of %s, an owner of partition %d",
+				blob, node.Incarnation, node.Name, partition.ID)
 		}
 	}
 	return nil

@@ -98,10 +98,8 @@ func (t *backfillTask) getPriority() int {
 
 func (b *backfillState) sortQueue() {
 	slices.SortStableFunc(b.queue, func(first, second *backfillTask) int {
-		return cmp.Or(
-			cmp.Compare(first.getPriority(), second.getPriority()),
-			cmp.Compare(first.assigned.Since, second.assigned.Since),
-		)
+		return cmp.Or(cmp.Compare(first.getPriority(), second.getPriority()),
+			cmp.Compare(first.assigned.Since, second.assigned.Since))
 	})
 }
 
@@ -272,7 +270,12 @@ func (r *Reconciler) getConfirmationDueTime() time.Time {
 func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 	b := &r.backfill
 	node := &r.assignment.Node
-	confirm := &ring.Confirm{Node: node.ID, Incarnation: node.Incarnation, Partitions: slices.Clip(b.confirmations), CopiedBytes: r.checkpoint.CopiedBytes}
+	confirm := &ring.Confirm{
+		Node:        node.ID,
+		Incarnation: node.Incarnation,
+		Partitions:  slices.Clip(b.confirmations),
+		CopiedBytes: r.checkpoint.CopiedBytes,
+	}
 	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}}); err != nil {
 		return fmt.Errorf("confirm %d partitions: %w", len(b.confirmations), err)
 	}

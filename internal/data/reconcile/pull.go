@@ -64,7 +64,8 @@ func listSources(page *indexquery.PartitionPage, self model.NodeID) (sources []*
 		if holder.ID == self {
 			continue
 		}
-		if owner := page.Record.FindOwner(holder.ID); owner != nil && owner.Confirmed == holder.Incarnation && !holder.Health.IsDown {
+		owner := page.Record.FindOwner(holder.ID)
+		if owner != nil && owner.Confirmed == holder.Incarnation && !holder.Health.IsDown {
 			equalCount++
 		}
 		sources = append(sources, holder)
@@ -88,7 +89,8 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 	var remaining []*pull
 	for _, p := range pulls {
 		// A copy that was flagged after a transient read error may be the only one.
-		switch p.err = r.Store.Verify(p.ref.ID); {
+		p.err = r.Store.Verify(p.ref.ID)
+		switch {
 		case p.err == nil:
 			if stored, _ := r.Store.Stat(p.ref.ID); stored == p.ref {
 				p.isStored = true
@@ -111,7 +113,8 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 			break
 		}
 		var writes sync.WaitGroup
-		r.Peers.FetchAll(ctx, fetches, func(outcome FetchOutcome) { r.storeFetched(groups[outcome.Index], outcome, &writes) })
+		r.Peers.FetchAll(ctx, fetches,
+			func(outcome FetchOutcome) { r.storeFetched(groups[outcome.Index], outcome, &writes) })
 		// Without a commit goroutine, Sync commits the writes. They report their own errors.
 		_ = r.Store.Sync()
 		writes.Wait()
@@ -190,7 +193,11 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 			continue
 		}
 		blob := blobstore.Blob{
-			Ref: p.ref, Bucket: result.Bucket, Key: result.Key, Descriptor: outcome.Response.Descriptors[index], Data: data[:p.ref.Size],
+			Ref:        p.ref,
+			Bucket:     result.Bucket,
+			Key:        result.Key,
+			Descriptor: outcome.Response.Descriptors[index],
+			Data:       data[:p.ref.Size],
 		}
 		data = data[p.ref.Size:]
 		if blob.Bucket == "" {
@@ -218,7 +225,8 @@ func (r *Reconciler) recoverLabel(blob *blobstore.Blob) {
 		blob.Bucket, blob.Key, blob.Descriptor = label.Bucket, label.Key, label.Descriptor
 		return
 	}
-	r.Logger.Error("no reachable copy of a blob has a readable name and descriptor; copying its bytes without them", "blob", blob.Ref.ID)
+	r.Logger.Error("no reachable copy of a blob has a readable name and descriptor; copying its bytes without them",
+		"blob", blob.Ref.ID)
 	r.metrics.unlabeledBlobs.Inc()
 }
 

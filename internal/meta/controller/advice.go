@@ -23,7 +23,8 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 
 // listAdvice returns first what stops clients, then what is at risk, and then everything else.
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
-	all := slices.Concat(adviseOnClients(status), adviseOnRedundancy(status), adviseOnDataNodes(status), adviseOnSettings(status))
+	all := slices.Concat(adviseOnClients(status), adviseOnRedundancy(status), adviseOnDataNodes(status),
+		adviseOnSettings(status))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
 }
 
@@ -36,9 +37,11 @@ func adviseOnClients(status *statusapi.Status) (all []statusapi.Advice) {
 	}
 	switch {
 	case len(downGatewayNames) > 0:
-		all = append(all, statusapi.Advice{Problem: formatNames(downGatewayNames) + ": gateway down", Remedy: "start it again"})
+		all = append(all,
+			statusapi.Advice{Problem: formatNames(downGatewayNames) + ": gateway down", Remedy: "start it again"})
 	case len(status.Gateways) == 0 && !status.IsLeaderNew:
-		all = append(all, statusapi.Advice{Problem: "no gateway is up", Remedy: "start one", Command: "photostore gateway --help"})
+		all = append(all,
+			statusapi.Advice{Problem: "no gateway is up", Remedy: "start one", Command: "photostore gateway --help"})
 	}
 	if status.Settings.IndexFull {
 		all = append(all, statusapi.Advice{
@@ -65,7 +68,8 @@ func adviseOnClients(status *statusapi.Status) (all []statusapi.Advice) {
 		}
 	}
 	if len(downMetaNames) > 0 {
-		all = append(all, statusapi.Advice{Problem: formatNames(downMetaNames) + ": metadata node down", Remedy: "start it again"})
+		all = append(all,
+			statusapi.Advice{Problem: formatNames(downMetaNames) + ": metadata node down", Remedy: "start it again"})
 	}
 	return all
 }
@@ -170,7 +174,11 @@ func canRetire(status *statusapi.Status, names []string) bool {
 
 func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) nodeDiagnosis {
 	diagnose := func(condition, problem, remedy, nodeCommand string, delaysMoves bool) nodeDiagnosis {
-		return nodeDiagnosis{condition, statusapi.Advice{Problem: problem, Remedy: remedy, DelaysMoves: delaysMoves}, nodeCommand}
+		return nodeDiagnosis{
+			condition,
+			statusapi.Advice{Problem: problem, Remedy: remedy, DelaysMoves: delaysMoves},
+			nodeCommand,
+		}
 	}
 	isDown := node.State == "down" || node.State == "dead"
 	isEmpty := node.VnodeCount+node.RetainedVnodes == 0
@@ -209,7 +217,8 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 		return diagnose("stalled", fmt.Sprintf("backfill has made no progress for %s", stallTimeout),
 			"read its log, and check its disk and network", "", true)
 	case node.State == "slow":
-		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand, false)
+		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand,
+			false)
 	}
 	return nodeDiagnosis{}
 }

@@ -59,7 +59,8 @@ func New() *Controller { return &Controller{detector: newFailureDetector()} }
 // HandleHeartbeat records a heartbeat, and queues the node's registration if the map lacks it.
 func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
 	if request.Cluster != 0 && request.Cluster != view.State.Cluster {
-		return nil, model.Errorf(model.CodeWrongCluster, "the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
+		return nil, model.Errorf(model.CodeWrongCluster,
+			"the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
 			request.Registration.Name, request.Cluster, view.State.Cluster)
 	}
 	return c.detector.recordHeartbeat(view, request)

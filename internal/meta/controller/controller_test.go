@@ -279,7 +279,8 @@ func TestPausedLeaderMarksNoNodeDown(t *testing.T) {
 
 func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
-	_, err := f.controller.HandleHeartbeat(f.view, &wire.HeartbeatRequest{Cluster: 2, Registration: ringtest.NewRegistration(4)})
+	_, err := f.controller.HandleHeartbeat(f.view,
+		&wire.HeartbeatRequest{Cluster: 2, Registration: ringtest.NewRegistration(4)})
 	require.Equal(t, model.CodeWrongCluster, model.CodeOf(err))
 	require.Nil(t, f.controller.Step(f.now, f.view))
 }
@@ -301,7 +302,8 @@ func TestRandomEventsKeepThreeCopiesAndConverge(t *testing.T) {
 					f.restartNodes(number)
 				case 5:
 					// A refusal, because too few nodes would remain, leaves the map unchanged.
-					f.view.Map, _ = f.view.Map.Apply(&ring.Change{Retire: []model.NodeID{f.getNodeID(number)}}, f.getEnvironment())
+					f.view.Map, _ = f.view.Map.Apply(&ring.Change{Retire: []model.NodeID{f.getNodeID(number)}},
+						f.getEnvironment())
 				case 6:
 					f.controller = controller.New()
 				case 7:
@@ -352,7 +354,9 @@ func BenchmarkThousandNodes(b *testing.B) {
 			f.controller.Step(f.now, f.view)
 		}
 	})
-	loss := ring.Change{Loss: &ring.Loss{Node: f.view.Map.GetPartition(0).Owners[0].Node, Partitions: []model.PartitionID{0}}}
+	loss := ring.Change{
+		Loss: &ring.Loss{Node: f.view.Map.GetPartition(0).Owners[0].Node, Partitions: []model.PartitionID{0}},
+	}
 	b.Run("apply_change", func(b *testing.B) {
 		for b.Loop() {
 			f.applyChange(loss)

@@ -38,7 +38,8 @@ func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bo
 	c.progress = append(c.progress, make([]progress, len(c.summary.nodes)-len(c.progress))...)
 	for node := range c.summary.placementMap.Nodes() {
 		state := &c.progress[node.ID]
-		copiedBytes, backfillCount := fleet.observations[node.ID].report.CopiedBytes, len(c.summary.nodes[node.ID].backfills)
+		copiedBytes := fleet.observations[node.ID].report.CopiedBytes
+		backfillCount := len(c.summary.nodes[node.ID].backfills)
 		switch {
 		case isPaused || state.backfillCount == 0 || backfillCount < state.backfillCount || copiedBytes != state.copiedBytes:
 			state.advancedAt, state.isStalled = now, false
@@ -66,7 +67,12 @@ type dispatcher struct {
 }
 
 func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress) *dispatcher {
-	d := &dispatcher{placementSummary: s, window: s.placementMap.PartitionCount(), inFlight: make([]inFlight, len(s.nodes)), selector: newOwnerSelector(s)}
+	d := &dispatcher{
+		placementSummary: s,
+		window:           s.placementMap.PartitionCount(),
+		inFlight:         make([]inFlight, len(s.nodes)),
+		selector:         newOwnerSelector(s),
+	}
 	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
 		vnodeCount := int64(s.placementMap.PartitionCount() * s.placementMap.ReplicaCount())
 		d.window = max(minWindow, int(windowBytes*vnodeCount/cost))
@@ -124,7 +130,9 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	for position, owner := range partition.Owners {
 		incoming := d.placementMap.GetNode(plannedIDs[position])
 		isUrgent := pending.kind != moveRepair || needsRepair(d.placementMap.GetNode(owner.Node))
-		if !isUrgent || slices.Contains(plannedIDs, owner.Node) || partition.FindOwner(incoming.ID) != nil || !incoming.CanStore() {
+		isLeaving := !slices.Contains(plannedIDs, owner.Node)
+		canEnter := partition.FindOwner(incoming.ID) == nil && incoming.CanStore()
+		if !isUrgent || !isLeaving || !canEnter {
 			continue
 		}
 		claims := listCurrentClaims(d.placementMap, partition)
@@ -188,7 +196,8 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 	var receivers []*inFlight
 	isThrottled := pending.kind != moveRestore && pending.copyCount > 0
 	for _, claim := range claims {
-		if owner := pending.partition.FindOwner(claim.Node); owner != nil && owner.SubstituteFor == claim.SubstituteFor {
+		owner := pending.partition.FindOwner(claim.Node)
+		if owner != nil && owner.SubstituteFor == claim.SubstituteFor {
 			continue
 		}
 		counts := &d.inFlight[claim.Node]

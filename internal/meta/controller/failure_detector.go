@@ -114,7 +114,10 @@ func (d *failureDetector) followMap(next *ring.Map) {
 	for partition := range next.PartitionsChangedSince(previous.Epoch()) {
 		before := previous.GetPartition(partition.ID)
 		for _, id := range append(before.ListHolders(), partition.ListHolders()...) {
-			if next.GetNode(id) == nil || previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) {
+			if next.GetNode(id) == nil {
+				continue
+			}
+			if previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) {
 				continue
 			}
 			d.assignmentEpochs[id] = next.Epoch()
@@ -250,7 +253,8 @@ func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 		if node.Health.IsDown {
 			continue
 		}
-		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || d.clock > leaderDiscoveryTime+missedHeartbeatLimit*d.interval)
+		isFirstWindowOver := d.clock > leaderDiscoveryTime+missedHeartbeatLimit*d.interval
+		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || isFirstWindowOver)
 		// A node in a crash loop either fails again or gets a new share.
 		fleet.isCurrent = fleet.isCurrent && !node.Health.IsDead
 		isRecent := seen.incarnation == node.Incarnation && d.clock-seen.receivedAt <= lateHeartbeatLimit*d.interval

@@ -48,7 +48,11 @@ type fakeFleet struct {
 func newFleet(t testing.TB, partitionCount int, registrations []ring.Registration) *fakeFleet {
 	placementMap, err := ring.NewMap(partitionCount, 3)
 	require.NoError(t, err)
-	view := controller.View{State: indexquery.State{Cluster: 1, Format: model.NewestFormat}, Map: placementMap, Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true}}
+	view := controller.View{
+		State:    indexquery.State{Cluster: 1, Format: model.NewestFormat},
+		Map:      placementMap,
+		Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true},
+	}
 	f := &fakeFleet{t: t, now: time.Unix(1e9, 0), view: view, controller: controller.New()}
 	f.addNodes(registrations)
 	f.runUntil(time.Second, f.isSettled)
@@ -187,7 +191,8 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 			node.report.CopiedBytes += bytesPerVnode
 		}
 		if node.copies[assigned.Partition] || !f.hasData {
-			confirm.Partitions = append(confirm.Partitions, ring.Confirmation{Partition: assigned.Partition, Epoch: f.view.Map.Epoch()})
+			confirm.Partitions = append(confirm.Partitions,
+				ring.Confirmation{Partition: assigned.Partition, Epoch: f.view.Map.Epoch()})
 		}
 	}
 	if len(confirm.Partitions) > 0 {

@@ -30,17 +30,32 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 		emit("epoch", "Epoch of the placement map.", float64(status.Epoch), nil)
 		emit("replicas", "Configured number of replicas.", float64(status.ReplicaCount), nil)
 		emit("copied_bytes", "Bytes that backfill has copied.", float64(status.CopiedBytes), nil)
-		emit("remaining_bytes", "Estimated bytes that planned and running moves have yet to copy.", float64(status.Movement.RemainingBytes), nil)
-		emit("writable_partitions", "Partitions whose owners can all store blobs.", float64(status.Partitions.Writable), nil)
+		emit("remaining_bytes", "Estimated bytes that planned and running moves have yet to copy.",
+			float64(status.Movement.RemainingBytes), nil)
+		emit("writable_partitions", "Partitions whose owners can all store blobs.", float64(status.Partitions.Writable),
+			nil)
+		emit("under_spread_partitions", "Partitions whose copies are in too few racks or hosts.",
+			float64(status.Partitions.UnderSpread), nil)
 		emit("max_bytes_ratio", "Bytes on the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)
 		for copyCount, count := range status.Partitions.ByCopyCount {
-			emit("partitions", "Partitions by number of live copies.", float64(count), prometheus.Labels{"copies": strconv.Itoa(copyCount)})
+			emit("partitions", "Partitions by number of verified live copies.", float64(count),
+				prometheus.Labels{"copies": strconv.Itoa(copyCount)})
 		}
 		movement := status.Movement
 		for phase, count := range map[string]int{"planned": movement.PlannedVnodes, "running": movement.RunningVnodes, "deferred": movement.DeferredVnodes} {
-			emit("moving_vnodes", "Vnodes that are not yet confirmed by their planned owner.", float64(count), prometheus.Labels{"phase": phase})
+			emit("moving_vnodes", "Vnodes that are not yet confirmed by their planned owner.", float64(count),
+				prometheus.Labels{"phase": phase})
 		}
-		nodeCounts := map[string]int{"up": 0, "slow": 0, "full": 0, "down": 0, "dead": 0, "retiring": 0, "retired": 0, "replaced": 0}
+		nodeCounts := map[string]int{
+			"up":       0,
+			"slow":     0,
+			"full":     0,
+			"down":     0,
+			"dead":     0,
+			"retiring": 0,
+			"retired":  0,
+			"replaced": 0,
+		}
 		stalledCount := 0
 		for _, node := range status.DataNodes {
 			nodeCounts[node.State]++

@@ -74,7 +74,12 @@ type placementSummary struct {
 }
 
 func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSummary {
-	s := &placementSummary{placementMap: placementMap, plan: plan, nodes: make([]nodeCounts, placementMap.MaxNodeID()+1), byCopyCount: make([]int, placementMap.ReplicaCount()+1)}
+	s := &placementSummary{
+		placementMap: placementMap,
+		plan:         plan,
+		nodes:        make([]nodeCounts, placementMap.MaxNodeID()+1),
+		byCopyCount:  make([]int, placementMap.ReplicaCount()+1),
+	}
 	replicaCount := placementMap.ReplicaCount()
 	s.lowest = ring.Redundancy{CopyCount: replicaCount, RackCount: replicaCount, HostCount: replicaCount}
 	for partition := range placementMap.Partitions() {
@@ -159,7 +164,8 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 		if owner.SubstituteFor == 0 {
 			s.plannedVnodes++
 		}
-		switch node := s.placementMap.GetNode(owner.Node); {
+		node := s.placementMap.GetNode(owner.Node)
+		switch {
 		case needsRepair(node) || (owner.SubstituteFor != 0 && !isBackfillDeferrable(s.placementMap, partition)):
 			move.kind = moveRepair
 			s.repairVnodes++
@@ -182,7 +188,8 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID {
 	var drained []model.NodeID
 	for node := range s.placementMap.Nodes() {
-		if counts := s.nodes[node.ID]; node.State == state && counts.owned+counts.retained == 0 {
+		counts := s.nodes[node.ID]
+		if node.State == state && counts.owned+counts.retained == 0 {
 			drained = append(drained, node.ID)
 		}
 	}
@@ -191,6 +198,6 @@ func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID
 
 // isSettled reports whether every partition has exactly its planned owners, live and confirmed.
 func (s *placementSummary) isSettled() bool {
-	return s.plan != nil && len(s.pending) == 0 && s.runningVnodes == 0 &&
-		s.byCopyCount[s.placementMap.ReplicaCount()] == s.placementMap.PartitionCount() && len(s.listDrainedNodes(ring.NodeRetiring)) == 0
+	hasWork := len(s.pending) > 0 || s.runningVnodes > 0 || len(s.listDrainedNodes(ring.NodeRetiring)) > 0
+	return s.plan != nil && !hasWork && s.lowest.CopyCount == s.placementMap.ReplicaCount()
 }

@@ -19,7 +19,7 @@ func (r *rateEstimator) addSample(now time.Time, total int64) {
 	}
 	r.samples = append(r.samples, rateSample{takenAt: now, total: total})
 	// Idle time before the counter began to rise is not part of the rate.
-	for len(r.samples) > rateSampleCount || len(r.samples) > 1 && r.samples[1].total <= r.samples[0].total {
+	for len(r.samples) > rateSampleCount || (len(r.samples) > 1 && r.samples[1].total <= r.samples[0].total) {
 		r.samples = r.samples[1:]
 	}
 }

@@ -40,7 +40,8 @@ func (r *Runner) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		view := r.cluster.GetView()
-		if change := r.controller.Step(time.Now(), view); change != nil && r.proposeChange(ctx, view.Map, change) {
+		change := r.controller.Step(time.Now(), view)
+		if change != nil && r.proposeChange(ctx, view.Map, change) {
 			continue
 		}
 		select {
@@ -62,8 +63,11 @@ func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ri
 	}
 	after := r.cluster.GetView().Map
 	for node := range after.Nodes() {
-		if previous := before.GetNode(node.ID); previous == nil || previous.Incarnation != node.Incarnation || previous.State != node.State || previous.Health != node.Health {
-			r.logger.Info("data node changed", "data_node", node.Name, "id", node.ID, "incarnation", node.Incarnation, "state", node.FormatState(), "epoch", node.Version)
+		previous := before.GetNode(node.ID)
+		isNewProcess := previous == nil || previous.Incarnation != node.Incarnation
+		if isNewProcess || previous.FormatState() != node.FormatState() || previous.State != node.State {
+			r.logger.Info("data node changed", "data_node", node.Name, "id", node.ID, "incarnation", node.Incarnation,
+				"state", node.FormatState(), "epoch", node.Version)
 		}
 	}
 	if len(change.Moves) > 0 {

@@ -25,6 +25,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	c.refreshSummary(now, view.Map)
 	s, settings := c.summary, view.Settings
 	fleet := c.detector.buildFleetReport(s.placementMap)
+	listedPartitions := s.unavailable[:min(len(s.unavailable), maxListedPartitions)]
 	status := &statusapi.Status{
 		Epoch:        s.placementMap.Epoch(),
 		IsSettled:    s.isSettled() && fleet.isCurrent,
@@ -33,7 +34,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		ReplicaCount: s.placementMap.ReplicaCount(),
 		Partitions: statusapi.PartitionCounts{
 			Total: s.placementMap.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
-			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, s.unavailable[:min(len(s.unavailable), maxListedPartitions)]...),
+			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, listedPartitions...),
 		},
 		Movement: c.describeMovement(fleet, settings),
 		Settings: statusapi.SettingsStatus{
@@ -63,14 +64,30 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.DataNodeStatus {
 	counts, report := c.summary.nodes[node.ID], seen.report
 	described := statusapi.DataNodeStatus{
-		Name: node.Name, State: node.FormatState(), VnodeCount: counts.owned, BlobCount: report.BlobCount, BlobBytes: report.BlobBytes,
-		ID: node.ID, Incarnation: node.Incarnation, Address: node.Address, Host: node.Host, Rack: node.Rack, Weight: node.Weight,
-		UnconfirmedVnodes: counts.unconfirmed, RetainedVnodes: counts.retained, BacklogCount: report.BacklogCount,
-		CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes, CopiedBytes: seen.getCopiedBytes(node),
-		IsRetiring: node.State == ring.NodeRetiring, IsStalled: c.isStalled(node.ID),
+		Name:              node.Name,
+		State:             node.FormatState(),
+		VnodeCount:        counts.owned,
+		BlobCount:         report.BlobCount,
+		BlobBytes:         report.BlobBytes,
+		ID:                node.ID,
+		Incarnation:       node.Incarnation,
+		Address:           node.Address,
+		Host:              node.Host,
+		Rack:              node.Rack,
+		Weight:            node.Weight,
+		UnconfirmedVnodes: counts.unconfirmed,
+		RetainedVnodes:    counts.retained,
+		BacklogCount:      report.BacklogCount,
+		CapacityBytes:     report.CapacityBytes,
+		FreeBytes:         report.FreeBytes,
+		CopiedBytes:       seen.getCopiedBytes(node),
+		IsRetiring:        node.State == ring.NodeRetiring,
+		IsStalled:         c.isStalled(node.ID),
 		IsUsageKnown:      seen.incarnation != 0,
-		UnavailableVnodes: counts.unavailable, IsCrashLooping: node.Health.IsCrashLooping(),
-		DiskError: report.DiskError, Blockers: report.Blockers,
+		UnavailableVnodes: counts.unavailable,
+		IsCrashLooping:    node.Health.IsCrashLooping(),
+		DiskError:         report.DiskError,
+		Blockers:          report.Blockers,
 	}
 	if c.summary.plan != nil {
 		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
@@ -124,7 +141,9 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 	}
 	plan := planner.ComputePlan(placementMap)
 	if plan == nil {
-		return nil, model.Errorf(model.CodeInvalidRequest, "the cluster would have fewer than %d data nodes: add a node first", placementMap.ReplicaCount())
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"the cluster would have fewer than %d data nodes: add a node first",
+			placementMap.ReplicaCount())
 	}
 	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
 	vnodesAfter := make([]int, len(s.nodes))
@@ -140,8 +159,11 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 	for node := range placementMap.Nodes() {
 		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {
 			preview.Nodes = append(preview.Nodes, statusapi.NodePreview{
-				Name: node.Name, VnodesBefore: before, VnodesAfter: after,
-				BytesAfter: estimateBytes(placementMap, fleet, after), CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
+				Name:          node.Name,
+				VnodesBefore:  before,
+				VnodesAfter:   after,
+				BytesAfter:    estimateBytes(placementMap, fleet, after),
+				CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
 			})
 		}
 	}

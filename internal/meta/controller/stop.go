@@ -72,11 +72,13 @@ func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessm
 	}
 	switch {
 	case degradedCount > 0:
-		assessment.Reason = fmt.Sprintf("%d of their partitions have fewer than %d verified copies", degradedCount, replicaCount)
+		assessment.Reason = fmt.Sprintf("%d of their partitions have fewer than %d verified copies",
+			degradedCount, replicaCount)
 	case assessment.RemainingCopies == 0:
 		assessment.Reason = "they hold every copy of some partitions; stop fewer nodes at a time"
 	case writableCount < replicaCount:
-		assessment.Reason = fmt.Sprintf("only %d other data nodes can store blobs, and a write needs %d", writableCount, replicaCount)
+		assessment.Reason = fmt.Sprintf("only %d other data nodes can store blobs, and a write needs %d",
+			writableCount, replicaCount)
 	}
 	assessment.IsSafe = assessment.Reason == ""
 	return assessment

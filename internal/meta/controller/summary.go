@@ -66,7 +66,10 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 	}
 	switch {
 	case status.Settings.IndexFull:
-		service.Writes = statusapi.Service{State: statusapi.ServiceRefused, Reason: "a metadata disk is nearly full; deletes work"}
+		service.Writes = statusapi.Service{
+			State:  statusapi.ServiceRefused,
+			Reason: "a metadata disk is nearly full; deletes work",
+		}
 	case partitions.Writable == 0:
 		service.Writes = statusapi.Service{
 			State:  statusapi.ServiceRefused,

@@ -37,7 +37,8 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 			outcome = "done"
 		}
 		action, details := describeCommand(&batch.Commands[position], before)
-		n.logger.Info("admin action", "action", action, "details", details, "operator", request.Operator, "outcome", outcome)
+		n.logger.Info("admin action", "action", action, "details", details, "operator", request.Operator, "outcome",
+			outcome)
 	}
 }
 

@@ -106,7 +106,10 @@ func (l *layout) removeConflicts(firstSlot int) {
 		worst := vacant
 		for slot := firstSlot; slot < firstSlot+l.replicaCount; slot++ {
 			index := l.slots[slot]
-			if index != vacant && !l.isAllowed(slot, index) && (worst == vacant || l.getSurplus(index) > l.getSurplus(l.slots[worst])) {
+			if index == vacant || l.isAllowed(slot, index) {
+				continue
+			}
+			if worst == vacant || l.getSurplus(index) > l.getSurplus(l.slots[worst]) {
 				worst = slot
 			}
 		}

@@ -70,7 +70,11 @@ func ComputePlan(placementMap *ring.Map) *Plan {
 	builder := newLayout(placementMap, newTopology(nodes, placementMap.PartitionCount(), placementMap.ReplicaCount()))
 	builder.balance()
 
-	plan := &Plan{replicaCount: placementMap.ReplicaCount(), owners: make([]model.NodeID, len(builder.slots)), targets: make([]float64, placementMap.MaxNodeID()+1)}
+	plan := &Plan{
+		replicaCount: placementMap.ReplicaCount(),
+		owners:       make([]model.NodeID, len(builder.slots)),
+		targets:      make([]float64, placementMap.MaxNodeID()+1),
+	}
 	for slot, index := range builder.slots {
 		plan.owners[slot] = nodes[index].ID
 	}

@@ -54,7 +54,8 @@ func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology
 			root.children[rack].children = append(root.children[rack].children, hosts[host])
 		}
 		result.members[index] = member{node: node, rack: rack, host: host}
-		hosts[host].children = append(hosts[host].children, &domain{member: &result.members[index], weight: float64(node.Weight), ownerLimit: 1})
+		hosts[host].children = append(hosts[host].children,
+			&domain{member: &result.members[index], weight: float64(node.Weight), ownerLimit: 1})
 	}
 	result.hostLimit, result.hostCount = limitDomains(hosts, replicaCount), len(hosts)
 	result.rackLimit, result.rackCount = limitDomains(root.children, replicaCount), len(root.children)

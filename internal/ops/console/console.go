@@ -58,7 +58,8 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	token, name, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 	switch {
 	case subtle.ConstantTimeCompare([]byte(token), []byte(h.token)) != 1:
-		http.Error(writer, "the path has no valid token; open the URL that `photostore console` printed", http.StatusForbidden)
+		http.Error(writer, "the path has no valid token; open the URL that `photostore console` printed",
+			http.StatusForbidden)
 	case request.Method != http.MethodGet && request.Method != http.MethodHead:
 		header.Set("Allow", "GET, HEAD")
 		http.Error(writer, "the console is read-only", http.StatusMethodNotAllowed)

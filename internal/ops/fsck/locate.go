@@ -66,9 +66,16 @@ func LocateObject(ctx context.Context, index Index, bucket, key string, isDeep b
 		return nil, err
 	}
 	location := &Location{
-		Bucket: bucket, Key: key, Size: object.Size, ETag: object.FormatETag(), ModifiedAt: time.UnixMilli(object.ModifiedAt).UTC(),
-		ReplicaCount: placementMap.ReplicaCount(), IntactCopyCount: placementMap.ReplicaCount(),
-		IsVerified: isDeep || object.Size <= MaxVerifiedObjectBytes, Nodes: []string{}, Blobs: []BlobLocation{},
+		Bucket:          bucket,
+		Key:             key,
+		Size:            object.Size,
+		ETag:            object.FormatETag(),
+		ModifiedAt:      time.UnixMilli(object.ModifiedAt).UTC(),
+		ReplicaCount:    placementMap.ReplicaCount(),
+		IntactCopyCount: placementMap.ReplicaCount(),
+		IsVerified:      isDeep || object.Size <= MaxVerifiedObjectBytes,
+		Nodes:           []string{},
+		Blobs:           []BlobLocation{},
 	}
 	blobs := make([]*blobCopies, len(object.Blobs))
 	for position, ref := range object.Blobs {
@@ -101,17 +108,23 @@ func resolveCurrentVersion(ctx context.Context, index Index, bucket, key string)
 	case result.Object == nil:
 		return nil, model.Errorf(model.CodeNotFound, "bucket %q has no object with the key %q", bucket, key)
 	case result.Object.IsDeleteMarker:
-		return nil, model.Errorf(model.CodeNotFound, "the current version of %q in bucket %q is a delete marker", key, bucket)
+		return nil, model.Errorf(model.CodeNotFound, "the current version of %q in bucket %q is a delete marker",
+			key, bucket)
 	default:
 		return result.Object, nil
 	}
 }
 
 func (l *Location) addBlob(placementMap *ring.Map, blob *blobCopies) {
-	added := BlobLocation{ID: blob.ref.ID.String(), Size: int64(blob.ref.Size), Partition: placementMap.LocateBlob(blob.ref.ID).ID}
+	added := BlobLocation{
+		ID:        blob.ref.ID.String(),
+		Size:      int64(blob.ref.Size),
+		Partition: placementMap.LocateBlob(blob.ref.ID).ID,
+	}
 	for position, id := range blob.nodes {
 		node, state := placementMap.GetNode(id), blob.states[position]
-		added.Copies = append(added.Copies, CopyLocation{Node: node.Name, Rack: node.Rack, Host: node.Host, State: copyStateNames[state]})
+		added.Copies = append(added.Copies,
+			CopyLocation{Node: node.Name, Rack: node.Rack, Host: node.Host, State: copyStateNames[state]})
 		if state == wire.CopyPresent {
 			l.Nodes = append(l.Nodes, node.Name)
 		}
