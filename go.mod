@@ -2,6 +2,9 @@ module photostore
 
 go 1.26.8
 
+// Multipath TCP sockets refuse the filter with which a gateway closes its listeners.
+godebug multipathtcp=0
+
 require (
 	al.essio.dev/pkg/shellescape v1.6.1
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
