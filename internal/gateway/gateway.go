@@ -46,7 +46,7 @@ func Run(ctx context.Context, config Config) error {
 	s3Server := newServer(config, spoolFile)
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
-	requestLog := requestlog.New(config.RequestLog, config.Logger, config.Metrics)
+	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)
 	defer requestLog.Close()
 	handler := s3.NewHandler(s3.Config{
 		Index: metadata, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,

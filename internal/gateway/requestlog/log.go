@@ -45,6 +45,7 @@ const (
 
 // Log is safe for concurrent use.
 type Log struct {
+	nodeName                string
 	destination             io.Writer
 	logger                  *slog.Logger
 	encoders                [2]slog.Handler
@@ -58,20 +59,24 @@ type Log struct {
 }
 
 // New starts a log. logger receives the errors of destination. metrics may be nil.
-func New(destination io.Writer, logger *slog.Logger, metrics prometheus.Registerer) *Log {
+func New(destination io.Writer, nodeName string, logger *slog.Logger, metrics prometheus.Registerer) *Log {
 	l := &Log{
-		destination: destination, logger: logger,
+		destination: destination, nodeName: nodeName, logger: logger,
 		wakeUp: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}),
 		droppedTotal: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "photostore_gateway_request_log_dropped_lines_total",
 			Help: "Lines of the request log that were dropped because its destination stalled or failed.",
 		}),
 	}
-	l.encoders[LowPriority] = slog.NewJSONHandler(lineWriter{l, maxPendingSize / 2}, nil)
-	l.encoders[HighPriority] = slog.NewJSONHandler(lineWriter{l, maxPendingSize}, nil)
+	l.encoders[LowPriority] = l.newEncoder(lineWriter{l, maxPendingSize / 2})
+	l.encoders[HighPriority] = l.newEncoder(lineWriter{l, maxPendingSize})
 	l.AddLine(HighPriority, "log opened")
 	go l.writeBatches()
 	return l
+}
+
+func (l *Log) newEncoder(writer io.Writer) slog.Handler {
+	return slog.NewJSONHandler(writer, nil).WithAttrs([]slog.Attr{slog.String("node", l.nodeName)})
 }
 
 // AddLine buffers or drops one line. It never waits for the destination.
@@ -146,7 +151,7 @@ func (l *Log) writeBatches() {
 // writeMarker writes a line that bypasses the buffer, and so is never dropped.
 func (l *Log) writeMarker(message string, attributes ...slog.Attr) {
 	var line bytes.Buffer
-	encodeLine(slog.NewJSONHandler(&line, nil), message, attributes...)
+	encodeLine(l.newEncoder(&line), message, attributes...)
 	l.writeLines(line.Bytes())
 }
 

@@ -51,7 +51,7 @@ func countLines(t *testing.T, data []byte) map[string]int {
 func TestStalledDestinationBlocksNoCallerAndEveryLineIsAccountedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		destination := &faultyDestination{isReady: make(chan struct{}), failureCount: 3}
-		log := New(destination, slog.New(slog.DiscardHandler), nil)
+		log := New(destination, "gateway-1", slog.New(slog.DiscardHandler), nil)
 		synctest.Wait()
 		key := slog.String("key", "\"\n"+strings.Repeat("k", 2*maxWriteSize))
 		const bufferLineCount = maxPendingSize / (2 * maxWriteSize)
@@ -80,7 +80,7 @@ func TestFileIsCreatedAgainAfterRotation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file, err := OpenFile(path)
 		require.NoError(t, err)
-		log := New(file, slog.New(slog.DiscardHandler), nil)
+		log := New(file, "gateway-1", slog.New(slog.DiscardHandler), nil)
 		synctest.Wait()
 		require.NoError(t, os.Rename(path, path+".1"))
 		time.Sleep(rotationCheckInterval)
@@ -94,7 +94,7 @@ func TestFileIsCreatedAgainAfterRotation(t *testing.T) {
 }
 
 func BenchmarkAddLine(b *testing.B) {
-	log := New(io.Discard, slog.New(slog.DiscardHandler), nil)
+	log := New(io.Discard, "gateway-1", slog.New(slog.DiscardHandler), nil)
 	defer log.Close()
 	b.ReportAllocs()
 	for b.Loop() {
