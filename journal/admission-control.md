@@ -7,7 +7,9 @@ error, which needs a long queue. At twice the capacity the excess must get a qui
 must stay fast, which needs no queue and a low concurrency limit. The right limit depends on the
 object sizes and the disks.
 
-## Design
+The first design below adapted its limit to latency, and failed. [Fixed limits](#second-design-fixed-limits) replaced it.
+
+## First design: an adaptive limit
 
 `admission.Gate` queues by default. It sheds load only when the queue delay stays above a target
 while work is completing; a gap in completions counts as a stall and extends the time allowed to drain.
@@ -15,7 +17,7 @@ During an overload it has no queue, and it lowers its limit until the latency, e
 law, meets the target. The open question was when to stop lowering if the unloaded latency already
 exceeds the target.
 
-## Options
+### Options
 
 The simulation is the "unreachable target" case of `gate_test.go`, as a share of the service's peak
 throughput. The cluster run sends uncached GETs of 256 KiB to six data nodes confined to one core, for
@@ -42,7 +44,7 @@ In the last run, the first two seconds were slow (p99 of 819 and 412 ms), becaus
 an overload as a burst. The later seconds had a p99 of 59 to 75 ms and at least 2,884 timely answers.
 The gateway's peak resident size was 110 MiB, and a run at half the rate directly afterwards had no error.
 
-## Overload of the gateway's own CPU
+### Overload of the gateway's own CPU
 
 With every server on 4 cores and small objects, twice the closed-loop rate gave a goodput of 6,633 a
 second against a peak of 8,987, and the p99 of refusals was 112 ms. That run used the second option,
@@ -70,8 +72,65 @@ That gave 78,200/s at 125,300/s offered.
 The first version also refused writes while reads were merely stalled, which a gateway test caught. Writes are now refused only
 while reads are completing. The figures precede that correction.
 
-## Slow clients
+## Second design: fixed limits
 
-A request gives its slot back while its client sends or receives a body. Memory and connections cannot
-be given back, so the slowest clients are evicted, but only when one of the two is 90% used. A fixed
-minimum transfer rate would disconnect mobile clients from a gateway that has room for them.
+### Why the adaptive limit was deleted
+
+A unit is held for a client's transfer or for a batch's round trip. A lower limit shortens neither, so the limit fell to its minimum and stayed there.
+With uploads of 2 s at 1.4 times the capacity, throughput fell from 34 to 5 a second. On the fleet, the gateways refused 193,000 requests in 7 s after a
+paused leader resumed, although the rule in [fleet.md](fleet.md#an-overload-that-did-not-end) was meant to prevent just that.
+
+Now the limits are constants, and only the queues decide. No state outlives a backlog by more than 0.5 s, so nothing has to recover.
+
+### Options for the queue
+
+These were compared on paper. The chosen one is checked by `gate_test.go`, over random batch costs, hold times of up to 2 s, stalls and loads.
+
+| Option | Outcome |
+|---|---|
+| First in, first out, with a timeout of 2 s | No refusal in an election, but every admitted request waits 2 s in an overload |
+| Last in, first out, with a timeout | Admitted requests are fast. After an election of 0.8 s at 90% load the oldest waiter needs 8 s, so it is refused |
+| Refuse when the queue has not shrunk for two intervals | At 200 requests a second, the noise of an interval exceeds the drain at 90% load |
+| A queue that has not been empty for 1 s, plus 20 times the stalls in it, is overloaded. Oldest first after a stall, otherwise newest first (chosen) | At 1.1 to 5 times the capacity: at least 90% goodput, no refusal 1 s after the overload, and none for a stall of up to 1 s at up to 90% load |
+| The same, and remember a refusal for 1 s instead of 0.5 s | A shorter tail at 1.1 times the capacity, but refusals more than 1 s after a long stall, in 1 of 16 seeds |
+
+The test's first bounds were wrong for hold times of 2 s. Units are not preempted, so after a stall they are all taken at once, and the next waits
+last 250 ms. For the same reason a key that starts beside a flood gets its share only as the flooder's requests end.
+
+Fair shares count held units and not admissions, since one listing may cost a hundred lookups. The signature is checked against the cached secret
+before a request queues, and only then. Trusting the key that a connection last used would be cheaper, but a proxy shares connections among keys.
+
+### Refusals are not free
+
+Real processes, one run each, on 32 cores shared with other work at a load average of 30 to 70. The gateway has one core, and the workload is the
+default of `photostore bench` with 4,096 connections. The figures are successful requests a second.
+
+| Variant | Closed loop of 128 | 10,000 offered | 13,000 | 30,000 to 32,000 |
+|---|--:|--:|--:|--:|
+| Adaptive limit | 7,961 | 7,565 | 1,753 | not run |
+| Fixed limits, quick refusals | 6,119 and 6,490 | 2,580 | 593 | 507 |
+| The same, refusals deferred for 2 s while the CPU is saturated | 8,264 | not run | 7,831 | 5,230 |
+
+The wrong guess was that the queue's policy decides. The core refused only 15,000 requests a second when it did nothing else, so a refusal costs half of a served
+request, and the data nodes' answers wait behind thousands of readable client sockets. No policy that answers each request quickly can keep its goodput at five times the capacity.
+A deferred refusal costs nothing while it waits, and holds back a client whose connections are limited. That client then queues on its own side, so `bench`, which measures from
+the intended start, reports no goodput. By the gateway's own histogram, 91 to 94% of the admitted GETs took less than 50 ms.
+
+A fixed budget of quick refusals would need no detector, but would also hold back clients of a gateway with idle cores. The length of Go's run queue does not show the backlog, which is in
+the kernel. A pipe that passes through the same poller does.
+
+The deferral is 8 s. With 2 s, a gateway under the race detector on two cores refused 440 of a burst of 4,000 requests that it was still draining.
+
+### What fixed limits cost
+
+With all other nodes on one core, the cluster is the bottleneck, and an admitted request takes the limit divided by the rate. At 12,000 offered:
+
+| Variant | Successful a second | GET p50 | GET p99 |
+|---|--:|--:|--:|
+| Adaptive limit | 8,632 | 33 ms | 208 ms |
+| Fixed at 512 | 7,089 | 91 ms | 254 ms |
+
+The runs had different loads beside them (closed loops of 10,927 and 7,976 a second). A lower default would refuse work on a network with slow round trips, which is the worse fault.
+The remedy that remains to be built is for data and metadata nodes to shed by the age of their own queues.
+
+[Slow clients](slow-clients.md) have their own entry.

@@ -118,4 +118,4 @@ func (b MemoryBudget) GetTotalBytes() int64 {
 
 // GetRuntimeLimit returns the value for debug.SetMemoryLimit, without which garbage could double
 // the memory. The rest of the total is for the program's code and the runtime's overshoot.
-func (b MemoryBudget) GetRuntimeLimit() int64 { return b.GetTotalBytes() / 8 * 7 }
+func (b MemoryBudget) GetRuntimeLimit() int64 { return b.GetTotalBytes() / 16 * 15 }

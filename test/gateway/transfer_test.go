@@ -79,10 +79,7 @@ func TestUnreadableObjectGets503OrAShortBodyAndNever404(t *testing.T) {
 	video := bucket.PutRandomObject("video", model.MaxContentSize+100<<10)
 	intact := bucket.PutRandomObject("intact", 1000)
 	dataNodes := cluster.ListNames(harness.RoleData)
-	for _, name := range dataNodes {
-		cluster.CorruptBytes(name, photo[5000:5032])
-		cluster.CorruptBytes(name, video[model.MaxContentSize+5000:][:32])
-	}
+	cluster.CorruptEveryCopy(photo[5000:5032], video[model.MaxContentSize+5000:][:32])
 	_, err := bucket.GetObject(t.Context(), "photo")
 	assert.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err))
 

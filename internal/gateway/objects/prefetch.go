@@ -48,7 +48,7 @@ type prefetcher struct {
 func (p *prefetcher) receiveBlob(
 	ctx context.Context, capacity int64, isResumed bool, afterRead func() error,
 ) (size int64, reserved reservation, err error) {
-	size, err = p.receiveBytes(maxUnmeteredSize+1, afterRead)
+	size, err = p.receiveBytes(maxUnmeteredSize, afterRead)
 	if err == nil && p.sourceErr == nil && p.spooled == nil {
 		reserved, err = p.memory.reserveBlob(ctx, capacity, isResumed)
 	}

@@ -19,8 +19,10 @@ import (
 const (
 	// BlockSize is the unit of allocation and encryption, and the memory that a queue needs.
 	BlockSize = 16 << 10
-	// stripeCount spreads the blocks over several files, because a file takes one write at a time.
-	stripeCount = 16
+	// shardCount spreads the queues over several files, because a file takes one write at a time.
+	shardCount = 64
+	// maxConcurrentReads bounds the threads that wait for a slow disk. shardCount does so for writes.
+	maxConcurrentReads = 128
 	// maxStartUtilization leaves room for the queues in use to finish their blobs.
 	maxStartUtilization = 0.75
 	// failureBackoff is how long no queue starts after an I/O error.
@@ -31,25 +33,30 @@ var errFull = errors.New("the spool is full")
 
 // File is the disk space of all queues. It is safe for concurrent use. A nil File has no room.
 type File struct {
-	stripes       [stripeCount]stripe
+	shards        [shardCount]shard
 	maxBlockCount int64
-	// usedCount changes under mutex. It and isFailing are read without the mutex, which is held
-	// while the files are truncated.
-	usedCount atomic.Int64
-	isFailing atomic.Bool
+	// allocatedCount is the size of all shards in blocks, of which usedCount are in a queue.
+	allocatedCount, usedCount atomic.Int64
+	queueCount                atomic.Uint32
+	isFailing                 atomic.Bool
+	// reads holds a token for each read in progress.
+	reads chan struct{}
+}
 
-	mutex sync.Mutex
-	// freeBlocks are the allocated blocks that are in no queue. It is a stack, so that the next
-	// write reuses pages that are still cached.
+// shard is one unlinked file.
+type shard struct {
+	file *os.File
+
+	// mutex is also held during a write, so that writers wait as goroutines and not as threads.
+	mutex      sync.Mutex
+	blockCount uint32
+	// freeBlocks are the blocks below blockCount that are in no queue. It is a stack, so that the
+	// next write reuses pages that are still cached.
 	freeBlocks []uint32
 }
 
-// stripe holds every stripeCount-th block.
-type stripe struct {
-	file *os.File
-	// With these mutexes, transfers wait for a slow disk as goroutines and not as threads.
-	readMutex, writeMutex sync.Mutex
-}
+// blockAddress locates a block.
+type blockAddress struct{ shard, index uint32 }
 
 // Open creates the files in directory. They grow to at most maxSize bytes together, and to at most
 // half of the space that is free now.
@@ -60,11 +67,11 @@ func Open(directory string, maxSize int64) (*File, error) {
 		return nil, fmt.Errorf("open the spool directory %s: %w", directory, err)
 	}
 	freeSize := int64(fileSystem.Bavail) * fileSystem.Bsize
-	opened := &File{maxBlockCount: min(maxSize, freeSize/2) / BlockSize}
-	for index := range opened.stripes {
+	opened := &File{maxBlockCount: min(maxSize, freeSize/2) / BlockSize, reads: make(chan struct{}, maxConcurrentReads)}
+	for index := range opened.shards {
 		file, err := os.CreateTemp(directory, "photostore-spool-")
 		if err == nil {
-			opened.stripes[index].file = file
+			opened.shards[index].file = file
 			err = os.Remove(file.Name())
 		}
 		if err != nil {
@@ -80,8 +87,8 @@ func (f *File) Close() {
 	if f == nil {
 		return
 	}
-	for index := range f.stripes {
-		_ = f.stripes[index].file.Close() // The content is discarded.
+	for index := range f.shards {
+		_ = f.shards[index].file.Close() // The content is discarded.
 	}
 }
 
@@ -98,51 +105,64 @@ func (f *File) GetUsedSize() int64 {
 	return f.usedCount.Load() * BlockSize
 }
 
-func (f *File) allocateBlock() (index uint32, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.usedCount.Load() >= f.maxBlockCount {
-		return 0, errFull
+// writeBlock prefers one shard, so that a transfer does not wait for the writers of all others.
+func (f *File) writeBlock(preferredShard uint32, data []byte) (blockAddress, error) {
+	for step := range uint32(shardCount) {
+		address, err := f.writeToShard((preferredShard+step)%shardCount, data)
+		if !errors.Is(err, errFull) {
+			return address, err
+		}
 	}
-	index = uint32(f.usedCount.Add(1) - 1)
-	if last := len(f.freeBlocks) - 1; last >= 0 {
-		index, f.freeBlocks = f.freeBlocks[last], f.freeBlocks[:last]
-	}
-	return index, nil
+	return blockAddress{}, errFull
 }
 
-// freeBlock returns the disk space to the file system with the last block.
-func (f *File) freeBlock(index uint32) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.freeBlocks = append(f.freeBlocks, index)
-	if f.usedCount.Add(-1) > 0 {
-		return
+func (f *File) writeToShard(shardIndex uint32, data []byte) (blockAddress, error) {
+	target := &f.shards[shardIndex]
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if len(target.freeBlocks) == 0 {
+		if f.allocatedCount.Add(1) > f.maxBlockCount {
+			f.allocatedCount.Add(-1)
+			return blockAddress{}, errFull
+		}
+		target.freeBlocks = append(target.freeBlocks, target.blockCount)
+		target.blockCount++
 	}
-	f.freeBlocks = nil
-	for index := range f.stripes {
-		_ = f.stripes[index].file.Truncate(0) // Otherwise the next blocks overwrite the old ones.
+	last := len(target.freeBlocks) - 1
+	address := blockAddress{shardIndex, target.freeBlocks[last]}
+	_, err := target.file.WriteAt(data, int64(address.index)*BlockSize)
+	if err != nil {
+		f.recordFailure()
+		return blockAddress{}, fmt.Errorf("write to the spool: %w", err)
 	}
+	target.freeBlocks = target.freeBlocks[:last]
+	f.usedCount.Add(1)
+	return address, nil
 }
 
-func (f *File) locateBlock(index uint32) (holder *stripe, offset int64) {
-	return &f.stripes[index%stripeCount], int64(index/stripeCount) * BlockSize
-}
-
-func (f *File) writeBlock(index uint32, data []byte) error {
-	holder, offset := f.locateBlock(index)
-	holder.writeMutex.Lock()
-	defer holder.writeMutex.Unlock()
-	_, err := holder.file.WriteAt(data, offset)
+func (f *File) readBlock(address blockAddress, data []byte) error {
+	f.reads <- struct{}{}
+	defer func() { <-f.reads }()
+	_, err := f.shards[address.shard].file.ReadAt(data, int64(address.index)*BlockSize)
 	return err
 }
 
-func (f *File) readBlock(index uint32, data []byte) error {
-	holder, offset := f.locateBlock(index)
-	holder.readMutex.Lock()
-	defer holder.readMutex.Unlock()
-	_, err := holder.file.ReadAt(data, offset)
-	return err
+// freeBlocks returns a shard's disk space to the file system with its last block.
+func (f *File) freeBlocks(blocks []storedBlock) {
+	for len(blocks) > 0 {
+		shardIndex := blocks[0].address.shard
+		holder := &f.shards[shardIndex]
+		holder.mutex.Lock()
+		for ; len(blocks) > 0 && blocks[0].address.shard == shardIndex; blocks = blocks[1:] {
+			holder.freeBlocks = append(holder.freeBlocks, blocks[0].address.index)
+			f.usedCount.Add(-1)
+		}
+		if len(holder.freeBlocks) == int(holder.blockCount) && holder.file.Truncate(0) == nil {
+			f.allocatedCount.Add(-int64(holder.blockCount))
+			holder.blockCount, holder.freeBlocks = 0, nil
+		}
+		holder.mutex.Unlock()
+	}
 }
 
 func (f *File) recordFailure() {

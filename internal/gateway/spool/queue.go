@@ -15,15 +15,19 @@ const (
 	keySize   = 32
 	nonceSize = 12
 	tagSize   = 16
+	// freeBatchSize keeps a reader from waiting for the writers of its shard at every block.
+	freeBatchSize = 32
 )
 
 // Queue is a first-in, first-out sequence of bytes in a File. It is not safe for concurrent use.
 type Queue struct {
-	file *File
-	aead cipher.AEAD
-	// The bytes are those of unread, then of blocks, and then of tail.
-	unread []byte
-	blocks []storedBlock
+	file  *File
+	shard uint32
+	aead  cipher.AEAD
+	// The bytes are those of unread, then of blocks after the first loadedCount, and then of tail.
+	unread      []byte
+	blocks      []storedBlock
+	loadedCount int
 	// head backs unread. tail has less than BlockSize bytes between calls. Both may be nil.
 	head, tail *buffer.Buffer
 	// A block's nonce is its position in the queue.
@@ -32,8 +36,9 @@ type Queue struct {
 
 // storedBlock keeps the tag in memory, so that a block fills whole pages.
 type storedBlock struct {
-	index, size uint32
-	tag         [tagSize]byte
+	address blockAddress
+	size    uint32
+	tag     [tagSize]byte
 }
 
 // NewQueue returns an empty queue, which the caller closes.
@@ -43,7 +48,7 @@ func (f *File) NewQueue() *Queue {
 	// Neither call fails for a key of this size.
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCM(block)
-	return &Queue{file: f, aead: aead}
+	return &Queue{file: f, shard: f.queueCount.Add(1) % shardCount, aead: aead}
 }
 
 // Write appends data. After an error the queue is only good for Close.
@@ -72,17 +77,11 @@ func (q *Queue) storeTail() error {
 	q.tail.Release()
 	q.tail = nil
 
-	index, err := q.file.allocateBlock()
-	if err != nil {
-		return err
+	address, err := q.file.writeBlock(q.shard, sealed.Bytes[:size])
+	if err == nil {
+		q.blocks = append(q.blocks, storedBlock{address, uint32(size), [tagSize]byte(sealed.Bytes[size:])})
 	}
-	q.blocks = append(q.blocks, storedBlock{index, uint32(size), [tagSize]byte(sealed.Bytes[size:])})
-	err = q.file.writeBlock(index, sealed.Bytes[:size])
-	if err != nil {
-		q.file.recordFailure()
-		return fmt.Errorf("write to the spool: %w", err)
-	}
-	return nil
+	return err
 }
 
 // fillUnread returns io.EOF if the queue is empty.
@@ -109,10 +108,10 @@ func (q *Queue) fillUnread() error {
 }
 
 func (q *Queue) loadBlock() error {
-	stored := q.blocks[0]
+	stored := q.blocks[q.loadedCount]
 	sealed := buffer.Get(BlockSize + tagSize)
 	defer sealed.Release()
-	err := q.file.readBlock(stored.index, sealed.Bytes[:stored.size])
+	err := q.file.readBlock(stored.address, sealed.Bytes[:stored.size])
 	if err == nil {
 		q.head = buffer.Get(BlockSize)
 		ciphertext := append(sealed.Bytes[:stored.size], stored.tag[:]...)
@@ -120,11 +119,14 @@ func (q *Queue) loadBlock() error {
 	}
 	if err != nil {
 		q.file.recordFailure()
-		return fmt.Errorf("read block %d of the spool: %w", stored.index, err)
+		return fmt.Errorf("read from the spool: %w", err)
 	}
 	q.readCount++
-	q.blocks = q.blocks[1:]
-	q.file.freeBlock(stored.index)
+	q.loadedCount++
+	if q.loadedCount == freeBatchSize || q.loadedCount == len(q.blocks) {
+		q.file.freeBlocks(q.blocks[:q.loadedCount])
+		q.blocks, q.loadedCount = q.blocks[q.loadedCount:], 0
+	}
 	return nil
 }
 
@@ -156,9 +158,7 @@ func (q *Queue) Close() {
 	if q == nil {
 		return
 	}
-	for _, stored := range q.blocks {
-		q.file.freeBlock(stored.index)
-	}
+	q.file.freeBlocks(q.blocks)
 	q.head.Release()
 	q.tail.Release()
 	*q = Queue{}

@@ -25,8 +25,8 @@ func openFile(t *testing.T, maxSize int64) *File {
 
 func readStoredBytes(t *testing.T, file *File) []byte {
 	var stored []byte
-	for index := range file.stripes {
-		content, err := io.ReadAll(io.NewSectionReader(file.stripes[index].file, 0, 1<<30))
+	for index := range file.shards {
+		content, err := io.ReadAll(io.NewSectionReader(file.shards[index].file, 0, 1<<30))
 		require.NoError(t, err)
 		stored = append(stored, content...)
 	}
@@ -63,8 +63,8 @@ func TestInterleavedQueuesBehaveLikeBuffers(t *testing.T) {
 
 func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 	for name, damageFile := range map[string]func(*os.File) error{
-		"changed":   func(file *os.File) error { _, err := file.WriteAt([]byte("damage"), 5); return err },
-		"truncated": func(file *os.File) error { return file.Truncate(0) },
+		"changed":   func(file *os.File) error { _, err := file.WriteAt([]byte("damage"), BlockSize+5); return err },
+		"truncated": func(file *os.File) error { return file.Truncate(BlockSize) },
 	} {
 		file, content := openFile(t, 1<<20), bytes.Repeat([]byte("a photo."), 3*BlockSize/8)
 		queue := file.NewQueue()
@@ -75,7 +75,7 @@ func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 		assert.False(t, bytes.Contains(stored, []byte("a photo.")))
 		assert.NotEqual(t, stored[:64], stored[BlockSize:][:64], "each block has its own nonce")
 
-		require.NoError(t, damageFile(file.stripes[1].file))
+		require.NoError(t, damageFile(file.shards[queue.shard].file))
 		var received bytes.Buffer
 		_, err = queue.WriteTo(&received)
 		assert.Error(t, err, name)
@@ -83,6 +83,23 @@ func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 		assert.False(t, file.HasRoom(), name)
 		queue.Close()
 	}
+}
+
+func TestQueueUsesTheFreeBlocksOfAnotherShardAtTheSizeLimit(t *testing.T) {
+	file := openFile(t, 2*freeBatchSize*BlockSize)
+	first, second := file.NewQueue(), file.NewQueue()
+	defer first.Close()
+	defer second.Close()
+	_, err := first.Write(make([]byte, 2*freeBatchSize*BlockSize))
+	require.NoError(t, err)
+	content := bytes.Repeat([]byte("a photo."), freeBatchSize*BlockSize/8)
+	_, err = io.CopyN(io.Discard, first, int64(len(content)))
+	require.NoError(t, err)
+	_, err = second.Write(content)
+	require.NoError(t, err)
+	received, err := io.ReadAll(second)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(content, received))
 }
 
 func TestFullFileRefusesWritesUntilAQueueCloses(t *testing.T) {
