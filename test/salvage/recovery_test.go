@@ -29,7 +29,7 @@ func (c *testCluster) putUnderNewKey(keyPrefix string) map[string][]byte {
 // package do not. Each loss directly follows a rotation of the data key.
 func TestEveryLossInTheRecoveryTable(t *testing.T) {
 	c := startClusterWithMembers(t, 3, 3)
-	objects, dataNodes := map[string][]byte{}, c.ListNames(harness.RoleData)
+	objects := map[string][]byte{}
 	for _, row := range []struct {
 		name           string
 		loseAndRecover func(newest []byte)
@@ -63,9 +63,7 @@ func TestEveryLossInTheRecoveryTable(t *testing.T) {
 		}},
 		{"every copy of an object", func([]byte) {
 			lost := c.photos.PutRandomObject("lost", 1000)
-			for _, name := range dataNodes {
-				c.CorruptBytes(name, lost[:32])
-			}
+			c.CorruptEveryCopy(lost[:32])
 			_, err := c.photos.GetObject(t.Context(), "lost")
 			require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err))
 			require.Equal(t, 1, c.RunFsck("--deep").Dangling)

@@ -142,9 +142,7 @@ func TestUnreadableUploadStaysUnsalvaged(t *testing.T) {
 	c := startCluster(t, 3)
 	backup := c.takeBackup()
 	intact, damaged := c.photos.PutRandomObject("intact", 1000), c.photos.PutRandomObject("damaged", model.MaxContentSize+1000)
-	for _, name := range c.ListNames(harness.RoleData) {
-		c.CorruptBytes(name, damaged[model.MaxContentSize+100:][:32])
-	}
+	c.CorruptEveryCopy(damaged[model.MaxContentSize+100:][:32])
 	c.restoreBackup(backup)
 	require.EqualValues(t, 1, c.runSalvage(1).UnsalvagedCount)
 	require.Equal(t, []string{"intact"}, listVersionKeys(t, c.openBucket("salvaged-photos")), "no truncated object is written")

@@ -140,3 +140,16 @@ func BenchmarkNewCipher(b *testing.B) {
 		NewCipher(testKey, model.Seal{}, 4096)
 	}
 }
+
+func FuzzOpenDescriptor(f *testing.F) {
+	seal := model.Seal{Key: testKey.ID}
+	original := NewCipher(testKey, seal, 0).SealDescriptor(&Descriptor{Transfer: 1}, "photos", "a.jpg")
+	f.Add(original)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		parsed, err := ParseSeal(encoded)
+		if err == nil && parsed.Key == testKey.ID {
+			_, err = NewCipher(testKey, parsed, 0).OpenDescriptor(encoded, "photos", "a.jpg")
+			require.Equal(t, bytes.Equal(original, encoded), err == nil)
+		}
+	})
+}

@@ -98,7 +98,7 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 	return response, saveErr
 }
 
-// hasKeyFor reports whether the disk may acknowledge the blob with the given descriptor.
+// hasKeyFor reports whether the disk may acknowledge the blob with the given descriptor (invariant I11).
 func (k *keySynchronizer) hasKeyFor(descriptor []byte) bool {
 	if len(descriptor) == 0 {
 		return true

@@ -43,7 +43,7 @@ func NewChecksumHash(algorithm model.ChecksumAlgorithm) hash.Hash {
 }
 
 // digester hashes a payload once. MD5 is the slowest step of an upload, so it runs on its own
-// goroutine while later bytes arrive and while the data nodes write.
+// goroutine while later bytes arrive.
 type digester struct {
 	algorithm     model.ChecksumAlgorithm
 	md5, checksum hash.Hash

@@ -19,7 +19,7 @@ type Payload struct {
 	// MaxSize bounds a payload of unknown length. A longer one fails with model.CodeEntityTooLarge.
 	MaxSize           int64
 	ChecksumAlgorithm model.ChecksumAlgorithm
-	// Verify, unless nil, is called after io.EOF and before the commit. Its error is returned unchanged.
+	// Verify, unless nil, is called after io.EOF and before the last blob is written. Its error is returned unchanged.
 	Verify func(Digests) error
 	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored.
 	// Its error is returned unchanged.

@@ -68,8 +68,8 @@ func (t *transaction) addDataKey(command *indexcmd.AddDataKey) error {
 	return nil
 }
 
-// checkSeals ensures that no manifest depends on a data key that the index lacks. A gateway can
-// hold such a key between a restore and the key's import.
+// checkSeals ensures that no manifest depends on a data key that the index lacks (invariant I11).
+// A gateway can hold such a key between a restore and the key's import.
 func (s *state) checkSeals(seals model.Seals) error {
 	for _, seal := range seals {
 		if !seal.IsZero() && s.dataKeys.keysByID[seal.Key] == nil {

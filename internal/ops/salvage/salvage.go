@@ -164,12 +164,19 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
+	salvagedObjects, err := s.listVersions(ctx, formatBucketName(objectBucketPrefix, bucket), key)
+	if err != nil {
+		return err
+	}
 	// Once an older object has been written, the newer ones are written again to stay on top.
 	hasWrittenObject := false
 	for _, found := range assembleUploads(pieces, s.report.Lineage) {
 		isObject := found.position == ""
 		destinationBucket, destinationKey := found.formatDestination(bucket, key)
-		salvagedVersions, err := s.listVersions(ctx, destinationBucket, destinationKey)
+		salvagedVersions, err := salvagedObjects, error(nil)
+		if !isObject {
+			salvagedVersions, err = s.listVersions(ctx, destinationBucket, destinationKey)
+		}
 		if err != nil {
 			return err
 		}
