@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,7 +41,7 @@ defaults
   log stdout format raw local0
 listen s3
   bind fd@3
-  log-format "status %%ST"
+  log-format "status %%ST, milliseconds for request/queue/connect/response %%TR/%%Tw/%%Tc/%%Tr"
   server gateway-1 %s
 `
 
@@ -85,7 +86,7 @@ func startProxy(t *testing.T, cluster *harness.Cluster) *proxy {
 	return started
 }
 
-// waitForStatus returns the gateway's status for the next request that ends.
+// waitForStatus returns the gateway's status and the proxy's timers for the next request that ends.
 func (p *proxy) waitForStatus() string {
 	select {
 	case status := <-p.statuses:
@@ -99,9 +100,25 @@ func (p *proxy) waitForStatus() string {
 type mutation func(ctx context.Context, client *s3.Client, bucket *string) error
 
 func (p *proxy) abandonRequest(send mutation, bucket string) {
-	ctx, cancel := context.WithTimeout(p.t.Context(), clientTimeout)
+	ctx, cancel := context.WithCancel(p.t.Context())
 	defer cancel()
-	require.ErrorIs(p.t, send(ctx, p.client, &bucket), context.DeadlineExceeded)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { time.AfterFunc(clientTimeout, cancel) }})
+	require.ErrorIs(p.t, send(ctx, p.client, &bucket), context.Canceled)
+}
+
+// waitUntilStopped waits for every thread of the nodes, some of which still run after SIGSTOP is sent.
+func waitUntilStopped(t *testing.T, cluster *harness.Cluster, names []string) {
+	for _, name := range names {
+		harness.WaitUntil(t, func() error {
+			paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", cluster.GetNode(name).PID))
+			for _, path := range paths {
+				if status, _ := os.ReadFile(path); !bytes.Contains(status, []byte(") T ")) {
+					return fmt.Errorf("a thread of %s is not stopped: %s", name, status)
+				}
+			}
+			return err
+		})
+	}
 }
 
 var photoKey = new("photo")
@@ -181,10 +198,11 @@ func TestMutationAbandonedBehindProxyUndoesNoLaterOne(t *testing.T) {
 			bucket := cluster.CreateBucket(name).Name
 			require.NoError(t, test.earlier(t.Context(), cluster.NewS3Client("gateway-1"), &bucket))
 			cluster.Pause(test.pausedNodes...)
+			waitUntilStopped(t, cluster, test.pausedNodes)
 			front.abandonRequest(test.abandoned, bucket)
 			assert.NoError(t, test.later(t.Context(), direct, &bucket))
 			cluster.Resume(test.pausedNodes...)
-			require.Equal(t, "503", front.waitForStatus())
+			require.Regexp(t, "^503,", front.waitForStatus())
 		})
 	}
 }
