@@ -71,7 +71,8 @@ func (c *Client) CommitAllFor(
 		case <-pending.done:
 			results[index] = pending.result
 		case <-ctx.Done():
-			return nil, model.Errorf(model.CodeOutcomeUnknown, "the metadata leader did not confirm the change: %v", context.Cause(ctx))
+			return nil, model.Errorf(model.CodeOutcomeUnknown, "the metadata leader did not confirm the change: %v",
+				context.Cause(ctx))
 		}
 	}
 	return results, nil
@@ -122,12 +123,15 @@ func (c *Client) sendBatch(ctx context.Context, batch *commitBatch) (retries []*
 	for index, pending := range sent {
 		outcome := result.Results[index]
 		switch {
+		case outcome.Error != nil && outcome.Error.Code == model.CodeBatchFull:
+			retries = append(retries, pending)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
 			pending.complete(outcome)
 		case pending.isDelayed && pending.knownIndex <= built.KnownIndex:
 			c.delayedConflicts.Inc()
 			pending.complete(indexcmd.CommandResult{Error: model.Errorf(model.CodeUnavailable,
-				"the request was delayed by more than %v and would undo a newer one; send it again: %v", MaxUndetectedDelay, outcome.Error)})
+				"the request was delayed by more than %v and would undo a newer one; send it again: %v",
+				MaxUndetectedDelay, outcome.Error)})
 		default:
 			c.conflicts.Inc()
 			retries = append(retries, pending)

@@ -111,3 +111,18 @@ func TestBatchOfLargeAttributesStaysSmall(t *testing.T) {
 	require.True(t, hasMore)
 	require.Less(t, len(batch.proposals)*len(codec.Marshal(command)), (maxBatchWeight+8)*bytesPerWeight)
 }
+
+func TestCommandOfFullBatchIsSentAgainEvenIfDelayed(t *testing.T) {
+	group := &fakeGroup{}
+	group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+		if decodeBatch(t, encoded).Sequence == 1 {
+			return newBatchResult(indexcmd.CommandResult{Error: model.Errorf(model.CodeBatchFull, "full")}), nil
+		}
+		return newBatchResult(indexcmd.CommandResult{Version: 5}), nil
+	}
+	start := time.Now().Add(-time.Second)
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+	result, err := startFakeGroup(t, group).CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, result.Version)
+}

@@ -31,6 +31,9 @@ const (
 	// CodeConflict rejects a mutation whose key or bucket changed after the index that the
 	// gateway knew (invariant I6). The gateway checks its client and proposes again.
 	CodeConflict Code = "Conflict"
+	// CodeBatchFull means that a command was skipped because the earlier ones of its batch took too
+	// much work. The metadata client proposes it again.
+	CodeBatchFull Code = "BatchFull"
 	// CodeBlobMissing means that a data node does not hold the blob.
 	CodeBlobMissing Code = "BlobMissing"
 	// CodeBlobCorrupt means that a blob's bytes do not match their checksum.

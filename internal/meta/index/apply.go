@@ -48,7 +48,9 @@ type batchScope struct {
 	clientTime, time int64
 	writtenKeys      map[indexcmd.ObjectKey]struct{}
 	changes          []changeHash
-	releasedBlobs    []model.BlobRef
+	// work is what the commands so far have spent of maxWorkPerBatch.
+	work          int
+	releasedBlobs []model.BlobRef
 }
 
 // Apply implements consensus.StateMachine. A proposal is an encoded indexcmd.Batch, and its result an
@@ -75,9 +77,11 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 	return x.useDatabase(func() error {
 		writes := x.database.NewIndexedBatch()
 		t := &transaction{
-			state:          *x.state.Load(),
-			applyCaches:    x.applyCaches,
-			rowReader:      rowReader{createIterator: writes.NewIter, isMutable: true, historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan},
+			state:       *x.state.Load(),
+			applyCaches: x.applyCaches,
+			rowReader: rowReader{
+				createIterator: writes.NewIter, isMutable: true, historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan,
+			},
 			openedUsage:    map[model.BucketID]*indexquery.Usage{},
 			writes:         writes,
 			metrics:        x.metrics,
@@ -145,7 +149,8 @@ func (t *transaction) applyProposal(index model.LogIndex, decoded *decodedBatch)
 	case t.Cluster == 0:
 		return t.applyFirstBatch(index, batch)
 	case batch.Cluster != t.Cluster || batch.Lineage != t.Lineage:
-		return encodeRefusal(model.CodeWrongCluster, "the batch is for cluster %x in lineage %d, but this is cluster %x in lineage %d",
+		return encodeRefusal(model.CodeWrongCluster,
+			"the batch is for cluster %x in lineage %d, but this is cluster %x in lineage %d",
 			batch.Cluster, batch.Lineage, t.Cluster, t.Lineage)
 	case batch.Session == 0:
 		return t.applyCommands(index, batch)
@@ -168,6 +173,7 @@ func encodeRefusal(code model.Code, format string, arguments ...any) []byte {
 
 func (t *transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch) []byte {
 	t.batch.index, t.batch.clientTime, t.batch.time = index, batch.Time, t.selectTimestamp(batch.Time)
+	t.batch.work = 0
 	results := make([]indexcmd.CommandResult, len(batch.Commands))
 	for i := range batch.Commands {
 		t.batch.knownIndex = batch.KnownIndex
@@ -193,6 +199,8 @@ func (t *transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 
 func (t *transaction) applyCommand(command *indexcmd.Command) (result indexcmd.CommandResult, err error) {
 	switch {
+	case t.isBatchFull():
+		err = errBatchFull
 	case command.PutObject != nil:
 		return t.putObject(command.PutObject)
 	case command.DeleteObject != nil:

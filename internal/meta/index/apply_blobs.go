@@ -33,10 +33,12 @@ func (t *transaction) checkIndexSpace() error {
 // checkNewBlob enforces invariants I1, I2 and I4 for a blob that is to enter the index.
 func (t *transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Placement) error {
 	if blob.Size == 0 || blob.Size > model.MaxBlobSize {
-		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d", blob.ID, blob.Size, model.MaxBlobSize)
+		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d",
+			blob.ID, blob.Size, model.MaxBlobSize)
 	}
 	if generation := blob.ID.Generation(); generation < t.getFloor() || generation > t.Generation {
-		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d", blob.ID, generation, t.getFloor(), t.Generation)
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d",
+			blob.ID, generation, t.getFloor(), t.Generation)
 	}
 	if t.newBlobs.mayContain(blob.ID) && !t.absentBlobs[blob.ID] && t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil {
 		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
@@ -91,10 +93,12 @@ func (t *transaction) linkBlobs(
 
 func validateBlobList(blobs []model.BlobRef, seals model.Seals, size int64) error {
 	if len(blobs) > model.MaxBlobsPerObject {
-		return model.Errorf(model.CodeEntityTooLarge, "the object has %d blobs, expected at most %d", len(blobs), model.MaxBlobsPerObject)
+		return model.Errorf(model.CodeEntityTooLarge, "the object has %d blobs, expected at most %d",
+			len(blobs), model.MaxBlobsPerObject)
 	}
 	if len(seals) > 0 && len(seals) != len(blobs) {
-		return model.Errorf(model.CodeInvalidArgument, "%d blobs have %d seals, expected as many or none", len(blobs), len(seals))
+		return model.Errorf(model.CodeInvalidArgument, "%d blobs have %d seals, expected as many or none",
+			len(blobs), len(seals))
 	}
 	var totalSize int64
 	for index, blob := range blobs {
@@ -111,7 +115,8 @@ func (t *transaction) checkStagedBlobs(upload model.UploadID, blobs []model.Blob
 	for _, blob := range blobs {
 		key := encodeStagedKey(upload, blob.ID)
 		if value := t.get(key); value == nil || t.decodeBlob(key, value) != blob || seen[blob.ID] {
-			return model.Errorf(model.CodeInvalidRequest, "blob %s is not staged under upload %d, or is named twice", blob.ID, upload)
+			return model.Errorf(model.CodeInvalidRequest, "blob %s is not staged under upload %d, or is named twice",
+				blob.ID, upload)
 		}
 		seen[blob.ID] = true
 	}
@@ -119,12 +124,14 @@ func (t *transaction) checkStagedBlobs(upload model.UploadID, blobs []model.Blob
 }
 
 func (t *transaction) scheduleBlobDeletion(blobs ...model.BlobRef) {
+	t.batch.work += len(blobs)
 	t.batch.releasedBlobs = append(t.batch.releasedBlobs, blobs...)
 }
 
 func (t *transaction) storePendingDeletions() {
 	for blobs := range slices.Chunk(t.batch.releasedBlobs, blobsPerPurge) {
-		t.setRecord(tablePendingDeletion.encodeNumber(t.PendingDeletionTail), pendingDeletionRow{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs})
+		row := pendingDeletionRow{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs}
+		t.setRecord(tablePendingDeletion.encodeNumber(t.PendingDeletionTail), row)
 		t.PendingDeletionTail++
 	}
 	t.batch.releasedBlobs = t.batch.releasedBlobs[:0]

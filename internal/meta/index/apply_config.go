@@ -76,7 +76,8 @@ func (s *state) validateBucket(bucket *model.Bucket) error {
 		return model.Errorf(model.CodeInvalidArgument, "versioning state %d is unknown", bucket.Versioning)
 	}
 	if len(bucket.Lifecycle) > maxLifecycleRules {
-		return model.Errorf(model.CodeInvalidArgument, "the bucket has %d lifecycle rules, expected at most %d", len(bucket.Lifecycle), maxLifecycleRules)
+		return model.Errorf(model.CodeInvalidArgument, "the bucket has %d lifecycle rules, expected at most %d",
+			len(bucket.Lifecycle), maxLifecycleRules)
 	}
 	for kind, document := range bucket.Documents {
 		mayBeLarge := kind == model.DocumentLifecycle && s.Format >= model.Format2
@@ -93,7 +94,8 @@ func (s *state) checkLifecycleSize(bucket *model.Bucket) error {
 		return nil
 	}
 	if size > maxLifecycleDocumentSize {
-		return model.Errorf(model.CodeInvalidArgument, "the lifecycle configuration has %d bytes, expected at most %d", size, maxLifecycleDocumentSize)
+		return model.Errorf(model.CodeInvalidArgument, "the lifecycle configuration has %d bytes, expected at most %d",
+			size, maxLifecycleDocumentSize)
 	}
 	totalSize := size
 	for _, other := range s.bucketsByID {
@@ -102,7 +104,8 @@ func (s *state) checkLifecycleSize(bucket *model.Bucket) error {
 		}
 	}
 	if totalSize > maxLargeDocumentBytes {
-		return model.Errorf(model.CodeInvalidRequest, "the cluster's lifecycle configurations of over %d bytes would have %d bytes, expected at most %d",
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster's lifecycle configurations of over %d bytes would have %d bytes, expected at most %d",
 			maxDocumentSize, totalSize, maxLargeDocumentBytes)
 	}
 	return nil
@@ -110,6 +113,7 @@ func (s *state) checkLifecycleSize(bucket *model.Bucket) error {
 
 func (t *transaction) storeBucket(bucket *model.Bucket) {
 	t.editConfig()
+	t.chargeBucket(bucket)
 	t.addBucket(bucket)
 	t.changedBuckets[bucket.Name] = struct{}{}
 	t.recordBucketChange(bucket.Name)

@@ -15,7 +15,8 @@ func (t *transaction) recordBucketChange(name string) {
 
 func (t *transaction) checkBucketUnchanged(name string, knownIndex model.LogIndex) error {
 	if changed := t.findChangeAfter(hashChange(0, name), knownIndex); changed != 0 {
-		return model.Errorf(model.CodeConflict, "bucket %q changed at log index %d, after the known index %d", name, changed, knownIndex)
+		return model.Errorf(model.CodeConflict, "bucket %q changed at log index %d, after the known index %d",
+			name, changed, knownIndex)
 	}
 	return nil
 }
@@ -41,7 +42,8 @@ func (t *transaction) recordUploadChange(scopes ...uploadScope) {
 
 func (t *transaction) checkUploadsUnchanged(scope uploadScope) error {
 	if changed := t.findChangeAfter(scope.computeHash(), t.batch.knownIndex); changed != 0 {
-		return model.Errorf(model.CodeConflict, "a multipart upload changed at log index %d, after the known index %d", changed, t.batch.knownIndex)
+		return model.Errorf(model.CodeConflict, "a multipart upload changed at log index %d, after the known index %d",
+			changed, t.batch.knownIndex)
 	}
 	return nil
 }
@@ -70,12 +72,14 @@ func (t *transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 	if !isPrefetched {
 		current = t.readCurrent(target)
 	}
+	t.chargeVersion(current)
 	changed := t.findChangeAfter(hashChange(target.Bucket, target.Key), knownIndex)
 	if _, isOwnWrite := t.batch.writtenKeys[target]; current != nil && !isOwnWrite {
 		changed = max(changed, current.writtenIndex)
 	}
 	if changed > knownIndex {
-		return keyState{}, model.Errorf(model.CodeConflict, "the key changed at log index %d, after the known index %d", changed, knownIndex)
+		return keyState{}, model.Errorf(model.CodeConflict, "the key changed at log index %d, after the known index %d",
+			changed, knownIndex)
 	}
 	return keyState{ObjectKey: target, bucket: bucket, current: current}, nil
 }

@@ -47,7 +47,8 @@ func (t *transaction) addDataKey(command *indexcmd.AddDataKey) error {
 	existing, isImport := known.keysByID[key.ID], key.Sequence != 0
 	switch {
 	case t.Format < model.Format2:
-		return model.Errorf(model.CodeInvalidRequest, "data keys need format %d, and the cluster has format %d", model.Format2, t.Format)
+		return model.Errorf(model.CodeInvalidRequest, "data keys need format %d, and the cluster has format %d",
+			model.Format2, t.Format)
 	case key.ID != key.ComputeID():
 		return model.Errorf(model.CodeInvalidArgument, "data key %s has the secret of key %s", key.ID, key.ComputeID())
 	case existing != nil && existing.Secret != key.Secret:
@@ -87,7 +88,8 @@ func (t *transaction) linkCompletionBlob(command *indexcmd.CompleteUpload, objec
 	}
 	added := &command.Object
 	if len(added.Blobs) != 1 {
-		return model.Errorf(model.CodeInvalidArgument, "the completion has a placement and %d blobs, expected 1", len(added.Blobs))
+		return model.Errorf(model.CodeInvalidArgument, "the completion has a placement and %d blobs, expected 1",
+			len(added.Blobs))
 	}
 	if err := t.linkBlobs(command.Upload.ID, added.Blobs, added.Seals, 0, command.Placement); err != nil {
 		return err

@@ -24,7 +24,8 @@ func (t *transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 	}
 	var upload *uploadRow
 	if command.Upload != 0 {
-		if upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload}); err != nil {
+		upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload})
+		if err != nil {
 			return result, err
 		}
 		if !upload.Upload.IsInternal {
@@ -62,9 +63,10 @@ func (t *transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, attr
 	if source.Version == 0 || t.Format < model.Format2 {
 		return nil
 	}
-	row := t.findVersion(key.bucket, key.Key, key.current, source.Version)
+	row := t.findKeyVersion(key, source.Version)
 	if row == nil {
-		return model.Errorf(model.CodePreconditionFailed, "the source version of key %q was replaced or deleted during the copy", key.Key)
+		return model.Errorf(model.CodePreconditionFailed,
+			"the source version of key %q was replaced or deleted during the copy", key.Key)
 	}
 	if source.KeepsTags {
 		attributes.Tags = row.Attributes.Tags
@@ -81,7 +83,7 @@ func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	var replaced *versionRow
 	if object.IsNullVersion {
-		replaced = t.findVersion(key.bucket, key.Key, key.current, model.NullVersion)
+		replaced = t.findKeyVersion(key, model.NullVersion)
 	}
 	if replaced != nil {
 		t.scheduleBlobDeletion(replaced.Blobs...)
@@ -152,7 +154,9 @@ func (t *transaction) deleteHistoryRow(target indexcmd.ObjectKey, row *versionRo
 	}
 }
 
-func (t *transaction) deleteObject(command *indexcmd.DeleteObject, knownIndex model.LogIndex) (result indexcmd.CommandResult, err error) {
+func (t *transaction) deleteObject(
+	command *indexcmd.DeleteObject, knownIndex model.LogIndex,
+) (result indexcmd.CommandResult, err error) {
 	key, err := t.openKey(command.Target, knownIndex)
 	if err != nil {
 		return result, err
@@ -161,7 +165,7 @@ func (t *transaction) deleteObject(command *indexcmd.DeleteObject, knownIndex mo
 	isConditional := command.Condition != indexcmd.Condition{}
 	var row *versionRow
 	if !addsMarker || isConditional {
-		row = t.findVersion(key.bucket, key.Key, key.current, command.Version)
+		row = t.findKeyVersion(key, command.Version)
 	}
 	if row != nil && isConditional {
 		if row.IsDeleteMarker && addsMarker {
@@ -195,6 +199,7 @@ func (t *transaction) removeVersion(key keyState, row *versionRow) {
 		}
 	}
 	next := t.findVersion(key.bucket, key.Key, nil, model.LatestVersion)
+	t.chargeVersion(next)
 	if next == nil || next.IsDeleteMarker {
 		t.replaceCurrentRow(key, nil)
 		return
@@ -209,7 +214,7 @@ func (t *transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	if err != nil {
 		return result, err
 	}
-	row := t.findVersion(key.bucket, key.Key, key.current, command.Version)
+	row := t.findKeyVersion(key, command.Version)
 	switch {
 	case command.Version == model.LatestVersion && key.current == nil:
 		return result, errNoSuchKey

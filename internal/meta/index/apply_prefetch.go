@@ -1,7 +1,9 @@
 package index
 
 import (
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -58,15 +60,17 @@ func (x *Index) Prefetch(proposals []model.Proposal) {
 	})
 }
 
-func listObjectKeys(batches []*decodedBatch) (keys []indexcmd.ObjectKey) {
+// listObjectKeys returns each key that the batches change once, in no particular order.
+func listObjectKeys(batches []*decodedBatch) []indexcmd.ObjectKey {
+	keys := map[indexcmd.ObjectKey]struct{}{}
 	for _, batch := range batches {
 		for i := range batch.Commands {
 			if key, ok := batch.Commands[i].GetObjectKey(); ok {
-				keys = append(keys, key)
+				keys[key] = struct{}{}
 			}
 		}
 	}
-	return keys
+	return slices.Collect(maps.Keys(keys))
 }
 
 // readInParallel calls read for each index below readCount. The caller holds databaseLock.

@@ -57,12 +57,14 @@ func (t *transaction) applyOnce(index model.LogIndex, batch *indexcmd.Batch) []b
 	ackedSequence := max(session.ackedSequence, batch.AckedSequence)
 	switch {
 	case batch.Sequence <= ackedSequence:
-		return encodeRefusal(model.CodeOutcomeUnknown, "sequence %d is not above the acknowledged sequence %d", batch.Sequence, ackedSequence)
+		return encodeRefusal(model.CodeOutcomeUnknown, "sequence %d is not above the acknowledged sequence %d",
+			batch.Sequence, ackedSequence)
 	case session.sequences[slot] == batch.Sequence:
 		_, _, result := t.decodeResult(t.get(resultKey))
 		return slices.Clone(result)
 	case batch.Generation < t.getFloor():
-		return encodeRefusal(model.CodeOutcomeUnknown, "the batch has generation %d, below the floor %d", batch.Generation, t.getFloor())
+		return encodeRefusal(model.CodeOutcomeUnknown, "the batch has generation %d, below the floor %d",
+			batch.Generation, t.getFloor())
 	case batch.Sequence-ackedSequence > resultSlotCount:
 		return encodeRefusal(model.CodeOutcomeUnknown, "sequence %d is more than %d above the acknowledged sequence %d",
 			batch.Sequence, resultSlotCount, ackedSequence)

@@ -133,7 +133,8 @@ func (t *transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 		return result, errNoSuchUpload
 	}
 	if part.Number < 1 || part.Number > maxPartNumber {
-		return result, model.Errorf(model.CodeInvalidArgument, "the part number is %d, expected 1 to %d", part.Number, maxPartNumber)
+		return result, model.Errorf(model.CodeInvalidArgument, "the part number is %d, expected 1 to %d",
+			part.Number, maxPartNumber)
 	}
 	scope := uploadScope{bucket: upload.Bucket, upload: upload.Upload.ID, partNumber: part.Number}
 	if err := t.checkUploadsUnchanged(scope); err != nil {
@@ -184,7 +185,8 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err
 	}
-	if object.Blobs, object.Seals, err = t.collectPartBlobs(command); err != nil {
+	object.Blobs, object.Seals, err = t.collectPartBlobs(command)
+	if err != nil {
 		return result, err
 	}
 	if err := t.linkCompletionBlob(command, &object); err != nil {
@@ -207,17 +209,20 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 func (t *transaction) collectPartBlobs(command *indexcmd.CompleteUpload) (blobs []model.BlobRef, seals model.Seals, err error) {
 	parts := command.Object.Parts
 	if len(parts) == 0 || len(parts) != len(command.Revisions) {
-		return nil, nil, model.Errorf(model.CodeInvalidArgument, "the command has %d parts and %d revisions, expected the same positive count",
+		return nil, nil, model.Errorf(model.CodeInvalidArgument,
+			"the command has %d parts and %d revisions, expected the same positive count",
 			len(parts), len(command.Revisions))
 	}
 	for i, summary := range parts {
 		if i > 0 && summary.Number <= parts[i-1].Number {
-			return nil, nil, model.Errorf(model.CodeInvalidArgument, "part %d follows part %d, expected ascending order", summary.Number, parts[i-1].Number)
+			return nil, nil, model.Errorf(model.CodeInvalidArgument, "part %d follows part %d, expected ascending order",
+				summary.Number, parts[i-1].Number)
 		}
 		part := decodeRecord[model.Part](&t.rowReader, t.get(encodePartKey(command.Upload.ID, summary.Number)))
 		if part == nil || part.Revision != command.Revisions[i] || part.Size != summary.Size {
 			return nil, nil, model.Errorf(model.CodeInvalidPart, "part %d does not exist or was replaced", summary.Number)
 		}
+		t.batch.work += len(part.Blobs)
 		for index, blob := range part.Blobs {
 			seals, blobs = seals.AppendSeal(len(blobs), part.Seals.GetSeal(index)), append(blobs, blob)
 		}

@@ -120,9 +120,11 @@ func (t *transaction) hasVersions(bucket model.BucketID) bool {
 func (v *view) listUsage() ([]indexquery.BucketUsage, error) {
 	switch {
 	case v.Format < model.Format2:
-		return nil, model.Errorf(model.CodeInvalidRequest, "buckets are counted once every process has been upgraded to format %d", model.Format2)
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"buckets are counted once every process has been upgraded to format %d", model.Format2)
 	case !v.IsUsageComplete:
-		return nil, model.Errorf(model.CodeInvalidRequest, "the versions from before the upgrade are still being counted: %d so far", v.countVersions())
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"the versions from before the upgrade are still being counted: %d so far", v.countVersions())
 	}
 	usage := make([]indexquery.BucketUsage, 0, len(v.bucketsByName))
 	for _, name := range slices.Sorted(maps.Keys(v.bucketsByName)) {

@@ -69,12 +69,16 @@ func (a *auditor) auditVersions() {
 			row := cursor.readRow()
 			isLatest := row.Key != newer.Key
 			hasNull = hasNull && !isLatest
-			a.check(row.isCurrent == (isLatest && !row.IsDeleteMarker), "version %d of key %q is in the wrong table", row.Version, row.Key)
+			a.check(row.isCurrent == (isLatest && !row.IsDeleteMarker), "version %d of key %q is in the wrong table",
+				row.Version, row.Key)
 			a.check(isLatest || row.Version < newer.Version, "version %d of key %q is out of order", row.Version, row.Key)
-			a.check(uint64(row.Version) <= a.LastID && row.writtenIndex <= a.Position.Index, "version %d is from the future", row.Version)
-			a.check(bucket.Versioning != model.VersioningOff || row.isCurrent && row.IsNullVersion, "unversioned key %q has versions", row.Key)
+			a.check(uint64(row.Version) <= a.LastID && row.writtenIndex <= a.Position.Index,
+				"version %d is from the future", row.Version)
+			a.check(bucket.Versioning != model.VersioningOff || row.isCurrent && row.IsNullVersion,
+				"unversioned key %q has versions", row.Key)
 			a.check(!hasNull || !row.IsNullVersion, "key %q has two null versions", row.Key)
-			a.check(validateBlobList(row.Blobs, row.Seals, row.Size) == nil, "version %d differs in size from its blobs", row.Version)
+			a.check(validateBlobList(row.Blobs, row.Seals, row.Size) == nil, "version %d differs in size from its blobs",
+				row.Version)
 			a.check(a.checkSeals(row.Seals) == nil, "version %d needs a data key that the index lacks", row.Version)
 			if row.IsNullVersion && !row.isCurrent {
 				found := a.readHistory(indexcmd.ObjectKey{Bucket: id, Key: row.Key}, model.NullVersion)
@@ -118,7 +122,8 @@ func (a *auditor) auditUploads() {
 		a.addReferences(a.decodeBlob(key, value))
 		blobCounts[decodeNumber(key)]++
 	}
-	for _, row := range append(loadRecords[uploadRow](&a.rowReader, tableUpload), loadRecords[uploadRow](&a.rowReader, tableUnlistedUpload)...) {
+	listed := loadRecords[uploadRow](&a.rowReader, tableUpload)
+	for _, row := range append(listed, loadRecords[uploadRow](&a.rowReader, tableUnlistedUpload)...) {
 		id := uint64(row.Upload.ID)
 		a.check(row.BlobCount == blobCounts[id], "upload %d has %d blobs, but counts %d", id, blobCounts[id], row.BlobCount)
 		if row.Upload.Completed == nil {
@@ -131,18 +136,21 @@ func (a *auditor) auditUploads() {
 func (a *auditor) auditPendingDeletions() {
 	expected := a.PendingDeletionHead
 	for key, value := range a.scanPrefix(tablePendingDeletion.encodePrefix()) {
-		a.check(decodeNumber(key) == expected, "the queue of pending deletions has row %d, expected %d", decodeNumber(key), expected)
+		a.check(decodeNumber(key) == expected, "the queue of pending deletions has row %d, expected %d",
+			decodeNumber(key), expected)
 		a.addReferences(decodeRecord[pendingDeletionRow](&a.rowReader, value).Blobs...)
 		expected++
 	}
-	a.check(expected == a.PendingDeletionTail, "the queue of pending deletions ends at %d, expected %d", expected, a.PendingDeletionTail)
+	a.check(expected == a.PendingDeletionTail, "the queue of pending deletions ends at %d, expected %d",
+		expected, a.PendingDeletionTail)
 }
 
 func (a *auditor) auditBlobs() {
 	for key := range a.scanPrefix(tableDeletion.encodePrefix()) {
 		id := decodeBlobID(key)
 		_, isNamed := a.references[id]
-		a.check(!isNamed && id.Generation() < a.getFloor(), "blob %s is in the deletion log, but is in use or above the floor", id)
+		a.check(!isNamed && id.Generation() < a.getFloor(),
+			"blob %s is in the deletion log, but is in use or above the floor", id)
 	}
 	for partition := range model.PartitionID(a.MapHeader.PartitionCount) {
 		var digest model.Digest
@@ -161,6 +169,7 @@ func (a *auditor) auditBlobs() {
 
 func (a *auditor) auditSessions() {
 	for key := range a.scanPrefix(tableResult.encodePrefix()) {
-		a.check(a.get(tableSession.encodeNumber(decodeNumber(key))) != nil, "session %x has a result, but no row", decodeNumber(key))
+		a.check(a.get(tableSession.encodeNumber(decodeNumber(key))) != nil, "session %x has a result, but no row",
+			decodeNumber(key))
 	}
 }

@@ -91,3 +91,32 @@ func TestLargeLifecycleDocumentsHaveACommonLimit(t *testing.T) {
 	require.NoError(t, loaded.validateBucket(&model.Bucket{ID: 1, Documents: documents}))
 	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(loaded.validateBucket(&model.Bucket{Documents: documents})))
 }
+
+func TestBatchStopsWhenLargeManifestsHaveSpentItsBudget(t *testing.T) {
+	const blobCount = maxWorkPerBatch / 16
+	for format, expectedCount := range map[model.Format]int{model.Format1: 100, model.Format2: 17} {
+		f := newFixtureWithFormat(t, 1, format)
+		target := indexcmd.ObjectKey{Bucket: f.createBucket(model.Bucket{Name: "photos"}), Key: "video"}
+		put := &indexcmd.PutObject{Bucket: target.Bucket, Object: model.Object{Key: target.Key}}
+		create := &indexcmd.CreateUpload{Bucket: target.Bucket, Upload: model.Upload{Key: target.Key, IsInternal: true}}
+		put.Upload = f.requireCommit(indexcmd.Command{CreateUpload: create}).Upload
+		f.commitMany(blobCount, func(int) indexcmd.Command {
+			blob := f.drawBlob()
+			put.Object.Blobs = append(put.Object.Blobs, blob)
+			put.Object.Size += int64(blob.Size)
+			upload := indexcmd.UploadRef{Target: target, ID: put.Upload}
+			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: f.buildPlacement()}}
+		})
+		f.requireCommit(indexcmd.Command{PutObject: put})
+
+		update := indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: target, SetTags: true}}
+		for position, result := range f.applyBatch(f.buildBatch(slices.Repeat([]indexcmd.Command{update}, 100)...)).Results {
+			if position < expectedCount {
+				require.Nil(t, result.Error)
+			} else {
+				require.Equal(t, model.CodeBatchFull, getCode(result.Error))
+			}
+		}
+		f.requireCommit(update)
+	}
+}

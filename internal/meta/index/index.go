@@ -72,7 +72,8 @@ func Open(config Config) (*Index, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	index := &Index{config: config, cache: pebble.NewCache(config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor)}
+	blockCacheBytes := config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor
+	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes)}
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}
@@ -153,7 +154,8 @@ func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *versionRow {
 	v.buffer = entry
 	value := entry[len(key):]
 	if !isCached {
-		if value = v.get(key); v.err == nil {
+		value = v.get(key)
+		if v.err == nil {
 			v.rowCache.fill(key, value, v.Position.Index)
 		}
 	}
@@ -168,7 +170,10 @@ func (x *Index) openView() *view {
 	x.viewLock.Lock()
 	defer x.viewLock.Unlock()
 	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
-	opened := &view{state: x.state.Load(), rowCache: x.rowCache, rowReader: rowReader{pointIterator: rows, compactSpan: x.compactSpan, err: err}}
+	opened := &view{
+		state: x.state.Load(), rowCache: x.rowCache,
+		rowReader: rowReader{pointIterator: rows, compactSpan: x.compactSpan, err: err},
+	}
 	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
 		if err != nil {
 			return nil, err

@@ -129,7 +129,8 @@ func (v *view) scanStep(cursor []byte, first, last table, visit func(key, value 
 	}
 	rowCount := 0
 	for key, value := range v.scanRange(cursor, computePrefixEnd(last.encodePrefix())) {
-		if rowCount++; !visit(key, value) || rowCount == rowsPerScanStep {
+		rowCount++
+		if !visit(key, value) || rowCount == rowsPerScanStep {
 			return computeSuccessor(key)
 		}
 	}

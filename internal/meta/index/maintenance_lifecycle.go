@@ -54,7 +54,8 @@ func isSelectedByAnyRule(rules []model.LifecycleRule, object *model.Object, cont
 }
 
 func expiresVersions(rule model.LifecycleRule) bool {
-	return rule.IsEnabled && (rule.ExpirationDays > 0 || rule.ExpirationDate != 0 || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
+	expiresCurrent := rule.ExpirationDays > 0 || rule.ExpirationDate != 0
+	return rule.IsEnabled && (expiresCurrent || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
 }
 
 // findRulePrefix returns the longest prefix of all keys that the bucket's rules can expire.
@@ -129,7 +130,8 @@ func (s *lifecycleScan) chooseStart(v *view, database *pebble.DB) {
 	}
 	start := starts[uint64(v.Position.Index)%uint64(len(starts))]
 	// configVersion stays zero, so a whole scan follows this partial one without a pause.
-	s.buckets = slices.DeleteFunc(slices.Sorted(maps.Keys(v.bucketsByID)), func(id model.BucketID) bool { return id < start.Bucket })
+	buckets := slices.Sorted(maps.Keys(v.bucketsByID))
+	s.buckets = slices.DeleteFunc(buckets, func(id model.BucketID) bool { return id < start.Bucket })
 	s.position = lifecyclePosition{key: start.Key, version: model.LatestVersion}
 }
 
@@ -174,7 +176,8 @@ func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, s
 		context := position.context
 		context.hasOlder = cursor.isValid() && cursor.getKey() == row.Key
 		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, v.WallTime) {
-			expiry := &indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}, KnownIndex: position.knownIndex}
+			target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}
+			expiry := &indexcmd.ExpireVersion{Target: target, KnownIndex: position.knownIndex}
 			if !row.isCurrent {
 				expiry.Version, position.expiredVersion = row.Version, row.Version
 			}

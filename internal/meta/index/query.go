@@ -87,7 +87,8 @@ func (v *view) resolveNames(query *indexquery.ResolveQuery, result *indexquery.Q
 			v.documentBytes += len(document)
 		}
 		if v.documentBytes > maxDocumentBytesPerRead {
-			return model.Errorf(model.CodeOverloaded, "the bucket settings of one batch of lookups exceed %d bytes", maxDocumentBytesPerRead)
+			return model.Errorf(model.CodeOverloaded, "the bucket settings of one batch of lookups exceed %d bytes",
+				maxDocumentBytesPerRead)
 		}
 	}
 	if bucket == nil || query.Key == "" {

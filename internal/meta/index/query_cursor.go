@@ -86,7 +86,8 @@ func (c *tableCursor) seekAfterSuffix(key string, suffix uint64) {
 }
 
 func (c *tableCursor) loadKey(isValid bool) {
-	if c.key = ""; isValid {
+	c.key = ""
+	if isValid {
 		c.key = decodeObjectKey(c.iterator.Key()).Key
 	} else {
 		// The next seek would clear the iterator's error.

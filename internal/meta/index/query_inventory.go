@@ -12,7 +12,8 @@ const maxInventoryCount = 1 << 14
 
 func (v *view) checkPartition(partition model.PartitionID) error {
 	if !v.placement.HasPartition(partition) {
-		return model.Errorf(model.CodeInvalidArgument, "the partition is %d, expected less than %d", partition, v.placement.PartitionCount())
+		return model.Errorf(model.CodeInvalidArgument, "the partition is %d, expected less than %d",
+			partition, v.placement.PartitionCount())
 	}
 	return nil
 }
@@ -31,7 +32,8 @@ func (v *view) readPartition(query *indexquery.PartitionQuery) (*indexquery.Part
 		page.DigestBefore = v.decodeDigest(v.get(tableDigest.encodeNumber(uint64(query.Partition))))
 	}
 	limit := min(query.Limit, maxInventoryCount)
-	for key, value := range v.scanRange(encodeBlobKey(query.Partition, query.From), computePrefixEnd(encodeBlobPrefix(query.Partition))) {
+	end := computePrefixEnd(encodeBlobPrefix(query.Partition))
+	for key, value := range v.scanRange(encodeBlobKey(query.Partition, query.From), end) {
 		blob := v.decodeBlob(key, value)
 		if len(page.Blobs) < limit {
 			page.Blobs = append(page.Blobs, blob)
@@ -102,7 +104,9 @@ func (v *view) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 		target := decodeObjectKey(key)
 		row := v.decodeVersion(target.Key, value, table(key[0]))
 		if !row.IsDeleteMarker {
-			manifest := indexquery.Manifest{Bucket: v.bucketsByID[target.Bucket].Name, Key: row.Key, Version: row.Version, Blobs: row.Blobs}
+			manifest := indexquery.Manifest{
+				Bucket: v.bucketsByID[target.Bucket].Name, Key: row.Key, Version: row.Version, Blobs: row.Blobs,
+			}
 			page.Manifests = append(page.Manifests, manifest)
 		}
 		rowCount++

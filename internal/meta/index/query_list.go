@@ -129,7 +129,8 @@ func (v *view) listParts(query *indexquery.ListPartsQuery) (*indexquery.PartPage
 	id := query.Upload.ID
 	first := min(max(query.AfterNumber, 0), maxPartNumber) + 1
 	for _, value := range v.scanRange(encodePartKey(id, first), encodePartKey(id, maxPartNumber+2)) {
-		if page.IsTruncated = len(page.Parts) == query.Limit; page.IsTruncated {
+		if len(page.Parts) == query.Limit {
+			page.IsTruncated = true
 			break
 		}
 		part := decodeRecord[model.Part](&v.rowReader, value)

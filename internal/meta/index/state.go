@@ -118,8 +118,12 @@ func (c *configRecords) findBucket(id model.BucketID) (*model.Bucket, error) {
 // loadState reads the state from its rows. An empty database gives an uninitialized state.
 func loadState(rows *rowReader) *state {
 	loaded := &state{
-		header:        header{Format: model.Format1},
-		configRecords: &configRecords{map[string]*model.Bucket{}, map[model.BucketID]*model.Bucket{}, map[string]*model.AccessKey{}},
+		header: header{Format: model.Format1},
+		configRecords: &configRecords{
+			bucketsByName: map[string]*model.Bucket{},
+			bucketsByID:   map[model.BucketID]*model.Bucket{},
+			accessKeys:    map[string]*model.AccessKey{},
+		},
 	}
 	if stored := decodeRecord[header](rows, rows.get(tableHeader.encodePrefix())); stored != nil {
 		loaded.header = *stored

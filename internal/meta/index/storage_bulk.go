@@ -91,7 +91,8 @@ func (x *Index) writeBulkFile(path string, start, end int, encodeRow func(int) (
 	}
 	options := buildOptions(&x.config, x.cache)
 	options.EnsureDefaults()
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, x.database.TableFormat()))
+	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, x.database.TableFormat())
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	for position := start; position < end && err == nil; position++ {
 		err = writer.Set(encodeRow(position))
 	}

@@ -57,7 +57,8 @@ func (r *rowReader) closeIterator(iterator *pebble.Iterator) {
 // get returns the value of a row, or nil. The value is valid until the next call of get.
 func (r *rowReader) get(key []byte) []byte {
 	if r.pointIterator == nil {
-		if r.pointIterator = r.openIterator(nil, nil); r.pointIterator == nil {
+		r.pointIterator = r.openIterator(nil, nil)
+		if r.pointIterator == nil {
 			return nil
 		}
 	} else if r.isMutable {
