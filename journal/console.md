@@ -37,3 +37,13 @@ photostore bench --seed 1 --photos 60000 --sizes 8KiB-24KiB --skip-preload --rat
 ```
 
 data-136 was killed 25 s into that run. None of its 71,826 requests failed.
+
+## States that were false
+
+The page kept its last status when the leader was gone, so its title said `SAFE` during an outage. It now shows nothing from an
+earlier status. The order is what clients experience, the risk, and the command. The tests drive Chromium through the DevTools protocol,
+because a dump of the page cannot type, point or watch a value change. They found that `pointerover` also fires when new advice
+moves the page under a resting pointer, which changed the selected node just as it failed.
+
+The progress bar's total is kept by the leader. It survives a reload, and starts again after an election; storing it would add a
+write to the map for a cosmetic figure.

@@ -42,3 +42,9 @@ The cost is that a restart of a full node makes its substitutes copy their parti
 Registration cleared the time at which a node went down. Keeping that time in the leader's memory would lose it at each election,
 and the node would get a new share at each start. The map now keeps it, with a count of returns, until the node has been up for a minute
 with everything confirmed. A node that restarts faster than the detection window is never seen as down, so three returns count as well.
+
+## Cost
+
+At 1,000 nodes and 65,536 partitions, on a machine with a load average of 85, a step after a map change took 13 to 18 ms and the
+encoding of the whole map 56 to 63 ms, in three runs. The earlier figures, 9 and 31 ms, are from another day. The encoding is slower because each
+partition now chooses between two array lengths. The size of a settled map is unchanged.

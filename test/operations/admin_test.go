@@ -178,3 +178,22 @@ func TestEveryAdminActionIsLogged(t *testing.T) {
 	}
 	require.NotContains(t, log, key.Secret)
 }
+
+func TestStatusNamesARolledBackIndex(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	cluster.Terminate("meta-1")
+	oldDisk := cluster.SnapshotDisk("meta-1")
+	cluster.Start("meta-1")
+	cluster.WaitUntilSettled()
+	cluster.CreateBucket("photos").PutRandomObjects("photo-", 10, 1000)
+	cluster.RollBackDisk("meta-1", oldDisk)
+	cluster.Start("meta-1")
+	harness.WaitUntil(t, func() error {
+		output := cluster.TryRun("status").Stdout
+		if !strings.Contains(output, "was rolled back: meta-1") || !strings.Contains(output, "photostore member history") {
+			return fmt.Errorf("the status is %q", output)
+		}
+		return nil
+	})
+}
