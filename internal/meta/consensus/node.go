@@ -157,6 +157,7 @@ func Open(config Config) (*Node, error) {
 	n.workers.Go(n.runTicker)
 	n.workers.Go(n.runMaintenance)
 	n.workers.Go(n.watchLeaders)
+	n.workers.Go(n.keepConnectionsOpen)
 	return n, nil
 }
 

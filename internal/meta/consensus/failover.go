@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -53,4 +55,19 @@ func (n *Node) handleWatch(context.Context, *rpc.Empty) (*rpc.Empty, error) {
 		return nil, n.newStoppedError(model.CodeUnavailable)
 	}
 	return nil, nil
+}
+
+// keepConnectionsOpen sends each member a message that it drops, in both lanes of Raft. Followers
+// exchange nothing else, so an election would otherwise wait for two TCP and TLS handshakes in turn.
+func (n *Node) keepConnectionsOpen() {
+	wait.Repeat(n.ctx, watchDuration, func() {
+		for _, address := range n.GetStatus().Members {
+			if address == n.config.Address {
+				continue
+			}
+			for _, messageType := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat} {
+				n.sendMessage(replica.Envelope{Address: address, Message: &raftpb.Message{Type: messageType.Enum()}})
+			}
+		}
+	})
 }
