@@ -66,8 +66,10 @@ type Client struct {
 	// state is replaced under stateMutex.
 	state      atomic.Pointer[indexquery.State]
 	stateMutex sync.Mutex
-	config     atomic.Pointer[configCache]
-	placement  atomic.Pointer[cachedMap]
+	// isWitnessDisputed is set while only members of release 0.1.0 answer after a regression.
+	isWitnessDisputed atomic.Bool
+	config            atomic.Pointer[configCache]
+	placement         atomic.Pointer[cachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
 	mapOutdated chan struct{}
 

@@ -193,6 +193,23 @@ func TestReadRefusesIndexOlderThanOneSeen(t *testing.T) {
 	require.ErrorContains(t, err, "index 10 was committed")
 }
 
+func TestRegressedGroupOfOldReleaseStaysDistrusted(t *testing.T) {
+	group := &fakeGroup{}
+	client := startFakeGroup(t, group)
+	readState := func(index model.LogIndex, format model.Format) error {
+		state := group.updateState(func(s *indexquery.State) { s.Index, s.Format = index, format })
+		_, err := client.readMember(t.Context(), state.Leader, nil)
+		return err
+	}
+	require.NoError(t, readState(10, 0))
+	require.Error(t, readState(9, 0))
+	require.ErrorContains(t, readState(11, 0), "have been behind index 10")
+	client.ObserveState(group.getState())
+	require.EqualValues(t, 10, client.GetState().Index)
+	require.NoError(t, readState(11, model.Format1), "this member has checked the witness")
+	require.NoError(t, readState(12, 0))
+}
+
 func TestReadNeverJoinsBatchThatWasSent(t *testing.T) {
 	var clock atomic.Int64
 	reads := batcher[int, int64]{pipeline: newPipeline(lookupOverlapDelay, 4), maxItemCount: 8}

@@ -32,7 +32,7 @@ func CallLeader[Request, Response any](ctx context.Context, c *Client, method rp
 func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Context, address string) error) (isRepeated bool, err error) {
 	for retryDelay := time.Duration(0); ; retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay) {
 		leader, leaderCtx := c.router.getLeader()
-		if leader != "" {
+		if leader != "" && !c.isWitnessDisputed.Load() {
 			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error { return call(ctx, leader) })
 			if model.CodeOf(err) == model.CodeUnavailable {
 				c.transport.CheckRoute(leader)

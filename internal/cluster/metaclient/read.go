@@ -108,7 +108,7 @@ func (c *Client) readMember(ctx context.Context, address string, queries []index
 	response, err := wire.MethodRead.Call(ctx, c.transport, address, &request)
 	latency := time.Since(start)
 	if err == nil {
-		err = checkSuccession(&known, &response.State)
+		err = c.checkLinearizableState(&known, &response.State)
 	}
 	switch {
 	case err == nil:

@@ -23,7 +23,7 @@ func (c *Client) ObserveState(state indexquery.State) {
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
 	known := c.state.Load()
-	if checkSuccession(known, &state) != nil {
+	if checkSuccession(known, &state) != nil || c.isWitnessDisputed.Load() {
 		return
 	}
 	state.Witness = known.Witness.Merge(state.Witness)
@@ -46,6 +46,26 @@ func checkSuccession(known, state *indexquery.State) error {
 			state.Lineage, state.Index, known.Lineage, known.Index)
 	}
 	return nil
+}
+
+// checkLinearizableState is checkSuccession for the answer to a read that carried known.Witness.
+//
+// A member compares that witness with its history (invariant I10), but one of release 0.1.0 does not.
+// After a regression such a member's log index soon passes the known one, on another branch. So the
+// client then trusts none of them, and keeps its witness for the first member that can check it.
+func (c *Client) checkLinearizableState(known, state *indexquery.State) error {
+	err := checkSuccession(known, state)
+	isUnchecked := state.Format == 0 && state.Cluster == known.Cluster && state.Lineage == known.Lineage
+	switch {
+	case !isUnchecked && err == nil:
+		c.isWitnessDisputed.Store(false)
+	case isUnchecked && err != nil:
+		c.isWitnessDisputed.Store(true)
+	case isUnchecked && c.isWitnessDisputed.Load():
+		return model.Errorf(model.CodeUnavailable,
+			"the metadata nodes have been behind index %d, which was committed; upgrade them, and run 'photostore member history'", known.Index)
+	}
+	return err
 }
 
 func (c *Client) probeMembers(ctx context.Context) {

@@ -8,8 +8,9 @@ import (
 	"photostore/internal/data/blobstore"
 )
 
-// checkpointInterval bounds the rate of the fsyncs that record progress.
-const checkpointInterval = 10 * time.Second
+// checkpointInterval bounds the rate of the fsyncs that record progress. It is also the age that the
+// saved witness can have in a crash: a rollback of the index by less is not detected by this disk.
+const checkpointInterval = time.Second
 
 // Checkpoint is how far a disk has followed the index. The store keeps it in its identity file.
 type Checkpoint struct {
