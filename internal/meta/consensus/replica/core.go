@@ -222,7 +222,7 @@ func (c *Core) filterMessage(message *raftpb.Message) bool {
 	case raftpb.MsgSnap:
 		return c.filterSnapshotOffer(message)
 	case raftpb.MsgReadIndex:
-		return c.filterReadRequest(message)
+		return c.canStartReadRound()
 	}
 	return true
 }

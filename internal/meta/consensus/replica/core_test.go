@@ -93,14 +93,16 @@ func TestReadJoinsOnlyLaterRound(t *testing.T) {
 	clear(c.messageCounts)
 	first := c.startRead(follower)
 	second, third := c.startRead(follower), c.startRead(follower)
-	c.runRound()
-	c.runRound()
+	// A round is the request, the leader's heartbeats, their responses and the answer.
+	for range 4 {
+		c.runRound()
+	}
 	require.Equal(t, []bool{true, false, false}, []bool{first.isDone, second.isDone, third.isDone})
-	c.runRound()
-	c.runRound()
+	for range 4 {
+		c.runRound()
+	}
 	require.Equal(t, []outcome{{isDone: true}, {isDone: true}}, []outcome{*second, *third})
 	require.Equal(t, 2, c.messageCounts[raftpb.MsgReadIndex])
-	require.Zero(t, c.messageCounts[raftpb.MsgHeartbeat])
 }
 
 func TestLeaderAndOneFollowerOfFiveServeNoRead(t *testing.T) {

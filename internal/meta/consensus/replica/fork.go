@@ -321,7 +321,7 @@ func (c *Core) issueDiscard() {
 
 // resetState drops everything that this member knows about its group, and draws a new ID.
 func (c *Core) resetState() {
-	c.fork, c.recovery = newForkState(), recoveryState{}
+	c.fork, c.recovery, c.catchUp = newForkState(), recoveryState{}, catchUpState{}
 	c.state, c.record = raftlog.State{}, Record{}
 	c.lastEntry, c.history = model.EntryID{}, model.History{}
 	c.snapshot.staged, c.health.checksums = nil, checksumState{}

@@ -105,6 +105,8 @@ func (c *Core) checkServing() error {
 	switch {
 	case c.state.Fence.IsSet():
 		return c.newFencedError()
+	case c.leader == raft.None && c.isWritePossiblyMissing():
+		reason = "has a log that has forked from another member's"
 	case c.health.isCorrupt && c.leader != c.state.ID:
 		reason = "has a corrupt index"
 	case c.record.Group == 0:

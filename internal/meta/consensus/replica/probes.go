@@ -122,7 +122,9 @@ func (c *Core) learnFromReport(report wire.MemberReport) {
 		return
 	}
 	ownIndex := findMemberByID(report.Members, c.state.ID)
-	isCurrentLeader := report.IsLeader && report.Term >= c.state.Term && report.MembershipIndex >= c.record.MembershipIndex
+	// This member's own term proves nothing: the others may have lost it in a rollback.
+	isCurrentLeader := report.IsLeader && report.Term >= c.lastEntry.Term &&
+		report.MembershipIndex >= c.record.MembershipIndex
 	if isCurrentLeader && report.DiscardedID == c.state.ID && c.health.isCorrupt {
 		c.config.Logger.Warn("discarding the corrupt index and rejoining as a learner")
 		c.discardState()

@@ -3,15 +3,17 @@ package replica_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/consensus/replica"
 )
 
-var seedCount = flag.Uint64("seeds", 40, "number of seeds for TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 40, "number of seeds of each random test")
 
 // TestRandomFaults alternates periods of faults under load with recoveries. In each period one
 // member may lose its disk, in addition to any number of crashes, pauses and partitions.
@@ -81,4 +83,82 @@ func (c *cluster) runFaultPeriod() {
 		}
 		c.runTicks(1)
 	}
+}
+
+// TestRandomRollbacks rolls back any disk at any time, and withholds the witnesses until the faults
+// have ended. The group must then hold every acknowledged write, or stop until it is resolved.
+func TestRandomRollbacks(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 3+2*int(seed%2))
+			c.isWitnessSent, c.isFenceExpected = false, true
+			witnesses := c.runRollbackPeriod()
+			for _, m := range c.members {
+				c.resume(m)
+			}
+			for range 10 {
+				for _, witness := range witnesses {
+					m := c.members[c.random.IntN(len(c.members))]
+					m.core.ObserveWitness(witness)
+					c.dispatchOutput(m)
+				}
+				c.runTicks(ticksPerSecond)
+			}
+			if leader := c.findLeader(); leader != nil {
+				for position := range witnesses {
+					require.Contains(t, leader.machine.GetValues(), fmt.Sprint("acknowledged-", position))
+				}
+			} else {
+				hasState := func(m *member) bool { return m.core.GetStatus().IsInitialized }
+				c.resolveFork(c.members[slices.IndexFunc(c.members, hasState)])
+			}
+			c.commit(1)
+			c.requireConverged()
+		})
+	}
+}
+
+// runRollbackPeriod returns the witness of each acknowledged write.
+func (c *cluster) runRollbackPeriod() (witnesses []model.Witness) {
+	oldDisks := map[*member]*vfs.MemFS{}
+	for _, m := range c.members {
+		oldDisks[m] = m.copyDisk()
+	}
+	for range 8 {
+		// A random majority runs, so the members that know of a lost entry are often absent.
+		order := c.random.Perm(len(c.members))
+		runningCount := len(c.members)/2 + 1 + c.random.IntN(4)/3
+		for _, index := range order[runningCount:] {
+			m := c.members[index]
+			if c.random.IntN(2) == 0 {
+				c.crash(m)
+			}
+			m.isIsolated, m.isPaused = true, m.core != nil
+		}
+		c.runTicks(1)
+		for _, index := range order[:runningCount] {
+			m := c.members[index]
+			if draw := c.random.IntN(8); draw < 2 {
+				c.restartOnDisk(m, oldDisks[m].CrashClone(vfs.CrashCloneCfg{}))
+			} else if draw < 3 {
+				oldDisks[m] = m.copyDisk()
+			}
+		}
+		for _, index := range order[:runningCount] {
+			c.resume(c.members[index])
+		}
+		c.runTicks(2*ticksPerSecond + c.random.IntN(4*ticksPerSecond))
+		leader, value := c.findLeader(), fmt.Sprint("acknowledged-", len(witnesses))
+		if leader == nil {
+			continue
+		} else if c.random.IntN(3) > 0 {
+			value = "maintenance"
+		}
+		result := c.submit(leader, func(done replica.ProposalCallback) { leader.core.Propose([]byte(value), done) })
+		if c.waitForOutcome(result) == nil && value != "maintenance" {
+			witnesses = append(witnesses, leader.core.GetStatus().Witness)
+		}
+	}
+	return witnesses
 }

@@ -55,12 +55,11 @@ func (c *Core) Read(done func(error)) {
 
 func (c *Core) startReadRound() {
 	queue := &c.reads
-	if len(queue.unconfirmed) == 0 || c.leader == raft.None || queue.isRoundInFlight && c.now-queue.roundStartedAt < roundRetryTicks {
+	isAwaitingRound := queue.isRoundInFlight && c.now-queue.roundStartedAt < roundRetryTicks
+	if len(queue.unconfirmed) == 0 || c.leader == raft.None || isAwaitingRound {
 		return
 	}
-	// Raft lets a sole voter answer before it has committed an entry in its term, from a commit
-	// index that may be too low.
-	if c.role == raft.StateLeader && !c.isEstablishedLeader() {
+	if c.role == raft.StateLeader && !c.canStartReadRound() {
 		return
 	}
 	queue.lastRound++
@@ -71,7 +70,7 @@ func (c *Core) startReadRound() {
 		c.collectReady()
 		return
 	}
-	// Raft would forward the request without a term, which filterReadRequest needs.
+	// Raft would forward the request without a term, and a leader of release 0.1.0 drops such a request.
 	c.sendMessage(&raftpb.Message{
 		Type:    raftpb.MsgReadIndex.Enum(),
 		From:    new(c.state.ID),
@@ -81,29 +80,10 @@ func (c *Core) startReadRound() {
 	})
 }
 
-// filterReadRequest answers a follower's round at once if the follower and the leader are a
-// majority. The request proves that its sender was in the leader's term after the reads arrived,
-// which is all that a round of heartbeats would prove. That takes two messages instead of six.
-func (c *Core) filterReadRequest(message *raftpb.Message) bool {
-	if c.role != raft.StateLeader || message.GetTerm() != c.state.Term {
-		return false
-	}
-	voterCount := countVoters(c.record.Members)
-	if !c.isEstablishedLeader() {
-		return voterCount > 1
-	}
-	if voterCount > 3 || !isVoter(c.record.Members, message.GetFrom()) {
-		return true
-	}
-	c.sendMessage(&raftpb.Message{
-		Type:    raftpb.MsgReadIndexResp.Enum(),
-		From:    new(c.state.ID),
-		To:      message.From,
-		Term:    message.Term,
-		Index:   new(c.state.Commit),
-		Entries: message.GetEntries(),
-	})
-	return false
+// canStartReadRound is false for a sole voter that has not applied an entry of its term. Raft would let
+// it answer at once, from a commit index that may be too low.
+func (c *Core) canStartReadRound() bool {
+	return c.role == raft.StateLeader && (c.isEstablishedLeader() || countVoters(c.record.Members) > 1)
 }
 
 func (c *Core) confirmReads(state raft.ReadState) {
@@ -117,8 +97,9 @@ func (c *Core) confirmReads(state raft.ReadState) {
 	}
 	c.noteConfirmedRound(state.Index)
 	reads := takeReads(&queue.unconfirmed, func(read pendingRead) bool { return read.round <= round })
-	if state.Index > c.record.Applied.Index+maxReadLagEntries || state.Index > c.record.Applied.Index && c.isStalled() {
-		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, state.Index-c.record.Applied.Index))
+	lagEntries := state.Index - min(state.Index, c.record.Applied.Index)
+	if lagEntries > maxReadLagEntries || (lagEntries > 0 && c.isStalled()) {
+		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, lagEntries))
 		return
 	}
 	for _, read := range reads {
