@@ -20,19 +20,6 @@ A wrong first fix: storing a commit index of zero with the install. The extended
 unsynced since the bootstrap, so it restarted as the sole voter, and with no committed membership change to hold it back, it
 elected itself. Raft's check before a campaign needs the stored commit index to keep up with the membership changes in the log.
 
-## The two-message read round
-
-With at most three voters, the leader answers a follower's read request from its commit index, without a round of heartbeats.
-The argument that this is linearizable:
-
-1. The follower sends the request after the reads have arrived, with its term T. The leader answers only if it still leads in T
-   and has applied an entry of T. So both were in T at some time after the reads arrived, and terms never decrease.
-2. The two are a majority. A write that completed before the reads under a later leader needed a majority in a later term, which
-   includes one of them. So there is no such write, and the leader's commit index covers all others.
-3. The leader counts voters in its applied member list. It proposes one change at a time, and only after it has applied the
-   previous one, so its log is at most one change ahead. Every majority of that next list also includes one of the two.
-4. A late or repeated answer names its round, and releases only the reads that arrived before that round began.
-
 ## Left as it is
 
 A backfill source that freezes holds up the reconcile loop of the nodes that fetch from it for about 6 s, until the transport
@@ -58,7 +45,6 @@ The sources are those of etcd raft v3.7.0 and Pebble v2.1.7, and the Linux man p
 | Assumption | Source |
 |---|---|
 | Appends complete in order and are durable before their responses. Applies need no sync | `Config.AsyncStorageWrites` |
-| `TickQuiesced` only advances the election clock. It is deprecated, so an upgrade may remove it | `rawnode.go` |
 | `RawNode.Step` accepts `MsgForgetLeader`, which clears the leader unless reads are lease-based | `isLocalMsg`, `stepFollower` |
 | `Campaign` does nothing while a committed membership change is unapplied | `hup` |
 | `LogData(nil, Sync)` syncs the earlier unsynced batches, and `WithFlushedWAL` is that call | `checkpoint.go` |

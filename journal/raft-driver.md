@@ -46,11 +46,16 @@ carries its term and is sent after the reads arrived, so it proves what a heartb
 use Raft's round. In one run, a follower's read took 325 µs with five voters and 85 µs with three; the leader's
 took 192 µs and 110 µs. So with three voters a follower is the cheaper member to read from.
 
+The two-message round was deleted once lookups became quorum reads. It then served only listings and fallbacks, only in
+groups of three, and it needed its own proof across membership changes. The effect on the mixed workload was not measured.
+
 In a profile of the 64-client and 256-client runs, futex calls and other system calls were 38% of the samples, and
 `select` on the shared shutdown channel was a large part of the waiting callers' cost. That was left alone: each
 call is a whole batch, and the rates are several times what the gateways send.
 
 ## Elections
+
+This is the first version. [leader-failover.md](leader-failover.md) has the present one.
 
 Raft's timer fires between one and two timeouts, drawn from `crypto/rand`. For a bound of 1.2 s the timeout would
 have to be under 0.6 s with no allowance for a split vote, and a simulation could not replay it. The core calls

@@ -40,7 +40,6 @@ Each rule was removed in turn from a scratch copy.
 | No vote in a known term | At first nothing; now `TestRestartedMemberCastsNoVoteInKnownTerm` |
 | The log's sync; the state's sync before a truncation | `TestRandomFaults` |
 | A read joins only a later round | `TestReadJoinsOnlyLaterRound`, `TestRandomFaults` |
-| The two-message round only up to three voters | `TestLeaderAndOneFollowerOfFiveServeNoRead` |
 | A sole voter waits for an entry of its term | `TestSoleVoterReadsItsWritesAfterCrash` |
 
 `TestRandomFaults` (crashes, pauses, partitions, stalled disks, loss, wipes and rollbacks) caught none of the

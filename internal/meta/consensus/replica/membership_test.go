@@ -75,3 +75,22 @@ func TestNewGroupTakesNoProposalUntilAllMembersVote(t *testing.T) {
 	c.waitUntilSettled()
 	c.commit(1)
 }
+
+// The node's stored ID is in no member list, and only the leader's probe can tell it so.
+func TestRemovedNodeIsAddedAgainAfterRestart(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, removed := c.waitForLeader(), c.listFollowers()[0]
+	removeMember := func(done replica.ProposalCallback) { leader.core.RemoveMember(removed.name, done) }
+	require.NoError(t, c.waitForOutcome(c.submit(leader, removeMember)))
+	c.runTicks(ticksPerSecond)
+	removed.isIsolated = true
+	c.restartOnDisk(removed, removed.copyDisk())
+	c.runTicks(5 * ticksPerSecond)
+
+	report := removed.core.HandleProbe(leader.core.GetReport())
+	removed.isIsolated = false
+	addMember := func(done replica.ProposalCallback) { leader.core.AddMember(report, done) }
+	require.NoError(t, c.waitForOutcome(c.submit(leader, addMember)))
+	c.requireConverged()
+	require.Len(t, leader.core.GetMembers(), 3)
+}
