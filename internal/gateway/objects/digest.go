@@ -17,8 +17,8 @@ import (
 // inline, because starting a goroutine would cost more than it overlaps.
 const hashSliceSize = 128 << 10
 
-// Digests describe a complete payload.
-type Digests struct {
+// PayloadHashes describe a complete payload.
+type PayloadHashes struct {
 	Size int64
 	MD5  [md5.Size]byte
 	// Checksum has the payload's ChecksumAlgorithm.
@@ -95,9 +95,9 @@ func (d *digester) stopWorker() {
 	}
 }
 
-func (d *digester) computeDigests() Digests {
+func (d *digester) computeHashes() PayloadHashes {
 	d.stopWorker()
-	digests := Digests{Size: d.size, MD5: [md5.Size]byte(d.md5.Sum(nil))}
+	digests := PayloadHashes{Size: d.size, MD5: [md5.Size]byte(d.md5.Sum(nil))}
 	if d.checksum != nil {
 		digests.Checksum = model.Checksum{Algorithm: d.algorithm, Value: d.checksum.Sum(nil)}
 	}

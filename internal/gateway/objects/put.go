@@ -20,7 +20,7 @@ type Payload struct {
 	MaxSize           int64
 	ChecksumAlgorithm model.ChecksumAlgorithm
 	// Verify, unless nil, is called after io.EOF and before the last blob is written. Its error is returned unchanged.
-	Verify func(Digests) error
+	Verify func(PayloadHashes) error
 	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored.
 	// Its error is returned unchanged.
 	Authorize func() error
@@ -55,7 +55,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
 		sealer: sealer{attributes: request.Attributes},
 	}
-	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+	result, err := upload.storeAndCommit(ctx, func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 		object = model.Object{
 			Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
 			Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
@@ -85,7 +85,7 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
 		uploadID: request.Upload, sealer: sealer{common: seal.Descriptor{Upload: request.Upload, PartNumber: request.Number}},
 	}
-	result, err := upload.storeAndCommit(ctx, func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+	result, err := upload.storeAndCommit(ctx, func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 		part = model.Part{
 			Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
 			Blobs: blobs, Seals: upload.sealer.seals,

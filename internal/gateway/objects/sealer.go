@@ -85,7 +85,7 @@ func trimAttributes(summary *model.Object) {
 	}
 }
 
-func (s *sealer) prepareLastBlob(data *buffer.Buffer, digests Digests) outgoingBlob {
+func (s *sealer) prepareLastBlob(data *buffer.Buffer, digests PayloadHashes) outgoingBlob {
 	return s.prepareBlob(data, &model.Object{Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum, Attributes: s.attributes})
 }
 

@@ -101,7 +101,7 @@ func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 			expected model.Code
 		}{
 			"error after the last byte": {Payload{Reader: io.MultiReader(bytes.NewReader(data), iotest.ErrReader(refusal)), Size: size}, refusal.Code},
-			"failed verification":       {Payload{Reader: bytes.NewReader(data), Size: size, Verify: func(Digests) error { return refusal }}, refusal.Code},
+			"failed verification":       {Payload{Reader: bytes.NewReader(data), Size: size, Verify: func(PayloadHashes) error { return refusal }}, refusal.Code},
 			"short":                     {Payload{Reader: bytes.NewReader(data), Size: size + 1}, model.CodeIncompleteBody},
 			"above the limit":           {Payload{Reader: bytes.NewReader(data), Size: -1, MaxSize: size - 1}, model.CodeEntityTooLarge},
 		} {

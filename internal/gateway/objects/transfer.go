@@ -59,7 +59,7 @@ func (b *pendingBlob) releaseBuffer() {
 }
 
 // commandBuilder returns the final command. placement belongs to the last blob, if there is one.
-type commandBuilder func(digests Digests, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
+type commandBuilder func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
 
 func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuilder) (result indexcmd.CommandResult, err error) {
 	t.digester = newDigester(t.payload.ChecksumAlgorithm)
@@ -226,7 +226,7 @@ func (t *transfer) awaitOldestBlob() error {
 // commitLastBlob verifies the payload before it writes the last blob, whose descriptor tells
 // salvage that the payload is whole.
 func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder) (indexcmd.CommandResult, error) {
-	digests := t.digester.computeDigests()
+	digests := t.digester.computeHashes()
 	if t.payload.Verify != nil {
 		if err := t.payload.Verify(digests); err != nil {
 			return indexcmd.CommandResult{}, err

@@ -38,7 +38,7 @@ type expectedDigests struct {
 	trailer *sigv4.Body
 }
 
-func (e *expectedDigests) verifyDigests(actual objects.Digests) (err error) {
+func (e *expectedDigests) verifyDigests(actual objects.PayloadHashes) (err error) {
 	if e.md5 != nil && !bytes.Equal(e.md5, actual.MD5[:]) {
 		return model.Errorf(apierror.BadDigest, "the MD5 digest of the body differs from Content-MD5")
 	}
@@ -136,7 +136,7 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	if err := r.reserveDocumentMemory(h.documentMemory, xmldoc.EstimateMemory(data)); err != nil {
 		return nil, err
 	}
-	return data, payload.Verify(objects.Digests{MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data)})
+	return data, payload.Verify(objects.PayloadHashes{MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data)})
 }
 
 // documentReader charges bytes to the gateway's limit as they arrive, so a declared length costs

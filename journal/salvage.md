@@ -1,0 +1,37 @@
+# Salvage
+
+## Problem
+
+With release 0.1.0: take a backup, upload 20 photos, restore, and run `collection on`. It succeeds, and each disk goes from 20 blobs to 0.
+Without a backup there was no way back at all. Now the same steps are refused with the count, and salvage returns all 20.
+
+## Where the objects go
+
+| Option | Verdict |
+|---|---|
+| Into their own buckets, if the key is absent | Rejected. Deletes are not on the disks, so an absent key may be a deleted photo |
+| Into a local directory | Rejected. It leaves the encryption and the replicas, and keys are not file names |
+| Link the existing blobs into new manifests | Not built. It needs no space, but the blobs are below the floor and on nodes that the restored map does not name, so it needs exceptions to I1, I2 and I4 |
+| Copy them into versioned buckets beside the originals | Chosen. It is the ordinary write path. Without a backup it needs as much free space as there is data, and one host's bandwidth |
+
+## What a record must say
+
+The descriptor is sealed, because metadata can hold a place or a person's name. Bucket and key stay readable, since `fsck` prints them without any key.
+
+- A request's last blob is written only after the body has been verified. Before, a body with a wrong Content-MD5 reached the disks, and salvage would have passed it off as a photo.
+- Parts alone do not say whether an upload was completed, with which parts, or with which attributes. Taking the newest version of every part yields a truncated
+  video for an abandoned upload. So a completion writes a blob without content, which the manifest keeps alive. It lists the part numbers as a bitmap, because 10,000 digests
+  do not fit into a descriptor, and salvage tries the versions of re-uploaded parts until the ETag matches.
+- An upload that was in progress at the backup has its first blobs in the index and its last ones not. So the search also takes the staged blobs, the parts and the blobs pending deletion.
+- A hedged write leaves an orphan beside a live object. Its salt equals the manifest's, which removes it.
+
+## The guard
+
+The count comes from the disks, so the state machine cannot check it. It does refuse to start collection in a restored lineage unless the command names that lineage,
+which only a client that has searched does. An object that is deleted after the restore, and leaves the index before the salvage, is salvaged too. Excluding it by the backup's floor was
+considered, and rejected: after restoring an older and then a newer backup, it would hide real uploads.
+
+## Found by the tests
+
+The recovery page said that a surviving member's disk is newer than any backup. A test that killed all members, restarted one and restored its `--allow-stale` copy got 404 for
+an object that had been acknowledged just before. Without a majority, the member does not apply the end of its log. Salvage returns those objects, and the page now says to copy the member before stopping it.
