@@ -239,5 +239,7 @@ func (c *catalog) listPartitions() []model.PartitionID { return slices.Sorted(ma
 
 // listChangedSegments returns changedSegments in ascending order of number.
 func (c *catalog) listChangedSegments() []*segment {
-	return slices.SortedFunc(maps.Values(c.changedSegments), func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	return slices.SortedFunc(maps.Values(c.changedSegments), func(a, b *segment) int {
+		return cmp.Compare(a.number, b.number)
+	})
 }

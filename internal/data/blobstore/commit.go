@@ -46,7 +46,8 @@ func (q *commitQueue) push(request writeRequest) error {
 		return newClosedError()
 	}
 	if len(q.requests) >= maxQueuedWrites {
-		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes", len(q.requests), q.queuedBytes)
+		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes",
+			len(q.requests), q.queuedBytes)
 	}
 	q.requests = append(q.requests, request)
 	q.queuedBytes += request.blob.getRecordSize()
@@ -115,10 +116,12 @@ func (s *Store) PutAsync(blob Blob, done func(error)) {
 func (s *Store) checkWrite(request *writeRequest) error {
 	ref := request.blob.Ref
 	if size := len(request.blob.Data); size > model.MaxBlobSize {
-		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes; the limit is %d", ref.ID, size, model.MaxBlobSize)
+		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes; the limit is %d",
+			ref.ID, size, model.MaxBlobSize)
 	}
 	if size := len(request.blob.Bucket) + len(request.blob.Key); size > maxNameSize {
-		return model.Errorf(model.CodeInvalidArgument, "bucket and key of blob %s have %d bytes; the limit is %d", ref.ID, size, maxNameSize)
+		return model.Errorf(model.CodeInvalidArgument, "bucket and key of blob %s have %d bytes; the limit is %d",
+			ref.ID, size, maxNameSize)
 	}
 	if size := len(request.blob.Descriptor); size > model.MaxDescriptorSize {
 		return model.Errorf(model.CodeInvalidArgument, "the descriptor of blob %s has %d bytes; the limit is %d",
@@ -143,7 +146,8 @@ func (s *Store) queueWrite(request writeRequest) error {
 	var crc uint32
 	crc, request.table = computeBlockChecksums(request.blob.Data)
 	if ref, size := request.blob.Ref, len(request.blob.Data); crc != ref.CRC || size != int(ref.Size) {
-		return model.Errorf(model.CodeBlobCorrupt, "blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x", ref.ID, size, crc, ref.Size, ref.CRC)
+		return model.Errorf(model.CodeBlobCorrupt, "blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
+			ref.ID, size, crc, ref.Size, ref.CRC)
 	}
 	return s.queue.push(request)
 }

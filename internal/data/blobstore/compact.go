@@ -197,7 +197,8 @@ func (s *Store) copyRecords() (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	if c.remaining = c.remaining[count:]; len(c.remaining) == 0 {
+	c.remaining = c.remaining[count:]
+	if len(c.remaining) == 0 {
 		s.compaction = nil
 	}
 	return Progress{Bytes: int64(copiedBytes)}, nil

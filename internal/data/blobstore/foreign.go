@@ -23,7 +23,8 @@ func (d *directory) checkOwnership() error {
 		return nil
 	}
 	if !isNotExist(err) {
-		return fmt.Errorf("load the identity of data directory %s (an empty directory joins as a new node): %w", d.path, err)
+		return fmt.Errorf("load the identity of data directory %s (an empty directory joins as a new node): %w",
+			d.path, err)
 	}
 	if foreignErr := nodedir.CheckEmpty(d.fs, d.path, d.isLeftover); foreignErr != nil {
 		return fmt.Errorf("%w, and the identity file of a data node does not exist in it", foreignErr)

@@ -121,11 +121,14 @@ func checkIdentityChange(current, next Identity) error {
 	case next.DiskID != current.DiskID:
 		return model.Errorf(model.CodeInvalidArgument, "cannot change DiskID from %x to %x", current.DiskID, next.DiskID)
 	case current.ClusterID != 0 && next.ClusterID != current.ClusterID:
-		return model.Errorf(model.CodeWrongCluster, "the data directory belongs to cluster %x, not %x", current.ClusterID, next.ClusterID)
+		return model.Errorf(model.CodeWrongCluster, "the data directory belongs to cluster %x, not %x",
+			current.ClusterID, next.ClusterID)
 	case current.PartitionCount != 0 && next.PartitionCount != current.PartitionCount:
-		return model.Errorf(model.CodeWrongCluster, "the data directory has %d partitions, not %d", current.PartitionCount, next.PartitionCount)
+		return model.Errorf(model.CodeWrongCluster, "the data directory has %d partitions, not %d",
+			current.PartitionCount, next.PartitionCount)
 	case next.PartitionCount > model.MaxPartitionCount || bits.OnesCount(uint(next.PartitionCount)) > 1:
-		return model.Errorf(model.CodeInvalidArgument, "PartitionCount %d is not a power of two up to %d", next.PartitionCount, model.MaxPartitionCount)
+		return model.Errorf(model.CodeInvalidArgument, "PartitionCount %d is not a power of two up to %d",
+			next.PartitionCount, model.MaxPartitionCount)
 	}
 	return nil
 }

@@ -24,7 +24,8 @@ const (
 func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
 	return s.readBlob(id, fromCache, func(file io.ReaderAt, e entry) error {
 		if offset < 0 || len(destination) > e.getSize()-offset {
-			return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s", offset, len(destination), e.getSize(), id)
+			return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
+				offset, len(destination), e.getSize(), id)
 		}
 		if len(destination) == e.getSize() {
 			return readVerified(file, int64(e.offset)+headerSize, destination, 0, e.crc)
@@ -143,7 +144,8 @@ func (s *Store) setCorrupt(e entry, corrupt bool) bool {
 }
 
 func (s *Store) reportCorruption(e entry, cause error) {
-	s.options.Logger.Error("stored blob is corrupt", "blob", e.id, "file", e.segment.formatFileName(segmentSuffix), "offset", e.offset, "error", cause)
+	s.options.Logger.Error("stored blob is corrupt",
+		"blob", e.id, "file", e.segment.formatFileName(segmentSuffix), "offset", e.offset, "error", cause)
 	if s.options.OnCorrupt != nil {
 		s.options.OnCorrupt(e.id)
 	}

@@ -202,7 +202,8 @@ func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, er
 	}
 	seg := &segment{number: number}
 	// An index file of zeros has a valid checksum only when empty, and an empty one saves no scan.
-	if content, err := d.readChecksummedFile(number.formatFileName(indexSuffix), l.content); err == nil && len(content) > 0 {
+	content, err := d.readChecksummedFile(number.formatFileName(indexSuffix), l.content)
+	if err == nil && len(content) > 0 {
 		l.content, l.entries = content, decodeIndexFile(l.entries[:0], number, content)
 	} else if l.entries, err = l.store.rebuildIndexFile(seg, info.Size()); err != nil {
 		return nil, nil, fmt.Errorf("scan %s: %w", number.formatFileName(segmentSuffix), err)
@@ -247,9 +248,10 @@ func (s *Store) rebuildIndexFile(seg *segment, size int64) ([]entry, error) {
 	uncached.EvictPages(file, 0, size)
 	var reader zeroFillingReader
 	var entries []entry
+	address := recordAddress{disk: s.diskID, segment: number}
 	err = s.directory.readMedium(number, func(medium io.ReaderAt) (err error) {
 		reader.file = medium
-		entries, err = scanSegment(io.NewSectionReader(&reader, 0, size), size, recordAddress{disk: s.diskID, segment: number})
+		entries, err = scanSegment(io.NewSectionReader(&reader, 0, size), size, address)
 		return err
 	})
 	if err != nil {

@@ -15,6 +15,7 @@ func (n *node) handleDescribeCluster(context.Context, *rpc.Empty) (*wire.Describ
 		return nil, model.Errorf(model.CodeInvalidRequest, "data node %s has never joined a cluster", n.registration.Name)
 	}
 	return &wire.DescribeClusterResponse{PartitionCount: saved.PartitionCount, Adoption: indexcmd.Adoption{
-		Cluster: saved.ClusterID, Lineage: max(saved.Lineage, state.Lineage), Generation: max(saved.DeletionCursor, state.Generation),
+		Cluster: saved.ClusterID, Lineage: max(saved.Lineage, state.Lineage),
+		Generation: max(saved.DeletionCursor, state.Generation),
 	}}, nil
 }

@@ -60,7 +60,9 @@ func (d auditServer) checkCopies(_ context.Context, request *wire.CheckCopiesReq
 }
 
 // listPage returns up to limit of the copies that request selects, and the position of the next one.
-func (d auditServer) listPage(request *wire.ListCopiesRequest, limit int) (page []blobstore.Entry, next *wire.CopyPosition) {
+func (d auditServer) listPage(
+	request *wire.ListCopiesRequest, limit int,
+) (page []blobstore.Entry, next *wire.CopyPosition) {
 	from := request.From.ID
 	for partition := request.From.Partition; partition < min(request.EndPartition, model.MaxPartitionCount); partition++ {
 		page = append(page, d.store.List(partition, from, limit+1-len(page))...)
@@ -115,7 +117,9 @@ func (d auditServer) listRecords(_ context.Context, request *wire.ListCopiesRequ
 	return response, nil
 }
 
-func (d auditServer) readCopyName(_ context.Context, request *wire.ReadCopyNameRequest) (*wire.ReadCopyNameResponse, error) {
+func (d auditServer) readCopyName(
+	_ context.Context, request *wire.ReadCopyNameRequest,
+) (*wire.ReadCopyNameResponse, error) {
 	if err := d.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}

@@ -27,12 +27,15 @@ type readRequest struct {
 // checkDiskID refuses a request that was meant for another disk at this address.
 func (n *node) checkDiskID(expected model.DiskID) error {
 	if expected != n.registration.Disk {
-		return model.Errorf(model.CodeWrongCluster, "data node %s has disk %016x, not %016x", n.registration.Name, n.registration.Disk, expected)
+		return model.Errorf(model.CodeWrongCluster, "data node %s has disk %016x, not %016x",
+			n.registration.Name, n.registration.Disk, expected)
 	}
 	return nil
 }
 
-func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
+func (n *node) handlePut(
+	request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse],
+) {
 	receivedAt := time.Now()
 	var reservedBytes int64
 	respond := func(err error) {
@@ -80,7 +83,8 @@ func (n *node) handlePut(request *wire.PutBlobRequest, payload *buffer.Buffer, r
 func (n *node) reserveWrite(request *wire.PutBlobRequest, dataBytes int) (int64, error) {
 	size := int64(dataBytes + len(request.Bucket) + len(request.Key) + len(request.Descriptor) + writeOverheadBytes)
 	if !n.memory.writes.TryAcquire(size) {
-		return 0, model.Errorf(model.CodeOverloaded, "data node %s has no memory for another write of %d bytes", n.registration.Name, dataBytes)
+		return 0, model.Errorf(model.CodeOverloaded, "data node %s has no memory for another write of %d bytes",
+			n.registration.Name, dataBytes)
 	}
 	return size, nil
 }
@@ -103,7 +107,8 @@ func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, r
 	select {
 	case n.reads <- read:
 	default:
-		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads", n.registration.Name, maxQueuedReads))
+		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads",
+			n.registration.Name, maxQueuedReads))
 	}
 }
 
@@ -135,10 +140,12 @@ func (n *node) readRange(request *wire.GetBlobRequest) (*buffer.Buffer, error) {
 		return nil, err
 	}
 	if stored.CRC != request.CRC {
-		return nil, model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x", request.ID, stored.CRC, request.CRC)
+		return nil, model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x",
+			request.ID, stored.CRC, request.CRC)
 	}
 	if uint64(request.Offset)+uint64(request.Length) > uint64(stored.Size) {
-		return nil, model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s", request.Offset, request.Length, stored.Size, request.ID)
+		return nil, model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
+			request.Offset, request.Length, stored.Size, request.ID)
 	}
 	data := buffer.Get(int(request.Length))
 	if err := n.store.Get(request.ID, int(request.Offset), data.Bytes); err != nil {

@@ -141,7 +141,9 @@ func (n *node) openDataKeys(config *Config) {
 	}
 }
 
-func (n *node) handleSyncDataKeys(ctx context.Context, request *wire.SyncDataKeysRequest) (*wire.SyncDataKeysResponse, error) {
+func (n *node) handleSyncDataKeys(
+	ctx context.Context, request *wire.SyncDataKeysRequest,
+) (*wire.SyncDataKeysResponse, error) {
 	if err := n.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}

@@ -113,7 +113,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	n.budget.LimitStepBytes(memory.getBackfillBytes())
 	n.store, err = blobstore.Open(blobstore.Options{
-		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes, OnCorrupt: n.handleCorruption,
+		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes,
+		OnCorrupt: n.handleCorruption,
 	})
 	if err != nil {
 		return err
@@ -124,12 +125,15 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("listen for cluster traffic: %w", err)
 	}
 	n.registration = newRegistration(&config, n.store, listener.Addr())
-	n.meta = metaclient.New(metaclient.Config{Addresses: config.MetaAddresses, Credentials: config.Credentials, IsBackground: true})
+	n.meta = metaclient.New(metaclient.Config{
+		Addresses: config.MetaAddresses, Credentials: config.Credentials, IsBackground: true,
+	})
 	defer n.meta.Close()
 	n.openDataKeys(&config)
 	n.reconciler, err = reconcile.New(reconcile.Config{
 		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys}, Budget: n.budget,
-		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Metrics: config.Metrics,
+		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
+		Metrics: config.Metrics,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -145,7 +149,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.SetReadinessCheck != nil {
 		config.SetReadinessCheck(n.checkReadiness)
 	}
-	n.logger.Info("data node started", "address", n.registration.Address, "disk", fmt.Sprintf("%016x", n.registration.Disk), "blobs", n.store.GetUsage().Blobs)
+	n.logger.Info("data node started", "address", n.registration.Address, "disk", fmt.Sprintf("%016x", n.registration.Disk),
+		"blobs", n.store.GetUsage().Blobs)
 	return n.serve(ctx, rpc.NewServer(config.Credentials, config.Logger), listener)
 }
 

@@ -53,9 +53,10 @@ func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver 
 				cancelSource(errUnresponsiveSource)
 			})
 		}
-		wire.MethodFetchBlobs.Start(sourceContexts[fetch.Address], p.client, fetch.Address, &fetch.Request, nil, func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
-			outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
-		})
+		wire.MethodFetchBlobs.Start(sourceContexts[fetch.Address], p.client, fetch.Address, &fetch.Request, nil,
+			func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
+				outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
+			})
 	}
 	for range fetches {
 		outcome := <-outcomes

@@ -85,10 +85,12 @@ func (m *Membership) HasAssignment() bool { return m.assignmentEpoch != 0 }
 func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 	state := reply.State
 	if cluster := m.config.Store.GetIdentity().ClusterID; cluster != 0 && state.Cluster != cluster {
-		return model.Errorf(model.CodeWrongCluster, "the metadata nodes belong to cluster %016x and this disk to %016x", state.Cluster, cluster)
+		return model.Errorf(model.CodeWrongCluster, "the metadata nodes belong to cluster %016x and this disk to %016x",
+			state.Cluster, cluster)
 	}
 	if known := m.config.States.GetState().Lineage; state.Lineage < known {
-		return model.Errorf(model.CodeWrongCluster, "the metadata nodes have lineage %d, but the index was restored as lineage %d", state.Lineage, known)
+		return model.Errorf(model.CodeWrongCluster,
+			"the metadata nodes have lineage %d, but the index was restored as lineage %d", state.Lineage, known)
 	}
 	m.config.States.ObserveState(state)
 	next := writeState{floor: state.Floor}
@@ -104,7 +106,8 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 			return err
 		}
 		if ack := (model.Ack{Node: assignment.Node.ID, Incarnation: assignment.Node.Incarnation}); ack != next.ack {
-			m.config.Logger.Info("registered", "id", ack.Node, "incarnation", ack.Incarnation, "partitions", len(assignment.Partitions))
+			m.config.Logger.Info("registered",
+				"id", ack.Node, "incarnation", ack.Incarnation, "partitions", len(assignment.Partitions))
 			next.ack = ack
 		}
 		m.lineage, m.assignmentEpoch = state.Lineage, assignment.Header.Epoch
@@ -119,7 +122,8 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 // CheckRegistered returns an error until the leader has registered this process.
 func (m *Membership) CheckRegistered() error {
 	if m.writeState.Load() == nil {
-		return model.Errorf(model.CodeUnavailable, "data node %s has not registered with the metadata leader yet", m.config.Registration.Name)
+		return model.Errorf(model.CodeUnavailable, "data node %s has not registered with the metadata leader yet",
+			m.config.Registration.Name)
 	}
 	return nil
 }
@@ -130,7 +134,8 @@ func (m *Membership) CheckGeneration(id model.BlobID) error {
 		return err
 	}
 	if floor := m.writeState.Load().floor; id.Generation() < floor {
-		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, below the floor %d", id, id.Generation(), floor)
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, below the floor %d",
+			id, id.Generation(), floor)
 	}
 	return nil
 }

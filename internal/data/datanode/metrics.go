@@ -36,29 +36,44 @@ func (m *requestMetrics) record(latency time.Duration, bytes int, err error) {
 func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget *pacing.Budget) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(blobstore.Usage) int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(store.GetUsage())) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(getValue(store.GetUsage()))
+		})
 	}
-	addGauge("photostore_data_blobs", "Stored blobs.", func(usage blobstore.Usage) int64 { return usage.Blobs })
-	addGauge("photostore_data_blob_bytes", "Size of the stored blobs.", func(usage blobstore.Usage) int64 { return usage.Bytes })
-	addGauge("photostore_data_corrupt_blobs", "Stored blobs that failed a verification and are not repaired yet.", func(usage blobstore.Usage) int64 { return usage.CorruptBlobs })
-	addGauge("photostore_data_garbage_bytes", "Space that compaction can reclaim.", func(usage blobstore.Usage) int64 { return usage.GarbageBytes })
+	addGauge("photostore_data_blobs", "Stored blobs.",
+		func(usage blobstore.Usage) int64 { return usage.Blobs })
+	addGauge("photostore_data_blob_bytes", "Size of the stored blobs.",
+		func(usage blobstore.Usage) int64 { return usage.Bytes })
+	addGauge("photostore_data_corrupt_blobs", "Stored blobs that failed a verification and are not repaired yet.",
+		func(usage blobstore.Usage) int64 { return usage.CorruptBlobs })
+	addGauge("photostore_data_garbage_bytes", "Space that compaction can reclaim.",
+		func(usage blobstore.Usage) int64 { return usage.GarbageBytes })
 	addGauge("photostore_data_unerased_bytes", "Size of the deleted records that wait for their erasure.",
 		func(blobstore.Usage) int64 { return store.CountUnerasedBytes() })
-	addGauge("photostore_data_capacity_bytes", "Capacity of the disk, without the headroom for compaction.", func(usage blobstore.Usage) int64 { return usage.CapacityBytes })
-	addGauge("photostore_data_available_bytes", "Space left for new blobs.", func(usage blobstore.Usage) int64 { return usage.AvailableBytes })
+	addGauge("photostore_data_capacity_bytes", "Capacity of the disk, without the headroom for compaction.",
+		func(usage blobstore.Usage) int64 { return usage.CapacityBytes })
+	addGauge("photostore_data_available_bytes", "Space left for new blobs.",
+		func(usage blobstore.Usage) int64 { return usage.AvailableBytes })
 	addGauge("photostore_data_disk_failed", "1 if the disk has failed.", func(usage blobstore.Usage) int64 {
 		if usage.Failure != nil {
 			return 1
 		}
 		return 0
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_background_share", Help: "Fraction of the time for which background work may run."}, budget.GetShare)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_background_share", Help: "Fraction of the time for which background work may run.",
+	}, budget.GetShare)
 
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "photostore_data_request_seconds", Help: "Latency of successful blob requests.", Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
+		Name: "photostore_data_request_seconds", Help: "Latency of successful blob requests.",
+		Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
 	}, []string{"operation"})
-	bytes := factory.NewCounterVec(prometheus.CounterOpts{Name: "photostore_data_request_bytes_total", Help: "Payload of successful blob requests."}, []string{"operation"})
-	errors := factory.NewCounterVec(prometheus.CounterOpts{Name: "photostore_data_request_errors_total", Help: "Failed blob requests."}, []string{"operation", "code"})
+	bytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_data_request_bytes_total", Help: "Payload of successful blob requests.",
+	}, []string{"operation"})
+	errors := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_data_request_errors_total", Help: "Failed blob requests.",
+	}, []string{"operation", "code"})
 	newRequestMetrics := func(operation string) requestMetrics {
 		labels := prometheus.Labels{"operation": operation}
 		return requestMetrics{latency: latency.With(labels), bytes: bytes.With(labels), errors: errors.MustCurryWith(labels)}

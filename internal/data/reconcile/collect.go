@@ -115,7 +115,8 @@ func (r *Reconciler) planDrops() {
 		c.dropping = map[model.PartitionID]struct{}{}
 	}
 	for _, partition := range r.Store.ListPartitions() {
-		if _, isPlanned := c.dropping[partition]; !isPlanned && !r.isAssigned(partition) && r.hasBlobs(partition, 0, r.state.Floor) {
+		_, isPlanned := c.dropping[partition]
+		if !isPlanned && !r.isAssigned(partition) && r.hasBlobs(partition, 0, r.state.Floor) {
 			c.dropping[partition] = struct{}{}
 			c.tasks = append(c.tasks, &collectionTask{scan: r.newScan(partition, 0, 0, false), kind: collectDrop})
 		}
@@ -124,12 +125,16 @@ func (r *Reconciler) planDrops() {
 
 func (r *Reconciler) planSweep() {
 	from, until := r.checkpoint.SweptFloor, r.state.Floor
-	partitions := slices.DeleteFunc(r.Store.ListPartitions(), func(partition model.PartitionID) bool { return !r.hasBlobs(partition, from, until) })
+	partitions := slices.DeleteFunc(r.Store.ListPartitions(), func(partition model.PartitionID) bool {
+		return !r.hasBlobs(partition, from, until)
+	})
 	r.collection.sweepCount, r.collection.sweepFloor = len(partitions), until
 	if len(partitions) == 0 {
 		r.checkpoint.SweptFloor = until
 	}
-	r.spreadTasks(partitions, collectSweep, func(partition model.PartitionID) scan { return r.newScan(partition, from, until, false) })
+	r.spreadTasks(partitions, collectSweep, func(partition model.PartitionID) scan {
+		return r.newScan(partition, from, until, false)
+	})
 }
 
 func (r *Reconciler) planAudit() {
@@ -141,10 +146,14 @@ func (r *Reconciler) planAudit() {
 	partitions = slices.Compact(partitions)
 	bound := r.checkpoint.SweptFloor
 	r.collection.auditCount, r.collection.auditAt = len(partitions), r.Clock().Add(auditInterval)
-	r.spreadTasks(partitions, collectAudit, func(partition model.PartitionID) scan { return r.newScan(partition, bound, bound, true) })
+	r.spreadTasks(partitions, collectAudit, func(partition model.PartitionID) scan {
+		return r.newScan(partition, bound, bound, true)
+	})
 }
 
-func (r *Reconciler) spreadTasks(partitions []model.PartitionID, kind collectionKind, newScan func(model.PartitionID) scan) {
+func (r *Reconciler) spreadTasks(
+	partitions []model.PartitionID, kind collectionKind, newScan func(model.PartitionID) scan,
+) {
 	slotDuration := r.getSpreadWindow() / sweepSlotCount
 	start := r.Clock().Add(r.drawDelay(slotDuration))
 	for index, partition := range partitions {
@@ -258,7 +267,10 @@ func (r *Reconciler) hasUnreadDeletions() bool {
 // applyDeletionLog deletes one page of the blobs that left the index in a past generation.
 func (r *Reconciler) applyDeletionLog(ctx context.Context) error {
 	c := &r.collection
-	query := &indexquery.DeletionsQuery{Generation: r.checkpoint.DeletionCursor, Partitions: r.Store.ListPartitions(), After: c.deletionsAfter, Limit: maxRowsPerRead}
+	query := &indexquery.DeletionsQuery{
+		Generation: r.checkpoint.DeletionCursor, Partitions: r.Store.ListPartitions(),
+		After: c.deletionsAfter, Limit: maxRowsPerRead,
+	}
 	v, err := r.readView(ctx, []indexquery.Query{{Deletions: query}})
 	if err != nil {
 		return err

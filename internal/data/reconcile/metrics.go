@@ -28,19 +28,26 @@ func newCounter(factory promauto.Factory, name, help string) prometheus.Counter 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	created := &metrics{
-		copiedBlobs:         newCounter(factory, "photostore_backfill_blobs_total", "Blobs copied to this node."),
-		copiedBytes:         newCounter(factory, "photostore_backfill_bytes_total", "Bytes copied to this node."),
-		lostBlobs:           newCounter(factory, "photostore_lost_blobs_total", "Indexed blobs that every holder reported missing."),
-		unlabeledBlobs:      newCounter(factory, "photostore_backfill_unlabeled_blobs_total", "Blobs copied without their name and descriptor."),
-		listedRows:          newCounter(factory, "photostore_reconcile_rows_total", "Rows of the index that were compared with the disk."),
-		digestMismatches:    newCounter(factory, "photostore_reconcile_digest_mismatches_total", "Partitions that were listed in full because their digests differed."),
-		confirmedPartitions: newCounter(factory, "photostore_confirmed_partitions_total", "Partitions that this node has confirmed."),
-		failedSteps:         newCounter(factory, "photostore_reconcile_failures_total", "Steps of the reconcile loop that failed."),
+		copiedBlobs: newCounter(factory, "photostore_backfill_blobs_total", "Blobs copied to this node."),
+		copiedBytes: newCounter(factory, "photostore_backfill_bytes_total", "Bytes copied to this node."),
+		lostBlobs: newCounter(factory, "photostore_lost_blobs_total",
+			"Indexed blobs that every holder reported missing."),
+		unlabeledBlobs: newCounter(factory, "photostore_backfill_unlabeled_blobs_total",
+			"Blobs copied without their name and descriptor."),
+		listedRows: newCounter(factory, "photostore_reconcile_rows_total",
+			"Rows of the index that were compared with the disk."),
+		digestMismatches: newCounter(factory, "photostore_reconcile_digest_mismatches_total",
+			"Partitions that were listed in full because their digests differed."),
+		confirmedPartitions: newCounter(factory, "photostore_confirmed_partitions_total",
+			"Partitions that this node has confirmed."),
+		failedSteps: newCounter(factory, "photostore_reconcile_failures_total",
+			"Steps of the reconcile loop that failed."),
 		deletedBlobs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_collected_blobs_total", Help: "Blobs deleted from this node, by reason.",
 		}, []string{"reason"}),
 		backlog: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "photostore_reconcile_backlog_partitions", Help: "Partitions that wait for backfill, confirmation or deletion.",
+			Name: "photostore_reconcile_backlog_partitions",
+			Help: "Partitions that wait for backfill, confirmation or deletion.",
 		}),
 	}
 	// A series that starts at zero lets rate() count its first increase.

@@ -272,7 +272,8 @@ func (r *Reconciler) reportLosses(ctx context.Context) error {
 	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Loss: loss}}); err != nil {
 		return fmt.Errorf("report damage in %d partitions: %w", len(loss.Partitions), err)
 	}
-	r.Logger.Warn("found missing or corrupt blobs; their partitions will be repaired", "partition_count", len(loss.Partitions))
+	r.Logger.Warn("found missing or corrupt blobs; their partitions will be repaired",
+		"partition_count", len(loss.Partitions))
 	clear(r.losses)
 	return nil
 }

@@ -50,7 +50,10 @@ type comparison struct {
 
 // newScan returns a scan whose first page is expected to cover its whole range.
 func (r *Reconciler) newScan(partition model.PartitionID, from, until model.Generation, isProbing bool) scan {
-	created := scan{partition: partition, from: model.FirstBlobID(from), until: until, isProbing: isProbing && from > 0, pageSize: minPageSize}
+	created := scan{
+		partition: partition, from: model.FirstBlobID(from), until: until,
+		isProbing: isProbing && from > 0, pageSize: minPageSize,
+	}
 	for range r.listStored(partition, created.from, model.FirstBlobID(until)) {
 		created.pageSize++
 		if created.pageSize == maxPageSize {
@@ -89,7 +92,8 @@ func (r *Reconciler) compareScans(ctx context.Context, scans []*scan) (*view, []
 	var probed []model.PartitionID
 	for index, s := range scans {
 		queries[index].Partition = &indexquery.PartitionQuery{
-			Partition: s.partition, From: s.from, Limit: s.pageSize, IncludeDigest: s.isProbing, IncludeOtherNodes: s.includesOtherNodes,
+			Partition: s.partition, From: s.from, Limit: s.pageSize, IncludeDigest: s.isProbing,
+			IncludeOtherNodes: s.includesOtherNodes,
 		}
 		if s.isProbing {
 			probed = append(probed, s.partition)
@@ -98,7 +102,10 @@ func (r *Reconciler) compareScans(ctx context.Context, scans []*scan) (*view, []
 	if len(probed) > 0 {
 		// Blobs that were purged in the current generation would make the digests differ.
 		slices.Sort(probed)
-		queries = append(queries, indexquery.Query{Deletions: &indexquery.DeletionsQuery{Generation: r.state.Generation, Partitions: slices.Compact(probed), Limit: maxRowsPerRead}})
+		deletions := &indexquery.DeletionsQuery{
+			Generation: r.state.Generation, Partitions: slices.Compact(probed), Limit: maxRowsPerRead,
+		}
+		queries = append(queries, indexquery.Query{Deletions: deletions})
 	}
 	v, err := r.readView(ctx, queries)
 	if err == nil && len(probed) > 0 {
@@ -130,7 +137,9 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 	if page.Next != nil && page.Next.Compare(end) < 0 {
 		end, result.next = *page.Next, page.Next
 	}
-	indexedCount, _ := slices.BinarySearchFunc(page.Blobs, end, func(ref model.BlobRef, id model.BlobID) int { return ref.ID.Compare(id) })
+	indexedCount, _ := slices.BinarySearchFunc(page.Blobs, end, func(ref model.BlobRef, id model.BlobID) int {
+		return ref.ID.Compare(id)
+	})
 	var unindexed []model.BlobID
 	result.missing, unindexed = diffBlobs(page.Blobs[:indexedCount], r.listStored(s.partition, s.from, end))
 	return result, r.deleteBlobs(v, unindexed, reasonOrphan)
@@ -146,7 +155,9 @@ func isHolder(page *indexquery.PartitionPage, node *ring.Node) bool {
 
 // diffBlobs compares the same range of the index and of the disk, both in ID order. It returns the
 // indexed blobs that have no intact copy, and the stored blobs that are not indexed.
-func diffBlobs(indexed []model.BlobRef, stored iter.Seq[blobstore.Entry]) (missing []model.BlobRef, unindexed []model.BlobID) {
+func diffBlobs(
+	indexed []model.BlobRef, stored iter.Seq[blobstore.Entry],
+) (missing []model.BlobRef, unindexed []model.BlobID) {
 	for entry := range stored {
 		for len(indexed) > 0 && indexed[0].ID.Compare(entry.Ref.ID) < 0 {
 			missing, indexed = append(missing, indexed[0]), indexed[1:]

@@ -24,11 +24,14 @@ type view struct {
 func checkView(state indexquery.State, seen Checkpoint, assignmentEpoch model.Epoch) error {
 	switch {
 	case state.Cluster != seen.ClusterID:
-		return model.Errorf(model.CodeWrongCluster, "the index belongs to cluster %016x and this disk to %016x", state.Cluster, seen.ClusterID)
+		return model.Errorf(model.CodeWrongCluster, "the index belongs to cluster %016x and this disk to %016x",
+			state.Cluster, seen.ClusterID)
 	case state.Lineage != seen.Lineage:
-		return model.Errorf(model.CodeWrongCluster, "the index has lineage %d and this node's assignment %d", state.Lineage, seen.Lineage)
+		return model.Errorf(model.CodeWrongCluster, "the index has lineage %d and this node's assignment %d",
+			state.Lineage, seen.Lineage)
 	case state.Index < seen.HighestIndex || state.Epoch < assignmentEpoch:
-		return model.Errorf(model.CodeUnavailable, "the index is at log index %d and epoch %d, but this node has seen log index %d and epoch %d",
+		return model.Errorf(model.CodeUnavailable,
+			"the index is at log index %d and epoch %d, but this node has seen log index %d and epoch %d",
 			state.Index, state.Epoch, seen.HighestIndex, assignmentEpoch)
 	}
 	return nil
