@@ -21,5 +21,7 @@ Three mistakes looked the same:
 | Foreign files | Refuse anything but an empty directory | Refuses `lost+found`, and what a running node writes while its directory is emptied |
 | | Also accept a node's own files whose size or checksum fits | Chosen. The check precedes the lock, which truncates |
 
-A mount that neither `/etc/fstab` nor a unit declares cannot be told from a new disk. That case rests on the placement map, which
-has to treat the returning disk as a source.
+A mount that neither `/etc/fstab` nor a unit declares cannot be told from a new disk. The interim directories then take writes, and
+may hold all copies of an object when the disks return. A test with three such nodes showed that the placement map already used them
+as sources if they were given other names. Under their own names the leader refused them for as long as the disks ran, and their objects
+stayed dangling. A disk with blobs now answers a lasting refusal by adding its disk ID to its name.

@@ -14,7 +14,7 @@ import (
 )
 
 // Every data node starts on an empty directory, as it does when its disk is not mounted, and takes
-// writes there. Then the disks return, and the interim directories join under other names.
+// writes there. Then the disks return, and the interim directories start beside them under the same names.
 func TestDisplacedDisksAreSourcesWhenTheyReturn(t *testing.T) {
 	cluster := startCluster(t, 3)
 	bucket, names, parked := cluster.CreateBucket("photos"), []string{"data-1", "data-2", "data-3"}, t.TempDir()
@@ -31,19 +31,21 @@ func TestDisplacedDisksAreSourcesWhenTheyReturn(t *testing.T) {
 	time.Sleep(3 * shortGrace)
 
 	cluster.Kill(names...)
-	addedNames := cluster.AddNodes(harness.RoleData, len(names))
-	cluster.Kill(addedNames...)
-	for index, name := range names {
-		directory, addedDirectory := cluster.Dev.GetNodeDirectory(name), cluster.Dev.GetNodeDirectory(addedNames[index])
-		require.NoError(t, os.RemoveAll(addedDirectory))
-		require.NoError(t, os.Rename(directory, addedDirectory))
+	interim := t.TempDir()
+	for _, name := range names {
+		directory := cluster.Dev.GetNodeDirectory(name)
+		require.NoError(t, os.Rename(directory, filepath.Join(interim, name)))
 		require.NoError(t, os.Rename(filepath.Join(parked, name), directory))
 	}
 	cluster.Start(names...)
 	cluster.WaitForReadiness(names...)
 	// The returned disks get the time to delete what they would take for moved.
 	time.Sleep(3 * shortGrace)
-	cluster.Start(addedNames...)
+	for _, name := range names {
+		command := cluster.NewCommand(harness.GetBinary(t), "data", "--name", name, "--dir", filepath.Join(interim, name))
+		require.NoError(t, command.Start())
+		t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
+	}
 
 	require.Equal(t, len(objects)+1, cluster.WaitForCleanFsck("--deep").Objects)
 	cluster.WaitUntilSettled()

@@ -29,6 +29,8 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)
 		if err == nil {
 			err = n.membership.ApplyReply(reply)
+		} else {
+			n.membership.ApplyRefusal(err)
 		}
 		if ctx.Err() != nil {
 			return

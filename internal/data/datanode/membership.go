@@ -1,6 +1,7 @@
 package datanode
 
 import (
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -11,6 +12,10 @@ import (
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/reconcile"
 )
+
+// maxConflictCount refusals take about 13 s. By then the leader has marked an earlier process of the
+// same node as down, so the conflict is with a running node.
+const maxConflictCount = 30
 
 // StateTracker keeps the newest state that the metadata nodes have sent to a process.
 type StateTracker interface {
@@ -30,13 +35,17 @@ type MembershipConfig struct {
 // Membership decides what a data node tells the leader, which replies it believes, and which writes
 // it acknowledges (I4, I10). It uses no network, clock or goroutine, so the simulation runs it too.
 //
-// One goroutine calls BuildRequest, ApplyReply and HasAssignment. Any may call the other methods.
+// One goroutine calls BuildRequest, ApplyReply, ApplyRefusal and HasAssignment. Any may call the other methods.
 type Membership struct {
 	config MembershipConfig
 	// lineage and assignmentEpoch identify the last assignment. The epoch is zero before the first
 	// assignment of a lineage.
 	lineage         model.Lineage
 	assignmentEpoch model.Epoch
+	// registration is config.Registration, under another name after ApplyRefusal has chosen one.
+	registration ring.Registration
+	// conflictCount is the number of heartbeats since the last reply that were refused as a conflict.
+	conflictCount int
 	// writeState is nil until this process is registered.
 	writeState atomic.Pointer[writeState]
 }
@@ -54,7 +63,7 @@ func NewMembership(config MembershipConfig) *Membership {
 	config.States.ObserveState(indexquery.State{
 		Cluster: saved.ClusterID, Lineage: saved.Lineage, Index: saved.HighestIndex, Witness: saved.Witness,
 	})
-	return &Membership{config: config}
+	return &Membership{config: config, registration: config.Registration}
 }
 
 // BuildRequest returns the next heartbeat.
@@ -73,7 +82,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		report.DiskError, report.BacklogCount = usage.Failure.Error(), 0
 	}
 	return &wire.HeartbeatRequest{
-		Cluster: m.config.Store.GetIdentity().ClusterID, Registration: m.config.Registration, Report: report,
+		Cluster: m.config.Store.GetIdentity().ClusterID, Registration: m.registration, Report: report,
 		Lineage: m.lineage, AssignmentEpoch: m.assignmentEpoch, Witness: m.config.States.GetState().Witness,
 	}
 }
@@ -83,6 +92,7 @@ func (m *Membership) HasAssignment() bool { return m.assignmentEpoch != 0 }
 
 // ApplyReply adopts the reply to a heartbeat, unless it is from another cluster or an earlier lineage.
 func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
+	m.conflictCount = 0
 	state := reply.State
 	if cluster := m.config.Store.GetIdentity().ClusterID; cluster != 0 && state.Cluster != cluster {
 		return model.Errorf(model.CodeWrongCluster, "the metadata nodes belong to cluster %016x and this disk to %016x",
@@ -117,6 +127,20 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 		m.config.Reconciler.ObserveHeartbeat(reply)
 	}
 	return nil
+}
+
+// ApplyRefusal handles the error of a heartbeat. A disk whose name has passed to another disk may
+// hold the only copies of some blobs, so it joins under a name of its own instead of waiting.
+func (m *Membership) ApplyRefusal(err error) {
+	if model.CodeOf(err) != model.CodeConflict || m.config.Store.GetUsage().Blobs == 0 {
+		return
+	}
+	m.conflictCount++
+	if m.conflictCount == maxConflictCount {
+		m.registration.Name = fmt.Sprintf("%s-%08x", m.config.Registration.Name, uint32(m.registration.Disk))
+		m.config.Logger.Warn("the leader refuses this disk's name; registering under another",
+			"name", m.registration.Name, "error", err)
+	}
 }
 
 // CheckRegistered returns an error until the leader has registered this process.
