@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,8 @@ const (
 	oldObjectBucket = "old-objects"
 	oldObjectCount  = 64
 )
+
+var hasUsedNamespaces atomic.Bool
 
 // run is one cluster under one schedule.
 type run struct {
@@ -82,6 +85,7 @@ func (r *run) finishRun() {
 }
 
 func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
+	require.False(t, *namespacesFlag && hasUsedNamespaces.Swap(true), "-namespaces allows one test for each process: use scripts/run-faults.sh")
 	harness.GetBinary(t)
 	harness.ReserveProcessors(t)
 	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{}}
