@@ -245,8 +245,12 @@ func TestRefusalsEndWithinASecondOfALongStall(t *testing.T) {
 
 func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		refusalCounts := map[string]int{}
-		traffic.service.gate.config.RecordRefusals = func(name string, count int) { refusalCounts[name] += count }
+		var flooderRefusalCount atomic.Int64
+		traffic.service.gate.config.RecordRefusals = func(name string, count int) {
+			if name == "flooder" {
+				flooderRefusalCount.Add(int64(count))
+			}
+		}
 		flood := &load{service: traffic.service, name: "flooder", random: rand.New(rand.NewPCG(traffic.random.Uint64(), 0))}
 		const costFactor = 4
 		// Units are not preempted, so a key gains its share only as the flooder's requests end.
@@ -261,7 +265,7 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 		flooded := flood.summarizeOutcomes(start, time.Now())
 		assert.Positive(t, flooded.admittedPerSecond)
 		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now()).refusedCount)
-		assert.GreaterOrEqual(t, refusalCounts["flooder"], max(1, flooded.refusedCount))
+		assert.GreaterOrEqual(t, int(flooderRefusalCount.Load()), max(1, flooded.refusedCount))
 	})
 }
 
