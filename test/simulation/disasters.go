@@ -32,6 +32,7 @@ func ListDisasters() []Disaster {
 		{"crash-loop", (*simulation).runCrashLoop},
 		{"forgotten-term", (*simulation).runForgottenTerm},
 		{"sole-voter-rollback", (*simulation).runSoleVoterRollback},
+		{"majority-rollback", (*simulation).runMajorityRollback},
 	}
 }
 

@@ -99,6 +99,44 @@ func (s *simulation) runSoleVoterRollback() {
 	s.observeGroup(lastKey)
 }
 
+// runMajorityRollback rolls back a majority or all of the disks while no witness is in reach. The group
+// may then be wrong, but the data nodes have seen the newer log and must delete nothing (I10).
+func (s *simulation) runMajorityRollback() {
+	s.formCluster()
+	s.waitUntil(s.checkSettled)
+	s.putObjects(0, 3)
+	damaged := s.metaNodes[s.random.IntN(s.memberCount/2+1):]
+	var oldDisks []*vfs.MemFS
+	for _, node := range damaged {
+		oldDisks = append(oldDisks, copyMetaDisk(node))
+	}
+	s.putObjects(4, 20)
+	s.runUntil(s.now + s.drawDuration(time.Second, 3*s.settings.GCGrace))
+
+	s.exceedBounds()
+	isolation := s.drawDuration(0, observationTime)
+	s.cutOffClients(isolation)
+	for _, node := range s.metaNodes {
+		s.stopMetaNode(node, false)
+	}
+	for index, node := range damaged {
+		s.replaceMetaDisk(node, oldDisks[index])
+		s.startMetaNode(node)
+	}
+	for _, node := range s.dataNodes {
+		if s.drawChance(0.5) {
+			s.crashDataNode(node, s.drawChance(0.5))
+		}
+	}
+	s.runUntil(s.now + isolation + s.drawDuration(0, observationTime))
+	for _, node := range s.metaNodes {
+		if node.running == nil {
+			s.startMetaNode(node)
+		}
+	}
+	s.runUntil(s.now + observationTime)
+}
+
 // observeGroup moves the leadership around, and requires that no member denies one of the keys up to
 // lastKey. A member may refuse to answer.
 func (s *simulation) observeGroup(lastKey int) {

@@ -111,12 +111,17 @@ func (m *metaProcess) hasMember(node *metaNode) bool {
 	return slices.ContainsFunc(m.core.GetMembers(), func(member model.Member) bool { return member.Name == node.name })
 }
 
-// addMember asks the leader m to add a running node. The leader may refuse.
+// addMember probes the node with the report of the leader m, as package consensus does, and then adds
+// it. The probe tells a node that it was removed. The leader may refuse.
 func (m *metaProcess) addMember(node *metaNode) {
-	if node.running != nil {
-		report := node.running.core.GetReport()
-		m.runAfter(0, func() { m.core.AddMember(report, m.countMemberChange) })
-	}
+	report := m.core.GetReport()
+	startCall(m.process, node.host, probeTimeout,
+		func(respond func(wire.MemberReport, error)) { respond(node.running.core.HandleProbe(report), nil) },
+		func(received reply[wire.MemberReport]) {
+			if received.err == nil {
+				m.core.AddMember(received.response, m.countMemberChange)
+			}
+		})
 }
 
 func (m *metaProcess) countMemberChange(_ []byte, _ model.LogIndex, err error) {

@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
+	"photostore/internal/meta/metanode"
 )
 
 const (
@@ -101,7 +102,7 @@ func (s *simulation) startMetaNode(node *metaNode) {
 	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
 	requireSuccess(err, "open the log of "+node.name)
 	m.core = replica.NewCore(replica.Config{
-		Name: node.name, Address: node.name, Random: s.random, Logger: logger,
+		Name: node.name, Address: node.name, Random: s.random, Logger: logger, IsDisposable: metanode.IsDisposable,
 	}, m.storage)
 	m.afterStep, node.running = m.dispatchOutput, m
 	m.repeatEvery(replica.TickInterval, func() {

@@ -7,9 +7,9 @@ import (
 	"photostore/internal/cluster/indexcmd"
 )
 
-// isDisposable implements consensus.Config.IsDisposable. It accepts the commands that the leader
+// IsDisposable implements consensus.Config.IsDisposable. It accepts the commands that the leader
 // derives from its clock and from heartbeats, and which another leader derives again.
-func isDisposable(proposal []byte) bool {
+func IsDisposable(proposal []byte) bool {
 	var batch indexcmd.Batch
 	return codec.Unmarshal(proposal, &batch) == nil && !slices.ContainsFunc(batch.Commands, isRequestedByClient)
 }
