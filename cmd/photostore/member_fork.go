@@ -145,14 +145,16 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("discard the index of the member at %s: %w", address, err)
 		}
 	}
-	_, err = consensus.CallStartingNode(ctx, transport, wire.MethodResolveFork, chosenAddress, &peerAddresses, nodeStartTimeout)
+	_, err = consensus.CallStartingNode(ctx, transport, wire.MethodResolveFork, chosenAddress, &peerAddresses,
+		nodeStartTimeout)
 	if err != nil {
 		return err
 	}
 	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
 		return err
 	}
-	fmt.Printf("\nThe group continues from the index of %s, and garbage collection is off. The writes that this index\n", c.Name)
+	fmt.Printf("\nThe group continues from the index of %s, and garbage collection is off. The writes that this index\n",
+		c.Name)
 	fmt.Println("lacks are still on the data disks. Continue as after a restore; see docs/recovery.md.")
 	return nil
 }
@@ -164,7 +166,8 @@ func planResolution(rows []memberHistory, name string) (chosenAddress string, pe
 	for _, row := range rows {
 		switch {
 		case row.State == "down":
-			return "", nil, fmt.Errorf("no metadata node answers at %s; start it, on an empty directory if its disk is lost", row.Address)
+			return "", nil, fmt.Errorf("no metadata node answers at %s; start it, on an empty directory if its disk is lost",
+				row.Address)
 		case row.State == "leader":
 			return "", nil, fmt.Errorf("%s leads a working group, so there is nothing to resolve", row.Name)
 		case row.Name == name && row.State == "empty":

@@ -27,7 +27,8 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 	}
 	begin := func(core *replica.Core) (replica.Record, error) {
 		if n.storage.HasState() {
-			return replica.Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s holds the index of a cluster", n.config.Name)
+			return replica.Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s holds the index of a cluster",
+				n.config.Name)
 		}
 		return core.BeginBootstrap(peers, model.EntryID{})
 	}
@@ -57,7 +58,8 @@ func (n *Node) Restore(ctx context.Context, addresses []string, directory string
 		backup, err = replica.DecodeRecord(position)
 	}
 	if err != nil {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %v", n.config.Name, err)
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %v",
+			n.config.Name, err)
 	}
 	peers, err := n.collectPeerReports(ctx, addresses)
 	if err != nil {
@@ -101,8 +103,10 @@ func (n *Node) createGroup(
 		if err := n.updateCore(func(core *replica.Core) { core.CompleteBootstrap(record) }); err != nil {
 			return err
 		}
-		if _, err := n.waitForStatus(ctx, func(status Status) bool { return status.Leader != "" && status.LearnerCount == 0 }); err != nil {
-			return model.Errorf(model.CodeOutcomeUnknown, "the cluster exists, but not all members vote yet; see 'photostore member list': %v", err)
+		isFormed := func(status Status) bool { return status.Leader != "" && status.LearnerCount == 0 }
+		if _, err := n.waitForStatus(ctx, isFormed); err != nil {
+			return model.Errorf(model.CodeOutcomeUnknown,
+				"the cluster exists, but not all members vote yet; see 'photostore member list': %v", err)
 		}
 		return nil
 	})
@@ -134,7 +138,8 @@ func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wi
 		return report.Name == n.config.Name && report.Address == n.config.Address
 	})
 	if ownIndex < 0 {
-		return nil, model.Errorf(model.CodeInvalidArgument, "the addresses %v do not include %s at %s", addresses, n.config.Name, n.config.Address)
+		return nil, model.Errorf(model.CodeInvalidArgument, "the addresses %v do not include %s at %s",
+			addresses, n.config.Name, n.config.Address)
 	}
 	return slices.Delete(reports, ownIndex, ownIndex+1), nil
 }
@@ -151,8 +156,10 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 		return nil, model.Errorf(model.CodeInvalidRequest, "no metadata node answers at %s: %v", address, err)
 	}
 	if report.Address != address {
-		if advertised, err := wire.MethodRaftProbe.Call(ctx, n.client, report.Address, &own); err != nil || advertised.ID != report.ID {
-			return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s does not answer at its advertised address %s", report.Name, address, report.Address)
+		advertised, err := wire.MethodRaftProbe.Call(ctx, n.client, report.Address, &own)
+		if err != nil || advertised.ID != report.ID {
+			return nil, model.Errorf(model.CodeInvalidRequest,
+				"metadata node %s at %s does not answer at its advertised address %s", report.Name, address, report.Address)
 		}
 	}
 	return report, nil
@@ -160,7 +167,8 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 
 // CallStartingNode repeats a call while the node at address does not accept it, for up to timeout.
 func CallStartingNode[Request, Response any](
-	ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response], address string, request *Request, timeout time.Duration,
+	ctx context.Context, client *rpc.Client, method rpc.Method[Request,
+		Response], address string, request *Request, timeout time.Duration,
 ) (*Response, error) {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(startPollInterval) {
 		response, err := method.Call(ctx, client, address, request)

@@ -23,9 +23,8 @@ const (
 // watchLeaders keeps a call open to the leader. If the leader's process ends, its kernel resets the
 // connection, and the election starts without a timeout.
 func (n *Node) watchLeaders() {
-	isFollowing := func(status Status) bool { return status.Leader != "" && status.Leader != n.config.Address }
 	for n.ctx.Err() == nil {
-		status, err := n.waitForStatus(n.ctx, isFollowing)
+		status, err := n.waitForStatus(n.ctx, n.isFollowing)
 		if err != nil {
 			return
 		}

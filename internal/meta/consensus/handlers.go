@@ -16,10 +16,12 @@ const adminTimeout = 2 * time.Second
 
 func (n *Node) registerHandlers(server *rpc.Server) {
 	wire.MethodRaftStep.HandleInline(server, func(request *wire.RaftMessage, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-		responder.Respond(nil, nil, n.updateCore(func(core *replica.Core) { core.Step(request.SenderAddress, request.Message) }))
+		responder.Respond(nil, nil,
+			n.updateCore(func(core *replica.Core) { core.Step(request.SenderAddress, request.Message) }))
 	})
 	wire.MethodRaftProbe.Handle(server, func(_ context.Context, report *wire.MemberReport) (*wire.MemberReport, error) {
-		return queryCore(n, func(core *replica.Core) (*wire.MemberReport, error) { return new(core.HandleProbe(*report)), nil })
+		return queryCore(n,
+			func(core *replica.Core) (*wire.MemberReport, error) { return new(core.HandleProbe(*report)), nil })
 	})
 	wire.MethodRaftWatch.Handle(server, n.handleWatch)
 
@@ -61,7 +63,9 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 	})
 }
 
-func handleAdminMethod[Request, Response any](server *rpc.Server, method rpc.Method[Request, Response], serve func(context.Context, Request) (Response, error)) {
+func handleAdminMethod[Request, Response any](
+	server *rpc.Server, method rpc.Method[Request, Response], serve func(context.Context, Request) (Response, error),
+) {
 	method.Handle(server, func(ctx context.Context, request *Request) (*Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
@@ -70,7 +74,9 @@ func handleAdminMethod[Request, Response any](server *rpc.Server, method rpc.Met
 	})
 }
 
-func (n *Node) openCheckpoint(ctx context.Context, request *wire.OpenCheckpointRequest) (opened *wire.Checkpoint, err error) {
+func (n *Node) openCheckpoint(
+	ctx context.Context, request *wire.OpenCheckpointRequest,
+) (opened *wire.Checkpoint, err error) {
 	if !n.GetStatus().IsInitialized {
 		return nil, model.Errorf(model.CodeUnavailable, "metadata node %s is empty", n.config.Name)
 	}
@@ -102,12 +108,14 @@ func (n *Node) addMember(ctx context.Context, address string) (model.Member, err
 	if err != nil {
 		return model.Member{}, err
 	}
-	_, _, err = n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) { core.AddMember(*report, done) })
+	_, _, err = n.awaitProposal(ctx,
+		func(core *replica.Core, done replica.ProposalCallback) { core.AddMember(*report, done) })
 	return replica.NewLearner(*report), err
 }
 
 func (n *Node) removeMember(ctx context.Context, name string) (rpc.Empty, error) {
-	_, _, err := n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) { core.RemoveMember(name, done) })
+	_, _, err := n.awaitProposal(ctx,
+		func(core *replica.Core, done replica.ProposalCallback) { core.RemoveMember(name, done) })
 	return rpc.Empty{}, err
 }
 
@@ -115,7 +123,8 @@ func (n *Node) transferLeadership(ctx context.Context, name string) (rpc.Empty, 
 	if name == n.config.Name && n.GetStatus().IsLeader {
 		return rpc.Empty{}, nil
 	}
-	if _, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.TransferLeadership(name) }); err != nil {
+	startTransfer := func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.TransferLeadership(name) }
+	if _, err := queryCore(n, startTransfer); err != nil {
 		return rpc.Empty{}, err
 	}
 	if _, err := n.waitForStatus(ctx, func(status Status) bool { return status.LeaderName == name }); err != nil {

@@ -120,7 +120,8 @@ func Open(config Config) (*Node, error) {
 	if err := storage.CheckOwner(config.Name, config.Address); err != nil {
 		return nil, errors.Join(err, storage.Close())
 	}
-	checkpoints, err := checkpoint.NewSource(config.FS, config.FS.PathJoin(config.Directory, "checkpoints"), storage.Checkpoint)
+	checkpoints, err := checkpoint.NewSource(config.FS, config.FS.PathJoin(config.Directory, "checkpoints"),
+		storage.Checkpoint)
 	if err != nil {
 		return nil, errors.Join(err, storage.Close())
 	}
@@ -213,7 +214,8 @@ func (n *Node) publishStatus() {
 		}
 	}
 	n.status.Store(status)
-	if hasNewMembers || current.Leader != previous.Leader || current.IsLeader != previous.IsLeader || current.Term != previous.Term {
+	hasNewLeader := current.Leader != previous.Leader || current.IsLeader != previous.IsLeader
+	if hasNewMembers || hasNewLeader || current.Term != previous.Term {
 		close(n.roleChanged)
 		n.roleChanged = make(chan struct{})
 	}
@@ -271,7 +273,9 @@ func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, model.LogIndex
 	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) { core.Propose(data, done) })
 }
 
-func (n *Node) awaitProposal(ctx context.Context, submit func(*replica.Core, replica.ProposalCallback)) ([]byte, model.LogIndex, error) {
+func (n *Node) awaitProposal(
+	ctx context.Context, submit func(*replica.Core, replica.ProposalCallback),
+) ([]byte, model.LogIndex, error) {
 	type outcome struct {
 		result []byte
 		index  model.LogIndex
@@ -360,6 +364,10 @@ func (n *Node) newStoppedError(code model.Code) error {
 	return model.Errorf(code, "%s has stopped: %v", n.config.Name, n.Err())
 }
 
+func (n *Node) isFollowing(status Status) bool {
+	return status.Leader != "" && status.Leader != n.config.Address
+}
+
 // Close transfers leadership, if this member has it, and stops. The node does not use the state
 // machine afterwards.
 func (n *Node) Close() error {
@@ -367,7 +375,7 @@ func (n *Node) Close() error {
 	if isTransferring {
 		ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
 		defer cancel()
-		if _, err := n.waitForStatus(ctx, func(status Status) bool { return status.Leader != "" && status.Leader != n.config.Address }); err != nil {
+		if _, err := n.waitForStatus(ctx, n.isFollowing); err != nil {
 			n.config.Logger.Warn("stopping without a successor", "error", err)
 		}
 	}

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 )
+
+// resourceErrors fail a verification without saying anything about the files.
+var resourceErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC}
 
 // startChecksum replaces the checksum in progress, so that at most one pins an old state.
 func (n *Node) startChecksum(task replica.ChecksumTask) {
@@ -68,6 +73,10 @@ func (n *Node) verifyFiles(ctx context.Context) (isCorrupt bool) {
 		n.config.Logger.Warn("cannot create or remove the checkpoint for a verification", "error", err)
 	}
 	if corruption == nil || ctx.Err() != nil {
+		return false
+	}
+	if slices.ContainsFunc(resourceErrors, func(shortage error) bool { return errors.Is(corruption, shortage) }) {
+		n.config.Logger.Warn("cannot verify this member's index", "error", corruption)
 		return false
 	}
 	n.config.Logger.Error("this member's index is corrupt", "error", corruption)

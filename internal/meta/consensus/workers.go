@@ -111,7 +111,8 @@ func (n *Node) sendMessage(envelope replica.Envelope) {
 		method = method.WithLane(rpc.LaneSmall)
 	}
 	// Raft repeats what is lost.
-	_ = method.Send(n.client, envelope.Address, &wire.RaftMessage{SenderAddress: n.config.Address, Message: envelope.Message}, nil)
+	_ = method.Send(n.client, envelope.Address,
+		&wire.RaftMessage{SenderAddress: n.config.Address, Message: envelope.Message}, nil)
 }
 
 func (n *Node) probeMember(member model.Member, report *wire.MemberReport) {

@@ -42,7 +42,9 @@ type BackupFile struct {
 // WriteBackup writes a backup to directory, which must be empty or absent, from the first of
 // addresses that provides an intact checkpoint. If mustBeCurrent is set, the backup includes every write
 // that was acknowledged before the call.
-func (r Receiver) WriteBackup(ctx context.Context, addresses []string, directory string, mustBeCurrent bool) (*Backup, error) {
+func (r Receiver) WriteBackup(
+	ctx context.Context, addresses []string, directory string, mustBeCurrent bool,
+) (*Backup, error) {
 	if names, err := r.FS.List(directory); len(names) > 0 {
 		return nil, fmt.Errorf("backup directory %s is not empty", directory)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -51,7 +53,8 @@ func (r Receiver) WriteBackup(ctx context.Context, addresses []string, directory
 	var failures error
 	for _, address := range addresses {
 		createdAt := time.Now().UTC()
-		checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address, &wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
+		checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address,
+			&wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
@@ -71,8 +74,11 @@ func (r Receiver) WriteBackup(ctx context.Context, addresses []string, directory
 	return nil, fmt.Errorf("no metadata node provided an intact checkpoint: %w", failures)
 }
 
-func writeManifest(ctx context.Context, fileSystem vfs.FS, directory string, checkpoint *wire.Checkpoint, createdAt time.Time) (*Backup, error) {
-	backup := &Backup{Version: backupVersion, CreatedAt: createdAt, Index: checkpoint.Position.Index, Record: checkpoint.Position.Record}
+func writeManifest(
+	ctx context.Context, fileSystem vfs.FS, directory string, checkpoint *wire.Checkpoint, createdAt time.Time,
+) (*Backup, error) {
+	backup := &Backup{Version: backupVersion, CreatedAt: createdAt, Index: checkpoint.Position.Index,
+		Record: checkpoint.Position.Record}
 	for _, file := range checkpoint.Files {
 		checksum, err := computeChecksum(ctx, fileSystem, fileSystem.PathJoin(directory, filesDirectory), file)
 		if err != nil {
@@ -84,11 +90,14 @@ func writeManifest(ctx context.Context, fileSystem vfs.FS, directory string, che
 	if err != nil {
 		return nil, err
 	}
-	return backup, errors.Join(writeFile(fileSystem, fileSystem.PathJoin(directory, manifestName), manifest), syncParent(fileSystem, directory))
+	return backup, errors.Join(writeFile(fileSystem, fileSystem.PathJoin(directory, manifestName), manifest),
+		syncParent(fileSystem, directory))
 }
 
 // StageBackup copies the backup in directory to stagedDirectory and verifies the copy.
-func StageBackup(ctx context.Context, fileSystem vfs.FS, directory, stagedDirectory string) (model.AppliedPosition, error) {
+func StageBackup(
+	ctx context.Context, fileSystem vfs.FS, directory, stagedDirectory string,
+) (model.AppliedPosition, error) {
 	backup, err := readManifest(fileSystem, directory)
 	if err != nil {
 		return model.AppliedPosition{}, err
@@ -100,7 +109,8 @@ func StageBackup(ctx context.Context, fileSystem vfs.FS, directory, stagedDirect
 	for _, file := range backup.Files {
 		files = append(files, file.CheckpointFile)
 	}
-	if err := copyFiles(ctx, newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory)), files, fileSystem, stagedDirectory); err != nil {
+	read := newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory))
+	if err := copyFiles(ctx, read, files, fileSystem, stagedDirectory); err != nil {
 		return model.AppliedPosition{}, err
 	}
 	for _, file := range backup.Files {
@@ -109,7 +119,8 @@ func StageBackup(ctx context.Context, fileSystem vfs.FS, directory, stagedDirect
 			return model.AppliedPosition{}, err
 		}
 		if checksum != file.CRC64NVME {
-			return model.AppliedPosition{}, fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d", file.Name, checksum, file.CRC64NVME)
+			return model.AppliedPosition{}, fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d",
+				file.Name, checksum, file.CRC64NVME)
 		}
 	}
 	return model.AppliedPosition{Index: backup.Index, Record: backup.Record}, nil

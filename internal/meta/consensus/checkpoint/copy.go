@@ -39,7 +39,9 @@ func newLocalReader(fileSystem vfs.FS, directory string) chunkReader {
 
 // copyFiles durably copies to directory the files that it does not hold yet. A file gets its name
 // only when it is complete, so a copy that was interrupted at any point can be resumed.
-func copyFiles(ctx context.Context, read chunkReader, files []wire.CheckpointFile, fileSystem vfs.FS, directory string) error {
+func copyFiles(
+	ctx context.Context, read chunkReader, files []wire.CheckpointFile, fileSystem vfs.FS, directory string,
+) error {
 	if err := fileSystem.MkdirAll(directory, directoryMode); err != nil {
 		return err
 	}
@@ -88,7 +90,8 @@ func checkFreeSpace(fileSystem vfs.FS, directory string, files []wire.Checkpoint
 		neededBytes += file.Size
 	}
 	if neededBytes > int64(usage.AvailBytes) {
-		return model.Errorf(model.CodeDiskFull, "the copy needs %d more bytes in %s, and %d are free", neededBytes, directory, usage.AvailBytes)
+		return model.Errorf(model.CodeDiskFull, "the copy needs %d more bytes in %s, and %d are free",
+			neededBytes, directory, usage.AvailBytes)
 	}
 	return nil
 }

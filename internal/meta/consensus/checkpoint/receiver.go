@@ -44,7 +44,8 @@ func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.C
 	}
 	// A missing ID parses as zero, which names no checkpoint.
 	resumedID, _ := strconv.ParseUint(string(idText), 10, 64)
-	checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address, &wire.OpenCheckpointRequest{ResumedID: wire.CheckpointID(resumedID)})
+	checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address,
+		&wire.OpenCheckpointRequest{ResumedID: wire.CheckpointID(resumedID)})
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,8 @@ func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.C
 
 // Discard durably deletes what Fetch has left in and beside directory.
 func Discard(fileSystem vfs.FS, directory string) error {
-	return errors.Join(fileSystem.RemoveAll(getIDPath(directory)), fileSystem.RemoveAll(directory), syncParent(fileSystem, directory))
+	return errors.Join(fileSystem.RemoveAll(getIDPath(directory)), fileSystem.RemoveAll(directory),
+		syncParent(fileSystem, directory))
 }
 
 func getIDPath(directory string) string { return directory + ".id" }

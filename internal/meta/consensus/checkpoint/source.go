@@ -46,7 +46,9 @@ type lease struct {
 
 // NewSource deletes the checkpoints that an earlier process left in directory. create writes a
 // checkpoint to a new directory.
-func NewSource(fileSystem vfs.FS, directory string, create func(directory string) (model.AppliedPosition, error)) (*Source, error) {
+func NewSource(
+	fileSystem vfs.FS, directory string, create func(directory string) (model.AppliedPosition, error),
+) (*Source, error) {
 	source := &Source{fileSystem: fileSystem, directory: directory, create: create, leases: map[wire.CheckpointID]*lease{}}
 	return source, errors.Join(fileSystem.RemoveAll(directory), fileSystem.MkdirAll(directory, directoryMode))
 }
@@ -82,12 +84,14 @@ func (s *Source) Read(request *wire.ReadCheckpointRequest) (*buffer.Buffer, erro
 	if checkpoint == nil {
 		return nil, model.Errorf(model.CodeNotFound, "checkpoint %d has expired, or its member was restarted", request.ID)
 	}
-	isListed := slices.ContainsFunc(checkpoint.Files, func(file wire.CheckpointFile) bool { return file.Name == request.Name })
+	isListed := slices.ContainsFunc(checkpoint.Files,
+		func(file wire.CheckpointFile) bool { return file.Name == request.Name })
 	if !isListed || request.Offset < 0 || request.Length <= 0 || request.Length > chunkBytes {
 		return nil, model.Errorf(model.CodeInvalidArgument, "cannot read %d bytes at offset %d of %q in checkpoint %d",
 			request.Length, request.Offset, request.Name, request.ID)
 	}
-	return newLocalReader(s.fileSystem, s.getDirectory(request.ID))(context.Background(), request.Name, request.Offset, request.Length)
+	return newLocalReader(s.fileSystem, s.getDirectory(request.ID))(context.Background(), request.Name, request.Offset,
+		request.Length)
 }
 
 // Close deletes a checkpoint, if it exists.

@@ -430,6 +430,7 @@ func (c *Core) isEstablishedLeader() bool {
 func (c *Core) startNode() {
 	// The commit index is not synced, so the applied index can be ahead of it.
 	c.state.Commit = max(c.state.Commit, c.record.Applied.Index)
+	logger := &raft.DefaultLogger{Logger: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug)}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.state.ID,
 		ElectionTick:              maxLeaderTimeoutTicks,
@@ -446,7 +447,7 @@ func (c *Core) startNode() {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug)}},
+		Logger:                    raftLogger{logger},
 	})
 	if err != nil {
 		panic(fmt.Errorf("create the Raft node: %w", err))
@@ -463,7 +464,8 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.core.state
-	return &raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(state.Commit)}, s.core.record.buildConfState(), nil
+	hardState := &raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(state.Commit)}
+	return hardState, s.core.record.buildConfState(), nil
 }
 
 // Snapshot returns an offer without data; see filterSnapshotOffer.

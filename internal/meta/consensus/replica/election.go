@@ -213,7 +213,8 @@ func (c *Core) TransferLeadership(name string) error {
 	}
 	target, _ := c.chooseSuccessor(name)
 	if target == raft.None && name != "" {
-		return model.Errorf(model.CodeInvalidRequest, "member %q cannot lead: it is unreachable, stalled, corrupt or still a learner", name)
+		return model.Errorf(model.CodeInvalidRequest,
+			"member %q cannot lead: it is unreachable, stalled, corrupt or still a learner", name)
 	} else if target == raft.None {
 		return model.Errorf(model.CodeInvalidRequest, "no other voter is reachable and healthy")
 	}

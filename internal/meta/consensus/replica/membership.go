@@ -70,7 +70,8 @@ func (c *Core) beginGroup(peers []wire.MemberReport, base model.EntryID) (Record
 // CheckEmpty returns an error unless the sender of report has no state and no group has contacted it.
 func CheckEmpty(report wire.MemberReport) error {
 	if report.Group != 0 || report.Term != 0 || !report.IsNewID {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s already belongs to a cluster; init and restore need empty nodes", report.Name, report.Address)
+		return model.Errorf(model.CodeInvalidRequest,
+			"metadata node %s at %s already belongs to a cluster; init and restore need empty nodes", report.Name, report.Address)
 	}
 	return nil
 }
@@ -112,7 +113,8 @@ func (c *Core) AddMember(report wire.MemberReport, done ProposalCallback) {
 			return c.record.Members, nil
 		}
 		if !c.canJoin(report) {
-			return nil, model.Errorf(model.CodeInvalidRequest, "node %q at %s belongs to another cluster; start it on an empty directory", report.Name, report.Address)
+			return nil, model.Errorf(model.CodeInvalidRequest,
+				"node %q at %s belongs to another cluster; start it on an empty directory", report.Name, report.Address)
 		}
 		return appendLearner(c.record.Members, report)
 	})
@@ -127,9 +129,11 @@ func (c *Core) RemoveMember(name string, done ProposalCallback) {
 			return nil, newNoMemberError(name)
 		}
 		members := slices.Delete(slices.Clone(c.record.Members), index, index+1)
-		reachable := slices.DeleteFunc(slices.Clone(members), func(member model.Member) bool { return !c.isReachable(member.ID) })
+		reachable := slices.DeleteFunc(slices.Clone(members),
+			func(member model.Member) bool { return !c.isReachable(member.ID) })
 		if countVoters(reachable) <= countVoters(members)/2 {
-			return nil, model.Errorf(model.CodeInvalidRequest, "without %q only %d of %d voters are reachable, which is no majority",
+			return nil, model.Errorf(model.CodeInvalidRequest,
+				"without %q only %d of %d voters are reachable, which is no majority",
 				name, countVoters(reachable), countVoters(members))
 		}
 		if name != c.config.Name {
@@ -146,7 +150,8 @@ func (c *Core) RemoveMember(name string, done ProposalCallback) {
 // leaves in the same change: it will never vote again, so no majority becomes harder to reach.
 func (c *Core) replaceMember(member model.Member, report wire.MemberReport) {
 	index := findMemberByID(c.record.Members, member.ID)
-	if index < 0 || report.Name != member.Name || report.Address != member.Address || !c.canJoin(report) || !c.canChangeMembers() {
+	isSameNode := report.Name == member.Name && report.Address == member.Address
+	if index < 0 || !isSameNode || !c.canJoin(report) || !c.canChangeMembers() {
 		return
 	}
 	c.config.Logger.Warn("a member returned without its Raft state and rejoins as a learner", "member", member.Name)
@@ -162,7 +167,8 @@ func (c *Core) promoteLearner() {
 			continue
 		}
 		peer, progress := c.getPeer(member.ID), c.node.Status().Progress[member.ID]
-		hasCaughtUp := progress.State == tracker.StateReplicate && peer.previousCommit > 0 && progress.Match >= peer.previousCommit
+		isReplicating := progress.State == tracker.StateReplicate
+		hasCaughtUp := isReplicating && peer.previousCommit > 0 && progress.Match >= peer.previousCommit
 		peer.previousCommit = c.state.Commit
 		if hasCaughtUp && c.isReachable(member.ID) && c.canChangeMembers() {
 			members := slices.Clone(c.record.Members)

@@ -45,18 +45,21 @@ func (c *Core) Propose(data []byte, done ProposalCallback) {
 
 func (c *Core) queueEntry(data []byte, done ProposalCallback) {
 	queue := &c.proposals
+	pendingCount := len(queue.waiting) + len(queue.appended)
 	var err error
 	switch {
 	case len(data) > 1+MaxProposalBytes:
-		err = model.Errorf(model.CodeInvalidRequest, "the proposal has %d bytes, and the limit is %d", len(data)-1, MaxProposalBytes)
+		err = model.Errorf(model.CodeInvalidRequest, "the proposal has %d bytes, and the limit is %d",
+			len(data)-1, MaxProposalBytes)
 	case c.state.Fence.IsSet():
 		err = c.newFencedError()
 	case c.role != raft.StateLeader:
 		err = c.newNotLeaderError()
 	case c.record.IsForming:
 		err = model.Errorf(model.CodeUnavailable, "the first members of the metadata group are still receiving the index")
-	case queue.totalBytes+len(data) > maxPendingProposalBytes || len(queue.waiting)+len(queue.appended) >= maxPendingProposals:
-		err = model.Errorf(model.CodeOverloaded, "the metadata leader has %d bytes of uncommitted proposals", queue.totalBytes)
+	case queue.totalBytes+len(data) > maxPendingProposalBytes || pendingCount >= maxPendingProposals:
+		err = model.Errorf(model.CodeOverloaded, "the metadata leader has %d bytes of uncommitted proposals",
+			queue.totalBytes)
 	default:
 		queue.waiting = append(queue.waiting, proposal{entry: &raftpb.Entry{Data: data}, done: done})
 		queue.totalBytes += len(data)
@@ -108,7 +111,8 @@ func (c *Core) completeProposals(results map[uint64][]byte) {
 // failProposals runs when leadership ends.
 func (c *Core) failProposals() {
 	queue := &c.proposals
-	c.dropProposals(queue.appended, model.Errorf(model.CodeOutcomeUnknown, "%s lost leadership before the proposal was applied", c.config.Name))
+	c.dropProposals(queue.appended,
+		model.Errorf(model.CodeOutcomeUnknown, "%s lost leadership before the proposal was applied", c.config.Name))
 	c.dropProposals(queue.waiting, c.newNotLeaderError())
 	queue.appended, queue.waiting, queue.membershipIndex = nil, nil, 0
 }

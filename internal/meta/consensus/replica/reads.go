@@ -47,7 +47,8 @@ func (c *Core) Read(done func(error)) {
 	if err := c.checkServing(); err != nil {
 		c.finishReads([]pendingRead{read}, err)
 	} else if len(queue.unconfirmed)+len(queue.confirmed) >= maxPendingReads {
-		c.finishReads([]pendingRead{read}, model.Errorf(model.CodeOverloaded, "%s has %d pending reads", c.config.Name, maxPendingReads))
+		c.finishReads([]pendingRead{read},
+			model.Errorf(model.CodeOverloaded, "%s has %d pending reads", c.config.Name, maxPendingReads))
 	} else {
 		queue.unconfirmed = append(queue.unconfirmed, read)
 	}
@@ -119,10 +120,12 @@ func (c *Core) releaseReads() {
 func (c *Core) expireReads() {
 	isExpired := func(read pendingRead) bool { return read.deadline <= c.now }
 	if reads := takeReads(&c.reads.unconfirmed, isExpired); len(reads) > 0 {
-		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s cannot reach a majority of the metadata group", c.config.Name))
+		c.finishReads(reads,
+			model.Errorf(model.CodeUnavailable, "%s cannot reach a majority of the metadata group", c.config.Name))
 	}
 	if reads := takeReads(&c.reads.confirmed, isExpired); len(reads) > 0 {
-		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s has not applied log entry %d yet", c.config.Name, reads[0].index))
+		c.finishReads(reads,
+			model.Errorf(model.CodeUnavailable, "%s has not applied log entry %d yet", c.config.Name, reads[0].index))
 	}
 }
 

@@ -85,7 +85,7 @@ func (c *Core) startNodeIfReady() {
 	for _, peer := range c.peers {
 		term = max(term, peer.report.Term)
 	}
-	if term > c.state.Term || term > 0 && c.state.Vote == raft.None {
+	if term > c.state.Term || (term > 0 && c.state.Vote == raft.None) {
 		c.state.Term, c.state.Vote = term, c.state.ID
 	}
 	c.recovery.startTerm = term
@@ -169,7 +169,8 @@ func (c *Core) handleRollback() {
 // Raft also commits up to that index without comparing logs. After a rollback that is safe only if
 // the log ends in the leader's term. Otherwise the commit index arrives with the next append.
 func (c *Core) filterHeartbeat(message *raftpb.Message) bool {
-	if message.GetTerm() == c.state.Term && !c.checkAcknowledgement(model.EntryID{Term: c.state.Term, Index: message.GetCommit()}) {
+	acknowledged := model.EntryID{Term: message.GetTerm(), Index: message.GetCommit()}
+	if acknowledged.Term == c.state.Term && !c.checkAcknowledgement(acknowledged) {
 		return false
 	}
 	if c.lastEntry.Term != message.GetTerm() {

@@ -89,7 +89,8 @@ func OpenStorage(fileSystem vfs.FS, directory string, machine StateMachine, logg
 }
 
 func newStorage(fileSystem vfs.FS, directory string, log *raftlog.Log, machine StateMachine) *Storage {
-	s := &Storage{log: log, machine: machine, fileSystem: fileSystem, stagedDirectory: fileSystem.PathJoin(directory, "staged")}
+	s := &Storage{log: log, machine: machine, fileSystem: fileSystem,
+		stagedDirectory: fileSystem.PathJoin(directory, "staged")}
 	s.changes.Store(new(quorumread.ChangeTable))
 	return s
 }
@@ -240,9 +241,14 @@ func (s *Storage) applyProposals(proposals []model.Proposal, result *ApplyResult
 func (s *Storage) Checkpoint(directory string) (model.AppliedPosition, error) {
 	s.installMutex.RLock()
 	defer s.installMutex.RUnlock()
+	appliedIndex := s.machine.GetPosition().Index
 	position, err := s.machine.Checkpoint(directory)
 	if err != nil {
 		return position, err
+	}
+	// A damaged write-ahead log reads as a shorter one, which would pass the receiver's verification.
+	if position.Index < appliedIndex {
+		return position, fmt.Errorf("the checkpoint ends at log index %d, expected at least %d", position.Index, appliedIndex)
 	}
 	return position, s.writeHistory(directory, s.log.GetHistory().SliceThrough(uint64(position.Index)))
 }
