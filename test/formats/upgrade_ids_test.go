@@ -21,7 +21,7 @@ func TestUpgradeKeepsStoredVersionIDsAndCountsBuckets(t *testing.T) {
 	metadata := cluster.ConnectMetadata()
 	harness.WaitUntil(t, func() error {
 		_, state, err := metadata.Query(t.Context(), indexquery.Query{BucketUsage: true})
-		if err == nil && state.IDKey == (model.IDKey{}) {
+		if err == nil && state.IDKey.IsZero() {
 			return errors.New("the cluster has no ID key")
 		}
 		return err

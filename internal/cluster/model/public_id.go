@@ -11,15 +11,17 @@ import (
 // IDKey makes the version and upload IDs that clients see unguessable. The zero value, which a cluster
 // has until it reaches Format2, hides nothing. Otherwise it never changes within a lineage.
 type IDKey struct {
-	_      struct{} `cbor:",toarray"`
-	Secret [16]byte
+	Secret [16]byte `cbor:"1,keyasint"`
 	// LastPlainID is the last ID that was assigned before the key. Clients may have stored those IDs,
 	// so they keep their plain form.
-	LastPlainID uint64
+	LastPlainID uint64 `cbor:"2,keyasint,omitempty"`
 }
 
+// IsZero reports whether the cluster has no key.
+func (k IDKey) IsZero() bool { return k == IDKey{} }
+
 // IsPlain reports whether clients see id as a number, from which they can guess others.
-func (k IDKey) IsPlain(id uint64) bool { return k == IDKey{} || id <= k.LastPlainID }
+func (k IDKey) IsPlain(id uint64) bool { return k.IsZero() || id <= k.LastPlainID }
 
 // UnassignedID is a well-formed version or upload ID that names nothing.
 const UnassignedID = math.MaxUint64 - 1

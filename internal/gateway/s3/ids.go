@@ -12,7 +12,7 @@ func (r *request) getIDCodec() *model.IDCodec {
 	}
 	key := r.index.GetState().IDKey
 	codec := model.NewIDCodec(key)
-	if key != (model.IDKey{}) {
+	if !key.IsZero() {
 		r.idCodec = codec
 	}
 	return codec
@@ -25,7 +25,7 @@ func (r *request) parseVersionParameter() (err error) {
 	if !isPresent {
 		return nil
 	}
-	if len(text) == model.EncryptedIDLength && r.index.GetState().IDKey == (model.IDKey{}) {
+	if len(text) == model.EncryptedIDLength && r.index.GetState().IDKey.IsZero() {
 		if _, err := r.index.RefreshState(r.Context()); err != nil {
 			return err
 		}

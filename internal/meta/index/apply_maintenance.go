@@ -31,7 +31,7 @@ func (t *transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 	case command.CountUsage:
 		t.countUsage()
 	case command.SetIDSecret != nil:
-		if t.Format >= model.Format2 && t.IDKey == (model.IDKey{}) {
+		if t.Format >= model.Format2 && t.IDKey.IsZero() {
 			t.IDKey = model.IDKey{Secret: *command.SetIDSecret, LastPlainID: t.LastID}
 			t.ConfigVersion++
 		}

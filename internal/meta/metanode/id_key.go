@@ -11,7 +11,7 @@ import (
 // machine is deterministic, so the leader draws the secret.
 func (n *node) planIDKey() []indexcmd.Command {
 	state := n.index.GetState()
-	if state.Format < model.Format2 || state.IDKey != (model.IDKey{}) {
+	if state.Format < model.Format2 || !state.IDKey.IsZero() {
 		return nil
 	}
 	secret := new([16]byte)
