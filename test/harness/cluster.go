@@ -15,8 +15,12 @@ package harness
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -167,10 +171,23 @@ func (c *Cluster) Terminate(names ...string) {
 	c.WaitForExit(names...)
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP, and returns once no thread of the nodes can run. Delivery takes milliseconds under load.
 func (c *Cluster) Pause(names ...string) {
 	c.t.Helper()
 	c.signalNodes(syscall.SIGSTOP, names)
+	for _, name := range names {
+		pid := c.GetNode(name).PID
+		require.Eventually(c.t, func() bool { return !hasRunnableThread(pid) }, time.Minute, time.Millisecond)
+	}
+}
+
+// hasRunnableThread reports whether a thread of the process is running or in an interruptible sleep.
+func hasRunnableThread(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		status, _ := os.ReadFile(path) // A thread that has ended has no status.
+		return strings.Contains(string(status), "State:\tR") || strings.Contains(string(status), "State:\tS")
+	})
 }
 
 // Resume sends SIGCONT.
