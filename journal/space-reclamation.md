@@ -67,3 +67,11 @@ Three cases needed more than the overwrite:
 - A torn or failed write belongs to no record, but holds a user's bytes. After a scan, everything outside the live records is erased.
 - A record that was replaced because of a bad sector. Overwriting part of that page would fail the whole disk, so the erasure reads
   first and writes only the pages that are readable and not zero. That also keeps it from filling holes.
+
+`BenchmarkReclaim` in seconds, three alternating runs on a loaded machine:
+
+| blob size | without erasure | with erasure |
+|--:|---|---|
+| 64 KiB | 0.62; 0.67; 0.73 | 0.97; 1.03; 1.03 |
+| 256 KiB | 0.18; 0.19; 0.28 | 0.32; 0.42; 0.50 |
+| 2 MiB | 0.08; 0.08; 0.11 | 0.11; 0.14; 0.12 |
