@@ -33,6 +33,7 @@ type connection struct {
 	state    atomic.Int32
 	recorder headerRecorder
 	reader   *bufio.Reader
+	parser   parser
 	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
 	idleDeadlineSetAt time.Time
 	response          response

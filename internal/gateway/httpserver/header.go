@@ -38,8 +38,15 @@ func (r *headerRecorder) isAtLimit() bool { return r.maxSize > 0 && len(r.record
 func (c *connection) readRequest() (*http.Request, int, error) {
 	// A complete header is parsed without a refill of the buffer, so received stays valid.
 	received, _ := c.reader.Peek(c.reader.Buffered())
-	isComplete := bytes.Contains(received, []byte("\r\n\r\n"))
-	if !isComplete {
+	lastLineEnd := bytes.Index(received, []byte("\r\n\r\n"))
+	isComplete := lastLineEnd >= 0
+	if isComplete {
+		request := c.parser.parseRequest(string(received[:lastLineEnd+len("\r\n")]), c.reader)
+		if request != nil {
+			_, _ = c.reader.Discard(lastLineEnd + len("\r\n\r\n")) // These bytes are buffered.
+			return request, 0, nil
+		}
+	} else {
 		c.setReadTimeout(c.server.HeaderTimeout)
 		c.recorder.maxSize, c.recorder.recorded = c.server.MaxHeaderSize, bytes.Clone(received)
 	}

@@ -1,10 +1,11 @@
-// Package httpserver is an HTTP/1.1 connection loop for an http.Handler. net/http parses the
-// requests and frames their bodies.
+// Package httpserver is an HTTP/1.1 connection loop for an http.Handler. It parses the usual
+// request itself (see parser), and leaves the others and their bodies to net/http.
 //
 // It replaces http.Server, which for every request starts a goroutine to watch the socket, derives
 // contexts, resets timers, copies the header and splits the response over several system calls.
 // journal/cpu-per-request.md has the figures. Unlike there, a request's context does not end when
-// its client disconnects, and the type of a response is never guessed.
+// its client disconnects, the type of a response is never guessed, and a handler must not use its
+// request after it has returned.
 package httpserver
 
 import (
