@@ -53,12 +53,15 @@ type Object struct {
 }
 
 // FormatETag returns the object's entity tag without quotes.
-func (o *Object) FormatETag() string {
-	tag := hex.EncodeToString(o.MD5[:])
-	if o.PartCount > 0 {
-		tag += "-" + strconv.Itoa(o.PartCount)
+func (o *Object) FormatETag() string { return string(AppendETag(nil, o.MD5, o.PartCount)) }
+
+// AppendETag appends what FormatETag returns for an object with this MD5 and PartCount.
+func AppendETag(text []byte, digest [16]byte, partCount int) []byte {
+	text = hex.AppendEncode(text, digest[:])
+	if partCount > 0 {
+		text = strconv.AppendInt(append(text, '-'), int64(partCount), 10)
 	}
-	return tag
+	return text
 }
 
 // Attributes are the properties that a client attaches to an object.

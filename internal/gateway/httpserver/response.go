@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"net/http"
 	"strconv"
 	"strings"
@@ -32,6 +33,8 @@ type exchangeState struct {
 	request *http.Request
 	body    requestBody
 	status  int
+	// fields are sent in addition to response.header.
+	fields []Field
 	// declaredSize is the Content-Length, or negative.
 	declaredSize, writtenSize int64
 	// pending is the start of a body of unknown length.
@@ -54,6 +57,23 @@ func Summarize(writer http.ResponseWriter) Summary {
 	return Summary{Status: r.status, ReceivedSize: r.body.readSize, SentSize: r.writtenSize}
 }
 
+// Field is a header field whose name is sent as it is.
+type Field struct{ Name, Value string }
+
+// WriteHeader is writer.WriteHeader for a final status, with fields that writer.Header does not
+// have. A Server's writer takes them without the cost of a map. They must not change afterwards.
+func WriteHeader(writer http.ResponseWriter, status int, fields []Field) {
+	r, isOwn := writer.(*response)
+	if !isOwn {
+		for _, field := range fields {
+			writer.Header()[field.Name] = []string{field.Value}
+		}
+	} else if r.status == 0 {
+		r.fields = fields
+	}
+	writer.WriteHeader(status)
+}
+
 func (r *response) begin(request *http.Request) {
 	clear(r.header)
 	r.exchangeState = exchangeState{request: request, body: newRequestBody(request, r), isClosing: request.Close}
@@ -71,13 +91,29 @@ func (r *response) WriteHeader(status int) {
 		r.body.needsContinue = false
 		r.sendBytes([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 	default:
-		r.status, r.declaredSize = status, -1
-		if values := r.header["Content-Length"]; len(values) == 1 {
-			if size, err := strconv.ParseInt(values[0], 10, 64); err == nil {
-				r.declaredSize = size
-			}
+		r.status, r.declaredSize = status, r.parseContentLength()
+	}
+}
+
+// parseContentLength returns -1 if the handler has set no length.
+func (r *response) parseContentLength() int64 {
+	var text string
+	if values := r.header["Content-Length"]; len(values) == 1 {
+		text = values[0]
+	}
+	for _, field := range r.fields {
+		if field.Name == "Content-Length" {
+			text = field.Value
 		}
 	}
+	if text == "" {
+		return -1
+	}
+	size, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return -1
+	}
+	return size
 }
 
 func (r *response) hasBody() bool {
@@ -120,7 +156,7 @@ func (r *response) finish() bool {
 	r.WriteHeader(http.StatusOK)
 	if !r.isHeaderSent && r.declaredSize < 0 && r.hasBody() {
 		r.declaredSize = r.writtenSize
-		r.header["Content-Length"] = []string{strconv.Itoa(len(r.pending))}
+		r.fields = append(r.fields, Field{"Content-Length", strconv.Itoa(len(r.pending))})
 	}
 	r.Flush()
 	if r.isChunked {
@@ -193,6 +229,9 @@ func (r *response) appendHeader(output []byte) []byte {
 			output = appendField(output, name, value)
 		}
 	}
+	for _, field := range r.fields {
+		output = appendField(output, field.Name, field.Value)
+	}
 	if now := time.Now(); now.Unix() != r.dateSeconds {
 		r.dateSeconds, r.date = now.Unix(), now.UTC().AppendFormat(r.date[:0], http.TimeFormat)
 	}
@@ -207,9 +246,13 @@ func appendField(output []byte, name, value string) []byte {
 	}
 	start := len(output)
 	output = append(append(append(output, name...), ": "...), value...)
-	for index, character := range output[start:] {
-		if character == '\r' || character == '\n' {
-			output[start+index] = ' '
+	for _, lineBreak := range [...]byte{'\r', '\n'} {
+		for rest := output[start:]; ; {
+			index := bytes.IndexByte(rest, lineBreak)
+			if index < 0 {
+				break
+			}
+			rest[index], rest = ' ', rest[index+1:]
 		}
 	}
 	return append(output, "\r\n"...)

@@ -8,10 +8,11 @@ package s3
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -246,9 +247,9 @@ func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {
 
 // formatRequestID returns id as 16 hexadecimal digits.
 func formatRequestID(id uint64) string {
-	var digits [32]byte
-	padded := strconv.AppendUint(append(digits[:0], "0000000000000000"...), id, 16)
-	return string(padded[len(padded)-16:])
+	var digits [16]byte
+	hex.Encode(digits[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), id))
+	return string(digits[:])
 }
 
 func newNoSuchBucketError(name string) error {

@@ -36,8 +36,9 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 	subjects := r.loggedDeletions
 	if subjects == nil {
 		version := r.query.GetValue("versionId")
-		if values := r.writer.Header()[versionHeader]; values != nil { //nolint:staticcheck // setHeader keeps the case.
-			version = values[0]
+		field := r.findField(versionHeader)
+		if field != nil {
+			version = field.Value
 		}
 		subjects = []logSubject{{key: r.key, version: version}}
 	}

@@ -160,3 +160,13 @@ func TestVirtualHostNamesBucket(t *testing.T) {
 		require.Equal(t, expected, [2]string{r.bucketName, r.key})
 	}
 }
+
+func FuzzHTTPTimeAgreesWithFormat(f *testing.F) {
+	for _, milliseconds := range []int64{0, -1, 1799399999999, 1 << 50, -1 << 50} {
+		f.Add(milliseconds)
+	}
+	f.Fuzz(func(t *testing.T, milliseconds int64) {
+		instant := time.UnixMilli(milliseconds)
+		require.Equal(t, instant.UTC().Format(http.TimeFormat), formatHTTPTime(instant))
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -14,21 +15,33 @@ type response struct {
 	writer         http.ResponseWriter
 	status         int
 	hasFailedWrite bool
-	// values backs the one-element slices of the header map, which saves an allocation for each.
-	values     [9]string
-	valueCount int
+	// fields are the headers other than those of CORS. fieldStorage holds those of a usual download.
+	fields       []httpserver.Field
+	fieldStorage [8]httpserver.Field
 }
 
 // setHeader sets a header under exactly the given name. S3 clients expect "ETag" and lower-case
 // user metadata, and net/http recognizes the standard headers only in canonical form.
 func (r *response) setHeader(name, value string) {
-	if r.valueCount == len(r.values) {
-		r.writer.Header()[name] = []string{value}
+	field := r.findField(name)
+	if field != nil {
+		field.Value = value
 		return
 	}
-	r.values[r.valueCount] = value
-	r.valueCount++
-	r.writer.Header()[name] = r.values[r.valueCount-1 : r.valueCount : r.valueCount]
+	if r.fields == nil {
+		r.fields = r.fieldStorage[:0]
+	}
+	r.fields = append(r.fields, httpserver.Field{Name: name, Value: value})
+}
+
+// findField returns nil if the header has not been set.
+func (r *response) findField(name string) *httpserver.Field {
+	for index := range r.fields {
+		if r.fields[index].Name == name {
+			return &r.fields[index]
+		}
+	}
+	return nil
 }
 
 func (r *response) setCountHeader(name string, count int64) {
@@ -36,7 +49,21 @@ func (r *response) setCountHeader(name string, count int64) {
 }
 
 func (r *response) setTimeHeader(name string, unixMilliseconds int64) {
-	r.setHeader(name, time.UnixMilli(unixMilliseconds).UTC().Format(http.TimeFormat))
+	r.setHeader(name, formatHTTPTime(time.UnixMilli(unixMilliseconds)))
+}
+
+// formatHTTPTime equals Format(http.TimeFormat) in UTC. It rearranges RFC 3339, the only layout for
+// which package time has a fast path.
+func formatHTTPTime(instant time.Time) string {
+	instant = instant.UTC()
+	var storage [len(time.RFC3339)]byte
+	text := instant.AppendFormat(storage[:0], time.RFC3339)
+	if len(text) != len("2006-01-02T15:04:05Z") {
+		return instant.Format(http.TimeFormat)
+	}
+	year, day, clock := text[:4], text[8:10], text[11:19]
+	return instant.Weekday().String()[:3] + ", " + string(day) + " " + instant.Month().String()[:3] + " " +
+		string(year) + " " + string(clock) + " GMT"
 }
 
 // setVersionHeader names a version, unless the bucket has never had versioning.
@@ -49,7 +76,7 @@ func (r *request) setVersionHeader(name string, bucket *model.Bucket, version mo
 // setStatus completes the header.
 func (r *response) setStatus(status int) {
 	r.status = status
-	r.writer.WriteHeader(status)
+	httpserver.WriteHeader(r.writer, status, r.fields)
 }
 
 // Write sends a part of the body.
@@ -79,6 +106,10 @@ func (r *response) writeStatus(status int) error {
 }
 
 func formatETag(digest [16]byte, partCount int) string {
-	object := model.Object{MD5: digest, PartCount: partCount}
-	return `"` + object.FormatETag() + `"`
+	var storage [64]byte
+	return string(appendQuotedETag(storage[:0], digest, partCount))
+}
+
+func appendQuotedETag(text []byte, digest [16]byte, partCount int) []byte {
+	return append(model.AppendETag(append(text, '"'), digest, partCount), '"')
 }

@@ -156,22 +156,45 @@ func (s *Signature) parseHeader(authorization string, header http.Header) error 
 
 // parseRequestTime reads X-Amz-Date or, without it, Date.
 func (s *Signature) parseRequestTime(header http.Header) error {
-	text := header.Get("X-Amz-Date")
+	text := getHeader(header, "X-Amz-Date")
 	if text == "" {
-		text = header.Get("Date")
+		text = getHeader(header, "Date")
 	}
-	for _, layout := range [...]string{timestampLayout, http.TimeFormat, time.RFC1123Z, time.RFC1123} {
-		signedAt, err := time.Parse(layout, text)
-		if err != nil {
-			continue
-		}
+	signedAt, err := parseTimestamp(text)
+	if err == nil {
 		s.signedAt, s.timestamp = signedAt, text
-		if layout != timestampLayout {
-			s.timestamp = signedAt.UTC().Format(timestampLayout)
-		}
 		return nil
 	}
+	for _, layout := range [...]string{http.TimeFormat, time.RFC1123Z, time.RFC1123} {
+		signedAt, err = time.Parse(layout, text)
+		if err == nil {
+			s.signedAt, s.timestamp = signedAt, signedAt.UTC().Format(timestampLayout)
+			return nil
+		}
+	}
 	return model.Errorf(CodeAccessDenied, "AWS authentication requires a valid Date or x-amz-date header.")
+}
+
+// parseTimestamp equals time.Parse with timestampLayout. It rearranges text into RFC 3339, the only
+// layout for which package time has a fast path.
+func parseTimestamp(text string) (time.Time, error) {
+	if len(text) != len(timestampLayout) {
+		return time.Parse(timestampLayout, text)
+	}
+	rearranged := [...]byte{
+		text[0], text[1], text[2], text[3], '-', text[4], text[5], '-', text[6], text[7], text[8],
+		text[9], text[10], ':', text[11], text[12], ':', text[13], text[14], text[15],
+	}
+	return time.Parse(time.RFC3339, string(rearranged[:]))
+}
+
+// getHeader is http.Header.Get for a name that is already in canonical form.
+func getHeader(header http.Header, canonicalName string) string {
+	values := header[canonicalName]
+	if len(values) == 0 {
+		return ""
+	}
+	return values[0]
 }
 
 func (s *Signature) parsePresignedV4() error {
@@ -186,7 +209,7 @@ func (s *Signature) parsePresignedV4() error {
 	}
 	s.timestamp = s.query.GetValue("X-Amz-Date")
 	var err error
-	if s.signedAt, err = time.Parse(timestampLayout, s.timestamp); err != nil {
+	if s.signedAt, err = parseTimestamp(s.timestamp); err != nil {
 		return model.Errorf(code, "X-Amz-Date must have the format yyyyMMddTHHmmssZ.")
 	}
 	seconds, err := strconv.ParseInt(s.query.GetValue("X-Amz-Expires"), 10, 32)

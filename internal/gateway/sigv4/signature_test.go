@@ -236,3 +236,15 @@ func BenchmarkParseAndVerify(b *testing.B) {
 		}
 	}
 }
+
+func FuzzTimestampAgreesWithParse(f *testing.F) {
+	for _, text := range []string{"20270108T091400Z", "20270229T000000Z", "20270108T240000Z", "20270108t091400z", "20270108T91400.Z", ""} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, expectedErr := time.Parse(timestampLayout, text)
+		actual, err := parseTimestamp(text)
+		require.Equal(t, expectedErr == nil, err == nil)
+		require.Equal(t, expected, actual)
+	})
+}

@@ -8,12 +8,17 @@ import (
 	"photostore/internal/cluster/model"
 )
 
+const maxPreallocatedParameters = 16
+
 // Query is a decoded query string, in the order of the request.
 type Query []model.Pair
 
 // ParseQuery decodes every parameter. url.ParseQuery would drop those that contain a semicolon.
 func ParseQuery(rawQuery string) (Query, error) {
-	var query Query
+	if rawQuery == "" {
+		return nil, nil
+	}
+	query := make(Query, 0, min(strings.Count(rawQuery, "&")+1, maxPreallocatedParameters))
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
 		if parameter == "" {
 			continue
@@ -64,7 +69,7 @@ func (q Query) hasParameter(name string) bool {
 // EscapeURI percent-encodes every byte but the unreserved characters and, if keepsSlash is set, the slash.
 func EscapeURI(text string, keepsSlash bool) string {
 	const hexDigits = "0123456789ABCDEF"
-	var escaped []byte
+	escaped := make([]byte, 0, 128)
 	copiedLength := 0
 	for index := range len(text) {
 		switch char := text[index]; {

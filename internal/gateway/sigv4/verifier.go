@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,6 +31,8 @@ const (
 
 // Verifier checks signatures. It is safe for concurrent use.
 type Verifier struct {
+	// newestKey is tried first. Unlike a read lock, it makes no two cores write to one cache line.
+	newestKey     atomic.Pointer[signingKey]
 	mutex         sync.RWMutex
 	keys          map[keyName]*signingKey
 	bufferedBytes *semaphore.Weighted
@@ -103,8 +106,12 @@ func newMismatchError(subject string) error {
 }
 
 func (v *Verifier) getSigningKey(secret, scope string) *signingKey {
+	key := v.newestKey.Load()
+	if key != nil && key.name == (keyName{secret, scope}) {
+		return key
+	}
 	v.mutex.RLock()
-	key := v.keys[keyName{secret, scope}]
+	key = v.keys[keyName{secret, scope}]
 	v.mutex.RUnlock()
 	if key != nil {
 		return key
@@ -115,14 +122,16 @@ func (v *Verifier) getSigningKey(secret, scope string) *signingKey {
 	if len(v.keys) >= maxCachedKeyCount {
 		clear(v.keys)
 	}
-	v.keys[keyName{secret, strings.Clone(scope)}] = key
+	key.name = keyName{secret, strings.Clone(scope)}
+	v.keys[key.name] = key
+	v.newestKey.Store(key)
 	return key
 }
 
 // getSignedPayloadHash returns the last line of the canonical request, or "" if none is declared.
 func getSignedPayloadHash(request *http.Request, signature *Signature) string {
 	if !signature.IsPresigned {
-		return request.Header.Get(contentSHA256Header)
+		return getHeader(request.Header, contentSHA256Header)
 	}
 	if payloadHash := signature.query.GetValue(contentSHA256Header); payloadHash != "" {
 		return payloadHash

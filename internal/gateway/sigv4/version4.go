@@ -17,6 +17,7 @@ import (
 
 // signingKey is the key that Version 4 derives from a secret and a scope.
 type signingKey struct {
+	name    keyName
 	signers sync.Pool
 }
 
@@ -164,7 +165,11 @@ func getRawPath(request *http.Request) string {
 }
 
 func formatCanonicalQuery(query Query) string {
-	escaped := make([]model.Pair, 0, len(query))
+	if len(query) == 0 {
+		return ""
+	}
+	// These capacities keep the parameters of a usual presigned URL on the stack.
+	escaped := make([]model.Pair, 0, 8)
 	for _, parameter := range query {
 		if parameter.Name != "X-Amz-Signature" {
 			name, value := EscapeURI(parameter.Name, false), EscapeURI(parameter.Value, false)
@@ -172,7 +177,7 @@ func formatCanonicalQuery(query Query) string {
 		}
 	}
 	slices.SortFunc(escaped, comparePairs)
-	var canonical []byte
+	canonical := make([]byte, 0, 256)
 	for index, parameter := range escaped {
 		if index > 0 {
 			canonical = append(canonical, '&')
