@@ -1,0 +1,53 @@
+# Carrying slow clients
+
+## Problem
+
+A transfer held one whole blob for as long as its client needed, and 8 MiB if its length was unknown. A default gateway therefore carried about 480 phones, and
+evicted the rest. With 1,000 clients that sent 2 MB at 30 to 200 KB/s, 471 uploads succeeded, 6,597 got 503 and 1,076 were reset, and every request of a fast client was refused.
+
+## Options
+
+The rejected ones were compared on paper.
+
+| Option | Outcome |
+|---|---|
+| Smaller blobs for slow uploads | The manifest and every later read would pay for one slow link |
+| Read a slow download from the data nodes in small ranges | Needs no disk, but a photo of one blob could then fail after its status line, and uploads need something else |
+| Spool every transfer | Fast clients would pay for the disk |
+| A file for each transfer | 10,000 transfers need 20,000 descriptors |
+| Shared unlinked files, only for slow clients, and only above a quarter of the memory (chosen) | Below |
+
+A download is spooled in the socket, below TLS. A scan interrupts the blocked write through its deadline, so a fast response sets no timer, and listings are covered too.
+An upload cannot be interrupted like that, because the blocked read points into the blob's buffer. Under pressure it is therefore received in chunks, which a timer can move to the spool.
+
+Blocks are sealed with AES-GCM and not a stream cipher, since bytes that return from a disk must be verified again (P3).
+
+## Measurements
+
+32 cores shared with other work, one replica, one run each. `BenchmarkConcurrentDownloads` writes and reads 500 photos at once:
+
+| Layout | MB/s | Under 10,000 transfers |
+|---|--:|---|
+| One file | 228 | 1,510 threads waited for it, and 95% of the requests were refused |
+| Blocks striped over 16 files | 826 | Every transfer passes every file, so about 600 waited for a few mutexes. Refusals began near 9,000 transfers |
+| Each transfer in one of 64 files (chosen) | 967 | Next table |
+
+5,000 uploads, half of them chunked, and 5,000 downloads of 2 MB at 8 to 200 KB/s started over 25 s, and restarted for another 15 to 25 s. That is about 1 GB/s. The gateway had default flags and a full cache,
+and the data nodes were on a `tmpfs`.
+
+| Spool | Load average | Result | Peak resident |
+|---|--:|---|--:|
+| Shared virtual disk | 60 to 95 | No reset. 16,287 succeeded and 3,754 got 503, all after the 10,000 had been reached. Fast GET p99 3.2 s | 1,788 MiB |
+| `tmpfs` | 46 to 56, and unknown at the end | No reset. 19,008 succeeded and 666 got 503, in the last seconds. Fast GET p50 15 ms and p99 2.1 s, against 5 and 13 ms at rest | 1,775 MiB |
+| `tmpfs` | 33 to 35 | 10,000 connections for 20 s with no refusal, on 6 to 7 cores. Stopped early, so there are only the gateway's metrics | 1,543 MiB |
+
+The goal that a fast client's p99 stays within 1.5 times its value at rest was not shown. The runs that failed had too little CPU, but no run had a machine or a disk to itself.
+A guess that the Go memory limit caused the failures was not confirmed: the third run passed through a collection without harm.
+
+With 1,000 chunked uploads, or 1,000 downloads, and the spool on the disk, every transfer and every fast request succeeded, in 297 and 162 MiB. After a burst to 1,800 uploads no fast GET failed,
+where 96 to 100% had failed during the burst before. In that run 8 of 1,024 PUTs got 503. They shared their keys with other clients, and took up to 1.9 s beside the spool's writes on the same disk.
+
+## Steady readers
+
+A reader of 16 KB/s was reset after 60 s, because a write to a large socket buffer stays blocked until a third of it has drained. The gateway now asks the kernel when it last sent
+data, and the same reader was still connected after 100 s.
