@@ -52,6 +52,16 @@ A sole voter now waits 3 s for witnesses at each start. That is the price of the
   step logged 871 in 2,000 seeds. Two of those seeds left a member stuck for good, because it ignored a leader whose term was
   below its own. After the fix, 6,000 seeds pass.
 
+## Checking the tests
+
+| Removed from a scratch copy | Caught by |
+|---|---|
+| The random increment of terms | `TestRandomRollbacks`, and four scripted tests |
+| The sole voter's wait | `TestDiskOfSoleVoterRejoinsGrownGroup` |
+| The comparison before a message that could hide a conflict | `TestBranchWithoutClientWriteIsDiscarded` |
+| The history in a snapshot | `TestLateWitnessOfLostEntryFencesGroup` |
+| The term in the release of a read | Nothing: the comparison before heartbeats covers the same schedules. It stays, since it is one condition |
+
 ## What stays undetectable
 
 A rollback to just before a commit that no surviving process has recorded leaves the same bytes on every disk as a crash before that commit.

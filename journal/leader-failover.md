@@ -33,6 +33,17 @@ These runs precede quorum reads and the empty messages.
 After a kill, 18 to 60 ms pass before the followers see the reset, and the election takes 5 to 11 ms.
 With 13 processes and 512 closed-loop clients on 2 cores for 60 s, the term did not change.
 
+With quorum reads and PUTs without a lookup, `go test ./test/roundtrips -run NONE -bench Frozen -benchtime 1x` gave these figures.
+Every link takes 20 ms, the client's included. Three alternating runs of four freezes each, at a load average near 40:
+
+| | 0.1.0 | Now |
+|---|--:|--:|
+| Median PUT | 177–200 ms | 94–106 ms |
+| Worst second's PUT p99 | 1,139–1,229 ms | 463–485 ms |
+
+Two earlier runs, at a higher load, gave 453 and 709 ms. The cause of the latter was not found. In the traced one, the followers
+timed out after 210 to 245 ms, the election took 45 ms, the gateway learned the leader 35 to 45 ms later, and its commits took 50 ms more.
+
 ## The member that returns
 
 The first guess was that gateways prefer the returned member, because it is idle, and then wait for its backlog. That costs only a hedge delay.
