@@ -96,3 +96,18 @@ The simulation imports no package that differs between the two commits, so it wa
 In both runs on virtual machines, uploads fell from about 700 a second to under 40 during the one-way partition that
 cut off a metadata node, a data node and one of the two gateways, and resumed when it ended. The recorder's clients send one
 request at a time, so they probably all waited on that gateway. This was not confirmed.
+
+## Totals of release 0.1.0
+
+| Code | Run | Checked operations | Faults | Wrong answers | Objects lost |
+|---|---|--:|--:|--:|--:|
+| 0.1.0 | `scripts/run-faults.sh`, 8 runs with all 21 kinds of fault | 1,244,176 | 445 | 0 | 0 |
+| 0.1.0 | 12 virtual machines | 558,446 | 22 | 0 | 0 |
+| Earlier revisions | `scripts/run-faults.sh`, 72 runs | 12,257,523 | 3,022 | 0 | 0 |
+| Earlier revisions | 12 virtual machines, 2 runs | 1,194,819 | 44 | 0 | 0 |
+
+The script ran on one shared 32-core machine. Half of its runs of 0.1.0 had 5 metadata nodes.
+The virtual machines ran 3 metadata nodes, 6 data nodes, 2 gateways and the recorder. Each run had 13 power losses
+that drop unsynced writes (5 of them on all 11 servers at once), 3 partitions (2 one-way), delay with loss and reordering,
+2 disks limited to 20 IOPS, and clock jumps on each role: up to 6 days, and 10 minutes on the gateways.
+Checked operations are those with a definite answer. Every run of 0.1.0 passed.
