@@ -74,7 +74,7 @@ func (l *listing) addObjectFields(document *xmldoc.Builder, object *indexquery.L
 	l.addKey(document, "Key", object.Key)
 	document.AddTime("LastModified", object.ModifiedAt)
 	if !object.IsDeleteMarker {
-		document.AddText("ETag", formatETag(object.MD5, object.PartCount))
+		document.AddMarkupElement("ETag", appendQuotedETag(make([]byte, 0, quotedETagSize), object.MD5, object.PartCount))
 		document.AddInteger("Size", object.Size)
 		document.AddMarkup("<StorageClass>STANDARD</StorageClass>")
 	}

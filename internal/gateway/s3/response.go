@@ -10,6 +10,9 @@ import (
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
+// quotedETagSize holds the quotes, the digest and the part count.
+const quotedETagSize = 48
+
 // response writes an HTTP response.
 type response struct {
 	writer         http.ResponseWriter
@@ -97,6 +100,7 @@ func (r *response) writeBody(status int, contentType string, body []byte) {
 // writeDocument and writeStatus return nil, so that an operation can end with them.
 func (r *response) writeDocument(document *xmldoc.Builder) error {
 	r.writeBody(http.StatusOK, "application/xml", document.Finish())
+	document.Release()
 	return nil
 }
 
@@ -106,8 +110,7 @@ func (r *response) writeStatus(status int) error {
 }
 
 func formatETag(digest [16]byte, partCount int) string {
-	var storage [64]byte
-	return string(appendQuotedETag(storage[:0], digest, partCount))
+	return string(appendQuotedETag(make([]byte, 0, quotedETagSize), digest, partCount))
 }
 
 func appendQuotedETag(text []byte, digest [16]byte, partCount int) []byte {

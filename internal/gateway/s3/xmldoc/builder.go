@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 	"unicode/utf8"
+
+	"photostore/internal/base/buffer"
 )
 
 // Namespace is the XML namespace of the S3 API.
@@ -18,11 +20,14 @@ const Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 type Builder struct {
 	root string
 	data []byte
+	// storage, unless nil, is the pooled memory with which data started.
+	storage *buffer.Buffer
 }
 
 // NewBuilder starts a document in the S3 namespace, with room for capacity bytes of content.
 func NewBuilder(root string, capacity int) *Builder {
-	b := &Builder{root: root, data: make([]byte, 0, 512+capacity)}
+	storage := buffer.Get(512 + capacity)
+	b := &Builder{root: root, data: storage.Bytes[:0], storage: storage}
 	b.data = append(b.data, xml.Header+"<"...)
 	b.data = append(b.data, root...)
 	b.data = append(b.data, ` xmlns="`+Namespace+`">`...)
@@ -40,6 +45,12 @@ func NewUnqualifiedBuilder(root string) *Builder {
 func (b *Builder) Finish() []byte {
 	b.Close(b.root)
 	return b.data
+}
+
+// Release ends the use of the builder and of the result of Finish. It is optional.
+func (b *Builder) Release() {
+	b.storage.Release()
+	b.storage, b.data = nil, nil
 }
 
 // Open appends a start tag. The tag is not escaped and may include attributes.
@@ -69,9 +80,22 @@ func (b *Builder) AddOptionalText(name, text string) {
 	}
 }
 
+// isPlainByte marks the ASCII characters that need no escaping.
+var isPlainByte = func() (table [256]bool) {
+	for character := ' '; character < utf8.RuneSelf; character++ {
+		table[character] = character != '&' && character != '<' && character != '>'
+	}
+	return table
+}()
+
 // AddCharacters appends escaped text. A control character becomes a character reference, as in S3.
 func (b *Builder) AddCharacters(text string) {
-	for _, character := range text {
+	plainSize := 0
+	for plainSize < len(text) && isPlainByte[text[plainSize]] {
+		plainSize++
+	}
+	b.data = append(b.data, text[:plainSize]...)
+	for _, character := range text[plainSize:] {
 		switch {
 		case character == '&':
 			b.data = append(b.data, "&amp;"...)
@@ -85,6 +109,13 @@ func (b *Builder) AddCharacters(text string) {
 			b.data = utf8.AppendRune(b.data, character)
 		}
 	}
+}
+
+// AddMarkupElement appends an element whose content needs no escaping.
+func (b *Builder) AddMarkupElement(name string, content []byte) {
+	b.Open(name)
+	b.data = append(b.data, content...)
+	b.Close(name)
 }
 
 // AddInteger appends an element that contains a decimal number.
