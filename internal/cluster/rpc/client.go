@@ -94,6 +94,8 @@ type target struct {
 	address string
 	method  string
 	lane    Lane
+	// payloadTag is nil unless the payload bypasses TLS.
+	payloadTag *PayloadTag
 }
 
 // send queues a request on the route that the peer has now. complete is nil for a one-way request.
@@ -123,6 +125,9 @@ func (c *Client) sendDirectly(ctx context.Context, to target, request any, paylo
 	frame, err := encodeFrame(kindRequest, to.method, request, payload)
 	if err != nil {
 		return Call{}, err
+	}
+	if to.payloadTag != nil && payload != nil {
+		frame.markPayloadClear(to.payloadTag)
 	}
 	return connection.send(ctx, &call{frame: frame, complete: complete})
 }

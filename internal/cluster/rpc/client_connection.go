@@ -109,7 +109,7 @@ func (c *clientConnection) run(credentials *Credentials) {
 }
 
 func (c *clientConnection) readFrames(stream *tls.Conn) error {
-	reader := frameReader{source: stream}
+	reader := frameReader{source: stream, clearSource: clearReader{&c.transport}}
 	for {
 		frame, err := reader.readFrame()
 		if err != nil {

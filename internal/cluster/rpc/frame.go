@@ -115,7 +115,9 @@ type incomingFrame struct {
 // frameReader parses frames from a stream.
 type frameReader struct {
 	source io.Reader
-	header [headerSize]byte
+	// clearSource has the payloads that bypass TLS.
+	clearSource io.Reader
+	header      [headerSize]byte
 	// budget, unless it is nil, covers each large payload while it arrives. holdsBudget is set meanwhile.
 	budget      *semaphore.Weighted
 	holdsBudget atomic.Bool
@@ -126,7 +128,7 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return incomingFrame{}, err
 	}
-	frame := incomingFrame{kind: frameKind(r.header[0]), callID: binary.BigEndian.Uint64(r.header[2:])}
+	frame := incomingFrame{kind: frameKind(r.header[0] &^ clearPayloadFlag), callID: binary.BigEndian.Uint64(r.header[2:])}
 	methodSize := int(r.header[1])
 	messageSize, payloadSize := int(binary.BigEndian.Uint32(r.header[10:])), int(binary.BigEndian.Uint32(r.header[14:]))
 	if frame.kind < kindRequest || frame.kind > kindKeepalive {
@@ -138,8 +140,12 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	frame.head = buffer.Get(methodSize + messageSize)
 	frame.method, frame.message = frame.head.Bytes[:methodSize], frame.head.Bytes[methodSize:]
 	_, err := io.ReadFull(r.source, frame.head.Bytes)
-	if err == nil && payloadSize > 0 {
-		err = r.readPayload(&frame, payloadSize)
+	switch {
+	case err != nil:
+	case r.header[0]&clearPayloadFlag != 0:
+		err = r.readClearPayload(&frame, payloadSize)
+	case payloadSize > 0:
+		err = r.readPayload(&frame, r.source, payloadSize)
 	}
 	if err != nil {
 		frame.head.Release()

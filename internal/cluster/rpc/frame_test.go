@@ -43,7 +43,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(slices.Concat(request, marshalFrame(f, kindKeepalive, 0, "", nil, nil), marshalFrame(f, kindError, 7, "", rawMessage("\xa1\x01\x41x"), nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		source := bytes.NewReader(stream)
-		reader := frameReader{source: source}
+		reader := frameReader{source: source, clearSource: bytes.NewReader(nil)}
 		for {
 			start := len(stream) - source.Len()
 			frame, err := reader.readFrame()

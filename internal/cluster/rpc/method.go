@@ -22,11 +22,20 @@ type Method[Request, Response any] struct {
 	// Name has at most 255 bytes.
 	Name string
 	Lane Lane
+
+	payloadTag *PayloadTag
 }
 
 // WithLane returns the same method in another lane.
 func (m Method[Request, Response]) WithLane(lane Lane) Method[Request, Response] {
 	m.Lane = lane
+	return m
+}
+
+// WithClearPayload returns the same method, sending its request's payload outside TLS unless tag is
+// nil or the call is relayed. The payload must be encrypted already, and tag must be generated for it.
+func (m Method[Request, Response]) WithClearPayload(tag *PayloadTag) Method[Request, Response] {
+	m.payloadTag = tag
 	return m
 }
 
@@ -83,7 +92,7 @@ func (m Method[Request, Response]) Send(client *Client, address string, request 
 }
 
 func (m Method[Request, Response]) getTarget(address string) target {
-	return target{address: address, method: m.Name, lane: m.Lane}
+	return target{address: address, method: m.Name, lane: m.Lane, payloadTag: m.payloadTag}
 }
 
 // Handle serves the method with a goroutine for each call. ctx ends when the connection closes,

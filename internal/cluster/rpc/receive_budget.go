@@ -24,12 +24,12 @@ func (s *Server) SetReceiveBudget(limitBytes int64) {
 	s.receiveBudget = semaphore.NewWeighted(limitBytes)
 }
 
-// readPayload reads size bytes into frame.payload, or discards them and sets frame.isPayloadDiscarded.
-func (r *frameReader) readPayload(frame *incomingFrame, size int) error {
+// readPayload reads size bytes of source into frame.payload, or discards them and sets frame.isPayloadDiscarded.
+func (r *frameReader) readPayload(frame *incomingFrame, source io.Reader, size int) error {
 	if r.budget != nil && size >= minBudgetedPayloadBytes {
 		if !r.reserveBytes(int64(size)) {
 			frame.isPayloadDiscarded = true
-			_, err := io.CopyN(io.Discard, r.source, int64(size))
+			_, err := io.CopyN(io.Discard, source, int64(size))
 			return err
 		}
 		r.holdsBudget.Store(true)
@@ -37,7 +37,7 @@ func (r *frameReader) readPayload(frame *incomingFrame, size int) error {
 		defer r.budget.Release(int64(size))
 	}
 	frame.payload = buffer.Get(size)
-	_, err := io.ReadFull(r.source, frame.payload.Bytes)
+	_, err := io.ReadFull(source, frame.payload.Bytes)
 	return err
 }
 

@@ -48,3 +48,19 @@ func TestPayloadWithoutRoomIsDiscardedAndTheStreamContinues(t *testing.T) {
 		require.Equal(t, payload.Bytes, received.payload.Bytes)
 	})
 }
+
+func TestClearPayloadWithoutRoomIsDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		payload := buffer.Wrap(make([]byte, minBudgetedPayloadBytes))
+		frame, err := encodeFrame(kindRequest, "put", nil, payload)
+		require.NoError(t, err)
+		frame.markPayloadClear(GeneratePayloadTag(payload.Bytes))
+		clearSource := bytes.NewReader(append([]byte{clearPayloadMarker}, payload.Bytes...))
+		reader := &frameReader{source: bytes.NewReader(frame.head.Bytes), clearSource: clearSource, budget: semaphore.NewWeighted(1)}
+
+		received, err := reader.readFrame()
+		require.NoError(t, err)
+		require.True(t, received.isPayloadDiscarded)
+		require.Zero(t, clearSource.Len())
+	})
+}

@@ -153,7 +153,7 @@ func (q *sendQueue) writeFrames(stream *tls.Conn, transport *socket) error {
 			return net.ErrClosed
 		}
 		transport.beginBatch(size)
-		if err := errors.Join(writeBatch(stream, batch, size), transport.endBatch()); err != nil {
+		if err := errors.Join(writeBatch(stream, transport, batch, size), transport.endBatch()); err != nil {
 			return err
 		}
 	}
@@ -161,7 +161,7 @@ func (q *sendQueue) writeFrames(stream *tls.Conn, transport *socket) error {
 
 // writeBatch encrypts and releases the frames. Small parts are copied to share a record, and
 // large parts are encrypted from where they are.
-func writeBatch(stream *tls.Conn, batch []outgoingFrame, size int) error {
+func writeBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size int) error {
 	recordBuffer := buffer.Get(min(size, recordSize))
 	defer recordBuffer.Release()
 	record := recordBuffer.Bytes[:0]
@@ -184,7 +184,12 @@ func writeBatch(stream *tls.Conn, batch []outgoingFrame, size int) error {
 	for index := range batch {
 		frame := &batch[index]
 		appendPart(frame.head.Bytes)
-		if frame.payload != nil {
+		if frame.hasClearPayload() {
+			write(record)
+			if record = record[:0]; err == nil {
+				err = transport.sendClearPayload(frame.payload.Bytes)
+			}
+		} else if frame.payload != nil {
 			appendPart(frame.payload.Bytes)
 		}
 		frame.release()

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"photostore/internal/base/buffer"
@@ -23,9 +24,39 @@ type socket struct {
 	// unsent is not nil between beginBatch and endBatch. TLS may also write an alert from the
 	// reading goroutine, but it serializes its writes, and unsent is taken for each use.
 	unsent atomic.Pointer[buffer.Buffer]
+
+	// Only the reading goroutine uses these.
+	records recordScanner
+	// unread has the received bytes that Read has held back from TLS.
+	unread []byte
 }
 
+// Read returns bytes of TLS records, and stops before a clear payload.
 func (s *socket) Read(destination []byte) (int, error) {
+	count, err := clearReader{s}.Read(destination)
+	recordBytes := s.records.scanRecords(destination[:count])
+	if recordBytes == count {
+		return count, err
+	}
+	if recordBytes == 0 {
+		return 0, errMisplacedPayload
+	}
+	s.unread = slices.Concat(destination[recordBytes:count], s.unread)
+	return recordBytes, nil
+}
+
+// clearReader reads the bytes that follow those that TLS has taken from a socket.
+type clearReader struct{ socket *socket }
+
+func (r clearReader) Read(destination []byte) (int, error) {
+	s := r.socket
+	if len(s.unread) > 0 {
+		count := copy(destination, s.unread)
+		if s.unread = s.unread[count:]; len(s.unread) == 0 {
+			s.unread = nil
+		}
+		return count, nil
+	}
 	count, err := s.Conn.Read(destination)
 	s.receivedBytes.Add(uint64(count))
 	return count, err
@@ -55,6 +86,24 @@ func (s *socket) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
+// sendClearPayload sends the batch's records so far, and then payload outside TLS, without a copy.
+func (s *socket) sendClearPayload(payload []byte) error {
+	unsent := s.unsent.Swap(nil)
+	if unsent == nil {
+		// A fatal alert is being written.
+		return net.ErrClosed
+	}
+	defer s.unsent.Store(unsent)
+	_, err := s.send(append(unsent.Bytes, clearPayloadMarker))
+	unsent.Bytes = unsent.Bytes[:0]
+	for chunk := range slices.Chunk(payload, socketBufferSize) {
+		if err == nil {
+			_, err = s.send(chunk)
+		}
+	}
+	return err
+}
+
 func (s *socket) endBatch() error {
 	unsent := s.unsent.Swap(nil)
 	if unsent == nil {
@@ -62,6 +111,9 @@ func (s *socket) endBatch() error {
 		return net.ErrClosed
 	}
 	defer unsent.Release()
+	if unsent.Len() == 0 {
+		return nil
+	}
 	_, err := s.send(unsent.Bytes)
 	return err
 }

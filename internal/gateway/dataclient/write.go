@@ -25,6 +25,8 @@ type blobWrite struct {
 	client  *Client
 	request wire.PutBlobRequest
 	data    *buffer.Buffer
+	// payloadTag is set if data bypasses TLS.
+	payloadTag *rpc.PayloadTag
 	// wakeups holds a token when the plan must advance, or rerouted has a call.
 	wakeups chan struct{}
 	// sentCalls is used only by the caller of WriteBlob.
@@ -57,6 +59,10 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		data:    data,
 		wakeups: make(chan struct{}, 1),
 		plan:    writePlan{selector: &c.nodeSelector, blob: blob, startedAt: c.getTime()},
+	}
+	// A small payload shares its TLS record and its system call with others, which saves more.
+	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {
+		write.payloadTag = rpc.GeneratePayloadTag(data.Bytes)
 	}
 	defer write.finish()
 	return write.run(ctx)
@@ -113,7 +119,7 @@ func (w *blobWrite) advancePlan() (step writeStep, unsent []attemptCall, delay t
 func (w *blobWrite) sendCall(pending attemptCall) {
 	node := pending.call.node
 	w.request.ID, w.request.DiskID = pending.attempt.stored.Ref.ID, node.Disk
-	method := wire.MethodPutBlob.WithLane(chooseLane(w.data.Len()))
+	method := wire.MethodPutBlob.WithLane(chooseLane(w.data.Len())).WithClearPayload(w.payloadTag)
 	sent := method.Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
 		func(response *wire.PutBlobResponse, _ *buffer.Buffer, err error) {
 			w.completeCall(pending, response, err)
