@@ -58,3 +58,14 @@ func EvictPages(file vfs.File, start, end int64) {
 		_ = unix.Fadvise(int(file.Fd()), start, end-start, unix.FADV_DONTNEED)
 	}
 }
+
+// mapHugePages returns anonymous memory that uses huge pages while the kernel has some.
+func mapHugePages(size int) ([]byte, error) {
+	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err == nil {
+		_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
+	}
+	return mapping, err
+}
+
+func unmapPages(mapping []byte) { _ = unix.Munmap(mapping) } // It fails only for another slice.

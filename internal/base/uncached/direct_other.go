@@ -18,3 +18,7 @@ func EnableDirectIO(vfs.File) error { return errors.ErrUnsupported }
 func EvictPages(vfs.File, int64, int64) {}
 
 func readDirect(vfs.File, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }
+
+func mapHugePages(size int) ([]byte, error) { return make([]byte, size), nil }
+
+func unmapPages([]byte) {}

@@ -3,7 +3,6 @@ package uncached
 import (
 	"errors"
 	"io"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,8 +39,7 @@ func (g Geometry) AlignUp(offset int64) int64 { return g.AlignDown(offset + g.al
 // GetAlignedBuffer returns a buffer of the given length that is suitable for direct I/O.
 func (g Geometry) GetAlignedBuffer(length int64) *buffer.Buffer {
 	aligned := buffer.Get(int(length + g.alignment))
-	start := -uintptr(unsafe.Pointer(&aligned.Bytes[0])) % uintptr(g.alignment)
-	aligned.Bytes = aligned.Bytes[start:][:length]
+	aligned.Bytes = alignSlice(aligned.Bytes, g.alignment)[:length]
 	return aligned
 }
 

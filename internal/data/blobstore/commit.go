@@ -12,8 +12,8 @@ import (
 const (
 	// maxQueuedWrites bounds the writes that wait for a commit. Their callers own and bound their bytes.
 	maxQueuedWrites = 1 << 15
-	// maxBatchBytes bounds one write and its fsync, except that a batch holds at least one record.
-	maxBatchBytes = 8<<20 - 2*pageSize
+	// maxBatchBytes bounds one write and its fsync.
+	maxBatchBytes = maxRecordSize
 	// commitInterval spaces the fsyncs of concurrent small writes. An fsync costs far more CPU than a
 	// small record; journal/segment-writes.md has the measurements.
 	commitInterval = time.Millisecond
@@ -62,7 +62,7 @@ func (q *commitQueue) popBatch() (batch []writeRequest, batchBytes int) {
 	count := 0
 	for ; count < len(q.requests); count++ {
 		size := q.requests[count].blob.getRecordSize()
-		if count > 0 && batchBytes+size > maxBatchBytes {
+		if batchBytes+size > maxBatchBytes {
 			break
 		}
 		batchBytes += size

@@ -26,6 +26,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
 
@@ -68,9 +69,10 @@ type Store struct {
 	// directoryVersion changes only under both commitMutex and identityMutex.
 	directoryVersion int
 
-	// commitMutex guards writer.
+	// commitMutex guards writer and staging, which is nil until the first direct write.
 	commitMutex sync.Mutex
 	writer      segmentWriter
+	staging     *uncached.StagingBuffer
 
 	// maintenanceMutex serializes Sync, EraseStep, CompactStep and ScrubStep, and guards their state.
 	maintenanceMutex sync.Mutex
@@ -130,6 +132,8 @@ func (s *Store) Close() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.sealActiveSegment()
+	s.staging.Release()
+	s.staging = nil
 	s.readers.close()
 	s.mutex.Lock()
 	if s.failure == nil {

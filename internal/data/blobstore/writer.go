@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
 )
 
@@ -57,7 +58,10 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 		}
 	}
 	file, start, recordsEnd, writeEnd := w.planWrite(batch, s.directory.geometry, !s.GetUsage().Full)
-	content := s.directory.geometry.GetAlignedBuffer(writeEnd - start)
+	content, err := s.getWriteBuffer(writeEnd-start, file == w.directFile)
+	if err != nil {
+		return nil, 0, err
+	}
 	defer content.Release()
 	entries, position := w.entries, 0
 	for index := range batch {
@@ -85,6 +89,20 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 	added, writtenBytes := entries[len(w.entries):], recordsEnd-w.offset
 	w.entries, w.offset, w.fileSize = entries, recordsEnd, max(w.fileSize, writeEnd)
 	return added, writtenBytes, nil
+}
+
+// getWriteBuffer returns the memory for one write. The caller holds commitMutex until it has released it.
+func (s *Store) getWriteBuffer(size int64, isDirect bool) (_ *buffer.Buffer, err error) {
+	if !isDirect {
+		return buffer.Get(int(size)), nil
+	}
+	if s.staging == nil {
+		s.staging, err = uncached.NewStagingBuffer(int(s.directory.geometry.AlignUp(maxBatchBytes)))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return buffer.Wrap(s.staging.Bytes[:size]), nil
 }
 
 // planWrite chooses the file and the extent for a batch. The next batch starts at or after
