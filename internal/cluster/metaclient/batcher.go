@@ -15,6 +15,8 @@ import (
 type pipeline struct {
 	// overlapDelay is how long a batch is awaited before the next one is sent.
 	overlapDelay time.Duration
+	// getMinInterval, unless nil, returns the least time from a batch that is not full to the next.
+	getMinInterval func() time.Duration
 	// slots holds a token for each batch in flight.
 	slots chan struct{}
 	// pending holds a token when there may be work to take.
@@ -54,6 +56,9 @@ func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMor
 			continue
 		}
 		overlap.Reset(p.overlapDelay)
+		if p.getMinInterval != nil {
+			time.Sleep(p.getMinInterval())
+		}
 		select {
 		case <-sent:
 		case <-overlap.C:

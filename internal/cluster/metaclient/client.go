@@ -76,6 +76,8 @@ type Client struct {
 	lookups batcher[indexquery.ResolveQuery, *wire.ReadResponse]
 	// quorumReader is nil unless Config.FollowMap is set.
 	quorumReader *quorumReader
+	// gatewayCount is the last quorumread.Response.ClientCount.
+	gatewayCount atomic.Int64
 	mapRefreshes batcher[struct{}, *cachedMap]
 
 	session        uint64
@@ -130,6 +132,7 @@ func New(config Config) *Client {
 	c.config.Store(&configCache{})
 	c.placement.Store(&cachedMap{})
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
+	c.commitPipeline.getMinInterval = func() time.Duration { return c.getPacing().CommitInterval }
 	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
 	c.mapRefreshes.pipeline = newPipeline(0, 1)

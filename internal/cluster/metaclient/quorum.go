@@ -127,12 +127,16 @@ func (r *quorumReader) update(change func(*pendingWork)) {
 
 func (r *quorumReader) startDueRounds(work *pendingWork) {
 	for len(r.queue) > 0 && r.inFlightCount < maxBatchesInFlight {
-		isUrgent := r.inFlightCount == 0 || len(r.queue) > 1
+		interval := r.client.getPacing().RoundInterval
+		if r.inFlightCount > 0 {
+			interval = max(interval, lookupOverlapDelay)
+		}
+		isUrgent := interval == 0 || len(r.queue) > 1
 		if !isUrgent && r.isOverlapPending {
 			return
 		}
 		now := r.getTime()
-		if delay := r.sentAt + lookupOverlapDelay - now; !isUrgent && delay > 0 {
+		if delay := r.sentAt + interval - now; !isUrgent && delay > 0 {
 			r.isOverlapPending = true
 			r.overlapTimer.Reset(delay)
 			return
@@ -171,6 +175,7 @@ func (r *quorumReader) getRoundTimeout() time.Duration {
 
 func (r *quorumReader) queueCall(now time.Duration, current *lookupRound, call *quorumread.Call, work *pendingWork) {
 	r.tracker.BeginCall(now, call.Address)
+	call.Request.Client = r.client.session
 	work.calls = append(work.calls, roundCall{current, call})
 }
 
@@ -244,8 +249,13 @@ func (c *Client) observeQuorumResponse(response *quorumread.Response) bool {
 	if state.Cluster != known.Cluster || state.Lineage < known.Lineage {
 		return false
 	}
+	c.gatewayCount.Store(int64(response.ClientCount))
 	if response.Probe.HoldsWitness && state.Index > known.Index {
 		c.ObserveState(*state)
 	}
 	return true
+}
+
+func (c *Client) getPacing() quorumread.Pacing {
+	return quorumread.ComputePacing(int(c.gatewayCount.Load()))
 }

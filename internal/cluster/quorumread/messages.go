@@ -16,6 +16,8 @@ type Request struct {
 	// KnownIndex shortens the probe: changes up to it are reported as one.
 	KnownIndex model.LogIndex            `cbor:"3,keyasint,omitempty"`
 	Lookups    []indexquery.ResolveQuery `cbor:"4,keyasint,omitempty"`
+	// Client is a random number that identifies the gateway's process.
+	Client uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Response answers a Request. Only a voter that may send probes answers without an error.
@@ -28,6 +30,8 @@ type Response struct {
 	Voters  []uint64                 `cbor:"4,keyasint"`
 	Results []indexquery.QueryResult `cbor:"5,keyasint,omitempty"`
 	Probe   Probe                    `cbor:"6,keyasint"`
+	// ClientCount is the number of gateways that have recently called this member.
+	ClientCount int `cbor:"7,keyasint,omitempty"`
 }
 
 // Probe bounds the last change in a voter's log to each of Request.Slots.

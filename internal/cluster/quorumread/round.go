@@ -35,6 +35,8 @@ type Round struct {
 	isDecided               []bool
 	undecidedCount          int
 	hasHedged               bool
+	hedgeAddress            string
+	isHedgeMemberCurrent    bool
 }
 
 // Member is the destination of one request of a Round.
@@ -96,6 +98,10 @@ func (r *Round) RecordResponse(ended *Call, response *Response) (outcomes []Outc
 	ended.hasEnded = true
 	if response != nil && len(response.Results) == len(ended.positions) {
 		ended.response = response
+		isCurrent := response.Applied.Index >= ended.Request.KnownIndex
+		if r.hedgeAddress == "" || (isCurrent && !r.isHedgeMemberCurrent) {
+			r.hedgeAddress, r.isHedgeMemberCurrent = ended.Address, isCurrent
+		}
 	}
 	for _, call := range r.answerCalls {
 		if call.response != nil && !r.IsFinished() {
@@ -167,19 +173,13 @@ func (r *Round) NeedsHedge() bool {
 
 func (r *Round) canHedge() bool { return !r.IsFinished() && !r.hasHedged && r.HasMajority() }
 
-// Hedge asks the responder that has applied the most for the undecided lookups. The probes remain
+// Hedge asks the fastest member that is not behind for the undecided lookups. The probes remain
 // valid for its answers. It returns nil if there is nothing to ask, or no majority has responded.
 func (r *Round) Hedge() *Call {
 	if !r.canHedge() {
 		return nil
 	}
-	var best *Call
-	for _, call := range r.probeCalls {
-		if call.response != nil && (best == nil || call.response.Applied.Index > best.response.Applied.Index) {
-			best = call
-		}
-	}
-	hedge := &Call{Address: best.Address, Request: Request{Witness: r.witness}}
+	hedge := &Call{Address: r.hedgeAddress, Request: Request{Witness: r.witness}}
 	for position, lookup := range r.lookups {
 		if !r.isDecided[position] {
 			hedge.addLookup(position, lookup)

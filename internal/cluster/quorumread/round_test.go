@@ -124,7 +124,7 @@ func TestHedgeReusesTheProbesOfItsRound(t *testing.T) {
 	voters := newVoters(3)
 	voters[1].appendCommand(appliedIndex+1, newDelete("applied"))
 	voters[1].appendCommand(appliedIndex+2, newDelete("pending"))
-	voters[2].response.Applied.Index++
+	voters[1].response.Applied.Index++
 	round, calls := startLookups(3, "applied", "pending")
 	require.Empty(t, round.RecordResponse(calls[1], voters[1].answerCall(calls[1])))
 	require.Nil(t, round.Hedge(), "no majority has responded")
@@ -134,8 +134,8 @@ func TestHedgeReusesTheProbesOfItsRound(t *testing.T) {
 	require.True(t, round.NeedsHedge())
 
 	hedge := round.Hedge()
-	require.Equal(t, "2", hedge.Address)
-	require.Equal(t, []bool{true, false}, listConfirmations(round.RecordResponse(hedge, voters[2].answerCall(hedge))))
+	require.Equal(t, "1", hedge.Address)
+	require.Equal(t, []bool{true, false}, listConfirmations(round.RecordResponse(hedge, voters[1].answerCall(hedge))))
 }
 
 func TestOnlyTheKeysOfAnAvoidedMemberMove(t *testing.T) {

@@ -2,6 +2,7 @@ package metanode
 
 import (
 	"context"
+	"time"
 
 	"photostore/internal/cluster/quorumread"
 	"photostore/internal/cluster/rpc"
@@ -9,6 +10,7 @@ import (
 )
 
 func (n *node) registerQuorumReadHandler(server *rpc.Server) {
+	var clients quorumread.ClientCounter
 	wire.MethodQuorumRead.Handle(server, func(_ context.Context, request *quorumread.Request) (*quorumread.Response, error) {
 		response, err := n.group.AnswerQuorumRead(request, n.index.LookUp)
 		if err != nil {
@@ -17,6 +19,7 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 		limitResponseSize(response.Results)
 		status := n.group.GetStatus()
 		response.State.Leader, response.State.Members = status.Leader, status.Members
+		response.ClientCount = clients.RecordClient(time.Now(), request.Client)
 		return response, nil
 	})
 }
