@@ -1,11 +1,15 @@
 package dataclient
 
 import (
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -15,9 +19,10 @@ import (
 // one in twenty qualifies, as with three suspect nodes of six.
 const maxPartitionDraws = 64
 
-// nodeSelector chooses the nodes for reads and writes, from the map and the gateway's own
+// NodeSelector chooses the nodes for reads and writes, from the map and the gateway's own
 // observations. It performs no I/O, and is safe for concurrent use.
-type nodeSelector struct {
+type NodeSelector struct {
+	random Randomness
 	// A node can be healthy for reads and not for writes, so each has its own tracker.
 	reads, writes *healthTracker
 
@@ -26,13 +31,44 @@ type nodeSelector struct {
 	writableMutex sync.Mutex
 }
 
+// Randomness is the source of a NodeSelector's draws. The simulation supplies a seeded one.
+type Randomness struct {
+	// DrawIndex returns a number from 0 to count - 1.
+	DrawIndex func(count int) int
+	// FillBytes supplies the random part of a blob ID.
+	FillBytes func(destination []byte)
+}
+
+func newSystemRandomness() Randomness {
+	return Randomness{DrawIndex: rand.IntN, FillBytes: func(destination []byte) { cryptorand.Read(destination) }}
+}
+
+// NewNodeSelector returns a selector without observations. checkRoute gets the address of a node whose
+// call is late or unanswered, and does not block. registerer may be nil.
+func NewNodeSelector(random Randomness, checkRoute func(address string), registerer prometheus.Registerer) *NodeSelector {
+	metrics := promauto.With(registerer)
+	hedges := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_gateway_blob_hedges_total", Help: "Blob reads and writes that were repeated elsewhere because a data node was late.",
+	}, []string{"operation"})
+	failures := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
+	}, []string{"operation"})
+	selector := &NodeSelector{
+		random: random,
+		reads:  newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read"), checkRoute),
+		writes: newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write"), checkRoute),
+	}
+	selector.writable.Store(&writableSet{})
+	return selector
+}
+
 // writableSet caches the result of ring.Map.ListWritablePartitions for one map.
 type writableSet struct {
 	placementMap *ring.Map
 	partitions   []model.PartitionID
 }
 
-func (s *nodeSelector) listWritablePartitions(placementMap *ring.Map) []model.PartitionID {
+func (s *NodeSelector) listWritablePartitions(placementMap *ring.Map) []model.PartitionID {
 	if cached := s.writable.Load(); cached.placementMap == placementMap {
 		return cached.partitions
 	}
@@ -46,13 +82,13 @@ func (s *nodeSelector) listWritablePartitions(placementMap *ring.Map) []model.Pa
 
 // choosePartition draws a writable partition with as few suspect owners as it can find, and none
 // in excluded. It returns nil if there is none.
-func (s *nodeSelector) choosePartition(now time.Duration, placementMap *ring.Map, excluded []model.NodeID) (chosen *ring.Partition, suspectCount int) {
+func (s *NodeSelector) choosePartition(now time.Duration, placementMap *ring.Map, excluded []model.NodeID) (chosen *ring.Partition, suspectCount int) {
 	partitions := s.listWritablePartitions(placementMap)
 	if len(partitions) == 0 {
 		return nil, 0
 	}
 	for range maxPartitionDraws {
-		candidate := placementMap.GetPartition(partitions[rand.IntN(len(partitions))])
+		candidate := placementMap.GetPartition(partitions[s.random.DrawIndex(len(partitions))])
 		count, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
 			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
@@ -74,12 +110,12 @@ func (s *nodeSelector) choosePartition(now time.Duration, placementMap *ring.Map
 // Each blob prefers one of its confirmed owners, so that the owners' page caches hold different
 // blobs. The preference yields to an owner with less than half as many calls pending, which
 // spreads a hot blob and relieves a slow node. Suspect nodes come last.
-func (s *nodeSelector) appendReplicas(nodes []*ring.Node, placementMap *ring.Map, id model.BlobID, now time.Duration) []*ring.Node {
+func (s *NodeSelector) appendReplicas(nodes []*ring.Node, placementMap *ring.Map, id model.BlobID, now time.Duration) []*ring.Node {
 	nodes, confirmedCount := placementMap.AppendReadOrder(nodes, placementMap.LocateBlob(id))
 	if confirmedCount > 1 {
 		countPending := func(index int) int32 { return s.reads.getHealth(nodes[index].ID).pendingCount.Load() }
 		best := int(id[len(id)-1]) % confirmedCount
-		alternative := (best + 1 + rand.IntN(confirmedCount-1)) % confirmedCount
+		alternative := (best + 1 + s.random.DrawIndex(confirmedCount-1)) % confirmedCount
 		if countPending(best) > 2*(countPending(alternative)+1) {
 			best, alternative = alternative, best
 		}

@@ -49,25 +49,16 @@ type Client struct {
 	cache *blobCache
 	// origin is the zero of getTime.
 	origin time.Time
-	nodeSelector
+	*NodeSelector
 }
 
 // New returns a client. It starts no goroutine, and the caller keeps ownership of the transport.
 func New(config Config) *Client {
-	metrics := promauto.With(config.Metrics)
-	hedges := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "photostore_gateway_blob_hedges_total", Help: "Blob reads and writes that were repeated elsewhere because a data node was late.",
-	}, []string{"operation"})
-	failures := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
-	}, []string{"operation"})
 	client := &Client{maps: config.Maps, transport: config.Transport, keys: config.Keys, origin: time.Now()}
-	client.reads = newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read"), config.Transport.CheckRoute)
-	client.writes = newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write"), config.Transport.CheckRoute)
+	client.NodeSelector = NewNodeSelector(newSystemRandomness(), config.Transport.CheckRoute, config.Metrics)
 	if config.CacheBytes > 0 {
-		client.cache = newBlobCache(config.CacheBytes, metrics)
+		client.cache = newBlobCache(config.CacheBytes, promauto.With(config.Metrics))
 	}
-	client.writable.Store(&writableSet{})
 	return client
 }
 

@@ -20,7 +20,7 @@ type Label struct {
 	Descriptor []byte
 }
 
-// blobWrite runs a writePlan on the network.
+// blobWrite runs a WritePlan on the network.
 type blobWrite struct {
 	client  *Client
 	request wire.PutBlobRequest
@@ -34,19 +34,14 @@ type blobWrite struct {
 
 	// mutex guards the fields below, which the calls' completions change.
 	mutex sync.Mutex
-	plan  writePlan
+	plan  WritePlan
 	// rerouted has the calls that must be sent again, through a relay. A put is idempotent.
-	rerouted   []attemptCall
+	rerouted   []WriteCall
 	isFinished bool
 }
 
-type attemptCall struct {
-	attempt *writeAttempt
-	call    *nodeCall
-}
-
 // WriteBlob stores data, which is not empty, on all owners of a writable partition (promise P1).
-// writePlan explains how. label is stored with the blob (invariant I10). The caller keeps
+// WritePlan explains how. label is stored with the blob (invariant I10). The caller keeps
 // its reference to data and must not modify it.
 func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer) (StoredBlob, error) {
 	if _, err := c.getMap(ctx); err != nil {
@@ -58,7 +53,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		request: wire.PutBlobRequest{CRC: blob.CRC, Bucket: label.Bucket, Key: label.Key, Descriptor: label.Descriptor},
 		data:    data,
 		wakeups: make(chan struct{}, 1),
-		plan:    writePlan{selector: &c.nodeSelector, blob: blob, startedAt: c.getTime()},
+		plan:    c.PlanWrite(c.getTime(), blob),
 	}
 	// A small payload shares its TLS record and its system call with others, which saves more.
 	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {
@@ -77,11 +72,11 @@ func (w *blobWrite) run(ctx context.Context) (StoredBlob, error) {
 			w.sendCall(pending)
 		}
 		switch {
-		case step.winner != nil:
-			return *step.winner, nil
-		case step.err != nil:
-			return StoredBlob{}, step.err
-		case step.needsMap:
+		case step.Winner != nil:
+			return *step.Winner, nil
+		case step.Err != nil:
+			return StoredBlob{}, step.Err
+		case step.NeedsMap:
 			if _, err := w.client.refreshMapAfterDelay(ctx); err != nil {
 				return StoredBlob{}, err
 			}
@@ -98,27 +93,22 @@ func (w *blobWrite) run(ctx context.Context) (StoredBlob, error) {
 }
 
 // advancePlan returns the plan's next step, the calls to send, and the longest wait after them.
-func (w *blobWrite) advancePlan() (step writeStep, unsent []attemptCall, delay time.Duration) {
+func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay time.Duration) {
 	placementMap, generation := w.client.maps.GetMap(), w.client.maps.GetState().Generation
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := w.client.getTime()
-	step = w.plan.advance(now, placementMap, generation)
-	unsent, w.rerouted = w.rerouted, nil
-	if step.attempt != nil {
-		for index := range step.attempt.calls {
-			unsent = append(unsent, attemptCall{step.attempt, &step.attempt.calls[index]})
-		}
-	}
+	step = w.plan.Advance(now, placementMap, generation)
+	unsent, w.rerouted = append(step.Calls, w.rerouted...), nil
 	if len(w.plan.active) > 0 {
-		delay = w.plan.getWakeTime(now) - now
+		delay = w.plan.GetWakeTime(now) - now
 	}
 	return step, unsent, delay
 }
 
-func (w *blobWrite) sendCall(pending attemptCall) {
-	node := pending.call.node
-	w.request.ID, w.request.DiskID = pending.attempt.stored.Ref.ID, node.Disk
+func (w *blobWrite) sendCall(pending WriteCall) {
+	node := pending.GetNode()
+	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
 	method := wire.MethodPutBlob.WithLane(chooseLane(w.data.Len())).WithClearPayload(w.payloadTag)
 	sent := method.Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
 		func(response *wire.PutBlobResponse, _ *buffer.Buffer, err error) {
@@ -127,7 +117,7 @@ func (w *blobWrite) sendCall(pending attemptCall) {
 	w.sentCalls = append(w.sentCalls, sent)
 }
 
-func (w *blobWrite) completeCall(completed attemptCall, response *wire.PutBlobResponse, err error) {
+func (w *blobWrite) completeCall(completed WriteCall, response *wire.PutBlobResponse, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if errors.Is(err, rpc.ErrRerouted) && !w.isFinished {
@@ -139,7 +129,7 @@ func (w *blobWrite) completeCall(completed attemptCall, response *wire.PutBlobRe
 	if err == nil {
 		ack = response.Ack
 	}
-	if w.plan.recordOutcome(w.client.getTime(), completed.attempt, completed.call, ack, err) {
+	if w.plan.RecordOutcome(w.client.getTime(), completed, ack, err) {
 		wait.Notify(w.wakeups)
 	}
 }

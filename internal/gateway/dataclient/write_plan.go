@@ -1,7 +1,6 @@
 package dataclient
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -37,7 +36,7 @@ const (
 	maxOverloadedAttempts = 2
 )
 
-// writePlan decides where and when one blob is sent. It performs no I/O and reads no clock.
+// WritePlan decides where and when one blob is sent. It performs no I/O and reads no clock.
 //
 // The goal is an attempt that all N owners of one partition have acknowledged (promise P1), within
 // tens of milliseconds even if an owner has stopped and the placement map does not show it yet. A
@@ -57,8 +56,8 @@ const (
 // For example, node C is frozen. Attempt 1 goes to A, B and C; A and B answer after 2 ms. At 40 ms it
 // is late, C becomes suspect for all writes, and attempt 2 goes to A, D and E. It wins at 42 ms. The
 // call to C stays pending, and C stays suspect, until C answers or its connection is closed.
-type writePlan struct {
-	selector  *nodeSelector
+type WritePlan struct {
+	selector  *NodeSelector
 	blob      model.BlobRef
 	startedAt time.Duration
 
@@ -90,65 +89,83 @@ type writeAttempt struct {
 	hasFailed     bool
 }
 
-// writeStep is what a writePlan needs done before it advances again. At most one field is set. The
-// zero value asks for a wait: until recordOutcome returns true, or until getWakeTime.
-type writeStep struct {
-	// winner and err end the write.
-	winner *StoredBlob
-	err    error
-	// attempt has calls that must be sent.
-	attempt *writeAttempt
-	// needsMap asks for a short delay and a current map.
-	needsMap bool
+// WriteStep is what a WritePlan needs done before it advances again. At most one field is set. The
+// zero value asks for a wait: until RecordOutcome returns true, or until GetWakeTime.
+type WriteStep struct {
+	// Winner and Err end the write.
+	Winner *StoredBlob
+	Err    error
+	// Calls must be sent. They belong to one new attempt.
+	Calls []WriteCall
+	// NeedsMap asks for a short delay and a current map.
+	NeedsMap bool
 }
 
-func (p *writePlan) advance(now time.Duration, placementMap *ring.Map, generation model.Generation) writeStep {
+// WriteCall sends the blob to one owner. Its end is passed to WritePlan.RecordOutcome.
+type WriteCall struct {
+	attempt *writeAttempt
+	call    *nodeCall
+}
+
+// GetNode returns the call's destination.
+func (c WriteCall) GetNode() *ring.Node { return c.call.node }
+
+// GetBlob returns the blob, with the ID of the call's attempt.
+func (c WriteCall) GetBlob() model.BlobRef { return c.attempt.stored.Ref }
+
+// PlanWrite starts the plan for a blob that has a size and a CRC, and no ID yet.
+func (s *NodeSelector) PlanWrite(now time.Duration, blob model.BlobRef) WritePlan {
+	return WritePlan{selector: s, blob: blob, startedAt: now}
+}
+
+// Advance returns the next step. generation is the newest that the gateway knows (invariant I4).
+func (p *WritePlan) Advance(now time.Duration, placementMap *ring.Map, generation model.Generation) WriteStep {
 	switch {
 	case p.winner != nil:
-		return writeStep{winner: &p.winner.stored}
+		return WriteStep{Winner: &p.winner.stored}
 	case now-p.startedAt >= writeTimeout:
-		return writeStep{err: model.Errorf(model.CodeUnavailable, "the data nodes did not store the blob within %s", writeTimeout)}
+		return WriteStep{Err: model.Errorf(model.CodeUnavailable, "the data nodes did not store the blob within %s", writeTimeout)}
 	case len(p.active) == 0:
 		return p.planReplacement(now, placementMap, generation)
 	}
 	if partition := p.chooseHedge(now, placementMap); partition != nil {
-		return writeStep{attempt: p.addAttempt(now, placementMap, partition, generation)}
+		return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
 	}
-	return writeStep{}
+	return WriteStep{}
 }
 
-// getWakeTime requires an active attempt. A first acknowledgement can move its deadline forward, but
+// GetWakeTime requires an active attempt. A first acknowledgement can move its deadline forward, but
 // not before minStragglerDelay, so no acknowledgement but the last has to wake the caller.
-func (p *writePlan) getWakeTime(now time.Duration) time.Duration {
+func (p *WritePlan) GetWakeTime(now time.Duration) time.Duration {
 	newest := p.active[len(p.active)-1]
 	return min(newest.hedgeDeadline, max(newest.calls[0].startedAt+minStragglerDelay, now+lateCheckInterval))
 }
 
 // planReplacement plans the first attempt, or the next one after all have failed.
-func (p *writePlan) planReplacement(now time.Duration, placementMap *ring.Map, generation model.Generation) writeStep {
+func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, generation model.Generation) WriteStep {
 	if p.overloadedCount >= maxOverloadedAttempts {
-		return writeStep{err: p.lastErr}
+		return WriteStep{Err: p.lastErr}
 	}
 	if now-p.startedAt >= placementTimeout {
-		return writeStep{err: describeUnwritable(placementMap, p.lastErr)}
+		return WriteStep{Err: describeUnwritable(placementMap, p.lastErr)}
 	}
 	if now-p.failedAt >= failurePenalty {
 		p.failedNodes = nil // They may have restarted.
 	}
 	if !p.needsMap {
 		if partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes); partition != nil {
-			return writeStep{attempt: p.addAttempt(now, placementMap, partition, generation)}
+			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
 		}
 		if p.hasRefreshed && isOutOfSpace(placementMap) {
-			return writeStep{err: describeUnwritable(placementMap, p.lastErr)}
+			return WriteStep{Err: describeUnwritable(placementMap, p.lastErr)}
 		}
 	}
 	p.needsMap, p.hasRefreshed = false, true
-	return writeStep{needsMap: true}
+	return WriteStep{NeedsMap: true}
 }
 
 // chooseHedge returns the partition for an attempt beside the active ones, or nil.
-func (p *writePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring.Partition {
+func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring.Partition {
 	newest := p.active[len(p.active)-1]
 	if now < newest.hedgeDeadline {
 		return nil
@@ -196,9 +213,9 @@ func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool
 	return false
 }
 
-func (p *writePlan) addAttempt(now time.Duration, placementMap *ring.Map, partition *ring.Partition, generation model.Generation) *writeAttempt {
+func (p *WritePlan) addAttempt(now time.Duration, placementMap *ring.Map, partition *ring.Partition, generation model.Generation) []WriteCall {
 	var entropy [12]byte
-	rand.Read(entropy[:])
+	p.selector.random.FillBytes(entropy[:])
 	tracker := p.selector.writes
 	attempt := &writeAttempt{
 		stored: StoredBlob{
@@ -209,15 +226,18 @@ func (p *writePlan) addAttempt(now time.Duration, placementMap *ring.Map, partit
 		hedgeDeadline: now + max(stragglerFactor*tracker.getMeanLatency(int(p.blob.Size)), minUnansweredDelay),
 	}
 	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.PartitionCount(), entropy)
+	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
+		calls[index] = WriteCall{attempt, &attempt.calls[index]}
 		tracker.beginCall(&attempt.calls[index], placementMap.GetNode(owner.Node), now)
 	}
 	p.active = append(p.active, attempt)
-	return attempt
+	return calls
 }
 
-// recordOutcome takes the end of a call, and reports whether the plan must advance.
-func (p *writePlan) recordOutcome(now time.Duration, attempt *writeAttempt, call *nodeCall, ack model.Ack, err error) bool {
+// RecordOutcome takes the end of a call, and reports whether the plan must advance.
+func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.Ack, err error) bool {
+	attempt, call := ended.attempt, ended.call
 	p.selector.writes.endCall(call, now, err)
 	if err != nil {
 		return p.recordFailure(now, attempt, call.node, err)
@@ -238,7 +258,7 @@ func (p *writePlan) recordOutcome(now time.Duration, attempt *writeAttempt, call
 	return p.winner != nil
 }
 
-func (p *writePlan) recordFailure(now time.Duration, attempt *writeAttempt, node *ring.Node, err error) bool {
+func (p *WritePlan) recordFailure(now time.Duration, attempt *writeAttempt, node *ring.Node, err error) bool {
 	if !isBlobLevelError(err) {
 		p.failedNodes, p.failedAt = append(p.failedNodes, node.ID), now
 	}
