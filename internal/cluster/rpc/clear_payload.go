@@ -88,6 +88,16 @@ func (r *frameReader) readClearPayload(frame *incomingFrame, size int) error {
 	if _, err := io.ReadFull(r.source, tag[:]); err != nil {
 		return err
 	}
+	if err := r.readClearMarker(); err != nil {
+		return err
+	}
+	if err := r.readPayload(frame, r.clearSource, size); err != nil || frame.isPayloadDiscarded {
+		return err
+	}
+	return tag.verifyPayload(frame.payload.Bytes)
+}
+
+func (r *frameReader) readClearMarker() error {
 	var marker [1]byte
 	if _, err := io.ReadFull(r.clearSource, marker[:]); err != nil {
 		return err
@@ -95,10 +105,7 @@ func (r *frameReader) readClearPayload(frame *incomingFrame, size int) error {
 	if marker[0] != clearPayloadMarker {
 		return errMisplacedPayload
 	}
-	if err := r.readPayload(frame, r.clearSource, size); err != nil || frame.isPayloadDiscarded {
-		return err
-	}
-	return tag.verifyPayload(frame.payload.Bytes)
+	return nil
 }
 
 // recordScanner follows the boundaries of the TLS records in a stream.

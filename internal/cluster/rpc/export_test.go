@@ -10,3 +10,6 @@ func (c *Credentials) LimitToFormat1() *Credentials {
 	limited.config.NextProtos = []string{protocolName1}
 	return &limited
 }
+
+// SetRelay routes the calls for address through relay.
+func (c *Client) SetRelay(address, relay string) { c.routes.setRelay(address, relay) }

@@ -37,6 +37,8 @@ const (
 	kindError
 	// kindKeepalive shows that the sender runs. It has no content.
 	kindKeepalive
+	// kindFileResponse is a kindResponse whose payload follows outside TLS without a tag.
+	kindFileResponse
 )
 
 // oneWayCallID marks a request that gets no response.
@@ -48,6 +50,8 @@ type outgoingFrame struct {
 	// the queue, by being taken for writing or by being withdrawn.
 	head    *buffer.Buffer
 	payload *buffer.Buffer
+	// file replaces payload in a kindFileResponse.
+	file *FilePayload
 }
 
 // encodeFrame encodes a frame whose call ID is set later. message is nil for a keepalive.
@@ -65,9 +69,10 @@ func encodeFrame(kind frameKind, method string, message any, payload *buffer.Buf
 	data[0], data[1] = byte(kind), byte(len(method))
 	binary.BigEndian.PutUint64(data[2:], oneWayCallID)
 	binary.BigEndian.PutUint32(data[10:], uint32(messageSize))
-	binary.BigEndian.PutUint32(data[14:], uint32(payload.Len()))
 	head.Bytes = data
-	return outgoingFrame{head: head, payload: payload.Retain()}, nil
+	frame := outgoingFrame{head: head, payload: payload.Retain()}
+	frame.setPayloadSize(payload.Len())
+	return frame, nil
 }
 
 // appendMessage appends the encoding of message, which may be nil.
@@ -91,11 +96,18 @@ func checkSizes(messageSize, payloadSize int) error {
 
 func (f *outgoingFrame) setCallID(id uint64) { binary.BigEndian.PutUint64(f.head.Bytes[2:], id) }
 
-func (f *outgoingFrame) getSize() int { return f.head.Len() + f.payload.Len() }
+func (f *outgoingFrame) setPayloadSize(size int) {
+	binary.BigEndian.PutUint32(f.head.Bytes[14:], uint32(size))
+}
+
+func (f *outgoingFrame) getSize() int { return f.head.Len() + f.payload.Len() + f.file.getLength() }
 
 func (f *outgoingFrame) release() {
 	f.head.Release()
 	f.payload.Release()
+	if f.file != nil {
+		f.file.Release()
+	}
 	*f = outgoingFrame{}
 }
 
@@ -131,7 +143,7 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	frame := incomingFrame{kind: frameKind(r.header[0] &^ clearPayloadFlag), callID: binary.BigEndian.Uint64(r.header[2:])}
 	methodSize := int(r.header[1])
 	messageSize, payloadSize := int(binary.BigEndian.Uint32(r.header[10:])), int(binary.BigEndian.Uint32(r.header[14:]))
-	if frame.kind < kindRequest || frame.kind > kindKeepalive {
+	if frame.kind < kindRequest || frame.kind > kindFileResponse {
 		return incomingFrame{}, fmt.Errorf("unknown frame kind %d", frame.kind)
 	}
 	if err := checkSizes(messageSize, payloadSize); err != nil {
@@ -142,6 +154,8 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	_, err := io.ReadFull(r.source, frame.head.Bytes)
 	switch {
 	case err != nil:
+	case frame.kind == kindFileResponse:
+		err = r.readFilePayload(&frame, payloadSize)
 	case r.header[0]&clearPayloadFlag != 0:
 		err = r.readClearPayload(&frame, payloadSize)
 	case payloadSize > 0:

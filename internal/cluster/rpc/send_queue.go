@@ -105,10 +105,16 @@ func (q *sendQueue) isEmpty() bool {
 	return q.queuedBytes == 0
 }
 
-// close stops the writing goroutine. Waiting frames can still be withdrawn.
+// close stops the writing goroutine. Waiting requests can still be withdrawn.
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	for _, frame := range q.frames[q.next:] {
+		// The garbage collector frees buffers, but would leave a file open.
+		if frame.file != nil {
+			frame.release()
+		}
+	}
 	q.addQueuedBytes(-q.queuedBytes)
 	q.isClosed = true
 	q.frames, q.next = nil, 0
@@ -184,10 +190,11 @@ func writeBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size
 	for index := range batch {
 		frame := &batch[index]
 		appendPart(frame.head.Bytes)
-		if frame.hasClearPayload() {
+		if frame.hasClearPayload() || frame.file != nil {
 			write(record)
-			if record = record[:0]; err == nil {
-				err = transport.sendClearPayload(frame.payload.Bytes)
+			record = record[:0]
+			if err == nil {
+				err = transport.sendOutsideTLS(frame)
 			}
 		} else if frame.payload != nil {
 			appendPart(frame.payload.Bytes)

@@ -106,27 +106,37 @@ func (c *serverConnection) dispatchRequest(frame incomingFrame) {
 // respond ends an active request with either a response and its payload, or an error.
 func (c *serverConnection) respond(callID uint64, response any, payload *buffer.Buffer, err error) {
 	defer c.activeRequests.Add(-1)
-	if callID == oneWayCallID {
-		return
-	}
-	if err == nil {
-		if err = c.queueAnswer(kindResponse, callID, response, payload); err == nil {
-			return
-		}
-		err = model.Errorf(model.CodeOutcomeUnknown, "the response was dropped: %v", err)
-	}
-	if errors.Is(c.queueAnswer(kindError, callID, model.ClassifyError(err), nil), errQueueFull) {
-		c.cancel()
+	switch {
+	case callID == oneWayCallID:
+	case err != nil:
+		c.queueError(callID, err)
+	default:
+		frame, encodeErr := encodeFrame(kindResponse, "", response, payload)
+		c.queueResponse(callID, &frame, encodeErr)
 	}
 }
 
-func (c *serverConnection) queueAnswer(kind frameKind, callID uint64, message any, payload *buffer.Buffer) error {
-	frame, err := encodeFrame(kind, "", message, payload)
+// queueResponse queues frame. If encodeErr is set or the queue is full, it queues an error instead.
+func (c *serverConnection) queueResponse(callID uint64, frame *outgoingFrame, encodeErr error) {
+	err := encodeErr
+	if err == nil {
+		frame.setCallID(callID)
+		err = c.queue.push(frame)
+	}
 	if err != nil {
-		return err
+		c.queueError(callID, model.Errorf(model.CodeOutcomeUnknown, "the response was dropped: %v", err))
+	}
+}
+
+func (c *serverConnection) queueError(callID uint64, cause error) {
+	frame, err := encodeFrame(kindError, "", model.ClassifyError(cause), nil)
+	if err != nil {
+		return
 	}
 	frame.setCallID(callID)
-	return c.queue.push(&frame)
+	if errors.Is(c.queue.push(&frame), errQueueFull) {
+		c.cancel()
+	}
 }
 
 func (c *serverConnection) isBusy() bool { return c.activeRequests.Load() > 0 || !c.queue.isEmpty() }

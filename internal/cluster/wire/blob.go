@@ -20,6 +20,9 @@ var (
 	// MethodGetBlob returns verified bytes of a blob as the response's payload. It fails with
 	// CodeBlobMissing, CodeBlobCorrupt, CodeWrongCluster, CodeOverloaded or CodeUnavailable.
 	MethodGetBlob = rpc.Method[GetBlobRequest, rpc.Empty]{Name: "blob.get"}
+	// MethodGetSealedBlob is MethodGetBlob for a sealed blob, whose tags the caller verifies. The
+	// payload may be unverified and travel outside TLS. After a bad tag, the caller uses MethodGetBlob.
+	MethodGetSealedBlob = rpc.Method[GetBlobRequest, rpc.Empty]{Name: "blob.get-sealed", Lane: rpc.LaneBulk}
 )
 
 // blobHeaderSize covers the disk ID, blob ID and CRC that begin both requests.

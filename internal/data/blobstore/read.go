@@ -23,15 +23,26 @@ const (
 // It returns CodeBlobMissing, CodeBlobCorrupt, or CodeInvalidArgument for a range outside the blob.
 func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
 	return s.readBlob(id, fromCache, func(file io.ReaderAt, e entry) error {
-		if offset < 0 || len(destination) > e.getSize()-offset {
-			return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
-				offset, len(destination), e.getSize(), id)
-		}
-		if len(destination) == e.getSize() {
-			return readVerified(file, int64(e.offset)+headerSize, destination, 0, e.crc)
-		}
-		return s.readRange(file, e, offset, destination)
+		return s.readContent(file, e, offset, destination)
 	})
+}
+
+func (s *Store) readContent(file io.ReaderAt, e entry, offset int, destination []byte) error {
+	if err := checkRange(e, offset, len(destination)); err != nil {
+		return err
+	}
+	if len(destination) == e.getSize() {
+		return readVerified(file, int64(e.offset)+headerSize, destination, 0, e.crc)
+	}
+	return s.readRange(file, e, offset, destination)
+}
+
+func checkRange(e entry, offset, length int) error {
+	if offset < 0 || length > e.getSize()-offset {
+		return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
+			offset, length, e.getSize(), e.id)
+	}
+	return nil
 }
 
 // GetLabel returns a blob without its Data: the bucket, key and descriptor that were stored with it.

@@ -22,6 +22,14 @@ func (r *segmentReader) release() {
 	}
 }
 
+// releaseWithoutBlocking is release for a connection's goroutine. The last close of a removed file
+// frees its blocks, which waits for the disk.
+func (r *segmentReader) releaseWithoutBlocking() {
+	if r.referenceCount.Add(-1) == 0 {
+		go func() { _ = r.Close() }()
+	}
+}
+
 // readerCache keeps recently opened segment files open. When full, it evicts an arbitrary one.
 type readerCache struct {
 	directory *directory
@@ -36,14 +44,20 @@ func newReaderCache(directory *directory) *readerCache {
 	return &readerCache{directory: directory, readers: map[segmentNumber]*segmentReader{}}
 }
 
-// acquire returns a reader, which the caller must release.
-func (c *readerCache) acquire(number segmentNumber) (*segmentReader, error) {
+// acquireOpenReader is acquire without I/O. It returns nil if the segment's file is not open.
+func (c *readerCache) acquireOpenReader(number segmentNumber) (_ *segmentReader, evictionCount uint64) {
 	c.mutex.RLock()
-	reader, evictionCount := c.readers[number], c.evictionCount
+	defer c.mutex.RUnlock()
+	reader := c.readers[number]
 	if reader != nil {
 		reader.referenceCount.Add(1)
 	}
-	c.mutex.RUnlock()
+	return reader, c.evictionCount
+}
+
+// acquire returns a reader, which the caller must release.
+func (c *readerCache) acquire(number segmentNumber) (*segmentReader, error) {
+	reader, evictionCount := c.acquireOpenReader(number)
 	if reader != nil {
 		return reader, nil
 	}

@@ -1,7 +1,6 @@
 package datanode
 
 import (
-	"context"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -10,19 +9,6 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 )
-
-const (
-	// readerCount is the disk's queue depth for reads.
-	readerCount = 32
-	// maxQueuedReads is about a second of work for a disk that has fallen behind (I9).
-	maxQueuedReads = 4096
-)
-
-type readRequest struct {
-	*wire.GetBlobRequest
-	responder  rpc.Responder[rpc.Empty]
-	receivedAt time.Time
-}
 
 // checkDiskID refuses a request that was meant for another disk at this address.
 func (n *node) checkDiskID(expected model.DiskID) error {
@@ -98,59 +84,4 @@ func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(
 		}
 		respond(err)
 	})
-}
-
-func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-	payload.Release()
-	read := readRequest{GetBlobRequest: request, responder: responder, receivedAt: time.Now()}
-	n.health.reads.begin()
-	select {
-	case n.reads <- read:
-	default:
-		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads",
-			n.registration.Name, maxQueuedReads))
-	}
-}
-
-func (n *node) serveReads() {
-	for read := range n.reads {
-		// A longer read is refused without a buffer.
-		bufferBytes := min(int64(read.Length), model.MaxBlobSize)
-		_ = n.memory.reads.Acquire(context.Background(), bufferBytes) // Only the context could fail it.
-		data, err := n.readRange(read.GetBlobRequest)
-		n.finishRead(read, data, err)
-		n.memory.reads.Release(bufferBytes)
-	}
-}
-
-func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
-	latency := time.Since(read.receivedAt)
-	read.responder.Respond(nil, data, err)
-	n.health.reads.end(latency)
-	n.metrics.reads.record(latency, data.Len(), err)
-	data.Release()
-}
-
-func (n *node) readRange(request *wire.GetBlobRequest) (*buffer.Buffer, error) {
-	if err := n.checkDiskID(request.DiskID); err != nil {
-		return nil, err
-	}
-	stored, err := n.store.Stat(request.ID)
-	if err != nil {
-		return nil, err
-	}
-	if stored.CRC != request.CRC {
-		return nil, model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x",
-			request.ID, stored.CRC, request.CRC)
-	}
-	if uint64(request.Offset)+uint64(request.Length) > uint64(stored.Size) {
-		return nil, model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
-			request.Offset, request.Length, stored.Size, request.ID)
-	}
-	data := buffer.Get(int(request.Length))
-	if err := n.store.Get(request.ID, int(request.Offset), data.Bytes); err != nil {
-		data.Release()
-		return nil, err
-	}
-	return data, nil
 }

@@ -171,6 +171,7 @@ func newRegistration(config *Config, store *blobstore.Store, listenAddress net.A
 func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Listener) error {
 	wire.MethodPutBlob.HandleInline(server, n.handlePut)
 	wire.MethodGetBlob.HandleInline(server, n.handleGet)
+	wire.MethodGetSealedBlob.HandleInline(server, n.handleGetSealed)
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
 	server.ServeRelay(n.meta.GetTransport())
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)

@@ -33,6 +33,9 @@ type fakeNode struct {
 	blobs     sync.Map
 	failure   atomic.Pointer[model.Error]
 	callCount atomic.Int64
+	// hasFaultyLink changes every payload that may travel outside TLS.
+	hasFaultyLink     atomic.Bool
+	verifiedReadCount atomic.Int64
 }
 
 // answerCall runs serve once the node is not frozen.
@@ -59,11 +62,24 @@ func (n *fakeNode) registerHandlers(server *rpc.Server, id model.NodeID) {
 			responder.Respond(&wire.PutBlobResponse{Ack: model.Ack{Node: id, Incarnation: 1}}, nil, failure)
 		})
 	})
-	wire.MethodGetBlob.HandleInline(server, func(pointer *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-		request := *pointer
+	n.registerRead(server, wire.MethodGetBlob, func(stored []byte) []byte {
+		n.verifiedReadCount.Add(1)
+		return stored
+	})
+	n.registerRead(server, wire.MethodGetSealedBlob, func(stored []byte) []byte {
+		if n.hasFaultyLink.Load() {
+			return make([]byte, len(stored))
+		}
+		return stored
+	})
+}
+
+// registerRead serves a method with the bytes that transform returns for the stored ones.
+func (n *fakeNode) registerRead(server *rpc.Server, method rpc.Method[wire.GetBlobRequest, rpc.Empty], transform func([]byte) []byte) {
+	method.HandleInline(server, func(request *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 		n.answerCall(func(failure error) {
 			if data, isStored := n.blobs.Load(request.ID); isStored {
-				responder.Respond(nil, buffer.Wrap(data.([]byte)[request.Offset:][:request.Length]), failure)
+				responder.Respond(nil, buffer.Wrap(transform(data.([]byte)[request.Offset:][:request.Length])), failure)
 			} else {
 				responder.Respond(nil, nil, model.Errorf(model.CodeBlobMissing, "the blob is missing"))
 			}

@@ -6,6 +6,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
+	"photostore/internal/cluster/wire"
 )
 
 // KeySource provides the keys of sealed blobs. *keyring.Keyring implements it.
@@ -35,6 +36,11 @@ func (c *Client) planRead(ctx context.Context, blob model.BlobRef, blobSeal mode
 	read.cipher = seal.NewCipher(key, blobSeal, blobSeal.GetContentSize(blob))
 	read.span = read.cipher.LocateRange(offset, length)
 	return read, nil
+}
+
+// canBypassTLS reports whether the bytes are sealed, and enough to repay the system calls of a sendfile.
+func (r *rangeRead) canBypassTLS() bool {
+	return r.cipher != nil && r.span.Length >= wire.BulkPayloadSize
 }
 
 // extractContent verifies a data node's answer, and reduces data to the requested content.

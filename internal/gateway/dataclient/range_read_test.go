@@ -28,11 +28,9 @@ func TestSealedRangesAreVerifiedByTheirTagsAndCachedOpen(t *testing.T) {
 	cluster, keys := startFakeCluster(t, 3), &countingKeySource{key: model.GenerateDataKey()}
 	client := New(Config{Maps: cluster, Transport: cluster.transport, Keys: keys})
 	content := strings.Repeat("0123456789", 20_000)
-	cipher := seal.GenerateCipher(&keys.key, len(content))
-	sealed := cipher.Seal(append(make([]byte, 0, model.ComputeSealedSize(len(content))), content...))
-	blob := cluster.writeText(t, client, string(sealed))
+	blob, blobSeal, sealed := writeSealedText(t, cluster, client, &keys.key, content)
 	requireRange := func(client *Client, offset, length int) {
-		extent, err := client.ReadBlob(t.Context(), blob, cipher.GetSeal(), offset, length)
+		extent, err := client.ReadBlob(t.Context(), blob, blobSeal, offset, length)
 		require.NoError(t, err)
 		defer extent.Release()
 		require.Equal(t, content[offset:][:length], string(extent.Bytes))
@@ -45,7 +43,7 @@ func TestSealedRangesAreVerifiedByTheirTagsAndCachedOpen(t *testing.T) {
 			node.blobs.Store(blob.ID, damaged)
 		}
 		requireRange(client, 5, 100)
-		_, err := client.ReadBlob(t.Context(), blob, cipher.GetSeal(), model.BlockContentSize-1, 2)
+		_, err := client.ReadBlob(t.Context(), blob, blobSeal, model.BlockContentSize-1, 2)
 		require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 		cluster.nodes[intactID].blobs.Store(blob.ID, sealed)
 		requireRange(client, model.BlockContentSize-1, 2)
@@ -56,4 +54,43 @@ func TestSealedRangesAreVerifiedByTheirTagsAndCachedOpen(t *testing.T) {
 	keys.callCount = 0
 	requireRange(caching, 70_000, 100)
 	require.Zero(t, keys.callCount, "a cached blob is not opened again")
+}
+
+func TestBadTagOutsideTLSIsFollowedByAVerifiedRead(t *testing.T) {
+	cluster, keys := startFakeCluster(t, 3), &countingKeySource{key: model.GenerateDataKey()}
+	client := New(Config{Maps: cluster, Transport: cluster.transport, Keys: keys})
+	content := strings.Repeat("0123456789", 20_000)
+	blob, blobSeal, _ := writeSealedText(t, cluster, client, &keys.key, content)
+	countVerifiedReads := func() (count int64) {
+		extent, err := client.ReadBlob(t.Context(), blob, blobSeal, 0, len(content))
+		require.NoError(t, err)
+		defer extent.Release()
+		require.Equal(t, content, string(extent.Bytes))
+		for _, node := range cluster.nodes {
+			count += node.verifiedReadCount.Swap(0)
+		}
+		return count
+	}
+	require.Zero(t, countVerifiedReads())
+	for _, node := range cluster.nodes {
+		node.hasFaultyLink.Store(true)
+	}
+	require.Positive(t, countVerifiedReads())
+}
+
+func TestUnsealedBlobNeverLeavesTLS(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	for _, node := range cluster.nodes {
+		node.hasFaultyLink.Store(true)
+	}
+	client, content := cluster.newClient(0), strings.Repeat("0123456789", 20_000)
+	requireText(t, client, cluster.writeText(t, client, content), 10, content[10:])
+}
+
+func writeSealedText(
+	t *testing.T, cluster *fakeCluster, client *Client, key *model.DataKey, content string,
+) (_ model.BlobRef, _ model.Seal, sealed []byte) {
+	cipher := seal.GenerateCipher(key, len(content))
+	sealed = cipher.Seal(append(make([]byte, 0, model.ComputeSealedSize(len(content))), content...))
+	return cluster.writeText(t, client, string(sealed)), cipher.GetSeal(), sealed
 }

@@ -2,26 +2,17 @@ package dataclient
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/ring"
-	"photostore/internal/cluster/rpc"
-	"photostore/internal/cluster/wire"
 )
 
 const (
 	readTimeout = 4 * time.Second
 	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.
 	maxReadRounds = 3
-
-	// A read is late after readHedgeFactor times the mean latency for its size, within these bounds.
-	readHedgeFactor   = 4
-	minReadHedgeDelay = 10 * time.Millisecond
-	maxReadHedgeDelay = 100 * time.Millisecond
 
 	// rangePromotionDivisor bounds the extra bytes that ranged reads fetch for the cache to a quarter.
 	rangePromotionDivisor = 4
@@ -89,69 +80,4 @@ func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, seal model.
 			return nil, err
 		}
 	}
-}
-
-type readOutcome struct {
-	call *nodeCall
-	data *buffer.Buffer
-	err  error
-}
-
-// readFromHolders asks the best holder, and the next one whenever a call fails or is late.
-func (c *Client) readFromHolders(
-	ctx context.Context, placementMap *ring.Map, read *rangeRead, deadline time.Duration,
-) (*buffer.Buffer, error) {
-	blob, offset, length := read.blob, read.span.Offset, read.span.Length
-	var storage [2 * ring.MaxReplicaCount]*ring.Node
-	nodes := c.appendReplicas(storage[:0], placementMap, blob.ID, c.getTime())
-	calls := make([]nodeCall, 0, len(nodes))
-	outcomes := make(chan readOutcome, len(nodes))
-	hedgeDelay := min(max(readHedgeFactor*c.reads.getMeanLatency(length), minReadHedgeDelay), maxReadHedgeDelay)
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-
-	var lastErr error
-	for failedCount, shouldStart := 0, true; failedCount < len(nodes); {
-		if shouldStart && len(calls) < len(nodes) {
-			calls = calls[:len(calls)+1]
-			c.startRead(&calls[len(calls)-1], nodes[len(calls)-1], blob, offset, length, outcomes)
-		}
-		select {
-		case outcome := <-outcomes:
-			if outcome.err == nil {
-				outcome.err = read.extractContent(outcome.data)
-			}
-			if outcome.err == nil {
-				c.reads.recordSuccess(length, c.getTime()-outcome.call.startedAt)
-				return outcome.data, nil
-			}
-			outcome.data.Release()
-			failedCount, shouldStart, lastErr = failedCount+1, true, fmt.Errorf("%s: %w", outcome.call.node.Name, outcome.err)
-		case <-timer.C:
-			now, newest := c.getTime(), &calls[len(calls)-1]
-			if now >= deadline {
-				return nil, fmt.Errorf("no holder answered within %s", readTimeout)
-			}
-			isNodeUnresponsive := newest.getSilence(now) >= silenceThreshold
-			shouldStart = c.reads.markLate(newest) && len(calls) < len(nodes) && c.reads.allowHedge(length, isNodeUnresponsive)
-		case <-ctx.Done():
-			return nil, describeCancellation(ctx)
-		}
-		timer.Reset(hedgeDelay)
-	}
-	if lastErr == nil {
-		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.Epoch())
-	}
-	return nil, lastErr
-}
-
-// startRead sends one outcome. The payload of an outcome that nobody receives is garbage collected.
-func (c *Client) startRead(call *nodeCall, node *ring.Node, blob model.BlobRef, offset, length int, outcomes chan<- readOutcome) {
-	c.reads.beginCall(call, node, c.getTime())
-	request := wire.GetBlobRequest{DiskID: node.Disk, ID: blob.ID, CRC: blob.CRC, Offset: uint32(offset), Length: uint32(length)}
-	wire.MethodGetBlob.WithLane(chooseLane(length)).Start(context.Background(), c.transport, node.Address, &request, nil,
-		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
-			c.reads.endCall(call, c.getTime(), err)
-			outcomes <- readOutcome{call, data, err}
-		})
 }
