@@ -75,7 +75,7 @@ func TestFileRangeOutlivesACompaction(t *testing.T) {
 	before, err := store.findEntry(blobs[0].Ref.ID)
 	require.NoError(t, err)
 
-	deleteAllButEvery(t, store, blobs, 16)
+	deleteAllButEvery(t, store, blobs, 2)
 	runUntilDone(t, store.CompactStep)
 	_, err = store.directory.statSegment(before.segment)
 	require.True(t, isNotExist(err), "the segment was removed")

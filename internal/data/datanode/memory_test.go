@@ -1,6 +1,7 @@
 package datanode
 
 import (
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
 
@@ -34,6 +36,16 @@ func (c *testCluster) stallSegments(kind errorfs.OpKind) (stall func() (resume f
 	}, stalledCount
 }
 
+func (c *testCluster) evictSegments() {
+	paths, _ := filepath.Glob(filepath.Join(c.config.Directory, "*.segment")) // The pattern is valid.
+	for _, path := range paths {
+		if file, err := vfs.Default.Open(path); err == nil {
+			uncached.EvictPages(file, 0, 1<<30)
+			_ = file.Close()
+		}
+	}
+}
+
 func TestHangingReadBlocksNoOtherRequestOfItsConnection(t *testing.T) {
 	c, data := newTestCluster(t), []byte("data")
 	stall, stalledCount := c.stallSegments(errorfs.OpFileReadAt)
@@ -47,13 +59,20 @@ func TestHangingReadBlocksNoOtherRequestOfItsConnection(t *testing.T) {
 	}
 
 	resume, readResult := stall(), make(chan error, 1)
+	var isResumed atomic.Bool
 	go func() {
-		_, err := c.getBlob(put, 0, 4)
+		// Only a read that misses the page cache reaches the disk, and an eviction is only advice.
+		var err error
+		for err == nil && !isResumed.Load() {
+			c.evictSegments()
+			_, err = c.getBlob(put, 0, 4)
+		}
 		readResult <- err
 	}()
 	c.waitUntil(func() bool { return stalledCount.Load() > 0 })
 	_, err = c.putBlob(c.newPutRequest(data), data)
 	require.NoError(t, err)
+	isResumed.Store(true)
 	resume()
 	require.NoError(t, <-readResult)
 }
