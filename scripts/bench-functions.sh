@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Functions of bench-main-job.sh and bench-workloads.sh. Source this file.
+# Functions of the bench-*.sh scripts. Source this file.
 #
 # Environment:
 #   PHOTOSTORE      binary of the servers (default: built from this checkout)
@@ -36,6 +36,17 @@ remove_cluster() {
 # run_generator [FLAGS OF photostore bench]
 run_generator() {
   taskset -c "$generator_cpus" "${GENERATOR:-$photostore}" bench --server-pids "$SERVER_PIDS" "$@"
+}
+
+# preload_objects FLAGS... selects the objects of the following rows.
+preload_objects() {
+  objects=("$@")
+  run_generator "${objects[@]}" --preload-only 2>"$directory/log" || { cat "$directory/log" >&2; return 1; }
+}
+
+# list_pids FIELD VALUE prints the process IDs of the nodes with that name or role.
+list_pids() {
+  jq -r --arg field "$1" --arg value "$2" '.[] | select(.[$field] == $value) | .pid' "$cluster_directory/processes.json"
 }
 
 trap 'remove_cluster; rm -rf "$directory"' EXIT

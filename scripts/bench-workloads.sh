@@ -31,12 +31,6 @@ prepare_store() {
   if [ -n "${EXTERNAL_PIDS:-}" ]; then SERVER_PIDS=$EXTERNAL_PIDS; else start_cluster; fi
 }
 
-# preload_objects FLAGS... selects the objects of the following rows.
-preload_objects() {
-  objects=("$@")
-  run_generator "${objects[@]}" --preload-only 2>"$directory/log" || { cat "$directory/log" >&2; return 1; }
-}
-
 # measure_row NAME FLAGS... prints the rate, p99/max in ms of each operation, and server CPU per request.
 measure_row() {
   run_generator "${objects[@]}" --skip-preload --json "${@:2}" >"$directory/report.json" 2>"$directory/log" ||
@@ -56,11 +50,6 @@ measure_row() {
 # measure_closed_loop NAME CLIENT_COUNT FLAGS...
 measure_closed_loop() {
   measure_row "$1" --concurrency "$2" --warmup 500ms --duration "${DURATION:-3}s" "${@:3}"
-}
-
-# list_pids FIELD VALUE prints the process IDs of the nodes with that name or role.
-list_pids() {
-  jq -r --arg field "$1" --arg value "$2" '.[] | select(.[$field] == $value) | .pid' "$cluster_directory/processes.json"
 }
 
 measure_operations() {

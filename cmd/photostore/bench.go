@@ -32,6 +32,7 @@ type benchTargetFlags struct {
 	SecretAccessKey string        `required:"" env:"AWS_SECRET_ACCESS_KEY" placeholder:"SECRET" help:"Secret of the access key."`
 	CABundle        string        `name:"ca-bundle" env:"AWS_CA_BUNDLE" type:"existingfile" placeholder:"FILE" help:"PEM certificates that verify HTTPS endpoints."`
 	SignPayload     bool          `help:"Sign the SHA-256 of each upload."`
+	Chunked         bool          `help:"Upload with Transfer-Encoding: chunked instead of a length."`
 	Connections     int           `default:"4096" help:"Most requests in flight in an open loop."`
 	Timeout         time.Duration `default:"10s" help:"Timeout of one attempt."`
 	Retries         int           `default:"0" help:"Retries after a transport error or a 5xx status, each on the next endpoint."`
@@ -54,6 +55,8 @@ type benchWorkloadFlags struct {
 type benchLoadFlags struct {
 	Rate         float64       `xor:"loop" placeholder:"N" help:"Run an open loop at N requests per second."`
 	Concurrency  int           `xor:"loop" placeholder:"N" help:"Run a closed loop with N clients."`
+	Ramp         time.Duration `help:"Time over which the clients of a closed loop start."`
+	LinkRates    string        `placeholder:"SIZE[-SIZE]" help:"Bytes per second of each connection, such as 8KB-200KB for phones. Raise --timeout to match."`
 	Duration     time.Duration `default:"10s" help:"Measured duration. In a search, that of the confirming run."`
 	StepDuration time.Duration `default:"3s" help:"Measured duration of a search step."`
 	Warmup       time.Duration `default:"1s" help:"Unmeasured load before each run."`
@@ -146,7 +149,7 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 	target := bench.Target{
 		Endpoints: c.Target.Endpoints, Bucket: c.Target.Bucket, Region: c.Target.Region,
 		AccessKeyID: c.Target.AccessKeyID, SecretAccessKey: c.Target.SecretAccessKey,
-		SignPayload: c.Target.SignPayload, Connections: max(c.Target.Connections, c.Load.Concurrency),
+		SignPayload: c.Target.SignPayload, IsChunked: c.Target.Chunked, Connections: max(c.Target.Connections, c.Load.Concurrency),
 		Timeout: c.Target.Timeout, Retries: c.Target.Retries,
 	}
 	if c.Target.CABundle != "" {
@@ -168,6 +171,7 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 func (c *benchRunCommand) sendLoad(ctx context.Context, generator *bench.Generator) (*bench.Result, error) {
 	load := bench.Load{
 		Rate: c.Load.Rate, Concurrency: c.Load.Concurrency, Warmup: c.Load.Warmup, Duration: c.Load.Duration,
+		Ramp: c.Load.Ramp, LinkRates: c.Load.LinkRates,
 		Limits: bench.Limits{Read: c.Load.ReadLimit, Write: c.Load.WriteLimit}, ServerPIDs: c.Load.ServerPIDs,
 	}
 	if c.isSearch() {

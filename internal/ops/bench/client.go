@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"regexp"
@@ -27,6 +28,8 @@ type Target struct {
 	RootCAs *x509.CertPool
 	// SignPayload sends each upload's SHA-256 in place of UNSIGNED-PAYLOAD.
 	SignPayload bool
+	// IsChunked sends uploads with Transfer-Encoding: chunked in place of a length.
+	IsChunked bool
 	// Connections limits the requests in flight.
 	Connections int
 	// Timeout limits one attempt.
@@ -176,6 +179,9 @@ func (c *client) writeRequest(link *connection, host string, call *request, scra
 		payloadHash = hex.EncodeToString(digest.Sum(nil))
 	}
 	head := scratch.signer.appendHead(scratch.buffer[:0], call.method, host, scratch.path, call.query, payloadHash)
+	if isUpload && c.target.IsChunked {
+		return c.writeChunkedObject(link, head, call.object)
+	}
 	if isUpload {
 		head = strconv.AppendInt(append(head, "Content-Type: image/jpeg\r\nContent-Length: "...), call.object.size, 10)
 		return c.payloads.writeObject(link, append(head, "\r\n\r\n"...), call.object)
@@ -184,6 +190,21 @@ func (c *client) writeRequest(link *connection, host string, call *request, scra
 		head = fmt.Appendf(head, "Range: bytes=%d-%d\r\n", call.offset, call.offset+call.length-1)
 	}
 	_, err := link.Write(append(head, "\r\n"...))
+	return err
+}
+
+// writeChunkedObject completes head and sends the object as one chunk.
+func (c *client) writeChunkedObject(link *connection, head []byte, uploaded object) error {
+	head = fmt.Appendf(head, "Content-Type: image/jpeg\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n", uploaded.size)
+	err := c.payloads.writeObject(link, head, uploaded)
+	if err != nil {
+		return err
+	}
+	ending := "\r\n"
+	if uploaded.size > 0 {
+		ending += "0\r\n\r\n"
+	}
+	_, err = io.WriteString(link, ending)
 	return err
 }
 

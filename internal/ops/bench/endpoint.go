@@ -27,6 +27,8 @@ type endpoint struct {
 	address   string
 	tlsConfig *tls.Config
 	maxIdle   int
+	// links is nil unless a run limits the rate of each connection.
+	links *linkProfile
 
 	mutex sync.Mutex
 	// idle is a stack, so that a light load keeps few connections in use.
@@ -49,8 +51,16 @@ func newEndpoint(text string, target *Target) (*endpoint, error) {
 	return result, nil
 }
 
+func (e *endpoint) dialSocket(deadline time.Time) (net.Conn, error) {
+	dialer := &net.Dialer{Deadline: deadline}
+	if e.links != nil {
+		return e.links.dialLink(dialer, e.address)
+	}
+	return dialer.Dial("tcp", e.address)
+}
+
 func (e *endpoint) dialConnection(deadline time.Time) (*connection, error) {
-	socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", e.address)
+	socket, err := e.dialSocket(deadline)
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,21 @@ func TestCorrectStorePassesEveryOperation(t *testing.T) {
 	require.EqualValues(t, 3*workload.Photos+int(summary.Operations[OperationPut].Succeeded), keyCount)
 }
 
+func TestSlowLinksLimitTheRateAndAbortedTransfersAreNotFailures(t *testing.T) {
+	const bytesPerSecond, clientCount = 200_000, 4
+	workload := newTestWorkload("get,put")
+	workload.Sizes = "30KB"
+	generator, _ := startGenerator(t, workload, func(target *Target) { target.IsChunked = true })
+	result, err := generator.Run(t.Context(), Load{Concurrency: clientCount, LinkRates: "200KB", Duration: 2 * time.Second})
+	require.NoError(t, err)
+	summary := result.Summarize()
+	require.Zero(t, summary.Failed, "%v", result.Errors)
+	require.Positive(t, summary.Succeeded)
+	require.LessOrEqual(t, summary.Bytes, int64(2*clientCount*bytesPerSecond))
+	_, err = generator.ReadBack(t.Context(), Shard{Count: 1})
+	require.NoError(t, err)
+}
+
 func TestWrongAnswersAreDetected(t *testing.T) {
 	for name, test := range map[string]struct {
 		mix    string

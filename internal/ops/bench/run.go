@@ -19,6 +19,11 @@ type Load struct {
 	Rate float64
 	// Concurrency is the number of clients of a closed loop. It applies if Rate is zero.
 	Concurrency int
+	// Ramp spreads the first requests of those clients evenly over its duration.
+	Ramp time.Duration
+	// LinkRates, unless empty, is a size or a range of sizes. Each connection transfers that many
+	// bytes a second, and the transfers that are in progress at the end are aborted and not counted.
+	LinkRates string
 	// Warmup precedes the measured Duration. Only wrong answers count during it.
 	Warmup, Duration time.Duration
 	// Start is when the measured part begins. The zero value means as soon as possible.
@@ -52,6 +57,14 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 		load.Start = now.Add(load.Start.Sub(now))
 		load.Warmup = min(load.Warmup, load.Start.Sub(now))
 	}
+	if load.LinkRates != "" {
+		rates, err := parseSizeRange(load.LinkRates)
+		if err != nil {
+			return nil, fmt.Errorf("link rates: %w", err)
+		}
+		g.setLinks(&linkProfile{bytesPerSecond: rates, endsAt: load.Start.Add(load.Duration)})
+		defer g.setLinks(nil)
+	}
 	sleepUntil(ctx, load.Start.Add(-load.Warmup))
 
 	ctx, stop := context.WithCancel(ctx)
@@ -62,10 +75,15 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 		if errors.Is(err, errNothingToDelete) {
 			stop()
 			return
+		} else if errors.Is(err, errLinkEnded) {
+			return
 		} else if err == nil {
 			g.successCount.Add(1)
 		}
 		samples.recordRequest(operation, intendedStart, byteCount, err)
+		if err != nil && load.LinkRates != "" {
+			sleepUntil(ctx, time.Now().Add(linkFailureDelay))
+		}
 	}
 	generatorCPU, serverCPU := sumCPUSeconds(os.Getpid()), sumCPUSeconds(load.ServerPIDs...)
 	if load.Rate > 0 {
@@ -160,8 +178,9 @@ func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(tim
 func runClosedLoop(ctx context.Context, load Load, sendOne func(time.Time)) {
 	end := load.Start.Add(load.Duration)
 	var clients sync.WaitGroup
-	for range load.Concurrency {
+	for index := range load.Concurrency {
 		clients.Go(func() {
+			sleepUntil(ctx, load.Start.Add(load.Ramp*time.Duration(index)/time.Duration(load.Concurrency)-load.Warmup))
 			for now := time.Now(); now.Before(end) && ctx.Err() == nil; now = time.Now() {
 				sendOne(now)
 			}
