@@ -4,7 +4,7 @@ import "photostore/internal/cluster/model"
 
 // GetCachedAccessKey returns an access key that Resolve has read at the newest known configuration
 // version, or nil. The key may have been revoked since, so it must not authorize a request.
-func (c *Client) GetCachedAccessKey(accessKeyID string) *model.AccessKey {
+func (c *Core) GetCachedAccessKey(accessKeyID string) *model.AccessKey {
 	accessKey, _ := loadRecord[model.AccessKey](&c.config.Load().accessKeys, accessKeyID)
 	return accessKey
 }

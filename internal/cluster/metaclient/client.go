@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -55,6 +54,7 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
+	*Core
 	transport *rpc.Client
 	router    *router
 	stop      context.CancelFunc
@@ -63,73 +63,35 @@ type Client struct {
 	hedgeFloor time.Duration
 	operator   string
 
-	// state is replaced under stateMutex.
-	state      atomic.Pointer[indexquery.State]
-	stateMutex sync.Mutex
-	// isWitnessDisputed is set while only members of release 0.1.0 answer after a regression.
-	isWitnessDisputed atomic.Bool
-	config            atomic.Pointer[configCache]
-	placement         atomic.Pointer[cachedMap]
+	placement atomic.Pointer[cachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
 	mapOutdated chan struct{}
 
-	lookups batcher[indexquery.ResolveQuery, *wire.ReadResponse]
-	// quorumReader is nil unless Config.FollowMap is set.
-	quorumReader *quorumReader
-	// gatewayCount is the last quorumread.Response.ClientCount.
-	gatewayCount atomic.Int64
-	mapRefreshes batcher[struct{}, *cachedMap]
-
-	session        uint64
-	commits        commitQueue
+	lookups        batcher[indexquery.ResolveQuery, *wire.ReadResponse]
+	mapRefreshes   batcher[struct{}, *cachedMap]
 	commitPipeline pipeline
-	history        indexHistory
-	ownWrites      ownWrites
-
-	lookupBatchSizes, commitBatchSizes prometheus.Histogram
-	conflicts, delayedConflicts        prometheus.Counter
-	lookupHedges, unconfirmedLookups   prometheus.Counter
 }
 
 // New returns a client that connects on first use. The caller closes it.
 func New(config Config) *Client {
-	metrics := promauto.With(config.Metrics)
-	newSizeHistogram := func(name, help string) prometheus.Histogram {
-		return metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(1, 4, 6)})
-	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		operator:         config.Operator,
-		transport:        rpc.NewClient(config.Credentials),
-		router:           newRouter(config.Addresses),
-		stop:             stop,
-		mapOutdated:      make(chan struct{}, 1),
-		session:          rand.Uint64() | 1,
-		commits:          commitQueue{blocked: map[indexcmd.ObjectKey][]*proposal{}},
-		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size", "Distinct lookups in each batch sent to a metadata node."),
-		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
-		lookupHedges: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_lookup_hedges_total", Help: "Batches of lookups that were sent to another member because the first was late.",
-		}),
-		unconfirmedLookups: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_lookups_unconfirmed_total", Help: "Lookups that a quorum read did not confirm, and that needed the leader.",
-		}),
-		conflicts: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
-		}),
-		delayedConflicts: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_delayed_commit_conflicts_total", Help: "Delayed commands that were refused because their key had changed.",
-		}),
+		operator:    config.Operator,
+		transport:   rpc.NewClient(config.Credentials),
+		router:      newRouter(config.Addresses),
+		stop:        stop,
+		mapOutdated: make(chan struct{}, 1),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+	c.Core = NewCore(CoreConfig{
+		Environment: networkEnvironment{c}, Session: rand.Uint64() | 1, HasQuorumReads: config.FollowMap, Metrics: config.Metrics,
+	})
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
 	}, func() float64 { return float64(c.transport.CountRelayedPeers()) })
 	if config.IsBackground {
 		c.hedgeFloor = backgroundHedgeDelay
 	}
 	c.transport.UseRelays(c.listRelays)
-	c.state.Store(&indexquery.State{})
-	c.config.Store(&configCache{})
 	c.placement.Store(&cachedMap{})
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
 	c.commitPipeline.getMinInterval = func() time.Duration { return c.getPacing().CommitInterval }
@@ -142,7 +104,6 @@ func New(config Config) *Client {
 	c.workers.Go(func() { c.mapRefreshes.run(ctx) })
 	c.workers.Go(func() { c.runCommits(ctx) })
 	if config.FollowMap {
-		c.quorumReader = newQuorumReader(c)
 		c.workers.Go(func() { c.followMap(ctx) })
 		c.workers.Go(func() { c.probeMembers(ctx) })
 	}

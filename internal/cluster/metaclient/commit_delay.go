@@ -120,7 +120,7 @@ func getSpanKey(command *indexcmd.Command) (indexcmd.ObjectKey, bool) {
 }
 
 // recordBatch takes the results of proposals, which were applied at position.
-func (w *ownWrites) recordBatch(proposals []*proposal, results []indexcmd.CommandResult, position logPosition) {
+func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.CommandResult, position logPosition) {
 	// A command without a key may have changed a bucket, so its arrival counts under the zero key.
 	arrivals := make(map[indexcmd.ObjectKey]time.Time, len(proposals))
 	for _, sent := range proposals {
@@ -166,7 +166,7 @@ func (w *ownWrites) findSpan(key indexcmd.ObjectKey) (writeSpan, bool) {
 
 // skipEarlierRequests returns known, the position at the deadline of delayed, moved past the changes
 // by requests that had arrived by that deadline.
-func (w *ownWrites) skipEarlierRequests(delayed *proposal, known logPosition) logPosition {
+func (w *ownWrites) skipEarlierRequests(delayed *Proposal, known logPosition) logPosition {
 	key, hasKey := getSpanKey(&delayed.command)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -178,13 +178,13 @@ func (w *ownWrites) skipEarlierRequests(delayed *proposal, known logPosition) lo
 	return known
 }
 
-func (p *proposal) hasDeadline() bool { return !p.timing.DelayStart.IsZero() }
+func (p *Proposal) hasDeadline() bool { return !p.timing.DelayStart.IsZero() }
 
-func (p *proposal) getDeadline() time.Time { return p.timing.DelayStart.Add(MaxUndetectedDelay) }
+func (p *Proposal) getDeadline() time.Time { return p.timing.DelayStart.Add(MaxUndetectedDelay) }
 
 // orderByDeadline returns the proposals that one batch may hold, in order, and those that must wait.
-func orderByDeadline(proposals []*proposal) (ordered, postponed []*proposal) {
-	slices.SortStableFunc(proposals, func(a, b *proposal) int { return a.timing.DelayStart.Compare(b.timing.DelayStart) })
+func orderByDeadline(proposals []*Proposal) (ordered, postponed []*Proposal) {
+	slices.SortStableFunc(proposals, func(a, b *Proposal) int { return a.timing.DelayStart.Compare(b.timing.DelayStart) })
 	for _, pending := range slices.Backward(proposals) {
 		if len(ordered) > 0 && pending.timing.ArrivedAt.After(ordered[len(ordered)-1].getDeadline()) {
 			postponed = append(postponed, pending)
@@ -197,7 +197,7 @@ func orderByDeadline(proposals []*proposal) (ordered, postponed []*proposal) {
 }
 
 // assignKnownIndex sets the log index with which pending is sent. newest was known before now.
-func (c *Client) assignKnownIndex(pending *proposal, newest logPosition, now time.Time) error {
+func (c *Core) assignKnownIndex(pending *Proposal, newest logPosition, now time.Time) error {
 	pending.knownIndex = newest.index
 	pending.isDelayed = pending.hasDeadline() && now.After(pending.getDeadline())
 	if !pending.isDelayed {

@@ -21,7 +21,7 @@ func getTestTime(milliseconds int) time.Time {
 	return testOrigin.Add(time.Duration(milliseconds) * time.Millisecond)
 }
 
-func newTimedProposal(arrivalMilliseconds, delayStartMilliseconds int) *proposal {
+func newTimedProposal(arrivalMilliseconds, delayStartMilliseconds int) *Proposal {
 	timed := newDeleteProposal("hot")
 	timed.timing = RequestTiming{ArrivedAt: getTestTime(arrivalMilliseconds), DelayStart: getTestTime(delayStartMilliseconds)}
 	return timed
@@ -47,9 +47,9 @@ func TestBatchNeverPutsCommandBehindOneThatArrivedAfterItsDeadline(t *testing.T)
 	abandoned, later := newTimedProposal(100, 100), newTimedProposal(900, 900)
 	// This request arrived at the end of a stall, whose start is all that bounds its delay.
 	backdated := newTimedProposal(800, 0)
-	ordered, postponed := orderByDeadline([]*proposal{later, abandoned, backdated})
-	require.Equal(t, []*proposal{abandoned, later}, ordered)
-	require.Equal(t, []*proposal{backdated}, postponed)
+	ordered, postponed := orderByDeadline([]*Proposal{later, abandoned, backdated})
+	require.Equal(t, []*Proposal{abandoned, later}, ordered)
+	require.Equal(t, []*Proposal{backdated}, postponed)
 }
 
 func TestDelayedCommandSkipsOnlyWritesThatArrivedBeforeItsDeadline(t *testing.T) {
@@ -57,7 +57,7 @@ func TestDelayedCommandSkipsOnlyWritesThatArrivedBeforeItsDeadline(t *testing.T)
 	recordWrite := func(arrivalMilliseconds int, knownIndex, appliedIndex model.LogIndex) {
 		written := newTimedProposal(arrivalMilliseconds, arrivalMilliseconds)
 		written.knownIndex = knownIndex
-		writes.recordBatch([]*proposal{written}, make([]indexcmd.CommandResult, 1), logPosition{1, appliedIndex})
+		writes.recordBatch([]*Proposal{written}, make([]indexcmd.CommandResult, 1), logPosition{1, appliedIndex})
 	}
 	findIndex := func(known logPosition) model.LogIndex {
 		return writes.skipEarlierRequests(newTimedProposal(0, 0), known).index
@@ -106,7 +106,7 @@ func TestBatchOfLargeAttributesStaysSmall(t *testing.T) {
 	attributes := model.Attributes{Headers: []model.Pair{{Name: "x-amz-meta-a", Value: strings.Repeat("a", 20<<10)}}}
 	command := indexcmd.Command{PutObject: &indexcmd.PutObject{Object: model.Object{Key: "a", Attributes: attributes}}}
 	queue := newCommitQueue()
-	queue.add(slices.Repeat([]*proposal{{command: command, weight: computeWeight(&command)}}, maxBatchWeight))
+	queue.add(slices.Repeat([]*Proposal{{command: command, weight: computeWeight(&command)}}, maxBatchWeight))
 	batch, hasMore := queue.takeBatch()
 	require.True(t, hasMore)
 	require.Less(t, len(batch.proposals)*len(codec.Marshal(command)), (maxBatchWeight+8)*bytesPerWeight)

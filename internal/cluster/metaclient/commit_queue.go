@@ -3,6 +3,7 @@ package metaclient
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
@@ -17,8 +18,8 @@ const (
 	maxQueuedProposals = 1 << 16
 )
 
-// proposal is one command on its way to the leader.
-type proposal struct {
+// Proposal is one command on its way to the leader.
+type Proposal struct {
 	command indexcmd.Command
 	weight  int
 	timing  RequestTiming
@@ -32,7 +33,17 @@ type proposal struct {
 	result indexcmd.CommandResult
 }
 
-func (p *proposal) complete(result indexcmd.CommandResult) {
+// PollResult returns the command's result, if it has one.
+func (p *Proposal) PollResult() (result indexcmd.CommandResult, isDone bool) {
+	select {
+	case <-p.done:
+		return p.result, true
+	default:
+		return result, false
+	}
+}
+
+func (p *Proposal) complete(result indexcmd.CommandResult) {
 	p.result = result
 	close(p.done)
 }
@@ -49,9 +60,9 @@ func computeWeight(command *indexcmd.Command) int {
 // a hot key wait for its batch and then travel together.
 type commitQueue struct {
 	mutex sync.Mutex
-	ready []*proposal
+	ready []*Proposal
 	// blocked has an entry for each key that is in flight, with the proposals that wait for it.
-	blocked map[indexcmd.ObjectKey][]*proposal
+	blocked map[indexcmd.ObjectKey][]*Proposal
 	// waitingCount counts the proposals in ready and blocked.
 	waitingCount int
 	lastSequence uint64
@@ -59,15 +70,20 @@ type commitQueue struct {
 	openSequences []uint64
 }
 
-// commitBatch is a set of proposals that holds its sequence and its keys until they are released.
-type commitBatch struct {
+// CommitBatch is a set of proposals that holds its sequence and its keys until they are released.
+type CommitBatch struct {
 	sequence, ackedSequence uint64
-	proposals               []*proposal
-	keys                    map[indexcmd.ObjectKey]struct{}
+	proposals               []*Proposal
+	keys                    []indexcmd.ObjectKey
+
+	// The fields below are set by Core.PrepareBatch. sent has the proposals of the commands in built.
+	sent, postponed []*Proposal
+	built           *indexcmd.Batch
+	preparedAt      time.Time
 }
 
 // add reports false, and adds nothing, if the queue is full.
-func (q *commitQueue) add(proposals []*proposal) bool {
+func (q *commitQueue) add(proposals []*Proposal) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.waitingCount+len(proposals) > maxQueuedProposals {
@@ -82,7 +98,7 @@ func (q *commitQueue) add(proposals []*proposal) bool {
 	return true
 }
 
-func (q *commitQueue) blockIfKeyInFlight(pending *proposal) bool {
+func (q *commitQueue) blockIfKeyInFlight(pending *Proposal) bool {
 	key, _ := pending.command.GetObjectKey() // The zero key is never in flight.
 	waiting, isInFlight := q.blocked[key]
 	if isInFlight {
@@ -92,18 +108,15 @@ func (q *commitQueue) blockIfKeyInFlight(pending *proposal) bool {
 }
 
 // takeBatch returns nil if no proposal can be sent now.
-func (q *commitQueue) takeBatch() (batch *commitBatch, hasMore bool) {
+func (q *commitQueue) takeBatch() (batch *CommitBatch, hasMore bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	batch = &commitBatch{keys: map[indexcmd.ObjectKey]struct{}{}}
+	batch = &CommitBatch{}
 	takenCount := 0
 	for weight := 0; takenCount < len(q.ready) && weight < maxBatchWeight; takenCount++ {
 		next := q.ready[takenCount]
 		if q.blockIfKeyInFlight(next) {
 			continue
-		}
-		if key, hasKey := next.command.GetObjectKey(); hasKey {
-			batch.keys[key] = struct{}{}
 		}
 		batch.proposals = append(batch.proposals, next)
 		weight += next.weight
@@ -112,8 +125,11 @@ func (q *commitQueue) takeBatch() (batch *commitBatch, hasMore bool) {
 	if len(batch.proposals) == 0 {
 		return nil, false
 	}
-	for key := range batch.keys {
-		q.blocked[key] = nil
+	for _, taken := range batch.proposals {
+		key, hasKey := taken.command.GetObjectKey()
+		if _, isListed := q.blocked[key]; hasKey && !isListed {
+			q.blocked[key], batch.keys = nil, append(batch.keys, key)
+		}
 	}
 	q.waitingCount -= len(batch.proposals)
 	q.lastSequence++
@@ -126,7 +142,7 @@ func (q *commitQueue) takeBatch() (batch *commitBatch, hasMore bool) {
 //
 // It also releases the keys, except those that were written and have more proposals waiting,
 // which it returns. Sending those at once would win every race against another gateway's retry.
-func (q *commitQueue) finishBatch(batch *commitBatch, retries []*proposal) (heldKeys []indexcmd.ObjectKey) {
+func (q *commitQueue) finishBatch(batch *CommitBatch, retries []*Proposal) (heldKeys []indexcmd.ObjectKey) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.openSequences = slices.DeleteFunc(q.openSequences, func(sequence uint64) bool { return sequence == batch.sequence })
@@ -137,7 +153,7 @@ func (q *commitQueue) finishBatch(batch *commitBatch, retries []*proposal) (held
 			q.unblockKey(key)
 		}
 	}
-	for key := range batch.keys {
+	for _, key := range batch.keys {
 		if len(q.blocked[key]) > 0 {
 			heldKeys = append(heldKeys, key)
 		} else {

@@ -9,23 +9,23 @@ import (
 	"photostore/internal/cluster/indexcmd"
 )
 
-func newDeleteProposal(key string) *proposal {
-	return &proposal{command: indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: 1, Key: key}}}}
+func newDeleteProposal(key string) *Proposal {
+	return &Proposal{command: indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: 1, Key: key}}}}
 }
 
 func newCommitQueue() *commitQueue {
-	return &commitQueue{blocked: map[indexcmd.ObjectKey][]*proposal{}}
+	return &commitQueue{blocked: map[indexcmd.ObjectKey][]*Proposal{}}
 }
 
 func TestCommandsForKeyInFlightWaitAndTravelTogether(t *testing.T) {
 	queue := newCommitQueue()
-	queue.add([]*proposal{newDeleteProposal("hot")})
+	queue.add([]*Proposal{newDeleteProposal("hot")})
 	first, _ := queue.takeBatch()
 
 	second, third, other := newDeleteProposal("hot"), newDeleteProposal("hot"), newDeleteProposal("other")
-	queue.add([]*proposal{second, other, third})
+	queue.add([]*Proposal{second, other, third})
 	overlapping, _ := queue.takeBatch()
-	require.Equal(t, []*proposal{other}, overlapping.proposals)
+	require.Equal(t, []*Proposal{other}, overlapping.proposals)
 
 	heldKeys := queue.finishBatch(first, nil)
 	early, _ := queue.takeBatch()
@@ -33,35 +33,35 @@ func TestCommandsForKeyInFlightWaitAndTravelTogether(t *testing.T) {
 
 	queue.releaseKeys(heldKeys)
 	merged, _ := queue.takeBatch()
-	require.Equal(t, []*proposal{second, third}, merged.proposals)
+	require.Equal(t, []*Proposal{second, third}, merged.proposals)
 	require.Zero(t, queue.waitingCount)
 }
 
 func TestWrittenKeyIsHeldForCommandThatNoBatchHasSeen(t *testing.T) {
 	queue := newCommitQueue()
-	queue.add([]*proposal{newDeleteProposal("hot")})
+	queue.add([]*Proposal{newDeleteProposal("hot")})
 	first, _ := queue.takeBatch()
-	queue.add([]*proposal{newDeleteProposal("hot")})
+	queue.add([]*Proposal{newDeleteProposal("hot")})
 	require.Equal(t, []indexcmd.ObjectKey{{Bucket: 1, Key: "hot"}}, queue.finishBatch(first, nil))
 }
 
 func TestConflictedCommandIsResentAtOnceWithItsSuccessors(t *testing.T) {
 	queue := newCommitQueue()
 	conflicted, successor := newDeleteProposal("hot"), newDeleteProposal("hot")
-	queue.add([]*proposal{conflicted})
+	queue.add([]*Proposal{conflicted})
 	first, _ := queue.takeBatch()
-	queue.add([]*proposal{successor})
+	queue.add([]*Proposal{successor})
 	queue.takeBatch()
 
 	require.Empty(t, queue.finishBatch(first, first.proposals))
 	resent, _ := queue.takeBatch()
-	require.Equal(t, []*proposal{conflicted, successor}, resent.proposals)
+	require.Equal(t, []*Proposal{conflicted, successor}, resent.proposals)
 }
 
 func TestAckedSequenceNeverPassesBatchInFlight(t *testing.T) {
 	queue := newCommitQueue()
-	takeBatch := func(key string) *commitBatch {
-		queue.add([]*proposal{newDeleteProposal(key)})
+	takeBatch := func(key string) *CommitBatch {
+		queue.add([]*Proposal{newDeleteProposal(key)})
 		batch, _ := queue.takeBatch()
 		return batch
 	}
@@ -74,6 +74,6 @@ func TestAckedSequenceNeverPassesBatchInFlight(t *testing.T) {
 
 func TestFullCommitQueueRefusesProposals(t *testing.T) {
 	queue := newCommitQueue()
-	require.True(t, queue.add(slices.Repeat([]*proposal{newDeleteProposal("a")}, maxQueuedProposals)))
-	require.False(t, queue.add([]*proposal{newDeleteProposal("a")}))
+	require.True(t, queue.add(slices.Repeat([]*Proposal{newDeleteProposal("a")}, maxQueuedProposals)))
+	require.False(t, queue.add([]*Proposal{newDeleteProposal("a")}))
 }

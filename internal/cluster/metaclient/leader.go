@@ -27,9 +27,35 @@ func CallLeader[Request, Response any](ctx context.Context, c *Client, method rp
 	return response, err
 }
 
-// retryOnLeader repeats call until a leader has answered it. isRepeated reports whether an
-// attempt before the last may have taken effect.
-func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Context, address string) error) (isRepeated bool, err error) {
+// LeaderAttempts classifies the attempts to send one request to the leader (invariant I2).
+type LeaderAttempts struct {
+	// isRepeated is set once an attempt without an answer may have taken effect.
+	isRepeated bool
+}
+
+// RecordAttempt takes the error of an attempt, which may be nil, and reports whether it is the leader's answer.
+func (a *LeaderAttempts) RecordAttempt(err error) (isFinal bool) {
+	switch model.CodeOf(err) {
+	case model.CodeOutcomeUnknown:
+		a.isRepeated = true
+	case model.CodeNotLeader, model.CodeUnavailable, model.CodeOverloaded:
+	default:
+		return true
+	}
+	return false
+}
+
+// DescribeTimeout returns the error of a request for which no attempt was final.
+func (a *LeaderAttempts) DescribeTimeout(lastErr error) error {
+	code := model.CodeUnavailable
+	if a.isRepeated {
+		code = model.CodeOutcomeUnknown
+	}
+	return model.Errorf(code, "no metadata leader answered in time: %v", lastErr)
+}
+
+// retryOnLeader repeats call until a leader has answered it.
+func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Context, address string) error) (attempts LeaderAttempts, err error) {
 	for retryDelay := time.Duration(0); ; retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay) {
 		leader, leaderCtx := c.router.getLeader()
 		if leader != "" && !c.isWitnessDisputed.Load() {
@@ -37,12 +63,8 @@ func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Contex
 			if model.CodeOf(err) == model.CodeUnavailable {
 				c.transport.CheckRoute(leader)
 			}
-			switch model.CodeOf(err) {
-			case model.CodeOutcomeUnknown:
-				isRepeated = true
-			case model.CodeNotLeader, model.CodeUnavailable, model.CodeOverloaded:
-			default:
-				return isRepeated, err
+			if attempts.RecordAttempt(err) {
+				return attempts, err
 			}
 		}
 		select {
@@ -56,11 +78,7 @@ func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Contex
 			}
 		}
 		if ctx.Err() != nil {
-			code := model.CodeUnavailable
-			if isRepeated {
-				code = model.CodeOutcomeUnknown
-			}
-			return isRepeated, model.Errorf(code, "no metadata leader answered in time: %v", err)
+			return attempts, attempts.DescribeTimeout(err)
 		}
 	}
 }

@@ -16,14 +16,14 @@ const maxUnconfirmedAge = time.Second
 // will tell. Nothing that rests on them may be committed or answered before Confirm.
 type CachedResolution struct {
 	Resolution
-	client *Client
+	core   *Core
 	cache  *configCache
-	waiter *lookupWaiter
+	waiter *PendingLookup
 }
 
 // ResolveFromCache returns at once, so that a caller can store a blob while the lookup runs. It
 // returns nil unless both records are cached and a lookup has recently succeeded.
-func (c *Client) ResolveFromCache(accessKeyID, bucket string) *CachedResolution {
+func (c *Core) ResolveFromCache(accessKeyID, bucket string) *CachedResolution {
 	known, cache := c.state.Load(), c.config.Load()
 	if !c.usesQuorumReads(known) || !cache.isCurrent(known) || c.quorumReader.getConfirmationAge() > maxUnconfirmedAge {
 		return nil
@@ -42,6 +42,6 @@ func (c *Client) ResolveFromCache(accessKeyID, bucket string) *CachedResolution 
 
 // Confirm reports whether the records were current at some time since ResolveFromCache began.
 func (r *CachedResolution) Confirm(ctx context.Context) (isCurrent bool, err error) {
-	_, state, err := r.client.awaitLookup(ctx, indexquery.ResolveQuery{}, r.waiter)
+	_, state, err := r.core.awaitLookup(ctx, indexquery.ResolveQuery{}, r.waiter)
 	return err == nil && r.cache.isCurrent(state), err
 }

@@ -1,16 +1,13 @@
 package metaclient
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/quorumread"
-	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -23,13 +20,13 @@ const (
 	minRoundTimeout    = 250 * time.Millisecond
 )
 
-// quorumReader runs the rounds of package quorumread on the network.
+// quorumReader runs the rounds of package quorumread in the Environment.
 //
 // It has no goroutine. One round is sent at a time while rounds return quickly, which makes them as
 // large as the load allows and adds no delay to an idle client. Whoever ends that wait sends the
 // next: a lookup that finds no round in flight, the response that completes a majority, or a timer.
 type quorumReader struct {
-	client *Client
+	core   *Core
 	origin time.Time
 	// confirmedAt is a value of getTime.
 	confirmedAt atomic.Int64
@@ -42,33 +39,37 @@ type quorumReader struct {
 	inFlightCount int
 	sentAt        time.Duration
 	// overlapTimer is armed while isOverlapPending.
-	overlapTimer     *time.Timer
+	overlapTimer     Timer
 	isOverlapPending bool
 }
 
 // lookupRound is a set of distinct lookups. Its fields belong to quorumReader.mutex.
 type lookupRound struct {
 	queries []indexquery.ResolveQuery
-	waiters []*lookupWaiter
-	byQuery map[indexquery.ResolveQuery]*lookupWaiter
+	waiters []*PendingLookup
+	byQuery map[indexquery.ResolveQuery]*PendingLookup
 
 	round  *quorumread.Round
 	sentAt time.Duration
 	// timer first starts the hedge, and then abandons the round.
-	timer      *time.Timer
+	timer      Timer
 	isInFlight bool
 }
 
-// lookupWaiter is shared by the equal lookups of a round. outcome is set before done ends.
-type lookupWaiter struct {
+// PendingLookup is shared by the equal lookups of a round. outcome is set before done ends.
+type PendingLookup struct {
 	done    sync.WaitGroup
+	isDone  atomic.Bool
 	outcome quorumread.Outcome
 }
+
+// IsDone reports whether the lookup is decided, for an Environment that cannot block on done.
+func (l *PendingLookup) IsDone() bool { return l.isDone.Load() }
 
 // pendingWork is what must be done after quorumReader.mutex is released.
 type pendingWork struct {
 	calls   []roundCall
-	decided []*lookupWaiter
+	decided []*PendingLookup
 }
 
 type roundCall struct {
@@ -76,9 +77,9 @@ type roundCall struct {
 	call  *quorumread.Call
 }
 
-func newQuorumReader(client *Client) *quorumReader {
-	r := &quorumReader{client: client, origin: time.Now()}
-	r.overlapTimer = time.AfterFunc(time.Hour, r.endOverlapDelay)
+func newQuorumReader(core *Core) *quorumReader {
+	r := &quorumReader{core: core, origin: core.environment.ReadMonotonicClock()}
+	r.overlapTimer = core.environment.StartTimer(time.Hour, r.endOverlapDelay)
 	r.overlapTimer.Stop()
 	return r
 }
@@ -88,21 +89,23 @@ func (r *quorumReader) getConfirmationAge() time.Duration {
 	return r.getTime() - time.Duration(r.confirmedAt.Load())
 }
 
-func (r *quorumReader) getTime() time.Duration { return time.Since(r.origin) }
+func (r *quorumReader) getTime() time.Duration {
+	return r.core.environment.ReadMonotonicClock().Sub(r.origin)
+}
 
 // startLookup adds query to a round that has not been sent. It returns nil if too many wait.
-func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *lookupWaiter) {
+func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *PendingLookup) {
 	r.update(func(*pendingWork) {
 		if len(r.queue) == 0 || len(r.queue[len(r.queue)-1].queries) == maxLookupsPerBatch {
 			if len(r.queue) == maxQueuedBatches {
 				return
 			}
-			r.queue = append(r.queue, &lookupRound{byQuery: map[indexquery.ResolveQuery]*lookupWaiter{}})
+			r.queue = append(r.queue, &lookupRound{byQuery: map[indexquery.ResolveQuery]*PendingLookup{}})
 		}
 		open := r.queue[len(r.queue)-1]
 		waiter = open.byQuery[query]
 		if waiter == nil {
-			waiter = &lookupWaiter{}
+			waiter = &PendingLookup{}
 			waiter.done.Add(1)
 			open.byQuery[query], open.queries, open.waiters = waiter, append(open.queries, query), append(open.waiters, waiter)
 		}
@@ -121,13 +124,14 @@ func (r *quorumReader) update(change func(*pendingWork)) {
 		r.sendCall(next)
 	}
 	for _, waiter := range work.decided {
+		waiter.isDone.Store(true)
 		waiter.done.Done()
 	}
 }
 
 func (r *quorumReader) startDueRounds(work *pendingWork) {
 	for len(r.queue) > 0 && r.inFlightCount < maxBatchesInFlight {
-		interval := r.client.getPacing().RoundInterval
+		interval := r.core.getPacing().RoundInterval
 		if r.inFlightCount > 0 {
 			interval = max(interval, lookupOverlapDelay)
 		}
@@ -152,7 +156,7 @@ func (r *quorumReader) endOverlapDelay() {
 }
 
 func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pendingWork) {
-	state := r.client.state.Load()
+	state := r.core.state.Load()
 	members, knownIndex := r.tracker.ListMembers(now, state.Members)
 	if !slices.ContainsFunc(members, func(member quorumread.Member) bool { return member.IsPreferred }) {
 		work.decided = append(work.decided, next.waiters...)
@@ -161,9 +165,11 @@ func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pe
 	var calls []*quorumread.Call
 	next.round, calls = quorumread.StartRound(next.queries, members, state.Witness, knownIndex)
 	next.byQuery, next.sentAt, next.isInFlight = nil, now, true
-	next.timer = time.AfterFunc(r.getRoundTimeout(), func() { r.update(func(work *pendingWork) { r.handleTimeout(next, work) }) })
+	next.timer = r.core.environment.StartTimer(r.getRoundTimeout(), func() {
+		r.update(func(work *pendingWork) { r.handleTimeout(next, work) })
+	})
 	r.inFlightCount, r.sentAt = r.inFlightCount+1, now
-	r.client.lookupBatchSizes.Observe(float64(len(next.queries)))
+	r.core.lookupBatchSizes.Observe(float64(len(next.queries)))
 	for _, call := range calls {
 		r.queueCall(now, next, call, work)
 	}
@@ -175,23 +181,22 @@ func (r *quorumReader) getRoundTimeout() time.Duration {
 
 func (r *quorumReader) queueCall(now time.Duration, current *lookupRound, call *quorumread.Call, work *pendingWork) {
 	r.tracker.BeginCall(now, call.Address)
-	call.Request.Client = r.client.session
+	call.Request.Client = r.core.session
 	work.calls = append(work.calls, roundCall{current, call})
 }
 
 func (r *quorumReader) sendCall(next roundCall) {
-	client, startedAt := r.client, r.getTime()
-	wire.MethodQuorumRead.Start(context.Background(), client.transport, next.call.Address, &next.call.Request, nil,
-		func(response *quorumread.Response, _ *buffer.Buffer, err error) {
-			if err != nil || !client.observeQuorumResponse(response) {
-				response = nil
-			}
-			r.update(func(work *pendingWork) {
-				now := r.getTime()
-				r.tracker.EndCall(now, startedAt, next.call.Address, response)
-				r.handleResponse(now, next, response, work)
-			})
+	startedAt := r.getTime()
+	r.core.environment.StartQuorumCall(next.call.Address, &next.call.Request, func(response *quorumread.Response, err error) {
+		if err != nil || !r.core.observeQuorumResponse(response) {
+			response = nil
+		}
+		r.update(func(work *pendingWork) {
+			now := r.getTime()
+			r.tracker.EndCall(now, startedAt, next.call.Address, response)
+			r.handleResponse(now, next, response, work)
 		})
+	})
 }
 
 func (r *quorumReader) handleResponse(now time.Duration, ended roundCall, response *quorumread.Response, work *pendingWork) {
@@ -215,7 +220,7 @@ func (r *quorumReader) handleResponse(now time.Duration, ended roundCall, respon
 func (r *quorumReader) handleTimeout(current *lookupRound, work *pendingWork) {
 	now := r.getTime()
 	if hedge := current.round.Hedge(); hedge != nil {
-		r.client.lookupHedges.Inc()
+		r.core.lookupHedges.Inc()
 		r.queueCall(now, current, hedge, work)
 		current.timer.Reset(max(roundTimeoutFactor*(now-current.sentAt), minLookupHedgeDelay))
 		return
@@ -244,7 +249,7 @@ func (r *quorumReader) endFlight(current *lookupRound) {
 // observeQuorumResponse reports whether the response belongs to the known cluster and to no earlier
 // lineage. Its member may be behind. The client adopts a newer state only from a log that continues
 // the history that it has seen (invariant I10).
-func (c *Client) observeQuorumResponse(response *quorumread.Response) bool {
+func (c *Core) observeQuorumResponse(response *quorumread.Response) bool {
 	known, state := c.state.Load(), &response.State
 	if state.Cluster != known.Cluster || state.Lineage < known.Lineage {
 		return false
@@ -256,6 +261,6 @@ func (c *Client) observeQuorumResponse(response *quorumread.Response) bool {
 	return true
 }
 
-func (c *Client) getPacing() quorumread.Pacing {
+func (c *Core) getPacing() quorumread.Pacing {
 	return quorumread.ComputePacing(int(c.gatewayCount.Load()))
 }

@@ -108,7 +108,7 @@ func (c *Client) readMember(ctx context.Context, address string, queries []index
 	response, err := wire.MethodRead.Call(ctx, c.transport, address, &request)
 	latency := time.Since(start)
 	if err == nil {
-		err = c.checkLinearizableState(&known, &response.State)
+		err = c.CheckLinearizableState(&known, &response.State)
 	}
 	switch {
 	case err == nil:

@@ -36,7 +36,7 @@ func (c *configCache) isCurrent(state *indexquery.State) bool {
 // Resolve looks up an access key, a bucket and a version of a key. Any of the names may be empty.
 // The lookup is never skipped. The bucket and the access key come from a cache only if the
 // lookup's own view has the cache's configuration version.
-func (c *Client) Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (Resolution, error) {
+func (c *Core) Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (Resolution, error) {
 	query := indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version}
 	if resolution, isResolved, err := c.resolveWithCache(ctx, accessKeyID, query); isResolved || err != nil {
 		return resolution, err
@@ -53,7 +53,7 @@ func (c *Client) Resolve(ctx context.Context, accessKeyID, bucket, key string, v
 	return c.resolveWithConfig(ctx, accessKeyID, query)
 }
 
-func (c *Client) resolveWithCache(
+func (c *Core) resolveWithCache(
 	ctx context.Context, accessKeyID string, query indexquery.ResolveQuery,
 ) (resolution Resolution, isResolved bool, err error) {
 	cache := c.config.Load()
@@ -69,7 +69,7 @@ func (c *Client) resolveWithCache(
 	return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state}, true, nil
 }
 
-func (c *Client) resolveWithConfig(ctx context.Context, accessKeyID string, query indexquery.ResolveQuery) (Resolution, error) {
+func (c *Core) resolveWithConfig(ctx context.Context, accessKeyID string, query indexquery.ResolveQuery) (Resolution, error) {
 	query.IncludeConfig, query.AccessKeyID = true, accessKeyID
 	result, state, err := c.lookUp(ctx, query)
 	if err != nil {
@@ -86,7 +86,7 @@ func (c *Client) resolveWithConfig(ctx context.Context, accessKeyID string, quer
 
 // getConfigCache returns the cache for the configuration version of state. The client keeps it
 // unless it already has a newer one.
-func (c *Client) getConfigCache(state *indexquery.State) *configCache {
+func (c *Core) getConfigCache(state *indexquery.State) *configCache {
 	current := c.config.Load()
 	if current.isCurrent(state) {
 		return current
@@ -118,13 +118,13 @@ func storeRecord[Record any](records *sync.Map, name string, record *Record) *Re
 }
 
 // usesQuorumReads is false while the group may have members of release 0.1.0.
-func (c *Client) usesQuorumReads(known *indexquery.State) bool {
+func (c *Core) usesQuorumReads(known *indexquery.State) bool {
 	return c.quorumReader != nil && known.Format >= model.Format2 && len(known.Members) > 0
 }
 
-func (c *Client) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
+func (c *Core) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
 	if !c.usesQuorumReads(c.state.Load()) {
-		return c.lookUpWithReadIndex(ctx, query)
+		return c.environment.LookUpWithReadIndex(ctx, query)
 	}
 	waiter := c.quorumReader.startLookup(query)
 	if waiter == nil {
@@ -135,15 +135,15 @@ func (c *Client) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*in
 
 // awaitLookup returns the answer of a quorum read, or repeats query if that is not confirmed. A
 // round ends within a few timeouts, so the wait for it ignores ctx.
-func (c *Client) awaitLookup(
-	ctx context.Context, query indexquery.ResolveQuery, waiter *lookupWaiter,
+func (c *Core) awaitLookup(
+	ctx context.Context, query indexquery.ResolveQuery, waiter *PendingLookup,
 ) (*indexquery.QueryResult, *indexquery.State, error) {
-	waiter.done.Wait()
+	c.environment.AwaitLookup(waiter)
 	if outcome := waiter.outcome; outcome.Result != nil && outcome.Result.Error == nil {
 		return outcome.Result, outcome.State, nil
 	}
 	c.unconfirmedLookups.Inc()
-	return c.lookUpWithReadIndex(ctx, query)
+	return c.environment.LookUpWithReadIndex(ctx, query)
 }
 
 func (c *Client) lookUpWithReadIndex(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {

@@ -15,11 +15,11 @@ import (
 const probeInterval = 250 * time.Millisecond
 
 // GetState returns the newest state that the client has seen, which is zero at first.
-func (c *Client) GetState() indexquery.State { return *c.state.Load() }
+func (c *Core) GetState() indexquery.State { return *c.state.Load() }
 
 // ObserveState records a state that a metadata node sent. It ignores a state of another cluster,
 // and one that is older than the known state.
-func (c *Client) ObserveState(state indexquery.State) {
+func (c *Core) ObserveState(state indexquery.State) {
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
 	known := c.state.Load()
@@ -27,12 +27,9 @@ func (c *Client) ObserveState(state indexquery.State) {
 		return
 	}
 	state.Witness = known.Witness.Merge(state.Witness)
-	c.history.recordPosition(logPosition{state.Lineage, state.Index}, time.Now())
+	c.history.recordPosition(logPosition{state.Lineage, state.Index}, c.environment.ReadMonotonicClock())
 	c.state.Store(&state)
-	c.router.updateGroup(state.Leader, state.Members)
-	if !c.placement.Load().isCurrent(&state) {
-		wait.Notify(c.mapOutdated)
-	}
+	c.environment.HandleState(&state)
 }
 
 // checkSuccession returns an error unless state is of the same cluster as known, and not older.
@@ -48,12 +45,12 @@ func checkSuccession(known, state *indexquery.State) error {
 	return nil
 }
 
-// checkLinearizableState is checkSuccession for the answer to a read that carried known.Witness.
+// CheckLinearizableState is checkSuccession for the answer to a read that carried known.Witness.
 //
 // A member compares that witness with its history (invariant I10), but one of release 0.1.0 does not.
 // After a regression such a member's log index soon passes the known one, on another branch. So the
 // client then trusts none of them, and keeps its witness for the first member that can check it.
-func (c *Client) checkLinearizableState(known, state *indexquery.State) error {
+func (c *Core) CheckLinearizableState(known, state *indexquery.State) error {
 	err := checkSuccession(known, state)
 	isUnchecked := state.Format == 0 && state.Cluster == known.Cluster && state.Lineage == known.Lineage
 	switch {
