@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"photostore/internal/base/rawsocket"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/spool"
 )
@@ -25,7 +25,7 @@ var errClientGone = errors.New("the client has closed its connection")
 // way of the spool the memory of its response. It works under any HTTP/1.1 server that runs the
 // handler and the socket's I/O on one goroutine.
 type clientSocket struct {
-	*net.TCPConn
+	*rawsocket.Conn
 	table *socketTable
 
 	// The table's scan reads the fields of this group from another goroutine. readWait covers the
@@ -68,7 +68,7 @@ func (s *clientSocket) endRequest(now uptime) {
 
 func (s *clientSocket) Read(data []byte) (int, error) {
 	if s.request == nil {
-		return s.TCPConn.Read(data)
+		return s.Conn.Read(data)
 	}
 	s.slot.Release()
 	defer s.slot.Restore()
@@ -78,7 +78,7 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	}
 	startedAt := s.table.clock.getUptime()
 	s.readWait.beginWait(startedAt)
-	count, err := s.TCPConn.Read(data)
+	count, err := s.Conn.Read(data)
 	endedAt := s.table.clock.getUptime()
 	s.readWait.endWait(endedAt, count)
 	if s.requester != nil {
@@ -111,7 +111,7 @@ func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
 	for sentSize < len(data) && err == nil && s.spooled == nil {
 		var count int
 		s.writeWait.beginWait(s.table.clock.getUptime())
-		count, err = s.TCPConn.Write(data[sentSize:min(len(data), sentSize+spool.ProgressSize)])
+		count, err = s.Conn.Write(data[sentSize:min(len(data), sentSize+spool.ProgressSize)])
 		wait := s.writeWait.endWait(s.table.clock.getUptime(), count)
 		sentSize += count
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !s.isInterrupted.Load() {
@@ -171,7 +171,7 @@ func (s *clientSocket) limitUnsentBytes(size int) {
 
 func (s *clientSocket) Close() error {
 	s.table.removeSocket(s)
-	return s.TCPConn.Close()
+	return s.Conn.Close()
 }
 
 // checkConnected asks the kernel whether the client has closed the connection (invariant I6).

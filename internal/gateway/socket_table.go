@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"photostore/internal/base/rawsocket"
 	"photostore/internal/gateway/spool"
 )
 
@@ -40,7 +41,7 @@ type socketTable struct {
 
 // addSocket returns nil if the table is full.
 func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
-	added := &clientSocket{TCPConn: accepted, table: t}
+	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t}
 	added.readWait.beginWait(t.clock.getUptime())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
