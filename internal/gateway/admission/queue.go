@@ -14,6 +14,9 @@ const (
 	MaxDeferredWait = 8 * time.Second
 	// burstTolerance is how long a queue may stay non-empty before it counts as overloaded.
 	burstTolerance = time.Second
+	// burstDelayFactor times the target delay is the wait after which a waiter of a burst is late.
+	// Until then, letting newer ones overtake it would make it late for no gain.
+	burstDelayFactor = 2
 	// overloadTolerance replaces burstTolerance for overloadMemory after a refusal. It exceeds the
 	// round trip of a batch, within which a queue empties at any load below the capacity.
 	overloadTolerance = 100 * time.Millisecond
@@ -33,7 +36,8 @@ const (
 //
 //	cause of the backlog   order          refused after
 //	a stall                oldest first   MaxWait, while the backlog may be draining
-//	a burst                newest first   MaxWait, for burstTolerance
+//	a short burst          oldest first   never, since its waits are below 2 × targetDelay
+//	a long burst           newest first   MaxWait, for burstTolerance
 //	an overload            newest first   targetDelay
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560
@@ -81,8 +85,10 @@ func (q *queue) hasRecentRefusal(now time.Time) bool { return now.Sub(q.refusedA
 func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	oldest := q.getOldest()
 	wait := now.Sub(oldest.queuedAt)
-	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait && !q.hasRecentRefusal(now)
-	if q.neverRefuses || isDrainingStall || wait <= q.targetDelay/2 {
+	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait
+	isDrainingBurst := wait <= burstDelayFactor*q.targetDelay
+	isDraining := (isDrainingStall || isDrainingBurst) && !q.hasRecentRefusal(now)
+	if q.neverRefuses || isDraining || wait <= q.targetDelay/2 {
 		return oldest
 	}
 	return q.waiters.Back().Value.(*waiter)
