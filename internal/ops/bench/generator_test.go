@@ -40,7 +40,8 @@ func TestSlowLinksLimitTheRateAndAbortedTransfersAreNotFailures(t *testing.T) {
 	summary := result.Summarize()
 	require.Zero(t, summary.Failed, "%v", result.Errors)
 	require.Positive(t, summary.Succeeded)
-	require.LessOrEqual(t, summary.Bytes, int64(2*clientCount*bytesPerSecond))
+	linkCount := clientCount * len(generator.client.endpoints)
+	require.LessOrEqual(t, summary.Bytes, int64(2*linkCount*bytesPerSecond))
 	_, err = generator.ReadBack(t.Context(), Shard{Count: 1})
 	require.NoError(t, err)
 }
