@@ -25,6 +25,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/fsync"
 )
 
 const (
@@ -62,6 +64,18 @@ func Configure(options *pebble.Options, directory string) *Eraser {
 	// Pebble then starts a new manifest whenever the edits outnumber the tables.
 	options.MaxManifestFileSize = 1
 	return eraser
+}
+
+// Create implements vfs.FS. Pebble syncs the directory only after it has created both a new manifest
+// and the marker that names it, so a power loss could keep the marker alone. Configure makes that
+// sequence frequent, and Create orders it.
+func (e *Eraser) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(e.PathBase(path), "marker.manifest.") {
+		if err := fsync.SyncDirectory(e.FS, e.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return e.FS.Create(path, category)
 }
 
 // ReuseForWrite implements vfs.FS. While logs are being replaced it reuses no file.
