@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/httpserver"
 )
 
@@ -78,6 +79,8 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 // newRefusalRecorder returns an admission.Config.RecordRefusals. Only access keys that exist have
 // a queue, so they bound the number of series.
 func (m *serverMetrics) newRefusalRecorder(resource string) func(queueName string, count int) {
+	// The metric is exported before the first refusal.
+	m.refusals.WithLabelValues(resource, admission.Unverified)
 	return func(queueName string, count int) { m.refusals.WithLabelValues(resource, queueName).Add(float64(count)) }
 }
 
