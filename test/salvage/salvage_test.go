@@ -2,7 +2,9 @@ package salvage
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -147,5 +149,14 @@ func TestUnreadableUploadStaysUnsalvaged(t *testing.T) {
 	require.EqualValues(t, 1, c.runSalvage(1).UnsalvagedCount)
 	require.Equal(t, []string{"intact"}, listVersionKeys(t, c.openBucket("salvaged-photos")), "no truncated object is written")
 	c.openBucket("salvaged-photos").RequireObject("intact", intact)
-	require.Contains(t, c.TryRun("collection", "on").Stderr, "would delete 1 uploads")
+	// The nodes report the corrupt copies as lost. Until they have verified that partition again,
+	// collection is refused for that reason.
+	harness.WaitUntil(t, func() error {
+		result := c.TryRun("collection", "on")
+		require.NotZero(t, result.ExitCode)
+		if !strings.Contains(result.Stderr, "would delete 1 uploads") {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
 }
