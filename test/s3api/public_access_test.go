@@ -2,6 +2,9 @@ package s3api
 
 import (
 	"fmt"
+	"io"
+	"strings"
+	"sync"
 	"testing"
 )
 
@@ -80,4 +83,56 @@ func (c client) TestCreateBucketWithSettings(_ *testing.T) {
 	c.send("PUT", "", tags, ownership).expectStatus(200)
 	c.send("GET", "?tagging", "").expectTexts("TagSet/Tag/Value", "web")
 	c.send("GET", "?ownershipControls", "").expectTexts("Rule/ObjectOwnership", "BucketOwnerEnforced")
+}
+
+// delayedBody runs beforeRead once, when the gateway asks for the body.
+type delayedBody struct {
+	io.Reader
+	beforeRead func()
+}
+
+func (b delayedBody) Read(data []byte) (int, error) {
+	b.beforeRead()
+	return b.Reader.Read(data)
+}
+
+func (c client) TestSettingAppliesToRequestsInProgress(_ *testing.T) {
+	const (
+		block    = "<PublicAccessBlockConfiguration><%s>true</%[1]s></PublicAccessBlockConfiguration>"
+		controls = "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>" +
+			"</OwnershipControls>"
+		publicACL = "<AccessControlPolicy><AccessControlList>" +
+			"<Grant><Grantee><ID>photostore</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant>" +
+			"<Grant><Grantee><URI>http://acs.amazonaws.com/groups/global/AllUsers</URI></Grantee>" +
+			"<Permission>READ</Permission></Grant></AccessControlList></AccessControlPolicy>"
+	)
+	// sendSlowly stores a setting after the gateway has checked a PUT, and before it has the body.
+	sendSlowly := func(settingTarget, setting, target, body string, headers ...string) reply {
+		request := c.newRequest("PUT", target, body, headers...)
+		request.Header.Set("Expect", "100-continue")
+		storeSetting := sync.OnceFunc(func() { c.withOtherGateway().send("PUT", settingTarget, setting) })
+		request.Body = io.NopCloser(delayedBody{strings.NewReader(body), storeSetting})
+		result := c.sendRequest(request)
+		c.send("DELETE", settingTarget, "")
+		return result
+	}
+	c.putKeys("existing")
+	for _, setting := range []struct {
+		target, document string
+		status           int
+		code             string
+	}{
+		{"?publicAccessBlock", fmt.Sprintf(block, "BlockPublicAcls"), 403, "AccessDenied"},
+		{"?ownershipControls", controls, 400, "AccessControlListNotSupported"},
+	} {
+		sendSlowly(setting.target, setting.document, "new", "hello", publicACLHeader).
+			expectError(setting.status, setting.code)
+		for _, target := range []string{"existing?acl", "?acl"} {
+			sendSlowly(setting.target, setting.document, target, publicACL).expectError(setting.status, setting.code)
+		}
+	}
+	sendSlowly("?publicAccessBlock", fmt.Sprintf(block, "BlockPublicPolicy"), "?policy", c.buildReadPolicy()).
+		expectError(403, "AccessDenied")
+	sendSlowly("?acl", publicACL, "?ownershipControls", controls).
+		expectError(400, "InvalidBucketAclWithObjectOwnership")
 }

@@ -13,7 +13,7 @@ const (
 	VersioningSuspended
 )
 
-// DocumentKind names a bucket setting that only the S3 layer interprets. The values are stored.
+// DocumentKind names a bucket setting that the S3 layer validates and encodes. The values are stored.
 type DocumentKind string
 
 // The kinds of documents.

@@ -58,6 +58,10 @@ const (
 	CodeInvalidPart        Code = "InvalidPart"
 	CodeIncompleteBody     Code = "IncompleteBody"
 	CodeEntityTooLarge     Code = "EntityTooLarge"
+
+	CodeAccessDenied              Code = "AccessDenied"
+	CodeACLNotSupported           Code = "AccessControlListNotSupported"
+	CodeACLConflictsWithOwnership Code = "InvalidBucketAclWithObjectOwnership"
 )
 
 // Error is a classified error that can cross a process boundary.

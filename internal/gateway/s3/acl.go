@@ -67,10 +67,10 @@ func (h *Handler) readNewACL(r *request) (isPublic bool, err error) {
 	if isPublic, err = h.readACL(r); err != nil {
 		return false, err
 	}
-	if h.settings.getSettings(r.bucket).disablesACLs {
-		return false, newACLsDisabledError(r.bucket)
+	if err := r.bucket.CheckACLsEnabled(); err != nil {
+		return false, err
 	}
-	return isPublic, h.checkNewACL(r.bucket, isPublic)
+	return isPublic, r.bucket.CheckNewACL(isPublic)
 }
 
 func (h *Handler) readACL(r *request) (isPublic bool, err error) {

@@ -49,7 +49,7 @@ func (h *Handler) parseAttributes(bucket *model.Bucket, header http.Header) (att
 			return attributes, err
 		}
 	}
-	return attributes, h.checkNewACL(bucket, attributes.IsPublic)
+	return attributes, bucket.CheckNewACL(attributes.IsPublic)
 }
 
 func parseStoredHeaders(header http.Header) ([]model.Pair, error) {

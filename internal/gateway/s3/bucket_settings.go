@@ -29,7 +29,7 @@ func parseSettings(bucket *model.Bucket) *bucketSettings {
 	settings := &bucketSettings{
 		source:       weak.Make(bucket),
 		cors:         cors.Load(documents[model.DocumentCORS]),
-		disablesACLs: string(documents[model.DocumentOwnership]) == bucketOwnerEnforced,
+		disablesACLs: bucket.CheckACLsEnabled() != nil,
 	}
 	_ = xml.Unmarshal(documents[model.DocumentPublicAccessBlock], &settings.block)
 	if !settings.block.RestrictPublicBuckets {

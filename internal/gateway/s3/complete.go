@@ -168,7 +168,7 @@ func (h *Handler) completeUpload(r *request) error {
 		return r.writeCompletion(completed)
 	}
 	// The bucket's settings may have changed since the upload was created.
-	if err := h.checkNewACL(r.bucket, page.Upload.Attributes.IsPublic); err != nil {
+	if err := r.bucket.CheckNewACL(page.Upload.Attributes.IsPublic); err != nil {
 		return err
 	}
 	parts, err := list.selectParts(page.Parts)

@@ -10,15 +10,11 @@ import (
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
-// bucketOwnerEnforced is the object ownership that turns ACLs off. The other two values change
-// nothing, because one account owns every bucket and object.
-const bucketOwnerEnforced = "BucketOwnerEnforced"
-
 // publicAccessBlock is the stored and the transmitted form of a public access block.
-// Every policy that the store accepts is public.
 type publicAccessBlock struct {
 	XMLName xml.Name `xml:"PublicAccessBlockConfiguration"`
-	// The Block settings refuse new grants. The other two suspend the existing ones.
+	// The Block settings refuse new grants; see model.Bucket.CheckNewDocument. The other
+	// two suspend the existing ones.
 	BlockPublicACLs       bool `xml:"BlockPublicAcls"`
 	IgnorePublicACLs      bool `xml:"IgnorePublicAcls"`
 	BlockPublicPolicy     bool
@@ -54,18 +50,17 @@ func (r *request) requireFormat2(setting string) error {
 func (r *request) addOwnership(documents map[model.DocumentKind][]byte, ownership string) error {
 	switch {
 	case ownership == "ObjectWriter" || ownership == "BucketOwnerPreferred":
-	case ownership != bucketOwnerEnforced:
+	case ownership != model.BucketOwnerEnforced:
 		return model.Errorf(model.CodeInvalidArgument,
 			"the object ownership must be BucketOwnerEnforced, BucketOwnerPreferred or ObjectWriter, not %.64q", ownership)
-	case documents[model.DocumentACL] != nil:
-		return model.Errorf(apierror.InvalidBucketACLWithObjectOwnership, "%s needs the bucket ACL private", ownership)
 	default:
 		if err := r.requireFormat2(ownership); err != nil {
 			return err
 		}
 	}
 	documents[model.DocumentOwnership] = []byte(ownership)
-	return nil
+	bucket := model.Bucket{Documents: documents}
+	return bucket.CheckNewDocument(model.DocumentOwnership, []byte(ownership))
 }
 
 func (h *Handler) putOwnership(r *request) error {
@@ -99,25 +94,6 @@ func (h *Handler) getOwnership(r *request) error {
 	return r.writeDocument(document)
 }
 
-// checkNewACL refuses a public ACL, of the bucket or an object, that the bucket's settings forbid.
-func (h *Handler) checkNewACL(bucket *model.Bucket, isPublic bool) error {
-	if !isPublic {
-		return nil
-	}
-	switch settings := h.settings.getSettings(bucket); {
-	case settings.disablesACLs:
-		return newACLsDisabledError(bucket)
-	case settings.block.BlockPublicACLs:
-		return model.Errorf(apierror.AccessDenied, "the bucket %q has BlockPublicAcls set", bucket.Name)
-	}
-	return nil
-}
-
-func newACLsDisabledError(bucket *model.Bucket) error {
-	return model.Errorf(apierror.AccessControlListNotSupported,
-		"the bucket %q has no ACLs, because its object ownership is %s", bucket.Name, bucketOwnerEnforced)
-}
-
 func (h *Handler) putPolicy(r *request) error {
 	data, err := h.readDocument(r, policy.MaxSize)
 	if err != nil {
@@ -126,9 +102,6 @@ func (h *Handler) putPolicy(r *request) error {
 	parsed, err := policy.Parse(data, r.bucketName)
 	if err != nil {
 		return err
-	}
-	if h.settings.getSettings(r.bucket).block.BlockPublicPolicy {
-		return model.Errorf(apierror.AccessDenied, "the bucket %q has BlockPublicPolicy set", r.bucketName)
 	}
 	if parsed.HasCondition() {
 		if err := r.requireFormat2("a policy with a Condition"); err != nil {

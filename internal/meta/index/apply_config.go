@@ -133,6 +133,9 @@ func (t *transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if err != nil {
 		return err
 	}
+	if err := previous.CheckNewDocument(command.DocumentKind, command.Document); err != nil {
+		return err
+	}
 	bucket := *previous
 	if command.Versioning != model.VersioningOff {
 		bucket.Versioning = command.Versioning

@@ -16,6 +16,9 @@ func (t *transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 	if object.IsDeleteMarker {
 		return result, model.Errorf(model.CodeInvalidArgument, "PutObject cannot write a delete marker")
 	}
+	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
+		return result, err
+	}
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err
 	}
@@ -223,6 +226,9 @@ func (t *transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	case row.IsDeleteMarker:
 		return result, model.Errorf(model.CodeMethodNotAllowed, "the version is a delete marker")
 	}
+	if err := key.bucket.CheckNewACL(command.IsPublic != nil && *command.IsPublic); err != nil {
+		return result, err
+	}
 	if command.SetTags {
 		row.Attributes.Tags = command.Tags
 	}
@@ -245,6 +251,9 @@ func (t *transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	}
 	if key.current == nil {
 		return result, errNoSuchKey
+	}
+	if err := key.bucket.CheckNewACL(command.Attributes.IsPublic); err != nil {
+		return result, err
 	}
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err

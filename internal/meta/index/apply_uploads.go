@@ -182,6 +182,9 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 			return result, err
 		}
 	}
+	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
+		return result, err
+	}
 	if err := checkCondition(command.Condition, key.current); err != nil {
 		return result, err
 	}
