@@ -78,6 +78,7 @@ func startOldCluster(t *testing.T, oldBinary string) *harness.Cluster {
 
 func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 	stored := createStoredVersions(t, cluster)
+	bucketWithRules := putUnfilteredRules(t, cluster)
 	// Release 0.1.0 gives wrong answers to concurrent changes of attributes and of buckets.
 	recording := cluster.StartRecording(history.Config{Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: true})
 	// The retries only pass over the gateway that is restarting.
@@ -110,6 +111,7 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 	cluster.StartAll()
 	cluster.WaitForReadiness(names...)
 	stored.requireVersions()
+	requireUnfilteredExpiryDisabled(t, bucketWithRules)
 	load.ReadBack()
 	_, report := recording.CheckHistory()
 	t.Log(report)

@@ -1,6 +1,12 @@
 package index
 
-import "photostore/internal/cluster/model"
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"photostore/internal/cluster/model"
+)
 
 // upgradeFormat raises the cluster's format. Repeating it changes nothing.
 func (t *transaction) upgradeFormat(format model.Format) error {
@@ -10,7 +16,53 @@ func (t *transaction) upgradeFormat(format model.Format) error {
 	if t.Format < model.Format2 && format >= model.Format2 {
 		t.RecentChangesStart, t.ChangePeriodStart = t.batch.index, t.batch.index
 		t.IsUsageComplete = len(t.bucketsByID) == 0
+		t.disableUnfilteredRules()
 	}
 	t.Format = max(t.Format, format)
 	return nil
+}
+
+// disableUnfilteredRules disables the lifecycle rules that release 0.1.0 accepted without Filter or
+// Prefix and that expire versions. Their authors may not have meant the whole bucket, and an expiry
+// cannot be undone.
+func (t *transaction) disableUnfilteredRules() {
+	for _, id := range slices.Sorted(maps.Keys(t.bucketsByID)) {
+		if bucket, ruleIDs := copyWithoutUnfilteredRules(t.bucketsByID[id]); len(ruleIDs) > 0 {
+			t.storeBucket(bucket)
+		}
+	}
+}
+
+// ListUnfilteredRules returns, by bucket name, the IDs of the rules that the upgrade to model.Format2 disables.
+func (x *Index) ListUnfilteredRules() map[string][]string {
+	ruleIDsByBucket := map[string][]string{}
+	for name, bucket := range x.state.Load().bucketsByName {
+		if _, ruleIDs := copyWithoutUnfilteredRules(bucket); len(ruleIDs) > 0 {
+			ruleIDsByBucket[name] = ruleIDs
+		}
+	}
+	return ruleIDsByBucket
+}
+
+// copyWithoutUnfilteredRules returns a copy of bucket in which the rules with ruleIDs are disabled.
+//
+// Only the document distinguishes a missing filter from an empty one. Release 0.1.0 wrote it with
+// encoding/xml: the rules are in order, and the text of an element contains no "<".
+func copyWithoutUnfilteredRules(bucket *model.Bucket) (_ *model.Bucket, ruleIDs []string) {
+	elements := strings.SplitAfter(string(bucket.Documents[model.DocumentLifecycle]), "</Rule>")
+	edited := *bucket
+	edited.Lifecycle, edited.Documents = slices.Clone(bucket.Lifecycle), maps.Clone(bucket.Documents)
+	for position, element := range elements[:min(len(elements)-1, len(bucket.Lifecycle))] {
+		rule := &edited.Lifecycle[position]
+		hasFilter := strings.Contains(element, "<Filter>") || strings.Contains(element, "<Prefix>")
+		if !hasFilter && expiresVersions(*rule) {
+			rule.IsEnabled = false
+			elements[position] = strings.Replace(element, "<Status>Enabled<", "<Status>Disabled<", 1)
+			ruleIDs = append(ruleIDs, rule.ID)
+		}
+	}
+	if len(ruleIDs) > 0 {
+		edited.Documents[model.DocumentLifecycle] = []byte(strings.Join(elements, ""))
+	}
+	return &edited, ruleIDs
 }

@@ -34,10 +34,7 @@ func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 		quietCount++
 		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(), checkedAt, n.group.ListMembers(), n.index.GetMap())
 		if obstacle == nil && quietCount >= quietUpgradeChecks {
-			_, obstacle = n.client.Commit(ctx, indexcmd.Command{UpgradeFormat: model.NewestFormat})
-			if obstacle == nil {
-				n.logger.Info("raised the cluster's format", "format", model.NewestFormat)
-			}
+			obstacle = n.raiseFormat(ctx)
 		}
 		if obstacle == nil {
 			continue
@@ -48,6 +45,19 @@ func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 			loggedAt = time.Now()
 		}
 	}
+}
+
+func (n *leaderTerm) raiseFormat(ctx context.Context) error {
+	unfilteredRules := n.index.ListUnfilteredRules()
+	if _, err := n.client.Commit(ctx, indexcmd.Command{UpgradeFormat: model.NewestFormat}); err != nil {
+		return err
+	}
+	n.logger.Info("raised the cluster's format", "format", model.NewestFormat)
+	for bucket, ruleIDs := range unfilteredRules {
+		n.logger.Warn("disabled lifecycle rules that have neither Filter nor Prefix",
+			"bucket", bucket, "rules", ruleIDs)
+	}
+	return nil
 }
 
 // findUpgradeObstacle returns why a process of an older release may still be in use, or nil.
