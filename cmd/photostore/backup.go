@@ -49,7 +49,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		addresses = state.Members
 	}
 	receiver := checkpoint.Receiver{
-		FS: vfs.Default, Client: client.GetTransport(), Verify: index.VerifyCheckpoint, BytesPerSecond: checkpoint.DefaultBytesPerSecond,
+		FS: vfs.Default, Client: client.GetTransport(), Verify: index.VerifyCheckpoint,
+		BytesPerSecond: checkpoint.DefaultBytesPerSecond, Operator: getOperator(),
 	}
 	var backup *checkpoint.Backup
 	writeBackup := func(directory string) (err error) {
@@ -95,7 +96,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	transport := rpc.NewClient(credentials)
 	defer transport.Close()
 	request := &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}
-	if _, err := consensus.CallStartingNode(ctx, transport, wire.MethodRestore, c.Meta[0], request, nodeStartTimeout); err != nil {
+	method := wire.MethodRestore.WithOperator(getOperator())
+	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
 		return err
 	}
 	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {

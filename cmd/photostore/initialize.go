@@ -49,7 +49,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 		command.PartitionCount, command.Adoption = described.PartitionCount, &described.Adoption
 		nextStep = "wait until `photostore status` lists every data node, and run `photostore salvage`"
 	}
-	if err := metaclient.InitializeCluster(ctx, credentials, c.Meta, command); err != nil {
+	config := metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator()}
+	if err := metaclient.InitializeCluster(ctx, config, command); err != nil {
 		return err
 	}
 	if c.JSON {

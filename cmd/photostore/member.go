@@ -102,7 +102,7 @@ type memberAddCommand struct {
 
 func (c *memberAddCommand) Run(ctx context.Context) error {
 	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) error {
-		added, err := metaclient.CallLeader(ctx, client, wire.MethodAddMember, &c.Address)
+		added, err := metaclient.CallLeader(ctx, client, wire.MethodAddMember.WithOperator(getOperator()), &c.Address)
 		if err != nil {
 			return err
 		}
@@ -128,7 +128,8 @@ func (c *memberRemoveCommand) Run(ctx context.Context) error {
 			return err
 		}
 		// The member existed, so NotFound is the answer to a repetition of this request.
-		if _, err := metaclient.CallLeader(ctx, client, wire.MethodRemoveMember, &c.Name); model.CodeOf(err) != model.CodeNotFound {
+		_, err := metaclient.CallLeader(ctx, client, wire.MethodRemoveMember.WithOperator(getOperator()), &c.Name)
+		if model.CodeOf(err) != model.CodeNotFound {
 			return err
 		}
 		return nil
@@ -146,7 +147,7 @@ func (c *memberTransferCommand) Run(ctx context.Context) error {
 		if _, err := findMember(members, c.Name); err != nil {
 			return err
 		}
-		_, err := metaclient.CallLeader(ctx, client, wire.MethodTransferLeadership, &c.Name)
+		_, err := metaclient.CallLeader(ctx, client, wire.MethodTransferLeadership.WithOperator(getOperator()), &c.Name)
 		return err
 	})
 	return err

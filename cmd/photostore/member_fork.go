@@ -141,12 +141,13 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	for _, address := range peerAddresses {
-		if _, err := wire.MethodDiscardState.Call(ctx, transport, address, &rpc.Empty{}); err != nil {
+		_, err := wire.MethodDiscardState.WithOperator(getOperator()).Call(ctx, transport, address, &rpc.Empty{})
+		if err != nil {
 			return fmt.Errorf("discard the index of the member at %s: %w", address, err)
 		}
 	}
-	_, err = consensus.CallStartingNode(ctx, transport, wire.MethodResolveFork, chosenAddress, &peerAddresses,
-		nodeStartTimeout)
+	_, err = consensus.CallStartingNode(ctx, transport, wire.MethodResolveFork.WithOperator(getOperator()),
+		chosenAddress, &peerAddresses, nodeStartTimeout)
 	if err != nil {
 		return err
 	}

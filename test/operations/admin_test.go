@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
 	"photostore/test/harness"
 )
@@ -160,7 +162,10 @@ func TestEveryAdminActionIsLogged(t *testing.T) {
 	cluster.Run("node", "weight", "data-2", "7")
 	cluster.TryRun("node", "retire", "data-1")
 	cluster.Run("member", "transfer", "meta-1")
-	cluster.Run("backup", filepath.Join(t.TempDir(), "backup"))
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	cluster.Run("backup", backupDirectory)
+	cluster.TryRun("member", "add", cluster.GetNode("meta-1").Address)
+	cluster.TryRun("restore", backupDirectory)
 
 	log := cluster.ReadLog("meta-1")
 	for _, pattern := range []string{
@@ -172,9 +177,16 @@ func TestEveryAdminActionIsLogged(t *testing.T) {
 		`action=SetWeight details="weight=7 data-2"`,
 		`action=Retire details=data-1 .*outcome="refused: .*add a node first`,
 		`action=TransferLeadership details=meta-1`,
-		`action=OpenCheckpoint `,
+		`action=Backup `,
+		`action=AddMember `,
+		`action=Restore .*outcome="failed: `,
 	} {
 		require.Regexp(t, pattern, log)
+	}
+	for line := range strings.Lines(log) {
+		if strings.Contains(line, `msg="admin action"`) {
+			require.Regexp(t, ` operator=\S+@\S+ `, line)
+		}
 	}
 	require.NotContains(t, log, key.Secret)
 }
@@ -196,4 +208,31 @@ func TestStatusNamesARolledBackIndex(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestProgressOfAMoveSurvivesAnElection(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4, GatewayCount: 1})
+	cluster.CreateBucket("photos").PutRandomObjects("photo-", 20, 1<<20)
+	// The partitions without blobs are handed over at once, and the cap delays the others.
+	cluster.Run("background", "cap", "1KiB")
+	cluster.Run("node", "retire", "data-4")
+	before := cluster.WaitForStatus(func(status *statusapi.Status) error {
+		movement := status.Movement
+		if movement.RunningVnodes == 0 || movement.TotalVnodes <= movement.PlannedVnodes+movement.RunningVnodes {
+			return fmt.Errorf("the movement is %+v, expected finished and running vnodes", movement)
+		}
+		return nil
+	})
+	client := cluster.ConnectMetadata()
+	harness.WaitUntil(t, func() error {
+		result, _, err := client.Query(t.Context(), indexquery.Query{Settings: true})
+		if err == nil && result.Settings.MovementVnodes < before.Movement.TotalVnodes {
+			err = fmt.Errorf("the index has a total of %d vnodes", result.Settings.MovementVnodes)
+		}
+		return err
+	})
+
+	cluster.Kill(before.Leader)
+	require.GreaterOrEqual(t, cluster.GetStatus().Movement.TotalVnodes, before.Movement.TotalVnodes)
 }

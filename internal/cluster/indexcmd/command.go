@@ -277,6 +277,8 @@ type UpdateSettings struct {
 	SalvagedLineage model.Lineage `cbor:"20,keyasint,omitempty"`
 	// LastBackupAt is ignored unless it is later than the stored time.
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
+	// MovementVnodes needs model.Format2. Only the leader sets it.
+	MovementVnodes *int `cbor:"22,keyasint,omitempty"`
 }
 
 // Validate returns the reason why the cluster cannot be created, or nil.

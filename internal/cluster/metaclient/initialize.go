@@ -17,18 +17,20 @@ const (
 	listenPollInterval = 20 * time.Millisecond
 )
 
-// InitializeCluster creates a cluster on the running, empty metadata nodes at addresses.
+// InitializeCluster creates a cluster on the running, empty metadata nodes at config.Addresses.
 // It waits for nodes that are still starting.
-func InitializeCluster(ctx context.Context, credentials *rpc.Credentials, addresses []string, command indexcmd.Initialize) error {
+func InitializeCluster(ctx context.Context, config Config, command indexcmd.Initialize) error {
+	addresses := config.Addresses
 	if len(addresses) == 0 {
 		return model.Errorf(model.CodeInvalidArgument, "no metadata address was given")
 	}
 	if err := waitForListeners(ctx, addresses); err != nil {
 		return err
 	}
-	transport := rpc.NewClient(credentials)
+	transport := rpc.NewClient(config.Credentials)
 	defer transport.Close()
-	_, err := wire.MethodInitialize.Call(ctx, transport, addresses[0], &wire.InitializeRequest{Addresses: addresses, Command: command})
+	request := &wire.InitializeRequest{Addresses: addresses, Command: command}
+	_, err := wire.MethodInitialize.WithOperator(config.Operator).Call(ctx, transport, addresses[0], request)
 	return err
 }
 

@@ -26,6 +26,8 @@ type Settings struct {
 	SalvagedLineage Lineage `cbor:"20,keyasint,omitempty"`
 	// LastBackupAt is when the newest complete backup began, in milliseconds since the Unix epoch.
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
+	// MovementVnodes is statusapi.Movement.TotalVnodes, which the leader stores for its successor.
+	MovementVnodes int `cbor:"22,keyasint,omitempty"`
 }
 
 // NeedsSalvage reports whether the data disks may hold uploads that a restore took from the index.

@@ -24,6 +24,7 @@ type Method[Request, Response any] struct {
 	Lane Lane
 
 	payloadTag *PayloadTag
+	operator   string
 }
 
 // WithLane returns the same method in another lane.
@@ -41,7 +42,7 @@ func (m Method[Request, Response]) WithClearPayload(tag *PayloadTag) Method[Requ
 
 // Call sends request to address, and waits for the response or the end of ctx.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address string, request *Request) (*Response, error) {
-	response, payload, err := m.CallWithPayload(ctx, client, address, request, nil)
+	response, payload, err := m.CallWithPayload(ctx, client, address, request, m.encodeOperator())
 	payload.Release()
 	return response, err
 }
@@ -98,12 +99,8 @@ func (m Method[Request, Response]) getTarget(address string) target {
 // Handle serves the method with a goroutine for each call. ctx ends when the connection closes,
 // and not when the caller stops waiting, so serve must bound its own time.
 func (m Method[Request, Response]) Handle(server *Server, serve func(ctx context.Context, request *Request) (*Response, error)) {
-	m.HandleInline(server, func(request *Request, payload *buffer.Buffer, responder Responder[Response]) {
-		payload.Release()
-		server.goroutines.Go(func() {
-			response, err := serve(responder.Context(), request)
-			responder.Respond(response, nil, err)
-		})
+	m.HandleWithOperator(server, func(ctx context.Context, _ string, request *Request) (*Response, error) {
+		return serve(ctx, request)
 	})
 }
 

@@ -125,7 +125,7 @@ type Movement struct {
 	// State is "settled", "moving", "paused", "blocked" or "idle". A blocked movement has work of which
 	// none can advance. An idle cluster has no work but is not settled, as while a node is down.
 	State string `json:"state"`
-	// TotalVnodes is the planned and running vnodes, plus those finished since this leader last saw none.
+	// TotalVnodes is the planned and running vnodes, plus those finished since the cluster last had none.
 	TotalVnodes int `json:"total_vnodes"`
 	// PlannedVnodes have no new owner yet; RunningVnodes are being copied or verified.
 	PlannedVnodes int `json:"planned_vnodes"`

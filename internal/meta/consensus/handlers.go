@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -15,27 +16,12 @@ import (
 const adminTimeout = 2 * time.Second
 
 func (n *Node) registerHandlers(server *rpc.Server) {
-	wire.MethodRaftStep.HandleInline(server, func(request *wire.RaftMessage, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-		responder.Respond(nil, nil,
-			n.updateCore(func(core *replica.Core) { core.Step(request.SenderAddress, request.Message) }))
-	})
-	wire.MethodRaftProbe.Handle(server, func(_ context.Context, report *wire.MemberReport) (*wire.MemberReport, error) {
-		return queryCore(n,
-			func(core *replica.Core) (*wire.MemberReport, error) { return new(core.HandleProbe(*report)), nil })
-	})
+	wire.MethodRaftStep.HandleInline(server, n.handleStep)
+	wire.MethodRaftProbe.Handle(server, n.handleProbe)
 	wire.MethodRaftWatch.Handle(server, n.handleWatch)
 
-	wire.MethodOpenCheckpoint.Handle(server, func(ctx context.Context, request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
-		opened, err := n.openCheckpoint(ctx, request)
-		return opened, n.logAdminAction("OpenCheckpoint", "for a backup or a member's snapshot", err)
-	})
-	wire.MethodReadCheckpoint.HandleInline(server, func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-		go func() {
-			chunk, err := n.checkpoints.Read(request)
-			responder.Respond(nil, chunk, err)
-			chunk.Release()
-		}()
-	})
+	wire.MethodOpenCheckpoint.HandleWithOperator(server, n.handleOpenCheckpoint)
+	wire.MethodReadCheckpoint.HandleInline(server, n.handleReadCheckpoint)
 	wire.MethodCloseCheckpoint.Handle(server, func(_ context.Context, id *wire.CheckpointID) (*rpc.Empty, error) {
 		return nil, n.checkpoints.Close(*id)
 	})
@@ -45,33 +31,76 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 			return nil
 		})
 	})
-	wire.MethodRestore.Handle(server, func(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {
-		return nil, n.logAdminAction("Restore", *request, n.Restore(ctx, request.Addresses, request.Directory))
-	})
-	wire.MethodResolveFork.Handle(server, func(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {
-		return nil, n.logAdminAction("ResolveFork", *addresses, n.resolveFork(ctx, *addresses))
-	})
 
-	handleAdminMethod(server, wire.MethodDiscardState, withAdminLog(n, "DiscardState", n.discardState))
-	handleAdminMethod(server, wire.MethodListMembers, n.listConfirmedMembers)
-	handleAdminMethod(server, wire.MethodAddMember, withAdminLog(n, "AddMember", n.addMember))
-	handleAdminMethod(server, wire.MethodRemoveMember, withAdminLog(n, "RemoveMember", n.removeMember))
-	handleAdminMethod(server, wire.MethodTransferLeadership, withAdminLog(n, "TransferLeadership", n.transferLeadership))
-	handleAdminMethod(server, wire.MethodRequestChecksum, func(ctx context.Context, _ rpc.Empty) (model.LogIndex, error) {
-		_, index, err := n.awaitProposal(ctx, (*replica.Core).RequestChecksum)
-		return index, err
-	})
+	wire.MethodListMembers.Handle(server, withAdminTimeout(n.listConfirmedMembers))
+	wire.MethodRequestChecksum.Handle(server, withAdminTimeout(n.requestChecksum))
+	handleAdminAction(n, wire.MethodRestore, "Restore", n.handleRestore)
+	handleAdminAction(n, wire.MethodResolveFork, "ResolveFork", n.handleResolveFork)
+	handleAdminAction(n, wire.MethodDiscardState, "DiscardState", withAdminTimeout(n.discardState))
+	handleAdminAction(n, wire.MethodAddMember, "AddMember", withAdminTimeout(n.addMember))
+	handleAdminAction(n, wire.MethodRemoveMember, "RemoveMember", withAdminTimeout(n.removeMember))
+	handleAdminAction(n, wire.MethodTransferLeadership, "TransferLeadership", withAdminTimeout(n.transferLeadership))
 }
 
-func handleAdminMethod[Request, Response any](
-	server *rpc.Server, method rpc.Method[Request, Response], serve func(context.Context, Request) (Response, error),
-) {
-	method.Handle(server, func(ctx context.Context, request *Request) (*Response, error) {
+// withAdminTimeout returns a handler that calls serve for at most adminTimeout.
+func withAdminTimeout[Request, Response any](
+	serve func(context.Context, Request) (Response, error),
+) func(context.Context, *Request) (*Response, error) {
+	return func(ctx context.Context, request *Request) (*Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
 		response, err := serve(ctx, *request)
 		return &response, err
+	}
+}
+
+func (n *Node) handleStep(request *wire.RaftMessage, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+	err := n.updateCore(func(core *replica.Core) { core.Step(request.SenderAddress, request.Message) })
+	responder.Respond(nil, nil, err)
+}
+
+func (n *Node) handleProbe(_ context.Context, report *wire.MemberReport) (*wire.MemberReport, error) {
+	return queryCore(n, func(core *replica.Core) (*wire.MemberReport, error) {
+		return new(core.HandleProbe(*report)), nil
 	})
+}
+
+// handleOpenCheckpoint serves backups, and the snapshots of other members, which name no operator.
+func (n *Node) handleOpenCheckpoint(
+	ctx context.Context, operator string, request *wire.OpenCheckpointRequest,
+) (*wire.Checkpoint, error) {
+	opened, err := n.openCheckpoint(ctx, request)
+	if operator != "" || request.MustBeCurrent {
+		n.logAdminAction("Backup", fmt.Sprint("allow_stale=", !request.MustBeCurrent), operator, err)
+	}
+	return opened, err
+}
+
+func (n *Node) handleReadCheckpoint(
+	request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty],
+) {
+	go func() {
+		var chunk *buffer.Buffer
+		err := n.runAsWorker(responder.Context(), func(context.Context) (err error) {
+			chunk, err = n.checkpoints.Read(request)
+			return err
+		})
+		responder.Respond(nil, chunk, err)
+		chunk.Release()
+	}()
+}
+
+func (n *Node) handleRestore(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {
+	return nil, n.Restore(ctx, request.Addresses, request.Directory)
+}
+
+func (n *Node) handleResolveFork(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {
+	return nil, n.resolveFork(ctx, *addresses)
+}
+
+func (n *Node) requestChecksum(ctx context.Context, _ rpc.Empty) (model.LogIndex, error) {
+	_, logIndex, err := n.awaitProposal(ctx, (*replica.Core).RequestChecksum)
+	return logIndex, err
 }
 
 func (n *Node) openCheckpoint(

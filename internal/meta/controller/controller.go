@@ -74,7 +74,7 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.refreshSummary(now, view.Map)
+	c.refreshSummary(now, view)
 	fleet := c.detector.buildFleetReport(view.Map)
 	c.trackProgress(now, fleet, view.Settings.BackgroundPaused)
 	// A new leader changes no owner before it knows which nodes are up.
@@ -116,9 +116,13 @@ func (c *Controller) listPlannedMoves(now time.Time, settings model.Settings, fl
 	return moves
 }
 
-// refreshSummary brings the summary, and if necessary the plan, up to the given map.
-func (c *Controller) refreshSummary(now time.Time, placementMap *ring.Map) {
-	if c.summary != nil && placementMap.Epoch() <= c.summary.placementMap.Epoch() {
+// refreshSummary brings the summary, and if necessary the plan, up to the view's map.
+func (c *Controller) refreshSummary(now time.Time, view View) {
+	placementMap := view.Map
+	if c.summary == nil {
+		// Whatever is no longer outstanding of the previous leader's total counts as finished.
+		c.movement.outstandingCount = view.Settings.MovementVnodes
+	} else if placementMap.Epoch() <= c.summary.placementMap.Epoch() {
 		return
 	}
 	members := planner.ListMembers(placementMap)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -19,6 +20,16 @@ func (p *movementProgress) recordOutstanding(count int) {
 	}
 }
 
+func (p *movementProgress) getTotal() int { return p.outstandingCount + p.finishedCount }
+
+// GetMovementVnodes returns the value that model.Settings.MovementVnodes should have.
+func (c *Controller) GetMovementVnodes(now time.Time, view View) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshSummary(now, view)
+	return c.movement.getTotal()
+}
+
 // estimateBytes returns the size of vnodeCount vnodes of mean size.
 func estimateBytes(placementMap *ring.Map, fleet fleetReport, vnodeCount int) int64 {
 	totalCount := placementMap.PartitionCount() * placementMap.ReplicaCount()
@@ -29,7 +40,7 @@ func (c *Controller) describeMovement(fleet fleetReport, settings model.Settings
 	s := c.summary
 	movement := statusapi.Movement{
 		State:         c.classifyMovement(fleet, settings),
-		TotalVnodes:   c.movement.outstandingCount + c.movement.finishedCount,
+		TotalVnodes:   c.movement.getTotal(),
 		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes,
 		RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
 		RemainingBytes: estimateBytes(s.placementMap, fleet, s.plannedVnodes+s.copyingVnodes),

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -36,19 +37,14 @@ func NewRunner(cluster Cluster, logger *slog.Logger) *Runner {
 
 // Run proposes the controller's changes, one at a time, until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
-	ticker := time.NewTicker(StepInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
+	wait.RunSteps(ctx, nil, func() time.Duration {
 		view := r.cluster.GetView()
 		change := r.controller.Step(time.Now(), view)
 		if change != nil && r.proposeChange(ctx, view.Map, change) {
-			continue
+			return 0
 		}
-		select {
-		case <-ctx.Done():
-		case <-ticker.C:
-		}
-	}
+		return StepInterval
+	})
 }
 
 // proposeChange reports whether the map has advanced.
@@ -84,6 +80,11 @@ func (r *Runner) HandleHeartbeat(request *wire.HeartbeatRequest) (*wire.Heartbea
 // BuildStatus calls Controller.BuildStatus for the present.
 func (r *Runner) BuildStatus() *statusapi.Status {
 	return r.controller.BuildStatus(time.Now(), r.cluster.GetView())
+}
+
+// GetMovementVnodes calls Controller.GetMovementVnodes for the present.
+func (r *Runner) GetMovementVnodes() int {
+	return r.controller.GetMovementVnodes(time.Now(), r.cluster.GetView())
 }
 
 // PreviewChange serves wire.MethodPreviewChange.

@@ -22,7 +22,7 @@ const gatewayDiscoveryTime = 3 * wire.GatewayHeartbeatInterval
 func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.refreshSummary(now, view.Map)
+	c.refreshSummary(now, view)
 	s, settings := c.summary, view.Settings
 	fleet := c.detector.buildFleetReport(s.placementMap)
 	listedPartitions := s.unavailable[:min(len(s.unavailable), maxListedPartitions)]

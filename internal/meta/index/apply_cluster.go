@@ -44,6 +44,9 @@ func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	assignIfSet(&settings.BackgroundPaused, command.BackgroundPaused)
 	assignIfSet(&settings.CollectionEnabled, command.CollectionEnabled)
 	assignIfSet(&settings.IndexFull, command.IndexFull)
+	if t.Format >= model.Format2 {
+		assignIfSet(&settings.MovementVnodes, command.MovementVnodes)
+	}
 	if err := settings.Validate(); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ const (
 func (n *node) registerIndexHandlers(server *rpc.Server) {
 	wire.MethodRead.Handle(server, n.handleRead)
 	wire.MethodCommit.Handle(server, n.handleCommit)
-	wire.MethodInitialize.Handle(server, n.handleInitialize)
+	wire.MethodInitialize.HandleWithOperator(server, n.handleInitialize)
 }
 
 func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
@@ -78,7 +78,9 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	return &wire.CommitResponse{State: n.addGroupStatus(n.index.GetState()), Result: result}, nil
 }
 
-func (n *node) handleInitialize(ctx context.Context, request *wire.InitializeRequest) (*rpc.Empty, error) {
+func (n *node) handleInitialize(
+	ctx context.Context, operator string, request *wire.InitializeRequest,
+) (*rpc.Empty, error) {
 	// A Raft group cannot be created twice, so the command is checked before the group exists.
 	if err := request.Command.Validate(); err != nil {
 		return nil, err
@@ -106,7 +108,8 @@ func (n *node) handleInitialize(ctx context.Context, request *wire.InitializeReq
 	case result.Results[0].Error != nil:
 		return nil, result.Results[0].Error
 	}
-	n.logger.Info("admin action", "action", "Initialize", "details", request.Addresses, "outcome", "done")
+	n.logger.Info("admin action",
+		"action", "Initialize", "details", request.Addresses, "operator", operator, "outcome", "done")
 	return nil, nil
 }
 

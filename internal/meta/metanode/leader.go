@@ -5,13 +5,18 @@ import (
 	"sync"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
 )
 
-const maintenanceInterval = 100 * time.Millisecond
+const (
+	maintenanceInterval    = 100 * time.Millisecond
+	progressUpdateInterval = 500 * time.Millisecond
+)
 
 // leaderTerm is the node during one term that it leads.
 type leaderTerm struct {
@@ -39,6 +44,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
 		duties.Go(func() { term.runMaintenance(termCtx) })
+		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
 		duties.Go(func() { term.runFormatUpgrade(termCtx) })
 		<-termCtx.Done()
 		n.controller.Store(nil)
@@ -50,20 +56,28 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	planner := index.NewMaintenancePlanner(n.index)
 	start := time.Now()
-	ticks := time.Tick(maintenanceInterval)
-	for ctx.Err() == nil {
+	wait.RunSteps(ctx, nil, func() time.Duration {
 		commands := append(planner.Plan(time.Since(start), time.Now()), n.planIDKey()...)
 		if update := n.planIndexFull(); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}
 		if len(commands) > 0 && n.commitMaintenance(ctx, commands) {
-			continue
+			return 0
 		}
-		select {
-		case <-ticks:
-		case <-ctx.Done():
+		return maintenanceInterval
+	})
+}
+
+// runProgressUpdates keeps the size of the current movement in the index, so that the next leader
+// reports the same progress.
+func (n *leaderTerm) runProgressUpdates(ctx context.Context, runner *controller.Runner) {
+	wait.Repeat(ctx, progressUpdateInterval, func() {
+		total := runner.GetMovementVnodes()
+		if n.index.GetState().Format >= model.Format2 && total != n.index.GetSettings().MovementVnodes {
+			update := &indexcmd.UpdateSettings{MovementVnodes: &total}
+			n.commitMaintenance(ctx, []indexcmd.Command{{UpdateSettings: update}})
 		}
-	}
+	})
 }
 
 // commitMaintenance reports whether every command succeeded.

@@ -42,7 +42,10 @@ func (c *Cluster) initializeCluster(ctx context.Context, layout *Layout) error {
 	if err != nil {
 		return err
 	}
-	err = metaclient.InitializeCluster(ctx, credentials, layout.ListAddresses(RoleMeta, ""), *layout.buildInitializeCommand())
+	config := metaclient.Config{
+		Addresses: layout.ListAddresses(RoleMeta, ""), Credentials: credentials, Operator: "dev@localhost",
+	}
+	err = metaclient.InitializeCluster(ctx, config, *layout.buildInitializeCommand())
 	if err != nil {
 		for _, node := range layout.ListNodes(RoleMeta) {
 			err = errors.Join(err, c.checkRunning(node.Name))

@@ -53,7 +53,7 @@ func (r Receiver) WriteBackup(
 	var failures error
 	for _, address := range addresses {
 		createdAt := time.Now().UTC()
-		checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address,
+		checkpoint, err := wire.MethodOpenCheckpoint.WithOperator(r.Operator).Call(ctx, r.Client, address,
 			&wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
 		if err != nil {
 			failures = errors.Join(failures, err)

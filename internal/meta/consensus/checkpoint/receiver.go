@@ -31,6 +31,8 @@ type Receiver struct {
 	Client         *rpc.Client
 	Verify         VerifyFunc
 	BytesPerSecond int
+	// Operator is logged by the member that provides a backup.
+	Operator string
 }
 
 // Fetch copies a checkpoint of the member at address to directory. If an earlier call was
