@@ -16,10 +16,10 @@ func (c *Client) IsResponsive(ctx context.Context, address string, timeout time.
 }
 
 func (c *Client) countReceivedBytes(address string) (total uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for key, connection := range c.connections {
-		if key.address == address {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for lane := range laneRouteCheck + 1 {
+		if connection := c.connections[connectionKey{address, lane}]; connection != nil {
 			total += connection.transport.receivedBytes.Load()
 		}
 	}

@@ -32,7 +32,7 @@ var ErrRerouted = errors.New("the peer is reachable only through a relay")
 // replaces a stopped node, but it sees nothing wrong with one that it can still reach. So a caller
 // whose call is late or has failed asks for a check of the route:
 //
-//  1. The client pings the peer. If the peer answers, the route is direct.
+//  1. The client waits for any byte from the peer, and then pings it. If it answers, the route is direct.
 //  2. Otherwise it pings the peer through a few other nodes. If none gets an answer, the peer is
 //     stopped, and the route stays direct.
 //  3. Otherwise the first that did becomes the peer's relay. The calls that wait on direct
@@ -40,7 +40,7 @@ var ErrRerouted = errors.New("the peer is reachable only through a relay")
 //  4. The check repeats every routeCheckInterval while the peer has a relay.
 //
 // For example, a gateway is cut from rack C. Its write to nodes A1, B1 and C1 is late at 40 ms. At
-// 115 ms it pings C1 through A2, and at 190 ms it sends the blob for C1 to A2.
+// 190 ms it pings C1 through A2, and at 265 ms it sends the blob for C1 to A2.
 type routeTable struct {
 	// listRelays is nil if the client uses no relays.
 	listRelays func(address string) []string
@@ -107,6 +107,11 @@ func (c *Client) CheckRoute(address string) {
 
 // followRoute checks address until its route is direct.
 func (c *Client) followRoute(address string) {
+	// Most late peers are only busy. A ping would cost each of them a handshake for each caller.
+	receivedBytes := c.countReceivedBytes(address)
+	if wait.Sleep(c.ctx, directPingLead) != nil || c.countReceivedBytes(address) != receivedBytes {
+		return
+	}
 	for relay := ""; ; {
 		isDirect := false
 		if relay != "" {

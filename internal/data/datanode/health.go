@@ -54,6 +54,7 @@ type diskHealth struct {
 // diskHealthTracker judges the disk by the latency of the foreground requests.
 type diskHealthTracker struct {
 	reads, writes     requestMeter
+	heartbeats        requestMeter
 	isSlow, isStalled atomic.Bool
 
 	// These count consecutive samples, and belong to the sampling goroutine.
@@ -70,6 +71,7 @@ func (m *diskHealthTracker) takeSample() pacing.ForegroundSample {
 	var areReadsStalled, areWritesStalled bool
 	sample.ReadCount, sample.ReadLatency, areReadsStalled = m.reads.takeSample()
 	sample.WriteCount, sample.WriteLatency, areWritesStalled = m.writes.takeSample()
+	_, sample.RoundTrip, _ = m.heartbeats.takeSample()
 	isStalled := areReadsStalled || areWritesStalled
 	isSlow := isStalled || max(sample.ReadLatency, sample.WriteLatency) >= slowLatency
 

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// maxRoundTripSample keeps an election from distorting the baseline of the round trip.
+	maxRoundTripSample = 200 * time.Millisecond
 	// The delay between heartbeats starts at minHeartbeatDelay and doubles while the node waits for
 	// its registration or for a leader. After that the leader sets it.
 	minHeartbeatDelay = 20 * time.Millisecond
@@ -26,8 +28,11 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 	for {
 		request := n.membership.BuildRequest()
 		n.addHealth(&request.Report)
+		sentAt := time.Now()
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)
 		if err == nil {
+			n.health.heartbeats.begin()
+			n.health.heartbeats.end(min(time.Since(sentAt), maxRoundTripSample))
 			err = n.membership.ApplyReply(reply)
 		} else {
 			n.membership.ApplyRefusal(err)

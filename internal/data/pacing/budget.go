@@ -19,6 +19,8 @@ const (
 	slowReadFactor   = 1.25
 	slowReadMargin   = time.Millisecond
 	slowWriteLatency = 60 * time.Millisecond
+	// baselineSmoothing is the reciprocal of a sample's weight in a baseline.
+	baselineSmoothing = 8
 	// maxThrottleDelay bounds the delay after one step, whose duration may have been a peer's timeout.
 	maxThrottleDelay = time.Second
 
@@ -33,6 +35,8 @@ const (
 type ForegroundSample struct {
 	ReadCount, WriteCount     int64
 	ReadLatency, WriteLatency time.Duration
+	// RoundTrip is the mean of the node's heartbeats, or zero if none was answered.
+	RoundTrip time.Duration
 }
 
 // StepQuota is an amount of copying. The last blob may exceed it.
@@ -57,8 +61,9 @@ type Pacer struct {
 // The share is halved when the clients' latency rises, and otherwise grows by a constant. The
 // operator's cap applies on top of it, to each activity. A Budget is safe for concurrent use.
 type Budget struct {
-	mutex sync.Mutex
-	share float64
+	mutex  sync.Mutex
+	share  float64
+	window stepWindow
 	// stepLimitBytes bounds the memory of one backfill step.
 	stepLimitBytes int64
 	// baseline is the mean latency of reads in the samples without background work.
@@ -70,7 +75,9 @@ type Budget struct {
 }
 
 // NewBudget returns a budget without a cap.
-func NewBudget() *Budget { return &Budget{share: maxShare, stepLimitBytes: maxStepBytes} }
+func NewBudget() *Budget {
+	return &Budget{share: maxShare, window: stepWindow{fraction: maxShare, idleSampleCount: idleSampleLimit}, stepLimitBytes: maxStepBytes}
+}
 
 // LimitStepBytes bounds what one backfill step copies, apart from its last blob.
 func (b *Budget) LimitStepBytes(limitBytes int64) {
@@ -90,6 +97,7 @@ func (b *Budget) SetLimits(settings model.Settings) {
 func (b *Budget) ObserveForeground(sample ForegroundSample) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.window.observeSample(sample)
 	slowReadLatency := time.Duration(slowReadFactor*float64(b.baseline)) + slowReadMargin
 	isSlowed := sample.ReadLatency > slowReadLatency || sample.WriteLatency > slowWriteLatency
 	switch {
@@ -102,7 +110,7 @@ func (b *Budget) ObserveForeground(sample ForegroundSample) {
 	}
 	// At the lowest share, the latency is as near to the baseline as this node can observe.
 	if sample.ReadCount > 0 && (!b.wasCharged || b.share == minShare) {
-		b.baseline += (sample.ReadLatency - b.baseline) / 8
+		b.baseline += (sample.ReadLatency - b.baseline) / baselineSmoothing
 	}
 	b.wasCharged = false
 }
@@ -151,11 +159,13 @@ func (b *Budget) Charge(p *Pacer, start, end time.Time, bytes int64) {
 	p.chargedAt, p.readyAt, p.bytesPerSecond = end, p.readyAt.Add(period), b.bytesPerSecond
 }
 
-// GetStepQuota returns what one step of backfill may copy.
+// GetStepQuota returns what the step of backfill that begins now may copy.
 func (b *Budget) GetStepQuota() StepQuota {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	available := StepQuota{Bytes: int64(maxStepBytes * b.share), Blobs: int(maxStepBlobs * b.share)}
+	b.window.idleSampleCount = 0
+	fraction := min(b.share, b.window.fraction)
+	available := StepQuota{Bytes: int64(maxStepBytes * fraction), Blobs: int(maxStepBlobs * fraction)}
 	available.Bytes = min(available.Bytes, b.stepLimitBytes)
 	if b.bytesPerSecond > 0 {
 		available.Bytes = min(available.Bytes, 1+int64(float64(b.bytesPerSecond)*cappedStepDuration.Seconds()))

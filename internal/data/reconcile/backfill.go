@@ -36,6 +36,8 @@ type backfillTask struct {
 	isDone     bool
 	// pending is the work that the last page showed and the budget did not allow.
 	pending pacing.StepQuota
+	// plannedBytes is the size of all pulls so far.
+	plannedBytes int64
 
 	// firstFailure is the first blob that this attempt could not copy, and the start of the next.
 	firstFailure *model.BlobID
@@ -189,7 +191,9 @@ func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available
 	for _, ref := range result.missing {
 		if !available.IsEmpty() {
 			available.Bytes, available.Blobs = available.Bytes-int64(ref.Size), available.Blobs-1
-			pulls = append(pulls, &pull{task: task, ref: ref, sources: rotateSources(sources, equalCount, ref.ID)})
+			rotated := rotateSources(sources, equalCount, task.assigned.Partition, task.plannedBytes)
+			task.plannedBytes += int64(ref.Size)
+			pulls = append(pulls, &pull{task: task, ref: ref, sources: rotated})
 			continue
 		}
 		if task.pending.Blobs == 0 {

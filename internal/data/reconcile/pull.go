@@ -73,9 +73,11 @@ func listSources(page *indexquery.PartitionPage, self model.NodeID) (sources []*
 	return append(sources, page.OtherNodes...), equalCount
 }
 
-// rotateSources spreads a partition's blobs over its equally good sources.
-func rotateSources(sources []*ring.Node, equalCount int, id model.BlobID) []*ring.Node {
-	first := int(id[len(id)-1]) % max(1, equalCount)
+// rotateSources spreads the fetches over the equally good sources of a partition. offset counts the
+// bytes that were requested of it before. A small partition so needs only one source,
+// and with it one connection.
+func rotateSources(sources []*ring.Node, equalCount int, partition model.PartitionID, offset int64) []*ring.Node {
+	first := int((int64(partition) + offset/fetchBytes) % int64(max(1, equalCount)))
 	if first == 0 {
 		return sources
 	}
