@@ -80,12 +80,16 @@ func startUpload(t *testing.T, request *http.Request, content []byte, isChunked 
 	}
 }
 
-func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
-	const memoryBytes, photoSize, pairCount = 512 << 20, 4_000_000, 80
+func skipUnderRaceDetector(t *testing.T) {
 	build, _ := debug.ReadBuildInfo()
 	if slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector multiplies the gateway's memory")
 	}
+}
+
+func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
+	const memoryBytes, photoSize, pairCount = 512 << 20, 4_000_000, 80
+	skipUnderRaceDetector(t)
 	cluster, bucket := startSmallCluster(t, harness.Options{ReplicaCount: 1}, fmt.Sprint("--memory=", memoryBytes), "--cache-size=128MiB")
 	err := cluster.LimitMemory("gateway-1", memoryBytes)
 	if err != nil {

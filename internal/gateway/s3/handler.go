@@ -75,6 +75,7 @@ type Handler struct {
 	settings       settingsCache
 	hostBuckets    hostBucketCache
 	documentMemory *semaphore.Weighted
+	bodyCopyMemory *semaphore.Weighted
 	// unavailableLog samples the 503 responses, of which an outage causes one for every request.
 	unavailableLog rate.Sometimes
 }
@@ -91,6 +92,7 @@ func NewHandler(config Config) *Handler {
 		operations:     newOperationTable(),
 		verifier:       sigv4.NewVerifier(),
 		documentMemory: semaphore.NewWeighted(maxDocumentMemory),
+		bodyCopyMemory: semaphore.NewWeighted(maxBodyCopyMemory),
 		unavailableLog: rate.Sometimes{Interval: time.Second},
 		errorCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_s3_errors_total",

@@ -12,21 +12,34 @@ import (
 	"photostore/internal/cluster/metaclient"
 )
 
-// maxOptimisticPutSize bounds the copy of the body. A larger body takes longer to arrive than a
-// lookup does, so it gains little.
-const maxOptimisticPutSize = 256 << 10
+const (
+	// maxOptimisticPutSize bounds the copy of the body. A larger body takes longer to arrive than a
+	// lookup does, so it gains little.
+	maxOptimisticPutSize = 256 << 10
+	// maxBodyCopyMemory bounds the copies of all requests, which a slow client holds for its whole
+	// upload (invariant I9). Beyond it, a request waits for its lookup first.
+	maxBodyCopyMemory = 32 << 20
+)
 
 var errConfigChanged = errors.New("the access key or the bucket has changed")
 
 // resolveOptimistically returns nil unless r is a small PutObject whose records are cached. Such a
 // request is signed in its headers, so serving it changes nothing in r.Request but the body.
+// Otherwise it has reserved the memory for the body's copy, which serveOptimisticPut releases.
 func (h *Handler) resolveOptimistically(r *request) *metaclient.CachedResolution {
 	isPlainPut := r.operation.name == "PutObject" && !r.isCopy() && (r.URL.RawQuery == "" || r.URL.RawQuery == "x-id=PutObject")
 	isSmall := r.ContentLength > 0 && r.ContentLength <= maxOptimisticPutSize
 	if !isPlainPut || !isSmall || r.signature == nil || r.getHeader("X-Amz-Content-Sha256") == "" {
 		return nil
 	}
-	return h.index.ResolveFromCache(r.signature.AccessKeyID, r.bucketName)
+	if !h.bodyCopyMemory.TryAcquire(r.ContentLength) {
+		return nil
+	}
+	cached := h.index.ResolveFromCache(r.signature.AccessKeyID, r.bucketName)
+	if cached == nil {
+		h.bodyCopyMemory.Release(r.ContentLength)
+	}
+	return cached
 }
 
 // serveOptimisticPut stores the blob while the lookup runs, which saves one round trip of five.
@@ -36,6 +49,7 @@ func (h *Handler) resolveOptimistically(r *request) *metaclient.CachedResolution
 // the blob is an orphan, and the request is served again from a copy of its body. So the outcome is
 // always that of a linearizable lookup.
 func (h *Handler) serveOptimisticPut(r *request, cached *metaclient.CachedResolution) error {
+	defer h.bodyCopyMemory.Release(r.ContentLength)
 	original, body, responseHeader := *r, r.Body, maps.Clone(r.writer.Header())
 	bodyCopy := buffer.Get(int(r.ContentLength))
 	defer bodyCopy.Release()
