@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -221,12 +222,23 @@ func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
 
 func TestElectionBelowCapacityCausesNoRefusal(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		start, rate := time.Now(), (0.3+0.6*traffic.random.Float64())*capacity
-		traffic.sendRequests(rate, time.Second+traffic.service.holdTime, 1)
-		traffic.service.stallFor(time.Duration(1+traffic.random.IntN(10)) * 100 * time.Millisecond)
-		traffic.sendRequests(rate, 12*time.Second, 1)
-		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
+		rate := (0.3 + 0.6*traffic.random.Float64()) * capacity
+		checkStallCausesNoRefusal(t, traffic, rate, time.Duration(1+traffic.random.IntN(10))*100*time.Millisecond)
 	})
+}
+
+func TestLongElectionAtSevenTenthsOfTheCapacityCausesNoRefusal(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		checkStallCausesNoRefusal(t, traffic, 0.7*capacity, 1200*time.Millisecond)
+	})
+}
+
+func checkStallCausesNoRefusal(t *testing.T, traffic *load, rate float64, stall time.Duration) {
+	start := time.Now()
+	traffic.sendRequests(rate, time.Second+traffic.service.holdTime, 1)
+	traffic.service.stallFor(stall)
+	traffic.sendRequests(rate, 12*time.Second, 1)
+	assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
 }
 
 func TestRefusalsEndWithinASecondOfALongStall(t *testing.T) {
@@ -240,6 +252,8 @@ func TestRefusalsEndWithinASecondOfALongStall(t *testing.T) {
 		after := traffic.summarizeOutcomes(end.Add(time.Second), time.Now())
 		assert.Zero(t, after.refusedCount)
 		assert.LessOrEqual(t, after.p99Wait, traffic.service.getWaitLimit())
+		longest := slices.MaxFunc(traffic.outcomes, func(a, b outcome) int { return cmp.Compare(a.wait, b.wait) })
+		assert.LessOrEqual(t, longest.wait, MaxWait+expiryInterval, "a stall gets refusals, not an unbounded wait")
 	})
 }
 
