@@ -92,6 +92,23 @@ func TestSecretRotationRewrapsEveryDisk(t *testing.T) {
 	require.Len(t, c.listKeyFiles("data-3"), 2, "the old secret opens nothing any more")
 }
 
+// Nothing forces `data-key sync`. One disk that started with both secrets is enough for all others.
+func TestSecretRotationWithoutSyncLosesNoKey(t *testing.T) {
+	c := startCluster(t, 3)
+	objects, oldSecret, newSecret := c.putUnderTwoKeys(), c.readSecret(), rpc.GenerateSecret()
+	c.restartWithSecrets([]string{"data-1"}, oldSecret, newSecret)
+
+	c.KillAll()
+	c.Wipe("meta-1")
+	require.NoError(t, os.WriteFile(c.Dev.GetSecretPath(), []byte(newSecret), 0o600))
+	dataNodes := c.ListNames(harness.RoleData)
+	c.Start(append(dataNodes, "gateway-1")...)
+	c.adoptDisks(dataNodes...)
+	c.runSalvage(0)
+	c.openBucket("salvaged-photos").RequireObjects(objects)
+	c.Run("data-key", "sync")
+}
+
 func TestLostSecretIsReplacedFromTheIndex(t *testing.T) {
 	c := startCluster(t, 3)
 	objects := c.putUnderTwoKeys()
