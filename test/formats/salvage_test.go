@@ -17,6 +17,11 @@ import (
 
 func startUpgradedCluster(t *testing.T) *harness.Cluster {
 	cluster := startArchivedCluster(t, "testdata/format-1.zip")
+	waitForUpgrade(t, cluster)
+	return cluster
+}
+
+func waitForUpgrade(t *testing.T, cluster *harness.Cluster) {
 	client := cluster.ConnectMetadata()
 	harness.WaitUntil(t, func() error {
 		if state, err := client.RefreshState(t.Context()); err != nil || state.Format < model.Format2 {
@@ -24,7 +29,6 @@ func startUpgradedCluster(t *testing.T) *harness.Cluster {
 		}
 		return nil
 	})
-	return cluster
 }
 
 func TestUpgradedClusterSealsNewObjectsAndCopies(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,6 +77,10 @@ type Report struct {
 	// MayMissUploads is set if enough nodes are unreachable to hold every copy of a blob.
 	MayMissUploads bool `json:"may_miss_uploads"`
 }
+
+// errFormatLacksDataKeys ends a run whose sealed uploads would all look unreadable, and be offered for discarding.
+var errFormatLacksDataKeys = errors.New("the disks hold encrypted uploads, but the restored index has format 1 and cannot take " +
+	"their data keys yet; the leader raises the format 10 s after the last node that is down has started, retired or become dead")
 
 type salvager struct {
 	Options
@@ -137,11 +142,18 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 		return errors.New("no data node has registered yet; start all of them, and wait until `photostore status` lists them")
 	}
 	s.report = Report{Buckets: []string{}, Failures: []string{}, UnreachableNodes: map[string]string{}}
+	var isImportRefused atomic.Bool
 	s.visitNodes(func(node *ring.Node) error {
 		// A node that fails this call can still be searched. A missing key is reported for each blob.
-		_, _ = callNode(ctx, s, node, wire.MethodSyncDataKeys, &wire.SyncDataKeysRequest{DiskID: node.Disk})
+		_, err := callNode(ctx, s, node, wire.MethodSyncDataKeys, &wire.SyncDataKeysRequest{DiskID: node.Disk})
+		if model.CodeOf(err) == model.CodeInvalidRequest {
+			isImportRefused.Store(true)
+		}
 		return nil
 	})
+	if isImportRefused.Load() {
+		return errFormatLacksDataKeys
+	}
 	result, state, err := s.index.Query(ctx, indexquery.Query{DataKeys: true})
 	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
 	for _, key := range result.DataKeys {
