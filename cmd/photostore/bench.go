@@ -25,17 +25,18 @@ func (*benchCommand) Help() string {
 }
 
 type benchTargetFlags struct {
-	Endpoints       []string      `required:"" env:"S3_ENDPOINTS,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3 endpoints, comma-separated. Requests go to them in turn."`
-	Bucket          string        `default:"photostore-bench" help:"Bucket to use. It is created if missing."`
-	Region          string        `default:"us-east-1" env:"AWS_REGION" help:"Region to sign for."`
-	AccessKeyID     string        `required:"" env:"AWS_ACCESS_KEY_ID" placeholder:"ID" help:"Access key."`
-	SecretAccessKey string        `required:"" env:"AWS_SECRET_ACCESS_KEY" placeholder:"SECRET" help:"Secret of the access key."`
-	CABundle        string        `name:"ca-bundle" env:"AWS_CA_BUNDLE" type:"existingfile" placeholder:"FILE" help:"PEM certificates that verify HTTPS endpoints."`
-	SignPayload     bool          `help:"Sign the SHA-256 of each upload."`
-	Chunked         bool          `help:"Upload with Transfer-Encoding: chunked instead of a length."`
-	Connections     int           `default:"4096" help:"Most requests in flight in an open loop."`
-	Timeout         time.Duration `default:"10s" help:"Timeout of one attempt."`
-	Retries         int           `default:"0" help:"Retries after a transport error or a 5xx status, each on the next endpoint."`
+	Endpoints        []string      `required:"" env:"S3_ENDPOINTS,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3 endpoints, comma-separated. Requests go to them in turn."`
+	LeastConnections bool          `help:"Send each request to the endpoint with the fewest in flight, as a load balancer would."`
+	Bucket           string        `default:"photostore-bench" help:"Bucket to use. It is created if missing."`
+	Region           string        `default:"us-east-1" env:"AWS_REGION" help:"Region to sign for."`
+	AccessKeyID      string        `required:"" env:"AWS_ACCESS_KEY_ID" placeholder:"ID" help:"Access key."`
+	SecretAccessKey  string        `required:"" env:"AWS_SECRET_ACCESS_KEY" placeholder:"SECRET" help:"Secret of the access key."`
+	CABundle         string        `name:"ca-bundle" env:"AWS_CA_BUNDLE" type:"existingfile" placeholder:"FILE" help:"PEM certificates that verify HTTPS endpoints."`
+	SignPayload      bool          `help:"Sign the SHA-256 of each upload."`
+	Chunked          bool          `help:"Upload with Transfer-Encoding: chunked instead of a length."`
+	Connections      int           `default:"4096" help:"Most requests in flight in an open loop."`
+	Timeout          time.Duration `default:"10s" help:"Timeout of one attempt."`
+	Retries          int           `default:"0" help:"Retries after a transport error or a 5xx status, each on the next endpoint."`
 }
 
 type benchWorkloadFlags struct {
@@ -150,7 +151,7 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 		Endpoints: c.Target.Endpoints, Bucket: c.Target.Bucket, Region: c.Target.Region,
 		AccessKeyID: c.Target.AccessKeyID, SecretAccessKey: c.Target.SecretAccessKey,
 		SignPayload: c.Target.SignPayload, IsChunked: c.Target.Chunked, Connections: max(c.Target.Connections, c.Load.Concurrency),
-		Timeout: c.Target.Timeout, Retries: c.Target.Retries,
+		Timeout: c.Target.Timeout, Retries: c.Target.Retries, PrefersIdleEndpoints: c.Target.LeastConnections,
 	}
 	if c.Target.CABundle != "" {
 		certificates, err := os.ReadFile(c.Target.CABundle)

@@ -69,6 +69,7 @@ func Run(ctx context.Context, config Config) error {
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
 	status := statusapi.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
+	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {
 		var window trafficWindow
 		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {

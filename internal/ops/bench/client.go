@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"regexp"
@@ -19,11 +20,15 @@ import (
 // Target describes the store under test and how to reach it.
 type Target struct {
 	// Endpoints are URLs. Requests go to them in turn, with the bucket in the path.
-	Endpoints       []string
-	Bucket          string
-	Region          string
-	AccessKeyID     string
-	SecretAccessKey string
+	Endpoints []string
+	// PrefersIdleEndpoints sends each request to the endpoint with the fewest in flight instead, as
+	// the load balancers in deploy/ do. It is off by default, because it hides a slow server; turn it
+	// on to measure what clients see behind such a balancer. See journal/fleet.md.
+	PrefersIdleEndpoints bool
+	Bucket               string
+	Region               string
+	AccessKeyID          string
+	SecretAccessKey      string
 	// RootCAs verifies HTTPS servers. Nil means the system's roots.
 	RootCAs *x509.CertPool
 	// SignPayload sends each upload's SHA-256 in place of UNSIGNED-PAYLOAD.
@@ -120,6 +125,9 @@ func (c *client) sendRequest(call *request) error {
 	scratch := c.workspaces.Get().(*workspace)
 	defer c.workspaces.Put(scratch)
 	sequence := c.requestCount.Add(1)
+	if c.target.PrefersIdleEndpoints {
+		sequence = c.findIdlestEndpoint(sequence)
+	}
 	for retry := 0; ; retry++ {
 		err := c.sendToEndpoint(c.endpoints[(sequence+uint64(retry))%uint64(len(c.endpoints))], call, scratch)
 		if err == nil || retry >= c.target.Retries || !isRetryable(err) {
@@ -129,9 +137,24 @@ func (c *client) sendRequest(call *request) error {
 	}
 }
 
+// findIdlestEndpoint returns the index of the first endpoint from sequence on that has the fewest
+// requests in flight.
+func (c *client) findIdlestEndpoint(sequence uint64) (idlest uint64) {
+	fewestRequests := int32(math.MaxInt32)
+	for offset := range uint64(len(c.endpoints)) {
+		index := (sequence + offset) % uint64(len(c.endpoints))
+		if requestCount := c.endpoints[index].activeCount.Load(); requestCount < fewestRequests {
+			idlest, fewestRequests = index, requestCount
+		}
+	}
+	return idlest
+}
+
 // sendToEndpoint makes one attempt. Like every HTTP client, it repeats the request on a new
 // connection if a reused one turns out to be closed.
 func (c *client) sendToEndpoint(server *endpoint, call *request, scratch *workspace) error {
+	server.activeCount.Add(1)
+	defer server.activeCount.Add(-1)
 	now := time.Now()
 	deadline := now.Add(c.target.Timeout)
 	scratch.signer.setTime(now)

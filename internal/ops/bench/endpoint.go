@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,9 @@ type endpoint struct {
 	maxIdle   int
 	// links is nil unless a run limits the rate of each connection.
 	links *linkProfile
+
+	// activeCount is the number of requests in flight.
+	activeCount atomic.Int32
 
 	mutex sync.Mutex
 	// idle is a stack, so that a light load keeps few connections in use.
