@@ -21,7 +21,8 @@ func (s *simulation) runRestore() {
 	s.partitionCount, s.dataNodeCount = 8, s.replicaCount+s.random.IntN(2)
 	s.formCluster()
 	s.waitUntil(s.checkSettled)
-	s.putObjects(0, 30)
+	const lastKey = 30
+	s.putObjects(0, lastKey)
 	// The backup holds a low cap in most seeds, so that copying after the restore takes time.
 	s.setBackgroundCap(drawElement[int64](&s.scheduler, 0, 1<<10, 32<<10))
 	backup, err := s.waitForLeader().createSnapshot()
@@ -56,6 +57,7 @@ func (s *simulation) runRestore() {
 	s.runTransientFaults(s.enableCollection)
 	for end := s.now + 2*faultPeriod; s.now < end; s.runUntil(s.now + pollInterval) {
 		s.enableCollection()
+		s.checkAcknowledgedKey(formatKey(s.random.IntN(lastKey + 1)))
 	}
 	s.setBackgroundCap(0)
 	s.waitAtMost(repairTimeout, s.checkRepair)

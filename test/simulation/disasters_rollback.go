@@ -110,7 +110,8 @@ func (s *simulation) runMajorityRollback() {
 	for _, node := range damaged {
 		oldDisks = append(oldDisks, copyMetaDisk(node))
 	}
-	s.putObjects(4, 20)
+	const lastKey = 20
+	s.putObjects(4, lastKey)
 	s.runUntil(s.now + s.drawDuration(time.Second, 3*s.settings.GCGrace))
 
 	s.exceedBounds()
@@ -128,13 +129,27 @@ func (s *simulation) runMajorityRollback() {
 			s.crashDataNode(node, s.drawChance(0.5))
 		}
 	}
-	s.runUntil(s.now + isolation + s.drawDuration(0, observationTime))
+	for end := s.now + isolation + s.drawDuration(0, observationTime); s.now < end; s.runUntil(s.now + pollInterval) {
+		s.auditAcknowledgedKey(formatKey(lastKey), s.operator.GetState().Witness)
+	}
 	for _, node := range s.metaNodes {
 		if node.running == nil {
 			s.startMetaNode(node)
 		}
 	}
-	s.runUntil(s.now + observationTime)
+	for end := s.now + observationTime; s.now < end; s.runUntil(s.now + time.Second) {
+		s.checkAcknowledgedKey(formatKey(lastKey))
+	}
+}
+
+// checkAcknowledgedKey audits key, which the operator has written, and starts a lookup of it that may fail.
+func (s *simulation) checkAcknowledgedKey(key string) {
+	s.auditAcknowledgedKey(key, s.operator.GetState().Witness)
+	s.operator.startTask(func() {
+		if object, err := s.operator.lookUpObject(permanentKeyID, key); err == nil && object == nil {
+			reportViolation("P2: a lookup found that the acknowledged key %s does not exist", key)
+		}
+	})
 }
 
 // observeGroup moves the leadership around, and requires that no member denies one of the keys up to
@@ -145,14 +160,15 @@ func (s *simulation) observeGroup(lastKey int) {
 			s.transferLeadership()
 		}
 		node, key := drawElement(&s.scheduler, s.metaNodes...), formatKey(s.random.IntN(lastKey+1))
-		request := &wire.ReadRequest{Witness: s.operator.state.Witness, Queries: []indexquery.Query{
+		s.checkAcknowledgedKey(key)
+		request := &wire.ReadRequest{Witness: s.operator.GetState().Witness, Queries: []indexquery.Query{
 			{Resolve: &indexquery.ResolveQuery{Bucket: bucketName, Key: key, Version: model.LatestVersion}},
 		}}
 		startCall(s.operator.process, node.host, attemptTimeout,
 			func(respond func(*wire.ReadResponse, error)) { node.running.handleRead(request, respond) },
 			func(received reply[*wire.ReadResponse]) {
 				// A gateway discards an answer from a log index below one that it has seen.
-				if received.err == nil && received.response.Results[0].Object == nil && received.response.State.Index >= s.operator.state.Index {
+				if received.err == nil && received.response.Results[0].Object == nil && received.response.State.Index >= s.operator.GetState().Index {
 					reportViolation("P2: %s answered that the acknowledged key %s does not exist", node.name, key)
 				}
 			})

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -9,42 +8,63 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-	"photostore/internal/data/blobstore"
+	"photostore/internal/gateway/dataclient"
 )
 
 const (
-	bucketName = "photos"
-	// Blobs are small to keep a seed cheap, and large enough to be found by their content.
-	minBlobBytes, maxBlobBytes = 16, 200
-	maxWriteAttempts           = 3
-	workersPerGateway          = 2
+	bucketName        = "photos"
+	workersPerGateway = 2
+	// A worker sends burstSize further requests at once with probability burstRate, so that they share batches.
+	burstRate, burstSize = 0.1, 2
 )
 
-// gateway issues random requests with the protocol of package objects. Unlike that package, it also
-// proposes placements that it knows to be incomplete or old, which the index must refuse.
+// gateway issues random requests with the protocol of package objects. Its lookups, blob writes and
+// commits are decided by the production code. Unlike package objects, it also proposes placements that
+// it knows to be incomplete or old, which the index must refuse.
 type gateway struct {
 	*metaClient
-	placement *ring.Map
-	bucket    model.BucketID
+	selector         *dataclient.NodeSelector
+	placement        *ring.Map
+	placementLineage model.Lineage
+	bucket           model.BucketID
+}
+
+func newGateway(owner *process) *gateway {
+	random := dataclient.Randomness{DrawIndex: owner.random.IntN, FillBytes: owner.drawBytes}
+	return &gateway{metaClient: newMetaClient(owner), selector: dataclient.NewNodeSelector(random, func(string) {}, nil)}
 }
 
 func formatKey(number int) string { return fmt.Sprintf("key-%03d", number) }
 
 func (s *simulation) startGateway(owner *host) {
-	g := &gateway{metaClient: newMetaClient(s.startProcess(owner))}
+	g := newGateway(s.startProcess(owner))
 	for range workersPerGateway {
 		g.startTask(func() {
 			for ; s.isLoadRunning; g.sleep(g.drawDuration(0, s.maxRequestGap)) {
+				if g.drawChance(burstRate) {
+					for range burstSize {
+						g.startTask(g.runRequest)
+					}
+				}
 				g.runRequest()
 			}
 		})
 	}
+	// A lookup that waits for an election does not hold up the next one.
+	g.startTask(func() {
+		for ; s.isLoadRunning; g.sleep(g.drawDuration(0, maxLookupGap)) {
+			g.startTask(g.runLookup)
+		}
+	})
 }
 
+func (g *gateway) drawKey() string { return formatKey(g.random.IntN(1 + g.random.IntN(g.keyCount))) }
+
 func (g *gateway) runRequest() {
-	key := formatKey(g.random.IntN(1 + g.random.IntN(g.keyCount)))
+	key := g.drawKey()
 	object, err := g.resolveKey(key)
 	if err != nil {
 		return
@@ -64,36 +84,13 @@ func (g *gateway) runRequest() {
 			entry := drawElement(&g.scheduler, listed...)
 			g.deleteObject(entry.Key, entry.Version)
 		}
+	case draw < 88:
+		g.changeConfig()
+	case draw < 92 && object != nil:
+		g.expireObject(object)
 	case object != nil:
 		_ = g.readObject(object) // A fault may keep every replica out of reach.
 	}
-}
-
-// resolveKey looks key up, and usually refreshes the map.
-func (g *gateway) resolveKey(key string) (*model.Object, error) {
-	base, epoch := g.placement, model.Epoch(0)
-	if base != nil {
-		epoch = base.Epoch()
-	}
-	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{
-		{Resolve: &indexquery.ResolveQuery{Bucket: bucketName, Key: key, IncludeConfig: true}}, {MapSince: &epoch},
-	})
-	if err != nil {
-		return nil, err
-	}
-	object := results[0].Object
-	if object != nil && object.IsDeleteMarker {
-		object = nil
-	}
-	g.oracle.checkLookup(key, state.Index, object)
-	g.bucket = results[0].Bucket.ID
-	if base == nil {
-		g.placement, err = ring.LoadMap(results[1].Map)
-	} else if state.Epoch > epoch && !g.drawChance(g.oldMapRate) {
-		g.placement, err = base.ApplyDelta(results[1].Map)
-	}
-	requireSuccess(err, "update the map")
-	return object, nil
 }
 
 func (g *gateway) listObjects(hasAllVersions bool) []indexquery.ListedObject {
@@ -115,7 +112,9 @@ func (g *gateway) deleteObject(key string, version model.VersionID) {
 
 func (g *gateway) beginMutation(key string) *mutation {
 	g.oracle.mutationCount++
-	request := &mutation{key: key, invokedAt: g.now, abandonedAt: g.now + drawElement(&g.scheduler, 100*time.Millisecond, time.Second, time.Minute, time.Minute)}
+	timeout := drawElement(&g.scheduler, 100*time.Millisecond, 300*time.Millisecond, time.Second, time.Minute, time.Minute)
+	request := &mutation{key: key, invokedAt: g.now, abandonedAt: g.now + timeout}
+	request.isBehindProxy = timeout > metaclient.MaxUndetectedDelay && g.drawChance(0.5)
 	binary.BigEndian.PutUint64(request.tag[:], g.oracle.mutationCount)
 	return request
 }
@@ -141,6 +140,11 @@ func (g *gateway) putObject(key string, blobCount int) error {
 			g.sleep(g.drawDuration(g.settings.GCGrace, 2*g.settings.GCGrace))
 			// With a current state the batch passes, and only the blob's generation is too old.
 			_, _ = g.resolveKey(key)
+			if isClientSlow := g.drawChance(0.5); isClientSlow {
+				// The request is complete only now, so invariant I6 does not refuse it first.
+				request = g.beginMutation(key)
+				command.Object.MD5 = request.tag
+			}
 		}
 		if len(command.Object.Blobs) == blobCount {
 			command.Placement = placement
@@ -152,69 +156,4 @@ func (g *gateway) putObject(key string, blobCount int) error {
 			return err
 		}
 	}
-}
-
-// writeBlob sends random bytes to the owners of a writable partition.
-func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.Placement, error) {
-	data := make([]byte, minBlobBytes+g.random.IntN(maxBlobBytes-minBlobBytes))
-	g.drawBytes(data)
-	placement := g.placement
-	writable := placement.ListWritablePartitions()
-	for attempt := 0; attempt < maxWriteAttempts && len(writable) > 0; attempt++ {
-		partition := placement.GetPartition(drawElement(&g.scheduler, writable...))
-		var entropy [12]byte
-		g.drawBytes(entropy[:])
-		id := model.NewBlobID(g.state.Generation, partition.ID, placement.PartitionCount(), entropy)
-		blob := blobstore.Blob{Ref: model.BlobRef{ID: id, Size: uint32(len(data)), CRC: model.ComputeCRC(data)}, Bucket: bucketName, Key: key, Data: data}
-		g.oracle.contents[id] = data
-		acks := g.writeReplicas(placement, partition, blob)
-		if len(acks) == len(partition.Owners) || g.drawChance(g.partialWriteRate) {
-			return blob.Ref, &indexcmd.Placement{Epoch: placement.Epoch(), Acks: acks}, nil
-		}
-	}
-	return model.BlobRef{}, nil, model.Errorf(model.CodeUnavailable, "no partition took the write")
-}
-
-func (g *gateway) writeReplicas(placement *ring.Map, partition *ring.Partition, blob blobstore.Blob) []model.Ack {
-	return await(g.process, func(complete func([]model.Ack)) {
-		var acks []model.Ack
-		pendingCount := len(partition.Owners)
-		for _, owner := range partition.Owners {
-			record := placement.GetNode(owner.Node)
-			target := g.findDataNode(record.Address)
-			startCall(g.process, target.host, attemptTimeout,
-				func(respond func(model.Ack, error)) { target.running.handlePut(record.Disk, blob, respond) },
-				func(received reply[model.Ack]) {
-					if received.err == nil {
-						acks = append(acks, received.response)
-					}
-					if pendingCount--; pendingCount == 0 {
-						complete(acks)
-					}
-				})
-		}
-	})
-}
-
-func (g *gateway) readObject(object *model.Object) (err error) {
-	placement := g.placement
-	for _, blob := range object.Blobs {
-		holders, _ := placement.AppendReadOrder(nil, placement.LocateBlob(blob.ID))
-		var data []byte
-		err = model.Errorf(model.CodeUnavailable, "the partition has no holder")
-		for index := 0; index < len(holders) && err != nil; index++ {
-			target := g.findDataNode(holders[index].Address)
-			data, err = callHost(g.process, target.host, attemptTimeout, func(respond func([]byte, error)) {
-				destination := make([]byte, blob.Size)
-				respond(destination, target.running.store.Get(blob.ID, 0, destination))
-			})
-		}
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(data, g.oracle.contents[blob.ID]) {
-			reportViolation("P3: a read of blob %s returned other bytes than were written", blob.ID)
-		}
-	}
-	return nil
 }

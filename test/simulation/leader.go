@@ -68,7 +68,7 @@ func (m *metaProcess) runMaintenance(current *leadership) {
 	planner, startedAt := index.NewMaintenancePlanner(m.index), m.now
 	for m.leadership == current {
 		if commands := planner.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 {
-			if _, err := current.client.commitBatch(commands, nil); err == nil {
+			if _, err := current.client.commitCommands(commands, nil); err == nil {
 				continue
 			}
 		}

@@ -51,6 +51,8 @@ type metaProcess struct {
 	diskStalledUntil time.Duration
 	// isPowerCut ends the process after the current step, whose remaining writes are lost.
 	isPowerCut bool
+	// earlierStatus, unless nil, is what a quorum read saw before its goroutine was descheduled.
+	earlierStatus *replica.Status
 }
 
 // observedIndex shows the oracle every proposal that a member applies.
@@ -147,8 +149,9 @@ func (m *metaProcess) dispatchOutput() {
 	}
 	m.appends, m.applies = append(m.appends, output.Appends...), append(m.applies, output.Applies...)
 	for _, envelope := range output.Messages {
-		receiver := m.findMetaNode(envelope.Address)
-		m.sendMessage(receiver.host, func() { receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message)) }, nil)
+		if m.interceptMessage == nil || !m.interceptMessage(m, envelope) {
+			m.sendEnvelope(envelope)
+		}
 	}
 	for _, member := range output.Probes {
 		m.probeMember(member)
@@ -162,6 +165,11 @@ func (m *metaProcess) dispatchOutput() {
 	status := m.core.GetStatus()
 	m.oracle.observeStatus(m.host.name, status, output.Messages)
 	m.followLeadership(status.IsLeader, status.Term)
+}
+
+func (m *metaProcess) sendEnvelope(envelope replica.Envelope) {
+	receiver := m.findMetaNode(envelope.Address)
+	m.sendMessage(receiver.host, func() { receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message)) }, nil)
 }
 
 // drawDiskDelay returns the duration of a write that cannot start before stalledUntil.
@@ -245,6 +253,7 @@ func (m *metaProcess) createSnapshot() (snapshot, error) {
 func (m *metaProcess) addGroupStatus(state indexquery.State) indexquery.State {
 	status := m.core.GetStatus()
 	state.Leader, state.Witness = status.Leader, status.Witness
+	state.Members = m.listMemberAddresses()
 	return state
 }
 

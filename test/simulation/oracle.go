@@ -34,10 +34,16 @@ type oracle struct {
 	checksums     map[uint64][]uint64
 
 	mutationCount uint64
-	// mutations holds the request that each batch carries, or nil for an internal batch.
-	mutations    map[batchID]*mutation
+	// mutations holds the request for each command of each batch, or nil for an internal command.
+	mutations    map[batchID][]*mutation
 	firstResults map[batchID][]byte
 	keys         map[string]*keyHistory
+	// configs is never empty. lastChangeIndex is that of the last change to configs or to keys.
+	configs         []configState
+	lastChangeIndex model.LogIndex
+	hasAudits       bool
+	// membershipIndex is the newest that a member has applied.
+	membershipIndex uint64
 
 	contents map[model.BlobID][]byte
 	blobs    map[model.BlobID]*blobRecord
@@ -68,9 +74,9 @@ func newOracle(s *simulation) *oracle {
 	requireSuccess(err, "open the reference index")
 	return &oracle{
 		simulation: s, reference: reference, leadersByTerm: map[uint64]string{}, checksums: map[uint64][]uint64{},
-		mutations: map[batchID]*mutation{}, firstResults: map[batchID][]byte{}, keys: map[string]*keyHistory{},
+		mutations: map[batchID][]*mutation{}, firstResults: map[batchID][]byte{}, keys: map[string]*keyHistory{},
 		contents: map[model.BlobID][]byte{}, blobs: map[model.BlobID]*blobRecord{}, disks: map[model.DiskID]*dataDisk{},
-		parts: map[partID]model.BlobRef{},
+		parts: map[partID]model.BlobRef{}, configs: []configState{{}},
 	}
 }
 
@@ -81,6 +87,7 @@ func (o *oracle) countEntriesUpTo(logIndex model.LogIndex) int {
 
 func (o *oracle) observeStatus(member string, status replica.Status, sent []replica.Envelope) {
 	o.witness = o.witness.Merge(status.Witness)
+	o.membershipIndex = max(o.membershipIndex, status.MembershipIndex)
 	if !status.IsLeader || o.isBeyondBounds {
 		return
 	}
@@ -160,7 +167,7 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	default:
 		o.firstResults[id] = results[0]
 		for position := range batch.Commands {
-			o.observeCommand(&batch.Commands[position], result.Results[position], o.mutations[id])
+			o.observeCommand(&batch.Commands[position], result.Results[position], o.findMutation(id, position))
 		}
 	}
 	if limit := o.now * model.GenerationsPerGrace / o.settings.GCGrace; time.Duration(state.Generation) > limit {
@@ -170,6 +177,13 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 		o.countMapPaths(previousMap, o.reference.GetMap())
 		o.checkCopies()
 	}
+}
+
+func (o *oracle) findMutation(id batchID, position int) *mutation {
+	if requests := o.mutations[id]; position < len(requests) {
+		return requests[position]
+	}
+	return nil
 }
 
 func (o *oracle) observeCommand(command *indexcmd.Command, result indexcmd.CommandResult, request *mutation) {
@@ -193,5 +207,9 @@ func (o *oracle) observeCommand(command *indexcmd.Command, result indexcmd.Comma
 		o.observePurge()
 	case command.Maintenance != nil && command.Maintenance.ExpireUpload != nil:
 		o.countPath(pathUploadExpired)
+	case command.Maintenance != nil && command.Maintenance.ExpireVersion != nil:
+		o.observeExpiry(command.Maintenance.ExpireVersion)
+	default:
+		o.observeConfigCommand(command)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -15,6 +16,8 @@ type mutation struct {
 	tag [16]byte
 	// abandonedAt is when the client disconnects.
 	invokedAt, abandonedAt time.Duration
+	// isBehindProxy hides the disconnection from the gateway.
+	isBehindProxy bool
 	// isRefused is set once the client has been told that the request had no effect.
 	isApplied, isRefused bool
 }
@@ -31,15 +34,19 @@ type keyHistory struct {
 	lastInvokedAt time.Duration
 }
 
-func (o *oracle) listVersions(key string, logIndex model.LogIndex) []*model.Object {
+func (o *oracle) findKeyState(key string, logIndex model.LogIndex) keyState {
 	if history := o.keys[key]; history != nil {
 		for _, state := range slices.Backward(history.states) {
 			if state.index <= logIndex {
-				return state.versions
+				return state
 			}
 		}
 	}
-	return nil
+	return keyState{}
+}
+
+func (o *oracle) listVersions(key string, logIndex model.LogIndex) []*model.Object {
+	return o.findKeyState(key, logIndex).versions
 }
 
 // findObject returns the object that key has at logIndex, or nil.
@@ -85,8 +92,25 @@ func (o *oracle) applyMutation(request *mutation, added *model.Object, isRemoved
 	case request.abandonedAt < history.lastInvokedAt:
 		reportViolation("I6: a mutation of %s that was abandoned at %v undid one that began at %v", request.key, request.abandonedAt, history.lastInvokedAt)
 	}
+	request.isApplied, history.lastInvokedAt = true, max(history.lastInvokedAt, request.invokedAt)
+	o.changeVersions(request.key, added, isRemoved)
+}
+
+// observeExpiry asks the reference whether the version is gone, because the command has no result.
+func (o *oracle) observeExpiry(expiry *indexcmd.ExpireVersion) {
+	key := expiry.Target.Key
+	results, _, _, err := o.reference.LookUp([]indexquery.ResolveQuery{{Bucket: bucketName, Key: key, Version: expiry.Version}})
+	requireSuccess(err, "read the reference index")
+	isExpired := func(object *model.Object) bool { return object.Version == expiry.Version }
+	if results[0].Object == nil && slices.ContainsFunc(o.listVersions(key, o.lastIndex), isExpired) {
+		o.countPath(pathVersionExpired)
+		o.changeVersions(key, nil, isExpired)
+	}
+}
+
+func (o *oracle) changeVersions(key string, added *model.Object, isRemoved func(*model.Object) bool) {
 	var versions []*model.Object
-	for _, version := range o.listVersions(request.key, o.lastIndex) {
+	for _, version := range o.listVersions(key, o.lastIndex) {
 		if isRemoved(version) {
 			o.doomBlobs(version.Blobs)
 		} else {
@@ -96,8 +120,8 @@ func (o *oracle) applyMutation(request *mutation, added *model.Object, isRemoved
 	if added != nil {
 		versions = append(versions, added)
 	}
-	request.isApplied, history.lastInvokedAt = true, max(history.lastInvokedAt, request.invokedAt)
-	history.states = append(history.states, keyState{o.lastIndex, versions})
+	o.keys[key].states = append(o.keys[key].states, keyState{o.lastIndex, versions})
+	o.observeChange()
 }
 
 func (o *oracle) observeOutcome(request *mutation, err error) {
@@ -113,8 +137,8 @@ func (o *oracle) observeOutcome(request *mutation, err error) {
 	}
 }
 
-// checkLookup compares an answer with the model. Together with the check that no view is older
-// than its request, that makes the log order a linearization (P2).
+// checkLookup compares an answer with the model at a log index that was the newest at some time during
+// the lookup. That makes the log order a linearization (P2).
 func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.Object) {
 	if o.isBeyondBounds {
 		return

@@ -51,43 +51,65 @@ const (
 	pathVersionDeleted
 	pathMembersChanged
 	pathSafeStatus
+	pathLookupWithoutLeader
+	pathLookupHedged
+	pathLookupUnconfirmed
+	pathProbeDuringMemberChange
+	pathCachedConfigOutdated
+	pathAudit
+	pathVersionExpired
+	pathBatchShared
+	pathDelayedConflict
+	pathAbandonedDropped
+	pathLaterAttemptWon
 	pathCount
 )
 
 // pathDescriptions names each path, and gives the part of the log message, if any, that shows it.
 var pathDescriptions = [pathCount]struct{ name, logMessage string }{
-	pathLeaderChange:        {name: "leader change"},
-	pathReadRefused:         {name: "read refused without a majority"},
-	pathRetryDeduplicated:   {name: "resent batch deduplicated"},
-	pathBatchRefused:        {name: "late batch refused"},
-	pathConflict:            {name: "mutation rejected as a conflict"},
-	pathBelowFloor:          {name: "blob rejected below the floor"},
-	pathMissingAck:          {name: "blob rejected for its acknowledgements"},
-	pathOldEpoch:            {name: "blob rejected for its epoch"},
-	pathUploadExpired:       {name: "upload expired"},
-	pathSnapshotInstalled:   {"snapshot installed", "installed a snapshot"},
-	pathMemberInterrupted:   {name: "power loss inside a snapshot install or a truncation"},
-	pathMemberReplaced:      {"member rejoined as a learner", "returned without its Raft state"},
-	pathRollbackDetected:    {"rollback of a member detected", "has lost acknowledged log entries"},
-	pathWitnessFallback:     {"member started on witnesses alone", "relying on witnesses"},
-	pathStalledLeader:       {"stalled leader handed over", "the disk has stalled"},
-	pathSubstitute:          {name: "substitute owner assigned"},
-	pathFormerOwnerReleased: {name: "former owners released"},
-	pathNodeRetired:         {name: "retirement finished"},
-	pathBackfillFetch:       {name: "backfill fetch"},
-	pathLossReported:        {"confirmation revoked after a loss", "found missing or corrupt blobs"},
-	pathCorruptionDetected:  {name: "corrupt blob detected"},
-	pathDiskFailed:          {"data disk failed", "disk failed"},
-	pathCrashInsideWrite:    {name: "power loss inside a data disk operation"},
-	pathLateWrite:           {name: "write completed below the floor"},
-	pathWrongIndex:          {name: "answer from a wrong index"},
-	pathOrphanDeleted:       {name: "orphan deleted"},
-	pathPurgedDeleted:       {name: "purged blob deleted"},
-	pathMovedDeleted:        {name: "moved blob deleted"},
-	pathUploadCompleted:     {name: "multipart upload completed"},
-	pathVersionDeleted:      {name: "version deleted"},
-	pathMembersChanged:      {name: "member added or removed during the faults"},
-	pathSafeStatus:          {name: "SAFE status compared with the disks"},
+	pathLeaderChange:            {name: "leader change"},
+	pathReadRefused:             {name: "read refused without a majority"},
+	pathRetryDeduplicated:       {name: "resent batch deduplicated"},
+	pathBatchRefused:            {name: "late batch refused"},
+	pathConflict:                {name: "mutation rejected as a conflict"},
+	pathBelowFloor:              {name: "blob rejected below the floor"},
+	pathMissingAck:              {name: "blob rejected for its acknowledgements"},
+	pathOldEpoch:                {name: "blob rejected for its epoch"},
+	pathUploadExpired:           {name: "upload expired"},
+	pathSnapshotInstalled:       {"snapshot installed", "installed a snapshot"},
+	pathMemberInterrupted:       {name: "power loss inside a snapshot install or a truncation"},
+	pathMemberReplaced:          {"member rejoined as a learner", "returned without its Raft state"},
+	pathRollbackDetected:        {"rollback of a member detected", "has lost acknowledged log entries"},
+	pathWitnessFallback:         {"member started on witnesses alone", "relying on witnesses"},
+	pathStalledLeader:           {"stalled leader handed over", "the disk has stalled"},
+	pathSubstitute:              {name: "substitute owner assigned"},
+	pathFormerOwnerReleased:     {name: "former owners released"},
+	pathNodeRetired:             {name: "retirement finished"},
+	pathBackfillFetch:           {name: "backfill fetch"},
+	pathLossReported:            {"confirmation revoked after a loss", "found missing or corrupt blobs"},
+	pathCorruptionDetected:      {name: "corrupt blob detected"},
+	pathDiskFailed:              {"data disk failed", "disk failed"},
+	pathCrashInsideWrite:        {name: "power loss inside a data disk operation"},
+	pathLateWrite:               {name: "write completed below the floor"},
+	pathWrongIndex:              {name: "answer from a wrong index"},
+	pathOrphanDeleted:           {name: "orphan deleted"},
+	pathPurgedDeleted:           {name: "purged blob deleted"},
+	pathMovedDeleted:            {name: "moved blob deleted"},
+	pathUploadCompleted:         {name: "multipart upload completed"},
+	pathVersionDeleted:          {name: "version deleted"},
+	pathMembersChanged:          {name: "member added or removed during the faults"},
+	pathSafeStatus:              {name: "SAFE status compared with the disks"},
+	pathLookupWithoutLeader:     {name: "lookup confirmed without a leader"},
+	pathLookupHedged:            {name: "lookup hedged"},
+	pathLookupUnconfirmed:       {name: "lookup repeated with ReadIndex"},
+	pathProbeDuringMemberChange: {name: "probe from a member that lacks a membership change"},
+	pathCachedConfigOutdated:    {name: "cached configuration found outdated"},
+	pathAudit:                   {name: "answer of a lagging member audited"},
+	pathVersionExpired:          {name: "version expired"},
+	pathBatchShared:             {name: "batch shared by several commands"},
+	pathDelayedConflict:         {name: "delayed mutation refused after a conflict"},
+	pathAbandonedDropped:        {name: "abandoned mutation dropped"},
+	pathLaterAttemptWon:         {name: "blob stored by a hedge or a retry"},
 }
 
 func (p Path) String() string { return pathDescriptions[p].name }
@@ -104,6 +126,16 @@ func (o *oracle) countRejection(command *indexcmd.Command, failure *model.Error)
 		o.countPath(pathMissingAck)
 	case isBlob && strings.Contains(failure.Message, "placed at epoch"):
 		o.countPath(pathOldEpoch)
+	}
+}
+
+// countRefusal takes the error with which the metadata client has completed a command.
+func (s *simulation) countRefusal(failure *model.Error) {
+	switch {
+	case strings.Contains(failure.Message, "would undo a newer one"):
+		s.countPath(pathDelayedConflict)
+	case strings.Contains(failure.Message, errDisconnected.Error()):
+		s.countPath(pathAbandonedDropped)
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package simulation runs a whole cluster from a seed, on a simulated clock, network and disks.
 //
-// The Raft driver, the index, the controller, the reconciler and the blob store are the production
-// code. The gateways, the clients and the transport are simplified. A run has three phases: the
+// The Raft driver, the index, the controller, the reconciler, the blob store, the data node's fencing
+// and the gateway's decisions about lookups, commits and blob writes are the production code. The S3
+// layer, the routing of calls, blob reads and the transport are simplified. A run has three phases: the
 // cluster forms, it serves requests under faults, and it must converge. An oracle checks the
 // invariants at every step that could break one.
 package simulation
@@ -21,6 +22,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
 )
 
 const (
@@ -90,6 +92,8 @@ type simulation struct {
 	// spareMetaNode starts outside the group.
 	spareMetaNode    *metaNode
 	leavingNodeCount int
+	// interceptMessage, unless nil, reports whether a scripted schedule keeps a Raft message from the network.
+	interceptMessage func(sender *metaProcess, envelope replica.Envelope) bool
 }
 
 // Run simulates one seed and returns the first violation. trace, unless nil, receives the faults,
@@ -117,6 +121,7 @@ func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (resu
 func (s *simulation) runFaultsWithinBounds() {
 	s.formCluster()
 	s.spareMetaNode = s.addMetaNode()
+	s.startAudits()
 	s.startLoad()
 	s.startFaults(s.listFaults())
 	s.drawRequestFaults()
@@ -169,7 +174,7 @@ func (s *simulation) formCluster() {
 	record, err := first.core.BeginBootstrap(reports[1:], model.EntryID{})
 	requireSuccess(err, "begin the bootstrap")
 	_, err = first.storage.CreateGroup(record, codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: 1, Commands: []indexcmd.Command{{
-		Initialize: &indexcmd.Initialize{Format: model.NewestFormat, PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: "id", Secret: "secret"}},
+		Initialize: &indexcmd.Initialize{Format: model.NewestFormat, PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: permanentKeyID, Secret: "secret"}},
 	}}}))
 	requireSuccess(err, "create the group")
 	first.core.CompleteBootstrap(record)
@@ -184,7 +189,7 @@ func (s *simulation) formCluster() {
 	if s.isVersioned {
 		bucket.Versioning = model.VersioningEnabled
 	}
-	s.operator = &gateway{metaClient: newMetaClient(s.startProcess(s.addHost("operator")))}
+	s.operator = newGateway(s.startProcess(s.addHost("operator")))
 	s.waitUntil(s.checkMembers)
 	s.runOperatorTask(func() error {
 		s.operator.ObserveState(s.findLeader().getView().State)
