@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEveryCommandHasHelpAndJSONOutput(t *testing.T) {
+func TestEveryCommandHasHelpAndAJSONFlag(t *testing.T) {
 	parser, err := kong.New(&commandLine{}, listParserOptions(t.Context())...)
 	require.NoError(t, err)
 	commands := parser.Model.Leaves(false)

@@ -24,3 +24,12 @@ func TestRepeatStartsAtOnceAndSkipsMissedCalls(t *testing.T) {
 		require.ErrorIs(t, Sleep(ctx, time.Hour), context.DeadlineExceeded)
 	})
 }
+
+func TestBackoffDoublesWithinItsBoundsUntilReset(t *testing.T) {
+	var backoff Backoff
+	for _, expected := range []time.Duration{3, 6, 12, 20, 20} {
+		require.Equal(t, expected, backoff.Advance(3, 20))
+	}
+	backoff.Reset()
+	require.Equal(t, time.Duration(3), backoff.Advance(3, 20))
+}

@@ -77,7 +77,7 @@ func (k *Keyring) createFirstKey(ctx context.Context) (model.DataKeyID, error) {
 	command := indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: model.GenerateDataKey(), IfFirst: true}}
 	if _, err := k.index.Commit(ctx, command); err != nil {
 		// The caller's own request has had no effect, whatever became of the key.
-		return 0, model.Errorf(model.CodeUnavailable, "create the first data key: %v", err)
+		return 0, model.Errorf(model.CodeUnavailable, "create the first data key: %w", err)
 	}
 	state, err := k.loadKeys(ctx)
 	return state.SealingKey, err
@@ -102,7 +102,7 @@ func (k *Keyring) acquireLoadSlot(ctx context.Context) error {
 	case k.loadSlot <- struct{}{}:
 		return nil
 	case <-ctx.Done():
-		return model.Errorf(model.CodeUnavailable, "the request ended while it waited for the data keys: %v", context.Cause(ctx))
+		return model.Errorf(model.CodeUnavailable, "the request ended while it waited for the data keys: %w", context.Cause(ctx))
 	}
 }
 

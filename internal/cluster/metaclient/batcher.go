@@ -104,7 +104,7 @@ func (b *batcher[Item, Result]) submit(ctx context.Context, item Item) (result R
 	case <-batch.done:
 		return batch.result, index, batch.err
 	case <-ctx.Done():
-		return result, 0, model.Errorf(model.CodeUnavailable, "metadata lookup abandoned: %v", context.Cause(ctx))
+		return result, 0, model.Errorf(model.CodeUnavailable, "metadata lookup abandoned: %w", context.Cause(ctx))
 	}
 }
 

@@ -45,7 +45,7 @@ func waitForListeners(ctx context.Context, addresses []string) error {
 			continue
 		}
 		if wait.Sleep(ctx, listenPollInterval) != nil {
-			return model.Errorf(model.CodeUnavailable, "no metadata node listens at %s: %v", addresses[0], err)
+			return model.Errorf(model.CodeUnavailable, "no metadata node listens at %s: %w", addresses[0], err)
 		}
 	}
 	return nil

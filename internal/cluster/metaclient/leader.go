@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,12 +52,13 @@ func (a *LeaderAttempts) DescribeTimeout(lastErr error) error {
 	if a.isRepeated {
 		code = model.CodeOutcomeUnknown
 	}
-	return model.Errorf(code, "no metadata leader answered in time: %v", lastErr)
+	return model.Errorf(code, "no metadata leader answered in time: %w", cmp.Or(lastErr, context.DeadlineExceeded))
 }
 
 // retryOnLeader repeats call until a leader has answered it.
 func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Context, address string) error) (attempts LeaderAttempts, err error) {
-	for retryDelay := time.Duration(0); ; retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay) {
+	var backoff wait.Backoff
+	for retryDelay := time.Duration(0); ; retryDelay = backoff.Advance(minRetryDelay, maxRetryDelay) {
 		leader, leaderCtx := c.router.getLeader()
 		if leader != "" && !c.isWitnessDisputed.Load() {
 			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error { return call(ctx, leader) })

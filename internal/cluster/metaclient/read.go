@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
@@ -61,7 +62,7 @@ func (c *Client) read(ctx context.Context, queries []indexquery.Query, minHedgeD
 	var (
 		outcomes         = make(chan readOutcome)
 		inFlight, failed []string
-		retryDelay       = minRetryDelay
+		backoff          wait.Backoff
 		lastError        error
 	)
 	timer := time.NewTimer(maxHedgeDelay)
@@ -78,8 +79,7 @@ func (c *Client) read(ctx context.Context, queries []indexquery.Query, minHedgeD
 				}
 			}()
 		} else {
-			timer.Reset(retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			timer.Reset(backoff.Advance(minRetryDelay, maxRetryDelay))
 		}
 		select {
 		case outcome := <-outcomes:
@@ -95,7 +95,7 @@ func (c *Client) read(ctx context.Context, queries []indexquery.Query, minHedgeD
 			if lastError == nil {
 				lastError = context.Cause(ctx)
 			}
-			return nil, model.Errorf(model.CodeUnavailable, "no majority of the metadata nodes is reachable: %v", lastError)
+			return nil, model.Errorf(model.CodeUnavailable, "no metadata node confirmed the read with a majority in time: %w", lastError)
 		}
 	}
 }

@@ -68,12 +68,19 @@ const (
 type Error struct {
 	Code    Code   `cbor:"1,keyasint"`
 	Message string `cbor:"2,keyasint,omitempty"`
+	// cause stays in the process that created the error.
+	cause error
 }
 
-// Errorf returns an error of the given class.
+// Errorf returns an error of the given class. As with fmt.Errorf, one %w names its cause, whose own
+// class CodeOf ignores.
 func Errorf(code Code, format string, arguments ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	formatted := fmt.Errorf(format, arguments...)
+	return &Error{Code: code, Message: formatted.Error(), cause: errors.Unwrap(formatted)}
 }
+
+// Unwrap returns the cause, or nil.
+func (e *Error) Unwrap() error { return e.cause }
 
 func (e *Error) Error() string { return e.Message }
 

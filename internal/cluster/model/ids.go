@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"math/rand/v2"
 )
 
 type (
@@ -124,3 +125,6 @@ type Ack struct {
 	Node        NodeID
 	Incarnation Incarnation
 }
+
+// DrawID returns a random ID that is not zero, since zero stands for none.
+func DrawID() uint64 { return rand.Uint64() | 1 }

@@ -29,27 +29,27 @@ const (
 	MaxListCount = 1000
 )
 
-// Object is the manifest of one version of a key, or a delete marker.
+// Object is the manifest of one version of a key, or a delete marker. MarshalBinary defines its encoding.
 type Object struct {
-	Key string `cbor:"1,keyasint,omitempty"`
+	Key string
 	// Version, IsNullVersion and ModifiedAt are assigned at commit.
-	Version       VersionID `cbor:"2,keyasint,omitempty"`
-	IsNullVersion bool      `cbor:"3,keyasint,omitempty"`
+	Version       VersionID
+	IsNullVersion bool
 	// ModifiedAt is in milliseconds since the Unix epoch.
-	ModifiedAt     int64 `cbor:"4,keyasint,omitempty"`
-	IsDeleteMarker bool  `cbor:"5,keyasint,omitempty"`
-	Size           int64 `cbor:"6,keyasint,omitempty"`
+	ModifiedAt     int64
+	IsDeleteMarker bool
+	Size           int64
 	// MD5 is the digest of the body or, for a multipart object, of its parts' digests.
-	MD5 [16]byte `cbor:"7,keyasint"`
+	MD5 [16]byte
 	// PartCount is zero unless the object is a completed multipart upload.
-	PartCount  int        `cbor:"8,keyasint,omitempty"`
-	Checksum   Checksum   `cbor:"9,keyasint,omitzero"`
-	Attributes Attributes `cbor:"10,keyasint,omitzero"`
+	PartCount  int
+	Checksum   Checksum
+	Attributes Attributes
 	// Blobs hold the body in order. An empty object has none.
-	Blobs []BlobRef `cbor:"11,keyasint,omitempty"`
+	Blobs []BlobRef
 	// Parts has PartCount entries, except in a listing.
-	Parts []PartSummary `cbor:"12,keyasint,omitempty"`
-	Seals Seals         `cbor:"13,keyasint,omitempty"`
+	Parts []PartSummary
+	Seals Seals
 }
 
 // FormatETag returns the object's entity tag without quotes.

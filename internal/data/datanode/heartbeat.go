@@ -23,7 +23,7 @@ const (
 // sendHeartbeats registers the node and keeps it registered. Apart from joining a cluster it
 // never touches the disk, so a stalled disk is reported and not mistaken for a stopped node.
 func (n *node) sendHeartbeats(ctx context.Context) {
-	retryDelay := minHeartbeatDelay
+	var backoff wait.Backoff
 	var loggedAt time.Time
 	for {
 		request := n.membership.BuildRequest()
@@ -45,11 +45,10 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 			n.logger.Warn("heartbeat failed", "error", err)
 			loggedAt = time.Now()
 		}
-		delay := retryDelay
+		delay := backoff.Advance(minHeartbeatDelay, maxRetryDelay)
 		if err == nil && n.membership.HasAssignment() {
-			delay, retryDelay = reply.Interval, minHeartbeatDelay
-		} else {
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			delay = reply.Interval
+			backoff.Reset()
 		}
 		if wait.Sleep(ctx, delay) != nil {
 			return

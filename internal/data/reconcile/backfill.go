@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -43,7 +44,7 @@ type backfillTask struct {
 	firstFailure *model.BlobID
 	blocker      string
 	retryAt      time.Time
-	retryDelay   time.Duration
+	backoff      wait.Backoff
 	lacksSource  bool
 	// missingCounts holds, for a blob, the number of attempts in which every holder reported it missing.
 	missingCounts map[model.BlobID]int
@@ -242,13 +243,14 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 	case next != nil:
 		task.advance(*next)
 	case task.firstFailure != nil:
-		task.retryDelay = min(max(2*task.retryDelay, minBackfillRetryDelay), maxBackfillRetryDelay)
+		minDelay := minBackfillRetryDelay
 		// Collection is off after a restore, whose map does not know where blobs have moved since.
 		task.includesOtherNodes = !r.settings.CollectionEnabled
 		if task.includesOtherNodes {
-			task.retryDelay = max(task.retryDelay, minSearchDelay)
+			minDelay = minSearchDelay
 		}
-		task.from, task.firstFailure, task.retryAt = *task.firstFailure, nil, r.Clock().Add(task.retryDelay)
+		task.retryAt = r.Clock().Add(task.backoff.Advance(minDelay, maxBackfillRetryDelay))
+		task.from, task.firstFailure = *task.firstFailure, nil
 	default:
 		if len(b.confirmations) == 0 {
 			b.confirmAt = r.Clock().Add(maxConfirmationDelay)

@@ -58,7 +58,7 @@ func (n *Node) Restore(ctx context.Context, addresses []string, directory string
 		backup, err = replica.DecodeRecord(position)
 	}
 	if err != nil {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %v",
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %w",
 			n.config.Name, err)
 	}
 	peers, err := n.collectPeerReports(ctx, addresses)
@@ -153,7 +153,7 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 	}
 	report, err := CallStartingNode(ctx, n.client, wire.MethodRaftProbe, address, &own, peerStartTimeout)
 	if err != nil {
-		return nil, model.Errorf(model.CodeInvalidRequest, "no metadata node answers at %s: %v", address, err)
+		return nil, model.Errorf(model.CodeInvalidRequest, "no metadata node answers at %s: %w", address, err)
 	}
 	if report.Address != address {
 		advertised, err := wire.MethodRaftProbe.Call(ctx, n.client, report.Address, &own)

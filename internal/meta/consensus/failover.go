@@ -36,16 +36,16 @@ func (n *Node) watchLeaders() {
 
 // watchLeader repeats the call until ctx ends. It backs off, because release 0.1.0 refuses every call.
 func (n *Node) watchLeader(ctx context.Context, address string) {
-	for retryDelay := minWatchRetryDelay; ctx.Err() == nil; {
+	var backoff wait.Backoff
+	for ctx.Err() == nil {
 		_, err := wire.MethodRaftWatch.Call(ctx, n.client, address, &rpc.Empty{})
 		if err == nil || ctx.Err() != nil {
-			retryDelay = minWatchRetryDelay
+			backoff.Reset()
 			continue
 		}
 		// Both calls fail only after ctx has ended.
 		_ = n.updateCore((*replica.Core).ProbeLeader)
-		_ = wait.Sleep(ctx, retryDelay)
-		retryDelay = min(2*retryDelay, watchDuration)
+		_ = wait.Sleep(ctx, backoff.Advance(minWatchRetryDelay, watchDuration))
 	}
 }
 

@@ -290,7 +290,7 @@ func (n *Node) awaitProposal(
 	case outcome := <-outcomes:
 		return outcome.result, outcome.index, outcome.err
 	case <-ctx.Done():
-		return nil, 0, model.Errorf(model.CodeOutcomeUnknown, "the proposal was not applied in time: %v", ctx.Err())
+		return nil, 0, model.Errorf(model.CodeOutcomeUnknown, "the proposal was not applied in time: %w", ctx.Err())
 	case <-n.ctx.Done():
 		return nil, 0, n.newStoppedError(model.CodeOutcomeUnknown)
 	}
@@ -307,7 +307,7 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 	case err := <-outcomes:
 		return err
 	case <-ctx.Done():
-		return model.Errorf(model.CodeUnavailable, "the read was not confirmed in time: %v", ctx.Err())
+		return model.Errorf(model.CodeUnavailable, "the read was not confirmed in time: %w", ctx.Err())
 	case <-n.ctx.Done():
 		return n.newStoppedError(model.CodeUnavailable)
 	}
@@ -361,7 +361,7 @@ func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 func (n *Node) Err() error { return context.Cause(n.ctx) }
 
 func (n *Node) newStoppedError(code model.Code) error {
-	return model.Errorf(code, "%s has stopped: %v", n.config.Name, n.Err())
+	return model.Errorf(code, "%s has stopped: %w", n.config.Name, n.Err())
 }
 
 func (n *Node) isFollowing(status Status) bool {

@@ -2,7 +2,6 @@ package metanode
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"photostore/internal/base/codec"
@@ -86,7 +85,7 @@ func (n *node) handleInitialize(
 		return nil, err
 	}
 	request.Command.Format = model.NewestFormat
-	cluster := model.ClusterID(rand.Uint64() | 1)
+	cluster := model.ClusterID(model.DrawID())
 	if adoption := request.Command.Adoption; adoption != nil {
 		cluster = adoption.Cluster
 	}

@@ -110,7 +110,7 @@ func (a *audit) isDue(id model.BlobID, isIndexed, isHolder bool, floor model.Gen
 	return (!isIndexed || !isHolder) && uint64(id.Generation())+collectionGenerations < uint64(floor)
 }
 
-// readRows returns the staged, live and doomed blobs of a range of partitions.
+// readRows returns the blobs of a range of partitions that are staged, live or pending deletion.
 func (a *audit) readRows(ctx context.Context, partitions partitionRange) (map[model.BlobID]struct{}, error) {
 	var queries []indexquery.Query
 	for id := partitions.start; id < partitions.end; id++ {

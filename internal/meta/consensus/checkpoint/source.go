@@ -5,7 +5,6 @@ package checkpoint
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -63,7 +62,7 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	if err := s.closeUnused(maxCheckpointCount - 1); err != nil {
 		return nil, err
 	}
-	checkpoint := &wire.Checkpoint{ID: wire.CheckpointID(rand.Uint64() | 1)}
+	checkpoint := &wire.Checkpoint{ID: wire.CheckpointID(model.DrawID())}
 	directory := s.getDirectory(checkpoint.ID)
 	var err error
 	if checkpoint.Position, err = s.create(directory); err == nil {
