@@ -23,9 +23,10 @@ type operation func(ctx context.Context, client *metaclient.Client, random *rand
 type stream struct {
 	name string
 	// rate is in requests a second. A negative rate is a closed loop.
-	rate      int
-	groupSize int
-	operation operation
+	rate        int
+	groupSize   int
+	workerCount int
+	operation   operation
 
 	mutex     sync.Mutex
 	latencies []time.Duration
@@ -33,11 +34,11 @@ type stream struct {
 }
 
 // run sends groups until ctx ends. An open loop times each group from its intended start.
-func (s *stream) run(ctx context.Context, clients []*metaclient.Client, workerCount int) {
+func (s *stream) run(ctx context.Context, clients []*metaclient.Client) {
 	var workers sync.WaitGroup
 	var groupCount atomic.Int64
 	start := time.Now()
-	for worker := range workerCount {
+	for worker := range s.workerCount {
 		workers.Go(func() {
 			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 			for ctx.Err() == nil {
@@ -117,23 +118,16 @@ func (d dataset) buildCommits(groupSize int, placement *indexcmd.Placement) oper
 	}
 }
 
-func (d dataset) buildLookups(groupSize int, isUniform bool) operation {
+// buildLookup returns an operation that resolves one key as a gateway does.
+func (d dataset) buildLookup(uniformPercent int) operation {
 	return func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
-		positions, queries := make([]int, groupSize), make([]indexquery.Query, groupSize)
-		for i := range queries {
-			positions[i] = d.drawPosition(random, isUniform)
-			queries[i].Resolve = &indexquery.ResolveQuery{Bucket: bucketName, Key: d.getKey(positions[i])}
+		position := d.drawPosition(random, random.IntN(100) < uniformPercent)
+		key := d.getKey(position)
+		resolution, err := client.Resolve(ctx, "", bucketName, key, model.LatestVersion)
+		if err != nil {
+			return err
 		}
-		results, _, err := client.QueryAll(ctx, queries)
-		for i, result := range results {
-			if result.Error != nil {
-				return result.Error
-			}
-			if err := d.verifyObject(positions[i], queries[i].Resolve.Key, result.Object); err != nil {
-				return err
-			}
-		}
-		return err
+		return d.verifyObject(position, key, resolution.Object)
 	}
 }
 

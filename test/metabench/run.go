@@ -19,20 +19,21 @@ import (
 
 type runCommand struct {
 	datasetFlags
-	Meta        []string      `required:"" env:"PHOTOSTORE_META" help:"Addresses of the metadata nodes."`
-	SecretFile  string        `required:"" env:"PHOTOSTORE_SECRET_FILE" help:"File that holds the cluster secret."`
-	Commits     int           `default:"16000" help:"Commits a second. -1 finds the ceiling in a closed loop."`
-	Lookups     int           `default:"120000" help:"Linearizable lookups a second. -1 finds the ceiling in a closed loop."`
-	Lists       int           `help:"LIST pages of 1,000 keys a second."`
-	Uniform     bool          `help:"Look up all keys equally often, instead of by Zipf's law."`
-	Warmup      time.Duration `default:"5s" help:"Time before the measurement."`
-	Duration    time.Duration `default:"20s" help:"Time of the measurement."`
-	Intervals   int           `default:"1" help:"Measurements of --duration each, without a pause between them."`
-	Clients     int           `default:"4" help:"Metadata clients, each like one gateway."`
-	CommitGroup int           `default:"16" help:"Commits that arrive at a client together."`
-	LookupGroup int           `default:"128" help:"Lookups that arrive at a client together."`
-	Concurrency int           `default:"256" help:"Groups of each kind in progress at most."`
-	Then        []string      `arg:"" optional:"" help:"A program and its arguments, such as photostore member add. The load is measured again while it runs."`
+	Meta              []string      `required:"" env:"PHOTOSTORE_META" help:"Addresses of the metadata nodes."`
+	SecretFile        string        `required:"" env:"PHOTOSTORE_SECRET_FILE" help:"File that holds the cluster secret."`
+	Commits           int           `default:"16000" help:"Commits a second. -1 finds the ceiling in a closed loop."`
+	Lookups           int           `default:"120000" help:"Linearizable lookups a second. -1 finds the ceiling in a closed loop."`
+	Lists             int           `help:"LIST pages of 1,000 keys a second."`
+	UniformPercent    int           `default:"10" help:"Share of the lookups whose key is drawn uniformly. The others follow Zipf's law."`
+	ReadIndex         bool          `help:"Send lookups through ReadIndex to the fastest member, instead of spreading quorum reads by key."`
+	Warmup            time.Duration `default:"5s" help:"Time before the measurement."`
+	Duration          time.Duration `default:"20s" help:"Time of the measurement."`
+	Intervals         int           `default:"1" help:"Measurements of --duration each, without a pause between them."`
+	Clients           int           `default:"4" help:"Metadata clients, each like one gateway."`
+	CommitGroup       int           `default:"16" help:"Commits that arrive at a client together."`
+	LookupConcurrency int           `default:"4096" help:"Lookups in progress at most."`
+	Concurrency       int           `default:"256" help:"Groups of commits, and LIST pages, in progress at most."`
+	Then              []string      `arg:"" optional:"" help:"A program and its arguments, such as photostore member add. The load is measured again while it runs."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -42,7 +43,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	clients := make([]*metaclient.Client, c.Clients)
 	for i := range clients {
-		clients[i] = metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials})
+		clients[i] = metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, FollowMap: !c.ReadIndex})
 		defer clients[i].Close()
 		if _, err := clients[i].RefreshState(ctx); err != nil {
 			return err
@@ -57,7 +58,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer stopLoad()
 	for _, stream := range streams {
-		running.Go(func() { stream.run(loadCtx, clients, c.Concurrency) })
+		running.Go(func() { stream.run(loadCtx, clients) })
 	}
 	err = measurePhase(streams, "warmup", func() error { return wait.Sleep(ctx, c.Warmup) })
 	for range c.Intervals {
@@ -89,10 +90,11 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 	for node := range placementMap.Nodes() {
 		placement.Acks = append(placement.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation})
 	}
+	commit, lookUp := data.buildCommits(c.CommitGroup, placement), data.buildLookup(c.UniformPercent)
 	streams := []*stream{
-		{name: "commits", rate: c.Commits, groupSize: c.CommitGroup, operation: data.buildCommits(c.CommitGroup, placement)},
-		{name: "lookups", rate: c.Lookups, groupSize: c.LookupGroup, operation: data.buildLookups(c.LookupGroup, c.Uniform)},
-		{name: "lists", rate: c.Lists, groupSize: 1, operation: data.listPage},
+		{name: "commits", rate: c.Commits, groupSize: c.CommitGroup, workerCount: c.Concurrency, operation: commit},
+		{name: "lookups", rate: c.Lookups, groupSize: 1, workerCount: c.LookupConcurrency, operation: lookUp},
+		{name: "lists", rate: c.Lists, groupSize: 1, workerCount: c.Concurrency, operation: data.listPage},
 	}
 	return slices.DeleteFunc(streams, func(s *stream) bool { return s.rate == 0 }), nil
 }
