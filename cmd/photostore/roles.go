@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"photostore/internal/base/heapgrowth"
 	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
@@ -90,6 +91,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("other nodes cannot connect to %q; give --listen or --advertise this host's own name or address, and a fixed port", advertiseAddress)
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
+		go heapgrowth.Limit(ctx)
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
 			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
