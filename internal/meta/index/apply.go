@@ -103,6 +103,9 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		if err := errors.Join(err, writes.Close()); err != nil {
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
 		}
+		if t.Generation != x.state.Load().Generation {
+			x.updateFilterUse()
+		}
 		next := t.state
 		return x.publishView(&next)
 	})

@@ -4,37 +4,16 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
-const (
-	// maxPrefetchWorkers exceeds the core count of most machines, because workers wait for the disk.
-	maxPrefetchWorkers = 32
-	// readsPerWorker and bytesPerDecoder are the least work for which starting a goroutine pays.
-	readsPerWorker  = 32
-	bytesPerDecoder = 16 << 10
-)
-
-// runWorkers calls work on workerCount goroutines, the caller's among them, and waits for all.
-// Together the calls of claimItem return each index below itemCount once.
-func runWorkers(workerCount, itemCount int, work func(claimItem func() (int, bool))) {
-	var claimedCount atomic.Int64
-	claimItem := func() (int, bool) {
-		item := int(claimedCount.Add(1)) - 1
-		return item, item < itemCount
-	}
-	var group sync.WaitGroup
-	for range min(workerCount, itemCount) - 1 {
-		group.Go(func() { work(claimItem) })
-	}
-	work(claimItem)
-	group.Wait()
-}
+// bytesPerDecoder is the least input for which starting a goroutine pays.
+const bytesPerDecoder = 16 << 10
 
 func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 	batches := make([]*decodedBatch, len(proposals))
@@ -42,12 +21,16 @@ func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 	for _, proposal := range proposals {
 		byteCount += len(proposal.Data)
 	}
-	runWorkers(min(runtime.GOMAXPROCS(0), byteCount/bytesPerDecoder), len(proposals), func(claimItem func() (int, bool)) {
-		for i, ok := claimItem(); ok; i, ok = claimItem() {
+	queue := workQueue{itemCount: len(proposals)}
+	queue.work = func() {
+		for i := range queue.claimItems {
 			batches[i] = new(decodedBatch)
 			batches[i].err = codec.Unmarshal(proposals[i].Data, &batches[i].Batch)
 		}
-	})
+	}
+	queue.addWorkers(min(runtime.GOMAXPROCS(0), byteCount/bytesPerDecoder) - 1)
+	queue.work()
+	queue.workers.Wait()
 	return batches
 }
 
@@ -56,7 +39,7 @@ func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 func (x *Index) Prefetch(proposals []model.Proposal) {
 	keys := listObjectKeys(decodeBatches(proposals))
 	_ = x.useDatabase(func() error {
-		return x.readInParallel(len(keys), func(v *view, i int) { v.readCachedCurrent(keys[i]) })
+		return x.prefetchInParallel(len(keys), func(v *view, i int) { v.readCachedCurrent(keys[i]) })
 	})
 }
 
@@ -73,22 +56,15 @@ func listObjectKeys(batches []*decodedBatch) []indexcmd.ObjectKey {
 	return slices.Collect(maps.Keys(keys))
 }
 
-// readInParallel calls read for each index below readCount. The caller holds databaseLock.
-func (x *Index) readInParallel(readCount int, read func(*view, int)) error {
-	var firstError atomic.Pointer[error]
-	runWorkers(min(maxPrefetchWorkers, readCount/readsPerWorker), readCount, func(claimItem func() (int, bool)) {
-		opened := x.openView()
-		for i, ok := claimItem(); ok; i, ok = claimItem() {
-			read(opened, i)
-		}
-		if err := opened.close(); err != nil {
-			firstError.CompareAndSwap(nil, new(err))
-		}
-	})
-	if err := firstError.Load(); err != nil {
-		return *err
+// prefetchInParallel is readInParallel on the newest view, for rows that are likely absent. The caller
+// holds databaseLock.
+func (x *Index) prefetchInParallel(readCount int, read func(*view, int)) error {
+	if readCount == 0 {
+		return nil
 	}
-	return nil
+	opened := x.openView(&pebble.IterOptions{UseL6Filters: x.usesLastLevelFilters.Load()})
+	opened.readInParallel(readCount, read)
+	return opened.close()
 }
 
 // prefetchRows reads, in parallel, the rows that the commands are certain to need: the version
@@ -107,7 +83,7 @@ func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
 		}
 	}
 	versions, isIndexed := make([]*versionRow, len(keys)), make([]bool, len(blobs))
-	t.recordError(x.readInParallel(len(keys)+len(blobs), func(v *view, i int) {
+	t.recordError(x.prefetchInParallel(len(keys)+len(blobs), func(v *view, i int) {
 		if i < len(keys) {
 			versions[i] = v.readCachedCurrent(keys[i])
 		} else {

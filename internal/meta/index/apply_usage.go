@@ -30,7 +30,11 @@ func (r *rowReader) readUsage(bucket model.BucketID) indexquery.Usage {
 func (t *transaction) openUsage(bucket model.BucketID) *indexquery.Usage {
 	usage := t.openedUsage[bucket]
 	if usage == nil {
-		usage = new(t.readUsage(bucket))
+		stored, isCached := t.storedUsage[bucket]
+		if !isCached {
+			stored = t.readUsage(bucket)
+		}
+		usage = &stored
 		t.openedUsage[bucket] = usage
 	}
 	return usage
@@ -40,8 +44,10 @@ func (t *transaction) storeUsage() {
 	for bucket, usage := range t.openedUsage {
 		if key := tableUsage.encodeNumber(uint64(bucket)); *usage == (indexquery.Usage{}) {
 			t.deleteRow(key)
+			delete(t.storedUsage, bucket)
 		} else {
 			t.setRecord(key, usage)
+			t.storedUsage[bucket] = *usage
 		}
 	}
 }

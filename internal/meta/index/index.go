@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"photostore/internal/base/erasure"
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -52,6 +51,8 @@ type Index struct {
 	databaseName string
 	applyCaches  *applyCaches
 	rowCache     *rowCache
+	// usesLastLevelFilters is set by updateFilterUse.
+	usesLastLevelFilters atomic.Bool
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction atomic.Pointer[context.CancelFunc]
 	sampler          tombstoneSampler
@@ -60,8 +61,8 @@ type Index struct {
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex
-	// pinnedRows is an iterator that is only cloned. It sees the rows that belong to state.
-	pinnedRows *pebble.Iterator
+	// pinnedRows sees the rows that belong to state.
+	pinnedRows *pinnedRows
 	state      atomic.Pointer[state]
 }
 
@@ -117,80 +118,4 @@ func (x *Index) useDatabase(operation func() error) error {
 		return errClosed
 	}
 	return operation()
-}
-
-// publishView makes next and the rows that the database has now the newest view.
-func (x *Index) publishView(next *state) error {
-	rows, err := x.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	x.viewLock.Lock()
-	previous := x.pinnedRows
-	x.pinnedRows = rows
-	x.state.Store(next)
-	x.viewLock.Unlock()
-	if previous == nil {
-		return nil
-	}
-	return previous.Close()
-}
-
-// view is the index as of one applied position. It is not safe for concurrent use.
-type view struct {
-	*state
-	rowReader
-	rowCache *rowCache
-	// buffer is reused by readCachedCurrent.
-	buffer []byte
-	// documentBytes sums the documents of the buckets that lookups have returned.
-	documentBytes int
-}
-
-// readCachedCurrent is readCurrent through the row cache.
-func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *versionRow {
-	key := tableCurrent.appendObjectKey(v.buffer[:0], target)
-	entry, isCached := v.rowCache.get(key, v.Position.Index, key)
-	v.buffer = entry
-	value := entry[len(key):]
-	if !isCached {
-		value = v.get(key)
-		if v.err == nil {
-			v.rowCache.fill(key, value, v.Position.Index)
-		}
-	}
-	if len(value) == 0 {
-		return nil
-	}
-	return v.decodeVersion(target.Key, value, tableCurrent)
-}
-
-// openView pins the newest view. The caller holds databaseLock and closes the view.
-func (x *Index) openView() *view {
-	x.viewLock.Lock()
-	defer x.viewLock.Unlock()
-	rows, err := x.pinnedRows.Clone(pebble.CloneOptions{})
-	opened := &view{
-		state: x.state.Load(), rowCache: x.rowCache,
-		rowReader: rowReader{pointIterator: rows, compactSpan: x.compactSpan, err: err},
-	}
-	opened.createIterator = func(options *pebble.IterOptions) (*pebble.Iterator, error) {
-		if err != nil {
-			return nil, err
-		}
-		return rows.Clone(pebble.CloneOptions{IterOptions: options})
-	}
-	return opened
-}
-
-// readView runs read on the newest view. If it returns an error, the results of read are invalid.
-func (x *Index) readView(read func(*view)) error {
-	return x.useDatabase(func() error {
-		opened := x.openView()
-		read(opened)
-		if err := opened.close(); err != nil {
-			return fmt.Errorf("read the index: %w", err)
-		}
-		return nil
-	})
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -19,11 +18,7 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 	var described indexquery.State
 	err := x.readView(func(v *view) {
 		described = v.buildWireState()
-		for i := range queries {
-			if err := v.answerQuery(&queries[i], &results[i]); err != nil {
-				results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
-			}
-		}
+		v.answerQueries(results, func(i int) indexquery.Query { return queries[i] })
 		x.metrics.skippedTombstones.Add(float64(v.tombstoneCount))
 	})
 	if err != nil {
@@ -33,12 +28,31 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 	return results, described, nil
 }
 
+// answerQueries fills each result with the answer to the query of the same index. The lookups that
+// miss the row cache are read last, in parallel.
+func (v *view) answerQueries(results []indexquery.QueryResult, getQuery func(int) indexquery.Query) {
+	var misses []int
+	for i := range results {
+		query := getQuery(i)
+		if err := v.answerQuery(&query, &results[i]); err != nil {
+			results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
+		} else if query.Resolve != nil && !v.resolveCachedObject(query.Resolve, &results[i]) {
+			misses = append(misses, i)
+		}
+	}
+	if len(misses) > 0 {
+		v.readInParallel(len(misses), func(reader *view, i int) {
+			results[misses[i]].Object = reader.loadObject(getQuery(misses[i]).Resolve)
+		})
+	}
+}
+
 func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResult) (err error) {
 	switch {
 	case v.Cluster == 0:
 		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
 	case query.Resolve != nil:
-		err = v.resolveNames(query.Resolve, result)
+		err = v.resolveConfig(query.Resolve, result)
 	case query.ListObjects != nil:
 		result.Objects, err = v.listObjects(query.ListObjects)
 	case query.ListUploads != nil:
@@ -77,7 +91,8 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 	return err
 }
 
-func (v *view) resolveNames(query *indexquery.ResolveQuery, result *indexquery.QueryResult) error {
+// resolveConfig answers a lookup except for its object.
+func (v *view) resolveConfig(query *indexquery.ResolveQuery, result *indexquery.QueryResult) error {
 	bucket := v.bucketsByName[query.Bucket]
 	if query.IncludeConfig {
 		result.Bucket, result.AccessKey = bucket, v.accessKeys[query.AccessKeyID]
@@ -90,13 +105,6 @@ func (v *view) resolveNames(query *indexquery.ResolveQuery, result *indexquery.Q
 			return model.Errorf(model.CodeOverloaded, "the bucket settings of one batch of lookups exceed %d bytes",
 				maxDocumentBytesPerRead)
 		}
-	}
-	if bucket == nil || query.Key == "" {
-		return nil
-	}
-	current := v.readCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
-	if row := v.findVersion(bucket, query.Key, current, query.Version); row != nil {
-		result.Object = &row.Object
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -15,15 +16,39 @@ func (x *Index) LookUp(lookups []indexquery.ResolveQuery) ([]indexquery.QueryRes
 	var viewed *state
 	err := x.readView(func(v *view) {
 		viewed = v.state
-		for i := range lookups {
-			if err := v.answerQuery(&indexquery.Query{Resolve: &lookups[i]}, &results[i]); err != nil {
-				results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
-			}
-		}
+		v.answerQueries(results, func(i int) indexquery.Query { return indexquery.Query{Resolve: &lookups[i]} })
 	})
 	if err != nil {
 		return nil, indexquery.State{}, model.AppliedPosition{}, err
 	}
 	x.metrics.queries.Add(float64(len(lookups)))
 	return results, viewed.buildWireState(), viewed.Position, nil
+}
+
+// resolveCachedObject sets the object of result and returns true, unless that needs loadObject.
+func (v *view) resolveCachedObject(query *indexquery.ResolveQuery, result *indexquery.QueryResult) bool {
+	bucket := v.bucketsByName[query.Bucket]
+	if bucket == nil || query.Key == "" {
+		return true
+	}
+	current, isCached := v.findCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
+	isSelected := current != nil && query.Version == model.LatestVersion
+	if !isCached || !isSelected && bucket.Versioning != model.VersioningOff {
+		return false
+	}
+	result.Object = v.selectObject(bucket, query, current)
+	return true
+}
+
+// loadObject returns the object of a lookup in an existing bucket, or nil. It may wait for the disk.
+func (v *view) loadObject(query *indexquery.ResolveQuery) *model.Object {
+	bucket := v.bucketsByName[query.Bucket]
+	return v.selectObject(bucket, query, v.readCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key}))
+}
+
+func (v *view) selectObject(bucket *model.Bucket, query *indexquery.ResolveQuery, current *versionRow) *model.Object {
+	if row := v.findVersion(bucket, query.Key, current, query.Version); row != nil {
+		return &row.Object
+	}
+	return nil
 }

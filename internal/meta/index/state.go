@@ -165,8 +165,10 @@ type applyCaches struct {
 	// changeIndexes is indexed by changeHash.getSlot.
 	changeIndexes []model.LogIndex
 	sessions      map[uint64]*session
-	newBlobs      *blobFilter
-	gaps          historyGaps
+	// storedUsage has the rows of tableUsage that were written since the start.
+	storedUsage map[model.BucketID]indexquery.Usage
+	newBlobs    *blobFilter
+	gaps        historyGaps
 }
 
 func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCaches {
@@ -174,6 +176,7 @@ func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCa
 		digests:       make([]model.Digest, stored.MapHeader.PartitionCount),
 		changeIndexes: make([]model.LogIndex, changeSlotCount),
 		sessions:      map[uint64]*session{},
+		storedUsage:   map[model.BucketID]indexquery.Usage{},
 		gaps:          historyGaps{},
 	}
 	firstEmptyGeneration := stored.Generation

@@ -16,7 +16,7 @@ import (
 )
 
 // rowsPerBulkFile gives files of about the size that compactions write into the last level.
-const rowsPerBulkFile = 1 << 19
+const rowsPerBulkFile = 1 << 18
 
 // BulkSource describes single-blob objects. Its functions are called concurrently.
 type BulkSource struct {

@@ -18,7 +18,12 @@ const (
 	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
 	blobFilterDivisor = 128
 	rowCacheDivisor   = 8
-	bloomBitsPerKey   = 10
+	// lastLevelFilterDivisor gives the largest share for the Bloom filters of the last level.
+	lastLevelFilterDivisor = 3
+	bloomBitsPerKey        = 10
+	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
+	minTableBytes = 4 << 20
+	maxTableBytes = 32 << 20
 )
 
 // buildOptions returns the Pebble options of the index.
@@ -39,7 +44,9 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 		FlushDelayDeleteRange:       time.Minute,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
 	}
-	options.TargetFileSizes[0] = 4 << 20
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(int64(minTableBytes)<<level, maxTableBytes)
+	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
 		return pebble.UniformDBCompressionSettings(block.MinLZCompression)
@@ -47,8 +54,17 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
-	// The filters of the last level would not fit into the cache, and reading one costs far more
-	// than reading the data block that it saves.
-	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
+}
+
+// updateFilterUse decides whether commits consult the Bloom filters of the last level. They save
+// the disk read for a new key. But Pebble reads a table's filter as one block of hundreds of KiB,
+// so they are used only while they fit into the cache. Lookups mostly find their row, and skip them.
+func (x *Index) updateFilterUse() {
+	// Nearly every row of tableCurrent has at least one blob.
+	var blobCount int64
+	for _, digest := range x.applyCaches.digests {
+		blobCount += digest.Count
+	}
+	x.usesLastLevelFilters.Store(blobCount*bloomBitsPerKey/8 <= x.config.CacheBytes/lastLevelFilterDivisor)
 }
