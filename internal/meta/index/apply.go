@@ -25,6 +25,7 @@ type transaction struct {
 	writes         *pebble.Batch
 	metrics        *metrics
 	rowCache       *rowCache
+	keyFilters     *keyFilters
 	sampleDeletion func(rowKey []byte)
 
 	// currentRows and absentBlobs hold the prefetched rows. Writes keep them up to date.
@@ -86,6 +87,7 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			writes:         writes,
 			metrics:        x.metrics,
 			rowCache:       x.rowCache,
+			keyFilters:     &x.keyFilters,
 			sampleDeletion: x.sampleDeletion,
 			batch:          batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
 		}
@@ -102,9 +104,6 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		}
 		if err := errors.Join(err, writes.Close()); err != nil {
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
-		}
-		if t.Generation != x.state.Load().Generation {
-			x.updateFilterUse()
 		}
 		next := t.state
 		return x.publishView(&next)

@@ -130,6 +130,9 @@ func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
 		t.adjustUsage(rowKey, &row.Object, 1)
 		row.isCurrent, value = true, row.encode()
 		t.setRow(rowKey, value)
+		if key.current == nil {
+			t.keyFilters.addCreatedKey(rowKey)
+		}
 	} else if key.current != nil {
 		t.deleteRow(rowKey)
 		t.sampleDeletion(rowKey)

@@ -1,11 +1,7 @@
 package index
 
 import (
-	"maps"
 	"runtime"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
@@ -37,66 +33,67 @@ func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 // Prefetch loads the rows that proposals will replace into the row cache. It may run concurrently
 // with Apply. A storage error is left for Apply to meet and report.
 func (x *Index) Prefetch(proposals []model.Proposal) {
-	keys := listObjectKeys(decodeBatches(proposals))
-	_ = x.useDatabase(func() error {
-		return x.prefetchInParallel(len(keys), func(v *view, i int) { v.readCachedCurrent(keys[i]) })
-	})
+	batches := decodeBatches(proposals)
+	_ = x.readView(func(v *view) { v.readReplacedRows(batches) })
 }
 
-// listObjectKeys returns each key that the batches change once, in no particular order.
-func listObjectKeys(batches []*decodedBatch) []indexcmd.ObjectKey {
-	keys := map[indexcmd.ObjectKey]struct{}{}
+// readReplacedRows returns the row of tableCurrent, or nil, for each key that the batches change.
+func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]*versionRow {
+	commandCount := 0
+	for _, batch := range batches {
+		commandCount += len(batch.Commands)
+	}
+	rows := make(map[indexcmd.ObjectKey]*versionRow, commandCount)
+	var misses []indexcmd.ObjectKey
 	for _, batch := range batches {
 		for i := range batch.Commands {
-			if key, ok := batch.Commands[i].GetObjectKey(); ok {
-				keys[key] = struct{}{}
+			key, hasKey := batch.Commands[i].GetObjectKey()
+			if !hasKey {
+				continue
+			}
+			row, isCached := v.findCachedCurrent(key)
+			rows[key] = row
+			if !isCached {
+				misses = append(misses, key)
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(keys))
+	loaded := make([]*versionRow, len(misses))
+	v.readInParallel(len(misses), func(reader *view, i int) { loaded[i] = reader.readCachedCurrent(misses[i]) })
+	for i, key := range misses {
+		rows[key] = loaded[i]
+	}
+	return rows
 }
 
-// prefetchInParallel is readInParallel on the newest view, for rows that are likely absent. The caller
-// holds databaseLock.
-func (x *Index) prefetchInParallel(readCount int, read func(*view, int)) error {
-	if readCount == 0 {
-		return nil
+// findAbsentBlobs looks for each new blob of the batches that filter may contain.
+func (v *view) findAbsentBlobs(batches []*decodedBatch, filter *blobFilter) map[model.BlobID]bool {
+	var blobs []model.BlobID
+	for _, batch := range batches {
+		for i := range batch.Commands {
+			if put := batch.Commands[i].PutObject; put != nil && put.Placement != nil && len(put.Object.Blobs) > 0 {
+				if id := put.Object.Blobs[len(put.Object.Blobs)-1].ID; filter.mayContain(id) {
+					blobs = append(blobs, id)
+				}
+			}
+		}
 	}
-	opened := x.openView(&pebble.IterOptions{UseL6Filters: x.usesLastLevelFilters.Load()})
-	opened.readInParallel(readCount, read)
-	return opened.close()
+	isAbsent := make([]bool, len(blobs))
+	v.readInParallel(len(blobs), func(reader *view, i int) {
+		isAbsent[i] = reader.get(encodeBlobKey(reader.locateBlob(blobs[i]), blobs[i])) == nil
+	})
+	absentBlobs := make(map[model.BlobID]bool, len(blobs))
+	for i, id := range blobs {
+		absentBlobs[id] = isAbsent[i]
+	}
+	return absentBlobs
 }
 
 // prefetchRows reads, in parallel, the rows that the commands are certain to need: the version
 // that each one replaces, and the row that would show its blob to be a duplicate. Applying is
 // serial, and would otherwise wait for the disk once for each.
 func (x *Index) prefetchRows(t *transaction, batches []*decodedBatch) {
-	keys := listObjectKeys(batches)
-	var blobs []model.BlobID
-	for _, batch := range batches {
-		for i := range batch.Commands {
-			if put := batch.Commands[i].PutObject; put != nil && put.Placement != nil && len(put.Object.Blobs) > 0 {
-				if id := put.Object.Blobs[len(put.Object.Blobs)-1].ID; t.newBlobs.mayContain(id) {
-					blobs = append(blobs, id)
-				}
-			}
-		}
-	}
-	versions, isIndexed := make([]*versionRow, len(keys)), make([]bool, len(blobs))
-	t.recordError(x.prefetchInParallel(len(keys)+len(blobs), func(v *view, i int) {
-		if i < len(keys) {
-			versions[i] = v.readCachedCurrent(keys[i])
-		} else {
-			id := blobs[i-len(keys)]
-			isIndexed[i-len(keys)] = v.get(encodeBlobKey(v.locateBlob(id), id)) != nil
-		}
-	}))
-	t.currentRows = make(map[indexcmd.ObjectKey]*versionRow, len(keys))
-	for i, key := range keys {
-		t.currentRows[key] = versions[i]
-	}
-	t.absentBlobs = make(map[model.BlobID]bool, len(blobs))
-	for i, id := range blobs {
-		t.absentBlobs[id] = !isIndexed[i]
-	}
+	opened := x.openView()
+	t.currentRows, t.absentBlobs = opened.readReplacedRows(batches), opened.findAbsentBlobs(batches, t.newBlobs)
+	t.recordError(opened.close())
 }

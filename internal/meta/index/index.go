@@ -30,7 +30,7 @@ type Config struct {
 	Directory string
 	// FS is the operating system's file system if nil.
 	FS vfs.FS
-	// CacheBytes bounds the block cache, the row cache and the memtables together.
+	// CacheBytes bounds the block cache, the row cache, the filters and the memtables together.
 	CacheBytes int64
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
@@ -51,8 +51,7 @@ type Index struct {
 	databaseName string
 	applyCaches  *applyCaches
 	rowCache     *rowCache
-	// usesLastLevelFilters is set by updateFilterUse.
-	usesLastLevelFilters atomic.Bool
+	keyFilters   keyFilters
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction atomic.Pointer[context.CancelFunc]
 	sampler          tombstoneSampler

@@ -40,11 +40,9 @@ func (v *view) answerQueries(results []indexquery.QueryResult, getQuery func(int
 			misses = append(misses, i)
 		}
 	}
-	if len(misses) > 0 {
-		v.readInParallel(len(misses), func(reader *view, i int) {
-			results[misses[i]].Object = reader.loadObject(getQuery(misses[i]).Resolve)
-		})
-	}
+	v.readInParallel(len(misses), func(reader *view, i int) {
+		results[misses[i]].Object = reader.loadObject(getQuery(misses[i]).Resolve)
+	})
 }
 
 func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResult) (err error) {

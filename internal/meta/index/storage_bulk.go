@@ -111,6 +111,8 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 	if err := x.database.Ingest(context.Background(), links); err != nil {
 		return err
 	}
+	// The ingested keys bypassed the filters.
+	x.keyFilters.discard()
 	err := x.runTransaction(x.GetPosition(), func(t *transaction) {
 		t.LastID, t.Generation, t.DeletionFloor = uint64(source.Count), source.Generation, source.Generation
 		t.recordError(t.createBucket(model.Bucket{Name: source.Bucket}))

@@ -63,7 +63,6 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	loaded := loadState(&rows)
 	if rows.err == nil {
 		x.applyCaches = loadApplyCaches(&rows, &loaded.header, x.config.CacheBytes)
-		x.updateFilterUse()
 	}
 	if err := rows.close(); err != nil {
 		return err
@@ -88,6 +87,7 @@ func (x *Index) removeOtherDatabases() error {
 }
 
 func (x *Index) closeDatabase() (err error) {
+	x.keyFilters.discard()
 	err = x.pinnedRows.release()
 	if x.database != nil {
 		err = errors.Join(err, x.database.Close())

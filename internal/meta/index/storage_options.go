@@ -18,9 +18,9 @@ const (
 	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
 	blobFilterDivisor = 128
 	rowCacheDivisor   = 8
-	// lastLevelFilterDivisor gives the largest share for the Bloom filters of the last level.
-	lastLevelFilterDivisor = 3
-	bloomBitsPerKey        = 10
+	// keyFilterDivisor gives the largest share that a key filter takes from the block cache.
+	keyFilterDivisor = 3
+	bloomBitsPerKey  = 10
 	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
 	minTableBytes = 4 << 20
 	maxTableBytes = 32 << 20
@@ -54,17 +54,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
+	// Lookups mostly find their row in the last level, and keyFilter answers for the absent keys.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
-}
-
-// updateFilterUse decides whether commits consult the Bloom filters of the last level. They save
-// the disk read for a new key. But Pebble reads a table's filter as one block of hundreds of KiB,
-// so they are used only while they fit into the cache. Lookups mostly find their row, and skip them.
-func (x *Index) updateFilterUse() {
-	// Nearly every row of tableCurrent has at least one blob.
-	var blobCount int64
-	for _, digest := range x.applyCaches.digests {
-		blobCount += digest.Count
-	}
-	x.usesLastLevelFilters.Store(blobCount*bloomBitsPerKey/8 <= x.config.CacheBytes/lastLevelFilterDivisor)
 }

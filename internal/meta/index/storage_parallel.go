@@ -52,6 +52,9 @@ func (q *workQueue) addWorkers(count int) {
 // without workers. Every read that waited for the disk then adds some. A batch of 16 cold rows
 // thus takes the time of three disk reads, and a warm one starts no goroutine.
 func (v *view) readInParallel(readCount int, read func(*view, int)) {
+	if readCount == 0 {
+		return
+	}
 	queue := workQueue{itemCount: readCount}
 	readItems := func(reader *view) {
 		start := time.Now()

@@ -17,6 +17,8 @@ type pinnedRows struct {
 	iterator       *pebble.Iterator
 	mutex          sync.Mutex
 	referenceCount atomic.Int32
+	// keyFilter may be nil.
+	keyFilter *keyFilter
 }
 
 func (p *pinnedRows) createIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
@@ -38,13 +40,14 @@ func (x *Index) publishView(next *state) error {
 	if err != nil {
 		return err
 	}
-	rows := &pinnedRows{iterator: iterator}
+	rows := &pinnedRows{iterator: iterator, keyFilter: x.keyFilters.selectFilter()}
 	rows.referenceCount.Store(1)
 	x.viewLock.Lock()
 	previous := x.pinnedRows
 	x.pinnedRows = rows
 	x.state.Store(next)
 	x.viewLock.Unlock()
+	x.renewKeyFilter()
 	return previous.release()
 }
 
@@ -60,14 +63,13 @@ type view struct {
 	documentBytes int
 }
 
-// openView pins the newest view. The caller holds databaseLock and closes the view. pointOptions
-// becomes rowReader.pointOptions.
-func (x *Index) openView(pointOptions *pebble.IterOptions) *view {
+// openView pins the newest view. The caller holds databaseLock and closes the view.
+func (x *Index) openView() *view {
 	x.viewLock.Lock()
 	defer x.viewLock.Unlock()
 	newest := view{
 		state: x.state.Load(), rows: x.pinnedRows, rowCache: x.rowCache,
-		rowReader: rowReader{pointOptions: pointOptions, compactSpan: x.compactSpan},
+		rowReader: rowReader{compactSpan: x.compactSpan},
 	}
 	return newest.clone()
 }
@@ -77,7 +79,7 @@ func (v *view) clone() *view {
 	v.rows.referenceCount.Add(1)
 	return &view{
 		state: v.state, rows: v.rows, rowCache: v.rowCache,
-		rowReader: rowReader{createIterator: v.rows.createIterator, pointOptions: v.pointOptions, compactSpan: v.compactSpan},
+		rowReader: rowReader{createIterator: v.rows.createIterator, compactSpan: v.compactSpan},
 	}
 }
 
@@ -86,7 +88,7 @@ func (v *view) close() error { return errors.Join(v.rowReader.close(), v.rows.re
 // readView runs read on the newest view. If it returns an error, the results of read are invalid.
 func (x *Index) readView(read func(*view)) error {
 	return x.useDatabase(func() error {
-		opened := x.openView(nil)
+		opened := x.openView()
 		read(opened)
 		if err := opened.close(); err != nil {
 			return fmt.Errorf("read the index: %w", err)
@@ -95,9 +97,13 @@ func (x *Index) readView(read func(*view)) error {
 	})
 }
 
-// findCachedCurrent is readCurrent from the row cache alone.
+// findCachedCurrent is readCurrent from the key filter and the row cache alone.
 func (v *view) findCachedCurrent(target indexcmd.ObjectKey) (row *versionRow, isCached bool) {
 	key := tableCurrent.appendObjectKey(v.buffer[:0], target)
+	if !v.rows.keyFilter.mayContain(key) {
+		v.buffer = key
+		return nil, true
+	}
 	v.buffer, isCached = v.rowCache.get(key, v.Position.Index, key)
 	if value := v.buffer[len(key):]; len(value) > 0 {
 		row = v.decodeVersion(target.Key, value, tableCurrent)
@@ -105,20 +111,15 @@ func (v *view) findCachedCurrent(target indexcmd.ObjectKey) (row *versionRow, is
 	return row, isCached
 }
 
-// loadCurrent is readCurrent that also fills the row cache.
-func (v *view) loadCurrent(target indexcmd.ObjectKey) *versionRow {
+// readCachedCurrent is readCurrent through the key filter and the row cache.
+func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *versionRow {
+	if row, isCached := v.findCachedCurrent(target); isCached {
+		return row
+	}
 	v.buffer = tableCurrent.appendObjectKey(v.buffer[:0], target)
 	value := v.get(v.buffer)
 	if v.err == nil {
 		v.rowCache.fill(v.buffer, value, v.Position.Index)
 	}
 	return v.decodeVersion(target.Key, value, tableCurrent)
-}
-
-// readCachedCurrent is readCurrent through the row cache.
-func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *versionRow {
-	if row, isCached := v.findCachedCurrent(target); isCached {
-		return row
-	}
-	return v.loadCurrent(target)
 }

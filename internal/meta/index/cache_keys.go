@@ -1,0 +1,149 @@
+package index
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+// A keyFilter shows with one memory access that a key has no row in tableCurrent. Pebble needs a
+// seek in every level and a disk read to show that, and most PUTs create a key.
+//
+// The filter is not stored. It is built after each start, and again when it is full, which also
+// drops the deleted keys:
+//
+//  1. Between two transactions, Apply creates the pending filter. From then on it adds each key that
+//     it creates to that filter, and to the current one.
+//  2. A goroutine adds the keys of tableCurrent, reading each step from the newest view.
+//  3. The first view that is published after the scan has ended gets the new filter.
+//
+// Invariant: a view's filter has every key of that view. Such a key was either created after step 1,
+// or existed from step 1 until after the scan, which therefore met it. An older view keeps its own
+// filter, or none: it may have a key that was deleted before the scan reached it.
+
+const (
+	// filterBitsPerKey gives 2% false positives in a full filter, and 1% in a new one.
+	filterBitsPerKey = 10
+	// A new filter has room for a quarter more keys, and for minSpareKeyCount.
+	spareKeyDivisor  = 4
+	minSpareKeyCount = 1 << 16
+	keysPerScanStep  = 1 << 14
+)
+
+// keyFilter is a Bloom filter that keeps the bits of a key in one word. It is safe for concurrent use.
+type keyFilter struct {
+	seed  maphash.Seed
+	words []atomic.Uint64
+	// The filter is full once it has more than capacity keys.
+	capacity                   int64
+	scannedCount, createdCount atomic.Int64
+	isComplete, isDiscarded    atomic.Bool
+	// releaseCache returns the filter's bytes to the block cache.
+	releaseCache func()
+}
+
+func (f *keyFilter) locateBits(rowKey []byte) (word *atomic.Uint64, mask uint64) {
+	hash := maphash.Bytes(f.seed, rowKey)
+	// The high bits select the word, and the low 30 bits the mask.
+	position, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[position], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64)
+}
+
+func (f *keyFilter) addKey(rowKey []byte) {
+	word, mask := f.locateBits(rowKey)
+	word.Or(mask)
+}
+
+// mayContain is true for every key if f is nil.
+func (f *keyFilter) mayContain(rowKey []byte) bool {
+	if f == nil {
+		return true
+	}
+	word, mask := f.locateBits(rowKey)
+	return word.Load()&mask == mask
+}
+
+func (f *keyFilter) discard() {
+	if f != nil && !f.isDiscarded.Swap(true) {
+		f.releaseCache()
+	}
+}
+
+// keyFilters belongs to Apply. Either filter may be nil.
+type keyFilters struct{ current, pending *keyFilter }
+
+func (f *keyFilters) addCreatedKey(rowKey []byte) {
+	for _, filter := range [...]*keyFilter{f.current, f.pending} {
+		if filter != nil {
+			filter.addKey(rowKey)
+			filter.createdCount.Add(1)
+		}
+	}
+}
+
+// selectFilter returns the filter for the next view (step 3).
+func (f *keyFilters) selectFilter() *keyFilter {
+	if f.pending != nil && f.pending.isComplete.Load() {
+		f.current.discard()
+		f.current, f.pending = f.pending, nil
+	}
+	return f.current
+}
+
+func (f *keyFilters) discard() {
+	f.current.discard()
+	f.pending.discard()
+	*f = keyFilters{}
+}
+
+// renewKeyFilter starts a pending filter if one is needed (step 1). Every write has been published.
+func (x *Index) renewKeyFilter() {
+	current := x.keyFilters.current
+	hasRoom := current != nil && current.scannedCount.Load()+current.createdCount.Load() <= current.capacity
+	if hasRoom || x.keyFilters.pending != nil {
+		return
+	}
+	// Most objects have one blob. The last scan corrects the estimate if many have none.
+	var keyCount int64
+	for _, digest := range x.applyCaches.digests {
+		keyCount += digest.Count
+	}
+	if current != nil {
+		keyCount = max(keyCount, current.scannedCount.Load())
+	}
+	capacity := keyCount + max(keyCount/spareKeyDivisor, minSpareKeyCount)
+	byteCount := min(capacity*filterBitsPerKey/8, x.config.CacheBytes/keyFilterDivisor)
+	x.keyFilters.pending = &keyFilter{
+		seed: maphash.MakeSeed(), words: make([]atomic.Uint64, byteCount/8+1), capacity: capacity,
+		releaseCache: x.cache.Reserve(int(byteCount)),
+	}
+	go x.scanKeys(x.keyFilters.pending)
+}
+
+// scanKeys is step 2. It pauses for as long as it works, so that it leaves the disk to lookups.
+// After a storage error the filter stays pending, and reads go on without it.
+func (x *Index) scanKeys(filter *keyFilter) {
+	end := computePrefixEnd(tableCurrent.encodePrefix())
+	for next := tableCurrent.encodePrefix(); !filter.isDiscarded.Load(); {
+		start := time.Now()
+		err := x.readView(func(v *view) {
+			rows, keyCount := v.scanRange(next, end), int64(0)
+			next = nil
+			for rowKey := range rows {
+				filter.addKey(rowKey)
+				keyCount++
+				if keyCount == keysPerScanStep {
+					next = computeSuccessor(rowKey)
+					break
+				}
+			}
+			filter.scannedCount.Add(keyCount)
+		})
+		if err != nil || next == nil {
+			filter.isComplete.Store(err == nil)
+			return
+		}
+		time.Sleep(time.Since(start))
+	}
+}
