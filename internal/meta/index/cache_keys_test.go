@@ -1,0 +1,123 @@
+package index
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// waitForKeyFilter publishes views until one has the newest filter.
+func (f *fixture) waitForKeyFilter() *keyFilter {
+	for deadline := time.Now().Add(time.Minute); f.keyFilters.pending != nil; time.Sleep(time.Millisecond) {
+		require.True(f, time.Now().Before(deadline), "the scan of the keys did not end")
+		f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
+	}
+	return f.keyFilters.current
+}
+
+func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
+	const deletedCount, keyCount = 1000, minSpareKeyCount + 2*keysPerScanStep
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	firstFilter := f.waitForKeyFilter()
+	getTarget := func(number int) indexcmd.ObjectKey { return indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)} }
+	f.commitMany(deletedCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(keyCount+i)) })
+	oldView := f.openView()
+	defer func() { require.NoError(t, oldView.close()) }()
+	f.commitMany(deletedCount, func(i int) indexcmd.Command {
+		return buildDelete(bucket, formatKey(keyCount+i), model.LatestVersion)
+	})
+	// In descending order, the keys that are created during the scan are behind it.
+	f.commitMany(keyCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(keyCount-1-i)) })
+
+	filter := f.waitForKeyFilter()
+	require.NotSame(t, firstFilter, filter)
+	for number := range keyCount {
+		require.True(t, filter.mayContain(tableCurrent.encodeObjectKey(getTarget(number))), "key %d", number)
+	}
+	falsePositiveCount := 0
+	for number := keyCount; number < keyCount+deletedCount; number++ {
+		require.NotNil(t, oldView.readCachedCurrent(getTarget(number)), "key %d in the view before its deletion", number)
+		if filter.mayContain(tableCurrent.encodeObjectKey(getTarget(number))) {
+			falsePositiveCount++
+		}
+	}
+	require.Less(t, falsePositiveCount, deletedCount/10)
+}
+
+// tableReads counts the reads of table files, and makes each take delay.
+type tableReads struct {
+	delay, totalCount, runningCount, maxRunningCount atomic.Int64
+}
+
+func (r *tableReads) observeOperation(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+		r.totalCount.Add(1)
+		runningCount := r.runningCount.Add(1)
+		for seen := r.maxRunningCount.Load(); seen < runningCount; seen = r.maxRunningCount.Load() {
+			r.maxRunningCount.CompareAndSwap(seen, runningCount)
+		}
+		time.Sleep(time.Duration(r.delay.Load()))
+		r.runningCount.Add(-1)
+	}
+	return nil
+}
+
+// coldKeyCount rows exceed the block cache of newColdFixture many times.
+const coldKeyCount = 40_000
+
+// newColdFixture returns a bucket with the even keys below 2*coldKeyCount, all in the last level.
+func newColdFixture(t *testing.T) (*fixture, model.BucketID, *tableReads) {
+	reads := new(tableReads)
+	config := Config{Directory: "/index", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(reads.observeOperation))}
+	config.CacheBytes = 1 << 20
+	index, err := Open(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, index.Close()) })
+	f := initializeFixture(t, index, 1, testPartitionCount, model.NewestFormat)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.commitMany(coldKeyCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(2*i)) })
+	require.NoError(t, f.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	f.keyFilters.discard()
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
+	f.waitForKeyFilter()
+	return f, bucket, reads
+}
+
+func TestNewKeysNeedNoTableRead(t *testing.T) {
+	const newKeyCount = 100
+	f, bucket, reads := newColdFixture(t)
+	var batch decodedBatch
+	for i := range newKeyCount {
+		batch.Commands = append(batch.Commands, f.buildPut(bucket, formatKey(i*2*coldKeyCount/newKeyCount+1)))
+	}
+	countBefore := reads.totalCount.Load()
+	require.NoError(t, f.readView(func(v *view) { require.Len(t, v.readReplacedRows([]*decodedBatch{&batch}), newKeyCount) }))
+	require.Less(t, reads.totalCount.Load()-countBefore, int64(newKeyCount/2))
+}
+
+func TestColdLookupsOfOneBatchOverlap(t *testing.T) {
+	const lookupCount = 16
+	f, _, reads := newColdFixture(t)
+	lookups := make([]indexquery.ResolveQuery, lookupCount)
+	for i := range lookups {
+		lookups[i] = indexquery.ResolveQuery{Bucket: "photos", Key: formatKey(i * 2 * coldKeyCount / lookupCount)}
+	}
+	reads.delay.Store(int64(20 * time.Millisecond))
+	reads.maxRunningCount.Store(0)
+	results, _, _, err := f.LookUp(lookups)
+	require.NoError(t, err)
+	for i, result := range results {
+		require.Equal(t, lookups[i].Key, result.Object.Key)
+	}
+	require.Greater(t, reads.maxRunningCount.Load(), int64(2))
+}
