@@ -90,7 +90,7 @@ func (i *Inspector) FindHolders(ctx context.Context, blobs []StoredBlob, nodes [
 func (i *Inspector) LocateBlobs() ([]StoredBlob, error) {
 	ctx, cancel := context.WithTimeout(i.cluster.t.Context(), copyCheckTimeout)
 	defer cancel()
-	placement, err := i.client.RefreshMap(ctx)
+	placementMap, err := i.client.RefreshMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (i *Inspector) LocateBlobs() ([]StoredBlob, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes := slices.DeleteFunc(slices.Collect(placement.Nodes()), func(node *ring.Node) bool { return node.Health.IsDown })
+	nodes := slices.DeleteFunc(slices.Collect(placementMap.Nodes()), func(node *ring.Node) bool { return node.Health.IsDown })
 	if err := i.FindHolders(ctx, blobs, nodes); err != nil {
 		return nil, err
 	}

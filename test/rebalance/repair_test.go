@@ -88,12 +88,12 @@ func TestWritesContinueWithOneRackOut(t *testing.T) {
 	cluster.WaitUntilSettled()
 	load.StopAndVerify()
 	requireBalanced(t, cluster)
-	placement, err := cluster.ConnectMetadata().RefreshMap(t.Context())
+	placementMap, err := cluster.ConnectMetadata().RefreshMap(t.Context())
 	require.NoError(t, err)
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		racks := map[string]bool{}
 		for _, owner := range partition.Owners {
-			racks[placement.GetNode(owner.Node).Rack] = true
+			racks[placementMap.GetNode(owner.Node).Rack] = true
 		}
 		require.Len(t, racks, 3, "partition %d", partition.ID)
 	}

@@ -52,11 +52,11 @@ func TestRepairCopiesBlobsOfDeadSubstitutes(t *testing.T) {
 		content = bucket.PutRandomObject("photo", 1000)
 		resolution, err := client.Resolve(t.Context(), "", "photos", "photo", model.LatestVersion)
 		require.NoError(t, err)
-		placement, err := client.RefreshMap(t.Context())
+		placementMap, err := client.RefreshMap(t.Context())
 		require.NoError(t, err)
-		for _, owner := range placement.LocateBlob(resolution.Object.Blobs[0].ID).Owners {
+		for _, owner := range placementMap.LocateBlob(resolution.Object.Blobs[0].ID).Owners {
 			if owner.SubstituteFor != 0 {
-				substituteName = placement.GetNode(owner.Node).Name
+				substituteName = placementMap.GetNode(owner.Node).Name
 			}
 		}
 	}

@@ -128,12 +128,12 @@ func TestEmptyFormerOwnersAreNoCopiesAfterARestore(t *testing.T) {
 		cluster.WaitForState(name, "up")
 	}
 	client := cluster.ConnectMetadata()
-	placement, err := client.RefreshMap(t.Context())
+	placementMap, err := client.RefreshMap(t.Context())
 	require.NoError(t, err)
 	var change ring.Change
-	for partition := range placement.Partitions() {
+	for partition := range placementMap.Partitions() {
 		// The nodes that the backup does not know have registered as 4 to 6.
-		change.Moves = append(change.Moves, ringtest.NewMove(placement, partition.ID, 4, 5, 6))
+		change.Moves = append(change.Moves, ringtest.NewMove(placementMap, partition.ID, 4, 5, 6))
 	}
 	// Two of them are stopped, so that they cannot confirm the copies that they have.
 	cluster.Pause(cluster.newNames[1:]...)

@@ -66,7 +66,7 @@ func (s *simulation) checkMembers() error {
 func (s *simulation) checkIndexCollected() error {
 	for _, record := range s.oracle.indexed {
 		if record.state != blobLive {
-			return fmt.Errorf("blob %s is still staged or doomed", record.id)
+			return fmt.Errorf("blob %s is still staged or pending deletion", record.id)
 		}
 	}
 	return nil
@@ -85,7 +85,7 @@ func (s *simulation) checkSettled() error {
 
 // checkDisks returns nil if each blob has N intact copies on running owners, and no disk holds anything else.
 func (s *simulation) checkDisks() error {
-	placement := s.oracle.reference.GetMap()
+	placementMap := s.oracle.reference.GetMap()
 	copyCount := 0
 	for _, node := range s.dataNodes {
 		if node.isRemoved {
@@ -93,7 +93,7 @@ func (s *simulation) checkDisks() error {
 		}
 		var record *ring.Node
 		if node.running != nil {
-			record = placement.FindNodeByDisk(node.running.registration.Disk)
+			record = placementMap.FindNodeByDisk(node.running.registration.Disk)
 		}
 		if record == nil || record.StartID != node.running.registration.StartID {
 			return fmt.Errorf("%s is not registered", node.name)
@@ -103,8 +103,8 @@ func (s *simulation) checkDisks() error {
 		}
 		var flipped []model.BlobID
 		for _, id := range slices.SortedFunc(maps.Keys(node.disk.blobs), model.BlobID.Compare) {
-			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || placement.LocateBlob(id).FindOwner(record.ID) == nil {
-				return fmt.Errorf("%s keeps the orphan %s of partition %d", node.name, id, placement.LocateBlob(id).ID)
+			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || placementMap.LocateBlob(id).FindOwner(record.ID) == nil {
+				return fmt.Errorf("%s keeps the orphan %s of partition %d", node.name, id, placementMap.LocateBlob(id).ID)
 			}
 			if node.disk.flipped[id] {
 				flipped = append(flipped, id)

@@ -131,7 +131,7 @@ func (s *simulation) checkProtectedBlobsAreReadable() (err error) {
 	for _, id := range slices.SortedFunc(maps.Keys(s.oracle.protectedBlobs), model.BlobID.Compare) {
 		object.Blobs = append(object.Blobs, model.BlobRef{ID: id, Size: uint32(len(s.oracle.contents[id]))})
 	}
-	s.operator.placement = s.waitForLeader().index.GetMap()
+	s.operator.placementMap = s.waitForLeader().index.GetMap()
 	s.runOperatorTask(func() error {
 		err = s.operator.readObject(object)
 		return nil

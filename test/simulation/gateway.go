@@ -27,7 +27,7 @@ const (
 type gateway struct {
 	*metaClient
 	selector         *dataclient.NodeSelector
-	placement        *ring.Map
+	placementMap     *ring.Map
 	placementLineage model.Lineage
 	bucket           model.BucketID
 }

@@ -18,7 +18,7 @@ const minBlobBytes, maxBlobBytes = 16, 200
 
 // refreshMap replaces the gateway's map by a current one.
 func (g *gateway) refreshMap() error {
-	base, baseLineage, epoch := g.placement, g.placementLineage, model.Epoch(0)
+	base, baseLineage, epoch := g.placementMap, g.placementLineage, model.Epoch(0)
 	if base != nil && baseLineage == g.GetState().Lineage {
 		epoch = base.Epoch()
 	}
@@ -27,10 +27,10 @@ func (g *gateway) refreshMap() error {
 	case err != nil:
 		return err
 	case epoch == 0:
-		g.placement, err = ring.LoadMap(results[0].Map)
+		g.placementMap, err = ring.LoadMap(results[0].Map)
 		g.placementLineage = state.Lineage
 	case state.Lineage == baseLineage && state.Epoch > epoch:
-		g.placement, err = base.ApplyDelta(results[0].Map)
+		g.placementMap, err = base.ApplyDelta(results[0].Map)
 	}
 	requireSuccess(err, "update the map")
 	return nil
@@ -56,7 +56,7 @@ func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.Placement, err
 	blob := model.BlobRef{Size: uint32(len(data)), CRC: model.ComputeCRC(data)}
 	w := &blobWrite{gateway: g, key: key, data: data, plan: g.selector.PlanWrite(g.now, blob), wake: func(struct{}) {}}
 	for {
-		step := w.plan.Advance(g.now, g.placement, g.GetState().Generation)
+		step := w.plan.Advance(g.now, g.placementMap, g.GetState().Generation)
 		isRepeated := len(step.Calls) > 0 && w.first.Ref.Size != 0
 		for _, call := range step.Calls {
 			w.sendCall(call)
@@ -92,7 +92,7 @@ func (w *blobWrite) awaitOutcome(timeout time.Duration) {
 func (w *blobWrite) sendCall(call dataclient.WriteCall) {
 	blob := blobstore.Blob{Ref: call.GetBlob(), Bucket: bucketName, Key: w.key, Data: w.data}
 	if w.first.Ref.Size == 0 {
-		w.first = dataclient.StoredBlob{Ref: blob.Ref, Placement: indexcmd.Placement{Epoch: w.placement.Epoch()}}
+		w.first = dataclient.StoredBlob{Ref: blob.Ref, Placement: indexcmd.Placement{Epoch: w.placementMap.Epoch()}}
 	}
 	w.oracle.contents[blob.Ref.ID] = w.data
 	target := w.findDataNode(call.GetNode().Address)
@@ -109,9 +109,9 @@ func (w *blobWrite) sendCall(call dataclient.WriteCall) {
 }
 
 func (g *gateway) readObject(object *model.Object) (err error) {
-	placement := g.placement
+	placementMap := g.placementMap
 	for _, blob := range object.Blobs {
-		holders, _ := placement.AppendReadOrder(nil, placement.LocateBlob(blob.ID))
+		holders, _ := placementMap.AppendReadOrder(nil, placementMap.LocateBlob(blob.ID))
 		var data []byte
 		err = model.Errorf(model.CodeUnavailable, "the partition has no holder")
 		for index := 0; index < len(holders) && err != nil; index++ {

@@ -23,8 +23,8 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 		return nil, err
 	}
 	state := g.GetState()
-	isUnusable := g.placement == nil || g.placementLineage != state.Lineage
-	if isUnusable || (state.Epoch > g.placement.Epoch() && !g.drawChance(g.oldMapRate)) {
+	isUnusable := g.placementMap == nil || g.placementLineage != state.Lineage
+	if isUnusable || (state.Epoch > g.placementMap.Epoch() && !g.drawChance(g.oldMapRate)) {
 		err = g.refreshMap()
 	}
 	return object, err

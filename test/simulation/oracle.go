@@ -63,8 +63,8 @@ type committedEntry struct {
 	model.Proposal
 	result []byte
 	// placement and floor are those after the entry.
-	placement *ring.Map
-	floor     model.Generation
+	placementMap *ring.Map
+	floor        model.Generation
 }
 
 type batchID struct{ session, sequence uint64 }
@@ -147,7 +147,7 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	results, err := o.reference.Apply([]model.Proposal{proposal}, model.AppliedPosition{Index: proposal.Index})
 	requireSuccess(err, "apply a proposal to the reference")
 	state := o.reference.GetState()
-	o.log = append(o.log, committedEntry{Proposal: proposal, result: results[0], placement: o.reference.GetMap(), floor: state.Floor})
+	o.log = append(o.log, committedEntry{Proposal: proposal, result: results[0], placementMap: o.reference.GetMap(), floor: state.Floor})
 	o.lastIndex = proposal.Index
 	_, _ = o.traceHash.Write(proposal.Data)
 

@@ -16,7 +16,7 @@ type blobState uint8
 const (
 	blobStaged blobState = iota
 	blobLive
-	blobDoomed
+	blobPendingDeletion
 	blobPurged
 )
 
@@ -25,27 +25,27 @@ type blobRecord struct {
 	id     model.BlobID
 	state  blobState
 	upload model.UploadID
-	// releasedIn is the generation in which the blob was staged or doomed.
+	// releasedIn is the generation in which the blob was staged or released.
 	releasedIn model.Generation
 }
 
 // stageBlob checks a blob that the index has just accepted.
 func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexcmd.Placement) {
-	state, placement := o.reference.GetState(), o.reference.GetMap()
+	state, placementMap := o.reference.GetState(), o.reference.GetMap()
 	if o.blobs[id] != nil {
 		reportViolation("I2: blob %s entered the index twice", id)
 	}
 	if id.Generation()+model.GenerationsPerGrace < state.Generation {
 		reportViolation("I4: blob %s entered the index in generation %d", id, state.Generation)
 	}
-	for _, owner := range placement.LocateBlob(id).Owners {
-		if node := placement.GetNode(owner.Node); !slices.Contains(proof.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
+	for _, owner := range placementMap.LocateBlob(id).Owners {
+		if node := placementMap.GetNode(owner.Node); !slices.Contains(proof.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
 			reportViolation("I1: blob %s entered the index without an acknowledgement from incarnation %d of %s", id, node.Incarnation, node.Name)
 		}
 	}
 	record := &blobRecord{id: id, upload: upload, releasedIn: state.Generation}
 	o.blobs[id], o.indexed = record, append(o.indexed, record)
-	o.checkBlobCopies(placement, id)
+	o.checkBlobCopies(placementMap, id)
 }
 
 func (o *oracle) linkBlobs(blobs []model.BlobRef, upload model.UploadID) {
@@ -85,7 +85,7 @@ func (o *oracle) completeUpload(command *indexcmd.CompleteUpload) model.Object {
 
 func (o *oracle) doomBlobs(blobs []model.BlobRef) {
 	for _, blob := range blobs {
-		o.blobs[blob.ID].state, o.blobs[blob.ID].releasedIn = blobDoomed, o.reference.GetState().Generation
+		o.blobs[blob.ID].state, o.blobs[blob.ID].releasedIn = blobPendingDeletion, o.reference.GetState().Generation
 	}
 }
 
@@ -116,18 +116,18 @@ func (o *oracle) observePurge() {
 }
 
 func (o *oracle) checkCopies() {
-	placement := o.reference.GetMap()
+	placementMap := o.reference.GetMap()
 	for _, record := range o.indexed {
-		o.checkBlobCopies(placement, record.id)
+		o.checkBlobCopies(placementMap, record.id)
 	}
 }
 
 // checkBlobCopies requires N copies among the holders, counting those that a fault has destroyed
 // (P1, P5), and a copy on each running owner that has confirmed (I3).
-func (o *oracle) checkBlobCopies(placement *ring.Map, id model.BlobID) {
-	partition, copyCount := placement.LocateBlob(id), 0
+func (o *oracle) checkBlobCopies(placementMap *ring.Map, id model.BlobID) {
+	partition, copyCount := placementMap.LocateBlob(id), 0
 	for _, holder := range partition.ListHolders() {
-		node := placement.GetNode(holder)
+		node := placementMap.GetNode(holder)
 		disk := o.disks[node.Disk]
 		if disk.blobs[id] || disk.flipped[id] {
 			copyCount++
@@ -187,14 +187,14 @@ func (o *oracle) observeStore(d *dataProcess) {
 			continue
 		}
 		view, record := o.log[max(1, o.countEntriesUpTo(d.viewIndex))-1], o.blobs[id]
-		switch node := view.placement.FindNodeByDisk(d.registration.Disk); {
+		switch node := view.placementMap.FindNodeByDisk(d.registration.Disk); {
 		case id.Generation() >= view.floor:
 			reportViolation("I5: %s deleted blob %s, which is not below the floor %d", d.host.name, id, view.floor)
 		case record == nil:
 			o.countPath(pathOrphanDeleted)
 		case record.state == blobPurged:
 			o.countPath(pathPurgedDeleted)
-		case node != nil && view.placement.LocateBlob(id).IsHolder(node.ID):
+		case node != nil && view.placementMap.LocateBlob(id).IsHolder(node.ID):
 			reportViolation("I5: %s deleted the indexed blob %s of a partition that it holds", d.host.name, id)
 		default:
 			o.countPath(pathMovedDeleted)

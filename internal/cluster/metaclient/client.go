@@ -63,7 +63,7 @@ type Client struct {
 	hedgeFloor time.Duration
 	operator   string
 
-	placement atomic.Pointer[cachedMap]
+	currentMap atomic.Pointer[cachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
 	mapOutdated chan struct{}
 
@@ -92,7 +92,7 @@ func New(config Config) *Client {
 		c.hedgeFloor = backgroundHedgeDelay
 	}
 	c.transport.UseRelays(c.listRelays)
-	c.placement.Store(&cachedMap{})
+	c.currentMap.Store(&cachedMap{})
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
 	c.commitPipeline.getMinInterval = func() time.Duration { return c.getPacing().CommitInterval }
 	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)

@@ -37,7 +37,7 @@ func (e networkEnvironment) LookUpWithReadIndex(
 
 func (e networkEnvironment) HandleState(state *indexquery.State) {
 	e.client.router.updateGroup(state.Leader, state.Members)
-	if !e.client.placement.Load().isCurrent(state) {
+	if !e.client.currentMap.Load().isCurrent(state) {
 		wait.Notify(e.client.mapOutdated)
 	}
 }

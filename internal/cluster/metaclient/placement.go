@@ -10,16 +10,16 @@ import (
 
 // cachedMap is a placement map and the lineage in which its epoch counts.
 type cachedMap struct {
-	lineage   model.Lineage
-	placement *ring.Map
+	lineage      model.Lineage
+	placementMap *ring.Map
 }
 
 func (m *cachedMap) isCurrent(state *indexquery.State) bool {
-	return m.placement != nil && m.lineage == state.Lineage && m.placement.Epoch() >= state.Epoch
+	return m.placementMap != nil && m.lineage == state.Lineage && m.placementMap.Epoch() >= state.Epoch
 }
 
 // GetMap returns the cached placement map, which is nil until the first one has arrived.
-func (c *Client) GetMap() *ring.Map { return c.placement.Load().placement }
+func (c *Client) GetMap() *ring.Map { return c.currentMap.Load().placementMap }
 
 // RefreshMap returns a placement map that is at least as new as the call.
 func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
@@ -27,16 +27,16 @@ func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return refreshed.placement, nil
+	return refreshed.placementMap, nil
 }
 
 // fetchMap never runs concurrently with itself.
 func (c *Client) fetchMap(ctx context.Context, _ []struct{}) (*cachedMap, error) {
-	cached := c.placement.Load()
+	cached := c.currentMap.Load()
 	for {
 		var since model.Epoch
-		if cached.placement != nil {
-			since = cached.placement.Epoch()
+		if cached.placementMap != nil {
+			since = cached.placementMap.Epoch()
 		}
 		result, state, err := c.Query(ctx, indexquery.Query{MapSince: &since})
 		if err != nil {
@@ -45,9 +45,9 @@ func (c *Client) fetchMap(ctx context.Context, _ []struct{}) (*cachedMap, error)
 		refreshed := &cachedMap{lineage: state.Lineage}
 		switch {
 		case since == 0:
-			refreshed.placement, err = ring.LoadMap(result.Map)
+			refreshed.placementMap, err = ring.LoadMap(result.Map)
 		case state.Lineage == cached.lineage:
-			refreshed.placement, err = cached.placement.ApplyDelta(result.Map)
+			refreshed.placementMap, err = cached.placementMap.ApplyDelta(result.Map)
 		default: // The index was restored, so the delta does not fit the cached map.
 			cached = &cachedMap{}
 			continue
@@ -55,7 +55,7 @@ func (c *Client) fetchMap(ctx context.Context, _ []struct{}) (*cachedMap, error)
 		if err != nil {
 			return nil, err
 		}
-		c.placement.Store(refreshed)
+		c.currentMap.Store(refreshed)
 		return refreshed, nil
 	}
 }
@@ -67,7 +67,7 @@ func (c *Client) followMap(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !c.placement.Load().isCurrent(c.state.Load()) {
+		if !c.currentMap.Load().isCurrent(c.state.Load()) {
 			_, _ = c.RefreshMap(ctx) // After a failure, the next state triggers another attempt.
 		}
 	}

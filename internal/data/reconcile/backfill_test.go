@@ -12,7 +12,7 @@ import (
 )
 
 func (f *fixture) isConfirmed(id model.NodeID, ref model.BlobRef) bool {
-	return f.placement.IsConfirmed(*f.placement.LocateBlob(ref.ID).FindOwner(id))
+	return f.placementMap.IsConfirmed(*f.placementMap.LocateBlob(ref.ID).FindOwner(id))
 }
 
 func TestMoveCopiesEachBlobOnceAndThenDropsTheOldCopies(t *testing.T) {

@@ -37,11 +37,11 @@ type fixture struct {
 	random *rand.Rand
 	nodes  []*testNode
 
-	state       indexquery.State
-	settings    model.Settings
-	placement   *ring.Map
-	blobs       map[model.BlobID]model.BlobRef
-	deletionLog map[model.Generation][]model.BlobID
+	state        indexquery.State
+	settings     model.Settings
+	placementMap *ring.Map
+	blobs        map[model.BlobID]model.BlobRef
+	deletionLog  map[model.Generation][]model.BlobID
 	// expiredBelow is the first generation whose deletion log is kept.
 	expiredBelow model.Generation
 	// editAnswer, if set, changes each answer of the index before it is returned.
@@ -63,10 +63,10 @@ type testNode struct {
 
 // newFixture returns a cluster in which nodes 1 and 2 own every partition.
 func newFixture(t require.TestingT, nodeCount int) *fixture {
-	placement, err := ring.NewMap(testPartitionCount, testReplicaCount)
+	placementMap, err := ring.NewMap(testPartitionCount, testReplicaCount)
 	require.NoError(t, err)
 	f := &fixture{
-		t: t, now: time.Unix(1e9, 0), source: rand.NewChaCha8([32]byte{}), placement: placement,
+		t: t, now: time.Unix(1e9, 0), source: rand.NewChaCha8([32]byte{}), placementMap: placementMap,
 		state:    indexquery.State{Cluster: 7, Lineage: 1, Generation: 20, Floor: 20 - model.GenerationsPerGrace},
 		settings: model.Settings{GCGrace: testGrace, CollectionEnabled: true},
 		blobs:    map[model.BlobID]model.BlobRef{}, deletionLog: map[model.Generation][]model.BlobID{},
@@ -117,7 +117,7 @@ func (f *fixture) changeMap(change ring.Change) {
 }
 
 func (f *fixture) move(partition model.PartitionID, owners ...model.NodeID) {
-	move := ring.Move{Partition: partition, ChangedEpoch: f.placement.GetPartition(partition).ChangedEpoch}
+	move := ring.Move{Partition: partition, ChangedEpoch: f.placementMap.GetPartition(partition).ChangedEpoch}
 	for _, owner := range owners {
 		move.Owners = append(move.Owners, ring.Claim{Node: owner})
 	}
@@ -138,7 +138,7 @@ func (f *fixture) writeOrphan(size int) model.BlobRef {
 	_, _ = f.source.Read(data)
 	partition := model.PartitionID(f.random.IntN(testPartitionCount))
 	ref := model.BlobRef{ID: model.NewBlobID(f.state.Generation, partition, testPartitionCount, entropy), Size: uint32(size), CRC: model.ComputeCRC(data)}
-	for _, owner := range f.placement.GetPartition(partition).Owners {
+	for _, owner := range f.placementMap.GetPartition(partition).Owners {
 		f.storeBlob(owner.Node, blobstore.Blob{Ref: ref, Bucket: "photos", Key: ref.ID.String(), Descriptor: ref.ID[8:], Data: data})
 	}
 	return ref
@@ -199,9 +199,9 @@ func (f *fixture) passGrace() { f.passGenerations(model.GenerationsPerGrace + 2)
 
 func (f *fixture) sendHeartbeat(node *testNode) {
 	reply := &wire.HeartbeatReply{State: f.state, Settings: f.settings}
-	if node.epoch != f.placement.Epoch() {
-		node.epoch = f.placement.Epoch()
-		reply.Assignment = f.placement.BuildAssignment(f.placement.GetNode(node.id), f.placement.Partitions())
+	if node.epoch != f.placementMap.Epoch() {
+		node.epoch = f.placementMap.Epoch()
+		reply.Assignment = f.placementMap.BuildAssignment(f.placementMap.GetNode(node.id), f.placementMap.Partitions())
 	}
 	node.reconciler.ObserveHeartbeat(reply)
 }
@@ -242,8 +242,8 @@ func (f *fixture) hasBlob(id model.NodeID, ref model.BlobRef) bool {
 // requireConverged checks that every owner is confirmed and that the disks hold exactly the
 // indexed blobs of their partitions, intact and with their names.
 func (f *fixture) requireConverged() {
-	for partition := range f.placement.Partitions() {
-		require.Equal(f.t, testReplicaCount, f.placement.CountConfirmedOwners(partition), "partition %+v", partition)
+	for partition := range f.placementMap.Partitions() {
+		require.Equal(f.t, testReplicaCount, f.placementMap.CountConfirmedOwners(partition), "partition %+v", partition)
 		require.Empty(f.t, partition.FormerOwners)
 		for _, node := range f.nodes {
 			var expected, stored []model.BlobRef
@@ -269,11 +269,11 @@ func (f *fixture) Commit(_ context.Context, command indexcmd.Command) (indexcmd.
 		f.confirmCount++
 	}
 	var err error
-	f.placement, err = f.placement.Apply(command.MapChange, ring.Environment{
+	f.placementMap, err = f.placementMap.Apply(command.MapChange, ring.Environment{
 		Format:           model.NewestFormat,
 		IsPartitionEmpty: func(id model.PartitionID) bool { return len(f.listIndexed(id)) == 0 },
 	})
-	f.state.Epoch, f.state.Index = f.placement.Epoch(), f.state.Index+1
+	f.state.Epoch, f.state.Index = f.placementMap.Epoch(), f.state.Index+1
 	return indexcmd.CommandResult{}, err
 }
 
@@ -299,9 +299,9 @@ func (f *fixture) QueryAll(_ context.Context, queries []indexquery.Query) ([]ind
 }
 
 func (f *fixture) readPartition(query *indexquery.PartitionQuery) *indexquery.PartitionPage {
-	record := f.placement.GetPartition(query.Partition)
+	record := f.placementMap.GetPartition(query.Partition)
 	page := &indexquery.PartitionPage{Record: *record}
-	page.Holders, _ = f.placement.AppendReadOrder(nil, record)
+	page.Holders, _ = f.placementMap.AppendReadOrder(nil, record)
 	for _, ref := range f.listIndexed(query.Partition) {
 		switch {
 		case ref.ID.Compare(query.From) < 0:
@@ -332,7 +332,7 @@ func (f *fixture) readDeletions(query *indexquery.DeletionsQuery) *indexquery.De
 func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(FetchOutcome)) {
 	for _, index := range f.random.Perm(len(fetches)) {
 		request := fetches[index].Request
-		node := f.getNode(f.placement.FindNodeByDisk(request.DiskID).ID)
+		node := f.getNode(f.placementMap.FindNodeByDisk(request.DiskID).ID)
 		if node.isUnreachable {
 			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeUnavailable, "connection refused")})
 			continue

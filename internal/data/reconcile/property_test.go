@@ -14,12 +14,12 @@ import (
 // requireReplicas checks promise P5 and the meaning of a confirmation.
 func (f *fixture) requireReplicas() {
 	for _, ref := range f.blobs {
-		partition, copyCount := f.placement.LocateBlob(ref.ID), 0
+		partition, copyCount := f.placementMap.LocateBlob(ref.ID), 0
 		for _, holder := range partition.ListHolders() {
 			if f.hasBlob(holder, ref) {
 				copyCount++
 			} else if owner := partition.FindOwner(holder); owner != nil {
-				require.False(f.t, f.placement.IsConfirmed(*owner), "node %d is confirmed without blob %s", holder, ref.ID)
+				require.False(f.t, f.placementMap.IsConfirmed(*owner), "node %d is confirmed without blob %s", holder, ref.ID)
 			}
 		}
 		require.GreaterOrEqual(f.t, copyCount, testReplicaCount, "copies of blob %s", ref.ID)

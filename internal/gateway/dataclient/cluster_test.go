@@ -98,9 +98,9 @@ type fakeCluster struct {
 func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 	credentials := rpctest.NewCredentials(t)
 	cluster := &fakeCluster{nodes: map[model.NodeID]*fakeNode{}, transport: rpctest.NewClient(t, credentials)}
-	placement, err := ring.NewMap(256, testReplicaCount)
+	placementMap, err := ring.NewMap(256, testReplicaCount)
 	require.NoError(t, err)
-	cluster.current.Store(placement)
+	cluster.current.Store(placementMap)
 	for id := model.NodeID(1); int(id) <= nodeCount; id++ {
 		node, name := &fakeNode{}, fmt.Sprintf("data-%d", id)
 		var address string

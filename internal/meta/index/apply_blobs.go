@@ -43,7 +43,7 @@ func (t *transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Place
 	if t.newBlobs.mayContain(blob.ID) && !t.absentBlobs[blob.ID] && t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil {
 		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
 	}
-	return t.placement.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
+	return t.placementMap.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
 }
 
 func (t *transaction) insertBlob(blob model.BlobRef) {

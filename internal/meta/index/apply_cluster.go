@@ -15,7 +15,7 @@ func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexc
 	if cluster == 0 {
 		return model.Errorf(model.CodeInvalidArgument, "the cluster ID is zero")
 	}
-	placement, err := ring.NewMap(command.PartitionCount, command.ReplicaCount)
+	placementMap, err := ring.NewMap(command.PartitionCount, command.ReplicaCount)
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexc
 		t.adoptDisks(command.Adoption)
 	}
 	t.digests = make([]model.Digest, command.PartitionCount)
-	t.storeMap(placement)
+	t.storeMap(placementMap)
 	return t.upgradeFormat(command.Format)
 }
 
@@ -59,7 +59,7 @@ func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	}
 	isCollectionStarting := settings.CollectionEnabled && !t.Settings.CollectionEnabled
 	if t.Format >= model.Format2 && isCollectionStarting && !command.AllowUnverifiedCopies {
-		if err := t.placement.CheckCollectionSafety(); err != nil {
+		if err := t.placementMap.CheckCollectionSafety(); err != nil {
 			return err
 		}
 	}
@@ -77,12 +77,12 @@ func assignIfSet[Value any](destination, source *Value) {
 }
 
 func (t *transaction) changeMap(change *ring.Change) error {
-	next, err := t.placement.Apply(change, ring.Environment{
+	next, err := t.placementMap.Apply(change, ring.Environment{
 		Format:           t.Format,
 		IsCollectionOff:  !t.Settings.CollectionEnabled,
 		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].Count == 0 },
 	})
-	if next != t.placement {
+	if next != t.placementMap {
 		t.storeMap(next)
 	}
 	return err
@@ -96,5 +96,5 @@ func (t *transaction) storeMap(next *ring.Map) {
 	for _, partition := range delta.Partitions {
 		t.setRecord(tablePartition.encodeNumber(uint64(partition.ID)), partition)
 	}
-	t.placement, t.MapHeader = next, delta.Header
+	t.placementMap, t.MapHeader = next, delta.Header
 }

@@ -101,7 +101,7 @@ func (x *Index) Close() error {
 func (x *Index) GetState() indexquery.State { return x.state.Load().buildWireState() }
 
 // GetMap returns the placement map of the newest view, or nil before the cluster is initialized.
-func (x *Index) GetMap() *ring.Map { return x.state.Load().placement }
+func (x *Index) GetMap() *ring.Map { return x.state.Load().placementMap }
 
 // GetSettings returns the settings of the newest view.
 func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }

@@ -76,7 +76,7 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 	case query.Settings:
 		result.Settings = &v.Settings
 	case query.MapSince != nil:
-		result.Map = v.placement.DeltaSince(*query.MapSince)
+		result.Map = v.placementMap.DeltaSince(*query.MapSince)
 	case query.Partition != nil:
 		result.Partition, err = v.readPartition(query.Partition)
 	case query.Deletions != nil:

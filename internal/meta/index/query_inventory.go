@@ -11,9 +11,9 @@ import (
 const maxInventoryCount = 1 << 14
 
 func (v *view) checkPartition(partition model.PartitionID) error {
-	if !v.placement.HasPartition(partition) {
+	if !v.placementMap.HasPartition(partition) {
 		return model.Errorf(model.CodeInvalidArgument, "the partition is %d, expected less than %d",
-			partition, v.placement.PartitionCount())
+			partition, v.placementMap.PartitionCount())
 	}
 	return nil
 }
@@ -22,11 +22,11 @@ func (v *view) readPartition(query *indexquery.PartitionQuery) (*indexquery.Part
 	if err := v.checkPartition(query.Partition); err != nil {
 		return nil, err
 	}
-	record := v.placement.GetPartition(query.Partition)
+	record := v.placementMap.GetPartition(query.Partition)
 	page := &indexquery.PartitionPage{Record: *record}
-	page.Holders, _ = v.placement.AppendReadOrder(nil, record)
+	page.Holders, _ = v.placementMap.AppendReadOrder(nil, record)
 	if query.IncludeOtherNodes {
-		page.OtherNodes = v.placement.ListOtherNodes(record)
+		page.OtherNodes = v.placementMap.ListOtherNodes(record)
 	}
 	if query.IncludeDigest {
 		page.DigestBefore = v.decodeDigest(v.get(tableDigest.encodeNumber(uint64(query.Partition))))

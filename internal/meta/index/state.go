@@ -58,8 +58,8 @@ type header struct {
 // number of objects. A copy shares only immutable values with the original.
 type state struct {
 	header
-	// placement is nil until Initialize has been applied.
-	placement *ring.Map
+	// placementMap is nil until Initialize has been applied.
+	placementMap *ring.Map
 	*configRecords
 	dataKeys dataKeySet
 }
@@ -141,13 +141,13 @@ func loadState(rows *rowReader) *state {
 		loaded.accessKeys[key.ID] = key
 	}
 	loaded.dataKeys = loadDataKeys(rows)
-	placement, err := ring.LoadMap(&ring.Delta{
+	placementMap, err := ring.LoadMap(&ring.Delta{
 		Header:     loaded.MapHeader,
 		Nodes:      loadRecords[ring.Node](rows, tableNode),
 		Partitions: loadRecords[ring.Partition](rows, tablePartition),
 	})
 	rows.recordError(err)
-	loaded.placement = placement
+	loaded.placementMap = placementMap
 	return loaded
 }
 

@@ -157,8 +157,8 @@ func (x *Index) StartLineage(position model.AppliedPosition) error {
 	err := x.runTransaction(position, func(t *transaction) {
 		t.Lineage = max(t.Lineage+1, model.Lineage(time.Now().UnixMilli()))
 		t.Settings.CollectionEnabled = false
-		if t.placement != nil {
-			t.storeMap(t.placement.RevokeAllConfirmations(t.Format))
+		if t.placementMap != nil {
+			t.storeMap(t.placementMap.RevokeAllConfirmations(t.Format))
 		}
 		t.LastID += restoreIDGap
 		t.ConfigVersion++

@@ -81,8 +81,8 @@ type request struct {
 	checkDocument func([]byte) error
 }
 
-// workspace is the scratch memory of one request in flight.
-type workspace struct {
+// requestBuffers is the scratch memory of one request in flight.
+type requestBuffers struct {
 	signer   signer
 	path     []byte
 	buffer   []byte
@@ -95,7 +95,7 @@ type client struct {
 	endpoints    []*endpoint
 	payloads     payloadSource
 	requestCount atomic.Uint64
-	workspaces   sync.Pool
+	bufferPool   sync.Pool
 }
 
 func newClient(target *Target, largestObjectSize int64) (*client, error) {
@@ -107,8 +107,8 @@ func newClient(target *Target, largestObjectSize int64) (*client, error) {
 		return nil, fmt.Errorf("bucket %q must be 3 to 63 lowercase letters, digits, dots and hyphens", target.Bucket)
 	}
 	c := &client{target: target, payloads: newPayloadSource()}
-	c.workspaces.New = func() any {
-		return &workspace{signer: signer{target: target}, buffer: make([]byte, maxRequestHeadSize+min(largestObjectSize, maxTransferSize))}
+	c.bufferPool.New = func() any {
+		return &requestBuffers{signer: signer{target: target}, buffer: make([]byte, maxRequestHeadSize+min(largestObjectSize, maxTransferSize))}
 	}
 	for _, text := range target.Endpoints {
 		server, err := newEndpoint(text, target)
@@ -122,14 +122,14 @@ func newClient(target *Target, largestObjectSize int64) (*client, error) {
 
 // sendRequest performs the request, with retries.
 func (c *client) sendRequest(call *request) error {
-	scratch := c.workspaces.Get().(*workspace)
-	defer c.workspaces.Put(scratch)
+	buffers := c.bufferPool.Get().(*requestBuffers)
+	defer c.bufferPool.Put(buffers)
 	sequence := c.requestCount.Add(1)
 	if c.target.PrefersIdleEndpoints {
 		sequence = c.findIdlestEndpoint(sequence)
 	}
 	for retry := 0; ; retry++ {
-		err := c.sendToEndpoint(c.endpoints[(sequence+uint64(retry))%uint64(len(c.endpoints))], call, scratch)
+		err := c.sendToEndpoint(c.endpoints[(sequence+uint64(retry))%uint64(len(c.endpoints))], call, buffers)
 		if err == nil || retry >= c.target.Retries || !isRetryable(err) {
 			return err
 		}
@@ -152,74 +152,74 @@ func (c *client) findIdlestEndpoint(sequence uint64) (idlest uint64) {
 
 // sendToEndpoint makes one attempt. Like every HTTP client, it repeats the request on a new
 // connection if a reused one turns out to be closed.
-func (c *client) sendToEndpoint(server *endpoint, call *request, scratch *workspace) error {
+func (c *client) sendToEndpoint(server *endpoint, call *request, buffers *requestBuffers) error {
 	server.activeCount.Add(1)
 	defer server.activeCount.Add(-1)
 	now := time.Now()
 	deadline := now.Add(c.target.Timeout)
-	scratch.signer.setTime(now)
-	for link := server.takeConnection(); ; link = nil {
-		isReused := link != nil
+	buffers.signer.setTime(now)
+	for socket := server.takeConnection(); ; socket = nil {
+		isReused := socket != nil
 		if !isReused {
 			var err error
-			if link, err = server.dialConnection(deadline); err != nil {
+			if socket, err = server.dialConnection(deadline); err != nil {
 				return err
 			}
 		}
-		writeErr := link.SetDeadline(deadline)
+		writeErr := socket.SetDeadline(deadline)
 		if writeErr == nil {
-			writeErr = c.writeRequest(link, server.host, call, scratch)
+			writeErr = c.writeRequest(socket, server.host, call, buffers)
 		}
 		// A server that refuses an upload may answer and close before it has read the body.
-		head, err := readResponseHead(link.reader)
+		head, err := readResponseHead(socket.reader)
 		if err != nil {
-			link.Close()
+			socket.Close()
 			if isReused && head.status == 0 && !errors.Is(err, os.ErrDeadlineExceeded) {
 				continue
 			}
 			return errors.Join(writeErr, err)
 		}
-		isReusable, err := c.readResponse(link, head, call, scratch)
+		isReusable, err := c.readResponse(socket, head, call, buffers)
 		if isReusable && writeErr == nil {
-			server.releaseConnection(link)
+			server.releaseConnection(socket)
 		} else {
-			link.Close()
+			socket.Close()
 		}
 		return err
 	}
 }
 
-func (c *client) writeRequest(link *connection, host string, call *request, scratch *workspace) error {
-	scratch.path = appendStrings(scratch.path[:0], "/", c.target.Bucket)
+func (c *client) writeRequest(socket *connection, host string, call *request, buffers *requestBuffers) error {
+	buffers.path = appendStrings(buffers.path[:0], "/", c.target.Bucket)
 	if call.object.set != nil {
-		scratch.path = call.object.appendKey(append(scratch.path, '/'))
+		buffers.path = call.object.appendKey(append(buffers.path, '/'))
 	}
 	isUpload := call.method == http.MethodPut
 	payloadHash := unsignedPayload
 	if isUpload && c.target.SignPayload {
 		digest := sha256.New()
-		_ = c.payloads.writeObject(digest, scratch.buffer[:0], call.object) // A hash never fails.
+		_ = c.payloads.writeObject(digest, buffers.buffer[:0], call.object) // A hash never fails.
 		payloadHash = hex.EncodeToString(digest.Sum(nil))
 	}
-	head := scratch.signer.appendHead(scratch.buffer[:0], call.method, host, scratch.path, call.query, payloadHash)
+	head := buffers.signer.appendHead(buffers.buffer[:0], call.method, host, buffers.path, call.query, payloadHash)
 	if isUpload && c.target.IsChunked {
-		return c.writeChunkedObject(link, head, call.object)
+		return c.writeChunkedObject(socket, head, call.object)
 	}
 	if isUpload {
 		head = strconv.AppendInt(append(head, "Content-Type: image/jpeg\r\nContent-Length: "...), call.object.size, 10)
-		return c.payloads.writeObject(link, append(head, "\r\n\r\n"...), call.object)
+		return c.payloads.writeObject(socket, append(head, "\r\n\r\n"...), call.object)
 	}
 	if call.hasRange {
 		head = fmt.Appendf(head, "Range: bytes=%d-%d\r\n", call.offset, call.offset+call.length-1)
 	}
-	_, err := link.Write(append(head, "\r\n"...))
+	_, err := socket.Write(append(head, "\r\n"...))
 	return err
 }
 
 // writeChunkedObject completes head and sends the object as one chunk.
-func (c *client) writeChunkedObject(link *connection, head []byte, uploaded object) error {
+func (c *client) writeChunkedObject(socket *connection, head []byte, uploaded object) error {
 	head = fmt.Appendf(head, "Content-Type: image/jpeg\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n", uploaded.size)
-	err := c.payloads.writeObject(link, head, uploaded)
+	err := c.payloads.writeObject(socket, head, uploaded)
 	if err != nil {
 		return err
 	}
@@ -227,23 +227,23 @@ func (c *client) writeChunkedObject(link *connection, head []byte, uploaded obje
 	if uploaded.size > 0 {
 		ending += "0\r\n\r\n"
 	}
-	_, err = io.WriteString(link, ending)
+	_, err = io.WriteString(socket, ending)
 	return err
 }
 
 // readResponse reads the body and judges the answer.
-func (c *client) readResponse(link *connection, head responseHead, call *request, scratch *workspace) (isReusable bool, err error) {
+func (c *client) readResponse(socket *connection, head responseHead, call *request, buffers *requestBuffers) (isReusable bool, err error) {
 	isSuccess := head.status < http.StatusMultipleChoices
 	isDownload := isSuccess && call.method == http.MethodGet && call.object.set != nil
 	received, isEqual := int64(0), true
-	scratch.document = scratch.document[:0]
+	buffers.document = buffers.document[:0]
 	if call.method != http.MethodHead && head.status != http.StatusNoContent {
-		err = readResponseBody(link.reader, &head, scratch.buffer, func(data []byte) {
+		err = readResponseBody(socket.reader, &head, buffers.buffer, func(data []byte) {
 			if isDownload {
 				isEqual = isEqual && c.payloads.matchesBytes(data, call.object.id, call.offset+received)
 				received += int64(len(data))
-			} else if len(scratch.document) < maxDocumentSize {
-				scratch.document = append(scratch.document, data...)
+			} else if len(buffers.document) < maxDocumentSize {
+				buffers.document = append(buffers.document, data...)
 			}
 		})
 	}
@@ -253,13 +253,13 @@ func (c *client) readResponse(link *connection, head responseHead, call *request
 		err = fmt.Errorf("%w: the bytes differ from those written", errWrongAnswer)
 	case err != nil:
 	case !isSuccess:
-		err = &statusError{head.status, string(scratch.document)}
+		err = &statusError{head.status, string(buffers.document)}
 	case isDownload && received != call.length:
 		err = fmt.Errorf("%w: received %d bytes, expected %d", errWrongAnswer, received, call.length)
 	case call.method == http.MethodHead && call.object.set != nil && head.contentLength != call.object.size:
 		err = fmt.Errorf("%w: Content-Length is %d, expected %d", errWrongAnswer, head.contentLength, call.object.size)
 	case call.checkDocument != nil:
-		err = call.checkDocument(scratch.document)
+		err = call.checkDocument(buffers.document)
 	}
 	return isReusable, err
 }

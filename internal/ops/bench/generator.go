@@ -23,9 +23,9 @@ const (
 
 // Generator sends a workload to a target and remembers what was acknowledged, across runs.
 type Generator struct {
-	workload *parsedWorkload
-	client   *client
-	catalog  *catalog
+	workload    *parsedWorkload
+	client      *client
+	keySelector *keySelector
 
 	successCount atomic.Int64
 }
@@ -44,7 +44,7 @@ func NewGenerator(target Target, workload Workload) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Generator{workload: parsed, client: s3Client, catalog: newCatalog(parsed)}, nil
+	return &Generator{workload: parsed, client: s3Client, keySelector: newKeySelector(parsed)}, nil
 }
 
 // GetSuccessCount returns the number of timed requests that have succeeded, in all runs so far.
@@ -72,7 +72,7 @@ func (s Shard) getObjectIndex(position int) int { return s.Index + position*s.Co
 
 // Preload creates the bucket if it is missing, and writes one shard of the preloaded objects.
 func (g *Generator) Preload(ctx context.Context, shard Shard) error {
-	count, err := shard.countObjects(g.catalog.preloadedCount)
+	count, err := shard.countObjects(g.keySelector.preloadedCount)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (g *Generator) Preload(ctx context.Context, shard Shard) error {
 		return err
 	}
 	return g.runUntimed(ctx, count, func(position int) error {
-		return g.sendRequest(&request{method: http.MethodPut, object: g.catalog.preloaded.getObject(shard.getObjectIndex(position))})
+		return g.sendRequest(&request{method: http.MethodPut, object: g.keySelector.preloaded.getObject(shard.getObjectIndex(position))})
 	})
 }
 
@@ -98,7 +98,7 @@ func (g *Generator) createBucket() error {
 
 // CheckPreloaded returns an error unless the last preloaded object exists.
 func (g *Generator) CheckPreloaded(ctx context.Context) error {
-	call := newDownload(g.catalog.preloaded.getObject(g.catalog.preloadedCount - 1))
+	call := newDownload(g.keySelector.preloaded.getObject(g.keySelector.preloadedCount - 1))
 	if err := retryRequest(ctx, func() error { return g.sendRequest(&call) }); err != nil {
 		return fmt.Errorf("read an object preloaded with seed %d, %d photos and sizes %q: %w", g.workload.Seed, g.workload.Photos, g.workload.Sizes, err)
 	}
@@ -107,7 +107,7 @@ func (g *Generator) CheckPreloaded(ctx context.Context) error {
 
 // prepareDeletes uploads objects until count are deletable.
 func (g *Generator) prepareDeletes(ctx context.Context, count int) error {
-	return g.runUntimed(ctx, count-g.catalog.countDeletable(), func(int) error {
+	return g.runUntimed(ctx, count-g.keySelector.countDeletable(), func(int) error {
 		_, err := g.uploadObject(math.MaxInt)
 		return err
 	})

@@ -115,7 +115,7 @@ func TestShardsReadBackTheAcknowledgementsOfAnEarlierGenerator(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, len(store.objects), firstCount+secondCount)
 
-	acknowledged.Present = append(acknowledged.Present, writer.catalog.allocateUpload())
+	acknowledged.Present = append(acknowledged.Present, writer.keySelector.allocateUpload())
 	_, err = reader.ReadBack(t.Context(), Shard{Count: 1}, acknowledged)
 	require.ErrorIs(t, err, errWrongAnswer)
 }

@@ -66,9 +66,9 @@ const uploadSetName = "uploaded"
 // minDeletableCount is how many uploads a mix with deletes sets aside for them.
 const minDeletableCount = 256
 
-// catalog records which objects exist and selects the target of each request. It holds one
+// keySelector records which objects exist and selects the target of each request. It holds one
 // integer for each acknowledged PUT.
-type catalog struct {
+type keySelector struct {
 	workload *parsedWorkload
 	// preloaded is shared by all generators with the same Workload; uploaded belongs to this one.
 	preloaded, uploaded *objectSet
@@ -82,10 +82,10 @@ type catalog struct {
 	readable, deletable, deleted []int
 }
 
-func newCatalog(workload *parsedWorkload) *catalog {
+func newKeySelector(workload *parsedWorkload) *keySelector {
 	identity := fnv.New64a()
 	fmt.Fprintln(identity, workload.Seed, workload.Photos, workload.Sizes, workload.Renditions)
-	c := &catalog{
+	c := &keySelector{
 		workload:  workload,
 		preloaded: newObjectSet(workload, "preloaded", identity.Sum64()),
 		uploaded:  newObjectSet(workload, uploadSetName, rand.Uint64()),
@@ -102,7 +102,7 @@ func newCatalog(workload *parsedWorkload) *catalog {
 	return c
 }
 
-func (c *catalog) selectReadTarget() object {
+func (c *keySelector) selectReadTarget() object {
 	photo := 0
 	switch c.workload.distributions.selectValue(rand.Float64()) {
 	case keysZipf:
@@ -128,10 +128,10 @@ func (c *catalog) selectReadTarget() object {
 	return c.preloaded.getObject(index)
 }
 
-func (c *catalog) allocateUpload() int { return int(c.uploadCount.Add(1) - 1) }
+func (c *keySelector) allocateUpload() int { return int(c.uploadCount.Add(1) - 1) }
 
 // recordUpload notes an acknowledged PUT. It becomes deletable if fewer than deletableTarget are.
-func (c *catalog) recordUpload(index, deletableTarget int) {
+func (c *keySelector) recordUpload(index, deletableTarget int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.deletable) < deletableTarget {
@@ -141,7 +141,7 @@ func (c *catalog) recordUpload(index, deletableTarget int) {
 	}
 }
 
-func (c *catalog) takeDeletable() (index int, ok bool) {
+func (c *keySelector) takeDeletable() (index int, ok bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.deletable) == 0 {
@@ -151,13 +151,13 @@ func (c *catalog) takeDeletable() (index int, ok bool) {
 	return index, true
 }
 
-func (c *catalog) recordDelete(index int) {
+func (c *keySelector) recordDelete(index int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.deleted = append(c.deleted, index)
 }
 
-func (c *catalog) countDeletable() int {
+func (c *keySelector) countDeletable() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.deletable)
@@ -165,7 +165,7 @@ func (c *catalog) countDeletable() int {
 
 // listUploads returns the uploads that must exist and those that must not. An upload whose PUT or
 // DELETE failed is in neither list, since its outcome is unknown.
-func (c *catalog) listUploads() (present, absent []int) {
+func (c *keySelector) listUploads() (present, absent []int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Concat(c.readable, c.deletable), slices.Clone(c.deleted)

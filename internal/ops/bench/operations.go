@@ -21,7 +21,7 @@ func (g *Generator) performOperation() (Operation, int64, error) {
 	operation := g.workload.operations.selectValue(rand.Float64())
 	switch operation {
 	case OperationDelete:
-		if index, ok := g.catalog.takeDeletable(); ok {
+		if index, ok := g.keySelector.takeDeletable(); ok {
 			return operation, 0, g.deleteObject(index)
 		}
 		if g.workload.operations.getShare(OperationPut) == 0 {
@@ -38,7 +38,7 @@ func (g *Generator) performOperation() (Operation, int64, error) {
 	case OperationList:
 		return operation, 0, g.listPage()
 	}
-	call := newDownload(g.catalog.selectReadTarget())
+	call := newDownload(g.keySelector.selectReadTarget())
 	if operation == OperationHead {
 		call.method, call.length = http.MethodHead, 0
 	} else if operation == OperationRange && call.length > 0 {
@@ -85,27 +85,27 @@ func (g *Generator) checkObjectAbsent(target object) error {
 }
 
 func (g *Generator) uploadObject(deletableTarget int) (size int64, err error) {
-	index := g.catalog.allocateUpload()
-	call := request{method: http.MethodPut, object: g.catalog.uploaded.getObject(index)}
+	index := g.keySelector.allocateUpload()
+	call := request{method: http.MethodPut, object: g.keySelector.uploaded.getObject(index)}
 	if err = g.sendRequest(&call); err == nil {
-		g.catalog.recordUpload(index, deletableTarget)
+		g.keySelector.recordUpload(index, deletableTarget)
 	}
 	return call.object.size, err
 }
 
 func (g *Generator) deleteObject(index int) error {
-	err := g.sendRequest(&request{method: http.MethodDelete, object: g.catalog.uploaded.getObject(index)})
+	err := g.sendRequest(&request{method: http.MethodDelete, object: g.keySelector.uploaded.getObject(index)})
 	if err == nil {
-		g.catalog.recordDelete(index)
+		g.keySelector.recordDelete(index)
 	}
 	return err
 }
 
 // listPage lists one page of the preloaded objects, from a random key.
 func (g *Generator) listPage() error {
-	keys := g.catalog.getSortedKeys()
+	keys := g.keySelector.getSortedKeys()
 	first := rand.IntN(max(len(keys)-listPageSize, 0) + 1)
-	query := url.Values{"list-type": {"2"}, "max-keys": {strconv.Itoa(listPageSize)}, "prefix": {g.catalog.preloaded.prefix}}
+	query := url.Values{"list-type": {"2"}, "max-keys": {strconv.Itoa(listPageSize)}, "prefix": {g.keySelector.preloaded.prefix}}
 	if first > 0 {
 		query.Set("start-after", keys[first-1])
 	}

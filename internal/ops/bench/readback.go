@@ -21,10 +21,10 @@ type Acknowledgements struct {
 
 // GetAcknowledgements returns what was acknowledged in all runs so far.
 func (g *Generator) GetAcknowledgements() Acknowledgements {
-	present, absent := g.catalog.listUploads()
+	present, absent := g.keySelector.listUploads()
 	return Acknowledgements{
 		Version: acknowledgementsVersion, Workload: g.workload.Workload,
-		UploadSeed: g.catalog.uploaded.seed, Present: present, Absent: absent,
+		UploadSeed: g.keySelector.uploaded.seed, Present: present, Absent: absent,
 	}
 }
 
@@ -32,12 +32,12 @@ func (g *Generator) GetAcknowledgements() Acknowledgements {
 // generator, and those of earlier ones. It returns the number of keys that it checked, and the
 // first failure.
 func (g *Generator) ReadBack(ctx context.Context, shard Shard, earlier ...Acknowledgements) (int, error) {
-	keyCount, err := shard.countObjects(g.catalog.preloadedCount)
+	keyCount, err := shard.countObjects(g.keySelector.preloadedCount)
 	if err != nil {
 		return 0, err
 	}
 	err = g.runUntimed(ctx, keyCount, func(position int) error {
-		call := newDownload(g.catalog.preloaded.getObject(shard.getObjectIndex(position)))
+		call := newDownload(g.keySelector.preloaded.getObject(shard.getObjectIndex(position)))
 		return g.readObject(&call)
 	})
 	for _, acknowledged := range append(slices.Clone(earlier), g.GetAcknowledgements()) {

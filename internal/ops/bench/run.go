@@ -102,7 +102,7 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 func (g *Generator) prepareRun(ctx context.Context, load Load) error {
 	mix := g.workload.operations
 	if mix.getShare(OperationList) > 0 {
-		g.catalog.getSortedKeys()
+		g.keySelector.getSortedKeys()
 	}
 	netDeleteShare := mix.getShare(OperationDelete) - mix.getShare(OperationPut)
 	if netDeleteShare <= 0 {

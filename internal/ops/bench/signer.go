@@ -19,7 +19,7 @@ type signer struct {
 	timestamp  string
 	scope      string
 	mac        hash.Hash
-	scratch    []byte
+	buffers    []byte
 }
 
 func (s *signer) setTime(now time.Time) {
@@ -40,15 +40,15 @@ func (s *signer) setTime(now time.Time) {
 // the head. path and query must be in canonical form.
 func (s *signer) appendHead(buffer []byte, method, host string, path []byte, query, payloadHash string) []byte {
 	const signedHeaders = "host;x-amz-content-sha256;x-amz-date"
-	s.scratch = append(appendStrings(s.scratch[:0], method, "\n"), path...)
-	s.scratch = appendStrings(s.scratch, "\n", query, "\nhost:", host, "\nx-amz-content-sha256:", payloadHash,
+	s.buffers = append(appendStrings(s.buffers[:0], method, "\n"), path...)
+	s.buffers = appendStrings(s.buffers, "\n", query, "\nhost:", host, "\nx-amz-content-sha256:", payloadHash,
 		"\nx-amz-date:", s.timestamp, "\n\n"+signedHeaders+"\n", payloadHash)
-	requestHash := sha256.Sum256(s.scratch)
-	s.scratch = appendStrings(s.scratch[:0], "AWS4-HMAC-SHA256\n", s.timestamp, "\n", s.scope, "\n")
-	s.scratch = hex.AppendEncode(s.scratch, requestHash[:])
+	requestHash := sha256.Sum256(s.buffers)
+	s.buffers = appendStrings(s.buffers[:0], "AWS4-HMAC-SHA256\n", s.timestamp, "\n", s.scope, "\n")
+	s.buffers = hex.AppendEncode(s.buffers, requestHash[:])
 	s.mac.Reset()
-	s.mac.Write(s.scratch)
-	s.scratch = s.mac.Sum(s.scratch[:0])
+	s.mac.Write(s.buffers)
+	s.buffers = s.mac.Sum(s.buffers[:0])
 
 	buffer = append(appendStrings(buffer, method, " "), path...)
 	if query != "" {
@@ -57,7 +57,7 @@ func (s *signer) appendHead(buffer []byte, method, host string, path []byte, que
 	buffer = appendStrings(buffer, " HTTP/1.1\r\nHost: ", host, "\r\nX-Amz-Content-Sha256: ", payloadHash,
 		"\r\nX-Amz-Date: ", s.timestamp, "\r\nAuthorization: AWS4-HMAC-SHA256 Credential=", s.target.AccessKeyID,
 		"/", s.scope, ", SignedHeaders="+signedHeaders+", Signature=")
-	return append(hex.AppendEncode(buffer, s.scratch), "\r\n"...)
+	return append(hex.AppendEncode(buffer, s.buffers), "\r\n"...)
 }
 
 func appendStrings(buffer []byte, parts ...string) []byte {

@@ -44,7 +44,7 @@ func TestNewestDistributionPrefersTheLastUpload(t *testing.T) {
 	workload.Keys = "newest"
 	parsed, err := parseWorkload(workload)
 	require.NoError(t, err)
-	objects := newCatalog(parsed)
+	objects := newKeySelector(parsed)
 	for range 100 {
 		objects.recordUpload(objects.allocateUpload(), 0)
 	}

@@ -34,7 +34,7 @@ type fakeCluster struct {
 	nodes     []*ring.Node
 
 	mutex             sync.Mutex
-	placement         *ring.Map
+	placementMap      *ring.Map
 	manifests         []indexquery.Manifest
 	rows              map[model.BlobID]bool
 	purged            []model.BlobID
@@ -68,7 +68,7 @@ func (c *fakeCluster) setOwners(ids ...model.NodeID) {
 		delta.Partitions = append(delta.Partitions, &ring.Partition{ID: id, Owners: []ring.Owner{{Node: ids[0]}, {Node: ids[1]}, {Node: ids[2]}}})
 	}
 	var err error
-	c.placement, err = ring.LoadMap(delta)
+	c.placementMap, err = ring.LoadMap(delta)
 	require.NoError(c.t, err)
 }
 
@@ -149,7 +149,7 @@ func (c *fakeCluster) GetTransport() *rpc.Client { return c.transport }
 func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.placement, nil
+	return c.placementMap, nil
 }
 
 func (c *fakeCluster) QueryAll(_ context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
@@ -183,7 +183,7 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 	case query.Partition != nil:
 		id := query.Partition.Partition
 		page, next := listPage(c.rows, wire.CopyPosition{Partition: id, ID: query.Partition.From}, id+1, min(query.Partition.Limit, testPageSize))
-		result.Partition = &indexquery.PartitionPage{Record: *c.placement.GetPartition(id), Blobs: page}
+		result.Partition = &indexquery.PartitionPage{Record: *c.placementMap.GetPartition(id), Blobs: page}
 		if next != nil {
 			result.Partition.Next = &next.ID
 		}

@@ -116,10 +116,10 @@ func (a *audit) runQueries(ctx context.Context, queries []indexquery.Query, grou
 	return nil
 }
 
-func getNodeNames(placement *ring.Map, ids []model.NodeID) []string {
+func getNodeNames(placementMap *ring.Map, ids []model.NodeID) []string {
 	names := make([]string, 0, len(ids))
 	for _, id := range ids {
-		if node := placement.GetNode(id); node != nil {
+		if node := placementMap.GetNode(id); node != nil {
 			names = append(names, node.Name)
 		}
 	}

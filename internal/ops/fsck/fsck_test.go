@@ -57,8 +57,8 @@ func TestCopiesWithinTheGracePeriodArePending(t *testing.T) {
 	c := startFakeCluster(t)
 	c.addCopies(testGeneration, 1, 2)
 	c.addCopies(testFloor-1, 1)
-	doomed := c.addCopies(oldGeneration, 1, 2, 3)
-	c.rows[doomed] = true
+	pendingDeletion := c.addCopies(oldGeneration, 1, 2, 3)
+	c.rows[pendingDeletion] = true
 	c.purged = append(c.purged, c.addCopies(oldGeneration, 1, 2, 3))
 	requireCounts(t, c, 10, counts{pending: 9})
 }

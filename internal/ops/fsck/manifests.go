@@ -83,7 +83,7 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 		}
 		objects[index] = object
 	}
-	placement, err := a.checkHolders(ctx, blobs)
+	placementMap, err := a.checkHolders(ctx, blobs)
 	if err != nil {
 		return err
 	}
@@ -94,10 +94,10 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 	}
 	suspects := slices.DeleteFunc(objects, func(object checkedObject) bool {
 		return !slices.ContainsFunc(object.blobs, func(blob blobCopies) bool {
-			return blob.countState(wire.CopyPresent) < placement.ReplicaCount() || blob.countState(wire.CopyCorrupt) > 0
+			return blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() || blob.countState(wire.CopyCorrupt) > 0
 		})
 	})
-	return a.recordExistingObjects(ctx, placement, suspects)
+	return a.recordExistingObjects(ctx, placementMap, suspects)
 }
 
 // checkHolders sets the holders of each blob and the states of their copies.
@@ -105,31 +105,31 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 // A holder never deletes a copy of an indexed blob (invariant I5), so a shortage of copies is real
 // if the holders were the same before and after they were asked. Otherwise the blob is checked again.
 func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Map, error) {
-	placement, err := a.index.RefreshMap(ctx)
+	placementMap, err := a.index.RefreshMap(ctx)
 	for err == nil && len(blobs) > 0 {
 		for _, blob := range blobs {
-			blob.nodes = placement.LocateBlob(blob.ref.ID).ListHolders()
+			blob.nodes = placementMap.LocateBlob(blob.ref.ID).ListHolders()
 		}
-		a.nodes.checkCopies(ctx, placement, blobs, a.options.Deep)
-		previous := placement
-		if placement, err = a.index.RefreshMap(ctx); err != nil {
+		a.nodes.checkCopies(ctx, placementMap, blobs, a.options.Deep)
+		previous := placementMap
+		if placementMap, err = a.index.RefreshMap(ctx); err != nil {
 			break
 		}
 		var moved []*blobCopies
 		for _, blob := range blobs {
-			before, after := previous.LocateBlob(blob.ref.ID), placement.LocateBlob(blob.ref.ID)
-			if blob.countState(wire.CopyPresent) < placement.ReplicaCount() && !slices.Equal(before.ListHolders(), after.ListHolders()) {
+			before, after := previous.LocateBlob(blob.ref.ID), placementMap.LocateBlob(blob.ref.ID)
+			if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() && !slices.Equal(before.ListHolders(), after.ListHolders()) {
 				moved = append(moved, blob)
 			}
 		}
 		blobs = moved
 	}
-	return placement, err
+	return placementMap, err
 }
 
 // recordExistingObjects records the faults of the suspects that are still in the index. The others
 // were deleted during the check, and may have been collected.
-func (a *audit) recordExistingObjects(ctx context.Context, placement *ring.Map, suspects []checkedObject) error {
+func (a *audit) recordExistingObjects(ctx context.Context, placementMap *ring.Map, suspects []checkedObject) error {
 	queries := make([]indexquery.Query, len(suspects))
 	for index, suspect := range suspects {
 		queries[index].Resolve = &indexquery.ResolveQuery{Bucket: suspect.manifest.Bucket, Key: suspect.manifest.Key, Version: suspect.manifest.Version}
@@ -139,20 +139,20 @@ func (a *audit) recordExistingObjects(ctx context.Context, placement *ring.Map, 
 			return result.Error
 		}
 		if result.Object != nil && result.Object.Version == suspects[index].manifest.Version {
-			a.recordObject(placement, suspects[index])
+			a.recordObject(placementMap, suspects[index])
 		}
 		return nil
 	})
 }
 
-func (a *audit) recordObject(placement *ring.Map, object checkedObject) {
+func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 	kinds := map[Kind]bool{}
 	addFinding := func(kind Kind, blob *blobCopies, nodes []model.NodeID) {
 		kinds[kind] = true
 		if a.reserveFinding(kind) {
 			a.report.Findings = append(a.report.Findings, Finding{
 				Kind: kind, Bucket: object.manifest.Bucket, Key: object.manifest.Key,
-				Blob: blob.ref.ID.String(), Nodes: getNodeNames(placement, nodes),
+				Blob: blob.ref.ID.String(), Nodes: getNodeNames(placementMap, nodes),
 			})
 		}
 	}
@@ -162,8 +162,8 @@ func (a *audit) recordObject(placement *ring.Map, object checkedObject) {
 			a.report.Corrupt += int64(len(nodes))
 			addFinding(KindCorrupt, blob, nodes)
 		}
-		if blob.countState(wire.CopyPresent) < placement.ReplicaCount() {
-			addFinding(classifyShortage(placement, blob), blob, blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
+		if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() {
+			addFinding(classifyShortage(placementMap, blob), blob, blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
 		}
 	}
 	if kinds[KindDangling] {
@@ -175,9 +175,9 @@ func (a *audit) recordObject(placement *ring.Map, object checkedObject) {
 
 // classifyShortage classifies a blob with fewer than N valid copies. A node that did not answer may
 // still hold one, unless its disk has been replaced.
-func classifyShortage(placement *ring.Map, blob *blobCopies) Kind {
+func classifyShortage(placementMap *ring.Map, blob *blobCopies) Kind {
 	for index, state := range blob.states {
-		node := placement.GetNode(blob.nodes[index])
+		node := placementMap.GetNode(blob.nodes[index])
 		if state == wire.CopyPresent || (state == copyUnknown && node != nil && node.State != ring.NodeReplaced) {
 			return KindUnderReplicated
 		}

@@ -108,7 +108,7 @@ func isStored(state wire.CopyState) bool {
 }
 
 // checkCopies sets the states of the blobs. It asks all nodes in parallel, one call at a time each.
-func (c *nodeClient) checkCopies(ctx context.Context, placement *ring.Map, blobs []*blobCopies, deep bool) {
+func (c *nodeClient) checkCopies(ctx context.Context, placementMap *ring.Map, blobs []*blobCopies, deep bool) {
 	refs, states := map[model.NodeID][]model.BlobRef{}, map[model.NodeID][]*wire.CopyState{}
 	for _, blob := range blobs {
 		blob.states = make([]wire.CopyState, len(blob.nodes))
@@ -119,7 +119,7 @@ func (c *nodeClient) checkCopies(ctx context.Context, placement *ring.Map, blobs
 	}
 	var calls sync.WaitGroup
 	for id := range refs {
-		if node := placement.GetNode(id); node != nil {
+		if node := placementMap.GetNode(id); node != nil {
 			calls.Go(func() { c.checkCopiesOnNode(ctx, node, refs[id], states[id], deep) })
 		}
 	}
@@ -156,9 +156,9 @@ func (c *nodeClient) listCopies(ctx context.Context, node *ring.Node, partitions
 }
 
 // readName returns the bucket and key from the first copy that has them, or empty strings.
-func (c *nodeClient) readName(ctx context.Context, placement *ring.Map, blob *blobCopies) (bucket, key string) {
+func (c *nodeClient) readName(ctx context.Context, placementMap *ring.Map, blob *blobCopies) (bucket, key string) {
 	for _, id := range blob.nodes {
-		node := placement.GetNode(id)
+		node := placementMap.GetNode(id)
 		if node == nil {
 			continue
 		}

@@ -5,7 +5,7 @@
 // versioned bucket beside it, through the ordinary write path, and it deletes nothing:
 //
 //  1. It lists the blobs on every disk, and keeps those that no version names (scan.go).
-//  2. It sorts their records by bucket and key (catalog.go).
+//  2. It sorts their records by bucket and key (record_table.go).
 //  3. For each key it drops the duplicates that hedged writes left of indexed blobs, and joins the
 //     others into uploads by their descriptors (assemble.go).
 //  4. It writes the uploads that the destination lacks, oldest first, so that the current version is
@@ -106,7 +106,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	if err := s.loadCluster(ctx); err != nil {
 		return nil, err
 	}
-	records, err := createCatalog(options.WorkDirectory)
+	records, err := createRecordTable(options.WorkDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -61,8 +61,8 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 	calls.Wait()
 }
 
-// scanDisks adds to the catalog every stored blob that no version names.
-func (s *salvager) scanDisks(ctx context.Context, records *catalog) error {
+// scanDisks adds to the record table every stored blob that no version names.
+func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 	// An upload that was in progress at the backup has its first blobs among these.
 	unlinked, err := s.listUnlinkedBlobs(ctx)
 	if err != nil {

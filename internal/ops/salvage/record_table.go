@@ -22,14 +22,14 @@ type record struct {
 	IsIndexed bool `cbor:"3,keyasint,omitempty"`
 }
 
-// catalog sorts records by bucket and key in a temporary database. Without a backup they are all the
+// recordTable sorts records by bucket and key in a temporary database. Without a backup they are all the
 // blobs of the cluster, which do not fit in memory.
-type catalog struct {
+type recordTable struct {
 	directory string
 	database  *pebble.DB
 }
 
-func createCatalog(parentDirectory string) (*catalog, error) {
+func createRecordTable(parentDirectory string) (*recordTable, error) {
 	directory, err := os.MkdirTemp(parentDirectory, "photostore-salvage-")
 	if err != nil {
 		return nil, fmt.Errorf("create the work directory: %w", err)
@@ -39,18 +39,20 @@ func createCatalog(parentDirectory string) (*catalog, error) {
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return &catalog{directory: directory, database: database}, nil
+	return &recordTable{directory: directory, database: database}, nil
 }
 
-func (c *catalog) remove() error { return errors.Join(c.database.Close(), os.RemoveAll(c.directory)) }
+func (c *recordTable) remove() error {
+	return errors.Join(c.database.Close(), os.RemoveAll(c.directory))
+}
 
-func (c *catalog) addRecord(added *record) error {
+func (c *recordTable) addRecord(added *record) error {
 	key := append(fmt.Appendf(nil, "%q%q", added.Bucket, added.Key), added.Ref.ID[:]...)
 	return c.database.Set(key, codec.Marshal(added), pebble.NoSync)
 }
 
 // visitKeys calls visit with the records of each bucket and key.
-func (c *catalog) visitKeys(visit func([]record) error) (err error) {
+func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
 	iterator, err := c.database.NewIter(nil)
 	if err != nil {
 		return err
