@@ -14,9 +14,6 @@ const (
 	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync.
 	maxBatchBytes = maxRecordSize
-	// commitInterval spaces the fsyncs of concurrent small writes. An fsync costs far more CPU than a
-	// small record; journal/segment-writes.md has the measurements.
-	commitInterval = time.Millisecond
 )
 
 // writeRequest is a queued record.
@@ -152,9 +149,9 @@ func (s *Store) queueWrite(request writeRequest) error {
 	return s.queue.push(request)
 }
 
-// runCommitLoop commits a write to an idle store at once. While small writes overlap, it starts at
-// most one commit in each commitInterval.
+// runCommitLoop commits a write to an idle store at once, and otherwise as commitPacer allows.
 func (s *Store) runCommitLoop() {
+	var pacer commitPacer
 	for range s.queue.wakeup {
 		for {
 			startTime := time.Now()
@@ -162,9 +159,7 @@ func (s *Store) runCommitLoop() {
 			if batch.count == 0 {
 				break
 			}
-			if batch.count+backlog.count > 1 && batch.bytes+backlog.bytes < minDirectBytes {
-				time.Sleep(commitInterval - time.Since(startTime))
-			}
+			time.Sleep(pacer.computeInterval(startTime, batch, backlog) - time.Since(startTime))
 		}
 	}
 }
