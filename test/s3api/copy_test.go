@@ -65,3 +65,10 @@ func (c client) TestCopyPart(_ *testing.T) {
 	c.completeUpload("key", id, formatPart(1, helloETag)).expectStatus(200)
 	c.send("GET", "key", "").expectBody("hello")
 }
+
+func (c client) TestCopyOfMultipartObjectHasTheMD5OfItsBytes(_ *testing.T) {
+	id := c.createUpload("source")
+	c.send("PUT", "source?partNumber=1&uploadId="+id, "hello").expectStatus(200)
+	c.completeUpload("source", id, formatPart(1, helloETag)).expectStatus(200)
+	c.send("PUT", "copy", "", c.formatSourceHeader("source")).expectTexts("ETag", helloETag)
+}

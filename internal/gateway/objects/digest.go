@@ -45,7 +45,9 @@ func NewChecksumHash(algorithm model.ChecksumAlgorithm) hash.Hash {
 // digester hashes a payload once. MD5 is the slowest step of an upload, so it runs on its own
 // goroutine while later bytes arrive.
 type digester struct {
-	algorithm     model.ChecksumAlgorithm
+	algorithm model.ChecksumAlgorithm
+	// knownMD5, unless nil, is the result, and md5 stays unused.
+	knownMD5      *[md5.Size]byte
 	md5, checksum hash.Hash
 	size          int64
 	// slices is nil until the MD5 goroutine has started.
@@ -58,13 +60,22 @@ type hashSlice struct {
 	pending *sync.WaitGroup
 }
 
-func newDigester(algorithm model.ChecksumAlgorithm) *digester {
-	return &digester{algorithm: algorithm, md5: md5.New(), checksum: NewChecksumHash(algorithm)}
+func newDigester(algorithm model.ChecksumAlgorithm, knownMD5 *[md5.Size]byte) *digester {
+	return &digester{algorithm: algorithm, knownMD5: knownMD5, md5: md5.New(), checksum: NewChecksumHash(algorithm)}
 }
 
 // addBytes hashes data, which must stay valid until pending.Wait returns.
 func (d *digester) addBytes(data []byte, pending *sync.WaitGroup) {
 	d.size += int64(len(data))
+	if d.knownMD5 == nil {
+		d.addToMD5(data, pending)
+	}
+	if d.checksum != nil {
+		d.checksum.Write(data)
+	}
+}
+
+func (d *digester) addToMD5(data []byte, pending *sync.WaitGroup) {
 	if d.slices == nil && len(data) >= hashSliceSize {
 		slices := make(chan hashSlice, model.MaxContentSize/hashSliceSize)
 		d.slices = slices
@@ -81,9 +92,6 @@ func (d *digester) addBytes(data []byte, pending *sync.WaitGroup) {
 		pending.Add(1)
 		d.slices <- hashSlice{data, pending}
 	}
-	if d.checksum != nil {
-		d.checksum.Write(data)
-	}
 }
 
 // stopWorker waits until every slice has been hashed. It may be called repeatedly.
@@ -98,6 +106,9 @@ func (d *digester) stopWorker() {
 func (d *digester) computeHashes() PayloadHashes {
 	d.stopWorker()
 	digests := PayloadHashes{Size: d.size, MD5: [md5.Size]byte(d.md5.Sum(nil))}
+	if d.knownMD5 != nil {
+		digests.MD5 = *d.knownMD5
+	}
 	if d.checksum != nil {
 		digests.Checksum = model.Checksum{Algorithm: d.algorithm, Value: d.checksum.Sum(nil)}
 	}

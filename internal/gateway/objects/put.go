@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"crypto/md5"
 	"io"
 
 	"photostore/internal/cluster/indexcmd"
@@ -19,6 +20,8 @@ type Payload struct {
 	// MaxSize bounds a payload of unknown length. A longer one fails with model.CodeEntityTooLarge.
 	MaxSize           int64
 	ChecksumAlgorithm model.ChecksumAlgorithm
+	// KnownMD5, unless nil, replaces the hashing. It must come from a manifest whose bytes Reader verifies.
+	KnownMD5 *[md5.Size]byte
 	// Verify, unless nil, is called after io.EOF and before the last blob is written. Its error is returned unchanged.
 	Verify func(PayloadHashes) error
 	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored.

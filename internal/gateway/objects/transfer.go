@@ -62,7 +62,7 @@ func (b *pendingBlob) releaseBuffer() {
 type commandBuilder func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
 
 func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuilder) (result indexcmd.CommandResult, err error) {
-	t.digester = newDigester(t.payload.ChecksumAlgorithm)
+	t.digester = newDigester(t.payload.ChecksumAlgorithm, t.payload.KnownMD5)
 	defer t.releaseResources()
 	if err := t.sealer.start(ctx, t.store, t.bucket.Name, t.key); err != nil {
 		return result, err

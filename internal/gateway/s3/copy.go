@@ -171,6 +171,9 @@ func (h *Handler) storeCopy(
 	}
 	defer reader.Close()
 	put.Payload = objects.Payload{Reader: reader, Size: source.object.Size, ChecksumAlgorithm: algorithm}
+	if source.object.PartCount == 0 {
+		put.Payload.KnownMD5 = &source.object.MD5
+	}
 	return h.objects.Put(r.Context(), put)
 }
 
