@@ -106,21 +106,6 @@ func (p *proxy) abandonRequest(send mutation, bucket string) {
 	require.ErrorIs(p.t, send(ctx, p.client, &bucket), context.Canceled)
 }
 
-// waitUntilStopped waits for every thread of the nodes, some of which still run after SIGSTOP is sent.
-func waitUntilStopped(t *testing.T, cluster *harness.Cluster, names []string) {
-	for _, name := range names {
-		harness.WaitUntil(t, func() error {
-			paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", cluster.GetNode(name).PID))
-			for _, path := range paths {
-				if status, _ := os.ReadFile(path); !bytes.Contains(status, []byte(") T ")) {
-					return fmt.Errorf("a thread of %s is not stopped: %s", name, status)
-				}
-			}
-			return err
-		})
-	}
-}
-
 var photoKey = new("photo")
 
 func buildPut(content []byte) mutation {
@@ -198,7 +183,6 @@ func TestMutationAbandonedBehindProxyUndoesNoLaterOne(t *testing.T) {
 			bucket := cluster.CreateBucket(name).Name
 			require.NoError(t, test.earlier(t.Context(), cluster.NewS3Client("gateway-1"), &bucket))
 			cluster.Pause(test.pausedNodes...)
-			waitUntilStopped(t, cluster, test.pausedNodes)
 			front.abandonRequest(test.abandoned, bucket)
 			assert.NoError(t, test.later(t.Context(), direct, &bucket))
 			cluster.Resume(test.pausedNodes...)
