@@ -67,3 +67,21 @@ A leader that stops together with its followers also waits 2 s for a successor.
 
 A failed fix: replaying the log in a first `Open` with compactions disabled. A test with blocked compactions showed that opening still
 waited. Pebble's concurrency limit cannot be zero, and a smaller base level was not measured, so the wait remains.
+
+## A reading of quorum reads, relays and the format switch
+
+This reading looked for a schedule with a stale answer, and found none. It is an argument, not a test.
+
+| Schedule | What closes it |
+|---|---|
+| An entry is truncated by a new leader | The table never lowers a value, so the key only falls back to ReadIndex |
+| The leader commits under the voters before the answer's | Changes are of one voter, so the majorities intersect. The package's argument had omitted this case |
+| A member discards its state during a probe | The status is published before the task that replaces the table, and is checked again after the probe |
+| A command changes more than `GetEffect` says | Every case of `applyCommand` and `applyMaintenance` was compared. Those that raise `ConfigVersion` are global |
+| A lagging member lowers the known index of I6 | A lower index can only add conflicts |
+| A relay loses its connection after forwarding | It passes on its own client's class, "outcome unknown". Its refusals all precede the forwarding |
+| A process of format 1 is answered by a member that has not applied the switch | A sealed manifest has a format byte that it refuses |
+
+The same reading compared the tests with those of release 0.1.0. The rewritten tests of the admission gate had dropped a stall of 1.2 s
+without refusals, and the bound on a refused request's wait. Both are back, and pass. The scrub's unit test no longer checks repair,
+which `TestScrubRepairsCopiesThatNobodyReads` does on real processes.

@@ -54,3 +54,15 @@ seconds. Raising the timestamp to the replicated wall time is not enough: that t
 with the next write. Always taking the leader's clock would let one fast leader date every object. So the leader's clock replaces
 only a time that is over a minute behind the replicated one. One case remains: after a stop of D days, before any other write, a
 gateway that is less than D days slow is believed.
+
+## A 200 in the proxy test
+
+The `versioning` case once got 200 instead of 503 at a load average near 100. The test then started its client's timeout before it
+sent the request, and did not wait until the gateway had stopped. Each flaw was injected into that version of the test:
+
+| Injected | Result |
+|---|---|
+| The request leaves 400 ms into the timeout of 500 ms | 200, after 118 ms at the gateway. That is the failure, and it is within the 250 ms that I6 does not cover |
+| SIGSTOP arrives 30 ms late | Another failure: the client gets its answer before it gives up |
+
+So the test's own delay explains the failure, although the run left no timers that would prove it. The test now logs HAProxy's.

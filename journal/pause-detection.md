@@ -32,3 +32,10 @@ a paused one.
 - A mutation that was in progress when the pause began. It waited, as far as the gateway can tell.
 - For 250 ms, a fresh body of over 16 KiB or of unknown length on a connection that had been idle for 2 s.
 - A process that gets no CPU at all for 2 s counts as paused, since its clients see no difference.
+
+## A failure of the test with a paused gateway
+
+`TestGatewayPausedPastTheGracePeriodCommitsNoCollectedBlob` failed once, when the harness did not yet wait for a paused process to stop.
+At a load average near 50, a process usually ran for 2 to 13 ms after SIGSTOP was sent, and the test resumes a data node at once. With
+SIGSTOP delayed by 30 ms, the gateway commits the upload, which is right, and the test waits in vain for its copies to be collected
+("hold 6 blobs, expected 3"). Without that delay, the old harness passed 12 of 12 runs. The test had this race, but it is not proven to be the one that failed.

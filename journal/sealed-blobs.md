@@ -57,3 +57,14 @@ a client that sends faster than MD5 runs. The alternative, not built, seals into
 - The write itself makes a data node store the key. Activating a key only once all disks have it would let one dead disk block a rotation, and would not cover disks that join.
 - Each key and secret has a file of its own. One file for all would be rewritten by each rotation, including the entries that the process cannot open.
 - An imported key keeps its sequence number, so a restore does not return to a key that was rotated away because it had leaked.
+
+## Sequences that could lose a key
+
+- **An old secret is removed without `data-key sync`.** That alone loses nothing, so nothing forces the command. The index still has every key, and a
+  node rewraps when it starts with both secrets. `TestSecretRotationWithoutSyncLosesNoKey` loses the index and the old secret after one disk of three has done
+  so, and salvages every object. A key is lost only if no disk has, and the index and every backup with that key are lost before a disk has synchronized.
+- **A backup of format 1 is restored after the upgrade.** The index refuses data keys until the leader has raised the format again, which a node
+  that is down delays. Every sealed upload then looked unreadable, and `collection on --discard-uploads` accepted their count. Salvage and `collection on` now
+  stop and name the cause. Raising the format in the restore was rejected: a backup does not say whether older processes still run.
+- Read, with no fault found: a blob is sealed once for all its hedges and retries, a PUT that is served again draws a new salt, each spool queue has its own key,
+  the admin log names no field of `AddDataKey`, and a disk of another cluster cannot import its keys, because its client is bound to the disk's cluster ID.

@@ -51,3 +51,10 @@ where 96 to 100% had failed during the burst before. In that run 8 of 1,024 PUTs
 
 A reader of 16 KB/s was reset after 60 s, because a write to a large socket buffer stays blocked until a third of it has drained. The gateway now asks the kernel when it last sent
 data, and the same reader was still connected after 100 s.
+
+## Small uploads outside the budget
+
+A PUT of up to 256 KiB keeps a copy of its body while its lookup runs, and kept it until its end, outside every budget. The tests of slow
+clients missed it, because they used large photos and presigned URLs. 1,600 stalled uploads of 256 KiB took a gateway with `--memory=512MiB`
+to 593 MiB. The copies now share 32 MiB, and a request that finds no room waits for its lookup first: 255 MiB. Releasing a copy when its
+lookup ends would need a second goroutine, because the handler's is blocked on the client.

@@ -27,6 +27,9 @@
 // If they changed, the first change after A is. That majority shares a voter with the one of step 4,
 // which would have reported an index above A. So W <= A.
 //
+// A leader can still count the voters of the configuration before A's, because Raft changes them when
+// it applies the entry. The two differ by one voter at most, so their majorities intersect too.
+//
 // The argument needs these rules. test/simulation plants a bug against each.
 //
 //   - A lookup joins only a round that has not been sent, so every probe is read after it began.
