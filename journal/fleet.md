@@ -77,3 +77,36 @@ A second kill and restart on the fleet refused nothing, but it had no spike afte
   PUT p99 reached 819 ms in one second after the second power loss, and this is unexplained.
 - The gateways of the five-minute run and the fault run had the chosen delays set by a patch, before the commit that makes them the default for groups of five.
 
+
+## With quorum reads
+
+300 data nodes on 60 machines of 2 cores, 5 members of 8 cores, gateways and 12 generators of 4 cores, 2 million objects of 1 to 4 KiB.
+Requests go to the gateways in turn. One run of 12 to 15 s for each row, none with a failed request.
+
+| Rate | Gateways | Wait before a second round, commit | GET p50, p99 | PUT p99 | Rounds a second at each member |
+|--:|--:|---|--:|--:|--:|
+| 68,000 | 24 | 2, 4 ms | 13, 32 ms | 60 ms | not recorded |
+| 136,000 | 24 | 2, 4 ms | 21, 95 ms; repeated: 21, 111 ms | 125, 158 ms | 9,200 |
+| 136,000 | 24 | 5, 15 ms | 21, 70 ms | 120 ms | 5,100 |
+| 136,000 | 48 | 8, 30 ms | 14, 55 ms | 121 ms | about 12,000 |
+
+A longer wait made the tail shorter, so the members were bound by packets. The wait alone does not bound the rate, since a round that
+returns sooner is followed at once. Members now report the number of gateways, which share 8,000 rounds and 2,000 commits a second.
+A quarter to 40% of the rounds were hedged, all to the member that had applied most, which is the leader. They now go to the fastest.
+
+**Moving data was the worst fault.** In the first fault sequence, at 68,000/s, no request failed, and a frozen leader gave a GET p99 of 29 ms.
+But the retirement of 30 nodes gave 606 ms, and PUTs 2.1 s. The guess was that 300 nodes overloaded the 30 sources. Those were at 70% of a core
+of two. The destinations were saturated: a vnode held about 90 small blobs, so one step of 2,048 blobs opened connections to dozens of
+sources, each late fetch opened another for pings, and so did each of 48 gateways. The budget saw none of it, because it measures reads inside the node.
+
+| Change | Worst second while 30 nodes retire, GET / PUT |
+|---|--:|
+| None (two runs) | 606 / 2,114 ms; 524 / 1,556 ms |
+| Steps start small and follow the heartbeat's round trip; one source for a small partition; no ping to a peer that sends anything | 126 / 241 ms |
+
+The three changes were measured together. The second run's remaining tail was there before the retirement and after it: one gateway of 48 had
+two of its four cores stolen, and was the only one with more than 40 GETs above 50 ms in 8 s; it had 4,011. With requests in turn it gets 2% of them, so it alone
+decides the p99. No server can repair that, but a load balancer does, so `bench --least-connections` was added.
+
+**Cold gateways.** 48 gateways that had never called a data node got 136,000/s at once. They took 20 s to recover, with a p99 above 5 s and
+20,286 failures. Gateways now connect to all data nodes in advance, 5 ms apart.
