@@ -104,7 +104,8 @@ func TestCBORFieldNumbersNeverChange(t *testing.T) {
 		case isNameRecorded:
 			assert.Equal(t, number, field.number, "%s.%s has a new number", field.typeName, field.name)
 		default:
-			assert.True(t, *addsFieldNumbers, "%s.%s is new: run go test ./test -run CBOR -add-field-numbers", field.typeName, field.name)
+			assert.True(t, *addsFieldNumbers,
+				"%s.%s is new: run go test ./test -run CBOR -add-field-numbers", field.typeName, field.name)
 			namesBySlot[field.getSlot()] = field.name
 		}
 	}

@@ -21,7 +21,9 @@ import (
 
 // startThreeDiskCluster starts a cluster in which each data node holds every blob.
 func startThreeDiskCluster(t *testing.T, gcGrace time.Duration) (*harness.Cluster, *harness.Bucket) {
-	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, GCGrace: gcGrace})
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, GCGrace: gcGrace,
+	})
 	return cluster, cluster.CreateBucket("photos")
 }
 
@@ -33,7 +35,8 @@ func listFindings(t *testing.T, cluster *harness.Cluster, arguments ...string) (
 	var report fsck.Report
 	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &report))
 	for _, finding := range report.Findings {
-		findings = append(findings, fmt.Sprintf("%s %s/%s %v", finding.Kind, finding.Bucket, finding.Key, finding.Nodes))
+		findings = append(findings,
+			fmt.Sprintf("%s %s/%s %v", finding.Kind, finding.Bucket, finding.Key, finding.Nodes))
 	}
 	return findings
 }
@@ -50,7 +53,9 @@ func TestFsckReportsMissingCopies(t *testing.T) {
 	t.Parallel()
 	cluster, bucket := startThreeDiskCluster(t, 0)
 	_, err := bucket.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: aws.String(bucket.Name), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		Bucket: aws.String(bucket.Name), VersioningConfiguration: &types.VersioningConfiguration{
+			Status: types.BucketVersioningStatusEnabled,
+		},
 	})
 	require.NoError(t, err)
 	bucket.PutRandomObject("empty", 0)
@@ -69,7 +74,9 @@ func TestFsckReportsMissingCopies(t *testing.T) {
 	truncateSegment(t, cluster, "data-3", lost)
 	truncateSegment(t, cluster, "data-1", reduced)
 	require.Equal(t, harness.FsckReport{Objects: 4, Dangling: 1, UnderReplicated: 1}, cluster.RunFsck())
-	require.Equal(t, []string{"dangling photos/lost [data-1 data-2 data-3]", "under_replicated photos/reduced [data-1]"}, listFindings(t, cluster))
+	require.Equal(t, []string{
+		"dangling photos/lost [data-1 data-2 data-3]", "under_replicated photos/reduced [data-1]",
+	}, listFindings(t, cluster))
 }
 
 // pauseRepair pauses background work, and restarts the data nodes so that each has seen the setting.
@@ -93,7 +100,8 @@ func TestFsckReportsOrphansUntilTheyAreCollected(t *testing.T) {
 	orphan := []byte("the bytes of a write that never committed")
 	ref := model.BlobRef{ID: model.BlobID{15: 1}, Size: uint32(len(orphan)), CRC: model.ComputeCRC(orphan)}
 	stored := make(chan error, 1)
-	store.PutAsync(blobstore.Blob{Ref: ref, Bucket: "photos", Key: "abandoned", Data: orphan}, func(err error) { stored <- err })
+	store.PutAsync(blobstore.Blob{Ref: ref, Bucket: "photos", Key: "abandoned", Data: orphan},
+		func(err error) { stored <- err })
 	require.NoError(t, <-stored)
 	require.NoError(t, store.Close())
 	cluster.Start("data-2")

@@ -69,7 +69,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if !c.AllowStale && client.GetState().Format >= model.Format2 {
 		update := &indexcmd.UpdateSettings{LastBackupAt: backup.CreatedAt.UnixMilli()}
 		if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
-			fmt.Fprintf(os.Stderr, "The backup is complete, but its time was not recorded for the alert on its age: %v\n", err)
+			fmt.Fprintf(os.Stderr,
+				"The backup is complete, but its time was not recorded for the alert on its age: %v\n", err)
 		}
 	}
 	summary := backupSummary{Directory: directory, CreatedAt: backup.CreatedAt, LogIndex: backup.Index}
@@ -79,7 +80,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(summary)
 	}
-	fmt.Printf("Wrote the index at log entry %d (%s) to %s.\n", summary.LogIndex, formatBytes(summary.Bytes), summary.Directory)
+	fmt.Printf("Wrote the index at log entry %d (%s) to %s.\n",
+		summary.LogIndex, formatBytes(summary.Bytes), summary.Directory)
 	return nil
 }
 

@@ -22,7 +22,9 @@ const (
 
 // writeBackupSeries adds a backup to the series in parentDirectory, and returns its directory. Only
 // once it is durable are the backups beyond the newest keepCount removed. Other files stay.
-func writeBackupSeries(parentDirectory string, keepCount int, now time.Time, write func(directory string) error) (string, error) {
+func writeBackupSeries(
+	parentDirectory string, keepCount int, now time.Time, write func(directory string) error,
+) (string, error) {
 	name := now.UTC().Format(backupNameLayout)
 	directory := filepath.Join(parentDirectory, name)
 	if err := write(directory + partialSuffix); err != nil {

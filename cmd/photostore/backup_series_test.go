@@ -13,9 +13,10 @@ import (
 func TestBackupSeriesRemovesOldBackupsOnlyAfterASuccess(t *testing.T) {
 	parent := t.TempDir()
 	writeBackup := func(day int, failure error) error {
-		_, err := writeBackupSeries(parent, 2, time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC), func(directory string) error {
-			return errors.Join(os.Mkdir(directory, 0o700), failure)
-		})
+		_, err := writeBackupSeries(parent, 2, time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC),
+			func(directory string) error {
+				return errors.Join(os.Mkdir(directory, 0o700), failure)
+			})
 		return err
 	}
 	for _, name := range []string{"index-by-hand", "index-2030-01-01T120000.000Z.partial"} {

@@ -21,7 +21,8 @@ type benchCommand struct {
 }
 
 func (*benchCommand) Help() string {
-	return "`photostore bench run --help` lists the flags of a run, such as --rate and --mix. They also work without `run`."
+	return "`photostore bench run --help` lists the flags of a run, such as --rate and --mix. They also work " +
+		"without `run`."
 }
 
 type benchTargetFlags struct {
@@ -150,8 +151,9 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 	target := bench.Target{
 		Endpoints: c.Target.Endpoints, Bucket: c.Target.Bucket, Region: c.Target.Region,
 		AccessKeyID: c.Target.AccessKeyID, SecretAccessKey: c.Target.SecretAccessKey,
-		SignPayload: c.Target.SignPayload, IsChunked: c.Target.Chunked, Connections: max(c.Target.Connections, c.Load.Concurrency),
-		Timeout: c.Target.Timeout, Retries: c.Target.Retries, PrefersIdleEndpoints: c.Target.LeastConnections,
+		SignPayload: c.Target.SignPayload, IsChunked: c.Target.Chunked,
+		Connections: max(c.Target.Connections, c.Load.Concurrency),
+		Timeout:     c.Target.Timeout, Retries: c.Target.Retries, PrefersIdleEndpoints: c.Target.LeastConnections,
 	}
 	if c.Target.CABundle != "" {
 		certificates, err := os.ReadFile(c.Target.CABundle)
@@ -213,11 +215,13 @@ func (c *benchMergeCommand) Run() error {
 		}
 	}
 	var err error
-	if merged.Result, err = bench.MergeResults(results); err != nil {
+	merged.Result, err = bench.MergeResults(results)
+	if err != nil {
 		return err
 	}
 	if c.FromSecond != 0 || c.ToSecond != 0 {
-		if merged.Result, err = merged.Result.SelectSeconds(c.FromSecond, cmp.Or(c.ToSecond, len(merged.Result.Seconds))); err != nil {
+		merged.Result, err = merged.Result.SelectSeconds(c.FromSecond, cmp.Or(c.ToSecond, len(merged.Result.Seconds)))
+		if err != nil {
 			return err
 		}
 	}

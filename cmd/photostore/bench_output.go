@@ -87,7 +87,8 @@ func printSummary(report benchReport) {
 	fmt.Fprintln(table, statisticsHeader+"worst second's p99 ms\t503 p99 ms\t")
 	for _, operation := range slices.Sorted(maps.Keys(summary.Operations)) {
 		entry := summary.Operations[operation]
-		fmt.Fprintf(table, "%s%.1f\t%.1f\t\n", formatStatistics(operation, entry.Statistics), entry.WorstSecondP99, entry.RefusalP99)
+		fmt.Fprintf(table, "%s%.1f\t%.1f\t\n",
+			formatStatistics(operation, entry.Statistics), entry.WorstSecondP99, entry.RefusalP99)
 	}
 	table.Flush()
 	for _, message := range slices.Concat(result.WrongAnswers, result.Errors) {
@@ -101,7 +102,8 @@ func printSummary(report benchReport) {
 	fmt.Printf("\nseconds over the limit: %d of %d\n", summary.SecondsOverLimit, len(summary.Series))
 	report.ReadBack.printSuccess()
 	fmt.Printf("%s: %s\n", describeLoad(result.OfferedRate, result.Concurrency), summary.FormatVerdict())
-	fmt.Printf("goodput: %.0f/s, bandwidth: %.1f MB/s, throughput: %.0f requests/s\n", summary.Goodput, summary.BytesPerSecond/1e6, summary.Throughput)
+	fmt.Printf("goodput: %.0f/s, bandwidth: %.1f MB/s, throughput: %.0f requests/s\n",
+		summary.Goodput, summary.BytesPerSecond/1e6, summary.Throughput)
 	if report.HighestRate != nil {
 		fmt.Printf("highest rate: %.0f requests/s\n", *report.HighestRate)
 	}

@@ -16,7 +16,9 @@ type readBackReport struct {
 	Error    string `json:"error,omitempty"`
 }
 
-func runReadBack(ctx context.Context, generator *bench.Generator, shard bench.Shard, earlier []bench.Acknowledgements) *readBackReport {
+func runReadBack(
+	ctx context.Context, generator *bench.Generator, shard bench.Shard, earlier []bench.Acknowledgements,
+) *readBackReport {
 	keyCount, err := generator.ReadBack(ctx, shard, earlier...)
 	if err != nil {
 		return &readBackReport{KeyCount: keyCount, Error: err.Error()}

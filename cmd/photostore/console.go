@@ -25,8 +25,8 @@ type consoleCommand struct {
 }
 
 func (*consoleCommand) Help() string {
-	return "The printed URL holds a random token, without which every request is refused. The token changes at each start. " +
-		"Reach a remote console through an SSH tunnel or an HTTPS proxy."
+	return "The printed URL holds a random token, without which every request is refused. The token changes " +
+		"at each start. Reach a remote console through an SSH tunnel or an HTTPS proxy."
 }
 
 func (c *consoleCommand) Run(ctx context.Context) error {

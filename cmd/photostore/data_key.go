@@ -74,7 +74,9 @@ func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKe
 	}
 	summaries := []dataKeySummary{}
 	for _, key := range result.DataKeys {
-		summaries = append(summaries, dataKeySummary{key.ID.String(), time.UnixMilli(key.CreatedAt).UTC(), key.ID == state.SealingKey})
+		summaries = append(summaries, dataKeySummary{
+			key.ID.String(), time.UnixMilli(key.CreatedAt).UTC(), key.ID == state.SealingKey,
+		})
 	}
 	if c.JSON {
 		return printJSON(summaries)
@@ -82,7 +84,8 @@ func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKe
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tCREATED\tUSE")
 	for _, key := range summaries {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", key.ID, key.CreatedAt.Format(time.RFC3339), selectText(key.IsSealing, "seals and opens", "opens"))
+		fmt.Fprintf(table, "%s\t%s\t%s\n",
+			key.ID, key.CreatedAt.Format(time.RFC3339), selectText(key.IsSealing, "seals and opens", "opens"))
 	}
 	return table.Flush()
 }
@@ -134,10 +137,12 @@ func (c *dataKeySyncCommand) Run(ctx context.Context) error {
 		for _, name := range slices.Sorted(maps.Keys(summary.Failures)) {
 			fmt.Printf("%q: %s\n", name, summary.Failures[name])
 		}
-		fmt.Printf("%d data disks hold every data key under all %d secrets.\n", summary.SynchronizedCount, len(wrappers))
+		fmt.Printf("%d data disks hold every data key under all %d secrets.\n",
+			summary.SynchronizedCount, len(wrappers))
 	}
 	if err == nil && len(summary.Failures) > 0 {
-		return fmt.Errorf("%d data disks are not synchronized; do not remove a cluster secret yet", len(summary.Failures))
+		return fmt.Errorf("%d data disks are not synchronized; do not remove a cluster secret yet",
+			len(summary.Failures))
 	}
 	return err
 }
@@ -145,13 +150,15 @@ func (c *dataKeySyncCommand) Run(ctx context.Context) error {
 func syncNodeKeys(ctx context.Context, client *metaclient.Client, node *ring.Node, wrappers []seal.Wrapper) error {
 	ctx, cancel := context.WithTimeout(ctx, keySyncTimeout)
 	defer cancel()
-	response, err := wire.MethodSyncDataKeys.Call(ctx, client.GetTransport(), node.Address, &wire.SyncDataKeysRequest{DiskID: node.Disk})
+	response, err := wire.MethodSyncDataKeys.Call(ctx, client.GetTransport(),
+		node.Address, &wire.SyncDataKeysRequest{DiskID: node.Disk})
 	if err != nil {
 		return err
 	}
 	for index, wrapper := range wrappers {
 		if !slices.Contains(response.Wrappers, wrapper.ID) {
-			return fmt.Errorf("the process does not have secret %d of the secret file; copy the file to its host, and restart it", index+1)
+			return fmt.Errorf("the process does not have secret %d of the secret file; copy the file to its host, "+
+				"and restart it", index+1)
 		}
 	}
 	if len(response.Locked) > 0 {

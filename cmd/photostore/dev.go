@@ -25,7 +25,8 @@ type devCommand struct {
 }
 
 func (*devCommand) Help() string {
-	return "`photostore dev up --help` lists the flags for a new cluster, such as --data-nodes and --base-port. They also work without `up`."
+	return "`photostore dev up --help` lists the flags for a new cluster, such as --data-nodes and --base-port. " +
+		"They also work without `up`."
 }
 
 // AfterApply is called by kong. It passes the cluster to the subcommands.
@@ -41,7 +42,9 @@ func (c *devCommand) printNodes(cluster *devcluster.Cluster, verb string, names 
 	if err != nil {
 		return err
 	}
-	nodes := slices.DeleteFunc(layout.Nodes, func(node devcluster.Node) bool { return len(names) > 0 && !slices.Contains(names, node.Name) })
+	nodes := slices.DeleteFunc(layout.Nodes, func(node devcluster.Node) bool {
+		return len(names) > 0 && !slices.Contains(names, node.Name)
+	})
 	if c.JSON {
 		return printJSON(nodes)
 	}
@@ -69,7 +72,9 @@ type devUpCommand struct {
 	settingsFlags `group:"New cluster"`
 }
 
-func (c *devUpCommand) Run(ctx context.Context, parsed *kong.Context, parent *devCommand, cluster *devcluster.Cluster) error {
+func (c *devUpCommand) Run(
+	ctx context.Context, parsed *kong.Context, parent *devCommand, cluster *devcluster.Cluster,
+) error {
 	options := devcluster.Options{
 		MetaNodeCount: c.MetaNodes, DataNodeCount: c.DataNodes, GatewayCount: c.Gateways, ReplicaCount: c.Replicas,
 		PartitionCount: c.Partitions, RackCount: c.Racks, BasePort: c.BasePort,
@@ -88,7 +93,8 @@ func (c *devUpCommand) Run(ctx context.Context, parsed *kong.Context, parent *de
 	}
 	for _, element := range parsed.Path {
 		if !isCreated && element.Flag != nil && element.Flag.Group != nil {
-			fmt.Fprintf(os.Stderr, "ignoring --%s: the cluster in %s keeps the settings it was created with\n", element.Flag.Name, cluster.Directory)
+			fmt.Fprintf(os.Stderr, "ignoring --%s: the cluster in %s keeps the settings it was created with\n",
+				element.Flag.Name, cluster.Directory)
 		}
 	}
 	// Interrupting a start, or the foreground process, must leave no process behind.
@@ -142,7 +148,8 @@ Paste into a shell:
 
 %s
 `, strings.Join(layout.ListAddresses(devcluster.RoleGateway, "http://"), " and "),
-		len(layout.ListNodes(devcluster.RoleMeta)), len(layout.ListNodes(devcluster.RoleData)), layout.Options.ReplicaCount,
+		len(layout.ListNodes(devcluster.RoleMeta)),
+		len(layout.ListNodes(devcluster.RoleData)), layout.Options.ReplicaCount,
 		cluster.GetLogPath("*"), shellescape.Quote(cluster.GetEnvironmentPath()), program, stopHint)
 	return nil
 }
@@ -169,7 +176,9 @@ func (c *devAddCommand) Run(ctx context.Context, parent *devCommand, cluster *de
 		return errors.New("give --data-nodes, --gateways or --meta-nodes a positive number")
 	}
 	var names []string
-	for role, count := range map[devcluster.Role]int{devcluster.RoleData: c.DataNodes, devcluster.RoleGateway: c.Gateways, devcluster.RoleMeta: c.MetaNodes} {
+	for role, count := range map[devcluster.Role]int{
+		devcluster.RoleData: c.DataNodes, devcluster.RoleGateway: c.Gateways, devcluster.RoleMeta: c.MetaNodes,
+	} {
 		if count == 0 {
 			continue
 		}

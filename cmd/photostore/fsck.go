@@ -66,16 +66,19 @@ func (incompleteAuditError) ExitCode() int { return 2 }
 func writeFsckReport(output io.Writer, report *fsck.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, finding := range report.Findings {
-		fmt.Fprintf(table, "%s\t%q\tblob %s\t%s\n", finding.Kind, finding.Bucket+"/"+finding.Key, finding.Blob, strings.Join(finding.Nodes, ","))
+		fmt.Fprintf(table, "%s\t%q\tblob %s\t%s\n",
+			finding.Kind, finding.Bucket+"/"+finding.Key, finding.Blob, strings.Join(finding.Nodes, ","))
 	}
 	if report.IsTruncated {
 		fmt.Fprintln(table, "More findings exist. Raise --max-findings to list them.")
 	}
 	for _, name := range slices.Sorted(maps.Keys(report.UnreachableNodes)) {
-		fmt.Fprintf(table, "Node %q did not answer, so its copies do not count: %s\n", name, report.UnreachableNodes[name])
+		fmt.Fprintf(table, "Node %q did not answer, so its copies do not count: %s\n",
+			name, report.UnreachableNodes[name])
 	}
 	if !report.CollectionEnabled {
-		fmt.Fprintln(table, "Collection is off. After a restore, the orphans include the objects that are newer than the backup.")
+		fmt.Fprintln(table,
+			"Collection is off. After a restore, the orphans include the objects that are newer than the backup.")
 	}
 	if !report.IsClean() {
 		fmt.Fprintln(table)

@@ -84,7 +84,8 @@ func (c *secretCommand) Run() error {
 		return fmt.Errorf("%w; give the path of a new file in an existing directory", err)
 	}
 	_, err = fmt.Fprintln(file, secret)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil || !c.JSON {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil || !c.JSON {
 		return err
 	}
 	return printJSON(map[string]string{"file": c.File})

@@ -43,7 +43,9 @@ func (f *rightsFlags) isRestricted() bool { return len(f.Prefix) > 0 || f.DenyDe
 // applyRights validates the flags and sets them in key.
 func (f *rightsFlags) applyRights(key *model.AccessKey) error {
 	key.Rights, key.Prefixes, key.DeniesDeletes = map[string]model.Right{}, f.Prefix, f.DenyDeletes
-	bucketsByRight := map[model.Right][]string{model.RightRead: f.Read, model.RightWrite: f.Write, model.RightOwner: f.Owner}
+	bucketsByRight := map[model.Right][]string{
+		model.RightRead: f.Read, model.RightWrite: f.Write, model.RightOwner: f.Owner,
+	}
 	for right, buckets := range bucketsByRight {
 		for _, bucket := range buckets {
 			if err := s3.ValidateBucketName(bucket); err != nil && bucket != model.AllBuckets {
@@ -106,7 +108,8 @@ func (c *keyCreateCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(describeKey(key))
 	}
-	fmt.Printf("# Rights: %s. The secret is shown only once.\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n",
+	fmt.Printf(
+		"# Rights: %s. The secret is shown only once.\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n",
 		describeKey(key).formatRights(), key.ID, key.Secret)
 	return nil
 }

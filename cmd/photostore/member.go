@@ -37,7 +37,8 @@ func (c *adminFlags) runMemberAction(ctx context.Context, action memberAction) (
 	defer client.Close()
 	members, err := requestMembers(ctx, client)
 	if err == nil && action != nil {
-		if err = action(client, members); err == nil {
+		err = action(client, members)
+		if err == nil {
 			members, err = requestMembers(ctx, client)
 		}
 	}
@@ -50,7 +51,8 @@ func (c *adminFlags) runMemberAction(ctx context.Context, action memberAction) (
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tADDRESS\tROLE\tSTATE\tLAG\tRAFT ID")
 	for _, member := range members {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\n", member.Name, member.Address, member.GetRole(), formatMemberState(member), member.LagEntries, member.ID)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\n",
+			member.Name, member.Address, member.GetRole(), formatMemberState(member), member.LagEntries, member.ID)
 	}
 	return members, table.Flush()
 }
@@ -71,7 +73,10 @@ func formatMemberState(member wire.MemberStatus) string {
 
 // waitForMembers polls, across elections, until listPending returns no names. It reports progress
 // on standard error.
-func waitForMembers(ctx context.Context, client *metaclient.Client, activity string, listPending func([]wire.MemberStatus) ([]string, error)) error {
+func waitForMembers(
+	ctx context.Context, client *metaclient.Client, activity string,
+	listPending func([]wire.MemberStatus) ([]string, error),
+) error {
 	return waitWithProgress(ctx,
 		func() ([]wire.MemberStatus, error) { return requestMembers(ctx, client) },
 		func(members []wire.MemberStatus) (string, bool, error) {
@@ -158,19 +163,21 @@ type memberVerifyCommand struct{ adminFlags }
 func (c *memberVerifyCommand) Run(ctx context.Context) error {
 	var index *model.LogIndex
 	members, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) (err error) {
-		if index, err = metaclient.CallLeader(ctx, client, wire.MethodRequestChecksum, &rpc.Empty{}); err != nil {
+		index, err = metaclient.CallLeader(ctx, client, wire.MethodRequestChecksum, &rpc.Empty{})
+		if err != nil {
 			return err
 		}
-		return waitForMembers(ctx, client, "reading the index", func(members []wire.MemberStatus) (pending []string, _ error) {
-			for _, member := range members {
-				// A member that was restarted, or that received a snapshot, never reports this checksum.
-				isSkipped := member.AppliedIndex >= uint64(*index) && !member.IsComputingChecksum
-				if member.IsReachable && !member.IsLearner && !isSkipped {
-					pending = append(pending, member.Name)
+		return waitForMembers(ctx, client, "reading the index",
+			func(members []wire.MemberStatus) (pending []string, _ error) {
+				for _, member := range members {
+					// A member that was restarted, or that received a snapshot, never reports this checksum.
+					isSkipped := member.AppliedIndex >= uint64(*index) && !member.IsComputingChecksum
+					if member.IsReachable && !member.IsLearner && !isSkipped {
+						pending = append(pending, member.Name)
+					}
 				}
-			}
-			return pending, nil
-		})
+				return pending, nil
+			})
 	})
 	for _, member := range members {
 		if member.IsCorrupt {
@@ -178,7 +185,8 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 		} else if member.HasDiverged {
 			err = errors.Join(err, fmt.Errorf("the index of %s differs from the leader's", member.Name))
 		} else if member.Checksum.Index != uint64(*index) {
-			err = errors.Join(err, fmt.Errorf("%s was not compared: it is down, catching up or was restarted", member.Name))
+			err = errors.Join(err,
+				fmt.Errorf("%s was not compared: it is down, catching up or was restarted", member.Name))
 		}
 	}
 	if err == nil && !c.JSON {

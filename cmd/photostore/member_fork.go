@@ -111,15 +111,19 @@ func (c *memberHistoryCommand) Run(ctx context.Context) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tBRANCH\tLAST ENTRY\tLAST CLIENT WRITE\tMISSING ENTRY")
 	for _, row := range rows {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Address, row.State, formatNumber(uint64(row.Branch)),
-			formatNumber(row.LastEntry.Index), formatNumber(row.LastWrite.Index), formatNumber(row.Fence.MissingEntry.Index))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			row.Name, row.Address, row.State, formatNumber(uint64(row.Branch)),
+			formatNumber(row.LastEntry.Index), formatNumber(row.LastWrite.Index),
+			formatNumber(row.Fence.MissingEntry.Index))
 	}
 	if err := table.Flush(); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(rows, func(row memberHistory) bool { return row.State == "fenced" }) {
-		fmt.Println("\nA fenced member's log lacks a committed entry. If newer metadata disks exist, start the members on those.")
-		fmt.Println("Otherwise save each branch with `photostore backup --allow-stale`, and keep one: `photostore member resolve NAME`.")
+		fmt.Println("\nA fenced member's log lacks a committed entry. If newer metadata disks exist, start the " +
+			"members on those.")
+		fmt.Println("Otherwise save each branch with `photostore backup --allow-stale`, and keep one: `photostore " +
+			"member resolve NAME`.")
 	}
 	return nil
 }
@@ -154,7 +158,8 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
 		return err
 	}
-	fmt.Printf("\nThe group continues from the index of %s, and garbage collection is off. The writes that this index\n",
+	fmt.Printf(
+		"\nThe group continues from the index of %s, and garbage collection is off. The writes that this index\n",
 		c.Name)
 	fmt.Println("lacks are still on the data disks. Continue as after a restore; see docs/recovery.md.")
 	return nil
@@ -167,7 +172,8 @@ func planResolution(rows []memberHistory, name string) (chosenAddress string, pe
 	for _, row := range rows {
 		switch {
 		case row.State == "down":
-			return "", nil, fmt.Errorf("no metadata node answers at %s; start it, on an empty directory if its disk is lost",
+			return "", nil, fmt.Errorf(
+				"no metadata node answers at %s; start it, on an empty directory if its disk is lost",
 				row.Address)
 		case row.State == "leader":
 			return "", nil, fmt.Errorf("%s leads a working group, so there is nothing to resolve", row.Name)

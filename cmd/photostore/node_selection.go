@@ -41,7 +41,8 @@ func (s *nodeSelection) resolveNodes(placementMap *ring.Map) (ids []model.NodeID
 				}
 			}
 			if !isMatched {
-				return nil, nil, fmt.Errorf("no data node %s %q; `photostore node list` shows them", criterion.label, value)
+				return nil, nil, fmt.Errorf("no data node %s %q; `photostore node list` shows them",
+					criterion.label, value)
 			}
 		}
 	}

@@ -18,8 +18,8 @@ type nodeCheckStopCommand struct {
 }
 
 func (*nodeCheckStopCommand) Help() string {
-	return "The exit status is 0 if all their partitions have N verified copies, each keeps one without them, and writes " +
-		"can continue. Run it before each host or rack of a rolling restart."
+	return "The exit status is 0 if all their partitions have N verified copies, each keeps one without " +
+		"them, and writes can continue. Run it before each host or rack of a rolling restart."
 }
 
 func (c *nodeCheckStopCommand) Run(ctx context.Context) error {

@@ -35,7 +35,8 @@ func (f *clusterFlags) checkSecret(client *metaclient.Client) error {
 			return nil
 		}
 		if _, isMismatch := errors.AsType[*tls.CertificateVerificationError](err); isMismatch {
-			mismatch = fmt.Errorf("wrong cluster secret: the metadata nodes use none of the secrets in %s", f.SecretFile)
+			mismatch = fmt.Errorf("wrong cluster secret: the metadata nodes use none of the secrets in %s",
+				f.SecretFile)
 		}
 	}
 	return mismatch
@@ -69,7 +70,8 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		"erase nothing, and compare the histories", "photostore member history")
 	addAdvice("down", "do not answer", downRemedy, "")
 	addAdvice("empty", "are empty",
-		"mount their directories; if a majority is lost, see photostore restore; only for a new cluster, photostore init",
+		"mount their directories; if a majority is lost, see photostore restore; only for a new cluster, "+
+			"photostore init",
 		"")
 	if len(status.Advice) == 0 {
 		status.Advice = []statusapi.Advice{{Problem: cause.Error(), Remedy: "read the logs of the metadata nodes"}}

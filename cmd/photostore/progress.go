@@ -24,7 +24,8 @@ func waitWithProgress[State any](
 		progress := fmt.Sprint("retrying: ", err)
 		if err == nil {
 			var isDone bool
-			if progress, isDone, err = describe(state); isDone || err != nil {
+			progress, isDone, err = describe(state)
+			if isDone || err != nil {
 				return err
 			}
 		}

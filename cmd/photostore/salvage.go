@@ -39,7 +39,8 @@ func (f *searchFlags) runSalvage(
 		WriteVersion: writeVersion, Concurrency: f.Concurrency, WorkDirectory: f.WorkDir,
 		OnProgress: func(progress salvage.Progress) {
 			if progressLimiter.Allow() {
-				fmt.Fprintf(os.Stderr, "searched %.0f%% of the disks, handled %d uploads\n", 100*progress.ScannedShare, progress.UploadCount)
+				fmt.Fprintf(os.Stderr, "searched %.0f%% of the disks, handled %d uploads\n",
+					100*progress.ScannedShare, progress.UploadCount)
 			}
 		},
 	})
@@ -56,12 +57,15 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator(), FollowMap: true})
+	client := metaclient.New(metaclient.Config{
+		Addresses: c.Meta, Credentials: credentials, Operator: getOperator(), FollowMap: true,
+	})
 	defer client.Close()
 	if isNeeded, err := salvage.NeedsSalvage(ctx, client); err != nil {
 		return err
 	} else if !isNeeded {
-		return errors.New("salvage works only between `photostore restore` or `photostore init --adopt` and `photostore collection on`")
+		return errors.New("salvage works only between `photostore restore` or `photostore init --adopt` and " +
+			"`photostore collection on`")
 	}
 	var writeVersion func(context.Context, salvage.Version) error
 	if !c.DryRun {
@@ -86,11 +90,14 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 func newVersionWriter(client *metaclient.Client) func(context.Context, salvage.Version) error {
 	keys := keyring.New(client)
 	blobs := dataclient.New(dataclient.Config{Maps: client, Transport: client.GetTransport(), Keys: keys})
-	store := objects.NewStore(client, blobs, keys, objects.NewMemory(maxSalvageConcurrency*2*model.MaxBlobSize, nil, nil))
+	store := objects.NewStore(client, blobs, keys,
+		objects.NewMemory(maxSalvageConcurrency*2*model.MaxBlobSize, nil, nil))
 	return func(ctx context.Context, version salvage.Version) error {
 		_, err := store.Put(ctx, objects.PutRequest{
 			Requester: metaclient.NoRequester, Bucket: version.Bucket, Key: version.Key, Attributes: version.Attributes,
-			Payload: objects.Payload{Reader: version.Content, Size: version.Size, ChecksumAlgorithm: version.ChecksumAlgorithm},
+			Payload: objects.Payload{
+				Reader: version.Content, Size: version.Size, ChecksumAlgorithm: version.ChecksumAlgorithm,
+			},
 		})
 		return err
 	}
@@ -107,7 +114,8 @@ func printSalvageReport(report *salvage.Report) {
 		report.ObjectCount, report.FragmentCount, formatBytes(report.Bytes))
 	fmt.Printf("This run salvaged %d uploads, and %d are not salvaged.\n", report.WrittenCount, report.UnsalvagedCount)
 	if len(report.Buckets) > 0 {
-		fmt.Printf("Destination buckets: %s. They also get uploads that had failed, or were replaced or deleted later.\n",
+		fmt.Printf(
+			"Destination buckets: %s. They also get uploads that had failed, or were replaced or deleted later.\n",
 			strings.Join(report.Buckets, ", "))
 	}
 }
@@ -127,8 +135,9 @@ func (c *collectionCommand) checkUnsalvagedUploads(ctx context.Context) (model.L
 	case err != nil:
 		return 0, fmt.Errorf("search for uploads that are newer than the backup: %w", err)
 	case report.MayMissUploads && !c.Force:
-		return 0, fmt.Errorf("the data nodes %s do not answer, and may hold every copy of uploads that are newer than the backup; "+
-			"start them, or give --force", strings.Join(slices.Sorted(maps.Keys(report.UnreachableNodes)), ", "))
+		return 0, fmt.Errorf(
+			"the data nodes %s do not answer, and may hold every copy of uploads that are newer than the backup; "+
+				"start them, or give --force", strings.Join(slices.Sorted(maps.Keys(report.UnreachableNodes)), ", "))
 	case report.UnsalvagedCount > 0 && report.UnsalvagedCount != c.DiscardUploads:
 		return 0, fmt.Errorf("collection would delete %d uploads that the restored index lacks; "+
 			"keep them with `photostore salvage`, or give --discard-uploads %[1]d", report.UnsalvagedCount)

@@ -39,7 +39,8 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 	)
 	fmt.Printf("Repair delay:    %s\n", time.Duration(settings.RepairDelaySeconds*float64(time.Second)))
 	fmt.Printf("Collection:      %s, after %s\n",
-		selectText(settings.CollectionEnabled, "on", "off"), time.Duration(settings.GCGraceSeconds*float64(time.Second)))
+		selectText(settings.CollectionEnabled, "on",
+			"off"), time.Duration(settings.GCGraceSeconds*float64(time.Second)))
 	return nil
 }
 
@@ -117,7 +118,8 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 	update := &indexcmd.UpdateSettings{CollectionEnabled: &isEnabled, AllowUnverifiedCopies: c.Force}
 	if isEnabled {
 		var err error
-		if update.SalvagedLineage, err = c.checkUnsalvagedUploads(ctx); err != nil {
+		update.SalvagedLineage, err = c.checkUnsalvagedUploads(ctx)
+		if err != nil {
 			return err
 		}
 	}

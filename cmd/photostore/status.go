@@ -207,7 +207,8 @@ func formatTraffic(traffic statusapi.Traffic) string {
 		return "none"
 	}
 	return fmt.Sprintf("%.0f reads/s (p99 %.1f ms), %.0f writes/s (p99 %.1f ms), %.1f errors/s",
-		traffic.Reads.PerSecond, traffic.Reads.P99Milliseconds, traffic.Writes.PerSecond, traffic.Writes.P99Milliseconds,
+		traffic.Reads.PerSecond, traffic.Reads.P99Milliseconds,
+		traffic.Writes.PerSecond, traffic.Writes.P99Milliseconds,
 		traffic.ErrorsPerSecond)
 }
 

@@ -88,7 +88,8 @@ func (d *disaster) checkRepair(status *statusapi.Status) error {
 	blobs, err := d.inspector.LocateBlobs()
 	for _, blob := range blobs {
 		if d.objects[blob.Key] != nil && len(blob.Holders) < replicaCount {
-			return fmt.Errorf("%s has %d copies, expected %d: %+v", blob.Key, len(blob.Holders), replicaCount, status.Advice)
+			return fmt.Errorf("%s has %d copies, expected %d: %+v",
+				blob.Key, len(blob.Holders), replicaCount, status.Advice)
 		}
 	}
 	return err

@@ -57,7 +57,9 @@ func TestFullRacksKeepCopiesAndAnHonestStatus(t *testing.T) {
 					arguments[name], fullNames = append(arguments[name], "--capacity=2MiB"), append(fullNames, name)
 				}
 			}
-			d := startDisaster(t, newRandom(), harness.Options{MetaNodeCount: 1, DataNodeCount: len(racks), Arguments: arguments})
+			d := startDisaster(t, newRandom(), harness.Options{
+				MetaNodeCount: 1, DataNodeCount: len(racks), Arguments: arguments,
+			})
 			d.putObjects(objectCount, 64<<10)
 			for _, name := range fullNames {
 				d.WaitForState(name, "full")

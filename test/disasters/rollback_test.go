@@ -64,7 +64,8 @@ func TestRollbackOfSeveralMetadataDisksLosesNoBlob(t *testing.T) {
 			copies := d.copyDisks(members[:diskCount])
 			d.putObjects(newObjectCount, 1000)
 			time.Sleep(gcGrace)
-			d.rollBackAndObserve(copies, slices.Concat(members[diskCount:], d.ListNames(harness.RoleData, harness.RoleGateway)))
+			d.rollBackAndObserve(copies,
+				slices.Concat(members[diskCount:], d.ListNames(harness.RoleData, harness.RoleGateway)))
 		})
 	}
 }

@@ -87,7 +87,9 @@ func TestWritesThroughCrashesLeaveNoGarbage(t *testing.T) {
 	load := cluster.StartLoad(harness.LoadOptions{Concurrency: *writerCount, Mix: "put:1", Sizes: "512B", Retries: 8})
 	random, start := rand.New(rand.NewPCG(1, 2)), time.Now()
 	for index := range *crashCount {
-		candidates := [][]string{cluster.ListNames(harness.RoleGateway), dataNodes, {cluster.GetStatus().Leader}}[index%3]
+		candidates := [][]string{
+			cluster.ListNames(harness.RoleGateway), dataNodes, {cluster.GetStatus().Leader},
+		}[index%3]
 		name := candidates[random.IntN(len(candidates))]
 		cluster.Kill(name)
 		load.WaitForRequests(*writeCount / *crashCount / 2)
@@ -108,13 +110,15 @@ func TestWritesThroughCrashesLeaveNoGarbage(t *testing.T) {
 	start = time.Now()
 	waitForCopyCount(t, cluster, 0, dataNodes...)
 	waitForDiskUse(t, cluster, initialDiskUse+diskUseMargin)
-	t.Logf("%v after the last delete the disks hold %d bytes; at first they held %d", time.Since(start), measureDiskUse(t, cluster), initialDiskUse)
+	t.Logf("%v after the last delete the disks hold %d bytes; at first they held %d",
+		time.Since(start), measureDiskUse(t, cluster), initialDiskUse)
 }
 
 func emptyBucket(t *testing.T, bucket *harness.Bucket) {
 	var deletes errgroup.Group
 	deletes.SetLimit(4)
-	for pages := s3.NewListObjectsV2Paginator(bucket.Client, &s3.ListObjectsV2Input{Bucket: &bucket.Name}); pages.HasMorePages(); {
+	for pages := s3.NewListObjectsV2Paginator(bucket.Client,
+		&s3.ListObjectsV2Input{Bucket: &bucket.Name}); pages.HasMorePages(); {
 		page, err := pages.NextPage(t.Context())
 		require.NoError(t, err)
 		request := &types.Delete{Quiet: aws.Bool(true)}
@@ -122,7 +126,9 @@ func emptyBucket(t *testing.T, bucket *harness.Bucket) {
 			request.Objects = append(request.Objects, types.ObjectIdentifier{Key: object.Key})
 		}
 		deletes.Go(func() error {
-			output, err := bucket.Client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: &bucket.Name, Delete: request})
+			output, err := bucket.Client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+				Bucket: &bucket.Name, Delete: request,
+			})
 			if err == nil {
 				assert.Empty(t, output.Errors)
 			}

@@ -95,7 +95,8 @@ func TestFullDisksRefuseWritesAndRecoverAfterDeletes(t *testing.T) {
 	var err error
 	for err == nil {
 		key := fmt.Sprint("photo", len(objects))
-		if err = bucket.PutObject(t.Context(), key, content); err == nil {
+		err = bucket.PutObject(t.Context(), key, content)
+		if err == nil {
 			objects[key] = content
 		}
 		require.Less(t, len(objects), 100)

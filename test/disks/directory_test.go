@@ -42,7 +42,8 @@ func TestDisplacedDisksAreSourcesWhenTheyReturn(t *testing.T) {
 	// The returned disks get the time to delete what they would take for moved.
 	time.Sleep(3 * shortGrace)
 	for _, name := range names {
-		command := cluster.NewCommand(harness.GetBinary(t), "data", "--name", name, "--dir", filepath.Join(interim, name))
+		command := cluster.NewCommand(harness.GetBinary(t), "data",
+			"--name", name, "--dir", filepath.Join(interim, name))
 		require.NoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
 	}

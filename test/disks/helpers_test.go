@@ -26,7 +26,9 @@ const (
 
 func startCluster(t *testing.T, dataNodeCount int) *harness.Cluster {
 	t.Parallel()
-	return harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 32, GCGrace: shortGrace})
+	return harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 32, GCGrace: shortGrace,
+	})
 }
 
 func deleteObjects(t *testing.T, bucket *harness.Bucket, objects map[string][]byte) {
@@ -60,17 +62,18 @@ func waitForCopyCount(t *testing.T, cluster *harness.Cluster, expected int, name
 // measureDiskUse returns the bytes that the file system has allocated to the data nodes.
 func measureDiskUse(t *testing.T, cluster *harness.Cluster) (total int64) {
 	for _, name := range cluster.ListNames(harness.RoleData) {
-		require.NoError(t, filepath.WalkDir(cluster.Dev.GetNodeDirectory(name), func(path string, _ fs.DirEntry, err error) error {
-			var status syscall.Stat_t
-			if err == nil {
-				err = syscall.Stat(path, &status)
-			}
-			total += status.Blocks * 512
-			if os.IsNotExist(err) {
-				return nil // A running node removed the file.
-			}
-			return err
-		}))
+		require.NoError(t,
+			filepath.WalkDir(cluster.Dev.GetNodeDirectory(name), func(path string, _ fs.DirEntry, err error) error {
+				var status syscall.Stat_t
+				if err == nil {
+					err = syscall.Stat(path, &status)
+				}
+				total += status.Blocks * 512
+				if os.IsNotExist(err) {
+					return nil // A running node removed the file.
+				}
+				return err
+			}))
 	}
 	return total
 }

@@ -61,7 +61,8 @@ func (r *run) readOldObjects(gateway string) {
 func (r *run) requireRefusal() {
 	start := time.Now()
 	time.Sleep(time.Second + r.drawDuration(gcGrace))
-	require.Less(r.t, r.recorder.GetNewestSuccessStart(), start.Sub(r.recorder.GetOrigin()), "a request succeeded without a metadata majority")
+	require.Less(r.t, r.recorder.GetNewestSuccessStart(), start.Sub(r.recorder.GetOrigin()),
+		"a request succeeded without a metadata majority")
 }
 
 type auditReport struct {
@@ -73,7 +74,8 @@ type auditReport struct {
 // runAudit repeats fsck until every node answers it. No object may ever be without a copy (P1).
 func (r *run) runAudit(arguments ...string) (report auditReport) {
 	harness.WaitUntil(r.t, func() error {
-		result := r.cluster.TryRun(append([]string{"fsck", "--json", "--collection-timeout=0s", "--max-findings=3"}, arguments...)...)
+		result := r.cluster.TryRun(append([]string{"fsck", "--json", "--collection-timeout=0s", "--max-findings=3"},
+			arguments...)...)
 		report = auditReport{text: result.Stdout}
 		if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || len(report.UnreachableNodes) > 0 {
 			return fmt.Errorf("fsck was incomplete: %s%s", result.Stdout, result.Stderr)
@@ -87,7 +89,8 @@ func (r *run) runAudit(arguments ...string) (report auditReport) {
 // requireFullReplication checks P5: with no disk damaged, every object has N copies, also in mid-move.
 func (r *run) requireFullReplication() {
 	report := r.runAudit()
-	require.Zero(r.t, report.UnderReplicated, "objects have too few copies although no disk was damaged: %s", report.text)
+	require.Zero(r.t, report.UnderReplicated,
+		"objects have too few copies although no disk was damaged: %s", report.text)
 }
 
 // waitForRedundancy waits until every damaged disk is repaired, so that the next faults stay within the bounds.

@@ -54,20 +54,23 @@ func (r *run) flipBits(node string) func() {
 	restart := r.killNode(node)
 	// The number of draws depends on the files, so they must not come from the schedule's generator.
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
-	require.NoError(r.t, filepath.Walk(r.cluster.Dev.GetNodeDirectory(node), func(path string, info fs.FileInfo, err error) error {
-		if err != nil || info.IsDir() || info.Size() < minFlippedFileSize {
-			return err
-		}
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		for range random.IntN(flippedBitCount) {
-			offset := random.Int64N(info.Size())
-			r.cluster.OverwriteBytes(harness.Location{Path: path, Offset: offset}, []byte{content[offset] ^ 1<<random.IntN(8)})
-		}
-		return nil
-	}))
+	require.NoError(r.t,
+		filepath.Walk(r.cluster.Dev.GetNodeDirectory(node), func(path string, info fs.FileInfo, err error) error {
+			if err != nil || info.IsDir() || info.Size() < minFlippedFileSize {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			for range random.IntN(flippedBitCount) {
+				offset := random.Int64N(info.Size())
+				r.cluster.OverwriteBytes(harness.Location{Path: path, Offset: offset}, []byte{
+					content[offset] ^ 1<<random.IntN(8),
+				})
+			}
+			return nil
+		}))
 	restart()
 	return func() {
 		if r.cluster.GetNode(node).Role == harness.RoleMeta {
@@ -81,10 +84,12 @@ func (r *run) flipBits(node string) func() {
 // by design, which this marks in its log so that the harness reports only other panics.
 func (r *run) acceptStorageFailure(node string) {
 	if r.cluster.GetNode(node).Role == harness.RoleData {
-		require.True(r.t, r.cluster.Dev.IsRunning(node), "%s exited, but must go on serving reads from a failed disk", node)
+		require.True(r.t, r.cluster.Dev.IsRunning(node),
+			"%s exited, but must go on serving reads from a failed disk", node)
 	}
 	r.cluster.Kill(node)
-	log := regexp.MustCompile(`(?m)^panic: .*( storage failed: |: no space left on device|: input/output error)`).ReplaceAllString(r.cluster.ReadLog(node), "expected $0")
+	log := regexp.MustCompile(`(?m)^panic: .*( storage failed: |: no space left on device|: input/output error)`).
+		ReplaceAllString(r.cluster.ReadLog(node), "expected $0")
 	require.NoError(r.t, os.WriteFile(r.cluster.Dev.GetLogPath(node), []byte(log), 0o600))
 }
 
@@ -102,7 +107,8 @@ func (r *run) fillDisk(node string) func() {
 	harness.WaitUntil(r.t, func() error {
 		var usage syscall.Statfs_t
 		require.NoError(r.t, syscall.Statfs(directory, &usage))
-		return syscall.Mount("", directory, "", syscall.MS_REMOUNT, fmt.Sprintf("nr_blocks=%d", usage.Blocks-usage.Bfree+16))
+		return syscall.Mount("", directory, "", syscall.MS_REMOUNT,
+			fmt.Sprintf("nr_blocks=%d", usage.Blocks-usage.Bfree+16))
 	})
 	return func() {
 		require.NoError(r.t, syscall.Mount("", directory, "", syscall.MS_REMOUNT, diskSizeOption))
@@ -137,7 +143,8 @@ func (r *run) failSyncs(node string) func() {
 	return func() {
 		if r.cluster.GetNode(node).Role == harness.RoleMeta {
 			r.waitForExit(node)
-			require.Contains(r.t, r.cluster.ReadLog(node)[logOffset:], syscall.EIO.Error(), "%s exited without naming the failed sync", node)
+			require.Contains(r.t, r.cluster.ReadLog(node)[logOffset:], syscall.EIO.Error(),
+				"%s exited without naming the failed sync", node)
 		}
 		detach()
 		r.acceptStorageFailure(node)

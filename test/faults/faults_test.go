@@ -25,8 +25,9 @@ var (
 	metaNodesFlag  = flag.Int("meta-nodes", 3, "number of metadata nodes")
 	faultsFlag     = flag.String("faults", "", "regular expression that selects the faults by name")
 	namespacesFlag = flag.Bool("namespaces", false, "add network and system call faults; see scripts/run-faults.sh")
-	maxLatencyFlag = flag.Duration("max-latency", 0, "longest wait of a request while the store must serve; 0 sets no limit")
-	evidenceFlag   = flag.String("evidence", "", "directory that receives the history and the logs of a failed run")
+	maxLatencyFlag = flag.Duration("max-latency", 0,
+		"longest wait of a request while the store must serve; 0 sets no limit")
+	evidenceFlag = flag.String("evidence", "", "directory that receives the history and the logs of a failed run")
 )
 
 const (
@@ -85,14 +86,19 @@ func (r *run) finishRun() {
 }
 
 func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
-	require.False(t, *namespacesFlag && hasUsedNamespaces.Swap(true), "-namespaces allows one test for each process: use scripts/run-faults.sh")
+	require.False(t, *namespacesFlag && hasUsedNamespaces.Swap(true),
+		"-namespaces allows one test for each process: use scripts/run-faults.sh")
 	harness.GetBinary(t)
 	harness.ReserveProcessors(t)
-	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{}}
+	r := &run{
+		t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{},
+	}
 	r.cluster = harness.CreateCluster(t, harness.Options{
 		MetaNodeCount: *metaNodesFlag, DataNodeCount: dataNodeCount, RackCount: rackCount, GatewayCount: 3,
 		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace,
-		Arguments: map[string][]string{"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"}},
+		Arguments: map[string][]string{
+			"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"},
+		},
 	})
 	t.Cleanup(r.saveLogs)
 	if *namespacesFlag {
@@ -104,14 +110,17 @@ func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
 	for index := range oldObjectCount {
 		r.oldObjects = append(r.oldObjects, bucket.PutRandomObject(strconv.Itoa(index), 1<<10))
 	}
-	r.recorder = r.cluster.StartRecording(history.Config{Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, HasProxy: true})
+	r.recorder = r.cluster.StartRecording(history.Config{
+		Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, HasProxy: true,
+	})
 	return r
 }
 
 // logEvent logs with the time base of the history, and with the wall time of the nodes' logs.
 func (r *run) logEvent(format string, arguments ...any) {
 	r.t.Helper()
-	r.t.Logf("%.3f %s %s", time.Since(r.recorder.GetOrigin()).Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+	r.t.Logf("%.3f %s %s", time.Since(r.recorder.GetOrigin()).Seconds(),
+		time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
 func (r *run) checkHistory() {

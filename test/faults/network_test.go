@@ -45,7 +45,8 @@ func (r *run) createNamespaces() {
 		r.runInNamespace(node, "ip", "link", "set", "lo", "up")
 		for network, link := range []string{clusterLink, clientLink} {
 			routerLink, prefix := fmt.Sprintf("%s%d", link, index), fmt.Sprintf("10.%d.%d.", network, index)
-			r.runProgram("ip", "link", "add", "name", routerLink, "up", "type", "veth", "peer", "name", link, "netns", node)
+			r.runProgram("ip", "link", "add", "name", routerLink, "up",
+				"type", "veth", "peer", "name", link, "netns", node)
 			r.runProgram("ip", "address", "add", prefix+"1/24", "dev", routerLink)
 			r.runInNamespace(node, "ip", "address", "add", prefix+"2/24", "dev", link)
 			r.runInNamespace(node, "ip", "link", "set", link, "up")
@@ -57,7 +58,8 @@ func (r *run) createNamespaces() {
 		for index := range layout.Nodes {
 			node := &layout.Nodes[index]
 			number := slices.Index(names, node.Name)
-			node.Address, node.MonitorAddress = fmt.Sprintf("10.0.%d.2:9000", number), fmt.Sprintf("10.1.%d.2:9001", number)
+			node.Address, node.MonitorAddress = fmt.Sprintf("10.0.%d.2:9000", number), fmt.Sprintf("10.1.%d.2:9001",
+				number)
 			if node.Role == harness.RoleGateway {
 				node.Address = fmt.Sprintf("10.1.%d.2:9000", number)
 			}
@@ -81,7 +83,8 @@ func (r *run) dropPackets(isDropped func(source, destination string) bool) func(
 	for sourceIndex, source := range names {
 		for destinationIndex, destination := range names {
 			if source != destination && isDropped(source, destination) {
-				fmt.Fprintf(&rules, "rule ACTION from 10.0.%d.2 to 10.0.%d.2 priority %d blackhole\n", sourceIndex, destinationIndex, r.ruleSetCount+1)
+				fmt.Fprintf(&rules, "rule ACTION from 10.0.%d.2 to 10.0.%d.2 priority %d blackhole\n",
+					sourceIndex, destinationIndex, r.ruleSetCount+1)
 			}
 		}
 	}
@@ -104,7 +107,8 @@ func (r *run) isolateNode(node string) func() {
 func (r *run) isolateFromMetaNodes(node string) func() {
 	members := r.cluster.ListNames(harness.RoleMeta)
 	return r.dropPackets(func(source, destination string) bool {
-		return (source == node && slices.Contains(members, destination)) || (destination == node && slices.Contains(members, source))
+		return (source == node && slices.Contains(members, destination)) ||
+			(destination == node && slices.Contains(members, source))
 	})
 }
 

@@ -98,7 +98,9 @@ func (r *run) cutLinks(nodes []string, role devcluster.Role, dropped direction) 
 // has all its owners among them.
 func (r *run) pauseManyDataNodes(string) func() {
 	rack := r.drawRack()
-	others := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool { return slices.Contains(rack, name) })
+	others := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool {
+		return slices.Contains(rack, name)
+	})
 	names := slices.Concat(rack, others)
 	for _, node := range r.cluster.GetStatus().DataNodes {
 		if node.IsRetiring || node.State == "retired" {

@@ -49,7 +49,8 @@ func (p *probe) sendRequest(description string, send func() error) (isSuccessful
 	defer p.mutex.Unlock()
 	p.requestCount, p.maxLatency = p.requestCount+1, max(p.maxLatency, time.Since(start))
 	if err != nil {
-		p.errors = append(p.errors, fmt.Errorf("%s at %s for %v: %w", description, start.Format("15:04:05.000"), time.Since(start), err))
+		p.errors = append(p.errors,
+			fmt.Errorf("%s at %s for %v: %w", description, start.Format("15:04:05.000"), time.Since(start), err))
 	}
 	return err == nil
 }
@@ -73,7 +74,8 @@ func (r *run) startProbe(promised service, faultyNodes []string) (stopAndCheck f
 			prefix := fmt.Sprintf("probe/%d/", r.probeClientCount)
 			clients.Go(func() {
 				for number := 0; ctx.Err() == nil; number++ {
-					r.sendProbeRequests(&p, bucket, gateway, prefix+strconv.Itoa(number), number%oldObjectCount, promised)
+					r.sendProbeRequests(&p, bucket, gateway,
+						prefix+strconv.Itoa(number), number%oldObjectCount, promised)
 					time.Sleep(probeInterval)
 				}
 			})
@@ -82,8 +84,10 @@ func (r *run) startProbe(promised service, faultyNodes []string) (stopAndCheck f
 	return func() {
 		cancel()
 		clients.Wait()
-		r.logEvent("probe: requests=%d errors=%d max_latency=%v", p.requestCount, len(p.errors), p.maxLatency.Round(time.Millisecond))
-		assert.NoError(r.t, errors.Join(p.errors[:min(len(p.errors), maxPrintedErrors)]...), "%d requests failed although the store must serve", len(p.errors))
+		r.logEvent("probe: requests=%d errors=%d max_latency=%v",
+			p.requestCount, len(p.errors), p.maxLatency.Round(time.Millisecond))
+		assert.NoError(r.t, errors.Join(p.errors[:min(len(p.errors), maxPrintedErrors)]...),
+			"%d requests failed although the store must serve", len(p.errors))
 		if *maxLatencyFlag > 0 {
 			assert.LessOrEqual(r.t, p.maxLatency, *maxLatencyFlag, "the longest request")
 		}

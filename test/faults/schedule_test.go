@@ -60,7 +60,8 @@ func listOutages() []fault {
 func (r *run) drawFault(candidates []fault, role devcluster.Role) (fault, bool) {
 	selection := regexp.MustCompile(*faultsFlag)
 	candidates = slices.DeleteFunc(candidates, func(f fault) bool {
-		return (f.needsNamespaces && !*namespacesFlag) || (f.needsDisk && role == harness.RoleGateway) || !selection.MatchString(f.name)
+		return (f.needsNamespaces && !*namespacesFlag) ||
+			(f.needsDisk && role == harness.RoleGateway) || !selection.MatchString(f.name)
 	})
 	if len(candidates) == 0 {
 		return fault{}, false
@@ -131,7 +132,8 @@ func (r *run) injectFault(planned plannedFault) (undo func()) {
 func (r *run) runEpisode(isProbed bool) {
 	plan := r.planNodeFaults()
 	outage, isOutage := r.drawFault(listOutages(), "")
-	if isOutage = isOutage && (len(plan) == 0 || r.random.IntN(4) == 0); isOutage {
+	isOutage = isOutage && (len(plan) == 0 || r.random.IntN(4) == 0)
+	if isOutage {
 		plan = []plannedFault{{fault: outage, role: "cluster"}}
 	}
 	promised, faultyNodes := getPromisedService(plan)
@@ -181,7 +183,9 @@ func (r *run) changeMembership(shouldRetire bool) {
 			r.logEvent("join %s", node.Name)
 			r.wipeDisk(node.Name)()
 			r.cluster.WaitForStatus(func(status *statusapi.Status) error {
-				if slices.ContainsFunc(status.DataNodes, func(other statusapi.DataNodeStatus) bool { return other.Name == node.Name && other.ID > node.ID }) {
+				if slices.ContainsFunc(status.DataNodes, func(other statusapi.DataNodeStatus) bool {
+					return other.Name == node.Name && other.ID > node.ID
+				}) {
 					return nil
 				}
 				return fmt.Errorf("the empty disk of %s has not joined", node.Name)

@@ -16,10 +16,11 @@ import (
 const (
 	plainBucket     = "photos"
 	versionedBucket = "versions"
-	publicPolicy    = `{"Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::photos/public/*"}]}`
-	unicodeKey      = "päivä/写真 1.jpg"
-	partSize        = 5 << 20
-	multiBlobSize   = 8<<20 + 1000
+	publicPolicy    = `{"Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject",` +
+		`"Resource":"arn:aws:s3:::photos/public/*"}]}`
+	unicodeKey    = "päivä/写真 1.jpg"
+	partSize      = 5 << 20
+	multiBlobSize = 8<<20 + 1000
 
 	backupDirectory = "backup"
 	accessKeyFile   = "access-key.json"
@@ -30,7 +31,10 @@ type accessKey struct{ ID, Secret string }
 
 // listPlainObjects returns the size of each object in plainBucket that one PUT wrote.
 func listPlainObjects() map[string]int {
-	return map[string]int{"empty": 0, "multi-blob": multiBlobSize, "public/photo": 300_000, "tagged": 100, unicodeKey: 70_000, "unflushed": 2000}
+	return map[string]int{
+		"empty": 0, "multi-blob": multiBlobSize, "public/photo": 300_000,
+		"tagged": 100, unicodeKey: 70_000, "unflushed": 2000,
+	}
 }
 
 // generateContent returns bytes that compress well, and differ by label and in every 32 KiB.

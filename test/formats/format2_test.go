@@ -45,7 +45,9 @@ func writeFormat2Content(t *testing.T, cluster *harness.Cluster, directory strin
 	cluster.Run("key", "create", "restricted", "--write", plainBucket, "--prefix", "incoming/", "--deny-deletes")
 	client := cluster.NewS3Client("gateway-1")
 	_, err := client.PutPublicAccessBlock(t.Context(), &s3.PutPublicAccessBlockInput{
-		Bucket: new(versionedBucket), PublicAccessBlockConfiguration: &types.PublicAccessBlockConfiguration{BlockPublicPolicy: new(true)},
+		Bucket: new(versionedBucket), PublicAccessBlockConfiguration: &types.PublicAccessBlockConfiguration{
+			BlockPublicPolicy: new(true),
+		},
 	})
 	require.NoError(t, err)
 	cluster.Run("data-key", "sync")

@@ -93,7 +93,9 @@ func checkContent(t *testing.T, cluster *harness.Cluster) {
 	checkPlainObjects(t, bucket)
 	checkBucketDocuments(t, bucket)
 	checkVersions(t, cluster.OpenBucket(versionedBucket, "gateway-1"))
-	for key, expected := range map[string]int{"public/photo": http.StatusOK, "tagged": http.StatusOK, "empty": http.StatusForbidden} {
+	for key, expected := range map[string]int{
+		"public/photo": http.StatusOK, "tagged": http.StatusOK, "empty": http.StatusForbidden,
+	} {
 		response, err := http.Head("http://" + cluster.GetNode("gateway-1").Address + "/" + plainBucket + "/" + key)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
@@ -121,13 +123,17 @@ func checkPlainObjects(t *testing.T, bucket *harness.Bucket) {
 		bucket.RequireObject(key, generateContent(key, size))
 	}
 
-	head, err := bucket.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("tagged"), ChecksumMode: "ENABLED"})
+	head, err := bucket.Client.HeadObject(t.Context(), &s3.HeadObjectInput{
+		Bucket: &bucket.Name, Key: new("tagged"), ChecksumMode: "ENABLED",
+	})
 	require.NoError(t, err)
 	digest := sha256.Sum256(generateContent("tagged", listPlainObjects()["tagged"]))
 	require.Equal(t, new(base64.StdEncoding.EncodeToString(digest[:])), head.ChecksumSHA256)
 	require.Equal(t, new("image/jpeg"), head.ContentType)
 	require.Equal(t, map[string]string{"camera": "x100"}, head.Metadata)
-	tags, err := bucket.Client.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: &bucket.Name, Key: new("tagged")})
+	tags, err := bucket.Client.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{
+		Bucket: &bucket.Name, Key: new("tagged"),
+	})
 	require.NoError(t, err)
 	require.Len(t, tags.TagSet, 1)
 	require.Equal(t, "album=summer", *tags.TagSet[0].Key+"="+*tags.TagSet[0].Value)
@@ -140,7 +146,8 @@ func checkBucketDocuments(t *testing.T, bucket *harness.Bucket) {
 	cors, err := bucket.Client.GetBucketCors(t.Context(), &s3.GetBucketCorsInput{Bucket: &bucket.Name})
 	require.NoError(t, err)
 	require.Equal(t, []string{"https://example.com"}, cors.CORSRules[0].AllowedOrigins)
-	lifecycle, err := bucket.Client.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: &bucket.Name})
+	lifecycle, err := bucket.Client.GetBucketLifecycleConfiguration(t.Context(),
+		&s3.GetBucketLifecycleConfigurationInput{Bucket: &bucket.Name})
 	require.NoError(t, err)
 	require.Equal(t, new(int32(7)), lifecycle.Rules[0].Expiration.Days)
 }
@@ -152,7 +159,9 @@ func checkVersions(t *testing.T, bucket *harness.Bucket) {
 	require.True(t, *listing.DeleteMarkers[0].IsLatest)
 	var contents []string
 	for _, version := range listing.Versions {
-		object, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: &bucket.Name, Key: version.Key, VersionId: version.VersionId})
+		object, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{
+			Bucket: &bucket.Name, Key: version.Key, VersionId: version.VersionId,
+		})
 		require.NoError(t, err)
 		content, err := io.ReadAll(object.Body)
 		require.NoError(t, err)

@@ -42,7 +42,8 @@ func TestUpgradedClusterSealsNewObjectsAndCopies(t *testing.T) {
 	require.Equal(t, types.ServerSideEncryptionAes256, getEncryption("new"))
 	require.Empty(t, getEncryption("multi-blob"))
 	_, err := bucket.Client.CopyObject(t.Context(), &s3.CopyObjectInput{
-		Bucket: &bucket.Name, Key: new("multi-blob"), CopySource: new(plainBucket + "/multi-blob"), ServerSideEncryption: "AES256",
+		Bucket: &bucket.Name, Key: new("multi-blob"),
+		CopySource: new(plainBucket + "/multi-blob"), ServerSideEncryption: "AES256",
 	})
 	require.NoError(t, err)
 	require.Equal(t, types.ServerSideEncryptionAes256, getEncryption("multi-blob"))
@@ -62,7 +63,8 @@ func salvageWithoutBackup(t *testing.T, cluster *harness.Cluster) {
 	}
 	cluster.Start(members...)
 	var key map[string]string
-	require.NoError(t, json.Unmarshal([]byte(cluster.Run("init", "--json", "--adopt", cluster.GetNode("data-1").Address)), &key))
+	require.NoError(t,
+		json.Unmarshal([]byte(cluster.Run("init", "--json", "--adopt", cluster.GetNode("data-1").Address)), &key))
 	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
 		layout.AccessKeyID, layout.SecretAccessKey = key["access_key_id"], key["secret_access_key"]
 		return nil
@@ -82,13 +84,17 @@ func TestFormat1RecordsAreSalvagedWithoutABackup(t *testing.T) {
 	cluster := startUpgradedCluster(t)
 	salvageWithoutBackup(t, cluster)
 
-	salvaged, fragments := cluster.OpenBucket("salvaged-photos", "gateway-1"), cluster.OpenBucket("fragments-photos", "gateway-1")
+	salvaged, fragments := cluster.OpenBucket("salvaged-photos", "gateway-1"),
+		cluster.OpenBucket("fragments-photos", "gateway-1")
 	for _, key := range []string{"public/photo", "tagged", unicodeKey, "unflushed"} {
 		salvaged.RequireObject(key, generateContent(key, listPlainObjects()[key]))
 	}
 	_, err := salvaged.GetObject(t.Context(), "multi-blob")
-	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err), "a blob of a larger object is not passed off as the object")
-	listing, err := fragments.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &fragments.Name, Prefix: new("multi-blob/")})
+	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err),
+		"a blob of a larger object is not passed off as the object")
+	listing, err := fragments.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{
+		Bucket: &fragments.Name, Prefix: new("multi-blob/"),
+	})
 	require.NoError(t, err)
 	var contents []string
 	for _, fragment := range listing.Contents {

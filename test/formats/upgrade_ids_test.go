@@ -38,13 +38,18 @@ func TestUpgradeKeepsStoredVersionIDsAndCountsBuckets(t *testing.T) {
 	key, second, first := listing.Versions[0].Key, listing.Versions[0].VersionId, listing.Versions[1].VersionId
 	require.Len(t, *first, model.PlainIDLength)
 	for _, version := range []*string{first, second} {
-		_, err = bucket.Client.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{Bucket: &bucket.Name, Key: key, VersionId: version, ACL: "public-read"})
+		_, err = bucket.Client.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{
+			Bucket: &bucket.Name, Key: key, VersionId: version, ACL: "public-read",
+		})
 		require.NoError(t, err)
 	}
-	_, err = bucket.Client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &bucket.Name, Key: key, VersionId: listing.DeleteMarkers[0].VersionId})
+	_, err = bucket.Client.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+		Bucket: &bucket.Name, Key: key, VersionId: listing.DeleteMarkers[0].VersionId,
+	})
 	require.NoError(t, err)
 	getAnonymously := func(version string) int {
-		response, err := http.Get(fmt.Sprintf("http://%s/%s/%s?versionId=%s", cluster.GetNode("gateway-1").Address, bucket.Name, *key, version))
+		response, err := http.Get(fmt.Sprintf("http://%s/%s/%s?versionId=%s",
+			cluster.GetNode("gateway-1").Address, bucket.Name, *key, version))
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		return response.StatusCode
@@ -52,7 +57,9 @@ func TestUpgradeKeepsStoredVersionIDsAndCountsBuckets(t *testing.T) {
 	require.Equal(t, http.StatusOK, getAnonymously(*second), "the version is current")
 	require.Equal(t, http.StatusForbidden, getAnonymously(*first))
 
-	written, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket.Name, Key: key, Body: strings.NewReader("third"), ACL: "public-read"})
+	written, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: key, Body: strings.NewReader("third"), ACL: "public-read",
+	})
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, getAnonymously(*written.VersionId))
 	lastPlainID := metadata.GetState().IDKey.LastPlainID

@@ -55,7 +55,8 @@ func writeArchive(t *testing.T, path string) {
 
 	cluster.StartAll()
 	cluster.WaitUntilSettled()
-	require.NoError(t, plain.PutObject(t.Context(), "unflushed", generateContent("unflushed", listPlainObjects()["unflushed"])))
+	require.NoError(t,
+		plain.PutObject(t.Context(), "unflushed", generateContent("unflushed", listPlainObjects()["unflushed"])))
 	plain.PutRandomObject("deleted", 100)
 	require.NoError(t, plain.DeleteObject(t.Context(), "deleted"))
 	cluster.Run("backup", filepath.Join(staging, backupDirectory))
@@ -81,7 +82,8 @@ func writePlainObjects(t *testing.T, bucket *harness.Bucket) {
 		case "unflushed":
 			continue
 		case "tagged":
-			input.ContentType, input.Metadata, input.Tagging = new("image/jpeg"), map[string]string{"camera": "x100"}, new("album=summer")
+			input.ContentType, input.Metadata, input.Tagging = new("image/jpeg"),
+				map[string]string{"camera": "x100"}, new("album=summer")
 			input.ACL, input.ChecksumAlgorithm = types.ObjectCannedACLPublicRead, types.ChecksumAlgorithmSha256
 		}
 		_, err := bucket.Client.PutObject(t.Context(), input)
@@ -92,7 +94,9 @@ func writePlainObjects(t *testing.T, bucket *harness.Bucket) {
 // writeUploads completes the upload "multipart", and leaves the upload "open" with one part.
 func writeUploads(t *testing.T, bucket *harness.Bucket) {
 	for _, key := range []string{"multipart", "open"} {
-		upload, err := bucket.Client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket.Name, Key: &key})
+		upload, err := bucket.Client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
+			Bucket: &bucket.Name, Key: &key,
+		})
 		require.NoError(t, err)
 		uploadPart(t, bucket, key, upload.UploadId, 1, generateContent(key, partSize))
 		if key == "multipart" {
@@ -111,27 +115,38 @@ func uploadPart(t *testing.T, bucket *harness.Bucket, key string, uploadID *stri
 // finishUpload adds the key as a second part, and completes the upload.
 func finishUpload(t *testing.T, bucket *harness.Bucket, key string, uploadID *string) {
 	uploadPart(t, bucket, key, uploadID, 2, []byte(key))
-	listed, err := bucket.Client.ListParts(t.Context(), &s3.ListPartsInput{Bucket: &bucket.Name, Key: &key, UploadId: uploadID})
+	listed, err := bucket.Client.ListParts(t.Context(), &s3.ListPartsInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: uploadID,
+	})
 	require.NoError(t, err)
 	var parts types.CompletedMultipartUpload
 	for _, part := range listed.Parts {
 		parts.Parts = append(parts.Parts, types.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag})
 	}
-	_, err = bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: &bucket.Name, Key: &key, UploadId: uploadID, MultipartUpload: &parts})
+	_, err = bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: uploadID, MultipartUpload: &parts,
+	})
 	require.NoError(t, err)
 }
 
 func writeBucketDocuments(t *testing.T, bucket *harness.Bucket) {
-	_, err := bucket.Client.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{Bucket: &bucket.Name, Policy: new(publicPolicy)})
+	_, err := bucket.Client.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{
+		Bucket: &bucket.Name, Policy: new(publicPolicy),
+	})
 	require.NoError(t, err)
-	_, err = bucket.Client.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: &bucket.Name, CORSConfiguration: &types.CORSConfiguration{
-		CORSRules: []types.CORSRule{{AllowedOrigins: []string{"https://example.com"}, AllowedMethods: []string{"GET"}}},
-	}})
+	_, err = bucket.Client.PutBucketCors(t.Context(),
+		&s3.PutBucketCorsInput{Bucket: &bucket.Name, CORSConfiguration: &types.CORSConfiguration{
+			CORSRules: []types.CORSRule{
+				{AllowedOrigins: []string{"https://example.com"}, AllowedMethods: []string{"GET"}},
+			},
+		}})
 	require.NoError(t, err)
 	// The rule matches no key, so the archive does not age.
 	_, err = bucket.Client.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: &bucket.Name, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
-			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("temporary/")}, Expiration: &types.LifecycleExpiration{Days: new(int32(7))},
+			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{
+				Prefix: new("temporary/"),
+			}, Expiration: &types.LifecycleExpiration{Days: new(int32(7))},
 		}}},
 	})
 	require.NoError(t, err)
@@ -141,7 +156,9 @@ func writeBucketDocuments(t *testing.T, bucket *harness.Bucket) {
 func writeVersions(t *testing.T, bucket *harness.Bucket) {
 	require.NoError(t, bucket.PutObject(t.Context(), "photo", []byte("null")))
 	_, err := bucket.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: &bucket.Name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		Bucket: &bucket.Name, VersioningConfiguration: &types.VersioningConfiguration{
+			Status: types.BucketVersioningStatusEnabled,
+		},
 	})
 	require.NoError(t, err)
 	require.NoError(t, bucket.PutObject(t.Context(), "photo", []byte("first")))

@@ -20,7 +20,9 @@ func TestUploadFollowsAChangeThroughAnotherGateway(t *testing.T) {
 	for round := range 20 {
 		name, content := fmt.Sprintf("photos-%d", round), bytes.Repeat([]byte{byte(round)}, 1+round*5000)
 		putObject := func() (*s3.PutObjectOutput, error) {
-			return uploader.PutObject(ctx, &s3.PutObjectInput{Bucket: &name, Key: new("key"), Body: bytes.NewReader(content)})
+			return uploader.PutObject(ctx, &s3.PutObjectInput{
+				Bucket: &name, Key: new("key"), Body: bytes.NewReader(content),
+			})
 		}
 		fillCache := func() {
 			_, err := uploader.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &name})
@@ -46,11 +48,14 @@ func TestUploadFollowsAChangeThroughAnotherGateway(t *testing.T) {
 		bucket.RequireObject("key", content)
 
 		_, err = admin.PutPublicAccessBlock(ctx, &s3.PutPublicAccessBlockInput{
-			Bucket: &name, PublicAccessBlockConfiguration: &types.PublicAccessBlockConfiguration{BlockPublicAcls: new(true)},
+			Bucket: &name, PublicAccessBlockConfiguration: &types.PublicAccessBlockConfiguration{
+				BlockPublicAcls: new(true),
+			},
 		})
 		require.NoError(t, err)
 		_, err = uploader.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &name, Key: new("key"), Body: bytes.NewReader([]byte("public")), ACL: types.ObjectCannedACLPublicRead,
+			Bucket: &name, Key: new("key"), Body: bytes.NewReader([]byte("public")),
+			ACL: types.ObjectCannedACLPublicRead,
 		})
 		require.Equal(t, "AccessDenied", harness.GetErrorCode(err))
 		bucket.RequireObject("key", content)

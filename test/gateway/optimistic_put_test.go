@@ -27,7 +27,8 @@ func buildSignedPutHeader(t *testing.T, cluster *harness.Cluster, path string, s
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 	layout := cluster.GetLayout()
 	accessKey := aws.Credentials{AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey}
-	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), accessKey, request, payloadHash, "s3", "us-east-1", time.Now()))
+	require.NoError(t,
+		v4.NewSigner().SignHTTP(t.Context(), accessKey, request, payloadHash, "s3", "us-east-1", time.Now()))
 	var header strings.Builder
 	fmt.Fprintf(&header, "PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", path, request.URL.Host, size)
 	require.NoError(t, request.Header.Write(&header))
@@ -67,7 +68,8 @@ func TestSmallPutFollowsAChangeMadeThroughAnotherProcess(t *testing.T) {
 			ID     string `json:"access_key_id"`
 			Secret string `json:"secret_access_key"`
 		}
-		require.NoError(t, json.Unmarshal([]byte(cluster.Run("key", "create", "--json", "--write", bucket.Name)), &writer))
+		require.NoError(t,
+			json.Unmarshal([]byte(cluster.Run("key", "create", "--json", "--write", bucket.Name)), &writer))
 		client := cluster.NewS3Client("gateway-1", func(options *s3.Options) {
 			options.Credentials = credentials.NewStaticCredentialsProvider(writer.ID, writer.Secret, "")
 		})
@@ -81,7 +83,8 @@ func TestSmallPutFollowsAChangeMadeThroughAnotherProcess(t *testing.T) {
 		other.RequireObject(*photoKey, content)
 
 		cluster.Run("key", "revoke", writer.ID)
-		require.Equal(t, "InvalidAccessKeyId", harness.GetErrorCode(buildPut([]byte("revoked"))(t.Context(), client, &bucket.Name)))
+		require.Equal(t,
+			"InvalidAccessKeyId", harness.GetErrorCode(buildPut([]byte("revoked"))(t.Context(), client, &bucket.Name)))
 		other.RequireObject(*photoKey, content)
 	}
 }

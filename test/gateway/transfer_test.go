@@ -22,7 +22,9 @@ import (
 )
 
 // startSmallCluster starts one metadata node, three data nodes and two gateways without a cache.
-func startSmallCluster(t *testing.T, options harness.Options, gatewayFlags ...string) (*harness.Cluster, *harness.Bucket) {
+func startSmallCluster(
+	t *testing.T, options harness.Options, gatewayFlags ...string,
+) (*harness.Cluster, *harness.Bucket) {
 	t.Parallel()
 	options.MetaNodeCount, options.DataNodeCount = 1, 3
 	options.Arguments = map[string][]string{"gateway": append([]string{"--cache-size=0"}, gatewayFlags...)}
@@ -38,7 +40,9 @@ func presignRequest(t *testing.T, bucket *harness.Bucket, method, key string) *h
 	case http.MethodPut:
 		presigned, err = presigner.PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket.Name, Key: &key})
 	case http.MethodDelete:
-		presigned, err = presigner.PresignDeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &bucket.Name, Key: &key})
+		presigned, err = presigner.PresignDeleteObject(t.Context(), &s3.DeleteObjectInput{
+			Bucket: &bucket.Name, Key: &key,
+		})
 	}
 	require.NoError(t, err)
 	request, err := http.NewRequestWithContext(t.Context(), method, presigned.URL, nil)
@@ -63,7 +67,8 @@ func TestStreamsFiveGibibytesInBoundedMemory(t *testing.T) {
 	cluster, bucket := startSmallCluster(t, harness.Options{ReplicaCount: 1})
 	sent, received := sha256.New(), sha256.New()
 	upload := presignRequest(t, bucket, http.MethodPut, "video")
-	upload.Body, upload.ContentLength = io.NopCloser(io.TeeReader(io.LimitReader(rand.NewChaCha8([32]byte{}), size), sent)), size
+	upload.Body, upload.ContentLength = io.NopCloser(
+		io.TeeReader(io.LimitReader(rand.NewChaCha8([32]byte{}), size), sent)), size
 	sendRequest(t, upload)
 	_, err := io.Copy(received, sendRequest(t, presignRequest(t, bucket, http.MethodGet, "video")))
 	require.NoError(t, err)
@@ -150,9 +155,11 @@ func TestBodiesWithoutADeclaredHashReleaseTheirMemory(t *testing.T) {
 	payloadHash := fmt.Sprintf("%x", sha256.Sum256(content))
 	// The gateway buffers at most four such bodies at once.
 	for range 5 {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, *options.BaseEndpoint+"/photos/key", bytes.NewReader(content))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut,
+			*options.BaseEndpoint+"/photos/key", bytes.NewReader(content))
 		require.NoError(t, err)
-		require.NoError(t, awssigner.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", options.Region, time.Now()))
+		require.NoError(t, awssigner.NewSigner().
+			SignHTTP(t.Context(), credentials, request, payloadHash, "s3", options.Region, time.Now()))
 		sendRequest(t, request)
 	}
 }

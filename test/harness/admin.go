@@ -38,9 +38,12 @@ func NewCommand(t testing.TB, variables []string, program string, arguments ...s
 	t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, program, arguments...)
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		return strings.HasPrefix(variable, "AWS_") || strings.HasPrefix(variable, "S3_") || strings.HasPrefix(variable, "PHOTOSTORE_")
+		return strings.HasPrefix(variable, "AWS_") ||
+			strings.HasPrefix(variable, "S3_") || strings.HasPrefix(variable, "PHOTOSTORE_")
 	})
-	isolation := []string{"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull}
+	isolation := []string{
+		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	}
 	command.Env = slices.Concat(inherited, isolation, variables)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
@@ -99,7 +102,8 @@ func (c *Cluster) WaitForStatus(check func(*statusapi.Status) error) (status *st
 	require.NoError(c.t, err)
 	defer client.Close()
 	WaitUntil(c.t, func() (err error) {
-		if status, err = metaclient.CallLeader(c.t.Context(), client, wire.MethodGetStatus, &rpc.Empty{}); err != nil {
+		status, err = metaclient.CallLeader(c.t.Context(), client, wire.MethodGetStatus, &rpc.Empty{})
+		if err != nil {
 			return err
 		}
 		return check(status)
@@ -166,7 +170,8 @@ func (c *Cluster) RunFsck(arguments ...string) (report FsckReport) {
 func (c *Cluster) WaitForCleanFsck(arguments ...string) (report FsckReport) {
 	c.t.Helper()
 	WaitUntil(c.t, func() error {
-		if report = c.RunFsck(arguments...); !report.IsClean() {
+		report = c.RunFsck(arguments...)
+		if !report.IsClean() {
 			return fmt.Errorf("fsck reports %+v", report)
 		}
 		return nil

@@ -42,7 +42,8 @@ func buildBinary() (string, error) {
 	root := GetRepositoryRoot()
 	// go test caches a result until a file that the test looked at changes, so look at the sources.
 	for _, directory := range []string{"cmd", "internal"} {
-		if err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+		if err := filepath.WalkDir(filepath.Join(root, directory),
+			func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			return "", err
 		}
 	}
@@ -60,7 +61,8 @@ func buildBinary() (string, error) {
 	}
 	defer lock.Close()
 	path := filepath.Join(directory, "photostore")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()), "-o", path, "./cmd/photostore")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()),
+		"-o", path, "./cmd/photostore")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)

@@ -28,7 +28,8 @@ func (c *Cluster) NewS3Client(gatewayName string, adjustOptions ...func(*s3.Opti
 	transport := &http.Transport{MaxIdleConnsPerHost: 64}
 	c.t.Cleanup(transport.CloseIdleConnections)
 	return s3.New(s3.Options{
-		BaseEndpoint: aws.String("http://" + c.GetNode(gatewayName).Address), UsePathStyle: true, Region: devcluster.Region,
+		BaseEndpoint: aws.String("http://" + c.GetNode(gatewayName).Address),
+		UsePathStyle: true, Region: devcluster.Region,
 		Credentials: credentials.NewStaticCredentialsProvider(layout.AccessKeyID, layout.SecretAccessKey, ""),
 		HTTPClient:  &http.Client{Transport: transport, Timeout: Timeout}, Retryer: aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
@@ -94,7 +95,8 @@ func (b *Bucket) RequireObject(key string, expected []byte) {
 	b.t.Helper()
 	content, err := b.GetObject(b.t.Context(), key)
 	require.NoError(b.t, err)
-	require.True(b.t, bytes.Equal(expected, content), "the %d bytes of %s differ from the %d written", len(content), key, len(expected))
+	require.True(b.t, bytes.Equal(expected, content),
+		"the %d bytes of %s differ from the %d written", len(content), key, len(expected))
 }
 
 // GetHTTPStatus returns the status of the response that caused an SDK error, or 0 if there was none.

@@ -79,7 +79,9 @@ func CreateCluster(t testing.TB, options Options) *Cluster {
 	options.RepairDelay = cmp.Or(options.RepairDelay, 10*time.Minute)
 	options.GCGrace = cmp.Or(options.GCGrace, 15*time.Minute)
 	options.BasePort = ReservePorts(t)
-	c := &Cluster{t: t, Dev: &devcluster.Cluster{Directory: t.TempDir(), Executable: GetBinary(t), KillWithParent: true}}
+	c := &Cluster{
+		t: t, Dev: &devcluster.Cluster{Directory: t.TempDir(), Executable: GetBinary(t), KillWithParent: true},
+	}
 	_, err := c.Dev.Create(options)
 	require.NoError(t, err)
 	t.Cleanup(c.cleanUp)

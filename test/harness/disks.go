@@ -68,19 +68,20 @@ func (c *Cluster) ReadStoredBytes(location Location, size int) []byte {
 func (c *Cluster) searchFiles(name string, findOffset func(content []byte) int) []Location {
 	c.t.Helper()
 	var locations []Location
-	require.NoError(c.t, filepath.WalkDir(c.Dev.GetNodeDirectory(name), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	require.NoError(c.t,
+		filepath.WalkDir(c.Dev.GetNodeDirectory(name), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			if offset := findOffset(content); offset >= 0 {
+				locations = append(locations, Location{path, int64(offset)})
+			}
+			if os.IsNotExist(err) {
+				return nil // A running node removed the file.
+			}
 			return err
-		}
-		content, err := os.ReadFile(path)
-		if offset := findOffset(content); offset >= 0 {
-			locations = append(locations, Location{path, int64(offset)})
-		}
-		if os.IsNotExist(err) {
-			return nil // A running node removed the file.
-		}
-		return err
-	}))
+		}))
 	return locations
 }
 

@@ -50,13 +50,16 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 		Connections: max(256, options.Concurrency), Timeout: 30 * time.Second, Retries: options.Retries,
 	}, bench.Workload{
 		Mix: cmp.Or(options.Mix, "get:10,range:2,put:6,delete:2"), Keys: cmp.Or(options.Keys, "newest,uniform"),
-		Sizes: cmp.Or(options.Sizes, bench.DefaultSizes), Photos: cmp.Or(options.Photos, 200), Skew: 0.99, Seed: rand.Uint64(),
+		Sizes:  cmp.Or(options.Sizes, bench.DefaultSizes),
+		Photos: cmp.Or(options.Photos, 200), Skew: 0.99, Seed: rand.Uint64(),
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(generator.Close)
 	require.NoError(c.t, generator.Preload(c.t.Context(), bench.Shard{Count: 1}))
 
-	run := bench.Load{Concurrency: options.Concurrency, Duration: time.Hour, Limits: bench.Limits{Read: bench.DefaultReadLimit, Write: bench.DefaultWriteLimit}}
+	run := bench.Load{Concurrency: options.Concurrency, Duration: time.Hour, Limits: bench.Limits{
+		Read: bench.DefaultReadLimit, Write: bench.DefaultWriteLimit,
+	}}
 	if options.Concurrency == 0 {
 		run.Rate = cmp.Or(options.Rate, 300)
 	}

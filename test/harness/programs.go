@@ -20,8 +20,10 @@ func SkipWithoutPrograms(t testing.TB) {
 // its profile under directory.
 func ListChromiumArguments(directory string) []string {
 	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + filepath.Join(directory, "profile"),
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
+		"--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--user-data-dir=" + filepath.Join(directory, "profile"),
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")

@@ -51,7 +51,8 @@ func (r *Recording) WaitForService() {
 		readCount, writeCount := r.CountSuccesses()
 		readCount, writeCount = readCount-firstReadCount, writeCount-firstWriteCount
 		if min(readCount, writeCount) < expected {
-			return fmt.Errorf("%d downloads and %d uploads succeeded, expected %d of each", readCount, writeCount, expected)
+			return fmt.Errorf("%d downloads and %d uploads succeeded, expected %d of each",
+				readCount, writeCount, expected)
 		}
 		return nil
 	})

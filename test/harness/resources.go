@@ -62,7 +62,8 @@ func acquireResource(t testing.TB, kind string, count int, isUsable func(index i
 	require.NoError(t, os.MkdirAll(directory, 0o700))
 	for {
 		for index := count - 1; index >= 0; index-- {
-			lock, err := lockFile(filepath.Join(directory, fmt.Sprintf("%s-%d", kind, index)), syscall.LOCK_EX|syscall.LOCK_NB)
+			lock, err := lockFile(filepath.Join(directory, fmt.Sprintf("%s-%d", kind, index)),
+				syscall.LOCK_EX|syscall.LOCK_NB)
 			if errors.Is(err, syscall.EWOULDBLOCK) {
 				continue
 			}

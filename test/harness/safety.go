@@ -70,7 +70,9 @@ func (i *Inspector) FindHolders(ctx context.Context, blobs []StoredBlob, nodes [
 	}
 	for _, node := range nodes {
 		for index := 0; index < len(blobs); {
-			request := &wire.CheckCopiesRequest{DiskID: node.Disk, Blobs: refs[index:min(len(refs), index+wire.MaxAuditCount)]}
+			request := &wire.CheckCopiesRequest{
+				DiskID: node.Disk, Blobs: refs[index:min(len(refs), index+wire.MaxAuditCount)],
+			}
 			response, err := wire.MethodCheckCopies.Call(ctx, i.client.GetTransport(), node.Address, request)
 			if err != nil {
 				return fmt.Errorf("check the copies on %s: %w", node.Name, err)
@@ -98,7 +100,9 @@ func (i *Inspector) LocateBlobs() ([]StoredBlob, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes := slices.DeleteFunc(slices.Collect(placementMap.Nodes()), func(node *ring.Node) bool { return node.Health.IsDown })
+	nodes := slices.DeleteFunc(slices.Collect(placementMap.Nodes()), func(node *ring.Node) bool {
+		return node.Health.IsDown
+	})
 	if err := i.FindHolders(ctx, blobs, nodes); err != nil {
 		return nil, err
 	}
@@ -157,7 +161,8 @@ func (i *Inspector) WaitUntilSafe() {
 	previousCount := i.SafeCount
 	i.WaitForStatus(func(status *statusapi.Status) error {
 		if i.SafeCount == previousCount {
-			return fmt.Errorf("the safety is %s, expected it to stay %s: %+v", status.Safety, statusapi.SafetySafe, status.Advice)
+			return fmt.Errorf("the safety is %s, expected it to stay %s: %+v",
+				status.Safety, statusapi.SafetySafe, status.Advice)
 		}
 		return nil
 	})

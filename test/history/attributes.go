@@ -53,7 +53,9 @@ func (s *keyState) matchesAttributeRead(operation *Operation) bool {
 }
 
 func drawAttributeOperation(random *rand.Rand, group *liveGroup) Operation {
-	kinds := []Kind{kindPutTags, kindPutTags, kindGetTags, kindGetTags, kindPutACL, kindGetACL, kindSelfCopy, kindGetMetadata}
+	kinds := []Kind{
+		kindPutTags, kindPutTags, kindGetTags, kindGetTags, kindPutACL, kindGetACL, kindSelfCopy, kindGetMetadata,
+	}
 	operation := Operation{Kind: kinds[random.IntN(len(kinds))], Key: random.IntN(group.KeyCount)}
 	switch operation.Kind {
 	case kindPutTags, kindSelfCopy:
@@ -65,7 +67,8 @@ func drawAttributeOperation(random *rand.Rand, group *liveGroup) Operation {
 }
 
 func formatTagging(attribute int) []byte {
-	return fmt.Appendf(nil, "<Tagging><TagSet><Tag><Key>attribute</Key><Value>%d</Value></Tag></TagSet></Tagging>", attribute)
+	return fmt.Appendf(nil,
+		"<Tagging><TagSet><Tag><Key>attribute</Key><Value>%d</Value></Tag></TagSet></Tagging>", attribute)
 }
 
 func parseTagging(body []byte) (attribute int, err error) {
@@ -96,9 +99,12 @@ func (c *call) writeAttribute() error {
 // copyOntoItself accepts 409 and 412 as a refusal without effect, because of a concurrent write.
 func (c *call) copyOntoItself(message request) error {
 	message.header = http.Header{
-		"X-Amz-Copy-Source": {message.path}, "X-Amz-Metadata-Directive": {"REPLACE"}, metadataHeader: {strconv.Itoa(c.Attribute)},
+		"X-Amz-Copy-Source": {message.path}, "X-Amz-Metadata-Directive": {"REPLACE"}, metadataHeader: {
+			strconv.Itoa(c.Attribute),
+		},
 	}
-	answer, err := c.sendRequest(message, true, http.StatusOK, http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed)
+	answer, err := c.sendRequest(message, true, http.StatusOK,
+		http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed)
 	switch {
 	case answer == nil:
 	case answer.status == http.StatusNotFound:

@@ -41,7 +41,9 @@ func (s *groupState) applyBucketMutation(operation *Operation) (isLegal bool) {
 	case kindPutBucketTags:
 		s.bucket.tag, s.bucket.tagStart = operation.Attribute, newestStart
 	case kindDeleteBucket:
-		s.bucket = bucketState{isAbsent: true, existenceStart: newestStart, tagStart: max(s.bucket.tagStart, operation.Start)}
+		s.bucket = bucketState{
+			isAbsent: true, existenceStart: newestStart, tagStart: max(s.bucket.tagStart, operation.Start),
+		}
 		for index := range s.keys {
 			s.keys[index].newestStart = max(s.keys[index].newestStart, operation.Start)
 		}
@@ -50,7 +52,9 @@ func (s *groupState) applyBucketMutation(operation *Operation) (isLegal bool) {
 }
 
 func drawBucketOperation(random *rand.Rand, group *liveGroup) Operation {
-	kinds := []Kind{kindCreateBucket, kindCreateBucket, kindDeleteBucket, kindDelete, kindPutBucketTags, kindGetBucketTags}
+	kinds := []Kind{
+		kindCreateBucket, kindCreateBucket, kindDeleteBucket, kindDelete, kindPutBucketTags, kindGetBucketTags,
+	}
 	operation := Operation{Kind: kinds[random.IntN(len(kinds))]}
 	if operation.Kind == kindPutBucketTags {
 		operation.Attribute = group.assignAttribute()
@@ -64,13 +68,15 @@ func (c *call) sendBucketRequest() (err error) {
 	case kindCreateBucket:
 		_, err = c.sendMutation(request{method: http.MethodPut, path: path}, http.StatusOK)
 	case kindDeleteBucket:
-		_, err = c.sendMutation(request{method: http.MethodDelete, path: path}, http.StatusNoContent, http.StatusConflict)
+		_, err = c.sendMutation(request{method: http.MethodDelete, path: path},
+			http.StatusNoContent, http.StatusConflict)
 	case kindPutBucketTags:
 		message := request{method: http.MethodPut, path: path + "?tagging=", body: formatTagging(c.Attribute)}
 		_, err = c.sendMutation(message, http.StatusNoContent)
 	case kindGetBucketTags:
 		var answer *response
-		answer, err = c.sendRequest(request{method: http.MethodGet, path: path + "?tagging="}, false, http.StatusOK, http.StatusNotFound)
+		answer, err = c.sendRequest(request{method: http.MethodGet, path: path + "?tagging="},
+			false, http.StatusOK, http.StatusNotFound)
 		if answer != nil && answer.status == http.StatusOK {
 			c.Attribute, err = parseTagging(answer.body)
 		}

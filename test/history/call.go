@@ -82,7 +82,8 @@ func (c *call) putObject(isMultipart bool) error {
 	written := content{seed: c.random.Uint64(), size: drawSize(c.random), key: c.Key}
 	body := written.generateBytes()
 	message := request{method: http.MethodPut, path: c.group.getPath(c.Key), body: body}
-	if written.etag = computeETag(body); isMultipart {
+	written.etag = computeETag(body)
+	if isMultipart {
 		parts := splitParts(body)
 		written.etag = computeMultipartETag(parts)
 		completion, err := c.uploadParts(parts)
@@ -123,7 +124,8 @@ func (c *call) uploadParts(parts [][]byte) (*request, error) {
 		if answer, err := c.sendRequest(message, false, http.StatusOK); answer == nil {
 			return nil, err
 		}
-		document = fmt.Appendf(document, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, computeETag(part))
+		document = fmt.Appendf(document,
+			"<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, computeETag(part))
 	}
 	return &request{method: http.MethodPost, path: path, body: append(document, "</CompleteMultipartUpload>"...)}, nil
 }
@@ -217,7 +219,8 @@ func (c *call) listKeys() error {
 		}
 		value := deleteMarker
 		if entry.XMLName.Local != "DeleteMarker" {
-			if value, err = c.group.identifyValue(key, entry.ETag, entry.VersionID); err != nil {
+			value, err = c.group.identifyValue(key, entry.ETag, entry.VersionID)
+			if err != nil {
 				return err
 			}
 			if expected := c.group.getContent(value).size; entry.Size != expected {

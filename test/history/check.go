@@ -26,7 +26,9 @@ type Failure struct {
 func (f Failure) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "group %s (versioned=%t): %s\n", f.Group.Prefix, f.Group.IsVersioned, f.Reason)
-	for _, operation := range slices.SortedFunc(slices.Values(f.Group.Operations), func(a, b Operation) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, operation := range slices.SortedFunc(slices.Values(f.Group.Operations), func(a, b Operation) int {
+		return cmp.Compare(a.Start, b.Start)
+	}) {
 		fmt.Fprintln(&text, " ", operation)
 	}
 	return text.String()
@@ -93,12 +95,15 @@ func findFailure(group *Group) string {
 			end = math.MaxInt64
 		}
 		if operation.Outcome != outcomeFailed {
-			operations = append(operations, porcupine.Operation{Input: &operation, Call: int64(operation.Start), Return: end})
+			operations = append(operations, porcupine.Operation{
+				Input: &operation, Call: int64(operation.Start), Return: end,
+			})
 		}
 	}
 	switch result := porcupine.CheckOperationsTimeout(buildModel(group), operations, searchTimeout); {
 	case result == porcupine.Illegal:
-		return "the history is not linearizable, or an abandoned mutation undid a later one; " + describeFirstConflict(group, operations)
+		return "the history is not linearizable, or an abandoned mutation undid a later one; " +
+			describeFirstConflict(group, operations)
 	case result == porcupine.Unknown:
 		return fmt.Sprintf("the search for a linearization was inconclusive after %v", searchTimeout)
 	case !group.IsReadBack:

@@ -115,7 +115,8 @@ func (c *client) signRequest(address string, message request) (*http.Request, er
 	}
 	signed.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
 	credentials := aws.Credentials{AccessKeyID: c.config.AccessKeyID, SecretAccessKey: c.config.SecretAccessKey}
-	return signed, c.signer.SignHTTP(context.Background(), credentials, signed, unsignedPayload, "s3", "us-east-1", time.Now())
+	return signed, c.signer.SignHTTP(context.Background(), credentials,
+		signed, unsignedPayload, "s3", "us-east-1", time.Now())
 }
 
 func (c *connection) exchangeMessages(signed *http.Request, timeout time.Duration, isProxy bool) (*response, error) {

@@ -22,7 +22,8 @@ func WriteFile(path string, groups []*Group) error {
 		return err
 	}
 	compressor := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(compressor).Encode(fileContent{fileVersion, groups}), compressor.Close(), file.Close())
+	return errors.Join(json.NewEncoder(compressor).Encode(fileContent{fileVersion, groups}),
+		compressor.Close(), file.Close())
 }
 
 // ReadFile returns the groups that WriteFile stored.

@@ -41,7 +41,8 @@ func (g *liveGroup) registerCopy(source Value, key int) Value {
 	copied = content{seed: copied.seed, size: copied.size, key: key, etag: computeETag(copied.generateBytes())}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if slices.ContainsFunc(g.contents, func(written content) bool { return written.seed == copied.seed && written.key == key }) {
+	if slices.ContainsFunc(g.contents,
+		func(written content) bool { return written.seed == copied.seed && written.key == key }) {
 		return absent
 	}
 	g.contents = append(g.contents, copied)
@@ -66,13 +67,16 @@ func (g *liveGroup) getContent(value Value) content {
 func (g *liveGroup) identifyValue(key int, etag, versionID string) (Value, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	index := slices.IndexFunc(g.contents, func(written content) bool { return written.etag == etag && written.key == key })
+	index := slices.IndexFunc(g.contents, func(written content) bool {
+		return written.etag == etag && written.key == key
+	})
 	if index < 0 {
 		return absent, fmt.Errorf("no content with ETag %s was written to key %d", etag, key)
 	}
 	if written := &g.contents[index]; g.IsVersioned && versionID != "" {
 		if written.versionID != "" && written.versionID != versionID {
-			return absent, fmt.Errorf("value %d was written once and has the version IDs %s and %s", index+1, written.versionID, versionID)
+			return absent, fmt.Errorf("value %d was written once and has the version IDs %s and %s",
+				index+1, written.versionID, versionID)
 		}
 		written.versionID = versionID
 	}

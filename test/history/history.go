@@ -108,7 +108,8 @@ type Operation struct {
 }
 
 func (o Operation) String() string {
-	text := fmt.Sprintf("%.6f %.6f endpoint=%d %s key=%d value=%d", o.Start.Seconds(), o.End.Seconds(), o.Endpoint, o.Kind, o.Key, o.Value)
+	text := fmt.Sprintf("%.6f %.6f endpoint=%d %s key=%d value=%d",
+		o.Start.Seconds(), o.End.Seconds(), o.Endpoint, o.Kind, o.Key, o.Value)
 	switch {
 	case o.IsConditional:
 		text += fmt.Sprintf(" expected=%d", o.Expected)

@@ -45,6 +45,9 @@ func collectPositions(group *Group) map[Value]*position {
 
 // matchesVersions reports whether versions can be the state right after the put of value.
 func (p *position) matchesVersions(versions string, value Value) bool {
-	return strings.HasSuffix(versions, string(rune(value))) && strings.Count(versions, string(rune(deleteMarker))) == p.markerCount &&
-		!slices.ContainsFunc(p.newerValues, func(newer Value) bool { return strings.ContainsRune(versions, rune(newer)) })
+	return strings.HasSuffix(versions, string(rune(value))) &&
+		strings.Count(versions, string(rune(deleteMarker))) == p.markerCount &&
+		!slices.ContainsFunc(p.newerValues, func(newer Value) bool {
+			return strings.ContainsRune(versions, rune(newer))
+		})
 }

@@ -55,7 +55,8 @@ func (w *worker) drawObjectOperation(group *liveGroup) Operation {
 	case draw < 24:
 		operation.Kind, operation.IsConditional = kindPut, true
 	case draw < 31:
-		operation.Kind, operation.IsConditional, operation.Expected = kindPut, true, group.getLastSeenValue(operation.Key)
+		operation.Kind, operation.IsConditional, operation.Expected = kindPut,
+			true, group.getLastSeenValue(operation.Key)
 	case draw < 37:
 		operation.Kind = kindDelete
 	case draw < 40 && !group.IsVersioned:
@@ -77,9 +78,14 @@ func (w *worker) drawObjectOperation(group *liveGroup) Operation {
 
 // runOperation performs and records operation. isPiecewise selects a multipart upload for a put, and
 // a range for a get.
-func (w *worker) runOperation(group *liveGroup, operation Operation, timeout time.Duration, isPiecewise bool) Operation {
+func (w *worker) runOperation(
+	group *liveGroup, operation Operation, timeout time.Duration, isPiecewise bool,
+) Operation {
 	operation.Endpoint = w.random.IntN(len(w.client.config.Addresses))
-	c := call{Operation: operation, client: w.client, group: group, random: w.random, origin: w.recorder.origin, timeout: timeout}
+	c := call{
+		Operation: operation, client: w.client, group: group,
+		random: w.random, origin: w.recorder.origin, timeout: timeout,
+	}
 	var violation error
 	switch operation.Kind {
 	case kindPut:
@@ -109,9 +115,12 @@ func (w *worker) runOperation(group *liveGroup, operation Operation, timeout tim
 }
 
 // readWithRetries repeats a read until it succeeds or ctx ends.
-func (w *worker) readWithRetries(ctx context.Context, group *liveGroup, operation Operation) (result Operation, isRead bool) {
+func (w *worker) readWithRetries(
+	ctx context.Context, group *liveGroup, operation Operation,
+) (result Operation, isRead bool) {
 	for ctx.Err() == nil && len(group.Violations) == 0 {
-		if result = w.runOperation(group, operation, requestTimeout, false); result.Outcome.isDefinite() {
+		result = w.runOperation(group, operation, requestTimeout, false)
+		if result.Outcome.isDefinite() {
 			return result, true
 		}
 	}

@@ -76,7 +76,8 @@ func TestInterruptStopsAForegroundCluster(t *testing.T) {
 	t.Parallel()
 	binary, directory := harness.GetBinary(t), t.TempDir()
 	harness.ReserveProcessors(t)
-	command := harness.NewCommand(t, nil, binary, "dev", "--dir", directory, "--base-port", strconv.Itoa(harness.ReservePorts(t)),
+	command := harness.NewCommand(t, nil, binary, "dev", "--dir", directory,
+		"--base-port", strconv.Itoa(harness.ReservePorts(t)),
 		"--meta-nodes", "1", "--data-nodes", "1", "--replicas", "1", "--gateways", "1")
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
@@ -95,10 +96,12 @@ func TestNodesStartedByHandFormACluster(t *testing.T) {
 	binary, directory := harness.GetBinary(t), t.TempDir()
 	harness.ReserveProcessors(t)
 	port := harness.ReservePorts(t)
-	setup := fmt.Sprintf("export PHOTOSTORE_SECRET_FILE=secret PHOTOSTORE_META=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d S3_ENDPOINTS=http://127.0.0.1:%d\n",
+	setup := fmt.Sprintf("export PHOTOSTORE_SECRET_FILE=secret "+
+		"PHOTOSTORE_META=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d S3_ENDPOINTS=http://127.0.0.1:%d\n",
 		port+1, port+2, port+3, port)
 	startNode := func(format string, arguments ...any) {
-		command := harness.NewCommand(t, nil, "bash", "-c", setup+`exec "$0" `+fmt.Sprintf(format, arguments...), binary)
+		command := harness.NewCommand(t, nil, "bash",
+			"-c", setup+`exec "$0" `+fmt.Sprintf(format, arguments...), binary)
 		command.Dir, command.Stderr = directory, t.Output()
 		require.NoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.

@@ -28,13 +28,16 @@ func TestNodesRefuseAForeignDirectoryAndChangeNothingInIt(t *testing.T) {
 	binary, directory := harness.GetBinary(t), t.TempDir()
 	runShell(t, directory, binary, "photostore secret secret")
 	for _, arguments := range listRoleArguments(harness.ReservePorts(t)) {
-		for _, name := range []string{"photo.jpg", "lock", "reserve", "identity", "0000000001.index", "raft/checkpoints/1", "index/a"} {
+		for _, name := range []string{
+			"photo.jpg", "lock", "reserve", "identity", "0000000001.index", "raft/checkpoints/1", "index/a",
+		} {
 			foreign := t.TempDir()
 			path := filepath.Join(foreign, name)
 			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 			require.NoError(t, os.WriteFile(path, []byte("content"), 0o600))
 
-			command := harness.NewCommand(t, nil, "timeout", append([]string{"20", binary}, append(arguments, "--dir", foreign)...)...)
+			command := harness.NewCommand(t, nil,
+				"timeout", append([]string{"20", binary}, append(arguments, "--dir", foreign)...)...)
 			command.Dir = directory
 			result := harness.RunCommand(t, command)
 			require.Equal(t, 1, result.ExitCode, "%s with %s", arguments[0], name)
@@ -58,7 +61,8 @@ func TestNodesSurviveAClosedLogPipeAndAHangup(t *testing.T) {
 		logReader, logWriter, err := os.Pipe()
 		require.NoError(t, err)
 		require.NoError(t, logReader.Close())
-		command := harness.NewCommand(t, nil, binary, append(arguments, "--dir", t.TempDir(), "--monitor-listen", monitorAddress)...)
+		command := harness.NewCommand(t, nil, binary,
+			append(arguments, "--dir", t.TempDir(), "--monitor-listen", monitorAddress)...)
 		command.Dir, command.Stderr = directory, logWriter
 		require.NoError(t, command.Start())
 		require.NoError(t, logWriter.Close())

@@ -21,7 +21,8 @@ import (
 // runShell runs script in directory with the program on the PATH, and returns its output.
 func runShell(t *testing.T, directory, binary, script string) string {
 	t.Helper()
-	command := harness.NewCommand(t, []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")}, "bash", "-euo", "pipefail", "-c", script)
+	command := harness.NewCommand(t, []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")},
+		"bash", "-euo", "pipefail", "-c", script)
 	command.Dir = directory
 	return harness.RequireSuccess(t, command)
 }
@@ -34,17 +35,20 @@ func startDevCluster(t *testing.T, binary, flags string) (directory, instruction
 	directory = t.TempDir()
 	basePort := strconv.Itoa(harness.ReservePorts(t))
 	t.Cleanup(func() {
-		output, err := exec.Command(binary, "dev", "stop", "--dir", filepath.Join(directory, "my cluster")).CombinedOutput()
+		output, err := exec.Command(binary, "dev", "stop",
+			"--dir", filepath.Join(directory, "my cluster")).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	})
-	return directory, runShell(t, directory, binary, "photostore dev --dir 'my cluster' --detach --base-port "+basePort+" "+flags)
+	return directory, runShell(t, directory, binary,
+		"photostore dev --dir 'my cluster' --detach --base-port "+basePort+" "+flags)
 }
 
 // requireCorrectLoad runs the main job after the shell commands in setup, and requires that every
 // request succeeds and reads back.
 func requireCorrectLoad(t *testing.T, directory, binary, setup, flags string) {
 	t.Helper()
-	output := runShell(t, directory, binary, setup+"\nphotostore bench --json --rate 200 --duration 1s --warmup 0s --photos 100 --read-back "+flags)
+	output := runShell(t, directory, binary,
+		setup+"\nphotostore bench --json --rate 200 --duration 1s --warmup 0s --photos 100 --read-back "+flags)
 	var report struct{ Summary bench.Summary }
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	require.Zero(t, report.Summary.Failed)
@@ -92,6 +96,7 @@ func TestInstallFromACloneRunsTheMainJob(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	binary := filepath.Join(directory, "bin", "photostore")
-	runShell(t, directory, binary, fmt.Sprintf("git clone -q file://%q source; GOBIN=$PWD/bin go install -C source ./cmd/photostore; rm -rf source", harness.GetRepositoryRoot()))
+	runShell(t, directory, binary, fmt.Sprintf("git clone -q file://%q source; GOBIN=$PWD/bin go install -C source "+
+		"./cmd/photostore; rm -rf source", harness.GetRepositoryRoot()))
 	requireInstalledProgramWorks(t, binary)
 }

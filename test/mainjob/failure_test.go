@@ -55,7 +55,8 @@ func TestEveryRequestIsRefusedWithoutAMetadataMajority(t *testing.T) {
 			bucket.RequireObject("cached", content)
 
 			leader := cluster.GetStatus().Leader
-			stopped := slices.DeleteFunc(cluster.ListNames(harness.RoleMeta), func(name string) bool { return name == leader })
+			stopped := slices.DeleteFunc(cluster.ListNames(harness.RoleMeta),
+				func(name string) bool { return name == leader })
 			if !test.leaderSurvives {
 				stopped[0] = leader
 			}
@@ -83,7 +84,9 @@ func requireEveryOperationRefused(t *testing.T, bucket *harness.Bucket, existing
 		"PUT":                  func() error { return bucket.PutObject(ctx, "new", []byte("new")) },
 		"DELETE":               func() error { return bucket.DeleteObject(ctx, "missing") },
 		"HEAD": func() error {
-			return dropResult(bucket.Client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket.Name, Key: aws.String(existingKey)}))
+			return dropResult(bucket.Client.HeadObject(ctx, &s3.HeadObjectInput{
+				Bucket: &bucket.Name, Key: aws.String(existingKey),
+			}))
 		},
 		"LIST": func() error {
 			return dropResult(bucket.Client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &bucket.Name}))
@@ -163,7 +166,9 @@ func TestCorruptReplicaIsNeverServed(t *testing.T) {
 	content := bucket.PutRandomObject("lost", 100000)
 	cluster.CorruptEveryCopy(content[50000:][:patternSize])
 	for _, byteRange := range []*string{nil, aws.String("bytes=49990-50010")} {
-		_, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: &bucket.Name, Key: aws.String("lost"), Range: byteRange})
+		_, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{
+			Bucket: &bucket.Name, Key: aws.String("lost"), Range: byteRange,
+		})
 		require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError, "%v", err)
 	}
 }

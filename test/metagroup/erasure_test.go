@@ -35,7 +35,8 @@ func TestDeletedKeysAndMetadataLeaveEveryMembersFiles(t *testing.T) {
 	appliedAt := time.Now()
 	for _, name := range members {
 		harness.WaitUntil(t, func() error {
-			if erasedUntil := cluster.ReadMetric(name, "photostore_index_erased_until_seconds"); erasedUntil <= float64(appliedAt.Unix()) {
+			if erasedUntil := cluster.ReadMetric(name,
+				"photostore_index_erased_until_seconds"); erasedUntil <= float64(appliedAt.Unix()) {
 				return fmt.Errorf("%s has erased until %.0f, expected after %d", name, erasedUntil, appliedAt.Unix())
 			}
 			return nil

@@ -35,7 +35,8 @@ func listMembers(t *testing.T, cluster *harness.Cluster) map[string]wire.MemberS
 
 func splitMetadataNodes(cluster *harness.Cluster) (leader string, followers []string) {
 	leader = cluster.GetStatus().Leader
-	return leader, slices.DeleteFunc(cluster.ListNames(harness.RoleMeta), func(name string) bool { return name == leader })
+	return leader, slices.DeleteFunc(cluster.ListNames(harness.RoleMeta),
+		func(name string) bool { return name == leader })
 }
 
 // addMember starts an empty metadata node and adds it to the group.
@@ -197,7 +198,8 @@ func TestBackupAndRestore(t *testing.T) {
 	_, err := bucket.GetObject(t.Context(), "newer")
 	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
 	harness.WaitUntil(t, func() error {
-		if result := cluster.TryRun("fsck", "--json", "--max-findings", "100000"); !strings.Contains(result.Stdout, `"newer"`) {
+		if result := cluster.TryRun("fsck", "--json", "--max-findings",
+			"100000"); !strings.Contains(result.Stdout, `"newer"`) {
 			return fmt.Errorf("fsck does not list the newer object: %+v", result)
 		}
 		return nil

@@ -44,7 +44,8 @@ func TestLocateNamesTheNodesThatHoldIntactCopies(t *testing.T) {
 
 	require.NoError(t, bucket.PutObject(t.Context(), "empty", nil))
 	require.Contains(t, cluster.Run("object", "locate", "photos", "empty", "--json"), `"nodes": []`)
-	require.Contains(t, cluster.TryRun("object", "locate", "photos", "absent").Stderr, `no object with the key "absent"`)
+	require.Contains(t, cluster.TryRun("object", "locate", "photos", "absent").Stderr,
+		`no object with the key "absent"`)
 	require.Contains(t, cluster.TryRun("object", "locate", "absent", "photo").Stderr, `no bucket is named "absent"`)
 }
 
@@ -137,7 +138,8 @@ func TestStatusNamesAWrongSecretAndAMissingMajority(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, os.WriteFile(secretPath, []byte(strings.Repeat("x", 64)), 0o600))
 	for _, command := range [][]string{{"status"}, {"key", "list"}} {
-		require.Contains(t, cluster.TryRun(append(command, "--secret-file", secretPath)...).Stderr, "wrong cluster secret")
+		require.Contains(t, cluster.TryRun(append(command, "--secret-file", secretPath)...).Stderr,
+			"wrong cluster secret")
 	}
 
 	cluster.Kill("meta-2")
@@ -203,7 +205,8 @@ func TestStatusNamesARolledBackIndex(t *testing.T) {
 	cluster.Start("meta-1")
 	harness.WaitUntil(t, func() error {
 		output := cluster.TryRun("status").Stdout
-		if !strings.Contains(output, "was rolled back: meta-1") || !strings.Contains(output, "photostore member history") {
+		if !strings.Contains(output, "was rolled back: meta-1") ||
+			!strings.Contains(output, "photostore member history") {
 			return fmt.Errorf("the status is %q", output)
 		}
 		return nil

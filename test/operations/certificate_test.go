@@ -15,7 +15,9 @@ import (
 
 func TestGatewayCertificateRotatesWithoutARestart(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, HTTPS: true})
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, HTTPS: true,
+	})
 	cluster.CreateBucket("photos")
 	// openBucket trusts only the certificate that is on the disk at the time of the call.
 	openBucket := func() *harness.Bucket {
@@ -26,7 +28,9 @@ func TestGatewayCertificateRotatesWithoutARestart(t *testing.T) {
 		bucket := cluster.OpenBucket("photos", "gateway-1")
 		bucket.Client = cluster.NewS3Client("gateway-1", func(options *s3.Options) {
 			options.BaseEndpoint = new("https://" + cluster.GetNode("gateway-1").TLSAddress)
-			options.HTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxConnsPerHost: 1}}
+			options.HTTPClient = &http.Client{
+				Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxConnsPerHost: 1},
+			}
 		})
 		return bucket
 	}

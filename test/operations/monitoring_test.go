@@ -76,7 +76,8 @@ func TestPromtoolAcceptsTheRulesAndTheDashboardQueries(t *testing.T) {
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for panelIndex, panel := range dashboard.Panels {
 		for index, target := range panel.Targets {
-			rules += fmt.Sprintf("  - {record: query_%d_%d, expr: %q}\n", panelIndex, index, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+			rules += fmt.Sprintf("  - {record: query_%d_%d, expr: %q}\n",
+				panelIndex, index, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 		}
 	}
 	require.Contains(t, rules, "photostore_")
@@ -90,12 +91,16 @@ func TestLogsAreStructuredWithRequestIDsAndNoSecrets(t *testing.T) {
 	t.Parallel()
 	flags := []string{"--json", "--log-level=debug"}
 	cluster := harness.StartCluster(t, harness.Options{
-		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, Arguments: map[string][]string{"meta": flags, "data": flags, "gateway": flags},
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, Arguments: map[string][]string{
+			"meta": flags, "data": flags, "gateway": flags,
+		},
 	})
 	bucket := cluster.CreateBucket("photos")
 	const key = "first line\nsecond line"
 	bucket.PutRandomObject(key, 1000)
-	presigned, err := s3.NewPresignClient(bucket.Client).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &bucket.Name, Key: new("missing")})
+	presigned, err := s3.NewPresignClient(bucket.Client).PresignGetObject(t.Context(), &s3.GetObjectInput{
+		Bucket: &bucket.Name, Key: new("missing"),
+	})
 	require.NoError(t, err)
 	statusCode, _ := fetchPage(t, presigned.URL)
 	require.Equal(t, http.StatusNotFound, statusCode)
@@ -108,7 +113,10 @@ func TestLogsAreStructuredWithRequestIDsAndNoSecrets(t *testing.T) {
 	require.NoError(t, cluster.Dev.Stop(t.Context()))
 
 	_, signature, _ := strings.Cut(presigned.URL, "X-Amz-Signature=")
-	secrets := []string{strings.TrimSpace(readText(t, cluster.Dev.GetSecretPath())), cluster.GetLayout().SecretAccessKey, signature[:64]}
+	secrets := []string{
+		strings.TrimSpace(readText(t, cluster.Dev.GetSecretPath())),
+		cluster.GetLayout().SecretAccessKey, signature[:64],
+	}
 	keysByRequestID := map[string]string{}
 	for _, node := range cluster.GetLayout().Nodes {
 		for line := range strings.Lines(cluster.ReadLog(node.Name)) {

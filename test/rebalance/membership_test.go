@@ -55,7 +55,8 @@ func TestJoinCopiesOnlyTheNewShare(t *testing.T) {
 
 	status := requireBalanced(t, cluster)
 	require.Positive(t, status.CopiedBytes)
-	require.Equal(t, findNode(t, status, names[0]).BlobBytes+findNode(t, status, names[1]).BlobBytes, status.CopiedBytes)
+	require.Equal(t, findNode(t, status, names[0]).BlobBytes+findNode(t, status, names[1]).BlobBytes,
+		status.CopiedBytes)
 }
 
 func TestRetireUnderLoad(t *testing.T) {
@@ -66,7 +67,8 @@ func TestRetireUnderLoad(t *testing.T) {
 	var preview statusapi.Preview
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("node", "retire", "data-1", "--dry-run", "--json")), &preview))
 	require.Equal(t, preview.TotalVnodes/4, preview.MovedVnodes)
-	require.Contains(t, cluster.TryRun("node", "retire", "data-1", "data-2").Stderr, "would leave 2 data nodes for 3 replicas")
+	require.Contains(t, cluster.TryRun("node", "retire", "data-1", "data-2").Stderr,
+		"would leave 2 data nodes for 3 replicas")
 	require.Contains(t, cluster.TryRun("node", "retire", "data-9").Stderr, `no data node is named "data-9"`)
 	require.False(t, findNode(t, cluster.GetStatus(), "data-1").IsRetiring)
 
@@ -99,7 +101,8 @@ func TestJoinAndRetirementSurviveLeaderChangeAndLossOfTheRetiringNode(t *testing
 		return nil
 	})
 	requireAllCopies(t, cluster)
-	require.Equal(t, "retiring", findNode(t, cluster.GetStatus(), "data-1").State, "the failures must interrupt the move")
+	require.Equal(t, "retiring", findNode(t, cluster.GetStatus(), "data-1").State,
+		"the failures must interrupt the move")
 
 	cluster.Kill(status.Leader, "data-1")
 	load.WaitForRequests(200)
@@ -112,7 +115,9 @@ func TestJoinAndRetirementSurviveLeaderChangeAndLossOfTheRetiringNode(t *testing
 
 func TestGatewayWithAnOldMapFindsMovedObjects(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, Arguments: map[string][]string{"gateway": {"--cache-size=0"}}})
+	cluster := harness.StartCluster(t, harness.Options{
+		DataNodeCount: 3, Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
 	objects := putObjects(cluster.CreateBucket("photos"))
 	bucket := cluster.OpenBucket("photos", "gateway-2")
 	bucket.RequireObject("photo-0", objects["photo-0"])
@@ -131,7 +136,9 @@ func TestGatewayWithAnOldMapFindsMovedObjects(t *testing.T) {
 
 func TestSettingsCommands(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, GCGrace: time.Minute})
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, GCGrace: time.Minute,
+	})
 	cluster.Run("background", "cap", "5MiB")
 	cluster.Run("background", "repair-delay", "2h")
 	cluster.Run("collection", "off")
@@ -140,5 +147,7 @@ func TestSettingsCommands(t *testing.T) {
 	require.Contains(t, cluster.TryRun("node", "weight", "data-1", "0").Stderr, "weight 0")
 	var settings statusapi.SettingsStatus
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("background", "--json")), &settings))
-	require.Equal(t, statusapi.SettingsStatus{RepairDelaySeconds: 7200, GCGraceSeconds: 60, BackgroundBytesPerSecond: 5 << 20}, settings)
+	require.Equal(t, statusapi.SettingsStatus{
+		RepairDelaySeconds: 7200, GCGraceSeconds: 60, BackgroundBytesPerSecond: 5 << 20,
+	}, settings)
 }

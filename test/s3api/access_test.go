@@ -17,7 +17,8 @@ func (c client) withNewKey(flags ...string) client {
 		ID     string `json:"access_key_id"`
 		Secret string `json:"secret_access_key"`
 	}
-	require.NoError(c.t, json.Unmarshal([]byte(c.runPhotostore(append([]string{"key", "create", "--json"}, flags...)...)), &key))
+	require.NoError(c.t,
+		json.Unmarshal([]byte(c.runPhotostore(append([]string{"key", "create", "--json"}, flags...)...)), &key))
 	return c.withCredentials(aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret})
 }
 
@@ -25,7 +26,8 @@ func (c client) TestKeyRights(t *testing.T) {
 	c.putKeys("key")
 	other := c.withNewBucket()
 	other.putKeys("secret")
-	reader, writer, owner := c.withNewKey("--read", c.bucket), c.withNewKey("--write", c.bucket), c.withNewKey("--owner", c.bucket)
+	reader, writer, owner := c.withNewKey("--read", c.bucket),
+		c.withNewKey("--write", c.bucket), c.withNewKey("--owner", c.bucket)
 	for _, request := range []struct {
 		method, target, body       string
 		allowsReader, allowsWriter bool
@@ -41,9 +43,12 @@ func (c client) TestKeyRights(t *testing.T) {
 		{"DELETE", "?policy", "", false, false},
 		{"PUT", "", "", false, false},
 	} {
-		for sender, isAllowed := range map[client]bool{reader: request.allowsReader, writer: request.allowsWriter, owner: true, c.withoutCredentials(): false} {
+		for sender, isAllowed := range map[client]bool{
+			reader: request.allowsReader, writer: request.allowsWriter, owner: true, c.withoutCredentials(): false,
+		} {
 			status := sender.send(request.method, request.target, request.body).status
-			require.True(t, isAllowed && status/100 == 2 || !isAllowed && status == 403, "%+v: status %d", request, status)
+			require.True(t, isAllowed && status/100 == 2 || !isAllowed && status == 403,
+				"%+v: status %d", request, status)
 		}
 	}
 	require.Equal(t, []string{c.bucket}, owner.listBuckets())
@@ -73,10 +78,12 @@ func (c client) TestPresignedDownload(t *testing.T) {
 	c.sendToURL("GET", address, "").expectBody("key").expectHeader("Content-Disposition", "attachment")
 	c.sendToURL("GET", strings.Replace(address, "/key?", "/other?", 1), "").expectError(403, "SignatureDoesNotMatch")
 	c.sendToURL("DELETE", c.presignURL("GET", "key"), "").expectError(403, "SignatureDoesNotMatch")
-	c.sendToURL("GET", c.presignURL("GET", "key?response-content-type=a%0D%0Ab:c"), "").expectError(400, "InvalidArgument")
+	c.sendToURL("GET", c.presignURL("GET", "key?response-content-type=a%0D%0Ab:c"), "").
+		expectError(400, "InvalidArgument")
 
 	request := newUnsignedRequest(t, "GET", c.endpoint+"/"+c.bucket+"/key", "")
-	version2 := signer.PreSignV2(*request, c.credentials.AccessKeyID, c.credentials.SecretAccessKey, 60, false).URL.String()
+	version2 := signer.PreSignV2(*request, c.credentials.AccessKeyID,
+		c.credentials.SecretAccessKey, 60, false).URL.String()
 	c.sendToURL("GET", version2, "").expectBody("key")
 	c.sendToURL("GET", strings.Replace(version2, "/key?", "/other?", 1), "").expectError(403, "SignatureDoesNotMatch")
 
@@ -88,14 +95,21 @@ func (c client) TestPresignedUpload(_ *testing.T) {
 	headers := []string{"Content-Type: image/jpeg", "Content-MD5: " + helloMD5}
 	address := c.presignURL("PUT", "key", headers...)
 	c.sendToURL("PUT", address, "jello", headers...).expectError(400, "BadDigest")
-	c.sendToURL("PUT", address, "jello", headers[0], "Content-MD5: "+computeContentMD5("jello")).expectError(403, "SignatureDoesNotMatch")
+	c.sendToURL("PUT", address, "jello", headers[0], "Content-MD5: "+computeContentMD5("jello")).
+		expectError(403, "SignatureDoesNotMatch")
 	c.sendToURL("PUT", address, "hello", append(headers, "X-Amz-Acl: public-read")...).expectError(403, "AccessDenied")
-	c.sendToURL("PUT", address, "hello", append(headers, c.formatSourceHeader("other"))...).expectError(403, "AccessDenied")
+	c.sendToURL("PUT", address, "hello", append(headers, c.formatSourceHeader("other"))...).
+		expectError(403, "AccessDenied")
 	c.sendToURL("PUT", address, "hello", headers...).expectStatus(200)
 
-	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-checksum-crc32=NhCmhg%3D%3D"), "jello").expectError(400, "BadDigest")
-	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-server-side-encryption=aws:kms"), "jello").expectError(501, "NotImplemented")
-	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32&x-amz-acl=public-read&x-amz-meta-a=1"), "cello").expectStatus(200)
+	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-checksum-crc32=NhCmhg%3D%3D"), "jello").
+		expectError(400, "BadDigest")
+	c.sendToURL("PUT", c.presignURL("PUT", "key?x-amz-server-side-encryption=aws:kms"), "jello").
+		expectError(501, "NotImplemented")
+	c.sendToURL("PUT",
+		c.presignURL("PUT",
+			"key?x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32&"+
+				"x-amz-acl=public-read&x-amz-meta-a=1"), "cello").expectStatus(200)
 	c.withoutCredentials().send("GET", "key", "").expectBody("cello").expectHeader("x-amz-meta-a", "1")
 }
 
@@ -105,7 +119,8 @@ func (c client) TestPublicReadByACL(_ *testing.T) {
 	anonymous.send("GET", "key?v=2", "").expectBody("hello")
 	anonymous.send("GET", "key?response-content-disposition=attachment", "").expectError(400, "InvalidRequest")
 	anonymous.send("GET", "missing", "").expectError(403, "AccessDenied")
-	publicACL := c.send("GET", "key?acl", "").expectTexts("AccessControlList/Grant/Permission", "READ", "FULL_CONTROL").body
+	publicACL := c.send("GET", "key?acl", "").
+		expectTexts("AccessControlList/Grant/Permission", "READ", "FULL_CONTROL").body
 
 	c.send("PUT", "key?acl", "", "X-Amz-Acl: private").expectStatus(200)
 	anonymous.send("GET", "key", "").expectError(403, "AccessDenied")
@@ -116,7 +131,8 @@ func (c client) TestPublicReadByACL(_ *testing.T) {
 
 func (c client) TestPublicReadByPolicy(_ *testing.T) {
 	anonymous := c.withoutCredentials().withOtherGateway()
-	policy := `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::` + c.bucket + `/public/*"}}`
+	policy := `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::` +
+		c.bucket + `/public/*"}}`
 	c.putKeys("public/a", "private/a")
 	anonymous.send("GET", "public/a", "").expectError(403, "AccessDenied")
 	c.send("PUT", "?policy", policy).expectStatus(204)
@@ -125,7 +141,9 @@ func (c client) TestPublicReadByPolicy(_ *testing.T) {
 
 	anonymous.send("GET", "public/a", "").expectBody("public/a")
 	anonymous.send("GET", "public/missing", "").expectError(404, "NoSuchKey")
-	for _, target := range []string{"private/a", "private/missing", "public/a?versionId=null", "public/a?tagging", "?prefix=public/"} {
+	for _, target := range []string{
+		"private/a", "private/missing", "public/a?versionId=null", "public/a?tagging", "?prefix=public/",
+	} {
 		anonymous.send("GET", target, "").expectError(403, "AccessDenied")
 	}
 	anonymous.send("PUT", "public/a", "hello").expectError(403, "AccessDenied")
@@ -139,7 +157,8 @@ func (c client) TestWriteKeyCannotPublishExistingObject(_ *testing.T) {
 	writer.send("PUT", "own", "hello", "X-Amz-Acl: public-read").expectStatus(200)
 	writer.send("PUT", "secret?acl", "", "X-Amz-Acl: public-read").expectError(403, "AccessDenied")
 	writer.send("PUT", "secret?acl&versionId=null", c.send("GET", "own?acl", "").body).expectError(403, "AccessDenied")
-	writer.send("PUT", "secret", "", c.formatSourceHeader("secret"), "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Acl: public-read").
+	writer.send("PUT", "secret", "", c.formatSourceHeader("secret"),
+		"X-Amz-Metadata-Directive: REPLACE", "X-Amz-Acl: public-read").
 		expectError(403, "AccessDenied")
 	c.withoutCredentials().send("GET", "secret", "").expectError(403, "AccessDenied")
 	writer.send("PUT", "own?acl", "", "X-Amz-Acl: private").expectStatus(200)

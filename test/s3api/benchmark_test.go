@@ -55,20 +55,29 @@ func (c client) listTransfers(size int) []transfer {
 	}
 	copyTo := func(key string) func() error {
 		return func() error {
-			_, err := sdk.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &c.bucket, Key: &key, CopySource: new(c.bucket + "/source"), MetadataDirective: "REPLACE", ACL: "public-read"})
+			_, err := sdk.CopyObject(ctx, &s3.CopyObjectInput{
+				Bucket: &c.bucket, Key: &key, CopySource: new(c.bucket + "/source"),
+				MetadataDirective: "REPLACE", ACL: "public-read",
+			})
 			return err
 		}
 	}
 	return []transfer{
 		{"Put", func() error {
-			_, err := sdk.PutObject(ctx, &s3.PutObjectInput{Bucket: &c.bucket, Key: new("target"), Body: strings.NewReader(body)})
+			_, err := sdk.PutObject(ctx, &s3.PutObjectInput{
+				Bucket: &c.bucket, Key: new("target"), Body: strings.NewReader(body),
+			})
 			return err
 		}},
 		{"Multipart", func() error { return c.uploadInParts(sdk, body) }},
 		{"Copy", copyTo("target")},
 		{"CopyOntoItself", copyTo("source")},
 		{"Get", download(func() *http.Request { return c.newRequest("GET", "source", "") })},
-		{"PresignedGet", download(func() *http.Request { return newUnsignedRequest(c.t, "GET", c.presignURL("GET", "source"), "") })},
+		{
+			"PresignedGet", download(func() *http.Request {
+				return newUnsignedRequest(c.t, "GET", c.presignURL("GET", "source"), "")
+			}),
+		},
 		{"PublicGet", download(func() *http.Request { return c.withoutCredentials().newRequest("GET", "source", "") })},
 	}
 }
@@ -86,7 +95,10 @@ func (c client) uploadInParts(sdk *s3.Client, body string) error {
 	for index := range parts {
 		group.Go(func() error {
 			number, content := new(int32(index+1)), body[index*partSize:min(len(body), (index+1)*partSize)]
-			part, err := sdk.UploadPart(ctx, &s3.UploadPartInput{Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: number, Body: strings.NewReader(content)})
+			part, err := sdk.UploadPart(ctx, &s3.UploadPartInput{
+				Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId,
+				PartNumber: number, Body: strings.NewReader(content),
+			})
 			if err == nil {
 				parts[index] = types.CompletedPart{PartNumber: number, ETag: part.ETag}
 			}
@@ -96,7 +108,10 @@ func (c client) uploadInParts(sdk *s3.Client, body string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}})
+	_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
 	return err
 }
 

@@ -24,7 +24,8 @@ import (
 // sendWithTrailer uploads "hello" as one unsigned chunk, without a Content-Length.
 func (c client) sendWithTrailer(key, trailer string, headers ...string) reply {
 	body := "5\r\nhello\r\n0\r\n" + trailer + "\r\n"
-	headers = append(headers, "X-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Decoded-Content-Length: 5")
+	headers = append(headers, "X-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+		"X-Amz-Decoded-Content-Length: 5")
 	request := newUnsignedRequest(c.t, "PUT", c.endpoint+"/"+c.bucket+"/"+key, body, headers...)
 	request.ContentLength = -1
 	c.signRequest(request, body)
@@ -32,8 +33,11 @@ func (c client) sendWithTrailer(key, trailer string, headers ...string) reply {
 }
 
 func (c client) TestUnsignedChunksWithTrailer(_ *testing.T) {
-	for name, value := range map[string]string{"x-amz-checksum-crc32": helloCRC32, "x-amz-checksum-crc64nvme": helloCRC64NVME} {
-		c.sendWithTrailer(name, name+":"+value+"\r\n", "X-Amz-Trailer: "+name).expectStatus(200).expectHeader(name, value).expectHeader("ETag", helloETag)
+	for name, value := range map[string]string{
+		"x-amz-checksum-crc32": helloCRC32, "x-amz-checksum-crc64nvme": helloCRC64NVME,
+	} {
+		c.sendWithTrailer(name, name+":"+value+"\r\n", "X-Amz-Trailer: "+name).
+			expectStatus(200).expectHeader(name, value).expectHeader("ETag", helloETag)
 		c.send("GET", name, "", "X-Amz-Checksum-Mode: ENABLED").expectBody("hello").expectHeader(name, value)
 	}
 	c.sendWithTrailer("plain", "", "Content-Encoding: aws-chunked").expectStatus(200)
@@ -50,14 +54,17 @@ func (c client) TestSignedChunks(t *testing.T) {
 	sendChunks := func(key string, trailer http.Header, storedBody string) reply {
 		request := newUnsignedRequest(t, "PUT", c.endpoint+"/"+c.bucket+"/"+key, "hello")
 		request.Trailer = trailer
-		request = signer.StreamingSignV4(request, c.credentials.AccessKeyID, c.credentials.SecretAccessKey, "", "us-east-1", 5, time.Now().UTC(), closableHash{sha256.New()})
+		request = signer.StreamingSignV4(request, c.credentials.AccessKeyID, c.credentials.SecretAccessKey,
+			"", "us-east-1", 5, time.Now().UTC(), closableHash{sha256.New()})
 		encoded, err := io.ReadAll(request.Body)
 		require.NoError(t, err)
-		request.Body, request.GetBody = io.NopCloser(bytes.NewReader(bytes.Replace(encoded, []byte("hello"), []byte(storedBody), 1))), nil
+		request.Body, request.GetBody = io.NopCloser(
+			bytes.NewReader(bytes.Replace(encoded, []byte("hello"), []byte(storedBody), 1))), nil
 		return c.sendRequest(request)
 	}
 	sendChunks("plain", nil, "hello").expectStatus(200).expectHeader("ETag", helloETag)
-	sendChunks("trailer", http.Header{"x-amz-checksum-crc32": {helloCRC32}}, "hello").expectStatus(200).expectHeader("x-amz-checksum-crc32", helloCRC32)
+	sendChunks("trailer", http.Header{"x-amz-checksum-crc32": {helloCRC32}}, "hello").
+		expectStatus(200).expectHeader("x-amz-checksum-crc32", helloCRC32)
 	sendChunks("altered", nil, "jello").expectError(403, "SignatureDoesNotMatch")
 	c.send("GET", "altered", "").expectError(404, "NoSuchKey")
 }
@@ -65,9 +72,12 @@ func (c client) TestSignedChunks(t *testing.T) {
 func (c client) TestEveryChecksumAlgorithmRoundTrips(t *testing.T) {
 	sdk, body := c.newSDK(), generateBody(100_000)
 	for _, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"} {
-		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &c.bucket, Key: new("key"), Body: strings.NewReader(body), ChecksumAlgorithm: algorithm})
+		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &c.bucket, Key: new("key"), Body: strings.NewReader(body), ChecksumAlgorithm: algorithm,
+		})
 		require.NoError(t, err, algorithm)
-		require.NotEmpty(t, c.send("HEAD", "key", "", "X-Amz-Checksum-Mode: ENABLED").header.Get("x-amz-checksum-"+string(algorithm)))
+		require.NotEmpty(t,
+			c.send("HEAD", "key", "", "X-Amz-Checksum-Mode: ENABLED").header.Get("x-amz-checksum-"+string(algorithm)))
 		output, err := sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: &c.bucket, Key: new("key")})
 		require.NoError(t, err)
 		content, err := io.ReadAll(output.Body)
@@ -81,8 +91,10 @@ func (c client) TestRefusedUploadLeavesObjectUnchanged(_ *testing.T) {
 	c.send("PUT", "key", "original").expectStatus(200)
 	c.sendWithTrailer("key", "x-amz-checksum-crc32:AAAAAA==\r\n", announcement).expectError(400, "BadDigest")
 	c.sendWithTrailer("key", "", announcement).expectError(400, "MalformedTrailerError")
-	c.sendWithTrailer("key", "x-amz-checksum-crc32c:"+helloCRC32+"\r\n", announcement).expectError(400, "MalformedTrailerError")
-	c.sendWithTrailer("key", "x-amz-checksum-crc32:"+helloCRC32+"\r\n", announcement, "X-Amz-Checksum-Crc32: "+helloCRC32).expectError(400, "InvalidRequest")
+	c.sendWithTrailer("key", "x-amz-checksum-crc32c:"+helloCRC32+"\r\n", announcement).
+		expectError(400, "MalformedTrailerError")
+	c.sendWithTrailer("key", "x-amz-checksum-crc32:"+helloCRC32+"\r\n", announcement,
+		"X-Amz-Checksum-Crc32: "+helloCRC32).expectError(400, "InvalidRequest")
 	for header, code := range map[string]string{
 		"X-Amz-Checksum-Crc32: " + helloCRC32:              "BadDigest",
 		"Content-MD5: " + helloMD5:                         "BadDigest",
@@ -107,8 +119,12 @@ func (c client) TestRefusedUploadLeavesObjectUnchanged(_ *testing.T) {
 }
 
 func (c client) TestStoredHeaders(t *testing.T) {
-	headers := []string{"Content-Type: image/jpeg", "Content-Disposition: inline", "Content-Language: fi", "Cache-Control: max-age=60", "Expires: 0", "X-Amz-Meta-Camera: x"}
-	c.send("PUT", "key?x-id=PutObject", "hello", append(headers, "X-Amz-Acl: private", "X-Amz-Storage-Class: STANDARD")...).expectStatus(200)
+	headers := []string{
+		"Content-Type: image/jpeg", "Content-Disposition: inline", "Content-Language: fi",
+		"Cache-Control: max-age=60", "Expires: 0", "X-Amz-Meta-Camera: x",
+	}
+	c.send("PUT", "key?x-id=PutObject",
+		"hello", append(headers, "X-Amz-Acl: private", "X-Amz-Storage-Class: STANDARD")...).expectStatus(200)
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
 		c.send("HEAD", "key", "").expectHeader(name, value)
@@ -145,7 +161,8 @@ func (c client) dial() connection {
 
 func (c connection) writeHeader(request *http.Request) {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", request.Method, request.URL.RequestURI(), request.URL.Host, request.ContentLength)
+	fmt.Fprintf(&text, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n",
+		request.Method, request.URL.RequestURI(), request.URL.Host, request.ContentLength)
 	require.NoError(c.t, request.Header.Write(&text))
 	c.writeText(text.String() + "\r\n")
 }
@@ -216,7 +233,8 @@ func (c client) TestOversizedBodyIsRefusedBeforeItIsRead(_ *testing.T) {
 		{"PUT", "key?tagging", 64 << 10, "MaxMessageLengthExceeded"},
 		{"PUT", "?policy", 20 << 10, "MaxMessageLengthExceeded"},
 	} {
-		request := newUnsignedRequest(c.t, limit.method, c.endpoint+"/"+c.bucket+"/"+limit.target, "x", "Expect: 100-continue")
+		request := newUnsignedRequest(c.t, limit.method,
+			c.endpoint+"/"+c.bucket+"/"+limit.target, "x", "Expect: 100-continue")
 		request.ContentLength = limit.size + 1
 		c.signRequest(request, "")
 		connection := c.dial()
@@ -227,10 +245,13 @@ func (c client) TestOversizedBodyIsRefusedBeforeItIsRead(_ *testing.T) {
 
 func (c client) TestChunkFramingIsNeverStored(_ *testing.T) {
 	const body, unsigned = "5\r\nhello\r\n0\r\n\r\n", "X-Amz-Content-Sha256: UNSIGNED-PAYLOAD"
-	for _, header := range []string{"Content-Encoding: aws-chunked", "Content-Encoding: gzip, AWS-Chunked", "X-Amz-Decoded-Content-Length: 5"} {
+	for _, header := range []string{
+		"Content-Encoding: aws-chunked", "Content-Encoding: gzip, AWS-Chunked", "X-Amz-Decoded-Content-Length: 5",
+	} {
 		c.send("PUT", "key", body, header, unsigned).expectError(400, "InvalidArgument")
 		c.send("PUT", "key", body, header).expectError(400, "InvalidArgument")
-		c.sendToURL("PUT", c.presignURL("PUT", "key"), body, "Content-Encoding: aws-chunked").expectError(400, "InvalidArgument")
+		c.sendToURL("PUT", c.presignURL("PUT", "key"), body, "Content-Encoding: aws-chunked").
+			expectError(400, "InvalidArgument")
 	}
 	c.send("GET", "key", "").expectError(404, "NoSuchKey")
 }

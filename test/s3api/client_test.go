@@ -87,7 +87,8 @@ func (c client) signRequest(request *http.Request, body string) {
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 	// The signer rewrites "?uploads" as "?uploads=".
 	rawQuery := request.URL.RawQuery
-	require.NoError(c.t, newSigner().SignHTTP(c.t.Context(), c.credentials, request, payloadHash, "s3", cmp.Or(c.region, "us-east-1"), time.Now().Add(c.clockOffset)))
+	require.NoError(c.t, newSigner().SignHTTP(c.t.Context(), c.credentials, request,
+		payloadHash, "s3", cmp.Or(c.region, "us-east-1"), time.Now().Add(c.clockOffset)))
 	request.URL.RawQuery = rawQuery
 }
 
@@ -95,7 +96,8 @@ func (c client) signRequest(request *http.Request, body string) {
 func (c client) presignURL(method, target string, headers ...string) string {
 	request := newUnsignedRequest(c.t, method, c.endpoint+"/"+c.bucket+"/"+target, "", headers...)
 	request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&X-Amz-Expires=60", "&")
-	signed, _, err := newSigner().PresignHTTP(c.t.Context(), c.credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now().Add(c.clockOffset))
+	signed, _, err := newSigner().PresignHTTP(c.t.Context(), c.credentials, request,
+		"UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now().Add(c.clockOffset))
 	require.NoError(c.t, err)
 	return signed
 }
@@ -140,7 +142,8 @@ func (c client) putKeys(keys ...string) {
 }
 
 func (c client) enableVersioning() {
-	c.send("PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").expectStatus(200)
+	c.send("PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").
+		expectStatus(200)
 }
 
 // reply is a complete response.
@@ -172,7 +175,8 @@ func (r reply) expectError(status int, code string) reply {
 
 func (r reply) expectBody(body string) reply {
 	r.t.Helper()
-	require.True(r.t, r.status/100 == 2 && r.body == body, "status %d, body of %d bytes %.300q, expected %d bytes %.300q", r.status, len(r.body), r.body, len(body), body)
+	require.True(r.t, r.status/100 == 2 && r.body == body,
+		"status %d, body of %d bytes %.300q, expected %d bytes %.300q", r.status, len(r.body), r.body, len(body), body)
 	return r
 }
 

@@ -11,15 +11,20 @@ import (
 func (c client) TestRanges(_ *testing.T) {
 	c.send("PUT", "key", "hello", "X-Amz-Checksum-Crc32: "+helloCRC32).expectStatus(200)
 	c.send("PUT", "empty", "").expectStatus(200)
-	for bounds, expected := range map[string][2]string{"1-2": {"el", "1-2"}, "-2": {"lo", "3-4"}, "0-": {"hello", "0-4"}, "0-5242879": {"hello", "0-4"}, "-9": {"hello", "0-4"}} {
-		c.send("GET", "key", "", "Range: bytes="+bounds).expectStatus(206).expectBody(expected[0]).expectHeader("Content-Range", "bytes "+expected[1]+"/5")
+	for bounds, expected := range map[string][2]string{
+		"1-2": {"el", "1-2"}, "-2": {"lo", "3-4"}, "0-": {"hello", "0-4"},
+		"0-5242879": {"hello", "0-4"}, "-9": {"hello", "0-4"},
+	} {
+		c.send("GET", "key", "", "Range: bytes="+bounds).expectStatus(206).
+			expectBody(expected[0]).expectHeader("Content-Range", "bytes "+expected[1]+"/5")
 	}
 	c.send("GET", "key", "", "Range: bytes=5-").expectError(416, "InvalidRange")
 	c.send("GET", "empty", "", "Range: bytes=40-50").expectError(416, "InvalidRange")
 	for _, text := range []string{"bytes=x", "bytes=3-1", "bytes=0-1,3-4", "items=1-2"} {
 		c.send("GET", "key", "", "Range: "+text).expectStatus(200).expectBody("hello")
 	}
-	c.send("GET", "key", "", "Range: bytes=1-2", "X-Amz-Checksum-Mode: ENABLED").expectBody("el").expectHeader("x-amz-checksum-crc32", "")
+	c.send("GET", "key", "", "Range: bytes=1-2", "X-Amz-Checksum-Mode: ENABLED").
+		expectBody("el").expectHeader("x-amz-checksum-crc32", "")
 	c.send("GET", "key", "", "Range: bytes=1-2", "If-Range: "+helloETag).expectBody("el")
 	c.send("GET", "key", "", "Range: bytes=1-2", `If-Range: "older"`).expectStatus(200).expectBody("hello")
 }
@@ -28,8 +33,11 @@ func (c client) TestConditionalReads(_ *testing.T) {
 	const unmodifiedSincePast = "If-Unmodified-Since: Mon, 01 Jan 2001 00:00:00 GMT"
 	c.send("PUT", "key", "hello", "Cache-Control: max-age=60").expectStatus(200)
 	lastModified := c.send("HEAD", "key", "").header.Get("Last-Modified")
-	for _, header := range []string{"If-None-Match: " + helloETag, `If-None-Match: "other", W/` + helloETag, "If-Modified-Since: " + lastModified} {
-		c.send("GET", "key", "", header).expectStatus(304).expectHeader("ETag", helloETag).expectHeader("Cache-Control", "max-age=60")
+	for _, header := range []string{
+		"If-None-Match: " + helloETag, `If-None-Match: "other", W/` + helloETag, "If-Modified-Since: " + lastModified,
+	} {
+		c.send("GET", "key", "", header).expectStatus(304).
+			expectHeader("ETag", helloETag).expectHeader("Cache-Control", "max-age=60")
 	}
 	c.send("GET", "key", "", unmodifiedSincePast).expectError(412, "PreconditionFailed")
 	c.send("GET", "key", "", unmodifiedSincePast, "If-Match: "+helloETag).expectBody("hello")
@@ -69,7 +77,8 @@ func (c client) TestOneConcurrentCreationSucceeds(t *testing.T) {
 		},
 		"multipart": func(sender client, index int) reply {
 			id := sender.createUpload("multipart")
-			return sender.completeUpload("multipart", id, sender.uploadPart("multipart", id, 1, strconv.Itoa(index)), "If-None-Match: *")
+			return sender.completeUpload("multipart", id,
+				sender.uploadPart("multipart", id, 1, strconv.Itoa(index)), "If-None-Match: *")
 		},
 	} {
 		successCount := 0
@@ -89,7 +98,8 @@ func (c client) TestEmptyConditionChangesNothing(_ *testing.T) {
 	c.putKeys("key", "source")
 	c.send("PUT", "key", "new", "If-Match: ").expectError(412, "PreconditionFailed")
 	c.send("PUT", "key", "new", "If-None-Match: ").expectError(501, "NotImplemented")
-	c.send("PUT", "key", "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-If-Match: ").expectError(412, "PreconditionFailed")
+	c.send("PUT", "key", "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-If-Match: ").
+		expectError(412, "PreconditionFailed")
 	c.send("DELETE", "key", "", "If-Match: ").expectError(412, "PreconditionFailed")
 	deleteKey := func(elements string) reply {
 		return c.send("POST", "?delete", "<Delete><Object><Key>key</Key>"+elements+"</Object></Delete>")
@@ -116,7 +126,9 @@ func (c client) TestNotModifiedCarriesOverrides(_ *testing.T) {
 func (c client) TestConcurrentCreateBucketSucceeds(_ *testing.T) {
 	for range 5 {
 		c.bucket += "x"
-		for _, result := range c.sendConcurrently(8, func(sender client, _ int) reply { return sender.send("PUT", "", "") }) {
+		for _, result := range c.sendConcurrently(8, func(sender client, _ int) reply {
+			return sender.send("PUT", "", "")
+		}) {
 			result.expectStatus(200)
 		}
 	}

@@ -13,7 +13,8 @@ import (
 const formLifetime = time.Minute
 
 func (c client) TestSignedQueryHoldsAgainstUnsignedHeader(_ *testing.T) {
-	address := c.presignURL("PUT", "key?Content-Type=image%2Fpng&Cache-Control=private&Content-MD5="+escapeKey(helloMD5))
+	address := c.presignURL("PUT",
+		"key?Content-Type=image%2Fpng&Cache-Control=private&Content-MD5="+escapeKey(helloMD5))
 	c.sendToURL("PUT", address, "jello").expectError(400, "BadDigest")
 	c.sendToURL("PUT", address, "hello", "Content-Type: text/html").expectStatus(200)
 	c.send("GET", "key", "").expectHeader("Content-Type", "image/png").expectHeader("Cache-Control", "private")
@@ -29,9 +30,12 @@ func (c client) TestListingIgnoresFlagsButNoFilter(_ *testing.T) {
 
 func (c client) TestLocationBehindTLSProxy(_ *testing.T) {
 	_, address, _ := strings.Cut(c.endpoint, "://")
-	for _, header := range []string{"X-Forwarded-Proto: https, http", `Forwarded: for=192.0.2.1; proto="HTTPS", proto=http`} {
+	for _, header := range []string{
+		"X-Forwarded-Proto: https, http", `Forwarded: for=192.0.2.1; proto="HTTPS", proto=http`,
+	} {
 		id := c.createUpload("key")
-		c.completeUpload("key", id, c.uploadPart("key", id, 1, "hello"), header).expectTexts("Location", "https://"+address+"/"+c.bucket+"/key")
+		c.completeUpload("key", id, c.uploadPart("key", id, 1, "hello"), header).
+			expectTexts("Location", "https://"+address+"/"+c.bucket+"/key")
 	}
 }
 
@@ -40,8 +44,10 @@ func (c client) TestPlusInPathIsSpace(_ *testing.T) {
 	c.send("GET", "lake+view.jpg", "").expectBody("lake view.jpg")
 	c.send("PUT", "copy", "", "X-Amz-Copy-Source: "+c.bucket+"/lake+view.jpg").expectStatus(200)
 	c.send("GET", "copy", "").expectBody("lake view.jpg")
-	c.sendToURL("GET", strings.Replace(c.presignURL("GET", "lake%20view.jpg"), "%20", "+", 1), "").expectBody("lake view.jpg")
-	c.sendToURL("GET", strings.Replace(c.presignURL("GET", "lake%2Bview.jpg"), "%2B", "+", 1), "").expectError(403, "SignatureDoesNotMatch")
+	c.sendToURL("GET", strings.Replace(c.presignURL("GET", "lake%20view.jpg"), "%20", "+", 1), "").
+		expectBody("lake view.jpg")
+	c.sendToURL("GET", strings.Replace(c.presignURL("GET", "lake%2Bview.jpg"), "%2B", "+", 1), "").
+		expectError(403, "SignatureDoesNotMatch")
 }
 
 func (c client) TestMetadataOutsideASCIIIsEncoded(t *testing.T) {
@@ -60,10 +66,15 @@ func (c client) TestMetadataOutsideASCIIIsEncoded(t *testing.T) {
 }
 
 func (c client) TestFileNameIsExpandedInEveryField(_ *testing.T) {
-	fields := map[string]string{"x-amz-meta-name": "${filename}", "Content-Disposition": `inline; filename="${filename}"`}
-	form := c.presignForm(formLifetime, []any{"starts-with", "$x-amz-meta-name", "cat"}, []any{"eq", "$Content-Disposition", fields["Content-Disposition"]})
+	fields := map[string]string{
+		"x-amz-meta-name": "${filename}", "Content-Disposition": `inline; filename="${filename}"`,
+	}
+	form := c.presignForm(formLifetime, []any{"starts-with", "$x-amz-meta-name", "cat"}, []any{
+		"eq", "$Content-Disposition", fields["Content-Disposition"],
+	})
 	c.postForm(form, fields, "hello").expectStatus(204)
-	c.send("GET", "uploads/cat.jpg", "").expectHeader("x-amz-meta-name", "cat.jpg").expectHeader("Content-Disposition", `inline; filename="cat.jpg"`)
+	c.send("GET", "uploads/cat.jpg", "").expectHeader("x-amz-meta-name", "cat.jpg").
+		expectHeader("Content-Disposition", `inline; filename="cat.jpg"`)
 }
 
 func (c client) TestHeadersArriveAsSent(t *testing.T) {
@@ -95,7 +106,8 @@ func (c client) TestChecksumNamedOnlyAtCompletion(_ *testing.T) {
 		c.send("PUT", "key?partNumber=1&uploadId="+id, "hello", partHeaders...).expectStatus(200)
 		part := "<Part><PartNumber>1</PartNumber><ETag>" + helloETag + "</ETag></Part>"
 		c.completeUpload("key", id, part, "X-Amz-Checksum-Crc64nvme: AAAAAAAAAAA=").expectError(400, "BadDigest")
-		c.completeUpload("key", id, part, "X-Amz-Checksum-Crc64nvme: "+helloCRC64NVME).expectTexts("ChecksumCRC64NVME", helloCRC64NVME)
+		c.completeUpload("key", id, part, "X-Amz-Checksum-Crc64nvme: "+helloCRC64NVME).
+			expectTexts("ChecksumCRC64NVME", helloCRC64NVME)
 	}
 }
 
@@ -103,12 +115,14 @@ func (c client) TestFutureIfModifiedSinceIsIgnored(_ *testing.T) {
 	c.putKeys("key")
 	future := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
 	c.send("GET", "key", "", "If-Modified-Since: "+future).expectBody("key")
-	c.send("PUT", "copy", "", c.formatSourceHeader("key"), "X-Amz-Copy-Source-If-Modified-Since: "+future).expectStatus(200)
+	c.send("PUT", "copy", "", c.formatSourceHeader("key"),
+		"X-Amz-Copy-Source-If-Modified-Since: "+future).expectStatus(200)
 }
 
 func (c client) TestMissingKeysAndDeleteMarkers(t *testing.T) {
 	c.send("DELETE", "key", "", "If-Match: *").expectError(404, "NoSuchKey")
-	c.send("POST", "?delete", "<Delete><Object><Key>key</Key><ETag>*</ETag></Object></Delete>").expectTexts("Error/Code", "NoSuchKey")
+	c.send("POST", "?delete", "<Delete><Object><Key>key</Key><ETag>*</ETag></Object></Delete>").
+		expectTexts("Error/Code", "NoSuchKey")
 	c.enableVersioning()
 	c.send("DELETE", "key", "", "If-Match: "+helloETag).expectError(404, "NoSuchKey")
 	marker := c.send("DELETE", "key", "").expectStatus(204).header.Get("x-amz-version-id")

@@ -19,7 +19,8 @@ func (c client) TestEveryUploadIsEncrypted(_ *testing.T) {
 		expectStatus(200).expectHeader(encryptionHeader, "AES256")
 	c.send("GET", "asked", "").expectBody("hello")
 
-	created := c.send("POST", "parts?uploads", "", encryptionRequest).expectStatus(200).expectHeader(encryptionHeader, "AES256")
+	created := c.send("POST", "parts?uploads", "", encryptionRequest).
+		expectStatus(200).expectHeader(encryptionHeader, "AES256")
 	target := "parts?uploadId=" + created.findTexts("UploadId")[0]
 	c.send("PUT", target+"&partNumber=3", "hello").expectStatus(200).expectHeader(encryptionHeader, "AES256")
 	c.send("POST", target, `<CompleteMultipartUpload><Part><PartNumber>3</PartNumber>
@@ -34,8 +35,10 @@ func (c client) TestEveryUploadIsEncrypted(_ *testing.T) {
 
 func (c client) TestBucketEncryptionIsAlwaysAES256(_ *testing.T) {
 	putAlgorithm := func(algorithm string) reply {
-		return c.send("PUT", "?encryption", fmt.Sprintf(`<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>
-			<SSEAlgorithm>%s</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>`, algorithm))
+		return c.send("PUT",
+			"?encryption", fmt.Sprintf(`<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>
+			<SSEAlgorithm>%s</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule>
+			</ServerSideEncryptionConfiguration>`, algorithm))
 	}
 	putAlgorithm("AES256").expectStatus(200)
 	putAlgorithm("aws:kms").expectError(501, "NotImplemented")

@@ -19,17 +19,21 @@ func (c client) TestReplacedPublicVersionCannotBeGuessed(t *testing.T) {
 	require.NotEqual(t, original[:12], redacted[:12])
 
 	anonymous := c.withoutCredentials().withOtherGateway()
-	anonymous.send("GET", "photo?versionId="+original, "").expectBody("original").expectHeader("x-amz-version-id", original)
+	anonymous.send("GET", "photo?versionId="+original, "").
+		expectBody("original").expectHeader("x-amz-version-id", original)
 	anonymous.send("GET", "photo?versionId="+original[1:]+"0", "").expectError(403, "AccessDenied")
 	c.send("GET", "photo?versionId="+original[1:]+"0", "").expectError(404, "NoSuchVersion")
-	c.send("GET", "?versions&max-keys=1", "").expectTexts("Version/VersionId", redacted).expectTexts("NextVersionIdMarker", redacted)
-	c.send("GET", "?versions&key-marker=photo&version-id-marker="+redacted, "").expectTexts("Version/VersionId", original)
+	c.send("GET", "?versions&max-keys=1", "").expectTexts("Version/VersionId", redacted).
+		expectTexts("NextVersionIdMarker", redacted)
+	c.send("GET", "?versions&key-marker=photo&version-id-marker="+redacted, "").
+		expectTexts("Version/VersionId", original)
 }
 
 func (c client) TestUploadIDCannotBeGuessed(t *testing.T) {
 	first, second := c.createUpload("photo"), c.createUpload("photo")
 	require.NotEqual(t, first[:12], second[:12])
-	c.withOtherGateway().send("GET", "?uploads&key-marker=photo&upload-id-marker="+first, "").expectTexts("Upload/UploadId", second)
+	c.withOtherGateway().send("GET", "?uploads&key-marker=photo&upload-id-marker="+first, "").
+		expectTexts("Upload/UploadId", second)
 	c.send("DELETE", "photo?uploadId="+first[1:]+"0", "").expectError(404, "NoSuchUpload")
 }
 
@@ -44,9 +48,11 @@ func (c client) TestSelfCopyKeepsConcurrentTagging(t *testing.T) {
 			var requests sync.WaitGroup
 			var copyStatus, taggingStatus int
 			requests.Go(func() {
-				copyStatus = c.send("PUT", "photo", "", c.formatSourceHeader("photo"), "X-Amz-Metadata-Directive: REPLACE").status
+				copyStatus = c.send("PUT", "photo", "", c.formatSourceHeader("photo"),
+					"X-Amz-Metadata-Directive: REPLACE").status
 			})
-			document := fmt.Sprintf("<Tagging><TagSet><Tag><Key>round</Key><Value>%d</Value></Tag></TagSet></Tagging>", round)
+			document := fmt.Sprintf("<Tagging><TagSet><Tag><Key>round</Key><Value>%d</Value></Tag></TagSet></Tagging>",
+				round)
 			requests.Go(func() { taggingStatus = c.withOtherGateway().send("PUT", "photo?tagging", document).status })
 			requests.Wait()
 			// On a loaded machine, the later of the two may be delayed for long enough to be refused.
@@ -63,7 +69,8 @@ func (c client) TestCopyOfOwnNullVersionKeepsConcurrentPut(_ *testing.T) {
 		c.send("PUT", "photo", strings.Repeat("old", 10_000)).expectStatus(200)
 		var requests sync.WaitGroup
 		requests.Go(func() {
-			c.send("PUT", "photo", "", c.formatSourceHeader("photo?versionId=null"), "X-Amz-Metadata-Directive: REPLACE")
+			c.send("PUT", "photo", "", c.formatSourceHeader("photo?versionId=null"),
+				"X-Amz-Metadata-Directive: REPLACE")
 		})
 		status := c.withOtherGateway().send("PUT", "photo", fmt.Sprint(round)).status
 		requests.Wait()
@@ -76,9 +83,11 @@ func (c client) TestCopyOfOwnNullVersionKeepsConcurrentPut(_ *testing.T) {
 func (c client) TestThousandLifecycleRulesAreStored(t *testing.T) {
 	var document strings.Builder
 	for index := range 1000 {
-		fmt.Fprintf(&document, "<Rule><ID>%0255d</ID><Filter><Prefix>users/%[1]d/</Prefix></Filter><Status>Enabled</Status>"+
-			"<Expiration><Days>1</Days></Expiration></Rule>", index)
+		fmt.Fprintf(&document,
+			"<Rule><ID>%0255d</ID><Filter><Prefix>users/%[1]d/</Prefix></Filter><Status>Enabled</Status>"+
+				"<Expiration><Days>1</Days></Expiration></Rule>", index)
 	}
-	c.send("PUT", "?lifecycle", "<LifecycleConfiguration>"+document.String()+"</LifecycleConfiguration>").expectStatus(200)
+	c.send("PUT", "?lifecycle", "<LifecycleConfiguration>"+document.String()+"</LifecycleConfiguration>").
+		expectStatus(200)
 	require.Len(t, c.withOtherGateway().send("GET", "?lifecycle", "").expectStatus(200).findTexts("Rule/ID"), 1000)
 }

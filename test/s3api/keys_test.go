@@ -14,20 +14,25 @@ import (
 )
 
 func (c client) TestUnusualKeysStayDistinct(t *testing.T) {
-	keys := []string{"a", "a/b", "a b", "a+b", "100%", "a%2Fb", "a//b", "/a", "a/", "a/../b", "a?b#c", "a;b", "urn:oid:1",
+	keys := []string{"a", "a/b", "a b", "a+b", "100%", "a%2Fb",
+		"a//b", "/a", "a/", "a/../b", "a?b#c", "a;b", "urn:oid:1",
 		"\u00e4", "a\u0308", "<a&b>", "a\r\nb", " a ", ".", "a?versionId=null", strings.Repeat("k", 1024)}
 	slices.Sort(keys)
 	sdk, copies := c.newSDK(), c.withNewBucket()
 	var identifiers []types.ObjectIdentifier
 	for _, key := range keys {
-		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &c.bucket, Key: &key, Body: strings.NewReader(key)})
+		_, err := sdk.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &c.bucket, Key: &key, Body: strings.NewReader(key),
+		})
 		require.NoError(t, err, key)
 		identifiers = append(identifiers, types.ObjectIdentifier{Key: &key})
 	}
 	for _, key := range keys {
 		c.send("GET", escapeKey(key), "").expectBody(key)
 		copies.send("PUT", escapeKey(key), "", "X-Amz-Copy-Source: "+c.bucket+"/"+escapeKey(key)).expectStatus(200)
-		presigned, err := s3.NewPresignClient(sdk).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: &copies.bucket, Key: &key})
+		presigned, err := s3.NewPresignClient(sdk).PresignGetObject(t.Context(), &s3.GetObjectInput{
+			Bucket: &copies.bucket, Key: &key,
+		})
 		require.NoError(t, err)
 		c.sendToURL("GET", presigned.URL, "").expectBody(key)
 	}
@@ -37,7 +42,9 @@ func (c client) TestUnusualKeysStayDistinct(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, keys[index], decoded)
 	}
-	_, err := sdk.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: &c.bucket, Delete: &types.Delete{Objects: identifiers}})
+	_, err := sdk.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+		Bucket: &c.bucket, Delete: &types.Delete{Objects: identifiers},
+	})
 	require.NoError(t, err)
 	c.send("GET", "", "").expectStatus(200).expectTexts("Contents/Key")
 }
@@ -54,8 +61,11 @@ func (c client) TestKeyEncodingAndLimits(_ *testing.T) {
 func (c client) TestSignatures(_ *testing.T) {
 	c.send("PUT", "key", "hello", "Accept-Encoding: identity").expectStatus(200)
 	c.send("GET", "?uploads", "").expectStatus(200)
-	c.withCredentials(aws.Credentials{AccessKeyID: c.credentials.AccessKeyID, SecretAccessKey: "wrong"}).send("GET", "key", "").expectError(403, "SignatureDoesNotMatch")
-	c.withCredentials(aws.Credentials{AccessKeyID: "UNKNOWN", SecretAccessKey: "wrong"}).send("GET", "key", "").expectError(403, "InvalidAccessKeyId")
+	c.withCredentials(aws.Credentials{
+		AccessKeyID: c.credentials.AccessKeyID, SecretAccessKey: "wrong",
+	}).send("GET", "key", "").expectError(403, "SignatureDoesNotMatch")
+	c.withCredentials(aws.Credentials{AccessKeyID: "UNKNOWN", SecretAccessKey: "wrong"}).
+		send("GET", "key", "").expectError(403, "InvalidAccessKeyId")
 	c.region = "us-west-1"
 	c.send("GET", "key", "").expectBody("hello")
 	c.clockOffset = -20 * time.Minute

@@ -17,7 +17,8 @@ func (c client) listPages(query string) (pages []string) {
 	}
 	for continuation := ""; ; c = c.withOtherGateway() {
 		page := c.send("GET", query+continuation, "").expectStatus(200)
-		pages = append(pages, strings.Join(append(page.findTexts("CommonPrefixes/Prefix"), page.findTexts("Contents/Key")...), " "))
+		pages = append(pages,
+			strings.Join(append(page.findTexts("CommonPrefixes/Prefix"), page.findTexts("Contents/Key")...), " "))
 		if page.findTexts("IsTruncated")[0] == "false" {
 			return pages
 		}
@@ -26,14 +27,16 @@ func (c client) listPages(query string) (pages []string) {
 }
 
 func buildDeleteDocument(isQuiet bool, keys ...string) string {
-	return fmt.Sprintf("<Delete><Quiet>%t</Quiet><Object><Key>%s</Key></Object></Delete>", isQuiet, strings.Join(keys, "</Key></Object><Object><Key>"))
+	return fmt.Sprintf("<Delete><Quiet>%t</Quiet><Object><Key>%s</Key></Object></Delete>",
+		isQuiet, strings.Join(keys, "</Key></Object><Object><Key>"))
 }
 
 func (c client) TestListingPages(t *testing.T) {
 	c.putKeys("data/a/1", "data/a/2", "data/ab/3", "d1/x", "d1/y", "d2/x", "e", "a-b", "a/b", "a0")
 	for _, version := range []string{"?", "?list-type=2&"} {
 		require.Equal(t, []string{"data/a/1", "data/a/2", "data/ab/3"}, c.listPages(version+"prefix=data/a&max-keys=1"))
-		require.Equal(t, []string{"a-b", "a/", "a0", "d1/", "d2/", "data/", "e"}, c.listPages(version+"delimiter=/&max-keys=1"))
+		require.Equal(t, []string{"a-b", "a/", "a0", "d1/", "d2/", "data/", "e"},
+			c.listPages(version+"delimiter=/&max-keys=1"))
 		require.Equal(t, []string{"a-b a/b a0"}, c.listPages(version+"prefix=a"))
 		require.Equal(t, []string{""}, c.listPages(version+"max-keys=0"))
 		c.send("GET", version+"max-keys=x", "").expectError(400, "InvalidArgument")
@@ -41,9 +44,11 @@ func (c client) TestListingPages(t *testing.T) {
 	}
 	c.send("GET", "?list-type=2&delimiter=/", "").expectTexts("KeyCount", "7")
 
-	token := c.send("GET", "?list-type=2&prefix=d&max-keys=1", "").expectTexts("Contents/Key", "d1/x").findTexts("NextContinuationToken")[0]
+	token := c.send("GET", "?list-type=2&prefix=d&max-keys=1", "").
+		expectTexts("Contents/Key", "d1/x").findTexts("NextContinuationToken")[0]
 	c.send("DELETE", "d1/x", "").expectStatus(204)
-	c.withOtherGateway().send("GET", "?list-type=2&prefix=d&max-keys=1&continuation-token="+token, "").expectTexts("Contents/Key", "d1/y")
+	c.withOtherGateway().send("GET", "?list-type=2&prefix=d&max-keys=1&continuation-token="+token, "").
+		expectTexts("Contents/Key", "d1/y")
 }
 
 func (c client) TestListingURLEncoding(_ *testing.T) {
@@ -65,16 +70,23 @@ func (c client) TestDeletedPrefixIsNotListed(_ *testing.T) {
 func (c client) TestBatchDelete(_ *testing.T) {
 	c.putKeys("a", "b", "c")
 	c.send("DELETE", "missing", "").expectStatus(204)
-	c.send("POST", "?delete", buildDeleteDocument(false, strings.Fields(strings.Repeat("a ", 1001))...)).expectError(400, "MalformedXML")
+	c.send("POST", "?delete", buildDeleteDocument(false, strings.Fields(strings.Repeat("a ", 1001))...)).
+		expectError(400, "MalformedXML")
 	c.send("POST", "?delete", "<Delete><Object><Key>a</Key></Object>").expectError(400, "MalformedXML")
-	c.send("POST", "?delete", buildDeleteDocument(false, "a"), "X-Amz-Checksum-Crc32: "+helloCRC32).expectError(400, "BadDigest")
-	c.send("GET", "?versions", "").expectTexts("Version/Key", "a", "b", "c").expectTexts("Version/VersionId", "null", "null", "null")
+	c.send("POST", "?delete", buildDeleteDocument(false, "a"), "X-Amz-Checksum-Crc32: "+helloCRC32).
+		expectError(400, "BadDigest")
+	c.send("GET", "?versions", "").expectTexts("Version/Key", "a", "b", "c").
+		expectTexts("Version/VersionId", "null", "null", "null")
 
-	c.send("POST", "?delete", buildDeleteDocument(false, "a", "missing", "a")).expectTexts("Deleted/Key", "a", "missing", "a")
-	c.send("POST", "?delete", buildDeleteDocument(true, "b", strings.Repeat("k", 1025))).expectTexts("Deleted/Key").expectTexts("Error/Code", "KeyTooLongError")
+	c.send("POST", "?delete", buildDeleteDocument(false, "a", "missing", "a")).
+		expectTexts("Deleted/Key", "a", "missing", "a")
+	c.send("POST", "?delete", buildDeleteDocument(true, "b", strings.Repeat("k", 1025))).
+		expectTexts("Deleted/Key").expectTexts("Error/Code", "KeyTooLongError")
 	c.send("POST", "?delete", buildDeleteDocument(true, "")).expectTexts("Error/Code", "InvalidArgument")
-	c.send("POST", "?delete", "<Delete><Object><Key>c</Key><ETag>0</ETag></Object></Delete>").expectTexts("Error/Code", "PreconditionFailed")
-	c.send("POST", "?delete", "<Delete><Object><Key>c</Key><VersionId>null</VersionId></Object></Delete>").expectTexts("Deleted/VersionId", "null")
+	c.send("POST", "?delete", "<Delete><Object><Key>c</Key><ETag>0</ETag></Object></Delete>").
+		expectTexts("Error/Code", "PreconditionFailed")
+	c.send("POST", "?delete", "<Delete><Object><Key>c</Key><VersionId>null</VersionId></Object></Delete>").
+		expectTexts("Deleted/VersionId", "null")
 	c.send("GET", "?versions", "").expectStatus(200).expectTexts("Version/Key")
 }
 
@@ -82,7 +94,9 @@ func (c client) TestBucketCreationAndDeletion(t *testing.T) {
 	c.putKeys("key")
 	c.send("DELETE", "", "").expectError(409, "BucketNotEmpty")
 	c.send("PUT", "", "").expectStatus(200)
-	c.send("PUT", "", "<CreateBucketConfiguration><LocationConstraint>eu-north-1</LocationConstraint></CreateBucketConfiguration>").expectError(409, "BucketAlreadyOwnedByYou")
+	c.send("PUT", "",
+		"<CreateBucketConfiguration><LocationConstraint>eu-north-1</LocationConstraint></CreateBucketConfiguration>").
+		expectError(409, "BucketAlreadyOwnedByYou")
 	c.send("GET", "key", "").expectBody("key")
 	c.send("DELETE", "key", "").expectStatus(204)
 	c.send("DELETE", "?website", "").expectError(501, "NotImplemented")
@@ -117,7 +131,8 @@ func (c client) TestVersionsAndDeleteMarkers(t *testing.T) {
 	var listed []string
 	for continuation := ""; ; {
 		page := c.send("GET", "?versions&max-keys=1"+continuation, "")
-		listed = append(append(listed, page.findTexts("Version/VersionId")...), page.findTexts("DeleteMarker/VersionId")...)
+		listed = append(append(listed, page.findTexts("Version/VersionId")...),
+			page.findTexts("DeleteMarker/VersionId")...)
 		if page.findTexts("IsTruncated")[0] == "false" {
 			break
 		}
@@ -138,7 +153,9 @@ func (c client) TestTagsAndLifecycleAreStored(t *testing.T) {
 	c.send("DELETE", "key?tagging", "").expectStatus(204)
 	c.send("GET", "key?tagging", "").expectTexts("TagSet", "")
 
-	c.send("PUT", "?lifecycle", "<LifecycleConfiguration><Rule><ID>r</ID><Status>Enabled</Status><Filter/><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>").expectStatus(200)
+	c.send("PUT", "?lifecycle",
+		"<LifecycleConfiguration><Rule><ID>r</ID><Status>Enabled</Status><Filter/>"+
+			"<Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>").expectStatus(200)
 	c.withOtherGateway().send("GET", "?lifecycle", "").expectTexts("Rule/Expiration/Days", "30")
 	require.Contains(t, c.send("HEAD", "key", "").header.Get("x-amz-expiration"), `rule-id="r"`)
 	c.send("DELETE", "?lifecycle", "").expectStatus(204)

@@ -22,11 +22,13 @@ func formatPart(number int, etag string) string {
 
 // uploadPart returns the part's element for completeUpload.
 func (c client) uploadPart(key, id string, number int, body string) string {
-	return formatPart(number, c.send("PUT", fmt.Sprintf("%s?partNumber=%d&uploadId=%s", key, number, id), body).expectStatus(200).header.Get("ETag"))
+	return formatPart(number, c.send("PUT", fmt.Sprintf("%s?partNumber=%d&uploadId=%s", key, number, id), body).
+		expectStatus(200).header.Get("ETag"))
 }
 
 func (c client) completeUpload(key, id, parts string, headers ...string) reply {
-	return c.send("POST", key+"?uploadId="+id, "<CompleteMultipartUpload>"+parts+"</CompleteMultipartUpload>", headers...)
+	return c.send("POST", key+"?uploadId="+id,
+		"<CompleteMultipartUpload>"+parts+"</CompleteMultipartUpload>", headers...)
 }
 
 func (c client) TestCompletionIsIdempotent(_ *testing.T) {
@@ -34,7 +36,9 @@ func (c client) TestCompletionIsIdempotent(_ *testing.T) {
 	id := c.createUpload("key", "Content-Type: image/jpeg")
 	part := c.uploadPart("key", id, 1, "hello")
 	c.send("GET", "?uploads", "").expectTexts("Upload/UploadId", id)
-	for _, result := range c.sendConcurrently(4, func(sender client, _ int) reply { return sender.completeUpload("key", id, part) }) {
+	for _, result := range c.sendConcurrently(4, func(sender client, _ int) reply {
+		return sender.completeUpload("key", id, part)
+	}) {
 		result.expectStatus(200).expectTexts("ETag", etag)
 	}
 	c.completeUpload("key", id, part).expectTexts("ETag", etag)
@@ -49,14 +53,17 @@ func (c client) TestCompletionIsIdempotent(_ *testing.T) {
 
 func (c client) TestPartListIsValidated(_ *testing.T) {
 	id, large := c.createUpload("key"), generateBody(minPartSize)
-	first, small, fifth := c.uploadPart("key", id, 1, large), c.uploadPart("key", id, 2, "small"), c.uploadPart("key", id, 5, large)
+	first, small, fifth := c.uploadPart("key", id, 1, large),
+		c.uploadPart("key", id, 2, "small"), c.uploadPart("key", id, 5, large)
 	c.uploadPart("key", id, 9, "replaced")
 	last := c.uploadPart("key", id, 9, "hello")
-	c.send("GET", "key?max-parts=2&part-number-marker=1&uploadId="+id, "").expectTexts("Part/PartNumber", "2", "5").expectTexts("IsTruncated", "true")
+	c.send("GET", "key?max-parts=2&part-number-marker=1&uploadId="+id, "").
+		expectTexts("Part/PartNumber", "2", "5").expectTexts("IsTruncated", "true")
 	c.send("PUT", "key?partNumber=10001&uploadId="+id, "hello").expectError(400, "InvalidArgument")
 	for parts, code := range map[string]string{
-		small + last: "EntityTooSmall", formatPart(1, helloETag): "InvalidPart", formatPart(3, helloETag): "InvalidPart",
-		fifth + first: "InvalidPartOrder", first + first: "InvalidPartOrder", "": "MalformedXML",
+		small + last: "EntityTooSmall", formatPart(1, helloETag): "InvalidPart",
+		formatPart(3, helloETag): "InvalidPart",
+		fifth + first:            "InvalidPartOrder", first + first: "InvalidPartOrder", "": "MalformedXML",
 	} {
 		c.completeUpload("key", id, parts).expectError(400, code)
 	}
@@ -65,9 +72,12 @@ func (c client) TestPartListIsValidated(_ *testing.T) {
 
 	c.completeUpload("key", id, first+fifth+formatPart(9, helloETag[1:33])).expectStatus(200)
 	c.send("GET", "key", "").expectBody(large + large + "hello")
-	c.send("GET", "key?partNumber=3", "").expectStatus(206).expectBody("hello").expectHeader("x-amz-mp-parts-count", "3")
-	c.send("GET", "key", "", fmt.Sprintf("Range: bytes=%d-%d", minPartSize-2, minPartSize+1)).expectBody(large[minPartSize-2:] + large[:2])
-	c.send("GET", "key?attributes", "", "X-Amz-Object-Attributes: ObjectParts,ObjectSize").expectTexts("ObjectParts/Part/PartNumber", "1", "5", "9")
+	c.send("GET", "key?partNumber=3", "").expectStatus(206).
+		expectBody("hello").expectHeader("x-amz-mp-parts-count", "3")
+	c.send("GET", "key", "", fmt.Sprintf("Range: bytes=%d-%d", minPartSize-2, minPartSize+1)).
+		expectBody(large[minPartSize-2:] + large[:2])
+	c.send("GET", "key?attributes", "", "X-Amz-Object-Attributes: ObjectParts,ObjectSize").
+		expectTexts("ObjectParts/Part/PartNumber", "1", "5", "9")
 
 	id = c.createUpload("empty")
 	c.completeUpload("empty", id, c.uploadPart("empty", id, 1, "")).expectStatus(200)

@@ -47,7 +47,8 @@ func (w workspace) newCommand(program string, arguments ...string) *exec.Cmd {
 		"AWS_ACCESS_KEY_ID=" + w.credentials.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + w.credentials.SecretAccessKey,
 		"AWS_DEFAULT_REGION=us-east-1", "AWS_ENDPOINT_URL=" + w.endpoint,
 		"RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENV_AUTH=true", "RCLONE_S3_ENDPOINT=" + w.endpoint,
-		"CURL_CA_BUNDLE=" + w.certificatePath, "REQUESTS_CA_BUNDLE=" + w.certificatePath, "SSL_CERT_FILE=" + w.certificatePath,
+		"CURL_CA_BUNDLE=" + w.certificatePath, "REQUESTS_CA_BUNDLE=" +
+			w.certificatePath, "SSL_CERT_FILE=" + w.certificatePath,
 	}
 	command.Env = append(command.Env, w.variables...)
 	return command
@@ -70,7 +71,8 @@ func (c client) TestAWSCLI(t *testing.T) {
 	w := c.newWorkspace()
 	bucket := "s3://" + w.bucket
 	w.runProgram("aws", "s3", "sync", "photos", bucket+"/first")
-	require.Empty(t, w.runProgram("aws", "s3", "sync", "photos", bucket+"/first"), "a second sync has nothing to upload")
+	require.Empty(t, w.runProgram("aws", "s3", "sync", "photos", bucket+"/first"),
+		"a second sync has nothing to upload")
 	w.runProgram("aws", "s3", "mv", "--recursive", bucket+"/first", bucket+"/second")
 	w.runProgram("aws", "s3", "sync", bucket+"/second", "downloads")
 	w.requirePhotosIn("downloads")
@@ -95,7 +97,8 @@ func (c client) TestBoto3(t *testing.T) {
 
 	photo := w.photos[smallPhoto]
 	w.sendToURL("PUT", presigned.PutURL, photo, "Content-Type: image/jpeg").expectStatus(200)
-	w.sendToURL("GET", presigned.GetURL, "").expectBody(photo).expectHeader("Content-Disposition", `attachment; filename="a b.jpg"`)
+	w.sendToURL("GET", presigned.GetURL, "").expectBody(photo).
+		expectHeader("Content-Disposition", `attachment; filename="a b.jpg"`)
 	w.postForm(presigned.Form, nil, photo).expectStatus(204)
 	w.send("GET", "uploads/cat.jpg", "").expectBody(photo)
 }
@@ -116,8 +119,9 @@ func (c client) TestRclone(_ *testing.T) {
 func (c client) TestCurl(t *testing.T) {
 	w := c.newWorkspace()
 	runCurl := func(arguments ...string) string {
-		return w.runProgram("curl", append(arguments, "--silent", "--show-error", "--fail-with-body", "--aws-sigv4", "aws:amz:us-east-1:s3",
-			"--user", w.credentials.AccessKeyID+":"+w.credentials.SecretAccessKey)...)
+		return w.runProgram("curl",
+			append(arguments, "--silent", "--show-error", "--fail-with-body", "--aws-sigv4", "aws:amz:us-east-1:s3",
+				"--user", w.credentials.AccessKeyID+":"+w.credentials.SecretAccessKey)...)
 	}
 	address := w.endpoint + "/" + w.bucket + "/photo.jpg"
 	for name, content := range w.photos {
@@ -134,20 +138,30 @@ func (c client) TestCurl(t *testing.T) {
 // The page comes from another origin, uploads a photo, displays it, and posts what it saw to /result.
 func (c client) TestChromiumUploadsAndDisplaysPhoto(t *testing.T) {
 	w := c.newWorkspace()
-	settings := map[string]string{"putURL": w.presignURL("PUT", "photo.jpg", "Content-Type: image/jpeg"), "getURL": w.withOtherGateway().presignURL("GET", "photo.jpg")}
+	settings := map[string]string{
+		"putURL": w.presignURL("PUT", "photo.jpg", "Content-Type: image/jpeg"),
+		"getURL": w.withOtherGateway().presignURL("GET", "photo.jpg"),
+	}
 	results := make(chan string, 1)
 	routes := http.NewServeMux()
 	routes.HandleFunc("/{$}", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFile(writer, request, "testdata/upload.html")
 	})
-	routes.HandleFunc("/photo.jpg", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, w.photos[smallPhoto]) })
-	routes.HandleFunc("/settings", func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(settings) })
-	routes.HandleFunc("/result", func(_ http.ResponseWriter, request *http.Request) { results <- request.FormValue("text") })
+	routes.HandleFunc("/photo.jpg", func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, w.photos[smallPhoto])
+	})
+	routes.HandleFunc("/settings", func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(settings)
+	})
+	routes.HandleFunc("/result", func(_ http.ResponseWriter, request *http.Request) {
+		results <- request.FormValue("text")
+	})
 	site := httptest.NewServer(routes)
 	defer site.Close()
 	w.allowOrigin(site.URL)
 
-	browser := w.newCommand("chromium", append(harness.ListChromiumArguments(w.directory), "--ignore-certificate-errors", "--remote-debugging-port=0", site.URL)...)
+	browser := w.newCommand("chromium", append(harness.ListChromiumArguments(w.directory),
+		"--ignore-certificate-errors", "--remote-debugging-port=0", site.URL)...)
 	// Wait also waits for the child processes, because they inherit this pipe.
 	var diagnostics strings.Builder
 	browser.Stderr, browser.SysProcAttr = &diagnostics, &syscall.SysProcAttr{Setpgid: true}

@@ -50,7 +50,8 @@ func (s proxySetup) configureHAProxy() []string {
 
 func (s proxySetup) configureNginx() []string {
 	listeners := map[string]string{"listen 443": "listen " + s.httpAddress + "; listen " + s.httpsAddress}
-	main := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events { worker_connections 4096; } http { "
+	main := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events { worker_connections " +
+		"4096; } http { "
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += module + "_temp_path " + module + "; "
 	}
@@ -109,9 +110,12 @@ func testProxy(t *testing.T, program string, configure func(proxySetup) []string
 		test(c.withNewBucket(), t)
 	}
 	id := c.createUpload("key")
-	c.completeUpload("key", id, c.uploadPart("key", id, 1, "hello")).expectTexts("Location", c.endpoint+"/"+c.bucket+"/key")
+	c.completeUpload("key", id, c.uploadPart("key", id, 1, "hello")).
+		expectTexts("Location", c.endpoint+"/"+c.bucket+"/key")
 
-	load := e.cluster.StartLoad(harness.LoadOptions{Concurrency: 16, Endpoints: []string{"http://" + setup.httpAddress}})
+	load := e.cluster.StartLoad(harness.LoadOptions{
+		Concurrency: 16, Endpoints: []string{"http://" + setup.httpAddress},
+	})
 	for index, name := range e.cluster.ListNames(harness.RoleGateway) {
 		load.WaitForRequests(500)
 		e.cluster.Terminate(name)

@@ -8,10 +8,15 @@ import (
 	"testing"
 )
 
-const publicACLHeader = "X-Amz-Acl: public-read"
+const (
+	publicACLHeader       = "X-Amz-Acl: public-read"
+	ownerEnforcedControls = "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>" +
+		"</OwnershipControls>"
+)
 
 func (c client) buildReadPolicy() string {
-	return `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::` + c.bucket + `/by-policy"}}`
+	return `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::` +
+		c.bucket + `/by-policy"}}`
 }
 
 // expectPublicACLsRefused tries every request that can carry a public ACL. The key by-policy must exist.
@@ -34,7 +39,8 @@ func (c client) TestPublicAccessBlock(_ *testing.T) {
 	c.send("GET", "?publicAccessBlock", "").expectError(404, "NoSuchPublicAccessBlockConfiguration")
 	anonymous := c.withoutCredentials().withOtherGateway()
 	applySetting := func(name string, aclStatus, policyStatus int) {
-		document := fmt.Sprintf("<PublicAccessBlockConfiguration><%s>true</%[1]s></PublicAccessBlockConfiguration>", name)
+		document := fmt.Sprintf("<PublicAccessBlockConfiguration><%s>true</%[1]s></PublicAccessBlockConfiguration>",
+			name)
 		c.send("PUT", "?publicAccessBlock", document).expectStatus(200)
 		c.send("GET", "?publicAccessBlock", "").expectTexts(name, "true")
 		anonymous.send("GET", "by-acl", "").expectStatus(aclStatus)
@@ -50,21 +56,21 @@ func (c client) TestPublicAccessBlock(_ *testing.T) {
 	applySetting("RestrictPublicBuckets", 200, 403)
 	applySetting("IgnorePublicAcls", 403, 200)
 	other := c.withNewBucket()
-	other.withNewKey("--write", other.bucket).send("PUT", "copy", "", c.formatSourceHeader("by-acl")).expectError(403, "AccessDenied")
+	other.withNewKey("--write", other.bucket).
+		send("PUT", "copy", "", c.formatSourceHeader("by-acl")).expectError(403, "AccessDenied")
 
 	c.send("DELETE", "?publicAccessBlock", "").expectStatus(204)
 	anonymous.send("GET", "by-acl", "").expectBody("hello")
 }
 
 func (c client) TestBucketOwnerEnforcedTurnsACLsOff(_ *testing.T) {
-	const controls = "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>"
 	anonymous := c.withoutCredentials().withOtherGateway()
 	c.send("PUT", "by-acl", "hello", publicACLHeader).expectStatus(200)
 	c.send("GET", "?ownershipControls", "").expectError(404, "OwnershipControlsNotFoundError")
 	c.send("PUT", "?acl", "", publicACLHeader).expectStatus(200)
-	c.send("PUT", "?ownershipControls", controls).expectError(400, "InvalidBucketAclWithObjectOwnership")
+	c.send("PUT", "?ownershipControls", ownerEnforcedControls).expectError(400, "InvalidBucketAclWithObjectOwnership")
 	c.send("PUT", "?acl", "", "X-Amz-Acl: private").expectStatus(200)
-	c.send("PUT", "?ownershipControls", controls).expectStatus(200)
+	c.send("PUT", "?ownershipControls", ownerEnforcedControls).expectStatus(200)
 
 	c.send("PUT", "by-policy", "hello", "X-Amz-Acl: bucket-owner-full-control").expectStatus(200)
 	c.expectPublicACLsRefused(400, "AccessControlListNotSupported")
@@ -76,7 +82,8 @@ func (c client) TestBucketOwnerEnforcedTurnsACLsOff(_ *testing.T) {
 
 func (c client) TestCreateBucketWithSettings(_ *testing.T) {
 	const ownership = "X-Amz-Object-Ownership: BucketOwnerEnforced"
-	const tags = "<CreateBucketConfiguration><Tags><Tag><Key>team</Key><Value>web</Value></Tag></Tags></CreateBucketConfiguration>"
+	const tags = "<CreateBucketConfiguration><Tags><Tag><Key>team</Key><Value>web</Value></Tag></Tags>" +
+		"</CreateBucketConfiguration>"
 	c.send("PUT", "", "", ownership).expectError(409, "BucketAlreadyOwnedByYou")
 	c.bucket += "-new"
 	c.send("PUT", "", "", ownership, publicACLHeader).expectError(400, "InvalidBucketAclWithObjectOwnership")
@@ -98,9 +105,7 @@ func (b delayedBody) Read(data []byte) (int, error) {
 
 func (c client) TestSettingAppliesToRequestsInProgress(_ *testing.T) {
 	const (
-		block    = "<PublicAccessBlockConfiguration><%s>true</%[1]s></PublicAccessBlockConfiguration>"
-		controls = "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>" +
-			"</OwnershipControls>"
+		block     = "<PublicAccessBlockConfiguration><%s>true</%[1]s></PublicAccessBlockConfiguration>"
 		publicACL = "<AccessControlPolicy><AccessControlList>" +
 			"<Grant><Grantee><ID>photostore</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant>" +
 			"<Grant><Grantee><URI>http://acs.amazonaws.com/groups/global/AllUsers</URI></Grantee>" +
@@ -123,7 +128,7 @@ func (c client) TestSettingAppliesToRequestsInProgress(_ *testing.T) {
 		code             string
 	}{
 		{"?publicAccessBlock", fmt.Sprintf(block, "BlockPublicAcls"), 403, "AccessDenied"},
-		{"?ownershipControls", controls, 400, "AccessControlListNotSupported"},
+		{"?ownershipControls", ownerEnforcedControls, 400, "AccessControlListNotSupported"},
 	} {
 		sendSlowly(setting.target, setting.document, "new", "hello", publicACLHeader).
 			expectError(setting.status, setting.code)
@@ -133,6 +138,6 @@ func (c client) TestSettingAppliesToRequestsInProgress(_ *testing.T) {
 	}
 	sendSlowly("?publicAccessBlock", fmt.Sprintf(block, "BlockPublicPolicy"), "?policy", c.buildReadPolicy()).
 		expectError(403, "AccessDenied")
-	sendSlowly("?acl", publicACL, "?ownershipControls", controls).
+	sendSlowly("?acl", publicACL, "?ownershipControls", ownerEnforcedControls).
 		expectError(400, "InvalidBucketAclWithObjectOwnership")
 }

@@ -42,7 +42,8 @@ func TestRequestLog(t *testing.T) {
 	formVersion := c.postForm(writer.presignForm(formLifetime), nil, "hello").header.Get("x-amz-version-id")
 	c.send("GET", "uploads/cat.jpg", "").expectBody("hello")
 	forger.send("DELETE", "key", "").expectStatus(403)
-	marker := writer.send("POST", "?delete", buildDeleteDocument(false, "key", "")).findTexts("Deleted/DeleteMarkerVersionId")[0]
+	marker := writer.send("POST", "?delete", buildDeleteDocument(false, "key", "")).
+		findTexts("Deleted/DeleteMarkerVersionId")[0]
 	c.sendToURL("DELETE", writer.presignURL("DELETE", "uploads/cat.jpg?versionId="+formVersion), "").expectStatus(204)
 	c.cluster.Terminate("gateway-1")
 	text := c.cluster.ReadLog("gateway-1")
@@ -67,5 +68,7 @@ func TestRequestLog(t *testing.T) {
 	c.cluster.Terminate("gateway-1")
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, []logLine{{Operation: "GetObject", AccessKey: owner, Key: unusualKey, Version: version, Status: 200}}, c.parseRequestLog(string(data)))
+	require.Equal(t, []logLine{
+		{Operation: "GetObject", AccessKey: owner, Key: unusualKey, Version: version, Status: 200},
+	}, c.parseRequestLog(string(data)))
 }

@@ -41,28 +41,41 @@ func requireContent(t testing.TB, expected string, body io.ReadCloser) {
 	defer body.Close()
 	actual, err := io.ReadAll(body)
 	require.NoError(t, err)
-	require.True(t, bytes.Equal([]byte(expected), actual), "received %d bytes that differ from the expected %d", len(actual), len(expected))
+	require.True(t, bytes.Equal([]byte(expected), actual),
+		"received %d bytes that differ from the expected %d", len(actual), len(expected))
 }
 
 func (c client) TestAWSSDKForGo(t *testing.T) {
 	ctx, sdk, photos := t.Context(), c.newSDK(), generatePhotos(t)
-	_, err := sdk.PutObject(ctx, &s3.PutObjectInput{Bucket: &c.bucket, Key: new(smallPhoto), Body: strings.NewReader(photos[smallPhoto])})
+	_, err := sdk.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &c.bucket, Key: new(smallPhoto), Body: strings.NewReader(photos[smallPhoto]),
+	})
 	require.NoError(t, err)
 
-	upload, err := sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.bucket, Key: new(largePhoto)})
+	upload, err := sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: &c.bucket, Key: new(largePhoto),
+	})
 	require.NoError(t, err)
 	var completed types.CompletedMultipartUpload
 	for index, body := range []string{photos[largePhoto][:9<<20], photos[largePhoto][9<<20:]} {
 		number := new(int32(index + 1))
-		part, err := sdk.UploadPart(ctx, &s3.UploadPartInput{Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: number, Body: strings.NewReader(body)})
+		part, err := sdk.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId,
+			PartNumber: number, Body: strings.NewReader(body),
+		})
 		require.NoError(t, err)
-		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag, ChecksumCRC32: part.ChecksumCRC32})
+		completed.Parts = append(completed.Parts, types.CompletedPart{
+			PartNumber: number, ETag: part.ETag, ChecksumCRC32: part.ChecksumCRC32,
+		})
 	}
-	_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &completed})
+	_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: &c.bucket, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &completed,
+	})
 	require.NoError(t, err)
 
 	var listedCount int
-	for pages := s3.NewListObjectsV2Paginator(sdk, &s3.ListObjectsV2Input{Bucket: &c.bucket, MaxKeys: new(int32(1))}); pages.HasMorePages(); listedCount++ {
+	for pages := s3.NewListObjectsV2Paginator(sdk,
+		&s3.ListObjectsV2Input{Bucket: &c.bucket, MaxKeys: new(int32(1))}); pages.HasMorePages(); listedCount++ {
 		page, err := pages.NextPage(ctx)
 		require.NoError(t, err)
 		output, err := sdk.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.bucket, Key: page.Contents[0].Key})
@@ -84,9 +97,11 @@ func (c client) TestMinioGo(t *testing.T) {
 	})
 	require.NoError(t, err)
 	for name, content := range photos {
-		_, err := sdk.PutObject(ctx, c.bucket, name, strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{ContentType: "image/jpeg"})
+		_, err := sdk.PutObject(ctx, c.bucket, name, strings.NewReader(content),
+			int64(len(content)), minio.PutObjectOptions{ContentType: "image/jpeg"})
 		require.NoError(t, err)
-		_, err = sdk.CopyObject(ctx, minio.CopyDestOptions{Bucket: c.bucket, Object: "copies/" + name}, minio.CopySrcOptions{Bucket: c.bucket, Object: name})
+		_, err = sdk.CopyObject(ctx, minio.CopyDestOptions{Bucket: c.bucket, Object: "copies/" + name},
+			minio.CopySrcOptions{Bucket: c.bucket, Object: name})
 		require.NoError(t, err)
 		object, err := sdk.GetObject(ctx, c.bucket, "copies/"+name, minio.GetObjectOptions{})
 		require.NoError(t, err)
@@ -96,7 +111,8 @@ func (c client) TestMinioGo(t *testing.T) {
 	require.NoError(t, err)
 	c.sendToURL("GET", address.String(), "").expectBody(photos[smallPhoto]).expectHeader("Content-Type", "image/jpeg")
 
-	for failure := range sdk.RemoveObjects(ctx, c.bucket, sdk.ListObjects(ctx, c.bucket, minio.ListObjectsOptions{Recursive: true}), minio.RemoveObjectsOptions{}) {
+	for failure := range sdk.RemoveObjects(ctx, c.bucket,
+		sdk.ListObjects(ctx, c.bucket, minio.ListObjectsOptions{Recursive: true}), minio.RemoveObjectsOptions{}) {
 		require.NoError(t, failure.Err)
 	}
 	require.NoError(t, sdk.RemoveBucket(ctx, c.bucket))

@@ -32,15 +32,21 @@ type environment struct {
 func startEnvironment(t testing.TB, gcGrace time.Duration, gatewayFlags ...string) *environment {
 	cluster := harness.StartCluster(t, harness.Options{
 		DataNodeCount: 3, HTTPS: true, GCGrace: gcGrace,
-		Arguments: map[string][]string{string(harness.RoleGateway): append(gatewayFlags, "--domain", virtualHostDomain)},
+		Arguments: map[string][]string{
+			string(harness.RoleGateway): append(gatewayFlags, "--domain", virtualHostDomain),
+		},
 	})
-	e := &environment{cluster: cluster, certificates: x509.NewCertPool(), certificatePath: cluster.Dev.GetCertificatePath()}
+	e := &environment{
+		cluster: cluster, certificates: x509.NewCertPool(), certificatePath: cluster.Dev.GetCertificatePath(),
+	}
 	certificate, err := os.ReadFile(e.certificatePath)
 	require.NoError(t, err)
 	require.True(t, e.certificates.AppendCertsFromPEM(certificate))
 	e.httpClient = &http.Client{
-		Timeout:   harness.Timeout,
-		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: e.certificates, ServerName: "127.0.0.1"}, MaxIdleConnsPerHost: 32},
+		Timeout: harness.Timeout,
+		Transport: &http.Transport{
+			TLSClientConfig: &tls.Config{RootCAs: e.certificates, ServerName: "127.0.0.1"}, MaxIdleConnsPerHost: 32,
+		},
 	}
 	t.Cleanup(e.httpClient.CloseIdleConnections)
 	return e

@@ -31,9 +31,12 @@ func (w workspace) copyTestdata(name string) {
 
 func (c client) TestJavaScriptSDKs(t *testing.T) {
 	w := c.newWorkspace()
-	w.variables = []string{"NODE_PATH=" + findClientDirectory(t, "lib/node_modules"), "NODE_EXTRA_CA_CERTS=" + w.certificatePath}
+	w.variables = []string{
+		"NODE_PATH=" + findClientDirectory(t, "lib/node_modules"), "NODE_EXTRA_CA_CERTS=" + w.certificatePath,
+	}
 	w.copyTestdata("javascript_client.js")
-	w.send("PUT", "source", "hello", "X-Amz-Meta-City: Zürich", `Content-Disposition: inline; filename="Zürich.jpg"`).expectStatus(200)
+	w.send("PUT", "source", "hello", "X-Amz-Meta-City: Zürich",
+		`Content-Disposition: inline; filename="Zürich.jpg"`).expectStatus(200)
 	var uploadURLs []string
 	require.NoError(t, json.Unmarshal([]byte(w.runProgram("node", "javascript_client.js", w.bucket)), &uploadURLs))
 	for _, key := range []string{"copy-2", "copy-3", "put-3"} {
@@ -44,7 +47,8 @@ func (c client) TestJavaScriptSDKs(t *testing.T) {
 	for _, address := range uploadURLs {
 		for _, headers := range [][]string{nil, {"Content-Type: image/png"}} {
 			w.sendToURL("PUT", address, "hello", headers...).expectStatus(200)
-			w.send("GET", "presigned", "").expectHeader("Content-Type", "image/png").expectHeader("Cache-Control", "private").
+			w.send("GET", "presigned", "").expectHeader("Content-Type", "image/png").
+				expectHeader("Cache-Control", "private").
 				expectHeader("x-amz-meta-camera", "x")
 		}
 	}
@@ -60,7 +64,8 @@ func (c client) TestMinIOClient(t *testing.T) {
 	w.send("PUT", "public/a", "hello", "X-Amz-Meta-Camera: x", "Content-Type: image/png").expectStatus(200)
 	w.putKeys("private/a")
 	w.runProgram("mc", "mirror", "--preserve", "store/"+w.bucket, "store/"+target.bucket)
-	target.send("GET", "public/a", "").expectBody("hello").expectHeader("x-amz-meta-camera", "x").expectHeader("Content-Type", "image/png")
+	target.send("GET", "public/a", "").expectBody("hello").
+		expectHeader("x-amz-meta-camera", "x").expectHeader("Content-Type", "image/png")
 
 	w.runProgram("mc", "anonymous", "set", "download", "store/"+w.bucket+"/public/")
 	anonymous := w.withoutCredentials()
@@ -106,7 +111,8 @@ func (c client) TestMigrationWithRclone(t *testing.T) {
 	}
 	source.enableVersioning()
 	source.send("PUT", "lake%20view%2B.jpg", "older").expectStatus(200)
-	source.send("PUT", "lake%20view%2B.jpg", "hello", append(headers, "X-Amz-Tagging: a=1", publicACLHeader, "Expires: 0")...).expectStatus(200)
+	source.send("PUT", "lake%20view%2B.jpg",
+		"hello", append(headers, "X-Amz-Tagging: a=1", publicACLHeader, "Expires: 0")...).expectStatus(200)
 	id := source.createUpload("multipart")
 	source.completeUpload("multipart", id, source.uploadPart("multipart", id, 1, "hello")).expectStatus(200)
 	source.putKeys("a//b", "deleted")

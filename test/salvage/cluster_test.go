@@ -38,7 +38,8 @@ func startCluster(t *testing.T, dataNodeCount int) *testCluster {
 func startClusterWithMembers(t *testing.T, metaNodeCount, dataNodeCount int) *testCluster {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{
-		MetaNodeCount: metaNodeCount, DataNodeCount: dataNodeCount, GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
+		MetaNodeCount: metaNodeCount, DataNodeCount: dataNodeCount,
+		GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
 		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
 	})
 	return &testCluster{Cluster: cluster, t: t, photos: cluster.CreateBucket("photos")}
@@ -131,7 +132,9 @@ func (c *testCluster) createUpload(key string) *multipartUpload {
 		Bucket: &c.photos.Name, Key: &key, ContentType: new("video/mp4"),
 	})
 	require.NoError(c.t, err)
-	return &multipartUpload{c: c, key: key, id: created.UploadId, etags: map[int32]*string{}, contents: map[int32][]byte{}}
+	return &multipartUpload{
+		c: c, key: key, id: created.UploadId, etags: map[int32]*string{}, contents: map[int32][]byte{},
+	}
 }
 
 func (u *multipartUpload) uploadPart(number int32, size int) []byte {
@@ -152,7 +155,8 @@ func (u *multipartUpload) completeUpload(numbers ...int32) (content []byte) {
 		content = append(content, u.contents[number]...)
 	}
 	_, err := u.c.photos.Client.CompleteMultipartUpload(u.c.t.Context(), &s3.CompleteMultipartUploadInput{
-		Bucket: &u.c.photos.Name, Key: &u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		Bucket: &u.c.photos.Name, Key: &u.key, UploadId: u.id,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
 	require.NoError(u.c.t, err)
 	return content

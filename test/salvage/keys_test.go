@@ -41,7 +41,8 @@ func TestDataDisksHoldNoContentAttributesOrKeysInTheClear(t *testing.T) {
 	c := startCluster(t, 3)
 	content := bytes.Repeat([]byte("a private photo "), 10_000)
 	_, err := c.photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &c.photos.Name, Key: new("photo"), Body: bytes.NewReader(content), Metadata: map[string]string{"city": "Rovaniemi"},
+		Bucket: &c.photos.Name, Key: new("photo"), Body: bytes.NewReader(content),
+		Metadata: map[string]string{"city": "Rovaniemi"},
 	})
 	require.NoError(t, err)
 	result, _, err := c.ConnectMetadata().Query(t.Context(), indexquery.Query{DataKeys: true})

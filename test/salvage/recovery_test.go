@@ -71,7 +71,9 @@ func TestEveryLossInTheRecoveryTable(t *testing.T) {
 		}},
 		{"metadata majority", func([]byte) {
 			survivor, backup := c.GetStatus().Leader, filepath.Join(t.TempDir(), "survivor")
-			c.Kill(slices.DeleteFunc(c.ListNames(harness.RoleMeta), func(name string) bool { return name == survivor })...)
+			c.Kill(slices.DeleteFunc(c.ListNames(harness.RoleMeta), func(name string) bool {
+				return name == survivor
+			})...)
 			c.Run("backup", "--allow-stale", "--meta", c.GetNode(survivor).Address, backup)
 			c.restoreBackup(backup)
 			c.runSalvage(0)
@@ -97,7 +99,8 @@ func TestSalvageRecoversWhatACrashedSurvivorHadNotApplied(t *testing.T) {
 	c.Kill(c.ListNames(harness.RoleMeta)...)
 	c.Start("meta-1")
 	harness.WaitUntil(t, func() error {
-		if result := c.TryRun("backup", "--allow-stale", "--meta", c.GetNode("meta-1").Address, backup); result.ExitCode != 0 {
+		if result := c.TryRun("backup", "--allow-stale",
+			"--meta", c.GetNode("meta-1").Address, backup); result.ExitCode != 0 {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
@@ -116,14 +119,20 @@ func TestSalvageRecoversWhatACrashedSurvivorHadNotApplied(t *testing.T) {
 func TestOverwrittenObjectIsReadUnderItsOlderKey(t *testing.T) {
 	c := startCluster(t, 3)
 	_, err := c.photos.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: &c.photos.Name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		Bucket: &c.photos.Name, VersioningConfiguration: &types.VersioningConfiguration{
+			Status: types.BucketVersioningStatusEnabled,
+		},
 	})
 	require.NoError(t, err)
 	original := c.putUnderNewKey("photo")
 	c.putUnderNewKey("photo")
-	head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("photo0")})
+	head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{
+		Bucket: &c.photos.Name, Key: new("photo0"),
+	})
 	require.NoError(t, err)
-	_, err = c.photos.Client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &c.photos.Name, Key: new("photo0"), VersionId: head.VersionId})
+	_, err = c.photos.Client.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+		Bucket: &c.photos.Name, Key: new("photo0"), VersionId: head.VersionId,
+	})
 	require.NoError(t, err)
 	c.photos.RequireObject("photo0", original["photo0"])
 }

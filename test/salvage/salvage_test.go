@@ -17,7 +17,9 @@ import (
 
 func TestSalvageRebuildsTheUploadsAfterABackup(t *testing.T) {
 	c := startCluster(t, 4)
-	old := map[string][]byte{"kept": c.photos.PutRandomObject("kept", 3000), "replaced": c.photos.PutRandomObject("replaced", 3000)}
+	old := map[string][]byte{
+		"kept": c.photos.PutRandomObject("kept", 3000), "replaced": c.photos.PutRandomObject("replaced", 3000),
+	}
 	spanning := c.createUpload("spanning")
 	spanning.uploadPart(1, minPartSize)
 	// The replaced object must stay on the disks, so that the restored index has no dangling pointer.
@@ -46,7 +48,8 @@ func TestSalvageRebuildsTheUploadsAfterABackup(t *testing.T) {
 	expected["selective"] = selective.completeUpload(2, 7)
 	unfinishedPart := c.createUpload("unfinished").uploadPart(1, 500)
 	_, err = c.photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &c.photos.Name, Key: new("bad digest"), Body: bytes.NewReader([]byte("jello")), ContentMD5: new("XUFAKrxLKna5cZ2REBfFkg=="),
+		Bucket: &c.photos.Name, Key: new("bad digest"), Body: bytes.NewReader([]byte("jello")),
+		ContentMD5: new("XUFAKrxLKna5cZ2REBfFkg=="),
 	})
 	require.Equal(t, "BadDigest", harness.GetErrorCode(err))
 
@@ -55,23 +58,31 @@ func TestSalvageRebuildsTheUploadsAfterABackup(t *testing.T) {
 	require.Contains(t, c.TryRun("collection", "on", "--force").Stderr, "would delete 7 uploads")
 	require.EqualValues(t, 7, c.runSalvage(0, "--dry-run").UnsalvagedCount)
 	report := c.runSalvage(0)
-	require.Equal(t, []int64{6, 1, 7, 0}, []int64{report.ObjectCount, report.FragmentCount, report.WrittenCount, report.UnsalvagedCount})
+	require.Equal(t, []int64{6, 1, 7, 0}, []int64{
+		report.ObjectCount, report.FragmentCount, report.WrittenCount, report.UnsalvagedCount,
+	})
 	require.Zero(t, c.runSalvage(0).WrittenCount, "a second run writes nothing")
 	c.Run("collection", "on")
 	c.WaitForCleanFsck("--deep")
 
 	c.photos.RequireObjects(old)
-	require.Equal(t, []string{"kept", "large", "replaced"}, listVersionKeys(t, c.photos), "nothing is replaced or resurrected")
+	require.Equal(t, []string{"kept", "large", "replaced"},
+		listVersionKeys(t, c.photos), "nothing is replaced or resurrected")
 	salvaged, fragments := c.openBucket("salvaged-photos"), c.openBucket("fragments-photos")
 	salvaged.RequireObjects(expected)
-	require.Equal(t, []string{"large", "public", "replaced", "replaced", "selective", "spanning"}, listVersionKeys(t, salvaged))
+	require.Equal(t, []string{"large", "public", "replaced", "replaced", "selective", "spanning"},
+		listVersionKeys(t, salvaged))
 	fragments.RequireObject(listVersionKeys(t, fragments)[0], unfinishedPart)
 
-	head, err := salvaged.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &salvaged.Name, Key: new("public")})
+	head, err := salvaged.Client.HeadObject(t.Context(), &s3.HeadObjectInput{
+		Bucket: &salvaged.Name, Key: new("public"),
+	})
 	require.NoError(t, err)
 	require.Equal(t, []any{"image/jpeg", "x100", "public-read", int32(1)},
 		[]any{*head.ContentType, head.Metadata["camera"], head.Metadata["salvage-acl"], *head.TagCount})
-	head, err = salvaged.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &salvaged.Name, Key: new("spanning")})
+	head, err = salvaged.Client.HeadObject(t.Context(), &s3.HeadObjectInput{
+		Bucket: &salvaged.Name, Key: new("spanning"),
+	})
 	require.NoError(t, err)
 	require.Equal(t, "video/mp4", *head.ContentType)
 	anonymous, err := http.Get("http://" + c.GetNode("gateway-1").Address + "/salvaged-photos/public")
@@ -87,7 +98,9 @@ func TestCollectionDiscardsUploadsOnlyByTheirCount(t *testing.T) {
 	c.photos.PutRandomObjects("photo", 5, 1000)
 	c.restoreBackup(backup)
 
-	turnOn := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{CollectionEnabled: new(true), AllowUnverifiedCopies: true}}
+	turnOn := indexcmd.Command{
+		UpdateSettings: &indexcmd.UpdateSettings{CollectionEnabled: new(true), AllowUnverifiedCopies: true},
+	}
 	_, err := c.ConnectMetadata().Commit(t.Context(), turnOn)
 	require.ErrorContains(t, err, "photostore salvage", "the state machine refuses a client that has not searched")
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "--discard-uploads 5")
@@ -143,11 +156,13 @@ func TestSalvageRebuildsEverythingWithoutABackup(t *testing.T) {
 func TestUnreadableUploadStaysUnsalvaged(t *testing.T) {
 	c := startCluster(t, 3)
 	backup := c.takeBackup()
-	intact, damaged := c.photos.PutRandomObject("intact", 1000), c.photos.PutRandomObject("damaged", model.MaxContentSize+1000)
+	intact, damaged := c.photos.PutRandomObject("intact", 1000),
+		c.photos.PutRandomObject("damaged", model.MaxContentSize+1000)
 	c.CorruptEveryCopy(damaged[model.MaxContentSize+100:][:32])
 	c.restoreBackup(backup)
 	require.EqualValues(t, 1, c.runSalvage(1).UnsalvagedCount)
-	require.Equal(t, []string{"intact"}, listVersionKeys(t, c.openBucket("salvaged-photos")), "no truncated object is written")
+	require.Equal(t, []string{"intact"}, listVersionKeys(t, c.openBucket("salvaged-photos")),
+		"no truncated object is written")
 	c.openBucket("salvaged-photos").RequireObject("intact", intact)
 	// The nodes report the corrupt copies as lost. Until they have verified that partition again,
 	// collection is refused for that reason.

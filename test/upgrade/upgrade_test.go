@@ -48,7 +48,9 @@ func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
 			names := cluster.ListNames(roles...)
 			if roles == nil {
 				names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
-				rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+				rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
+					names[a], names[b] = names[b], names[a]
+				})
 			}
 			upgradeUnderLoad(t, cluster, names)
 		})
@@ -67,7 +69,8 @@ func startOldCluster(t *testing.T, oldBinary string) *harness.Cluster {
 	var key map[string]string
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("init", "--json", "--partitions=64", "--gc-grace=8s")), &key))
 	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
-		layout.IsInitialized, layout.AccessKeyID, layout.SecretAccessKey = true, key["access_key_id"], key["secret_access_key"]
+		layout.IsInitialized, layout.AccessKeyID, layout.SecretAccessKey = true,
+			key["access_key_id"], key["secret_access_key"]
 		return nil
 	}))
 	cluster.StartAll()
@@ -80,7 +83,9 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 	stored := createStoredVersions(t, cluster)
 	bucketWithRules := putUnfilteredRules(t, cluster)
 	// Release 0.1.0 gives wrong answers to concurrent changes of attributes and of buckets.
-	recording := cluster.StartRecording(history.Config{Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: true})
+	recording := cluster.StartRecording(history.Config{
+		Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: true,
+	})
 	// The retries only pass over the gateway that is restarting.
 	load := cluster.StartLoad(harness.LoadOptions{Rate: 50, Retries: 3})
 	for index, name := range names {
@@ -161,7 +166,9 @@ const versionedKey = "photo"
 func createStoredVersions(t *testing.T, cluster *harness.Cluster) *storedVersions {
 	bucket := cluster.CreateBucket("versions")
 	_, err := bucket.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: &bucket.Name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		Bucket: &bucket.Name, VersioningConfiguration: &types.VersioningConfiguration{
+			Status: types.BucketVersioningStatusEnabled,
+		},
 	})
 	require.NoError(t, err)
 	stored := &storedVersions{t: t, buckets: []*harness.Bucket{bucket, cluster.OpenBucket(bucket.Name, "gateway-2")}}
@@ -173,7 +180,9 @@ func createStoredVersions(t *testing.T, cluster *harness.Cluster) *storedVersion
 func (s *storedVersions) putVersions(size int) {
 	for _, bucket := range s.buckets {
 		content := bucket.PutRandomObject(versionedKey, size)
-		head, err := bucket.Client.HeadObject(s.t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new(versionedKey)})
+		head, err := bucket.Client.HeadObject(s.t.Context(), &s3.HeadObjectInput{
+			Bucket: &bucket.Name, Key: new(versionedKey),
+		})
 		require.NoError(s.t, err)
 		s.versions = append(s.versions, storedVersion{head.VersionId, content})
 	}

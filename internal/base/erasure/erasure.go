@@ -139,7 +139,8 @@ func compactChunk(ctx context.Context, database *pebble.DB, start, end []byte) e
 	if err := database.Compact(ctx, start, end, false); err != nil {
 		return err
 	}
-	levels, err := database.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(append([]byte{}, start...), append(slices.Clip(end), 0)))
+	levels, err := database.SSTables(pebble.WithProperties(),
+		pebble.WithKeyRangeFilter(append([]byte{}, start...), append(slices.Clip(end), 0)))
 	if err != nil {
 		return err
 	}
@@ -148,7 +149,8 @@ func compactChunk(ctx context.Context, database *pebble.DB, start, end []byte) e
 		// A table of one key has no room for a probe. Pebble drops it by itself if that key is deleted.
 		if table.Properties.NumDeletions > 0 || table.Properties.SnapshotPinnedKeys > 0 {
 			probe := buildProbeKey(table.Smallest.UserKey)
-			start, end = slices.MinFunc([][]byte{start, probe}, bytes.Compare), slices.MaxFunc([][]byte{end, probe}, bytes.Compare)
+			start = slices.MinFunc([][]byte{start, probe}, bytes.Compare)
+			end = slices.MaxFunc([][]byte{end, probe}, bytes.Compare)
 			hasProbe = true
 			err = errors.Join(err, database.Delete(probe, pebble.NoSync))
 		}
@@ -166,7 +168,8 @@ func buildProbeKey(key []byte) []byte {
 
 // replaceLogs flushes once, unless every log and manifest is newer than the first call of the pass.
 func (e *Eraser) replaceLogs(database *pebble.DB) (isDone bool, err error) {
-	if isDone, err = e.checkLogsReplaced(); isDone || err != nil {
+	isDone, err = e.checkLogsReplaced()
+	if isDone || err != nil {
 		return isDone, err
 	}
 	// An empty flush would add no edit to the manifest.

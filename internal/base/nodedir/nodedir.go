@@ -58,7 +58,8 @@ func checkMountTables(path, configured, active string) error {
 			break
 		}
 		if slices.Contains(configuredPoints, ancestor) {
-			return fmt.Errorf("%s lists a file system at %s, but it is not mounted: mount it before starting a node in %s",
+			return fmt.Errorf(
+				"%s lists a file system at %s, but it is not mounted: mount it before starting a node in %s",
 				configuredMountsPath, ancestor, path)
 		}
 	}

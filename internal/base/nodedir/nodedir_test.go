@@ -20,7 +20,8 @@ UUID=2	ROOT/disk\0402/ xfs nofail 0 2
 #UUID=3 ROOT/disk3 xfs nofail 0 2
 /swapfile none swap sw 0 0
 `, "ROOT", root)
-	active := strings.ReplaceAll("/dev/sdb ROOT/disk1 xfs rw 0 0\ntmpfs ROOT/disk\\0402/inner tmpfs rw 0 0\n", "ROOT", root)
+	active := strings.ReplaceAll("/dev/sdb ROOT/disk1 xfs rw 0 0\ntmpfs ROOT/disk\\0402/inner tmpfs rw 0 0\n",
+		"ROOT", root)
 	for _, name := range []string{"disk1", "disk1/data", "disk3/data", "disk 20", "disk 2/inner/data", "loop"} {
 		require.NoError(t, checkMountTables(filepath.Join(root, name), configured, active), name)
 	}

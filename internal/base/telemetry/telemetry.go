@@ -39,7 +39,8 @@ func Start(address string, enableProfiles bool) (*Server, error) {
 		return nil, fmt.Errorf("listen for monitoring requests: %w", err)
 	}
 	s := &Server{Registry: prometheus.NewRegistry(), Address: listener.Addr()}
-	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.Registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.SetReadinessCheck(func() error { return errors.New("the node is starting") })
 
 	mux := http.NewServeMux()

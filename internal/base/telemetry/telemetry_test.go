@@ -31,7 +31,8 @@ func TestProfilesNeedLoopbackOrTheFlag(t *testing.T) {
 	}{{"127.0.0.1:0", false, http.StatusOK}, {":0", false, http.StatusNotFound}, {":0", true, http.StatusOK}} {
 		server, err := Start(test.address, test.enableProfiles)
 		require.NoError(t, err)
-		require.HTTPStatusCode(t, server.server.Handler.ServeHTTP, http.MethodGet, "/debug/pprof/", nil, test.expectedStatus)
+		require.HTTPStatusCode(t, server.server.Handler.ServeHTTP,
+			http.MethodGet, "/debug/pprof/", nil, test.expectedStatus)
 		require.NoError(t, server.Close())
 	}
 }

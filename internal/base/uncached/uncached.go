@@ -23,7 +23,9 @@ func (d directFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil || file.Fd() == vfs.InvalidFd {
 		return file, err
 	}
-	return &directFile{File: file, medium: NewReader(file, MeasureGeometry(file)), window: make([]byte, 0, windowBytes)}, nil
+	return &directFile{
+		File: file, medium: NewReader(file, MeasureGeometry(file)), window: make([]byte, 0, windowBytes),
+	}, nil
 }
 
 // directFile serves reads of any size and offset from an aligned window of the file.

@@ -16,7 +16,8 @@ func TestRepeatStartsAtOnceAndSkipsMissedCalls(t *testing.T) {
 		var callTimes []float64
 		start := time.Now()
 		Repeat(ctx, 10*time.Second, func() {
-			if callTimes = append(callTimes, time.Since(start).Seconds()); len(callTimes) == 1 {
+			callTimes = append(callTimes, time.Since(start).Seconds())
+			if len(callTimes) == 1 {
 				require.NoError(t, Sleep(ctx, 35*time.Second))
 			}
 		})

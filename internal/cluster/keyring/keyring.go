@@ -59,7 +59,8 @@ func (k *Keyring) GetSealingKey(ctx context.Context) (*model.DataKey, error) {
 	id := state.SealingKey
 	if id == 0 {
 		var err error
-		if id, err = k.createFirstKey(ctx); err != nil {
+		id, err = k.createFirstKey(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -102,7 +103,8 @@ func (k *Keyring) acquireLoadSlot(ctx context.Context) error {
 	case k.loadSlot <- struct{}{}:
 		return nil
 	case <-ctx.Done():
-		return model.Errorf(model.CodeUnavailable, "the request ended while it waited for the data keys: %w", context.Cause(ctx))
+		return model.Errorf(model.CodeUnavailable,
+			"the request ended while it waited for the data keys: %w", context.Cause(ctx))
 	}
 }
 

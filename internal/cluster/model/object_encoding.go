@@ -153,7 +153,8 @@ func (o *Object) DecodeSummary(key string, data []byte) error {
 func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flags uint64) {
 	format = reader.readFixed(1)[0]
 	if format != unsealedManifestFormat && format != sealedManifestFormat {
-		reader.setError(fmt.Errorf("manifest format is %d, expected %d or %d", format, unsealedManifestFormat, sealedManifestFormat))
+		reader.setError(fmt.Errorf("manifest format is %d, expected %d or %d",
+			format, unsealedManifestFormat, sealedManifestFormat))
 	}
 	flags = reader.readBounded(flagLimit - 1)
 	*o = Object{
@@ -201,7 +202,10 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 	}
 	if flags&flagParts != 0 {
 		o.Parts = readList(&reader, minPartSize, func() PartSummary {
-			return PartSummary{Number: int(reader.readUvarint()), Size: int64(reader.readUvarint()), Checksum: slices.Clone(reader.readBytes())}
+			return PartSummary{
+				Number: int(reader.readUvarint()), Size: int64(reader.readUvarint()),
+				Checksum: slices.Clone(reader.readBytes()),
+			}
 		})
 	}
 	if len(reader.data) > 0 {
@@ -292,7 +296,9 @@ func (r *fieldReader) readHeaderString() string {
 
 func (r *fieldReader) readPairs() []Pair {
 	const minPairSize = 2
-	return readList(r, minPairSize, func() Pair { return Pair{Name: r.readHeaderString(), Value: r.readHeaderString()} })
+	return readList(r, minPairSize, func() Pair {
+		return Pair{Name: r.readHeaderString(), Value: r.readHeaderString()}
+	})
 }
 
 // readList reads a count and that many elements. minElementSize bounds the allocation by the input.

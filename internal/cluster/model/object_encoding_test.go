@@ -10,18 +10,29 @@ func listSampleObjects() []Object {
 	blob := BlobRef{ID: BlobID{1, 2, 3}, Size: 2_000_000, CRC: 0xdeadbeef}
 	return []Object{
 		{},
-		{Key: "sealed", Size: int64(ComputeContentSize(2_000_000)), Blobs: []BlobRef{blob}, Seals: Seals{{Key: 7, Salt: [16]byte{8}}}},
+		{Key: "sealed", Size: int64(ComputeContentSize(2_000_000)), Blobs: []BlobRef{blob}, Seals: Seals{
+			{Key: 7, Salt: [16]byte{8}},
+		}},
 		{Key: "partly sealed", Size: 1, Blobs: []BlobRef{blob, blob}, Seals: Seals{{}, {Key: 7, Salt: [16]byte{8}}}},
 		{Key: "marker", Version: 7, IsDeleteMarker: true, ModifiedAt: -1},
 		{
-			Key: "photo.jpg", Version: 1 << 33, IsNullVersion: true, ModifiedAt: 1_750_000_000_000, Size: 2_000_000, MD5: [16]byte{9},
-			Checksum:   Checksum{Algorithm: ChecksumCRC32, Value: []byte{1, 2, 3, 4}},
-			Attributes: Attributes{Headers: []Pair{{Name: "content-type", Value: "image/jpeg"}}}, Blobs: []BlobRef{blob},
+			Key: "photo.jpg", Version: 1 << 33, IsNullVersion: true,
+			ModifiedAt: 1_750_000_000_000, Size: 2_000_000, MD5: [16]byte{9},
+			Checksum: Checksum{Algorithm: ChecksumCRC32, Value: []byte{1, 2, 3, 4}},
+			Attributes: Attributes{
+				Headers: []Pair{{Name: "content-type", Value: "image/jpeg"}},
+			}, Blobs: []BlobRef{blob},
 		},
 		{
-			Key: "\x00\xff", Size: 4_000_000, PartCount: 2, Checksum: Checksum{Algorithm: ChecksumSHA1, IsComposite: true},
-			Attributes: Attributes{Headers: []Pair{{Name: "x-amz-meta-a"}}, Tags: []Pair{{Name: "a", Value: "b"}}, IsPublic: true},
-			Blobs:      []BlobRef{blob, blob}, Parts: []PartSummary{{Number: 1, Size: 2_000_000}, {Number: 9, Checksum: []byte{1}}},
+			Key: "\x00\xff", Size: 4_000_000, PartCount: 2, Checksum: Checksum{
+				Algorithm: ChecksumSHA1, IsComposite: true,
+			},
+			Attributes: Attributes{
+				Headers: []Pair{{Name: "x-amz-meta-a"}}, Tags: []Pair{{Name: "a", Value: "b"}}, IsPublic: true,
+			},
+			Blobs: []BlobRef{blob, blob}, Parts: []PartSummary{
+				{Number: 1, Size: 2_000_000}, {Number: 9, Checksum: []byte{1}},
+			},
 		},
 	}
 }

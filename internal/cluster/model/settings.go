@@ -37,7 +37,9 @@ func (s Settings) NeedsSalvage(lineage Lineage) bool {
 
 // NewSettings returns the settings of a new cluster.
 func NewSettings(repairDelay, gcGrace time.Duration) Settings {
-	return Settings{RepairDelay: repairDelay, GCGrace: gcGrace, UploadExpiry: DefaultUploadExpiry, CollectionEnabled: true}
+	return Settings{
+		RepairDelay: repairDelay, GCGrace: gcGrace, UploadExpiry: DefaultUploadExpiry, CollectionEnabled: true,
+	}
 }
 
 // Validate returns the reason why the settings cannot be stored, or nil.
@@ -46,7 +48,8 @@ func (s Settings) Validate() error {
 		return Errorf(CodeInvalidArgument, "the collection grace period is %v, expected a positive duration", s.GCGrace)
 	}
 	if s.RepairDelay < 0 || s.UploadExpiry < 0 || s.BackgroundBytesPerSecond < 0 {
-		return Errorf(CodeInvalidArgument, "the repair delay is %v, the upload expiry %v and the background rate %d, expected none to be negative",
+		return Errorf(CodeInvalidArgument,
+			"the repair delay is %v, the upload expiry %v and the background rate %d, expected none to be negative",
 			s.RepairDelay, s.UploadExpiry, s.BackgroundBytesPerSecond)
 	}
 	return nil

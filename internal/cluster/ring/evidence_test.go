@@ -62,7 +62,8 @@ func TestRedundancyNeverExceedsTheRealCopies(t *testing.T) {
 			switch random.IntN(8) {
 			case 0, 1:
 				order := random.Perm(6)
-				placementMap = moveOwners(t, placementMap, model.NodeID(order[0]+1), model.NodeID(order[1]+1), model.NodeID(order[2]+1))
+				placementMap = moveOwners(t, placementMap, model.NodeID(order[0]+1),
+					model.NodeID(order[1]+1), model.NodeID(order[2]+1))
 			case 2:
 				placementMap = restartNode(t, placementMap, node)
 				setCopies(node, false)

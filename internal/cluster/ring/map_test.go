@@ -20,16 +20,23 @@ func newOwnedMap(t *testing.T) *ring.Map {
 }
 
 func moveOwners(t *testing.T, placementMap *ring.Map, owners ...model.NodeID) *ring.Map {
-	return ringtest.ApplyChange(t, placementMap, ring.Change{Moves: []ring.Move{ringtest.NewMove(placementMap, 0, owners...)}})
+	return ringtest.ApplyChange(t, placementMap, ring.Change{
+		Moves: []ring.Move{ringtest.NewMove(placementMap, 0, owners...)},
+	})
 }
 
 func confirmPartition(t *testing.T, placementMap *ring.Map, node model.NodeID, epoch model.Epoch) *ring.Map {
-	confirm := &ring.Confirm{Node: node, Incarnation: placementMap.GetNode(node).Incarnation, Partitions: []ring.Confirmation{{Epoch: epoch}}}
+	confirm := &ring.Confirm{
+		Node: node, Incarnation: placementMap.GetNode(node).
+			Incarnation, Partitions: []ring.Confirmation{{Epoch: epoch}},
+	}
 	return ringtest.ApplyChange(t, placementMap, ring.Change{Confirm: confirm})
 }
 
 func setHealth(t *testing.T, placementMap *ring.Map, node model.NodeID, health ring.Health) *ring.Map {
-	return ringtest.ApplyChange(t, placementMap, ring.Change{Health: []ring.HealthChange{{Node: node, Incarnation: placementMap.GetNode(node).Incarnation, Health: health}}})
+	return ringtest.ApplyChange(t, placementMap, ring.Change{
+		Health: []ring.HealthChange{{Node: node, Incarnation: placementMap.GetNode(node).Incarnation, Health: health}},
+	})
 }
 
 func restartNode(t *testing.T, placementMap *ring.Map, node model.NodeID) *ring.Map {
@@ -39,7 +46,9 @@ func restartNode(t *testing.T, placementMap *ring.Map, node model.NodeID) *ring.
 }
 
 func reportLoss(t *testing.T, placementMap *ring.Map, node model.NodeID) *ring.Map {
-	return ringtest.ApplyChange(t, placementMap, ring.Change{Loss: &ring.Loss{Node: node, Partitions: []model.PartitionID{0}}})
+	return ringtest.ApplyChange(t, placementMap, ring.Change{
+		Loss: &ring.Loss{Node: node, Partitions: []model.PartitionID{0}},
+	})
 }
 
 func requireRefusal(t *testing.T, placementMap *ring.Map, change ring.Change, expected model.Code) {
@@ -75,7 +84,8 @@ func TestConfirmationDoesNotSurviveLeavingOrLoss(t *testing.T) {
 
 	damaged := reportLoss(t, original, 3)
 	require.Same(t, damaged, confirmPartition(t, damaged, 3, original.Epoch()))
-	requireRefusal(t, restartNode(t, original, 3), ring.Change{Confirm: &ring.Confirm{Node: 3, Incarnation: 1}}, model.CodeStalePlacement)
+	requireRefusal(t, restartNode(t, original, 3),
+		ring.Change{Confirm: &ring.Confirm{Node: 3, Incarnation: 1}}, model.CodeStalePlacement)
 }
 
 func TestCheckAcksRequiresTheCurrentOwners(t *testing.T) {
@@ -90,14 +100,15 @@ func TestCheckAcksRequiresTheCurrentOwners(t *testing.T) {
 	require.NoError(t, placementMap.CheckAcks(model.BlobID{}, listAcks(3, 1, 2), epoch))
 	require.NoError(t, restartNode(t, placementMap, 5).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch))
 	for name, err := range map[string]error{
-		"too few":          placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2), epoch),
-		"repeated":         placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 2), epoch),
-		"not an owner":     placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 4), epoch),
-		"future epoch":     placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
-		"restart":          restartNode(t, placementMap, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
-		"loss":             reportLoss(t, placementMap, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
-		"left and is back": moveOwners(t, moveOwners(t, placementMap, 1, 2, 4), 1, 2, 3).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
-		"no owners":        ringtest.NewMap(t, 1, 3, ringtest.NewRegistrations(1, 1)).CheckAcks(model.BlobID{}, nil, 1),
+		"too few":      placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2), epoch),
+		"repeated":     placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 2), epoch),
+		"not an owner": placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 4), epoch),
+		"future epoch": placementMap.CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
+		"restart":      restartNode(t, placementMap, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch+1),
+		"loss":         reportLoss(t, placementMap, 1).CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
+		"left and is back": moveOwners(t, moveOwners(t, placementMap, 1, 2, 4), 1, 2, 3).
+			CheckAcks(model.BlobID{}, listAcks(1, 2, 3), epoch),
+		"no owners": ringtest.NewMap(t, 1, 3, ringtest.NewRegistrations(1, 1)).CheckAcks(model.BlobID{}, nil, 1),
 	} {
 		require.Equal(t, model.CodeStalePlacement, model.CodeOf(err), name)
 	}
@@ -108,7 +119,10 @@ func TestInvalidMovesAreSkipped(t *testing.T) {
 	stale, outOfRange := ringtest.NewMove(placementMap, 0, 1, 2, 4), ringtest.NewMove(placementMap, 0, 1, 2, 4)
 	stale.ChangedEpoch--
 	outOfRange.Partition = 1
-	moves := []ring.Move{stale, outOfRange, ringtest.NewMove(placementMap, 0, 1, 2), ringtest.NewMove(placementMap, 0, 1, 4, 4), ringtest.NewMove(placementMap, 0, 1, 2, 9)}
+	moves := []ring.Move{
+		stale, outOfRange, ringtest.NewMove(placementMap, 0, 1, 2),
+		ringtest.NewMove(placementMap, 0, 1, 4, 4), ringtest.NewMove(placementMap, 0, 1, 2, 9),
+	}
 	require.Same(t, placementMap, ringtest.ApplyChange(t, placementMap, ring.Change{Moves: moves}))
 }
 
@@ -116,7 +130,8 @@ func TestEmptyDiskIsANewNode(t *testing.T) {
 	placementMap := newOwnedMap(t)
 	wiped := ringtest.NewRegistration(1)
 	wiped.Disk = 99
-	require.Same(t, placementMap, ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(1, 1)}))
+	require.Same(t, placementMap,
+		ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(1, 1)}))
 
 	elsewhere := wiped
 	elsewhere.Address = "other:1"
@@ -141,13 +156,18 @@ func TestRetirementEndsOnlyWhenNothingIsHeld(t *testing.T) {
 
 	placementMap = moveOwners(t, ringtest.ApplyChange(t, placementMap, ring.Change{Retire: []model.NodeID{3}}), 1, 2, 4)
 	requireRefusal(t, placementMap, ring.Change{FinishRetirement: []model.NodeID{3}}, model.CodeInvalidRequest)
-	requireRefusal(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}), ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
+	requireRefusal(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}),
+		ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
 
-	placementMap = ringtest.ApplyChange(t, confirmPartition(t, placementMap, 4, placementMap.Epoch()), ring.Change{FinishRetirement: []model.NodeID{3}})
+	placementMap = ringtest.ApplyChange(t, confirmPartition(t, placementMap, 4, placementMap.Epoch()), ring.Change{
+		FinishRetirement: []model.NodeID{3},
+	})
 	require.Same(t, placementMap, moveOwners(t, placementMap, 1, 2, 3), "a retired node never becomes an owner")
 	requireRefusal(t, placementMap, ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
 
-	placementMap = ringtest.ApplyChange(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}), ring.Change{Forget: []model.NodeID{3}})
+	placementMap = ringtest.ApplyChange(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}), ring.Change{
+		Forget: []model.NodeID{3},
+	})
 	require.Nil(t, placementMap.GetNode(3))
 	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(3, 3)})
 	require.EqualValues(t, 6, placementMap.FindNodeByName("data-3").ID)
@@ -156,17 +176,21 @@ func TestRetirementEndsOnlyWhenNothingIsHeld(t *testing.T) {
 func TestReadOrder(t *testing.T) {
 	placementMap := setHealth(t, moveOwners(t, newOwnedMap(t), 4, 1, 2), 1, ring.Health{IsDown: true})
 	order, confirmedCount := placementMap.AppendReadOrder(nil, placementMap.GetPartition(0))
-	require.Equal(t, []*ring.Node{placementMap.GetNode(2), placementMap.GetNode(4), placementMap.GetNode(3), placementMap.GetNode(1)}, order)
+	require.Equal(t, []*ring.Node{
+		placementMap.GetNode(2), placementMap.GetNode(4), placementMap.GetNode(3), placementMap.GetNode(1),
+	}, order)
 	require.Equal(t, 1, confirmedCount)
 }
 
 func TestWritesAvoidDegradedPartitionsWhileOthersExist(t *testing.T) {
 	placementMap := ringtest.NewMap(t, 2, 2, ringtest.NewRegistrations(1, 4))
 	require.Empty(t, placementMap.ListWritablePartitions())
-	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2), ringtest.NewMove(placementMap, 1, 3, 4))
+	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap,
+		ringtest.NewMove(placementMap, 0, 1, 2), ringtest.NewMove(placementMap, 1, 3, 4))
 	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Retire: []model.NodeID{1}})
 	require.Equal(t, []model.PartitionID{1}, placementMap.ListWritablePartitions())
-	require.Equal(t, []model.PartitionID{0}, setHealth(t, placementMap, 4, ring.Health{IsFull: true}).ListWritablePartitions())
+	require.Equal(t, []model.PartitionID{0},
+		setHealth(t, placementMap, 4, ring.Health{IsFull: true}).ListWritablePartitions())
 }
 
 func TestDeltasReproduceEveryLaterMap(t *testing.T) {
@@ -181,18 +205,26 @@ func TestDeltasReproduceEveryLaterMap(t *testing.T) {
 		changes := []ring.Change{
 			{Register: ringtest.NewRegistrations(int(placementMap.MaxNodeID())+1, int(placementMap.MaxNodeID())+1)},
 			{Moves: []ring.Move{ringtest.NewMove(placementMap, partition, node.ID, nodes[1].ID, nodes[2].ID)}},
-			{Confirm: &ring.Confirm{Node: node.ID, Incarnation: 1, Partitions: []ring.Confirmation{{Partition: partition, Epoch: placementMap.Epoch()}}}},
-			{Health: []ring.HealthChange{{Node: node.ID, Incarnation: 1, Health: ring.Health{IsDown: !node.Health.IsDown}}}},
+			{
+				Confirm: &ring.Confirm{Node: node.ID, Incarnation: 1, Partitions: []ring.Confirmation{
+					{Partition: partition, Epoch: placementMap.Epoch()},
+				}},
+			},
+			{Health: []ring.HealthChange{
+				{Node: node.ID, Incarnation: 1, Health: ring.Health{IsDown: !node.Health.IsDown}},
+			}},
 			{Forget: []model.NodeID{node.ID}},
 		}
 		var change ring.Change
-		require.NoError(t, codec.Unmarshal(codec.Marshal(changes[random.IntN(len(changes)-max(0, 7-len(nodes)))]), &change))
+		require.NoError(t,
+			codec.Unmarshal(codec.Marshal(changes[random.IntN(len(changes)-max(0, 7-len(nodes)))]), &change))
 		next, _ := placementMap.Apply(&change, ringtest.NewEnvironment(false))
 		history, encodings = append(history, next), append(encodings, codec.Marshal(next.DeltaSince(0)))
 	}
 	latest := history[len(history)-1]
 	for index, old := range history {
-		require.Equal(t, encodings[index], codec.Marshal(old.DeltaSince(0)), "a later change altered epoch %d", old.Epoch())
+		require.Equal(t, encodings[index], codec.Marshal(old.DeltaSince(0)),
+			"a later change altered epoch %d", old.Epoch())
 		var whole, delta ring.Delta
 		require.NoError(t, codec.Unmarshal(encodings[index], &whole))
 		require.NoError(t, codec.Unmarshal(codec.Marshal(latest.DeltaSince(old.Epoch())), &delta))

@@ -25,7 +25,8 @@ func (m *Map) CheckRegistration(registration *Registration) error {
 			)
 		}
 	}
-	if sameDisk == nil && len(m.nodes) >= MaxNodeCount && m.countNodes(func(*Node) bool { return true }) >= MaxNodeCount {
+	isFull := len(m.nodes) >= MaxNodeCount && m.countNodes(func(*Node) bool { return true }) >= MaxNodeCount
+	if sameDisk == nil && isFull {
 		return model.Errorf(model.CodeInvalidRequest,
 			"the cluster has reached the limit of %d data nodes: forget retired nodes first",
 			MaxNodeCount)

@@ -42,7 +42,9 @@ func (b *mapBuilder) isMoveValid(move Move) bool {
 	partition := b.GetPartition(move.Partition)
 	for index, claim := range move.Owners {
 		node := b.GetNode(claim.Node)
-		isRepeated := slices.ContainsFunc(move.Owners[:index], func(other Claim) bool { return other.Node == claim.Node })
+		isRepeated := slices.ContainsFunc(move.Owners[:index], func(other Claim) bool {
+			return other.Node == claim.Node
+		})
 		if node == nil || isRepeated {
 			return false
 		}

@@ -59,7 +59,10 @@ func GenerateCipher(key *model.DataKey, contentSize int) *Cipher {
 // NewCipher returns the cipher that opens a blob with contentSize bytes. key is the one that seal names.
 func NewCipher(key *model.DataKey, seal model.Seal, contentSize int) *Cipher {
 	blobKey := deriveBlobKey(&key.Secret, &seal.Salt)
-	return &Cipher{seal: seal, contentSize: contentSize, aead: requireSuccess(cipher.NewGCM(requireSuccess(aes.NewCipher(blobKey[:]))))}
+	return &Cipher{
+		seal: seal, contentSize: contentSize,
+		aead: requireSuccess(cipher.NewGCM(requireSuccess(aes.NewCipher(blobKey[:])))),
+	}
 }
 
 // requireSuccess is for constructors that fail only for invalid sizes, which are constants here.
@@ -100,7 +103,8 @@ func (c *Cipher) SealBlock(index int, content []byte) []byte {
 func (c *Cipher) OpenBlock(index int, block []byte) ([]byte, error) {
 	content, err := c.aead.Open(block[:0], c.buildBlockNonce(index), block, nil)
 	if err != nil {
-		return nil, model.Errorf(model.CodeBlobCorrupt, "block %d fails authentication under data key %s", index, c.seal.Key)
+		return nil, model.Errorf(model.CodeBlobCorrupt,
+			"block %d fails authentication under data key %s", index, c.seal.Key)
 	}
 	return content, nil
 }
@@ -115,7 +119,8 @@ func (c *Cipher) Seal(content []byte) []byte {
 	// Each block moves up by the tags before it, so the last one goes first.
 	for index := c.getLastIndex(); index >= 0; index-- {
 		start := index * model.BlockContentSize
-		source, block := content[start:min(start+model.BlockContentSize, len(content))], sealed[index*model.SealedBlockSize:]
+		source := content[start:min(start+model.BlockContentSize, len(content))]
+		block := sealed[index*model.SealedBlockSize:]
 		c.SealBlock(index, block[:copy(block, source)])
 	}
 	return sealed
@@ -131,7 +136,8 @@ type Span struct {
 // LocateRange returns the blocks that cover length bytes of content from offset.
 func (c *Cipher) LocateRange(offset, length int) Span {
 	firstIndex, lastIndex := offset/model.BlockContentSize, max(offset+length-1, offset)/model.BlockContentSize
-	start, end := firstIndex*model.SealedBlockSize, min((lastIndex+1)*model.SealedBlockSize, model.ComputeSealedSize(c.contentSize))
+	start := firstIndex * model.SealedBlockSize
+	end := min((lastIndex+1)*model.SealedBlockSize, model.ComputeSealedSize(c.contentSize))
 	return Span{Offset: start, Length: end - start, SkippedSize: offset % model.BlockContentSize}
 }
 
@@ -139,7 +145,8 @@ func (c *Cipher) LocateRange(offset, length int) Span {
 // blocks[0] and includes the skipped bytes. It fails with model.CodeBlobCorrupt.
 func (c *Cipher) Open(span Span, blocks []byte) ([]byte, error) {
 	if len(blocks) != span.Length {
-		return nil, model.Errorf(model.CodeBlobCorrupt, "the sealed range has %d bytes, expected %d", len(blocks), span.Length)
+		return nil, model.Errorf(model.CodeBlobCorrupt,
+			"the sealed range has %d bytes, expected %d", len(blocks), span.Length)
 	}
 	contentSize := 0
 	for start := 0; start < len(blocks); start += model.SealedBlockSize {

@@ -44,7 +44,8 @@ func TestSealedBytesMatchAnIndependentImplementation(t *testing.T) {
 func TestEveryRangeOpensFromItsOwnBlocks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		drawNearBoundary := func(label string, limit int) int {
-			position := rapid.IntRange(0, 4).Draw(t, label+" block")*model.BlockContentSize + rapid.IntRange(-40, 40).Draw(t, label)
+			position := rapid.IntRange(0, 4).Draw(t, label+" block")*model.BlockContentSize +
+				rapid.IntRange(-40, 40).Draw(t, label)
 			return min(max(position, 0), limit)
 		}
 		size := 1 + drawNearBoundary("size", model.MaxContentSize)

@@ -47,9 +47,11 @@ func (c *Cipher) OpenDescriptor(encoded []byte, bucket, key string) (*Descriptor
 	if _, err := ParseSeal(encoded); err != nil {
 		return nil, err
 	}
-	body, err := c.aead.Open(nil, c.buildNonce(0, kindDescriptor), encoded[descriptorHeaderSize:], joinNames(bucket, key))
+	body, err := c.aead.Open(nil, c.buildNonce(0, kindDescriptor),
+		encoded[descriptorHeaderSize:], joinNames(bucket, key))
 	if err != nil {
-		return nil, model.Errorf(model.CodeBlobCorrupt, "the descriptor fails authentication under data key %s", c.seal.Key)
+		return nil, model.Errorf(model.CodeBlobCorrupt,
+			"the descriptor fails authentication under data key %s", c.seal.Key)
 	}
 	descriptor := &Descriptor{}
 	return descriptor, codec.Unmarshal(body, descriptor)
@@ -58,7 +60,8 @@ func (c *Cipher) OpenDescriptor(encoded []byte, bucket, key string) (*Descriptor
 // ParseSeal returns the seal of the blob that has the encoded descriptor. It needs no key.
 func ParseSeal(encoded []byte) (model.Seal, error) {
 	if len(encoded) < descriptorHeaderSize {
-		return model.Seal{}, fmt.Errorf("the descriptor has %d bytes, expected at least %d", len(encoded), descriptorHeaderSize)
+		return model.Seal{}, fmt.Errorf("the descriptor has %d bytes, expected at least %d",
+			len(encoded), descriptorHeaderSize)
 	}
 	if encoded[0] != descriptorVersion {
 		return model.Seal{}, fmt.Errorf("the descriptor has version %d, expected %d", encoded[0], descriptorVersion)

@@ -12,14 +12,20 @@ const MaxAuditCount = 10_000
 // another disk ID.
 var (
 	// MethodCheckCopies reports the state of the node's copies of some blobs.
-	MethodCheckCopies = rpc.Method[CheckCopiesRequest, CheckCopiesResponse]{Name: "audit.check", Lane: rpc.LaneBackground}
+	MethodCheckCopies = rpc.Method[CheckCopiesRequest, CheckCopiesResponse]{
+		Name: "audit.check", Lane: rpc.LaneBackground,
+	}
 	// MethodListCopies lists what the node stores in a range of partitions, whether it should or not.
 	MethodListCopies = rpc.Method[ListCopiesRequest, ListCopiesResponse]{Name: "audit.list", Lane: rpc.LaneBackground}
 	// MethodReadCopyName returns the bucket and key that are stored with a blob (I10).
-	MethodReadCopyName = rpc.Method[ReadCopyNameRequest, ReadCopyNameResponse]{Name: "audit.name", Lane: rpc.LaneBackground}
+	MethodReadCopyName = rpc.Method[ReadCopyNameRequest, ReadCopyNameResponse]{
+		Name: "audit.name", Lane: rpc.LaneBackground,
+	}
 	// MethodListRecords is MethodListCopies with each copy's name and descriptor, which it reads from
 	// the disk. A page may be short although Next is set.
-	MethodListRecords = rpc.Method[ListCopiesRequest, ListRecordsResponse]{Name: "audit.records", Lane: rpc.LaneBackground}
+	MethodListRecords = rpc.Method[ListCopiesRequest, ListRecordsResponse]{
+		Name: "audit.records", Lane: rpc.LaneBackground,
+	}
 )
 
 // CopyState is the state of one node's copy of a blob.

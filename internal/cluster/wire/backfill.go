@@ -25,7 +25,8 @@ func (r *FetchBlobsRequest) MeasurePayload() (totalBytes int, err error) {
 		totalBytes += int(ref.Size)
 	}
 	if len(r.Blobs) > MaxFetchCount || totalBytes > model.MaxBlobSize {
-		return 0, model.Errorf(model.CodeInvalidArgument, "a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",
+		return 0, model.Errorf(model.CodeInvalidArgument,
+			"a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",
 			len(r.Blobs), totalBytes, MaxFetchCount, model.MaxBlobSize)
 	}
 	return totalBytes, nil

@@ -124,7 +124,8 @@ func (r *GetBlobRequest) UnmarshalBinary(data []byte) error {
 		return describeSizeError(r, data)
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
-	r.Offset, r.Length = binary.BigEndian.Uint32(data[blobHeaderSize:]), binary.BigEndian.Uint32(data[blobHeaderSize+4:])
+	r.Offset = binary.BigEndian.Uint32(data[blobHeaderSize:])
+	r.Length = binary.BigEndian.Uint32(data[blobHeaderSize+4:])
 	return nil
 }
 

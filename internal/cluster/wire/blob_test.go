@@ -16,10 +16,18 @@ type binaryMessage interface {
 
 func TestBlobMessagesSurviveEncoding(t *testing.T) {
 	for original, decoded := range map[binaryMessage]binaryMessage{
-		&PutBlobRequest{DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Bucket: "photos", Key: "a/\xff"}: &PutBlobRequest{},
-		&PutBlobRequest{DiskID: 1, Bucket: "photos", Key: "a", Descriptor: []byte{0, 1}}:                &PutBlobRequest{},
-		&PutBlobResponse{Ack: model.Ack{Node: 1, Incarnation: 2}}:                                       &PutBlobResponse{},
-		&GetBlobRequest{DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Offset: 5, Length: 6}:            &GetBlobRequest{},
+		&PutBlobRequest{
+			DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Bucket: "photos", Key: "a/\xff",
+		}: &PutBlobRequest{},
+		&PutBlobRequest{
+			DiskID: 1, Bucket: "photos", Key: "a", Descriptor: []byte{0, 1},
+		}: &PutBlobRequest{},
+		&PutBlobResponse{
+			Ack: model.Ack{Node: 1, Incarnation: 2},
+		}: &PutBlobResponse{},
+		&GetBlobRequest{
+			DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Offset: 5, Length: 6,
+		}: &GetBlobRequest{},
 	} {
 		data, err := original.AppendBinary(nil)
 		require.NoError(t, err)

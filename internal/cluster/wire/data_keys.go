@@ -8,7 +8,9 @@ import (
 
 // MethodSyncDataKeys makes a data node verify its key files, store the index's data keys, and import
 // those that the index lacks. It answers when all of that is durable.
-var MethodSyncDataKeys = rpc.Method[SyncDataKeysRequest, SyncDataKeysResponse]{Name: "keys.sync", Lane: rpc.LaneBackground}
+var MethodSyncDataKeys = rpc.Method[SyncDataKeysRequest, SyncDataKeysResponse]{
+	Name: "keys.sync", Lane: rpc.LaneBackground,
+}
 
 // SyncDataKeysRequest names the disk that the placement map expects at the address.
 type SyncDataKeysRequest struct {

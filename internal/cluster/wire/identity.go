@@ -6,7 +6,9 @@ import (
 )
 
 // MethodDescribeCluster asks a data node which cluster its disk belongs to. It needs no metadata node.
-var MethodDescribeCluster = rpc.Method[rpc.Empty, DescribeClusterResponse]{Name: "audit.cluster", Lane: rpc.LaneBackground}
+var MethodDescribeCluster = rpc.Method[rpc.Empty, DescribeClusterResponse]{
+	Name: "audit.cluster", Lane: rpc.LaneBackground,
+}
 
 // DescribeClusterResponse has what a new index needs in order to adopt the cluster's disks.
 type DescribeClusterResponse struct {

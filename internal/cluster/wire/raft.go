@@ -20,9 +20,13 @@ var (
 	// MethodRaftWatch returns after about a second. A follower uses it to notice a reset connection.
 	MethodRaftWatch = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.watch", Lane: rpc.LaneControl}
 	// MethodOpenCheckpoint creates a checkpoint of the index, or renews an earlier one.
-	MethodOpenCheckpoint = rpc.Method[OpenCheckpointRequest, Checkpoint]{Name: "raft.checkpoint.open", Lane: rpc.LaneBackground}
+	MethodOpenCheckpoint = rpc.Method[OpenCheckpointRequest, Checkpoint]{
+		Name: "raft.checkpoint.open", Lane: rpc.LaneBackground,
+	}
 	// MethodReadCheckpoint returns a range of a file as the response's payload.
-	MethodReadCheckpoint = rpc.Method[ReadCheckpointRequest, rpc.Empty]{Name: "raft.checkpoint.read", Lane: rpc.LaneBackground}
+	MethodReadCheckpoint = rpc.Method[ReadCheckpointRequest, rpc.Empty]{
+		Name: "raft.checkpoint.read", Lane: rpc.LaneBackground,
+	}
 	// MethodVerifyIndex makes a member verify its own files, after a copy of its checkpoint was corrupt.
 	MethodVerifyIndex = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.verify", Lane: rpc.LaneBackground}
 	// MethodCloseCheckpoint deletes a checkpoint.

@@ -9,7 +9,9 @@ import (
 )
 
 func FuzzRaftMessage(f *testing.F) {
-	seed, err := (&RaftMessage{SenderAddress: "host:1", Message: &raftpb.Message{Term: new(uint64(7))}}).AppendBinary(nil)
+	seed, err := (&RaftMessage{
+		SenderAddress: "host:1", Message: &raftpb.Message{Term: new(uint64(7))},
+	}).AppendBinary(nil)
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Add(seed[:3])

@@ -29,7 +29,8 @@ func TestPowerLossAtAnyStepOfARotationKeepsEveryKey(t *testing.T) {
 	for _, secrets := range [][]string{{"old", "new"}, {"new", "old"}, {"new"}} {
 		crash := func(errorfs.Op) error {
 			for _, percent := range []int{0, 50, 100} {
-				requireKeys(t, openStore(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), secrets...), keys)
+				requireKeys(t, openStore(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}),
+					secrets...), keys)
 				crashCount++
 			}
 			return nil

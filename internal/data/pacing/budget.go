@@ -76,7 +76,8 @@ type Budget struct {
 
 // NewBudget returns a budget without a cap.
 func NewBudget() *Budget {
-	return &Budget{share: maxShare, window: stepWindow{fraction: maxShare, idleSampleCount: idleSampleLimit}, stepLimitBytes: maxStepBytes}
+	window := stepWindow{fraction: maxShare, idleSampleCount: idleSampleLimit}
+	return &Budget{share: maxShare, window: window, stepLimitBytes: maxStepBytes}
 }
 
 // LimitStepBytes bounds what one backfill step copies, apart from its last blob.

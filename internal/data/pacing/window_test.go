@@ -19,8 +19,10 @@ func TestStepFollowsTheRoundTripOfHeartbeats(t *testing.T) {
 		return budget.GetStepQuota().Bytes
 	}
 	require.EqualValues(t, initialWindow*maxStepBytes, observe(30, false, 20*time.Millisecond))
-	require.EqualValues(t, maxShare*maxStepBytes, observe(30, true, 22*time.Millisecond), "a long link is not congested")
+	require.EqualValues(t, maxShare*maxStepBytes,
+		observe(30, true, 22*time.Millisecond), "a long link is not congested")
 	require.EqualValues(t, minWindow*maxStepBytes, observe(7, true, 80*time.Millisecond))
-	require.EqualValues(t, maxShare*maxStepBytes, observe(60, true, 80*time.Millisecond), "a lasting delay has another cause")
+	require.EqualValues(t, maxShare*maxStepBytes,
+		observe(60, true, 80*time.Millisecond), "a lasting delay has another cause")
 	require.EqualValues(t, initialWindow*maxStepBytes, observe(idleSampleLimit+1, false, 80*time.Millisecond))
 }

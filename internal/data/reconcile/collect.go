@@ -158,7 +158,9 @@ func (r *Reconciler) spreadTasks(
 	start := r.Clock().Add(r.drawDelay(slotDuration))
 	for index, partition := range partitions {
 		dueAt := start.Add(slotDuration * time.Duration(index*sweepSlotCount/len(partitions)))
-		r.collection.tasks = append(r.collection.tasks, &collectionTask{scan: newScan(partition), kind: kind, dueAt: dueAt})
+		r.collection.tasks = append(r.collection.tasks, &collectionTask{
+			scan: newScan(partition), kind: kind, dueAt: dueAt,
+		})
 	}
 }
 

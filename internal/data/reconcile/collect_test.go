@@ -67,11 +67,20 @@ func TestLateWriteIsCollected(t *testing.T) {
 // In each case the index claims that every partition is empty, and must not be believed.
 func TestUntrustworthyViewDeletesNothing(t *testing.T) {
 	cases := map[string]func(results []indexquery.QueryResult, state *indexquery.State) error{
-		"read fails":    func([]indexquery.QueryResult, *indexquery.State) error { return errors.New("timeout") },
-		"other cluster": func(_ []indexquery.QueryResult, state *indexquery.State) error { state.Cluster++; return nil },
-		"other lineage": func(_ []indexquery.QueryResult, state *indexquery.State) error { state.Lineage++; return nil },
-		"older index":   func(_ []indexquery.QueryResult, state *indexquery.State) error { state.Index--; return nil },
-		"lower floor":   func(_ []indexquery.QueryResult, state *indexquery.State) error { state.Floor = 0; return nil },
+		"read fails": func([]indexquery.QueryResult, *indexquery.State) error { return errors.New("timeout") },
+		"other cluster": func(_ []indexquery.QueryResult, state *indexquery.State) error {
+			state.Cluster++
+			return nil
+		},
+		"other lineage": func(_ []indexquery.QueryResult, state *indexquery.State) error {
+			state.Lineage++
+			return nil
+		},
+		"older index": func(_ []indexquery.QueryResult, state *indexquery.State) error { state.Index--; return nil },
+		"lower floor": func(_ []indexquery.QueryResult, state *indexquery.State) error {
+			state.Floor = 0
+			return nil
+		},
 		"absent page": func(results []indexquery.QueryResult, _ *indexquery.State) error {
 			results[0] = indexquery.QueryResult{}
 			return nil

@@ -91,7 +91,11 @@ func (f *fixture) startNode(node *testNode) {
 	require.NoError(f.t, err)
 	identity := store.GetIdentity()
 	name := fmt.Sprint(node.id)
-	f.changeMap(ring.Change{Register: []ring.Registration{{Disk: identity.DiskID, StartID: f.random.Uint64() | 1, Name: name, Address: name, Weight: 1}}})
+	f.changeMap(ring.Change{
+		Register: []ring.Registration{
+			{Disk: identity.DiskID, StartID: f.random.Uint64() | 1, Name: name, Address: name, Weight: 1},
+		},
+	})
 	node.store, node.epoch = store, 0
 	node.reconciler, err = New(Config{
 		Store: store, Index: f, Peers: f, Budget: pacing.NewBudget(),
@@ -137,9 +141,14 @@ func (f *fixture) writeOrphan(size int) model.BlobRef {
 	_, _ = f.source.Read(entropy[:])
 	_, _ = f.source.Read(data)
 	partition := model.PartitionID(f.random.IntN(testPartitionCount))
-	ref := model.BlobRef{ID: model.NewBlobID(f.state.Generation, partition, testPartitionCount, entropy), Size: uint32(size), CRC: model.ComputeCRC(data)}
+	ref := model.BlobRef{
+		ID:   model.NewBlobID(f.state.Generation, partition, testPartitionCount, entropy),
+		Size: uint32(size), CRC: model.ComputeCRC(data),
+	}
 	for _, owner := range f.placementMap.GetPartition(partition).Owners {
-		f.storeBlob(owner.Node, blobstore.Blob{Ref: ref, Bucket: "photos", Key: ref.ID.String(), Descriptor: ref.ID[8:], Data: data})
+		f.storeBlob(owner.Node, blobstore.Blob{
+			Ref: ref, Bucket: "photos", Key: ref.ID.String(), Descriptor: ref.ID[8:], Data: data,
+		})
 	}
 	return ref
 }
@@ -217,7 +226,8 @@ func (f *fixture) runFor(duration time.Duration) {
 				delay = min(delay, node.reconciler.Step(context.Background()))
 			}
 		}
-		if f.now = f.now.Add(delay); delay > 0 {
+		f.now = f.now.Add(delay)
+		if delay > 0 {
 			stepCount = 0
 		}
 		require.Less(f.t, stepCount, maxStepsAtOneTime, "a reconciler never rests")
@@ -277,7 +287,9 @@ func (f *fixture) Commit(_ context.Context, command indexcmd.Command) (indexcmd.
 	return indexcmd.CommandResult{}, err
 }
 
-func (f *fixture) QueryAll(_ context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+func (f *fixture) QueryAll(
+	_ context.Context, queries []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
 	f.readCount++
 	results, state := make([]indexquery.QueryResult, len(queries)), f.state
 	for index, query := range queries {
@@ -323,7 +335,8 @@ func (f *fixture) readDeletions(query *indexquery.DeletionsQuery) *indexquery.De
 		return &indexquery.DeletionPage{IsExpired: true}
 	}
 	ids := slices.DeleteFunc(slices.Clone(f.deletionLog[query.Generation]), func(id model.BlobID) bool {
-		return !slices.Contains(query.Partitions, id.Partition(testPartitionCount)) || query.After != nil && id.Compare(*query.After) <= 0
+		return !slices.Contains(query.Partitions, id.Partition(testPartitionCount)) ||
+			query.After != nil && id.Compare(*query.After) <= 0
 	})
 	slices.SortFunc(ids, model.BlobID.Compare)
 	return &indexquery.DeletionPage{Blobs: ids[:min(len(ids), pageSize)], IsTruncated: len(ids) > pageSize}

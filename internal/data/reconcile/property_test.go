@@ -19,7 +19,8 @@ func (f *fixture) requireReplicas() {
 			if f.hasBlob(holder, ref) {
 				copyCount++
 			} else if owner := partition.FindOwner(holder); owner != nil {
-				require.False(f.t, f.placementMap.IsConfirmed(*owner), "node %d is confirmed without blob %s", holder, ref.ID)
+				require.False(f.t, f.placementMap.IsConfirmed(*owner),
+					"node %d is confirmed without blob %s", holder, ref.ID)
 			}
 		}
 		require.GreaterOrEqual(f.t, copyCount, testReplicaCount, "copies of blob %s", ref.ID)
@@ -35,13 +36,16 @@ func TestRandomHistoriesKeepEveryReplicaAndConverge(t *testing.T) {
 		f.writeBlobs(20, 100)
 		f.passGenerations(rapid.SampledFrom([]int{0, model.GenerationsPerGrace + 1}).Draw(t, "age"))
 		nodes := rapid.Map(rapid.IntRange(1, len(f.nodes)), func(id int) model.NodeID { return model.NodeID(id) })
-		partitions := rapid.Map(rapid.IntRange(0, testPartitionCount-1), func(id int) model.PartitionID { return model.PartitionID(id) })
+		partitions := rapid.Map(rapid.IntRange(0, testPartitionCount-1), func(id int) model.PartitionID {
+			return model.PartitionID(id)
+		})
 		t.Repeat(map[string]func(*rapid.T){
 			"":       func(*rapid.T) { f.requireReplicas() },
 			"write":  func(*rapid.T) { f.writeBlobs(5, 100) },
 			"orphan": func(*rapid.T) { f.writeOrphan(100) },
 			"purge": func(t *rapid.T) {
-				if refs := f.listIndexed(partitions.Draw(t, "partition")); len(refs) > 0 && refs[0].ID.Generation() < f.state.Floor {
+				if refs := f.listIndexed(partitions.Draw(t, "partition")); len(refs) > 0 &&
+					refs[0].ID.Generation() < f.state.Floor {
 					f.purgeBlobs(refs[0])
 				}
 			},
@@ -51,7 +55,8 @@ func TestRandomHistoriesKeepEveryReplicaAndConverge(t *testing.T) {
 				}
 			},
 			"move": func(t *rapid.T) {
-				f.move(partitions.Draw(t, "partition"), rapid.SliceOfNDistinct(nodes, testReplicaCount, testReplicaCount, rapid.ID).Draw(t, "owners")...)
+				f.move(partitions.Draw(t, "partition"),
+					rapid.SliceOfNDistinct(nodes, testReplicaCount, testReplicaCount, rapid.ID).Draw(t, "owners")...)
 			},
 			"crash": func(t *rapid.T) {
 				id := nodes.Draw(t, "node")

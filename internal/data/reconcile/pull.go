@@ -97,7 +97,8 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 			if stored, _ := r.Store.Stat(p.ref.ID); stored == p.ref {
 				p.isStored = true
 			} else {
-				p.err = model.Errorf(model.CodeBlobCorrupt, "the stored copy has another size or checksum than the index")
+				p.err = model.Errorf(model.CodeBlobCorrupt,
+					"the stored copy has another size or checksum than the index")
 			}
 			continue
 		case isFull:
@@ -154,10 +155,13 @@ func (r *Reconciler) planFetches(pulls []*pull) (fetches []Fetch, groups []*fetc
 		source := p.sources[0]
 		p.sources = p.sources[1:]
 		index, isOpen := openGroups[source.ID]
-		if !isOpen || len(groups[index].pulls) == wire.MaxFetchCount || groups[index].bytes+int(p.ref.Size) > fetchBytes {
+		if !isOpen || len(groups[index].pulls) == wire.MaxFetchCount ||
+			groups[index].bytes+int(p.ref.Size) > fetchBytes {
 			index, openGroups[source.ID] = len(groups), len(groups)
 			groups = append(groups, &fetchGroup{source: source})
-			fetches = append(fetches, Fetch{Address: source.Address, Request: wire.FetchBlobsRequest{DiskID: source.Disk}})
+			fetches = append(fetches, Fetch{
+				Address: source.Address, Request: wire.FetchBlobsRequest{DiskID: source.Disk},
+			})
 		}
 		groups[index].pulls, groups[index].bytes = append(groups[index].pulls, p), groups[index].bytes+int(p.ref.Size)
 		fetches[index].Request.Blobs = append(fetches[index].Request.Blobs, p.ref)

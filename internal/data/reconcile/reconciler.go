@@ -233,7 +233,8 @@ func (r *Reconciler) adoptEvents() {
 	r.recordState(r.state)
 	if r.assignment != previous {
 		node := &r.assignment.Node
-		isNewIncarnation := previous == nil || previous.Node.ID != node.ID || previous.Node.Incarnation != node.Incarnation
+		isNewIncarnation := previous == nil || previous.Node.ID != node.ID ||
+			previous.Node.Incarnation != node.Incarnation
 		if isNewLineage || isNewIncarnation {
 			// A crash loses the part of the count that was confirmed but not saved.
 			r.checkpoint.CopiedBytes = max(r.checkpoint.CopiedBytes, node.CopiedBytes)
@@ -248,9 +249,10 @@ func (r *Reconciler) adoptEvents() {
 
 func (r *Reconciler) publishProgress() {
 	progress := Progress{
-		Epoch:        r.assignment.Header.Epoch,
-		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) + len(r.losses) + len(r.collection.dropping),
-		CopiedBytes:  r.checkpoint.CopiedBytes,
+		Epoch: r.assignment.Header.Epoch,
+		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) +
+			len(r.losses) + len(r.collection.dropping),
+		CopiedBytes: r.checkpoint.CopiedBytes,
 	}
 	progress.Blockers, progress.BlockedCount = r.listBlockers()
 	r.metrics.backlog.Set(float64(progress.BacklogCount))

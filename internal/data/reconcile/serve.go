@@ -8,7 +8,9 @@ import (
 )
 
 // ServeFetch reads and verifies the blobs that a peer's backfill asks for. The caller releases the payload.
-func ServeFetch(store *blobstore.Store, request *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
+func ServeFetch(
+	store *blobstore.Store, request *wire.FetchBlobsRequest,
+) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
 	totalBytes, err := request.MeasurePayload()
 	if err != nil {
 		return nil, nil, err

@@ -71,7 +71,9 @@ func (r *Reconciler) readView(ctx context.Context, queries []indexquery.Query) (
 	}
 	r.recordState(state)
 	last := len(results) - 1
-	return &view{state: state, isDeletionAllowed: results[last].Settings.CollectionEnabled, results: results[:last]}, nil
+	return &view{
+		state: state, isDeletionAllowed: results[last].Settings.CollectionEnabled, results: results[:last],
+	}, nil
 }
 
 // deleteBlobs is the only place that deletes. The caller has shown from v that each blob is

@@ -33,7 +33,9 @@ func startBenchmarkGroup(b *testing.B, size int) *testGroup {
 		directory := b.TempDir()
 		machine, err := replicatest.Open(vfs.Default, directory)
 		require.NoError(b, err)
-		g.addNode(Config{FS: vfs.Default, Directory: filepath.Join(directory, "raft"), StateMachine: discardingMachine{machine}})
+		g.addNode(Config{
+			FS: vfs.Default, Directory: filepath.Join(directory, "raft"), StateMachine: discardingMachine{machine},
+		})
 	}
 	g.bootstrap()
 	return g

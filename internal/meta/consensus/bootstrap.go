@@ -27,7 +27,8 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 	}
 	begin := func(core *replica.Core) (replica.Record, error) {
 		if n.storage.HasState() {
-			return replica.Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s holds the index of a cluster",
+			return replica.Record{}, model.Errorf(model.CodeInvalidRequest,
+				"metadata node %s holds the index of a cluster",
 				n.config.Name)
 		}
 		return core.BeginBootstrap(peers, model.EntryID{})
@@ -159,7 +160,8 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 		advertised, err := wire.MethodRaftProbe.Call(ctx, n.client, report.Address, &own)
 		if err != nil || advertised.ID != report.ID {
 			return nil, model.Errorf(model.CodeInvalidRequest,
-				"metadata node %s at %s does not answer at its advertised address %s", report.Name, address, report.Address)
+				"metadata node %s at %s does not answer at its advertised address %s",
+				report.Name, address, report.Address)
 		}
 	}
 	return report, nil

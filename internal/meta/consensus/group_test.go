@@ -70,7 +70,8 @@ func (g *testGroup) bootstrap() {
 func (g *testGroup) addNode(config Config) *testMember {
 	config.Name, config.Address = fmt.Sprint("meta-", len(g.members)+1), "127.0.0.1:0"
 	config.Credentials, config.VerifyCheckpoint = g.credentials, replicatest.VerifyCheckpoint
-	config.Logger = slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", config.Name)
+	config.Logger = slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
+		With("node", config.Name)
 	if config.FS == nil {
 		config.FS, config.Directory = newTestDisk(50<<30), "raft"
 	}
@@ -139,7 +140,8 @@ func (g *testGroup) retryOnLeader(call func(leader *testMember) error) (err erro
 	g.t.Helper()
 	g.waitUntil("the leader answers", func() bool {
 		err = call(g.waitForLeader())
-		return !slices.Contains([]model.Code{model.CodeNotLeader, model.CodeUnavailable, model.CodeOutcomeUnknown}, model.CodeOf(err))
+		return !slices.Contains([]model.Code{model.CodeNotLeader, model.CodeUnavailable, model.CodeOutcomeUnknown},
+			model.CodeOf(err))
 	})
 	return err
 }
@@ -152,7 +154,9 @@ func (g *testGroup) commit(value string) {
 	}))
 }
 
-func callLeader[Request, Response any](g *testGroup, method rpc.Method[Request, Response], request Request) (response *Response, err error) {
+func callLeader[Request, Response any](
+	g *testGroup, method rpc.Method[Request, Response], request Request,
+) (response *Response, err error) {
 	g.t.Helper()
 	err = g.retryOnLeader(func(leader *testMember) error {
 		response, err = method.Call(g.t.Context(), g.client, leader.config.Address, &request)

@@ -157,7 +157,8 @@ func (n *Node) transferLeadership(ctx context.Context, name string) (rpc.Empty, 
 		return rpc.Empty{}, err
 	}
 	if _, err := n.waitForStatus(ctx, func(status Status) bool { return status.LeaderName == name }); err != nil {
-		return rpc.Empty{}, model.Errorf(model.CodeUnavailable, "member %q has not taken over leadership: %w", name, err)
+		return rpc.Empty{}, model.Errorf(model.CodeUnavailable,
+			"member %q has not taken over leadership: %w", name, err)
 	}
 	return rpc.Empty{}, nil
 }

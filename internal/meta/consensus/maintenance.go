@@ -46,7 +46,8 @@ func (n *Node) runMaintenance() {
 // does not switch the state back and forth.
 func isBelowReserve(usage vfs.DiskUsage, reserveBytes uint64, wasBelow bool) bool {
 	if reserveBytes == 0 {
-		reserveBytes = min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes), maxReserveBytes, usage.TotalBytes/4)
+		reserveBytes = min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes),
+			maxReserveBytes, usage.TotalBytes/4)
 	}
 	if wasBelow {
 		reserveBytes += reserveBytes / 4
@@ -66,7 +67,8 @@ func (n *Node) truncateLog(usage vfs.DiskUsage, isDiskLow bool) error {
 	if isDiskLow {
 		maxBytes = 0
 	}
-	return n.storage.TruncateLog(retainedIndex, min(n.config.RetainedLogBytes, usage.TotalBytes/logDiskDivisor), maxBytes)
+	return n.storage.TruncateLog(retainedIndex,
+		min(n.config.RetainedLogBytes, usage.TotalBytes/logDiskDivisor), maxBytes)
 }
 
 // discardStaleSnapshot deletes a partial snapshot that became unnecessary, because a leader with a

@@ -38,7 +38,9 @@ func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
 	addGauge("applied_index", "The last applied log index.", func(s Status) float64 { return float64(s.Witness.Index) })
 	addGauge("learners", "Members that are catching up and do not vote.",
 		func(s Status) float64 { return float64(s.LearnerCount) })
-	addGauge("log_bytes", "The size of the stored log.", func(Status) float64 { return float64(n.storage.GetLogSize()) })
+	addGauge("log_bytes", "The size of the stored log.", func(Status) float64 {
+		return float64(n.storage.GetLogSize())
+	})
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "snapshot_installs_total",
 		Help: "Snapshots that this member has installed."},
 		func() float64 { return float64(n.GetStatus().InstallCount) })

@@ -252,7 +252,9 @@ func (n *Node) WaitForLeadership(ctx context.Context) (context.Context, error) {
 		return nil, err
 	}
 	// The goroutine of deriveContext cancels the context.
-	termCtx, _ := n.deriveContext(ctx, func(status Status) bool { return !status.IsLeader || status.Term != elected.Term })
+	termCtx, _ := n.deriveContext(ctx, func(status Status) bool {
+		return !status.IsLeader || status.Term != elected.Term
+	})
 	return termCtx, nil
 }
 
@@ -347,7 +349,8 @@ func (n *Node) ListMembers() []statusapi.MetaNodeStatus {
 	var statuses []statusapi.MetaNodeStatus
 	for _, member := range members {
 		statuses = append(statuses, statusapi.MetaNodeStatus{
-			Name: member.Name, Address: member.Address, Role: member.GetRole(), IsUp: member.IsReachable, LagEntries: member.LagEntries,
+			Name: member.Name, Address: member.Address, Role: member.GetRole(),
+			IsUp: member.IsReachable, LagEntries: member.LagEntries,
 			Problem: member.DescribeProblem(),
 		})
 	}

@@ -137,7 +137,9 @@ func TestLowDiskIsReportedAndCommitsContinue(t *testing.T) {
 	g := startGroup(t, 3)
 	disk := g.findFollower().config.FS.(*vfs.MemFS)
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
-	g.waitUntil("the leader refuses new data", func() bool { return model.CodeOf(g.waitForLeader().CheckDiskSpace()) == model.CodeDiskFull })
+	g.waitUntil("the leader refuses new data", func() bool {
+		return model.CodeOf(g.waitForLeader().CheckDiskSpace()) == model.CodeDiskFull
+	})
 	g.commit("delete")
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 3 << 30})
 	g.waitUntil("the leader takes new data", func() bool { return g.waitForLeader().CheckDiskSpace() == nil })
@@ -148,12 +150,13 @@ func TestStateMachineErrorStopsNode(t *testing.T) {
 	g := startEmptyGroup(t, 0)
 	var isFailing atomic.Bool
 	failure := errors.New("injected failure")
-	m := g.addNode(Config{RetainedLogBytes: 1, Directory: "raft", FS: errorfs.Wrap(newTestDisk(50<<30), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileSync && strings.HasPrefix(operation.Path, "state") {
-			return failure
-		}
-		return nil
-	}))})
+	m := g.addNode(Config{RetainedLogBytes: 1, Directory: "raft",
+		FS: errorfs.Wrap(newTestDisk(50<<30), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpFileSync && strings.HasPrefix(operation.Path, "state") {
+				return failure
+			}
+			return nil
+		}))})
 	g.bootstrap()
 	g.commit("a")
 	isFailing.Store(true)
@@ -172,13 +175,17 @@ func TestBackupAndRestore(t *testing.T) {
 	g.commit("before")
 	expected := g.readValues(g.members[0])
 	target := startEmptyGroup(t, 3)
-	receiver := checkpoint.Receiver{FS: target.members[0].config.FS, Client: g.client, Verify: replicatest.VerifyCheckpoint, BytesPerSecond: 1 << 30}
+	receiver := checkpoint.Receiver{
+		FS: target.members[0].config.FS, Client: g.client,
+		Verify: replicatest.VerifyCheckpoint, BytesPerSecond: 1 << 30,
+	}
 	_, err := receiver.WriteBackup(t.Context(), g.listAddresses(), "backup", true)
 	require.NoError(t, err)
 	g.commit("after")
 	require.ErrorContains(t, g.members[0].Restore(t.Context(), g.listAddresses(), "backup"), "need empty nodes")
 
-	require.ErrorContains(t, target.members[0].Restore(t.Context(), target.listAddresses(), "absent"), "not a complete backup")
+	require.ErrorContains(t, target.members[0].Restore(t.Context(), target.listAddresses(), "absent"),
+		"not a complete backup")
 	require.NoError(t, target.members[0].Restore(t.Context(), target.listAddresses(), "backup"))
 	for _, m := range target.members {
 		// A witness from the old group is ahead of the new log, and must block nothing.

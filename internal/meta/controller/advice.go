@@ -63,7 +63,8 @@ func adviseOnClients(status *statusapi.Status) (all []statusapi.Advice) {
 	for _, node := range status.MetaNodes {
 		if node.Problem != "" {
 			all = append(all, statusapi.Advice{
-				Problem: node.Name + ": " + node.Problem, Remedy: "inspect the group", Command: "photostore member list",
+				Problem: node.Name + ": " + node.Problem,
+				Remedy:  "inspect the group", Command: "photostore member list",
 			})
 		}
 	}
@@ -193,7 +194,8 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 		return diagnose("failed", "the disk has failed: "+node.DiskError,
 			"replace the disk and start the node on the empty directory", "", false)
 	case isDown && node.IsCrashLooping:
-		return diagnose("crash loop", "keeps failing after each start", "read its log, or remove it", retireCommand, false)
+		return diagnose("crash loop", "keeps failing after each start",
+			"read its log, or remove it", retireCommand, false)
 	case node.State == "down" && node.IsRetiring:
 		return diagnose("repairing", "down; its copies are not all restored yet",
 			"keep its disk until the repair has ended, or start it again", "", false)
@@ -204,7 +206,8 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 		return diagnose("repairing", "dead; its copies are not all restored yet",
 			"keep its disk until the repair has ended, or start it again", "", !node.IsRetiring)
 	case node.State == "dead":
-		return diagnose("dead", "dead; all its copies are restored", "start it again, or remove it", forgetCommand, false)
+		return diagnose("dead", "dead; all its copies are restored",
+			"start it again, or remove it", forgetCommand, false)
 	case node.State == "full":
 		return diagnose("full", "the disk is full and takes no writes or moves",
 			"add data nodes, or lower its weight with photostore node weight", "", true)

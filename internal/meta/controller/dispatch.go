@@ -41,7 +41,8 @@ func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bo
 		copiedBytes := fleet.observations[node.ID].report.CopiedBytes
 		backfillCount := len(c.summary.nodes[node.ID].backfills)
 		switch {
-		case isPaused || state.backfillCount == 0 || backfillCount < state.backfillCount || copiedBytes != state.copiedBytes:
+		case isPaused || state.backfillCount == 0 ||
+			backfillCount < state.backfillCount || copiedBytes != state.copiedBytes:
 			state.advancedAt, state.isStalled = now, false
 		case now.Sub(state.advancedAt) >= stallTimeout:
 			state.advancedAt, state.isStalled, state.stalledThrough = now, true, c.summary.placementMap.Epoch()

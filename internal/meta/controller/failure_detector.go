@@ -102,7 +102,8 @@ func (d *failureDetector) followMap(next *ring.Map) {
 			d.followNode(node)
 		}
 	}
-	d.interval = max(baseHeartbeatInterval, baseHeartbeatInterval*time.Duration(len(d.nodesByDisk))/nodesPerBaseInterval)
+	d.interval = max(baseHeartbeatInterval,
+		baseHeartbeatInterval*time.Duration(len(d.nodesByDisk))/nodesPerBaseInterval)
 	if previous == nil {
 		for partition := range next.Partitions() {
 			for _, id := range partition.ListHolders() {

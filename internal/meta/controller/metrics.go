@@ -15,7 +15,8 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 			return
 		}
 		emit := func(name, help string, value float64, labels prometheus.Labels) {
-			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("photostore_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
+			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("photostore_cluster_"+name, help, nil, labels),
+				prometheus.GaugeValue, value)
 		}
 		status := runner.BuildStatus()
 		emitFlag := func(name, help string, isSet bool) {
@@ -36,13 +37,17 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 			nil)
 		emit("under_spread_partitions", "Partitions whose copies are in too few racks or hosts.",
 			float64(status.Partitions.UnderSpread), nil)
-		emit("max_bytes_ratio", "Bytes on the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)
+		emit("max_bytes_ratio",
+			"Bytes on the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)
 		for copyCount, count := range status.Partitions.ByCopyCount {
 			emit("partitions", "Partitions by number of verified live copies.", float64(count),
 				prometheus.Labels{"copies": strconv.Itoa(copyCount)})
 		}
 		movement := status.Movement
-		for phase, count := range map[string]int{"planned": movement.PlannedVnodes, "running": movement.RunningVnodes, "deferred": movement.DeferredVnodes} {
+		countsByPhase := map[string]int{
+			"planned": movement.PlannedVnodes, "running": movement.RunningVnodes, "deferred": movement.DeferredVnodes,
+		}
+		for phase, count := range countsByPhase {
 			emit("moving_vnodes", "Vnodes that are not yet confirmed by their planned owner.", float64(count),
 				prometheus.Labels{"phase": phase})
 		}

@@ -124,7 +124,8 @@ func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusa
 		if totalBytes == 0 {
 			continue
 		}
-		if ratio := float64(node.BlobBytes) / (totalBytes * node.TargetVnodes / totalTarget); ratio > spread.MaxBytesRatio {
+		targetBytes := totalBytes * node.TargetVnodes / totalTarget
+		if ratio := float64(node.BlobBytes) / targetBytes; ratio > spread.MaxBytesRatio {
 			spread.MaxBytesRatio, spread.FullestNode = ratio, node.Name
 		}
 	}

@@ -47,11 +47,14 @@ func isUnreportedHolder(node statusapi.DataNodeStatus) bool {
 }
 
 func assessClientService(status *statusapi.Status) statusapi.ClientService {
-	hasGateway := slices.ContainsFunc(status.Gateways, func(gateway statusapi.GatewayStatus) bool { return gateway.IsUp })
+	hasGateway := slices.ContainsFunc(status.Gateways,
+		func(gateway statusapi.GatewayStatus) bool { return gateway.IsUp })
 	if !hasGateway {
 		service := statusapi.Service{State: statusapi.ServiceRefused, Reason: "no gateway is up"}
 		if status.IsLeaderNew {
-			service = statusapi.Service{State: statusapi.ServiceUnknown, Reason: "no gateway has found the new leader yet"}
+			service = statusapi.Service{
+				State: statusapi.ServiceUnknown, Reason: "no gateway has found the new leader yet",
+			}
 		}
 		return statusapi.ClientService{Reads: service, Writes: service}
 	}

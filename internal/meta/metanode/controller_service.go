@@ -14,23 +14,11 @@ import (
 )
 
 func (n *node) registerControllerHandlers(server *rpc.Server) {
-	handleOnLeader(n, server, wire.MethodHeartbeat, func(_ context.Context, runner *controller.Runner, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
-		if err := n.group.CheckWitness(request.Witness); err != nil {
-			return nil, err
-		}
-		return runner.HandleHeartbeat(request)
-	})
-	handleOnLeader(n, server, wire.MethodPreviewChange, func(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {
-		return runner.PreviewChange(change)
-	})
+	handleOnLeader(n, server, wire.MethodHeartbeat, n.handleHeartbeat)
+	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, n.handleGatewayHeartbeat)
+	handleOnLeader(n, server, wire.MethodPreviewChange, previewChange)
 	handleOnLeader(n, server, wire.MethodAssessStop, n.assessStop)
-	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, func(_ context.Context, _ *controller.Runner, report *statusapi.GatewayStatus) (*rpc.Empty, error) {
-		n.gateways.recordReport(*report, time.Now())
-		return nil, nil
-	})
-	handleOnLeader(n, server, wire.MethodGetStatus, func(ctx context.Context, runner *controller.Runner, _ *rpc.Empty) (*statusapi.Status, error) {
-		return n.buildStatus(ctx, runner)
-	})
+	handleOnLeader(n, server, wire.MethodGetStatus, n.buildStatus)
 }
 
 // handleOnLeader serves a method while this node runs the controller, and refuses it otherwise.
@@ -47,7 +35,27 @@ func handleOnLeader[Request, Response any](
 	})
 }
 
-func (n *node) buildStatus(ctx context.Context, runner *controller.Runner) (*statusapi.Status, error) {
+func (n *node) handleHeartbeat(
+	_ context.Context, runner *controller.Runner, request *wire.HeartbeatRequest,
+) (*wire.HeartbeatReply, error) {
+	if err := n.group.CheckWitness(request.Witness); err != nil {
+		return nil, err
+	}
+	return runner.HandleHeartbeat(request)
+}
+
+func (n *node) handleGatewayHeartbeat(
+	_ context.Context, _ *controller.Runner, report *statusapi.GatewayStatus,
+) (*rpc.Empty, error) {
+	n.gateways.recordReport(*report, time.Now())
+	return nil, nil
+}
+
+func previewChange(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {
+	return runner.PreviewChange(change)
+}
+
+func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rpc.Empty) (*statusapi.Status, error) {
 	// A leader that was replaced without noticing must not report.
 	if err := n.group.ReadBarrier(ctx); err != nil {
 		return nil, err
@@ -71,7 +79,9 @@ func (n *node) assessStop(
 
 // GetView implements controller.Cluster.
 func (n *node) GetView() controller.View {
-	return controller.View{State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings()}
+	return controller.View{
+		State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
+	}
 }
 
 // ProposeChange implements controller.Cluster.

@@ -15,15 +15,20 @@ import (
 // Opening it removes the files that the node takes for its own obsolete ones.
 func checkDirectory(directory string) error {
 	indexDirectory, raftDirectory := filepath.Join(directory, "index"), filepath.Join(directory, "raft")
-	if hasEntry(indexDirectory, "marker.database.") || hasEntry(filepath.Join(raftDirectory, "log"), "marker.manifest.") {
+	if hasEntry(indexDirectory, "marker.database.") ||
+		hasEntry(filepath.Join(raftDirectory, "log"), "marker.manifest.") {
 		return nil
 	}
 	// An interrupted first start leaves these entries, and so does a node whose directory was emptied while it ran.
 	return errors.Join(
 		nodedir.CheckMounted(directory),
 		nodedir.CheckEmpty(vfs.Default, directory, func(name string) bool { return name == "index" || name == "raft" }),
-		nodedir.CheckEmpty(vfs.Default, indexDirectory, func(name string) bool { return strings.HasPrefix(name, "database-0") }),
-		nodedir.CheckEmpty(vfs.Default, raftDirectory, func(name string) bool { return strings.HasPrefix(name, "staged") }),
+		nodedir.CheckEmpty(vfs.Default, indexDirectory, func(name string) bool {
+			return strings.HasPrefix(name, "database-0")
+		}),
+		nodedir.CheckEmpty(vfs.Default, raftDirectory, func(name string) bool {
+			return strings.HasPrefix(name, "staged")
+		}),
 	)
 }
 

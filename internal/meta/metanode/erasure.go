@@ -86,7 +86,9 @@ func (n *node) loadErasureProgress(path string) (progress erasureProgress) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("ignoring the progress of erasure", "file", path, "version", progress.Version, "error", err)
 	}
-	progress = erasureProgress{Version: erasureProgressVersion, Start: n.markErasure(), Index: erasure.Cursor{IsDone: true}}
+	progress = erasureProgress{
+		Version: erasureProgressVersion, Start: n.markErasure(), Index: erasure.Cursor{IsDone: true},
+	}
 	if err := progress.storeProgress(path); err != nil {
 		n.logger.Warn("cannot store the progress of erasure", "error", err)
 	}

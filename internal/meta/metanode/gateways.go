@@ -38,7 +38,9 @@ func (r *gatewayRegistry) recordReport(status statusapi.GatewayStatus, now time.
 	if r.reports == nil {
 		r.reports = map[gatewayID]gatewayReport{}
 	}
-	maps.DeleteFunc(r.reports, func(_ gatewayID, report gatewayReport) bool { return now.Sub(report.receivedAt) > gatewayRetention })
+	maps.DeleteFunc(r.reports, func(_ gatewayID, report gatewayReport) bool {
+		return now.Sub(report.receivedAt) > gatewayRetention
+	})
 	r.reports[gatewayID{status.Name, status.Address}] = gatewayReport{status: status, receivedAt: now}
 }
 

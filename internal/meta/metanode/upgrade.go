@@ -32,7 +32,8 @@ func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 			return
 		}
 		quietCount++
-		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(), checkedAt, n.group.ListMembers(), n.index.GetMap())
+		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(),
+			checkedAt, n.group.ListMembers(), n.index.GetMap())
 		if obstacle == nil && quietCount >= quietUpgradeChecks {
 			obstacle = n.raiseFormat(ctx)
 		}
@@ -61,7 +62,9 @@ func (n *leaderTerm) raiseFormat(ctx context.Context) error {
 }
 
 // findUpgradeObstacle returns why a process of an older release may still be in use, or nil.
-func findUpgradeObstacle(outdated rpc.OutdatedCall, since time.Time, members []statusapi.MetaNodeStatus, placementMap *ring.Map) error {
+func findUpgradeObstacle(
+	outdated rpc.OutdatedCall, since time.Time, members []statusapi.MetaNodeStatus, placementMap *ring.Map,
+) error {
 	if !outdated.Time.Before(since) {
 		return fmt.Errorf("a process of an older release called from %s", outdated.Peer)
 	}

@@ -14,8 +14,11 @@ import (
 func TestLargeFleetIsEvenAfterAJoin(t *testing.T) {
 	for _, nodeCount := range []int{330, 1000} {
 		placementMap, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, ringtest.NewRegistrations(1, nodeCount*10/11)))
-		placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(nodeCount*10/11+1, nodeCount)}))
-		plannedRatio := float64(slices.Max(slices.Collect(maps.Values(countVnodes(placementMap))))*nodeCount) / (65536 * 3)
+		placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, ring.Change{
+			Register: ringtest.NewRegistrations(nodeCount*10/11+1, nodeCount),
+		}))
+		plannedRatio := float64(slices.Max(slices.Collect(maps.Values(countVnodes(placementMap))))*nodeCount) /
+			(65536 * 3)
 		require.Less(t, plannedRatio, 1.005)
 	}
 }

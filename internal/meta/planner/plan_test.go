@@ -51,7 +51,8 @@ func countVnodes(placementMap *ring.Map) map[model.NodeID]int {
 func requireBalanced(t testing.TB, placementMap *ring.Map) {
 	plan, counts := planner.ComputePlan(placementMap), countVnodes(placementMap)
 	for node := range placementMap.Nodes() {
-		require.Less(t, math.Abs(float64(counts[node.ID])-plan.GetTarget(node.ID)), 1.0, "%s has %d vnodes", node.Name, counts[node.ID])
+		require.Less(t, math.Abs(float64(counts[node.ID])-plan.GetTarget(node.ID)), 1.0,
+			"%s has %d vnodes", node.Name, counts[node.ID])
 	}
 	members := planner.ListMembers(placementMap)
 	for _, getLabel := range []func(*ring.Node) string{
@@ -70,7 +71,8 @@ func requireBalanced(t testing.TB, placementMap *ring.Map) {
 				}
 			}
 			// With 2 domains and more than 3 replicas, a limit per domain does not imply the use of all.
-			if expected := min(len(labels), placementMap.ReplicaCount()); len(used) < expected && (expected == placementMap.ReplicaCount() || placementMap.ReplicaCount() <= 3) && !labels[""] {
+			if expected := min(len(labels), placementMap.ReplicaCount()); len(used) < expected &&
+				(expected == placementMap.ReplicaCount() || placementMap.ReplicaCount() <= 3) && !labels[""] {
 				t.Fatalf("partition %d is in domains %v; expected %d domains", partition.ID, used, expected)
 			}
 		}
@@ -88,8 +90,11 @@ func addRacks(registrations []ring.Registration, rackCount int) []ring.Registrat
 
 func TestGrowthFrom300To330MovesOnlyTheNewShare(t *testing.T) {
 	for _, rackCount := range []int{1, 3, 10} {
-		placementMap, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, addRacks(ringtest.NewRegistrations(1, 300), rackCount)))
-		placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: addRacks(ringtest.NewRegistrations(301, 330), rackCount)})
+		placementMap, _ := executePlan(t,
+			ringtest.NewMap(t, 65536, 3, addRacks(ringtest.NewRegistrations(1, 300), rackCount)))
+		placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{
+			Register: addRacks(ringtest.NewRegistrations(301, 330), rackCount),
+		})
 		placementMap, movedCount := executePlan(t, placementMap)
 		movedPercent := 100 * float64(movedCount) / (65536 * 3)
 		t.Logf("%d racks: %.3f%% of vnodes moved", rackCount, movedPercent)
@@ -111,7 +116,8 @@ func TestYearOfChurnDoesNotDrift(t *testing.T) {
 		for _, index := range random.Perm(len(members))[:15] {
 			retiring = append(retiring, members[index].ID)
 		}
-		placementMap = ringtest.ApplyChange(t, ringtest.ApplyChange(t, placementMap, ring.Change{Register: joining}), ring.Change{Retire: retiring})
+		placementMap = ringtest.ApplyChange(t,
+			ringtest.ApplyChange(t, placementMap, ring.Change{Register: joining}), ring.Change{Retire: retiring})
 		var movedCount, minimumCount int
 		placementMap, movedCount = executePlan(t, placementMap)
 		for id, count := range countVnodes(placementMap) {
@@ -129,12 +135,14 @@ func TestRandomClustersConverge(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			replicaCount := []int{1, 2, 3, 3, 3, 5}[random.IntN(6)]
 			nodeCount := max(replicaCount, int(3*math.Pow(1000.0/3, math.Pow(random.Float64(), 2))))
-			rackCount, hostsPerRack, maxWeight := 1+random.IntN(6), 1+random.IntN(1+nodeCount/4), []int{1, 3, 1000}[random.IntN(3)]
+			rackCount, hostsPerRack, maxWeight := 1+random.IntN(6),
+				1+random.IntN(1+nodeCount/4), []int{1, 3, 1000}[random.IntN(3)]
 			drawNodes := func(first, last int) []ring.Registration {
 				registrations := ringtest.NewRegistrations(first, last)
 				for index := range registrations {
 					node := &registrations[index]
-					node.Rack, node.Weight = fmt.Sprint("rack-", random.IntN(rackCount)), uint32(1+random.IntN(maxWeight))
+					node.Rack, node.Weight = fmt.Sprint("rack-", random.IntN(rackCount)),
+						uint32(1+random.IntN(maxWeight))
 					node.Host = fmt.Sprint(node.Rack, "-host-", random.IntN(hostsPerRack))
 				}
 				return registrations
@@ -169,7 +177,8 @@ func TestNoPlanWithFewerThanNMembers(t *testing.T) {
 func TestEveryPeerSharesInARepair(t *testing.T) {
 	placementMap, _ := executePlan(t, ringtest.NewMap(t, 4096, 3, ringtest.NewRegistrations(1, 3)))
 	for number := 4; number <= 30; number++ {
-		placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(number, number)}))
+		placementMap, _ = executePlan(t,
+			ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(number, number)}))
 	}
 	sharedCounts := map[model.NodeID]int{}
 	for partition := range placementMap.Partitions() {
@@ -189,7 +198,8 @@ func BenchmarkComputePlan(b *testing.B) {
 	for _, size := range []struct{ nodeCount, rackCount int }{{6, 1}, {300, 3}, {1000, 3}, {1000, 20}} {
 		created := ringtest.NewMap(b, 65536, 3, addRacks(ringtest.NewRegistrations(1, size.nodeCount), size.rackCount))
 		balanced, _ := executePlan(b, created)
-		joining := addRacks(ringtest.NewRegistrations(size.nodeCount+1, size.nodeCount+1+size.nodeCount/10), size.rackCount)
+		joining := addRacks(ringtest.NewRegistrations(size.nodeCount+1, size.nodeCount+1+size.nodeCount/10),
+			size.rackCount)
 		for _, input := range []struct {
 			name         string
 			placementMap *ring.Map

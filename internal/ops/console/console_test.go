@@ -41,9 +41,11 @@ func sendRequest(handler http.Handler, method, path string) *httptest.ResponseRe
 func TestOnlyReadsWithTheTokenAreServed(t *testing.T) {
 	handler := NewHandler("token", &fakeCluster{})
 	for path, expected := range map[string]int{
-		"/": 403, "/status": 403, "/console.js": 403, "//status": 403, "/toke/status": 403, "/tokens/status": 403, "/other/../token/status": 403,
+		"/": 403, "/status": 403, "/console.js": 403, "//status": 403,
+		"/toke/status": 403, "/tokens/status": 403, "/other/../token/status": 403,
 		"/buckets": 403, "/object?bucket=b&key=k": 403, "/token/buckets": 200, "/token/object?bucket=b&key=k": 404,
-		"/token": 302, "/token/": 200, "/token/status": 200, "/token/console.js": 200, "/token/missing": 404, "/token/../console.go": 400,
+		"/token": 302, "/token/": 200, "/token/status": 200, "/token/console.js": 200,
+		"/token/missing": 404, "/token/../console.go": 400,
 	} {
 		response := sendRequest(handler, http.MethodGet, path)
 		require.Equal(t, expected, response.Code, path)

@@ -43,7 +43,8 @@ func (c *Cluster) Create(options Options) (isCreated bool, err error) {
 	}
 	for _, name := range []string{secretFile, environmentFile, processesFile, certificateFile, keyFile} {
 		if _, err := os.Lstat(c.getPath(name)); err == nil {
-			return false, fmt.Errorf("%s exists and is not part of a cluster; select another directory", c.getPath(name))
+			return false, fmt.Errorf("%s exists and is not part of a cluster; select another directory",
+				c.getPath(name))
 		}
 	}
 	if err := c.writeFile(secretFile, []byte(rpc.GenerateSecret()+"\n")); err != nil {
@@ -64,7 +65,8 @@ func (c *Cluster) Start(ctx context.Context) error {
 		if err := c.startRole(layout, RoleMeta); err != nil {
 			return err
 		}
-		if isNew = !layout.IsInitialized; isNew {
+		isNew = !layout.IsInitialized
+		if isNew {
 			if err := c.initializeCluster(ctx, layout); err != nil {
 				return err
 			}
@@ -119,7 +121,8 @@ func (c *Cluster) startNamedNodes(ctx context.Context, layout *Layout, names []s
 // node waits to be added to the group.
 func (c *Cluster) AddNodes(ctx context.Context, role Role, count int) (names []string, err error) {
 	err = c.UpdateLayout(func(layout *Layout) error {
-		if names, err = layout.addNodes(role, count); err != nil {
+		names, err = layout.addNodes(role, count)
+		if err != nil {
 			return err
 		}
 		return c.startNamedNodes(ctx, layout, names)

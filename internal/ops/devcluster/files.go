@@ -64,7 +64,8 @@ func (c *Cluster) ReadLayout() (*Layout, error) {
 		return nil, fmt.Errorf("parse %s: %w", c.getPath(layoutFile), err)
 	}
 	if layout.Version != layoutVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", c.getPath(layoutFile), layout.Version, layoutVersion)
+		return nil, fmt.Errorf("%s has format version %d, expected %d",
+			c.getPath(layoutFile), layout.Version, layoutVersion)
 	}
 	return &layout, nil
 }
@@ -118,7 +119,8 @@ func (c *Cluster) writeLayout(layout *Layout) error {
 		name, value, _ := strings.Cut(variable, "=")
 		fmt.Fprintf(&exports, "export %s=%s\n", name, shellescape.Quote(value))
 	}
-	return errors.Join(c.writeJSON(layoutFile, layout), c.writeJSON(processesFile, processes), c.writeFile(environmentFile, []byte(exports.String())))
+	return errors.Join(c.writeJSON(layoutFile, layout), c.writeJSON(processesFile, processes),
+		c.writeFile(environmentFile, []byte(exports.String())))
 }
 
 // ListEnvironment returns the NAME=value settings with which S3 clients and admin commands reach the cluster.
@@ -139,7 +141,8 @@ func (c *Cluster) ListEnvironment(layout *Layout) []string {
 		for _, node := range layout.ListNodes(RoleGateway) {
 			secureEndpoints = append(secureEndpoints, "https://"+node.TLSAddress)
 		}
-		variables = append(variables, "S3_HTTPS_ENDPOINTS="+strings.Join(secureEndpoints, ","), "AWS_CA_BUNDLE="+c.GetCertificatePath())
+		variables = append(variables, "S3_HTTPS_ENDPOINTS="+strings.Join(secureEndpoints, ","),
+			"AWS_CA_BUNDLE="+c.GetCertificatePath())
 	}
 	return variables
 }

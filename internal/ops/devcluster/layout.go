@@ -59,7 +59,8 @@ func (o *Options) validate() error {
 	case !slices.Contains([]int{1, 3, 5, 7}, o.MetaNodeCount):
 		return fmt.Errorf("the number of metadata nodes is %d, and must be 1, 3, 5 or 7", o.MetaNodeCount)
 	case o.ReplicaCount < 1 || o.ReplicaCount > o.DataNodeCount:
-		return fmt.Errorf("the number of replicas is %d, and must be from 1 to the number of data nodes, %d", o.ReplicaCount, o.DataNodeCount)
+		return fmt.Errorf("the number of replicas is %d, and must be from 1 to the number of data nodes, %d",
+			o.ReplicaCount, o.DataNodeCount)
 	case o.GatewayCount < 1:
 		return fmt.Errorf("the number of gateways is %d, and must be at least 1", o.GatewayCount)
 	case o.RackCount < 0:
@@ -115,7 +116,10 @@ func newLayout(options Options) (*Layout, error) {
 		return nil, err
 	}
 	key := model.NewAccessKey("", nil)
-	layout := &Layout{Version: layoutVersion, Options: options, AccessKeyID: key.ID, SecretAccessKey: key.Secret, NextPort: options.BasePort}
+	layout := &Layout{
+		Version: layoutVersion, Options: options, AccessKeyID: key.ID,
+		SecretAccessKey: key.Secret, NextPort: options.BasePort,
+	}
 	if err := CheckPortFree(options.BasePort); err != nil {
 		return nil, fmt.Errorf("%w; select another --base-port", err)
 	}
@@ -133,7 +137,8 @@ func newLayout(options Options) (*Layout, error) {
 func (l *Layout) addNodes(role Role, count int) ([]string, error) {
 	existingCount := len(l.ListNodes(role))
 	if count < 0 || existingCount+count > maxNodesPerRole {
-		return nil, fmt.Errorf("cannot add %d %s nodes to %d: the total must not shrink or exceed %d", count, role, existingCount, maxNodesPerRole)
+		return nil, fmt.Errorf("cannot add %d %s nodes to %d: the total must not shrink or exceed %d",
+			count, role, existingCount, maxNodesPerRole)
 	}
 	portsPerNode := 2
 	if role == RoleGateway && l.Options.HTTPS {
@@ -146,7 +151,10 @@ func (l *Layout) addNodes(role Role, count int) ([]string, error) {
 	var names []string
 	for index := range count {
 		number := existingCount + index + 1
-		node := Node{Name: fmt.Sprintf("%s-%d", role, number), Role: role, Address: addresses[index], MonitorAddress: addresses[count+index]}
+		node := Node{
+			Name: fmt.Sprintf("%s-%d", role, number), Role: role,
+			Address: addresses[index], MonitorAddress: addresses[count+index],
+		}
 		if portsPerNode > 2 {
 			node.TLSAddress = addresses[2*count+index]
 		}

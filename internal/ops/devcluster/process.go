@@ -95,14 +95,16 @@ func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 		arguments = append(arguments, "--drain-delay", "0s", "--domain", "localhost")
 	}
 	if node.TLSAddress != "" {
-		arguments = append(arguments, "--tls-listen", node.TLSAddress, "--tls-certificate", c.GetCertificatePath(), "--tls-key", c.GetTLSKeyPath())
+		arguments = append(arguments, "--tls-listen", node.TLSAddress,
+			"--tls-certificate", c.GetCertificatePath(), "--tls-key", c.GetTLSKeyPath())
 	}
 	return slices.Concat(arguments, layout.Options.Arguments[string(node.Role)], layout.Options.Arguments[node.Name])
 }
 
 // startProcess starts a node that is not running. The caller holds the layout's lock.
 func (c *Cluster) startProcess(layout *Layout, node *Node) error {
-	for _, directory := range []string{c.GetNodeDirectory(node.Name), c.getPath(logDirectory), c.getPath(lockDirectory)} {
+	directories := []string{c.GetNodeDirectory(node.Name), c.getPath(logDirectory), c.getPath(lockDirectory)}
+	for _, directory := range directories {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return err
 		}

@@ -116,7 +116,9 @@ func (c *Cluster) ConnectMetadata() (*metaclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return metaclient.New(metaclient.Config{Addresses: layout.ListAddresses(RoleMeta, ""), Credentials: credentials}), nil
+	return metaclient.New(metaclient.Config{
+		Addresses: layout.ListAddresses(RoleMeta, ""), Credentials: credentials,
+	}), nil
 }
 
 // waitForDataNodes returns once the leader lists the named nodes as running members or as retired.
@@ -133,7 +135,8 @@ func (c *Cluster) waitForDataNodes(ctx context.Context, timeout time.Duration, n
 		}
 		hasJoined := map[string]bool{}
 		for _, node := range status.DataNodes {
-			hasJoined[node.Name] = hasJoined[node.Name] || (node.State != "down" && node.State != "dead" && node.State != "replaced")
+			isRunning := node.State != "down" && node.State != "dead" && node.State != "replaced"
+			hasJoined[node.Name] = hasJoined[node.Name] || isRunning
 		}
 		for _, name := range names {
 			if hasJoined[name] {

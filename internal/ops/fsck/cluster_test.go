@@ -56,16 +56,24 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	for id := model.NodeID(1); id <= 4; id++ {
 		c.copies[id] = map[model.BlobID]wire.CopyState{}
 		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) { c.registerNode(server, id) })
-		c.nodes = append(c.nodes, &ring.Node{ID: id, Registration: ring.Registration{Name: fmt.Sprintf("data-%d", id), Address: address, Disk: model.DiskID(id)}})
+		c.nodes = append(c.nodes, &ring.Node{
+			ID: id, Registration: ring.Registration{
+				Name: fmt.Sprintf("data-%d", id), Address: address, Disk: model.DiskID(id),
+			},
+		})
 	}
 	c.setOwners(1, 2, 3)
 	return c
 }
 
 func (c *fakeCluster) setOwners(ids ...model.NodeID) {
-	delta := &ring.Delta{Header: ring.Header{Epoch: 2, PartitionCount: testPartitionCount, ReplicaCount: 3}, Nodes: c.nodes}
+	delta := &ring.Delta{
+		Header: ring.Header{Epoch: 2, PartitionCount: testPartitionCount, ReplicaCount: 3}, Nodes: c.nodes,
+	}
 	for id := range model.PartitionID(testPartitionCount) {
-		delta.Partitions = append(delta.Partitions, &ring.Partition{ID: id, Owners: []ring.Owner{{Node: ids[0]}, {Node: ids[1]}, {Node: ids[2]}}})
+		delta.Partitions = append(delta.Partitions, &ring.Partition{
+			ID: id, Owners: []ring.Owner{{Node: ids[0]}, {Node: ids[1]}, {Node: ids[2]}},
+		})
 	}
 	var err error
 	c.placementMap, err = ring.LoadMap(delta)
@@ -75,7 +83,8 @@ func (c *fakeCluster) setOwners(ids ...model.NodeID) {
 // addCopies stores a new blob on nodes, without telling the index.
 func (c *fakeCluster) addCopies(generation model.Generation, nodes ...model.NodeID) model.BlobID {
 	c.blobCount++
-	id := model.NewBlobID(generation, model.PartitionID(c.blobCount%3*50), testPartitionCount, [12]byte{11: byte(c.blobCount)})
+	id := model.NewBlobID(generation, model.PartitionID(c.blobCount%3*50),
+		testPartitionCount, [12]byte{11: byte(c.blobCount)})
 	for _, node := range nodes {
 		c.copies[node][id] = wire.CopyPresent
 	}
@@ -100,11 +109,14 @@ func (c *fakeCluster) removeCopies(id model.BlobID, nodes ...model.NodeID) {
 }
 
 // listPage returns the first IDs in the set from a position on, and the position of the next page.
-func listPage[Value any](set map[model.BlobID]Value, from wire.CopyPosition, end model.PartitionID, limit int) (page []model.BlobRef, next *wire.CopyPosition) {
+func listPage[Value any](
+	set map[model.BlobID]Value, from wire.CopyPosition, end model.PartitionID, limit int,
+) (page []model.BlobRef, next *wire.CopyPosition) {
 	ids := slices.SortedFunc(maps.Keys(set), model.BlobID.Compare)
 	for partition := from.Partition; partition < end; partition++ {
 		for _, id := range ids {
-			if id.Partition(testPartitionCount) != partition || (partition == from.Partition && id.Compare(from.ID) < 0) {
+			if id.Partition(testPartitionCount) != partition ||
+				(partition == from.Partition && id.Compare(from.ID) < 0) {
 				continue
 			}
 			if len(page) == limit {
@@ -117,31 +129,34 @@ func listPage[Value any](set map[model.BlobID]Value, from wire.CopyPosition, end
 }
 
 func (c *fakeCluster) registerNode(server *rpc.Server, node model.NodeID) {
-	wire.MethodCheckCopies.Handle(server, func(_ context.Context, request *wire.CheckCopiesRequest) (*wire.CheckCopiesResponse, error) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if request.DiskID != model.DiskID(node) {
-			return nil, model.Errorf(model.CodeWrongCluster, "another disk")
-		}
-		if c.beforeCheck != nil {
-			c.beforeCheck()
-			c.beforeCheck = nil
-		}
-		response := &wire.CheckCopiesResponse{}
-		for _, ref := range request.Blobs[:min(len(request.Blobs), testPageSize)] {
-			response.States = append(response.States, c.copies[node][ref.ID])
-		}
-		return response, nil
-	})
-	wire.MethodListCopies.Handle(server, func(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListCopiesResponse, error) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		page, next := listPage(c.copies[node], request.From, request.EndPartition, testPageSize)
-		return &wire.ListCopiesResponse{Blobs: page, Next: next}, nil
-	})
-	wire.MethodReadCopyName.Handle(server, func(_ context.Context, request *wire.ReadCopyNameRequest) (*wire.ReadCopyNameResponse, error) {
-		return &wire.ReadCopyNameResponse{Bucket: "photos", Key: "stored-" + request.ID.String()}, nil
-	})
+	wire.MethodCheckCopies.Handle(server,
+		func(_ context.Context, request *wire.CheckCopiesRequest) (*wire.CheckCopiesResponse, error) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if request.DiskID != model.DiskID(node) {
+				return nil, model.Errorf(model.CodeWrongCluster, "another disk")
+			}
+			if c.beforeCheck != nil {
+				c.beforeCheck()
+				c.beforeCheck = nil
+			}
+			response := &wire.CheckCopiesResponse{}
+			for _, ref := range request.Blobs[:min(len(request.Blobs), testPageSize)] {
+				response.States = append(response.States, c.copies[node][ref.ID])
+			}
+			return response, nil
+		})
+	wire.MethodListCopies.Handle(server,
+		func(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListCopiesResponse, error) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			page, next := listPage(c.copies[node], request.From, request.EndPartition, testPageSize)
+			return &wire.ListCopiesResponse{Blobs: page, Next: next}, nil
+		})
+	wire.MethodReadCopyName.Handle(server,
+		func(_ context.Context, request *wire.ReadCopyNameRequest) (*wire.ReadCopyNameResponse, error) {
+			return &wire.ReadCopyNameResponse{Bucket: "photos", Key: "stored-" + request.ID.String()}, nil
+		})
 }
 
 func (c *fakeCluster) GetTransport() *rpc.Client { return c.transport }
@@ -152,7 +167,9 @@ func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) {
 	return c.placementMap, nil
 }
 
-func (c *fakeCluster) QueryAll(_ context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+func (c *fakeCluster) QueryAll(
+	_ context.Context, queries []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	results := make([]indexquery.QueryResult, len(queries))
@@ -177,12 +194,14 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 			result.Manifests.Next = make([]byte, end)
 		}
 	case query.Resolve != nil:
-		if slices.ContainsFunc(c.manifests, func(m indexquery.Manifest) bool { return m.Version == query.Resolve.Version }) {
+		if slices.ContainsFunc(c.manifests,
+			func(m indexquery.Manifest) bool { return m.Version == query.Resolve.Version }) {
 			result.Object = &model.Object{Version: query.Resolve.Version}
 		}
 	case query.Partition != nil:
 		id := query.Partition.Partition
-		page, next := listPage(c.rows, wire.CopyPosition{Partition: id, ID: query.Partition.From}, id+1, min(query.Partition.Limit, testPageSize))
+		page, next := listPage(c.rows, wire.CopyPosition{Partition: id, ID: query.Partition.From},
+			id+1, min(query.Partition.Limit, testPageSize))
 		result.Partition = &indexquery.PartitionPage{Record: *c.placementMap.GetPartition(id), Blobs: page}
 		if next != nil {
 			result.Partition.Next = &next.ID

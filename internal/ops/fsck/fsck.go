@@ -88,7 +88,9 @@ func (a *audit) reportProgress() {
 }
 
 // runQuery returns the answer to one query, or its error.
-func (a *audit) runQuery(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error) {
+func (a *audit) runQuery(
+	ctx context.Context, query indexquery.Query,
+) (indexquery.QueryResult, indexquery.State, error) {
 	results, state, err := a.index.QueryAll(ctx, []indexquery.Query{query})
 	if err != nil {
 		return indexquery.QueryResult{}, state, err
@@ -101,7 +103,9 @@ func (a *audit) runQuery(ctx context.Context, query indexquery.Query) (indexquer
 
 // runQueries answers queries in groups of groupSize, and passes each result to visit with the index
 // of its query.
-func (a *audit) runQueries(ctx context.Context, queries []indexquery.Query, groupSize int, visit func(int, *indexquery.QueryResult) error) error {
+func (a *audit) runQueries(
+	ctx context.Context, queries []indexquery.Query, groupSize int, visit func(int, *indexquery.QueryResult) error,
+) error {
 	for start := 0; start < len(queries); start += groupSize {
 		results, _, err := a.index.QueryAll(ctx, queries[start:min(start+groupSize, len(queries))])
 		if err != nil {

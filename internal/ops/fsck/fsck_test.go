@@ -26,7 +26,8 @@ func TestEachFaultIsCountedAndNamed(t *testing.T) {
 	c := startFakeCluster(t)
 	c.addObject("empty", 0)
 	c.addObject("intact", 9)
-	lost, reduced, corrupt, misplaced := c.addObject("lost", 2), c.addObject("reduced", 1)[0], c.addObject("corrupt", 1)[0], c.addObject("misplaced", 1)[0]
+	lost, reduced, corrupt, misplaced := c.addObject("lost", 2), c.addObject("reduced", 1)[0],
+		c.addObject("corrupt", 1)[0], c.addObject("misplaced", 1)[0]
 	requireCounts(t, c, 10, counts{objects: 6})
 
 	c.removeCopies(lost[0], 1, 2, 3)

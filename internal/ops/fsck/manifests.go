@@ -50,7 +50,9 @@ func (a *audit) readManifests(ctx context.Context, batches chan<- []indexquery.M
 	var batch []indexquery.Manifest
 	var cursor []byte
 	for batchSize := 0; ; {
-		result, _, err := a.runQuery(ctx, indexquery.Query{Manifests: &indexquery.ManifestsQuery{Cursor: cursor, Limit: wire.MaxAuditCount}})
+		result, _, err := a.runQuery(ctx, indexquery.Query{
+			Manifests: &indexquery.ManifestsQuery{Cursor: cursor, Limit: wire.MaxAuditCount},
+		})
 		if err != nil {
 			return err
 		}
@@ -94,7 +96,8 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 	}
 	suspects := slices.DeleteFunc(objects, func(object checkedObject) bool {
 		return !slices.ContainsFunc(object.blobs, func(blob blobCopies) bool {
-			return blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() || blob.countState(wire.CopyCorrupt) > 0
+			return blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() ||
+				blob.countState(wire.CopyCorrupt) > 0
 		})
 	})
 	return a.recordExistingObjects(ctx, placementMap, suspects)
@@ -112,13 +115,15 @@ func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Ma
 		}
 		a.nodes.checkCopies(ctx, placementMap, blobs, a.options.Deep)
 		previous := placementMap
-		if placementMap, err = a.index.RefreshMap(ctx); err != nil {
+		placementMap, err = a.index.RefreshMap(ctx)
+		if err != nil {
 			break
 		}
 		var moved []*blobCopies
 		for _, blob := range blobs {
 			before, after := previous.LocateBlob(blob.ref.ID), placementMap.LocateBlob(blob.ref.ID)
-			if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() && !slices.Equal(before.ListHolders(), after.ListHolders()) {
+			if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() &&
+				!slices.Equal(before.ListHolders(), after.ListHolders()) {
 				moved = append(moved, blob)
 			}
 		}
@@ -132,7 +137,9 @@ func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Ma
 func (a *audit) recordExistingObjects(ctx context.Context, placementMap *ring.Map, suspects []checkedObject) error {
 	queries := make([]indexquery.Query, len(suspects))
 	for index, suspect := range suspects {
-		queries[index].Resolve = &indexquery.ResolveQuery{Bucket: suspect.manifest.Bucket, Key: suspect.manifest.Key, Version: suspect.manifest.Version}
+		queries[index].Resolve = &indexquery.ResolveQuery{
+			Bucket: suspect.manifest.Bucket, Key: suspect.manifest.Key, Version: suspect.manifest.Version,
+		}
 	}
 	return a.runQueries(ctx, queries, lookupGroupSize, func(index int, result *indexquery.QueryResult) error {
 		if result.Error != nil {
@@ -158,12 +165,15 @@ func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 	}
 	for index := range object.blobs {
 		blob := &object.blobs[index]
-		if nodes := blob.selectNodes(func(state wire.CopyState) bool { return state == wire.CopyCorrupt }); len(nodes) > 0 {
+		if nodes := blob.selectNodes(func(state wire.CopyState) bool {
+			return state == wire.CopyCorrupt
+		}); len(nodes) > 0 {
 			a.report.Corrupt += int64(len(nodes))
 			addFinding(KindCorrupt, blob, nodes)
 		}
 		if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() {
-			addFinding(classifyShortage(placementMap, blob), blob, blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
+			addFinding(classifyShortage(placementMap, blob), blob,
+				blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
 		}
 	}
 	if kinds[KindDangling] {

@@ -40,7 +40,9 @@ func newNodeClient(transport *rpc.Client) *nodeClient {
 }
 
 // callNode returns the node's response, or nil if it gives none.
-func callNode[Request, Response any](ctx context.Context, c *nodeClient, node *ring.Node, method rpc.Method[Request, Response], request *Request) *Response {
+func callNode[Request, Response any](
+	ctx context.Context, c *nodeClient, node *ring.Node, method rpc.Method[Request, Response], request *Request,
+) *Response {
 	c.mutex.Lock()
 	failure, hasFailed := c.failures[node.ID]
 	c.mutex.Unlock()
@@ -126,9 +128,13 @@ func (c *nodeClient) checkCopies(ctx context.Context, placementMap *ring.Map, bl
 	calls.Wait()
 }
 
-func (c *nodeClient) checkCopiesOnNode(ctx context.Context, node *ring.Node, refs []model.BlobRef, states []*wire.CopyState, deep bool) {
+func (c *nodeClient) checkCopiesOnNode(
+	ctx context.Context, node *ring.Node, refs []model.BlobRef, states []*wire.CopyState, deep bool,
+) {
 	for len(refs) > 0 {
-		request := &wire.CheckCopiesRequest{DiskID: node.Disk, Blobs: refs[:min(len(refs), wire.MaxAuditCount)], Deep: deep}
+		request := &wire.CheckCopiesRequest{
+			DiskID: node.Disk, Blobs: refs[:min(len(refs), wire.MaxAuditCount)], Deep: deep,
+		}
 		response := callNode(ctx, c, node, wire.MethodCheckCopies, request)
 		if response == nil {
 			return
@@ -141,9 +147,13 @@ func (c *nodeClient) checkCopiesOnNode(ctx context.Context, node *ring.Node, ref
 }
 
 // listCopies passes to visit each page of the node's copies in a range of partitions.
-func (c *nodeClient) listCopies(ctx context.Context, node *ring.Node, partitions partitionRange, visit func([]model.BlobRef) error) error {
+func (c *nodeClient) listCopies(
+	ctx context.Context, node *ring.Node, partitions partitionRange, visit func([]model.BlobRef) error,
+) error {
 	for from := (&wire.CopyPosition{Partition: partitions.start}); from != nil; {
-		response := callNode(ctx, c, node, wire.MethodListCopies, &wire.ListCopiesRequest{DiskID: node.Disk, From: *from, EndPartition: partitions.end})
+		response := callNode(ctx, c, node, wire.MethodListCopies, &wire.ListCopiesRequest{
+			DiskID: node.Disk, From: *from, EndPartition: partitions.end,
+		})
 		if response == nil {
 			return nil
 		}
@@ -162,7 +172,8 @@ func (c *nodeClient) readName(ctx context.Context, placementMap *ring.Map, blob 
 		if node == nil {
 			continue
 		}
-		if name := callNode(ctx, c, node, wire.MethodReadCopyName, &wire.ReadCopyNameRequest{DiskID: node.Disk, ID: blob.ref.ID}); name != nil {
+		if name := callNode(ctx, c, node, wire.MethodReadCopyName,
+			&wire.ReadCopyNameRequest{DiskID: node.Disk, ID: blob.ref.ID}); name != nil {
 			return name.Bucket, name.Key
 		}
 	}

@@ -47,7 +47,9 @@ func (a *audit) findOrphans(ctx context.Context) error {
 	rangeSize := max(1, min(partitionCount/minRangeCount, rowsPerRange*partitionCount/max(1, a.blobCount)))
 	suspects := suspectSet{}
 	for start := int64(0); start < partitionCount; start += rangeSize {
-		partitions := partitionRange{start: model.PartitionID(start), end: model.PartitionID(min(start+rangeSize, partitionCount))}
+		partitions := partitionRange{
+			start: model.PartitionID(start), end: model.PartitionID(min(start+rangeSize, partitionCount)),
+		}
 		if err := a.scanRange(ctx, partitions, suspects); err != nil {
 			return err
 		}
@@ -94,7 +96,9 @@ func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspec
 		// A retired node may be switched off with whatever it still holds.
 		if node.State != ring.NodeRetired {
 			listings.Go(func() error {
-				return a.nodes.listCopies(ctx, node, partitions, func(page []model.BlobRef) error { return addPage(node.ID, page) })
+				return a.nodes.listCopies(ctx, node, partitions, func(page []model.BlobRef) error {
+					return addPage(node.ID, page)
+				})
 			})
 		}
 	}
@@ -114,7 +118,9 @@ func (a *audit) isDue(id model.BlobID, isIndexed, isHolder bool, floor model.Gen
 func (a *audit) readRows(ctx context.Context, partitions partitionRange) (map[model.BlobID]struct{}, error) {
 	var queries []indexquery.Query
 	for id := partitions.start; id < partitions.end; id++ {
-		queries = append(queries, indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: id, Limit: partitionPageSize}})
+		queries = append(queries, indexquery.Query{
+			Partition: &indexquery.PartitionQuery{Partition: id, Limit: partitionPageSize},
+		})
 	}
 	rows := map[model.BlobID]struct{}{}
 	for len(queries) > 0 {
@@ -127,7 +133,11 @@ func (a *audit) readRows(ctx context.Context, partitions partitionRange) (map[mo
 				rows[ref.ID] = struct{}{}
 			}
 			if next := result.Partition.Next; next != nil {
-				unfinished = append(unfinished, indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: queries[index].Partition.Partition, From: *next, Limit: partitionPageSize}})
+				unfinished = append(unfinished, indexquery.Query{
+					Partition: &indexquery.PartitionQuery{
+						Partition: queries[index].Partition.Partition, From: *next, Limit: partitionPageSize,
+					},
+				})
 			}
 			return nil
 		})
@@ -171,7 +181,10 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 		a.report.Orphans += int64(len(blob.nodes))
 		if a.reserveFinding(KindOrphan) {
 			bucket, key := a.nodes.readName(ctx, placement, blob)
-			a.report.Findings = append(a.report.Findings, Finding{Kind: KindOrphan, Bucket: bucket, Key: key, Blob: id.String(), Nodes: getNodeNames(placement, blob.nodes)})
+			a.report.Findings = append(a.report.Findings, Finding{
+				Kind: KindOrphan, Bucket: bucket, Key: key, Blob: id.String(),
+				Nodes: getNodeNames(placement, blob.nodes),
+			})
 		}
 	}
 	return nil
@@ -189,9 +202,14 @@ func (a *audit) dropRecentlyPurged(ctx context.Context, placement *ring.Map, sus
 	}
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
-	for generation := state.Generation - min(state.Generation, collectionGenerations); generation <= state.Generation; generation++ {
+	firstGeneration := state.Generation - min(state.Generation, collectionGenerations)
+	for generation := firstGeneration; generation <= state.Generation; generation++ {
 		for after := (*model.BlobID)(nil); ; {
-			result, _, err := a.runQuery(ctx, indexquery.Query{Deletions: &indexquery.DeletionsQuery{Generation: generation, Partitions: partitions, After: after, Limit: wire.MaxAuditCount}})
+			result, _, err := a.runQuery(ctx, indexquery.Query{
+				Deletions: &indexquery.DeletionsQuery{
+					Generation: generation, Partitions: partitions, After: after, Limit: wire.MaxAuditCount,
+				},
+			})
 			if err != nil {
 				return err
 			}
@@ -214,7 +232,9 @@ func (a *audit) recheckSuspects(ctx context.Context, placement *ring.Map, suspec
 	a.nodes.checkCopies(ctx, placement, blobs, false)
 	queries := make([]indexquery.Query, len(blobs))
 	for index, blob := range blobs {
-		queries[index].Partition = &indexquery.PartitionQuery{Partition: blob.ref.ID.Partition(placement.PartitionCount()), From: blob.ref.ID, Limit: 1}
+		queries[index].Partition = &indexquery.PartitionQuery{
+			Partition: blob.ref.ID.Partition(placement.PartitionCount()), From: blob.ref.ID, Limit: 1,
+		}
 	}
 	return a.runQueries(ctx, queries, lookupGroupSize, func(index int, result *indexquery.QueryResult) error {
 		if result.Error != nil {
@@ -223,7 +243,9 @@ func (a *audit) recheckSuspects(ctx context.Context, placement *ring.Map, suspec
 		blob, page := blobs[index], result.Partition
 		blob.nodes = blob.selectNodes(isStored)
 		if len(page.Blobs) > 0 && page.Blobs[0].ID == blob.ref.ID {
-			blob.nodes = slices.DeleteFunc(blob.nodes, func(node model.NodeID) bool { return page.Record.IsHolder(node) || !a.report.CollectionEnabled })
+			blob.nodes = slices.DeleteFunc(blob.nodes, func(node model.NodeID) bool {
+				return page.Record.IsHolder(node) || !a.report.CollectionEnabled
+			})
 		}
 		if len(blob.nodes) == 0 {
 			delete(suspects, blob.ref.ID)

@@ -74,6 +74,7 @@ func (a *audit) reserveFinding(kind Kind) bool {
 
 func sortFindings(findings []Finding) {
 	slices.SortFunc(findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Blob, b.Blob))
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Bucket, b.Bucket),
+			cmp.Compare(a.Key, b.Key), cmp.Compare(a.Blob, b.Blob))
 	})
 }

@@ -95,7 +95,9 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	for _, written := range multipartUploads {
 		uploads = append(uploads, assembleMultipart(written)...)
 	}
-	slices.SortFunc(uploads, func(a, b *upload) int { return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id)) })
+	slices.SortFunc(uploads, func(a, b *upload) int {
+		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id))
+	})
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
 	return slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
 		return !slices.ContainsFunc(u.pieces, func(p *piece) bool { return p.isLost(lineage) })
@@ -103,19 +105,25 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 }
 
 func newObject(last *seal.Descriptor, pieces []*piece) *upload {
-	return &upload{id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, summary: last.Summary, writtenAt: last.WrittenAt}
+	return &upload{
+		id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, summary: last.Summary, writtenAt: last.WrittenAt,
+	}
 }
 
 func splitIntoFragments(written transfer) (fragments []*upload) {
 	for _, found := range written {
 		descriptor := found.descriptor
-		position := fmt.Sprintf("request-%016x-offset-%012d", descriptor.Transfer, int64(descriptor.Index)*model.MaxContentSize)
+		position := fmt.Sprintf("request-%016x-offset-%012d",
+			descriptor.Transfer, int64(descriptor.Index)*model.MaxContentSize)
 		if descriptor.Upload != 0 {
-			position = fmt.Sprintf("upload-%016x-part-%05d-%s", uint64(descriptor.Upload), descriptor.PartNumber, position)
+			position = fmt.Sprintf("upload-%016x-part-%05d-%s",
+				uint64(descriptor.Upload), descriptor.PartNumber, position)
 		}
 		if found.getSize() > 0 {
 			id := fmt.Sprintf("%016x-%d", descriptor.Transfer, descriptor.Index)
-			fragments = append(fragments, &upload{id: id, pieces: []*piece{found}, position: position, writtenAt: descriptor.WrittenAt})
+			fragments = append(fragments, &upload{
+				id: id, pieces: []*piece{found}, position: position, writtenAt: descriptor.WrittenAt,
+			})
 		}
 	}
 	return fragments
@@ -124,7 +132,9 @@ func splitIntoFragments(written transfer) (fragments []*upload) {
 // assembleMultipart returns the object that a multipart upload became, or else its fragments. The
 // parts that a completion replaced or left out are what the client discarded.
 func assembleMultipart(written []transfer) (uploads []*upload) {
-	slices.SortFunc(written, func(a, b transfer) int { return cmp.Compare(b.getDescriptor().WrittenAt, a.getDescriptor().WrittenAt) })
+	slices.SortFunc(written, func(a, b transfer) int {
+		return cmp.Compare(b.getDescriptor().WrittenAt, a.getDescriptor().WrittenAt)
+	})
 	parts := map[int][]transfer{}
 	for _, candidate := range slices.Backward(written) {
 		if last := candidate.getDescriptor(); last.PartNumber != 0 && candidate.isWhole() {
@@ -206,7 +216,8 @@ func selectParts(completion *seal.Descriptor, parts map[int][]transfer) (pieces 
 func assembleUnsealed(pieces []*piece, hasSealedFragments bool) (uploads []*upload) {
 	slices.SortFunc(pieces, func(a, b *piece) int { return a.records[0].Ref.ID.Compare(b.records[0].Ref.ID) })
 	mayBeSplit := slices.ContainsFunc(pieces, func(p *piece) bool {
-		return p.getSize() == model.MaxContentSize || p.getSize() >= minPartSize && (len(pieces) > 1 || hasSealedFragments)
+		return p.getSize() == model.MaxContentSize ||
+			p.getSize() >= minPartSize && (len(pieces) > 1 || hasSealedFragments)
 	})
 	for _, found := range pieces {
 		ref := found.records[0].Ref

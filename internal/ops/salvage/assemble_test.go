@@ -29,7 +29,8 @@ func (d *disk) addRecord(size int, descriptor *seal.Descriptor) model.Seal {
 	cipher := seal.GenerateCipher(&testKey, size)
 	if descriptor != nil {
 		descriptor.WrittenAt = int64(1 + len(d.records))
-		stored.Ref.Size, stored.Descriptor = uint32(model.ComputeSealedSize(size)), cipher.SealDescriptor(descriptor, "photos", "key")
+		stored.Ref.Size, stored.Descriptor = uint32(model.ComputeSealedSize(size)),
+			cipher.SealDescriptor(descriptor, "photos", "key")
 	}
 	d.records = append(d.records, record{StoredRecord: stored})
 	return cipher.GetSeal()
@@ -37,7 +38,9 @@ func (d *disk) addRecord(size int, descriptor *seal.Descriptor) model.Seal {
 
 func (d *disk) addPart(number int, content string) {
 	summary := &model.Object{MD5: md5.Sum([]byte(content))}
-	d.addRecord(len(content), &seal.Descriptor{Transfer: rand.Uint64(), Upload: 9, PartNumber: number, Summary: summary})
+	d.addRecord(len(content), &seal.Descriptor{
+		Transfer: rand.Uint64(), Upload: 9, PartNumber: number, Summary: summary,
+	})
 }
 
 func (d *disk) addCompletion(partBits byte, contents ...string) {
@@ -47,7 +50,8 @@ func (d *disk) addCompletion(partBits byte, contents ...string) {
 		digests = append(digests, digest[:]...)
 	}
 	d.addRecord(0, &seal.Descriptor{
-		Transfer: rand.Uint64(), Upload: 9, CompletedParts: []byte{partBits}, Summary: &model.Object{MD5: md5.Sum(digests)},
+		Transfer: rand.Uint64(), Upload: 9, CompletedParts: []byte{partBits},
+		Summary: &model.Object{MD5: md5.Sum(digests)},
 	})
 }
 

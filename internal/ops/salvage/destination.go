@@ -65,7 +65,9 @@ func (u *upload) buildVersion(bucket *model.Bucket, key string) Version {
 	if u.summary != nil {
 		original := u.summary.Attributes
 		// An object that was copied back from an earlier salvage has that salvage's metadata.
-		headers = slices.DeleteFunc(slices.Clone(original.Headers), func(header model.Pair) bool { return strings.HasPrefix(header.Name, metadataPrefix) })
+		headers = slices.DeleteFunc(slices.Clone(original.Headers), func(header model.Pair) bool {
+			return strings.HasPrefix(header.Name, metadataPrefix)
+		})
 		version.Attributes.Tags, version.ChecksumAlgorithm = original.Tags, u.summary.Checksum.Algorithm
 		addHeader(metadataPrefix+"etag", u.summary.FormatETag())
 		if original.IsPublic {
@@ -100,9 +102,11 @@ func (s *salvager) ensureBucket(ctx context.Context, name string) (*model.Bucket
 	case err != nil:
 		return nil, err
 	case bucket == nil || bucket.Creator != bucketCreator:
-		return nil, fmt.Errorf("salvage did not create the bucket %q, and does not write to it; move its objects and delete it", name)
+		return nil, fmt.Errorf(
+			"salvage did not create the bucket %q, and does not write to it; move its objects and delete it", name)
 	case bucket.Versioning != model.VersioningEnabled:
-		return nil, fmt.Errorf("the bucket %q does not have versioning enabled, so a write could replace an object", name)
+		return nil, fmt.Errorf("the bucket %q does not have versioning enabled, so a write could replace an object",
+			name)
 	}
 	return resolution.Bucket, nil
 }

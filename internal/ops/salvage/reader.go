@@ -58,11 +58,14 @@ func (s *salvager) readPiece(ctx context.Context, selected *piece) (*buffer.Buff
 	return nil, failures
 }
 
-func (s *salvager) readCopy(ctx context.Context, node *ring.Node, ref model.BlobRef, blobSeal model.Seal) (*buffer.Buffer, error) {
+func (s *salvager) readCopy(
+	ctx context.Context, node *ring.Node, ref model.BlobRef, blobSeal model.Seal,
+) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := &wire.GetBlobRequest{DiskID: node.Disk, ID: ref.ID, CRC: ref.CRC, Length: ref.Size}
-	_, data, err := wire.MethodGetBlob.WithLane(rpc.LaneBackground).CallWithPayload(ctx, s.index.GetTransport(), node.Address, request, nil)
+	_, data, err := wire.MethodGetBlob.WithLane(rpc.LaneBackground).
+		CallWithPayload(ctx, s.index.GetTransport(), node.Address, request, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -79,8 +79,10 @@ type Report struct {
 }
 
 // errFormatLacksDataKeys ends a run whose sealed uploads would all look unreadable, and be offered for discarding.
-var errFormatLacksDataKeys = errors.New("the disks hold encrypted uploads, but the restored index has format 1 and cannot take " +
-	"their data keys yet; the leader raises the format 10 s after the last node that is down has started, retired or become dead")
+var errFormatLacksDataKeys = errors.New(
+	"the disks hold encrypted uploads, but the restored index has format 1 and cannot take " +
+		"their data keys yet; the leader raises the format 10 s after the last node that is down has " +
+		"started, retired or become dead")
 
 type salvager struct {
 	Options
@@ -132,14 +134,16 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 
 // loadCluster reads the nodes, and the data keys after the nodes have imported theirs.
 func (s *salvager) loadCluster(ctx context.Context) (err error) {
-	if s.placementMap, err = s.index.RefreshMap(ctx); err != nil {
+	s.placementMap, err = s.index.RefreshMap(ctx)
+	if err != nil {
 		return err
 	}
 	for node := range s.placementMap.Nodes() {
 		s.reachableNodes[node.ID] = node
 	}
 	if len(s.reachableNodes) == 0 {
-		return errors.New("no data node has registered yet; start all of them, and wait until `photostore status` lists them")
+		return errors.New(
+			"no data node has registered yet; start all of them, and wait until `photostore status` lists them")
 	}
 	s.report = Report{Buckets: []string{}, Failures: []string{}, UnreachableNodes: map[string]string{}}
 	var isImportRefused atomic.Bool
@@ -210,7 +214,9 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 // collectPieces opens the descriptors of one key's records, merges the records that have the same
 // content, and drops those whose content a version in the index has. A failure describes a blob that
 // the index lacks and that cannot be identified.
-func collectPieces(records []record, indexed []*model.Object, keys map[model.DataKeyID]*model.DataKey) (pieces []*piece, failures []error) {
+func collectPieces(
+	records []record, indexed []*model.Object, keys map[model.DataKeyID]*model.DataKey,
+) (pieces []*piece, failures []error) {
 	// content identifies a sealed blob by its salt, and another by its size and CRC.
 	type content struct {
 		seal      model.Seal
@@ -248,12 +254,14 @@ func openRecord(stored record, keys map[model.DataKeyID]*model.DataKey) (opened 
 	if len(stored.Descriptor) == 0 {
 		return opened, nil
 	}
-	if opened.seal, err = seal.ParseSeal(stored.Descriptor); err != nil {
+	opened.seal, err = seal.ParseSeal(stored.Descriptor)
+	if err != nil {
 		return nil, err
 	}
 	key := keys[opened.seal.Key]
 	if key == nil {
-		return nil, fmt.Errorf("data key %s is not in the index; `photostore data-key sync` shows which disks hold it", opened.seal.Key)
+		return nil, fmt.Errorf("data key %s is not in the index; `photostore data-key sync` shows which disks hold it",
+			opened.seal.Key)
 	}
 	cipher := seal.NewCipher(key, opened.seal, int(opened.getSize()))
 	opened.descriptor, err = cipher.OpenDescriptor(stored.Descriptor, stored.Bucket, stored.Key)

@@ -80,12 +80,16 @@ func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 				return err
 			}
 		}
-		s.reportProgress(func(progress *Progress) { progress.ScannedShare = float64(start+step) / float64(partitionCount) })
+		s.reportProgress(func(progress *Progress) {
+			progress.ScannedShare = float64(start+step) / float64(partitionCount)
+		})
 	}
 	return nil
 }
 
-func (s *salvager) scanRange(ctx context.Context, start, end model.PartitionID, unlinked blobSet) (map[model.BlobID]*record, error) {
+func (s *salvager) scanRange(
+	ctx context.Context, start, end model.PartitionID, unlinked blobSet,
+) (map[model.BlobID]*record, error) {
 	indexed, err := s.listIndexedBlobs(ctx, start, end)
 	if err != nil {
 		return nil, err
@@ -123,13 +127,17 @@ func (s *salvager) listCopies(
 	ctx context.Context, node *ring.Node, start, end model.PartitionID, isSelected func(model.BlobID) bool,
 ) (positions []wire.CopyPosition, err error) {
 	for from := (&wire.CopyPosition{Partition: start}); from != nil; {
-		page, err := callNode(ctx, s, node, wire.MethodListCopies, &wire.ListCopiesRequest{DiskID: node.Disk, From: *from, EndPartition: end})
+		page, err := callNode(ctx, s, node, wire.MethodListCopies, &wire.ListCopiesRequest{
+			DiskID: node.Disk, From: *from, EndPartition: end,
+		})
 		if err != nil {
 			return nil, err
 		}
 		for _, ref := range page.Blobs {
 			if isSelected(ref.ID) {
-				positions = append(positions, wire.CopyPosition{Partition: ref.ID.Partition(s.placementMap.PartitionCount()), ID: ref.ID})
+				positions = append(positions, wire.CopyPosition{
+					Partition: ref.ID.Partition(s.placementMap.PartitionCount()), ID: ref.ID,
+				})
 			}
 		}
 		from = page.Next
@@ -139,7 +147,9 @@ func (s *salvager) listCopies(
 
 // readRecords visits the records at positions, and some that follow them. The blobs that are newer
 // than a backup are at the end of their partitions, so few others are read.
-func (s *salvager) readRecords(ctx context.Context, node *ring.Node, positions []wire.CopyPosition, visit func(wire.StoredRecord)) error {
+func (s *salvager) readRecords(
+	ctx context.Context, node *ring.Node, positions []wire.CopyPosition, visit func(wire.StoredRecord),
+) error {
 	for len(positions) > 0 {
 		from := positions[0]
 		request := &wire.ListCopiesRequest{DiskID: node.Disk, From: from, EndPartition: from.Partition + 1}
@@ -150,7 +160,8 @@ func (s *salvager) readRecords(ctx context.Context, node *ring.Node, positions [
 		for _, stored := range page.Records {
 			visit(stored)
 		}
-		for len(positions) > 0 && positions[0].Partition == from.Partition && (page.Next == nil || positions[0].ID.Compare(page.Next.ID) < 0) {
+		for len(positions) > 0 && positions[0].Partition == from.Partition &&
+			(page.Next == nil || positions[0].ID.Compare(page.Next.ID) < 0) {
 			positions = positions[1:]
 		}
 	}
@@ -177,7 +188,9 @@ func (s *salvager) listUnlinkedBlobs(ctx context.Context) (blobSet, error) {
 func (s *salvager) listIndexedBlobs(ctx context.Context, start, end model.PartitionID) (blobSet, error) {
 	var pending []indexquery.Query
 	addQuery := func(partition model.PartitionID, from model.BlobID) {
-		pending = append(pending, indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: partition, From: from, Limit: rowsPerPage}})
+		pending = append(pending, indexquery.Query{
+			Partition: &indexquery.PartitionQuery{Partition: partition, From: from, Limit: rowsPerPage},
+		})
 	}
 	for partition := start; partition < end; partition++ {
 		addQuery(partition, model.BlobID{})

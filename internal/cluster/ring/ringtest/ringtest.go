@@ -34,7 +34,9 @@ func NewMap(t require.TestingT, partitionCount, replicaCount int, registrations 
 
 // NewEnvironment returns that of a new cluster in which either all partitions are empty, or none.
 func NewEnvironment(isEmpty bool) ring.Environment {
-	return ring.Environment{Format: model.NewestFormat, IsPartitionEmpty: func(model.PartitionID) bool { return isEmpty }}
+	return ring.Environment{
+		Format: model.NewestFormat, IsPartitionEmpty: func(model.PartitionID) bool { return isEmpty },
+	}
 }
 
 // ApplyChange applies a change that must succeed, as if every partition held blobs.

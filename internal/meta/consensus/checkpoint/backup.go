@@ -144,7 +144,9 @@ func readManifest(fileSystem vfs.FS, directory string) (*Backup, error) {
 	return &backup, nil
 }
 
-func computeChecksum(ctx context.Context, fileSystem vfs.FS, directory string, file wire.CheckpointFile) (uint64, error) {
+func computeChecksum(
+	ctx context.Context, fileSystem vfs.FS, directory string, file wire.CheckpointFile,
+) (uint64, error) {
 	hash := crc64nvme.New()
 	err := copyChunks(ctx, newLocalReader(fileSystem, directory), file, hash)
 	return hash.Sum64(), err

@@ -52,14 +52,16 @@ func startTestServer(t *testing.T) *testServer {
 	credentials := rpctest.NewCredentials(t)
 	server.client = rpctest.NewClient(t, credentials)
 	_, server.address = rpctest.StartServer(t, credentials, func(rpcServer *rpc.Server) {
-		wire.MethodOpenCheckpoint.Handle(rpcServer, func(_ context.Context, request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
-			return server.source.Open(request.ResumedID)
-		})
-		wire.MethodReadCheckpoint.HandleInline(rpcServer, func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-			chunk, err := server.source.Read(request)
-			server.readBytes.Add(int64(chunk.Len()))
-			responder.Respond(nil, chunk, err)
-		})
+		wire.MethodOpenCheckpoint.Handle(rpcServer,
+			func(_ context.Context, request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
+				return server.source.Open(request.ResumedID)
+			})
+		wire.MethodReadCheckpoint.HandleInline(rpcServer,
+			func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+				chunk, err := server.source.Read(request)
+				server.readBytes.Add(int64(chunk.Len()))
+				responder.Respond(nil, chunk, err)
+			})
 	})
 	return server
 }
@@ -89,7 +91,8 @@ func TestFetchResumesAfterCrashAtEachStep(t *testing.T) {
 	var crashedDisks []*vfs.MemFS
 	observed := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+			crashedDisks = append(crashedDisks,
+				disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		}
 		return nil
 	}))

@@ -120,10 +120,12 @@ func writeAtomically(fileSystem vfs.FS, path string, write func(io.Writer) error
 	}
 	// Writing back in steps keeps one large sync from delaying the log's syncs on the same disk.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
-	if err = write(file); err == nil {
+	err = write(file)
+	if err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(partialPath, path); err != nil {

@@ -48,7 +48,9 @@ type lease struct {
 func NewSource(
 	fileSystem vfs.FS, directory string, create func(directory string) (model.AppliedPosition, error),
 ) (*Source, error) {
-	source := &Source{fileSystem: fileSystem, directory: directory, create: create, leases: map[wire.CheckpointID]*lease{}}
+	source := &Source{
+		fileSystem: fileSystem, directory: directory, create: create, leases: map[wire.CheckpointID]*lease{},
+	}
 	return source, errors.Join(fileSystem.RemoveAll(directory), fileSystem.MkdirAll(directory, directoryMode))
 }
 
@@ -65,7 +67,8 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	checkpoint := &wire.Checkpoint{ID: wire.CheckpointID(model.DrawID())}
 	directory := s.getDirectory(checkpoint.ID)
 	var err error
-	if checkpoint.Position, err = s.create(directory); err == nil {
+	checkpoint.Position, err = s.create(directory)
+	if err == nil {
 		checkpoint.Files, err = listFiles(s.fileSystem, directory)
 	}
 	if err != nil {
@@ -81,7 +84,8 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 func (s *Source) Read(request *wire.ReadCheckpointRequest) (*buffer.Buffer, error) {
 	checkpoint := s.renewLease(request.ID)
 	if checkpoint == nil {
-		return nil, model.Errorf(model.CodeNotFound, "checkpoint %d has expired, or its member was restarted", request.ID)
+		return nil, model.Errorf(model.CodeNotFound,
+			"checkpoint %d has expired, or its member was restarted", request.ID)
 	}
 	isListed := slices.ContainsFunc(checkpoint.Files,
 		func(file wire.CheckpointFile) bool { return file.Name == request.Name })

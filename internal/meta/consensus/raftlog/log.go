@@ -139,7 +139,8 @@ func (l *Log) Append(state State, entries []*raftpb.Entry, mustSync bool) error 
 			return err
 		}
 	}
-	if err := batch.Set([]byte(stateKey), codec.Marshal(storedState{Version: formatVersion, State: state}), nil); err != nil {
+	if err := batch.Set([]byte(stateKey),
+		codec.Marshal(storedState{Version: formatVersion, State: state}), nil); err != nil {
 		return err
 	}
 	if err := batch.Commit(&pebble.WriteOptions{Sync: mustSync}); err != nil {

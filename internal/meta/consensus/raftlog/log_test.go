@@ -28,7 +28,10 @@ func openTestLog(t *testing.T, fileSystem vfs.FS) (*Log, State) {
 func buildEntries(term, firstIndex uint64, count, size int) []*raftpb.Entry {
 	entries := make([]*raftpb.Entry, count)
 	for offset := range entries {
-		entries[offset] = &raftpb.Entry{Term: new(term), Index: new(firstIndex + uint64(offset)), Type: raftpb.EntryNormal.Enum(), Data: make([]byte, size)}
+		entries[offset] = &raftpb.Entry{
+			Term: new(term), Index: new(firstIndex + uint64(offset)),
+			Type: raftpb.EntryNormal.Enum(), Data: make([]byte, size),
+		}
 	}
 	return entries
 }
@@ -50,7 +53,8 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 			require.NoError(t, errors.Join(log.Truncate(index), expected.Compact(index)))
 		case draw < 17:
 			snapshot := &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: new(term), Index: new(index)}}
-			require.NoError(t, errors.Join(log.Reset(model.NewHistory(model.EntryID{Term: term, Index: index})), expected.ApplySnapshot(snapshot)))
+			require.NoError(t, errors.Join(log.Reset(model.NewHistory(model.EntryID{Term: term, Index: index})),
+				expected.ApplySnapshot(snapshot)))
 		default:
 			require.NoError(t, log.Append(State{Term: term}, nil, true))
 			disk = disk.CrashClone(vfs.CrashCloneCfg{})

@@ -110,7 +110,8 @@ func (c *cluster) addEmptyNode() *member {
 
 func (c *cluster) start(members ...*member) {
 	for _, m := range members {
-		logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("node", m.name)
+		logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).
+			With("node", m.name)
 		var fileSystem vfs.FS = m.disk
 		if m.injector != nil {
 			fileSystem = errorfs.Wrap(m.disk, m.injector)
@@ -120,7 +121,9 @@ func (c *cluster) start(members ...*member) {
 		require.NoError(c.t, err)
 		m.storage, err = replica.OpenStorage(fileSystem, "raft", m.machine, logger)
 		require.NoError(c.t, err)
-		m.core = replica.NewCore(replica.Config{Name: m.name, Address: m.name, Random: c.random, Logger: logger, IsDisposable: isMaintenance}, m.storage)
+		m.core = replica.NewCore(replica.Config{
+			Name: m.name, Address: m.name, Random: c.random, Logger: logger, IsDisposable: isMaintenance,
+		}, m.storage)
 		c.dispatchOutput(m)
 	}
 }
@@ -158,7 +161,9 @@ func (c *cluster) dispatchOutput(m *member) {
 		receiver, message := c.findMember(envelope.Address), proto.CloneOf(envelope.Message)
 		c.messageCounts[message.GetType()]++
 		c.sentEntryCount += len(message.GetEntries())
-		c.packets = append(c.packets, packet{sender: m, receiver: receiver, deliver: func() { receiver.core.Step(m.name, message) }})
+		c.packets = append(c.packets, packet{
+			sender: m, receiver: receiver, deliver: func() { receiver.core.Step(m.name, message) },
+		})
 	}
 	// A reply reaches only the process that asked.
 	sendReply := func(sender *member, deliver func()) {
@@ -292,7 +297,8 @@ func (c *cluster) waitUntil(description string, condition func() bool) int {
 func (c *cluster) findLeader() *member {
 	var leader *member
 	for _, m := range c.listRunning() {
-		if status := m.core.GetStatus(); status.IsLeader && (leader == nil || status.Term > leader.core.GetStatus().Term) {
+		if status := m.core.GetStatus(); status.IsLeader &&
+			(leader == nil || status.Term > leader.core.GetStatus().Term) {
 			leader = m
 		}
 	}

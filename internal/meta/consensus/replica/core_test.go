@@ -48,7 +48,8 @@ func TestFailoverTicks(t *testing.T) {
 		for range size {
 			leader := c.waitForLeader()
 			leader.isPaused = true
-			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 7, "frozen leader")
+			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }),
+				7, "frozen leader")
 			c.runTicks(ticksPerSecond) // A leader that returns sooner lengthens the timeout.
 			leader.isPaused = false
 			c.commit(1)
@@ -56,7 +57,8 @@ func TestFailoverTicks(t *testing.T) {
 
 			leader = c.waitForLeader()
 			c.crash(leader)
-			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }), 5, "killed leader")
+			require.LessOrEqual(t, c.waitUntil("failover", func() bool { return c.findLeader() != nil }),
+				5, "killed leader")
 			c.start(leader)
 			c.requireConverged()
 		}
@@ -126,7 +128,9 @@ func TestStalledLeaderTransfersLeadership(t *testing.T) {
 	stalled := c.waitForLeader()
 	stalled.isDiskStalled = true
 	c.startProposal(stalled)
-	ticks := c.waitUntil("another member leads", func() bool { return c.findLeader() != nil && c.findLeader() != stalled })
+	ticks := c.waitUntil("another member leads", func() bool {
+		return c.findLeader() != nil && c.findLeader() != stalled
+	})
 	require.Less(t, ticks, 2*ticksPerSecond)
 	c.commit(1)
 	read := c.startRead(stalled)
@@ -243,7 +247,9 @@ func TestLeaderStaysWhenAllAppliesAreSlow(t *testing.T) {
 
 	leader.isApplyStalled = true
 	c.startProposal(leader)
-	ticks := c.waitUntil("another member leads", func() bool { return c.findLeader() != nil && c.findLeader() != leader })
+	ticks := c.waitUntil("another member leads", func() bool {
+		return c.findLeader() != nil && c.findLeader() != leader
+	})
 	require.Less(t, ticks, 3*ticksPerSecond)
 }
 

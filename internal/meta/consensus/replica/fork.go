@@ -149,7 +149,8 @@ func (c *Core) compareFences(report wire.MemberReport, peerHistory model.History
 	fence := c.state.Fence
 	mayHoldEntry := !report.LastEntry.IsBefore(fence.MissingEntry) && !peerHistory.Contradicts(fence.MissingEntry)
 	if fence.IsSet() && !fence.IsFork && mayHoldEntry {
-		c.config.Logger.Warn("a member holds the missing log entry; this member is no longer fenced", "member", report.Name)
+		c.config.Logger.Warn("a member holds the missing log entry; this member is no longer fenced",
+			"member", report.Name)
 		c.state.Fence = model.Fence{}
 		c.issueTask(AppendTask{mustSync: true})
 	}
@@ -158,7 +159,8 @@ func (c *Core) compareFences(report wire.MemberReport, peerHistory model.History
 // fenceIfContradicted applies rule 3 to an entry that is known to be committed.
 func (c *Core) fenceIfContradicted(committed model.EntryID) {
 	// Release 0.1.0 can reuse a term after a rollback. A leader holds every entry of its own term.
-	exceedsOwnTerm := c.role == raft.StateLeader && committed.Term == c.state.Term && committed.Index > c.lastEntry.Index
+	exceedsOwnTerm := c.role == raft.StateLeader &&
+		committed.Term == c.state.Term && committed.Index > c.lastEntry.Index
 	if exceedsOwnTerm || c.getCommittedHistory().Contradicts(committed) {
 		c.setFence(model.Fence{MissingEntry: committed, IsFork: true})
 	}
@@ -303,7 +305,8 @@ func (c *Core) DiscardState() error {
 
 func (c *Core) checkLeaderless() error {
 	if c.leader != raft.None || c.recovery.isBootstrapping {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s belongs to a group that has a leader", c.config.Name)
+		return model.Errorf(model.CodeInvalidRequest,
+			"metadata node %s belongs to a group that has a leader", c.config.Name)
 	}
 	return nil
 }

@@ -78,12 +78,14 @@ type Status struct {
 func (c *Core) GetStatus() Status {
 	checksums, applied := &c.health.checksums, c.record.Applied
 	return Status{
-		IsInitialized:     c.record.Group != 0,
-		IsLeader:          c.isEstablishedLeader(),
-		Leader:            c.getAddress(c.leader),
-		LeaderName:        c.getMemberName(c.leader),
-		Term:              c.state.Term,
-		Witness:           model.Witness{Group: c.record.Group, Term: applied.Term, Index: model.LogIndex(applied.Index)},
+		IsInitialized: c.record.Group != 0,
+		IsLeader:      c.isEstablishedLeader(),
+		Leader:        c.getAddress(c.leader),
+		LeaderName:    c.getMemberName(c.leader),
+		Term:          c.state.Term,
+		Witness: model.Witness{
+			Group: c.record.Group, Term: applied.Term, Index: model.LogIndex(applied.Index),
+		},
 		MembershipIndex:   c.record.MembershipIndex,
 		LowDiskMember:     c.findLowDiskMember(),
 		HasDiverged:       checksums.divergedIndex != 0 && checksums.divergedIndex == checksums.last.Index,

@@ -36,7 +36,8 @@ func (c *Core) BeginResolution(peers []wire.MemberReport) (Record, error) {
 	if c.record.Group == 0 {
 		return Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s is empty", c.config.Name)
 	} else if isApplying {
-		return Record{}, model.Errorf(model.CodeUnavailable, "metadata node %s is still applying its log", c.config.Name)
+		return Record{}, model.Errorf(model.CodeUnavailable,
+			"metadata node %s is still applying its log", c.config.Name)
 	}
 	record, err := c.beginGroup(peers, c.lastEntry)
 	if err != nil {
@@ -63,7 +64,8 @@ func (c *Core) beginGroup(peers []wire.MemberReport, base model.EntryID) (Record
 	c.node, c.recovery.isBootstrapping = nil, true
 	applied := model.EntryID{Term: base.Term + 1, Index: base.Index + 1}
 	return Record{
-		Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index, Members: members, IsForming: len(members) > 1,
+		Group: c.drawID(), Applied: applied, MembershipIndex: applied.Index,
+		Members: members, IsForming: len(members) > 1,
 	}, nil
 }
 
@@ -71,7 +73,8 @@ func (c *Core) beginGroup(peers []wire.MemberReport, base model.EntryID) (Record
 func CheckEmpty(report wire.MemberReport) error {
 	if report.Group != 0 || report.Term != 0 || !report.IsNewID {
 		return model.Errorf(model.CodeInvalidRequest,
-			"metadata node %s at %s already belongs to a cluster; init and restore need empty nodes", report.Name, report.Address)
+			"metadata node %s at %s already belongs to a cluster; init and restore need empty nodes",
+			report.Name, report.Address)
 	}
 	return nil
 }
@@ -86,7 +89,8 @@ func (c *Core) CompleteBootstrap(record Record) {
 func appendLearner(members []model.Member, report wire.MemberReport) ([]model.Member, error) {
 	for _, member := range members {
 		if member.Name == report.Name || member.Address == report.Address {
-			return nil, model.Errorf(model.CodeInvalidRequest, "node %q at %s has the name or the address of member %q at %s",
+			return nil, model.Errorf(model.CodeInvalidRequest,
+				"node %q at %s has the name or the address of member %q at %s",
 				report.Name, report.Address, member.Name, member.Address)
 		}
 	}
@@ -235,7 +239,9 @@ func (c *Core) adoptMembership() {
 		c.recovery.isNewID = false
 	}
 	maps.DeleteFunc(c.peers, func(id uint64, _ *peer) bool { return findMemberByID(members, id) < 0 })
-	maps.DeleteFunc(c.state.Acknowledged, func(id uint64, _ model.EntryID) bool { return findMemberByID(members, id) < 0 })
+	maps.DeleteFunc(c.state.Acknowledged, func(id uint64, _ model.EntryID) bool {
+		return findMemberByID(members, id) < 0
+	})
 	c.forgetDepartedPeers()
 	maps.DeleteFunc(c.senderAddresses, func(id uint64, _ string) bool { return id != c.leader })
 }

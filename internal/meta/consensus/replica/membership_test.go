@@ -12,12 +12,16 @@ import (
 
 func (c *cluster) addMember(report wire.MemberReport) error {
 	leader := c.waitForLeader()
-	return c.waitForOutcome(c.submit(leader, func(done replica.ProposalCallback) { leader.core.AddMember(report, done) }))
+	return c.waitForOutcome(c.submit(leader, func(done replica.ProposalCallback) {
+		leader.core.AddMember(report, done)
+	}))
 }
 
 func (c *cluster) removeMember(name string) error {
 	leader := c.waitForLeader()
-	return c.waitForOutcome(c.submit(leader, func(done replica.ProposalCallback) { leader.core.RemoveMember(name, done) }))
+	return c.waitForOutcome(c.submit(leader, func(done replica.ProposalCallback) {
+		leader.core.RemoveMember(name, done)
+	}))
 }
 
 func TestGrowAndShrink(t *testing.T) {

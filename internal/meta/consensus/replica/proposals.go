@@ -56,7 +56,8 @@ func (c *Core) queueEntry(data []byte, done ProposalCallback) {
 	case c.role != raft.StateLeader:
 		err = c.newNotLeaderError()
 	case c.record.IsForming:
-		err = model.Errorf(model.CodeUnavailable, "the first members of the metadata group are still receiving the index")
+		err = model.Errorf(model.CodeUnavailable,
+			"the first members of the metadata group are still receiving the index")
 	case queue.totalBytes+len(data) > maxPendingProposalBytes || pendingCount >= maxPendingProposals:
 		err = model.Errorf(model.CodeOverloaded, "the metadata leader has %d bytes of uncommitted proposals",
 			queue.totalBytes)
@@ -80,7 +81,9 @@ func (c *Core) submitProposals() {
 		entries[offset] = submitted[offset].entry
 		submitted[offset].index = c.lastEntry.Index + 1 + uint64(offset)
 	}
-	if err := c.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.state.ID), Entries: entries}); err != nil {
+	if err := c.node.Step(&raftpb.Message{
+		Type: raftpb.MsgProp.Enum(), From: new(c.state.ID), Entries: entries,
+	}); err != nil {
 		c.dropProposals(submitted, model.Errorf(model.CodeNotLeader, "%s is transferring leadership", c.config.Name))
 		return
 	}

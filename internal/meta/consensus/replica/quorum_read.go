@@ -85,11 +85,15 @@ func (s *Storage) recordChanges(task *AppendTask) {
 }
 
 // LookupFunc answers lookups from one view of the state machine, and describes that view.
-type LookupFunc func([]indexquery.ResolveQuery) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error)
+type LookupFunc func(
+	[]indexquery.ResolveQuery,
+) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error)
 
 // AnswerQuorumRead takes no lock of the core, and may run concurrently with everything. getStatus
 // returns the status that the core had after its last output.
-func (s *Storage) AnswerQuorumRead(request *quorumread.Request, getStatus func() Status, lookUp LookupFunc) (*quorumread.Response, error) {
+func (s *Storage) AnswerQuorumRead(
+	request *quorumread.Request, getStatus func() Status, lookUp LookupFunc,
+) (*quorumread.Response, error) {
 	response := &quorumread.Response{MemberID: getStatus().QuorumReadID}
 	if response.MemberID == raft.None {
 		return nil, errNoQuorumReads
@@ -118,7 +122,8 @@ func (s *Storage) AnswerQuorumRead(request *quorumread.Request, getStatus func()
 	return response, nil
 }
 
-var errNoQuorumReads = model.Errorf(model.CodeUnavailable, "the metadata node is no voter, or has not caught up since its start")
+var errNoQuorumReads = model.Errorf(model.CodeUnavailable,
+	"the metadata node is no voter, or has not caught up since its start")
 
 // HoldsEntry reports whether the stored log contains entry, committed or not.
 func (s *Storage) HoldsEntry(entry model.EntryID) bool { return s.log.GetHistory().Contains(entry) }

@@ -100,7 +100,8 @@ func (c *Core) confirmReads(state raft.ReadState) {
 	reads := takeReads(&queue.unconfirmed, func(read pendingRead) bool { return read.round <= round })
 	lagEntries := state.Index - min(state.Index, c.record.Applied.Index)
 	if lagEntries > maxReadLagEntries || (lagEntries > 0 && c.isStalled()) {
-		c.finishReads(reads, model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, lagEntries))
+		c.finishReads(reads,
+			model.Errorf(model.CodeUnavailable, "%s is %d log entries behind", c.config.Name, lagEntries))
 		return
 	}
 	for _, read := range reads {

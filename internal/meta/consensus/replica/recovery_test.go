@@ -121,7 +121,8 @@ func TestHonestMajorityRestartsUnderItsIDs(t *testing.T) {
 				c.start(m)
 			}
 		}
-		require.Less(t, c.waitUntil("a leader is elected", func() bool { return c.findLeader() != nil }), 4*ticksPerSecond)
+		require.Less(t, c.waitUntil("a leader is elected", func() bool { return c.findLeader() != nil }),
+			4*ticksPerSecond)
 		c.commit(1)
 		c.start(c.members[absentIndex])
 		c.requireConverged()

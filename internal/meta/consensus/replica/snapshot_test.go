@@ -43,7 +43,9 @@ func crashDuringInstall(t *testing.T, step int64, unsyncedPercent int) bool {
 	disk := lagging.disk
 	lagging.injector = errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && remainingWrites.Add(-1) == 0 {
-			crashedDisk.Store(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1))}))
+			crashedDisk.Store(disk.CrashClone(vfs.CrashCloneCfg{
+				UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1)),
+			}))
 		}
 		return nil
 	})

@@ -104,7 +104,8 @@ func (s *Storage) alignLog(logger *slog.Logger) error {
 		// A member acknowledges nothing before its first snapshot, so it has no promise to keep.
 		s.initialState = raftlog.State{}
 	case errors.Is(err, raft.ErrCompacted):
-		logger.Warn("the index is older than the Raft log allows; rejoining under a new ID", "applied_index", applied.Index)
+		logger.Warn("the index is older than the Raft log allows; rejoining under a new ID",
+			"applied_index", applied.Index)
 		s.initialState = raftlog.State{Term: s.initialState.Term, Fence: s.initialState.Fence}
 	case err == nil && term == applied.Term:
 		return nil
@@ -184,20 +185,25 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 		for _, entry := range task.message.GetEntries() {
 			index, data := entry.GetIndex(), entry.GetData()
 			if index != result.record.Applied.Index+1 {
-				return result, fmt.Errorf("log entry %d does not follow the applied index %d", index, result.record.Applied.Index)
+				return result, fmt.Errorf("log entry %d does not follow the applied index %d",
+					index, result.record.Applied.Index)
 			}
 			result.record.Applied = model.EntryID{Term: entry.GetTerm(), Index: index}
 			switch {
 			case entry.GetType() == raftpb.EntryConfChangeV2:
 				result.record.MembershipIndex = index
 				result.record.Members, err = decodeMembership(entry)
-				result.record.IsForming = result.record.IsForming && countVoters(result.record.Members) < len(result.record.Members)
+				result.record.IsForming = result.record.IsForming &&
+					countVoters(result.record.Members) < len(result.record.Members)
 			case len(data) == 0:
 			case data[0] == entryKindProposal:
 				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
 			case data[0] == entryKindChecksum:
-				if err = s.applyProposals(proposals, &result); err == nil {
-					result.Checksums = append(result.Checksums, ChecksumTask{Index: index, Compute: s.machine.PrepareChecksum()})
+				err = s.applyProposals(proposals, &result)
+				if err == nil {
+					result.Checksums = append(result.Checksums, ChecksumTask{
+						Index: index, Compute: s.machine.PrepareChecksum(),
+					})
 				}
 				proposals = nil
 			default:
@@ -218,7 +224,8 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 func ListProposals(tasks []ApplyTask) (proposals []model.Proposal) {
 	for _, task := range tasks {
 		for _, entry := range task.message.GetEntries() {
-			if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == entryKindProposal {
+			if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal &&
+				len(data) > 0 && data[0] == entryKindProposal {
 				proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data[1:]})
 			}
 		}
@@ -248,7 +255,8 @@ func (s *Storage) Checkpoint(directory string) (model.AppliedPosition, error) {
 	}
 	// A damaged write-ahead log reads as a shorter one, which would pass the receiver's verification.
 	if position.Index < appliedIndex {
-		return position, fmt.Errorf("the checkpoint ends at log index %d, expected at least %d", position.Index, appliedIndex)
+		return position, fmt.Errorf("the checkpoint ends at log index %d, expected at least %d",
+			position.Index, appliedIndex)
 	}
 	return position, s.writeHistory(directory, s.log.GetHistory().SliceThrough(uint64(position.Index)))
 }
@@ -357,7 +365,8 @@ func (s *Storage) CheckOwner(name, address string) error {
 		return nil
 	}
 	if owner := s.initialRecord.Members[index]; owner.Name != name || owner.Address != address {
-		return fmt.Errorf("the directory belongs to member %q at %s, not to %q at %s; to move a member, remove it and add an empty node",
+		return fmt.Errorf("the directory belongs to member %q at %s, not to %q at %s; to move a member, remove it "+
+			"and add an empty node",
 			owner.Name, owner.Address, name, address)
 	}
 	return nil

@@ -58,7 +58,8 @@ func (c *recordCommand) Run() error {
 func printProgress(ctx context.Context, recorder *history.Recorder) {
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		readCount, writeCount := recorder.CountSuccesses()
-		fmt.Printf("unix=%d elapsed=%.0fs downloads=%d uploads=%d\n", time.Now().Unix(), time.Since(recorder.GetOrigin()).Seconds(), readCount, writeCount)
+		fmt.Printf("unix=%d elapsed=%.0fs downloads=%d uploads=%d\n",
+			time.Now().Unix(), time.Since(recorder.GetOrigin()).Seconds(), readCount, writeCount)
 	}
 }
 
