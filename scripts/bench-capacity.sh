@@ -12,8 +12,8 @@
 # Environment, in addition to that of bench-functions.sh:
 #   PHONE_COUNT      slow uploads, half of them chunked, and as many downloads (default: 5000)
 #   SPOOL_DIRECTORY  the gateway's --spool-dir, which needs 4 MB free for each of PHONE_COUNT (default: /var/tmp)
-#   PERCENTAGES      offered loads, relative to the closed loop (default: 120 200 500)
-#   DURATION         measured seconds of a row (default: 5, and 20 for phones)
+#   PERCENTAGES      offered loads, relative to the closed loop (default: 120 200)
+#   DURATION         measured seconds of a row (default: 6, and 20 for phones)
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
 
@@ -70,17 +70,20 @@ measure_phones() { measure_phones_at S3_ENDPOINTS; }
 
 measure_phones_https() { measure_phones_at S3_HTTPS_ENDPOINTS; }
 
-# measure_overload NAME CLIENT_COUNT finds the capacity with a closed loop, offers multiples of it, and then half.
+# measure_overload NAME CLIENT_COUNT finds the capacity with a closed loop, and offers multiples of it, without waiting for the generator's
+# own backlog. A flood is a closed loop of 4,096, whose latency counts from the actual start. Half of the capacity follows at once.
 measure_overload() {
-  local capacity percentage
+  local capacity percentage duration=${DURATION:-6}
   run_quietly "$1" --concurrency "$2" --duration 2s
   print_report "$1"
   capacity=$(jq '.summary.throughput | round' "$directory/$1.json")
-  for percentage in ${PERCENTAGES:-120 200 500}; do
-    run_quietly "$percentage%" --rate "$((capacity * percentage / 100))" --warmup 2s --duration "${DURATION:-5}s" --timeout 10s
+  for percentage in ${PERCENTAGES:-120 200}; do
+    interrupt_seconds=$duration run_quietly "$percentage%" --rate "$((capacity * percentage / 100))" --warmup 0s --duration 1m
     print_report "$percentage%"
   done
-  run_quietly 50% --rate "$((capacity / 2))" --duration 1s
+  run_quietly flood --concurrency 4096 --warmup 2s --duration "$((duration - 2))s"
+  run_quietly 50% --rate "$((capacity / 2))" --warmup 0s --duration 1s
+  print_report flood
   print_report 50%
 }
 
@@ -98,7 +101,7 @@ measure_shared() {
 }
 
 measure_gateway() {
-  start_cluster --gateways 1 --node-flag gateway:--max-requests=128
+  start_cluster --gateways 1 --node-flag gateway:--max-requests=128 # The default for one core.
   preload_objects --seed 1 --photos 20000
   confine_processes "${server_cpus#*,}" $(list_pids role meta) $(list_pids role data)
   confine_processes "${server_cpus%%,*}" $(list_pids role gateway)

@@ -33,9 +33,10 @@ remove_cluster() {
   rm -rf "$cluster_directory"
 }
 
-# run_generator [FLAGS OF photostore bench]
+# run_generator [FLAGS OF photostore bench] ends the run after interrupt_seconds, if that is set.
 run_generator() {
-  taskset -c "$generator_cpus" "${GENERATOR:-$photostore}" bench --server-pids "$SERVER_PIDS" "$@"
+  timeout --foreground --preserve-status --signal INT "${interrupt_seconds:-0}" \
+    taskset -c "$generator_cpus" "${GENERATOR:-$photostore}" bench --server-pids "$SERVER_PIDS" "$@"
 }
 
 # preload_objects FLAGS... selects the objects of the following rows.
