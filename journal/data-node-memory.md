@@ -21,6 +21,14 @@ writes' share fell from a quarter to a fifth: 205 to 214 MiB (three runs).
 A read waits for its share, because the buffers that it waits for are released by the disk alone. A write is refused, because its
 bytes are in memory already.
 
+## Relays and metadata nodes
+
+Relayed requests had 128 MiB of their own, which is half of the smallest budget. They now have a twelfth. The test runs in a cgroup of 256 MiB, and peaked at 220 MiB.
+
+A metadata node divides `--memory` in the same way. Its test has 16 peers that ask for 1.6 GB of listings at once and stop reading, in a cgroup of 512 MiB.
+With shares for the queues alone it peaked at 430 MiB while its cache was empty, because every listing had its own goroutine and page.
+So the number of listings being read is bounded too.
+
 ## Small reads on the connection's goroutine
 
 They were removed. The counter that enabled them was never reset by a read that hung, so every connection that delivered a small read

@@ -12,6 +12,7 @@ import (
 
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
+	"photostore/internal/meta/metanode"
 	"photostore/internal/ops/bench"
 )
 
@@ -67,6 +68,7 @@ func listParserOptions(ctx context.Context) []kong.Option {
 			"default_sizes":          bench.DefaultSizes,
 			"default_read_limit":     bench.DefaultReadLimit.String(),
 			"default_write_limit":    bench.DefaultWriteLimit.String(),
+			"default_meta_memory":    humanize.IBytes(metanode.DefaultMemoryBytes),
 			"default_data_memory":    humanize.IBytes(datanode.DefaultMemoryBytes),
 			"default_scrub_interval": datanode.DefaultScrubInterval.String(),
 			"default_gateway_memory": humanize.IBytes(gateway.DefaultMemoryBytes),

@@ -27,6 +27,7 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 		MetaNodeCount: 1, DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 32,
 		Arguments: map[string][]string{"data": {"--memory", "256MiB"}},
 	})
+	cluster.LimitMemory("data-1", budgetBytes)
 	credentials, err := rpc.LoadCredentials(cluster.Dev.GetSecretPath())
 	require.NoError(t, err)
 	identity, err := blobstore.ReadIdentity(vfs.Default, cluster.Dev.GetNodeDirectory("data-1"))

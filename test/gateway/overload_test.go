@@ -91,10 +91,7 @@ func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 	const memoryBytes, photoSize, pairCount = 512 << 20, 4_000_000, 80
 	skipUnderRaceDetector(t)
 	cluster, bucket := startSmallCluster(t, harness.Options{ReplicaCount: 1}, fmt.Sprint("--memory=", memoryBytes), "--cache-size=128MiB")
-	err := cluster.LimitMemory("gateway-1", memoryBytes)
-	if err != nil {
-		t.Logf("checking the peak resident size without a cgroup: %v", err)
-	}
+	cluster.LimitMemory("gateway-1", memoryBytes)
 	photo := bucket.PutRandomObject("photo", photoSize)
 	var finishers []func()
 	for index := range pairCount {

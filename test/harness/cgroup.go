@@ -12,8 +12,19 @@ import (
 )
 
 // LimitMemory moves a node into a child of the test's own cgroup, where the kernel kills it if it
-// needs more than limitBytes. It fails if the test may not create such a cgroup.
-func (c *Cluster) LimitMemory(name string, limitBytes int64) error {
+// needs more than limitBytes. It only logs if the test may not create such a cgroup, and does nothing
+// under the race detector, which multiplies the memory.
+func (c *Cluster) LimitMemory(name string, limitBytes int64) {
+	if hasRaceDetector() {
+		return
+	}
+	err := c.moveToCgroup(name, limitBytes)
+	if err != nil {
+		c.t.Logf("%s runs without a cgroup: %v", name, err)
+	}
+}
+
+func (c *Cluster) moveToCgroup(name string, limitBytes int64) error {
 	membership, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
 		return err

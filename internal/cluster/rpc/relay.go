@@ -11,9 +11,6 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// maxRelayedBytes bounds the requests that a server has forwarded and that are unanswered (I9).
-const maxRelayedBytes = 128 << 20
-
 var (
 	methodPing  = Method[Empty, Empty]{Name: "rpc.ping", Lane: laneRouteCheck}
 	methodRelay = Method[relayRequest, rawMessage]{Name: "rpc.relay"}
@@ -62,14 +59,15 @@ func (r *relayRequest) UnmarshalBinary(data []byte) error {
 }
 
 // ServeRelay lets the server's peers call other nodes through client. See Client.CheckRoute. The
-// server forwards a call only over a direct connection, so calls cannot circulate.
-func (s *Server) ServeRelay(client *Client) {
-	budget := semaphore.NewWeighted(maxRelayedBytes)
+// server forwards a call only over a direct connection, so calls cannot circulate. limitBytes bounds
+// the forwarded requests that are unanswered (I9).
+func (s *Server) ServeRelay(client *Client, limitBytes int64) {
+	budget := semaphore.NewWeighted(limitBytes)
 	methodRelay.HandleInline(s, func(request *relayRequest, payload *buffer.Buffer, responder Responder[rawMessage]) {
 		defer payload.Release()
 		size := int64(len(*request.message.(*rawMessage)) + payload.Len())
 		if !budget.TryAcquire(size) {
-			responder.Respond(nil, nil, model.Errorf(model.CodeOverloaded, "the relay holds %d bytes of requests", maxRelayedBytes))
+			responder.Respond(nil, nil, model.Errorf(model.CodeOverloaded, "the relay holds %d bytes of requests", limitBytes))
 			return
 		}
 		complete := func(message []byte, responsePayload *buffer.Buffer, err error) {

@@ -35,6 +35,8 @@ func (l *cutListener) Accept() (net.Conn, error) {
 	}
 }
 
+const relayLimitBytes = 1 << 20
+
 // startCutPeer returns a client that cannot reach the peer at address, and has a relay that can.
 func startCutPeer(t *testing.T) (client *rpc.Client, address string, listener *cutListener) {
 	credentials := rpctest.NewCredentials(t)
@@ -44,7 +46,7 @@ func startCutPeer(t *testing.T) (client *rpc.Client, address string, listener *c
 	rpctest.ServeListener(t, credentials, listener, registerEcho)
 
 	relayClient := rpctest.NewClient(t, credentials)
-	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) { server.ServeRelay(relayClient) })
+	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) { server.ServeRelay(relayClient, relayLimitBytes) })
 	// The relay's connections, for calls and for pings, exist before the cut.
 	for _, lane := range []rpc.Lane{rpc.LaneSmall, rpc.LaneRouteCheck} {
 		_, err = echoMethod.WithLane(lane).Call(t.Context(), relayClient, address, new(""))
@@ -82,6 +84,18 @@ func TestCallsTakeARelayWhileThePeerIsCutOff(t *testing.T) {
 
 	listener.isCut.Store(false)
 	waitForRelayCount(t, client, address, 0)
+}
+
+func TestRelayRefusesARequestBeyondItsBudget(t *testing.T) {
+	t.Parallel()
+	client, address, _ := startCutPeer(t)
+	waitForRelayCount(t, client, address, 1)
+	_, _, err := echoMethod.CallWithPayload(t.Context(), client, address, new(""), buffer.Wrap(make([]byte, relayLimitBytes+1)))
+	require.Equal(t, model.CodeOverloaded, model.CodeOf(err))
+	for range 4 {
+		_, _, err = echoMethod.CallWithPayload(t.Context(), client, address, new(""), buffer.Wrap(make([]byte, relayLimitBytes/2)))
+		require.NoError(t, err)
+	}
 }
 
 func TestWithdrawEndsOnlyACallThatWasNotSent(t *testing.T) {

@@ -173,7 +173,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodGetBlob.HandleInline(server, n.handleGet)
 	wire.MethodGetSealedBlob.HandleInline(server, n.handleGetSealed)
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
-	server.ServeRelay(n.meta.GetTransport())
+	server.ServeRelay(n.meta.GetTransport(), n.memory.getRelayBytes())
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)

@@ -21,6 +21,7 @@ const (
 	responseShareDivisor = 6
 	arrivalShareDivisor  = 8
 	readShareDivisor     = 12
+	relayShareDivisor    = 12
 	backfillShareDivisor = 16
 	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
 	runtimeShareDivisor = 8
@@ -58,6 +59,9 @@ func (b memoryBudget) getResponseBytes() int64 { return b.totalBytes / responseS
 
 // getArrivalBytes returns the share of the payloads that peers are sending.
 func (b memoryBudget) getArrivalBytes() int64 { return b.totalBytes / arrivalShareDivisor }
+
+// getRelayBytes returns the share of the requests that this node forwards for others.
+func (b memoryBudget) getRelayBytes() int64 { return b.totalBytes / relayShareDivisor }
 
 // getBackfillBytes returns the share of the blobs that this node is copying from others.
 func (b memoryBudget) getBackfillBytes() int64 { return b.totalBytes / backfillShareDivisor }

@@ -2,6 +2,7 @@ package metanode
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"photostore/internal/base/codec"
@@ -35,12 +36,22 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err := n.group.CheckWitness(request.Witness); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(request.Queries, isListing) {
+		if err := n.listings.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer n.listings.Release(1)
+	}
 	results, state, err := n.index.Read(request.Queries)
 	if err != nil {
 		return nil, err
 	}
 	limitResponseSize(results)
 	return &wire.ReadResponse{State: n.addGroupStatus(state), Results: results}, nil
+}
+
+func isListing(query indexquery.Query) bool {
+	return query.ListObjects != nil || query.ListUploads != nil || query.ListParts != nil
 }
 
 // limitResponseSize refuses the lookups whose manifests do not fit into the response.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -35,8 +36,10 @@ type Config struct {
 	ListenAddress    string
 	AdvertiseAddress string
 	Credentials      *rpc.Credentials
-	// CacheBytes is index.Config.CacheBytes.
-	CacheBytes int64
+	// MemoryBytes is the budget of the process. CacheBytes, unless zero, replaces its share for index.Config.CacheBytes.
+	MemoryBytes, CacheBytes int64
+	// SetHeapLimit is debug.SetMemoryLimit.
+	SetHeapLimit func(int64) int64
 	// ErasureInterval separates the passes that remove deleted keys and metadata from the files.
 	ErasureInterval time.Duration
 	// ReserveBytes is consensus.Config.ReserveBytes.
@@ -51,6 +54,8 @@ type node struct {
 	group  *consensus.Node
 	server *rpc.Server
 	logger *slog.Logger
+	// listings has a unit for each listing that is being read.
+	listings *semaphore.Weighted
 	// clientConfig configures leaderTerm.client.
 	clientConfig metaclient.Config
 	// controller is nil unless this node leads the group.
@@ -60,6 +65,11 @@ type node struct {
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
 func Run(ctx context.Context, config Config) (err error) {
+	memory, err := newMemoryBudget(&config)
+	if err != nil {
+		return err
+	}
+	config.SetHeapLimit(memory.getHeapLimit())
 	if err := checkDirectory(config.Directory); err != nil {
 		return err
 	}
@@ -70,10 +80,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer listener.Close()
 
 	indexDirectory, raftDirectory := filepath.Join(config.Directory, "index"), filepath.Join(config.Directory, "raft")
-	n := &node{logger: config.Logger}
+	n := &node{logger: config.Logger, listings: semaphore.NewWeighted(memory.getListingCount())}
 	n.index, err = index.Open(index.Config{
 		Directory: indexDirectory, FS: vfs.Default,
-		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
+		CacheBytes: memory.cacheBytes, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("open the index in %s: %w", config.Directory, err)
@@ -98,7 +108,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer relayClient.Close()
 	n.server = server
 	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
-	server.ServeRelay(relayClient)
+	server.ServeRelay(relayClient, memory.getRelayBytes())
+	server.SetReceiveBudget(memory.getArrivalBytes())
+	server.SetSendBudget(memory.getResponseBytes())
 	n.registerIndexHandlers(server)
 	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)

@@ -1,0 +1,60 @@
+package metanode
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+)
+
+const (
+	// DefaultMemoryBytes gives the index 1 GiB of caches.
+	DefaultMemoryBytes = 2 << 30
+	// MinMemoryBytes leaves room for the Raft log's buffers and the pending proposals, whose limits are fixed.
+	MinMemoryBytes = 512 << 20
+
+	// The shares of the budget, as divisors. The rest is for the Raft log, the placement map and garbage.
+	cacheShareDivisor    = 2
+	responseShareDivisor = 8
+	relayShareDivisor    = 16
+	arrivalShareDivisor  = 32
+	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
+	runtimeShareDivisor = 8
+
+	// listingShareDivisor is for the pages that are being read and encoded, at up to listingBytes each.
+	listingShareDivisor = 16
+	listingBytes        = 4 << 20
+)
+
+// memoryBudget bounds the memory of a metadata node (I9).
+type memoryBudget struct {
+	// baseBytes is Config.MemoryBytes. A cacheBytes other than its share adds the difference.
+	baseBytes, cacheBytes int64
+}
+
+func newMemoryBudget(config *Config) (memoryBudget, error) {
+	if config.MemoryBytes < MinMemoryBytes {
+		return memoryBudget{}, fmt.Errorf("a metadata node needs a memory budget of at least %s, not %s",
+			humanize.IBytes(MinMemoryBytes), humanize.IBytes(uint64(max(0, config.MemoryBytes))))
+	}
+	return memoryBudget{config.MemoryBytes, cmp.Or(config.CacheBytes, config.MemoryBytes/cacheShareDivisor)}, nil
+}
+
+// getHeapLimit returns the garbage collector's limit.
+func (b memoryBudget) getHeapLimit() int64 {
+	return b.baseBytes - b.baseBytes/cacheShareDivisor - b.baseBytes/runtimeShareDivisor + b.cacheBytes
+}
+
+// getResponseBytes returns the share of the responses that wait for their peers.
+func (b memoryBudget) getResponseBytes() int64 { return b.baseBytes / responseShareDivisor }
+
+// getRelayBytes returns the share of the requests that this node forwards for others.
+func (b memoryBudget) getRelayBytes() int64 { return b.baseBytes / relayShareDivisor }
+
+// getArrivalBytes returns the share of the payloads that peers are sending.
+func (b memoryBudget) getArrivalBytes() int64 { return b.baseBytes / arrivalShareDivisor }
+
+// getListingCount returns how many listings may be read at once.
+func (b memoryBudget) getListingCount() int64 {
+	return b.baseBytes / listingShareDivisor / listingBytes
+}
