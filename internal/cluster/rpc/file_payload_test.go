@@ -103,7 +103,7 @@ func TestRelayForwardsAFileResponse(t *testing.T) {
 	files, credentials := newFileServer(t), rpctest.NewCredentials(t)
 	_, address := rpctest.StartServer(t, credentials, files.registerMethods)
 	relayClient := rpctest.NewClient(t, credentials)
-	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) { server.ServeRelay(relayClient) })
+	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) { server.ServeRelay(relayClient, 32<<20) })
 	client := rpctest.NewClient(t, credentials)
 	client.SetRelay(address, relayAddress)
 	files.checkRange(t, client, address, 7, 1<<20)
