@@ -27,7 +27,7 @@ Relayed requests had 128 MiB of their own, which is half of the smallest budget.
 
 A metadata node divides `--memory` in the same way. Its test has 16 peers that ask for 1.6 GB of listings at once and stop reading, in a cgroup of 512 MiB.
 With shares for the queues alone it peaked at 430 MiB while its cache was empty, because every listing had its own goroutine and page.
-So the number of listings being read is bounded too.
+So the number of listings being read is bounded too. The peak stayed at 435 to 467 MiB (three runs), around the heap limit of 448 MiB.
 
 ## Small reads on the connection's goroutine
 
