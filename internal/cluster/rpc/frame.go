@@ -94,6 +94,8 @@ func checkSizes(messageSize, payloadSize int) error {
 	return nil
 }
 
+func (f *outgoingFrame) getCallID() uint64 { return binary.BigEndian.Uint64(f.head.Bytes[2:]) }
+
 func (f *outgoingFrame) setCallID(id uint64) { binary.BigEndian.PutUint64(f.head.Bytes[2:], id) }
 
 func (f *outgoingFrame) setPayloadSize(size int) {

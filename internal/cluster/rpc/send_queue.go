@@ -36,6 +36,8 @@ type sendBudget struct {
 // queued during one write leave together in the next.
 type sendQueue struct {
 	budget *sendBudget
+	// writeMutex is held while a batch is written.
+	writeMutex sync.Mutex
 
 	mutex    sync.Mutex
 	nonEmpty sync.Cond
@@ -158,11 +160,34 @@ func (q *sendQueue) writeFrames(stream *tls.Conn, transport *socket) error {
 		if batch, size = q.takeBatch(batch[:0], size); len(batch) == 0 {
 			return net.ErrClosed
 		}
-		transport.beginBatch(size)
-		if err := errors.Join(writeBatch(stream, transport, batch, size), transport.endBatch()); err != nil {
+		q.writeMutex.Lock()
+		err := sendBatch(stream, transport, batch, size)
+		q.writeMutex.Unlock()
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// tryWriteBatch writes frames that were never queued, unless another batch is being written.
+func (q *sendQueue) tryWriteBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size int) (isWritten bool, err error) {
+	if !q.writeMutex.TryLock() {
+		return false, nil
+	}
+	defer q.writeMutex.Unlock()
+	addBytes := func(size int) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.addQueuedBytes(size)
+	}
+	addBytes(size)
+	defer addBytes(-size)
+	return true, sendBatch(stream, transport, batch, size)
+}
+
+func sendBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size int) error {
+	transport.beginBatch(size)
+	return errors.Join(writeBatch(stream, transport, batch, size), transport.endBatch())
 }
 
 // writeBatch encrypts and releases the frames. Small parts are copied to share a record, and

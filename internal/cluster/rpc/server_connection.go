@@ -29,6 +29,7 @@ type serverConnection struct {
 	queue          *sendQueue
 	transport      socket
 	reader         frameReader
+	inline         inlineResponses
 	activeRequests atomic.Int32
 	// peerFormat is set by the handshake.
 	peerFormat model.Format
@@ -52,7 +53,8 @@ func (c *serverConnection) run() {
 		c.queue.close()
 		_ = c.transport.Close()
 	})
-	stream := tls.Server(&c.transport, c.server.credentials.config)
+	stream := tls.Server(flushingSocket{&c.transport, c}, c.server.credentials.config)
+	c.inline.stream = stream
 	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
 	err := stream.Handshake()
 	timeout.Stop()

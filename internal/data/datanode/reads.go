@@ -88,11 +88,12 @@ func (n *node) tryReadInline(read readRequest) bool {
 		return false
 	}
 	data := buffer.Get(int(read.Length))
+	defer data.Release()
 	if !n.store.TryGet(read.ID, int(read.Offset), data.Bytes) {
-		data.Release()
 		return false
 	}
-	n.finishRead(read, data, nil)
+	n.recordRead(read, data.Len(), nil)
+	read.responder.RespondInline(&rpc.Empty{}, data)
 	return true
 }
 
