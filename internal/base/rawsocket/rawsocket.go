@@ -21,3 +21,11 @@ func Wrap(connection *net.TCPConn) *Conn {
 	wrapped.prepareDirections()
 	return wrapped
 }
+
+// WrapIfTCP is Wrap for a *net.TCPConn. It returns any other connection as it is.
+func WrapIfTCP(connection net.Conn) net.Conn {
+	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+		return Wrap(tcpConnection)
+	}
+	return connection
+}

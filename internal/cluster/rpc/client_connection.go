@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/rawsocket"
 	"photostore/internal/cluster/model"
 )
 
@@ -92,7 +93,7 @@ func (c *clientConnection) run(credentials *Credentials) {
 		return
 	}
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	c.transport.Conn = connection
+	c.transport.Conn = rawsocket.WrapIfTCP(connection)
 	stream := tls.Client(&c.transport, credentials.config)
 	if err := stream.Handshake(); err != nil {
 		c.close(credentials.explainHandshakeError(err))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/rawsocket"
 	"photostore/internal/cluster/model"
 )
 
@@ -42,7 +43,7 @@ type serverConnection struct {
 }
 
 func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
-	connection := &serverConnection{server: server, queue: newSendQueue(&server.sendBudget), transport: socket{Conn: accepted}}
+	connection := &serverConnection{server: server, queue: newSendQueue(&server.sendBudget), transport: socket{Conn: rawsocket.WrapIfTCP(accepted)}}
 	connection.ctx, connection.cancel = context.WithCancel(server.ctx)
 	return connection
 }
