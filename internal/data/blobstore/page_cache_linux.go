@@ -41,8 +41,11 @@ func loadPages(file vfs.File, pages extent) error {
 	if err != nil {
 		return err
 	}
-	for offset := pages.start; offset < pages.end; offset += adviceBytes {
-		_ = unix.Fadvise(int(file.Fd()), offset, min(adviceBytes, pages.end-offset), unix.FADV_WILLNEED) // Only speed depends on it.
+	// Only speed depends on the advice. The first makes the largest requests that the disk takes,
+	// and the others cover what the kernel has cut from it.
+	_ = unix.Fadvise(int(file.Fd()), pages.start, pages.getSize(), unix.FADV_WILLNEED)
+	for offset := pages.start + adviceBytes; offset < pages.end; offset += adviceBytes {
+		_ = unix.Fadvise(int(file.Fd()), offset, min(adviceBytes, pages.end-offset), unix.FADV_WILLNEED)
 	}
 	for offset := pages.start; offset < pages.end; {
 		count, err := unix.Sendfile(nullDescriptor, int(file.Fd()), &offset, int(pages.end-offset))
