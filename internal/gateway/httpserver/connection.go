@@ -27,9 +27,18 @@ const (
 	stateClosed
 )
 
+// RecordBatcher may be implemented by the connection under TLS. It joins the records that are written
+// between the two calls, which hold about size bytes, into few system calls.
+type RecordBatcher interface {
+	BeginBatch(size int)
+	EndBatch() error
+}
+
 type connection struct {
-	server   *Server
-	socket   net.Conn
+	server *Server
+	socket net.Conn
+	// batcher is nil without TLS.
+	batcher  RecordBatcher
 	state    atomic.Int32
 	recorder headerRecorder
 	reader   *bufio.Reader
@@ -41,6 +50,9 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
+	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		c.batcher, _ = encrypted.NetConn().(RecordBatcher)
+	}
 	c.reader = bufio.NewReaderSize(&c.recorder, readBufferSize)
 	c.response.connection, c.response.header = c, http.Header{}
 	return c

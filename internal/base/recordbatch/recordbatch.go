@@ -1,0 +1,65 @@
+// Package recordbatch joins the records that crypto/tls writes. TLS writes each record of 16 KiB
+// with one system call, and each call sends a packet and wakes the receiver.
+package recordbatch
+
+import (
+	"net"
+	"sync/atomic"
+
+	"photostore/internal/base/buffer"
+)
+
+// MaxSize is the most that one system call writes. It fits a core's L2 cache.
+const MaxSize = 256 << 10
+
+// SendFunc writes to the socket.
+type SendFunc func([]byte) (int, error)
+
+// Batch belongs to the connection under a TLS stream. It holds a pooled buffer only between Begin
+// and End, so an idle connection has none.
+type Batch struct {
+	// TLS may also write an alert from the reading goroutine, but it serializes its writes, and
+	// unsent is taken for each use.
+	unsent atomic.Pointer[buffer.Buffer]
+}
+
+// Begin buffers the records of about size bytes of plaintext, until End.
+func (b *Batch) Begin(size int) {
+	const recordOverhead = 64
+	unsent := buffer.Get(min(size+size/256+recordOverhead, MaxSize))
+	unsent.Bytes = unsent.Bytes[:0]
+	b.unsent.Store(unsent)
+}
+
+// Write is the Write of the connection. Outside a batch, it sends record at once.
+func (b *Batch) Write(record []byte, send SendFunc) (int, error) {
+	unsent := b.unsent.Swap(nil)
+	if unsent == nil {
+		return send(record)
+	}
+	defer b.unsent.Store(unsent)
+	if len(unsent.Bytes)+len(record) > MaxSize {
+		_, err := send(unsent.Bytes)
+		unsent.Bytes = unsent.Bytes[:0]
+		if err != nil {
+			return 0, err
+		}
+	}
+	unsent.Bytes = append(unsent.Bytes, record...)
+	return len(record), nil
+}
+
+// End sends the buffered records.
+func (b *Batch) End(send SendFunc) error {
+	unsent := b.unsent.Swap(nil)
+	if unsent == nil {
+		// A fatal alert is being written.
+		return net.ErrClosed
+	}
+	defer unsent.Release()
+	if unsent.Len() == 0 {
+		return nil
+	}
+	_, err := send(unsent.Bytes)
+	return err
+}
