@@ -13,8 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxCallSize bounds the time for which one call keeps the garbage collector waiting.
-const maxCallSize = 256 << 10
+const (
+	// maxCallSize bounds the time for which one call keeps the garbage collector waiting.
+	maxCallSize = 256 << 10
+	// From minScheduledWriteSize on, one ordinary call costs less CPU than several of maxCallSize.
+	minScheduledWriteSize = 1 << 20
+)
 
 // direction holds the arguments and results of the read or the write in progress, so that a call
 // allocates no closure.
@@ -44,7 +48,12 @@ func (c *Conn) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (c *Conn) Write(data []byte) (int, error) { return c.transferBytes(&c.writer, data) }
+func (c *Conn) Write(data []byte) (int, error) {
+	if len(data) >= minScheduledWriteSize {
+		return c.TCPConn.Write(data)
+	}
+	return c.transferBytes(&c.writer, data)
+}
 
 func (c *Conn) transferBytes(d *direction, data []byte) (int, error) {
 	if len(data) == 0 {

@@ -8,7 +8,7 @@ import (
 	"photostore/internal/base/buffer"
 )
 
-// socketBufferSize is the most that one system call writes. It fits a core's L2 cache.
+// socketBufferSize bounds the TLS records that one system call writes. It fits a core's L2 cache.
 const socketBufferSize = 256 << 10
 
 // socket sits between crypto/tls and the kernel. TLS writes each record of 16 KiB with one system
@@ -96,10 +96,9 @@ func (s *socket) sendClearPayload(payload []byte) error {
 	defer s.unsent.Store(unsent)
 	_, err := s.send(append(unsent.Bytes, clearPayloadMarker))
 	unsent.Bytes = unsent.Bytes[:0]
-	for chunk := range slices.Chunk(payload, socketBufferSize) {
-		if err == nil {
-			_, err = s.send(chunk)
-		}
+	if err == nil && len(payload) > 0 {
+		// Only a server's watchdog needs progress in sentBytes, and only clients send these payloads.
+		_, err = s.send(payload)
 	}
 	return err
 }
