@@ -12,7 +12,9 @@ A miss in the gateway's cache costs 7 to 7.8 ms of CPU. The gateway spends 58% i
 2,061 and 2,159/s with it, 2,003 and 2,127/s without, at equal CPU. Rejected, as in [transport](transport.md). The cost
 seems to follow the bytes that the kernel copies, and not the number of calls.
 
-## Writes: not solved
+## Writes
+
+This was the first attempt. [Large writes](large-writes.md) has the cause.
 
 | Situation | PUTs/s | `dd oflag=direct,dsync` shortly before, MB/s |
 |---|---|---|

@@ -23,7 +23,8 @@ const (
 	readShareDivisor     = 12
 	relayShareDivisor    = 12
 	backfillShareDivisor = 16
-	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
+	// runtimeShareDivisor is left to the memory that the garbage collector does not count, such as the
+	// store's staging buffer.
 	runtimeShareDivisor = 8
 
 	// writeOverheadBytes is charged for each write besides its data and label.
