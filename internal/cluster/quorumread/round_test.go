@@ -183,3 +183,8 @@ func TestTrackerPrefersTheMembersThatKeepUp(t *testing.T) {
 		require.Equal(t, member.Address == "frozen", member.IsSkipped, member.Address)
 	}
 }
+
+func TestTrackerListsNoMemberOfAnEmptyGroup(t *testing.T) {
+	members, _ := new(Tracker).ListMembers(time.Second, nil)
+	require.Empty(t, members)
+}

@@ -54,9 +54,9 @@ func (t *Tracker) getRecord(address string) *memberRecord {
 	return t.members[address]
 }
 
-// ListMembers returns the arguments of StartRound for the members at addresses, which is not empty.
+// ListMembers returns the arguments of StartRound for the members at addresses.
 func (t *Tracker) ListMembers(now time.Duration, addresses []string) (members []Member, knownIndex model.LogIndex) {
-	if now-t.sampledAt >= lagInterval {
+	if now-t.sampledAt >= lagInterval && len(addresses) > 0 {
 		t.sampleMajority(now, addresses)
 	}
 	slowLatency := slowFactor*t.majorityLatency + slowMargin
