@@ -36,5 +36,5 @@ file, such as a backup of a data directory, would contribute its inner records. 
 therefore seeded by the disk ID, segment and offset.
 
 The crash test stops the disk at a random system call, 480 times or more, and keeps none, some or all of the unsynced
-pages. It found no fault. Review found one that it cannot: writes to an active segment whose file another program
+pages. It found no fault. A reading of the code found one that it cannot: writes to an active segment whose file another program
 has removed still succeed. The periodic disk check now looks for that file, and for a replaced directory.

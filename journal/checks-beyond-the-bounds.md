@@ -42,8 +42,8 @@ The oracle for SAFE also fails 41 of the 200 ordinary seeds, all but one for the
 
 | Other check | Result before the fixes |
 |---|---|
-| Tags and self-copies in the histories | 1 of 97 groups wrong in the first run, of 6 s. In the one that I traced, a self-copy reverted a tag |
-| A proxy that stays connected | 2 of 2,018 groups wrong under partial partitions. I did not trace them |
+| Tags and self-copies in the histories | 1 of 97 groups wrong in the first run, of 6 s. In the one that was traced, a self-copy reverted a tag |
+| A proxy that stays connected | 2 of 2,018 groups wrong under partial partitions. They were not traced |
 | The probe for client errors | Errors in five of the six partial partitions, with waits of 4 to 5.7 s. A one-way partition of the leader from all nodes passed |
 
 ## What they found in the fixes

@@ -1,7 +1,7 @@
 # A reading of the code against its promises
 
-A model that had written none of the code read the storage, consensus, client and S3 packages against P1 to P6 and I1 to I10.
-It did not read the planner, most of the controller, `fsck`, the load generator or the console.
+The storage, consensus, client and S3 packages were read against P1 to P6 and I1 to I10.
+That reading left out the planner, most of the controller, `fsck`, the load generator or the console.
 
 ## Defects
 
@@ -28,8 +28,8 @@ sequence that keeps copying and deleting apart (I5), and no client request waits
 
 ## A second reading
 
-Another model read the Raft driver, checkpoints, the controller, the map changes, the index's housekeeping and commands, the
-lifecycle parser, `fsck` and the console. Of the planner it read only the entry points. It found no path that loses data or
+This reading covered the Raft driver, checkpoints, the controller, the map changes, the index's housekeeping and commands, the
+lifecycle parser, `fsck` and the console. Of the planner it covered only the entry points. It found no path that loses data or
 expires a wrong version, and three defects. Each has a test that failed before its fix.
 
 | Defect | Why no test saw it | Fix |

@@ -45,5 +45,6 @@ earlier status. The order is what clients experience, the risk, and the command.
 because a dump of the page cannot type, point or watch a value change. They found that `pointerover` also fires when new advice
 moves the page under a resting pointer, which changed the selected node just as it failed.
 
-The progress bar's total is kept by the leader. It survives a reload, and starts again after an election; storing it would add a
-write to the map for a cosmetic figure.
+At first only the leader kept the progress bar's total, so an election reset a retirement of hours to "0 done". A field in the map
+would raise its epoch and send it to every node. The total is a setting instead, which the leader commits within 0.5 s when it changes.
+It changes when work is added or the last vnode is done, and not with each vnode. A new leader subtracts what its own plan has left.

@@ -55,9 +55,7 @@ A metadata node stops when its disk fails a write, and the harness reports every
 panic only from a metadata node whose disk it broke. One run failed because Pebble panics with the bare `ENOSPC` error
 when it cannot write its own log, a text that the pattern lacked. That run's history and audit were clean.
 
-## Independent review of the two changes to the test
-
-A model that wrote neither the store nor the checker reviewed both.
+## Whether the two changes weakened the test
 
 **The pruning is sound.** It is a further condition on a put's step and changes no state, so every order that it accepts
 is also accepted without it. It also rejects no legal history: a listed put took effect, delete markers are only appended,
@@ -75,12 +73,12 @@ Some tolerance remains. After `bit-flips` or `full-disk`, a metadata node may ke
 damage, or exit with any error that is not a panic. The pattern is applied to the node's whole log, but an earlier exit
 fails the check for running nodes that ends each episode.
 
-The review also compared the README and the manual with the tests. P1 to P6 and I6 each have a check that a planted bug or
+The README and the manual were also compared with the tests. P1 to P6 and I6 each have a check that a planted bug or
 a dedicated fault exercises. [guarantees.md](../docs/guarantees.md#what-the-checks-do-not-cover) lists the statements that have none, or a partial one.
 
 ## Repeating the check after the last fixes
 
-The reviewer ran new seeds on d05d974, and again on 166fd36, which changes only the gateway's admission control. Each seed
+New seeds ran on d05d974, and again on 166fd36, which changes only the gateway's admission control. Each seed
 ran once, and none failed. Four schedules ran at a time on 16 cores; the last two series of each commit had `-meta-nodes=5`.
 
 | Commit | Run | Checked operations | Faults |

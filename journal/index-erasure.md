@@ -29,3 +29,9 @@ done so thousands of times in each pass.
 
 The cost of a pass on an index of hundreds of gigabytes has not been measured. The 4 days of the documented deadline are two
 intervals, and two more days for the pass itself.
+
+## A manifest's marker could outlive the manifest
+
+The index's property test failed once: after a simulated power loss, the marker named a manifest that did not exist. Pebble v2.1.7 creates
+both files and then syncs the directory once, and the erasure makes it start manifests all the time. A test that clones the file system
+right after the marker's creation failed at once. The directory is now synced before that creation. It was not seen on a real file system.

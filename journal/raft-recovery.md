@@ -45,7 +45,7 @@ Each rule was removed in turn from a scratch copy.
 `TestRandomFaults` (crashes, pauses, partitions, stalled disks, loss, wipes and rollbacks) caught none of the
 removed I8 rules in its 40 default seeds. The scenario needs several faults in one order, so scripted tests cover it.
 
-## Found in review
+## Found by reading the code
 
 - Followers acknowledge to the leader only, so nobody held evidence about a leader, and a rolled-back leader kept
   its ID. The floor kept that safe. Now the applied entry in each report counts as an acknowledgement.

@@ -44,7 +44,7 @@ not kept. Six further runs with the detector passed, one of them with 32 tests a
 
 ## Requests with two readings
 
-A review found requests that did more than their sender meant. Most had one of three causes.
+Some requests did more than their sender meant. Most had one of three causes.
 
 - **encoding/xml drops what does not fit.** The reported case was a lifecycle rule without a filter. The same parser also read
   `<Filter>tmp/</Filter>` as an empty filter, and kept the last of two `<Prefix>` or `<ETag>` elements. Checking each struct by hand would

@@ -61,7 +61,7 @@ observed: 1,000 of 1,000 seeds gave the same trace twice.
   store for the other blob, in 3 of 3,000 seeds.
 - The final check called `Verify` on the running store, which told the store about corruption that its scrub should
   have found. It now reads a copy of the disk.
-- At first a metadata node crashed only between storage operations. A code review then found a bug inside a snapshot
+- At first a metadata node crashed only between storage operations. A reading of the code then found a bug inside a snapshot
   install, which the simulation could not reach. Power now also fails between the writes of an install or a truncation.
   With that bug planted again, 6,000 seeds still passed, because few lagging members needed a snapshot. Shorter logs
   and more frequent interruptions raised the rate to 3 of 3,000.

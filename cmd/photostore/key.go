@@ -35,8 +35,6 @@ type keyDescription struct {
 	DeniesDeletes bool                `json:"denies_deletes,omitempty"`
 }
 
-var rightNames = map[model.Right]string{model.RightRead: "read", model.RightWrite: "write", model.RightOwner: "owner"}
-
 func describeKey(key model.AccessKey) keyDescription {
 	description := keyDescription{ID: key.ID, Secret: key.Secret, Name: key.Name, Rights: map[string][]string{}}
 	description.Prefixes, description.DeniesDeletes = key.Prefixes, key.DeniesDeletes
@@ -44,12 +42,7 @@ func describeKey(key model.AccessKey) keyDescription {
 		description.CreatedAt = time.UnixMilli(key.CreatedAt).UTC()
 	}
 	for bucket, rights := range key.Rights {
-		for right, name := range rightNames {
-			if rights&right != 0 {
-				description.Rights[bucket] = append(description.Rights[bucket], name)
-			}
-		}
-		slices.Sort(description.Rights[bucket])
+		description.Rights[bucket] = rights.ListNames()
 	}
 	return description
 }

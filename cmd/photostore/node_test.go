@@ -56,7 +56,7 @@ func TestStatusNamesTheRiskAndTheNextCommand(t *testing.T) {
 	require.NoError(t, writeStatus(&output, newDegradedStatus()))
 	for _, expected := range []string{
 		"DEGRADED: 8 of 16 partitions have 2 of 3 live copies",
-		"1 more data node failures, 0 more metadata node failures",
+		"1 more data node failure, 0 more metadata node failures",
 		"of 3 racks", "ends in about 1m30s", "meta-3 down",
 		"data-2: down; repair starts in 5m0s", "photostore node retire --wait data-2",
 	} {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/dustin/go-humanize/english"
+
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
@@ -65,8 +67,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	writeClientService(table, status.Clients)
 	fmt.Fprintf(table, "Safety\t%s\n", formatSafety(status))
-	fmt.Fprintf(table, "Tolerates\t%d more data node failures, %d more metadata node failures\n",
-		status.FailuresTolerated.DataNodes, status.FailuresTolerated.MetaNodes)
+	fmt.Fprintf(table, "Tolerates\t%s, %s\n",
+		english.Plural(status.FailuresTolerated.DataNodes, "more data node failure", ""),
+		english.Plural(status.FailuresTolerated.MetaNodes, "more metadata node failure", ""))
 	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
 	fmt.Fprintf(table, "Movement\t%s\n", formatMovement(status))
 	fmt.Fprintf(table, "Data nodes\t%s\n", formatDataNodes(status.DataNodes))

@@ -172,7 +172,7 @@ func TestEveryAdminActionIsLogged(t *testing.T) {
 	log := cluster.ReadLog("meta-1")
 	for _, pattern := range []string{
 		`action=Initialize `,
-		`action=CreateAccessKey details="id=` + key.ID + `.* operator=\S+@\S+ outcome=done`,
+		`action=CreateAccessKey details="id=` + key.ID + `.* rights=map\[\*:owner\].* operator=\S+@\S+ outcome=done`,
 		`action=RevokeAccessKey details="id=` + key.ID,
 		`action=UpdateSettings details="CollectionEnabled=false"`,
 		`action=UpdateSettings details="GCGrace=1h0m0s"`,

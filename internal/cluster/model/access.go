@@ -19,6 +19,21 @@ const (
 	RightOwner
 )
 
+var rightNames = map[Right]string{RightRead: "read", RightWrite: "write", RightOwner: "owner"}
+
+// ListNames returns the sorted names of the rights in the set.
+func (r Right) ListNames() (names []string) {
+	for right, name := range rightNames {
+		if r&right != 0 {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (r Right) String() string { return strings.Join(r.ListNames(), "+") }
+
 // AllBuckets is the name under which an access key holds rights on every bucket.
 const AllBuckets = "*"
 

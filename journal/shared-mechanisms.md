@@ -1,0 +1,12 @@
+# What is shared, and what only looks alike
+
+A reading of release 0.1.0 found two to five versions of several mechanisms.
+
+| Mechanism | Decision |
+|---|---|
+| Five exponential backoffs | One, `wait.Backoff` |
+| Three moving averages | One, `average.Latency` |
+| Background loops | `wait.RunSteps` if the step chooses its delay, and `wait.Repeat` for a fixed interval |
+| Hedging of blob reads, blob writes and index reads | Kept apart. They share one line, the delay from a mean latency. A read asks the next holder under a budget, a write starts again with a new ID and N other nodes, and an index read cycles through the members with a backoff. One loop would need a callback for each of those differences |
+| The connection pool that blob traffic borrows from the metadata client | Kept. The pool chooses its relays from that client's member list and placement map, so the two have one lifetime |
+| Relations among timeouts and limits | One table in `test/limits_test.go`. It reads the constants from the source. Exporting them, or moving them to one package, would separate each from the code that it explains |
