@@ -110,7 +110,7 @@ func (c *clientConnection) run(credentials *Credentials) {
 }
 
 func (c *clientConnection) readFrames(stream *tls.Conn) error {
-	reader := frameReader{source: stream, clearSource: clearReader{&c.transport}}
+	reader := frameReader{source: stream, clearSource: payloadReader{&c.transport}}
 	for {
 		frame, err := reader.readFrame()
 		if err != nil {

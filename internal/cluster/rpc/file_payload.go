@@ -13,7 +13,6 @@ package rpc
 
 import (
 	"errors"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -86,12 +85,8 @@ func (s *socket) sendOutsideTLS(frame *outgoingFrame) error {
 
 // sendFile returns the number of bytes that it sent before the file or the socket failed.
 func (s *socket) sendFile(payload *FilePayload) (sentBytes int) {
-	connection, hasDescriptor := s.Conn.(syscall.Conn)
-	if !hasDescriptor {
-		return 0
-	}
-	rawConnection, err := connection.SyscallConn()
-	if err != nil {
+	rawConnection := s.getRawConnection()
+	if rawConnection == nil {
 		return 0
 	}
 	_ = rawConnection.Write(func(descriptor uintptr) (isDone bool) {

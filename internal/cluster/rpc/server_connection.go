@@ -71,7 +71,7 @@ func (c *serverConnection) run() {
 }
 
 func (c *serverConnection) readFrames(stream *tls.Conn) error {
-	c.reader.source, c.reader.clearSource, c.reader.budget = stream, clearReader{&c.transport}, c.server.receiveBudget
+	c.reader.source, c.reader.clearSource, c.reader.budget = stream, payloadReader{&c.transport}, c.server.receiveBudget
 	for {
 		frame, err := c.reader.readFrame()
 		if err != nil {
