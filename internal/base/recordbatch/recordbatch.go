@@ -3,6 +3,7 @@
 package recordbatch
 
 import (
+	"fmt"
 	"net"
 	"sync/atomic"
 
@@ -11,6 +12,8 @@ import (
 
 // MaxSize is the most that one system call writes. It fits a core's L2 cache.
 const MaxSize = 256 << 10
+
+var errAlertInProgress = fmt.Errorf("TLS is writing a fatal alert: %w", net.ErrClosed)
 
 // SendFunc writes to the socket.
 type SendFunc func([]byte) (int, error)
@@ -39,9 +42,7 @@ func (b *Batch) Write(record []byte, send SendFunc) (int, error) {
 	}
 	defer b.unsent.Store(unsent)
 	if len(unsent.Bytes)+len(record) > MaxSize {
-		_, err := send(unsent.Bytes)
-		unsent.Bytes = unsent.Bytes[:0]
-		if err != nil {
+		if err := sendRecords(unsent, send); err != nil {
 			return 0, err
 		}
 	}
@@ -49,17 +50,30 @@ func (b *Batch) Write(record []byte, send SendFunc) (int, error) {
 	return len(record), nil
 }
 
-// End sends the buffered records.
+// Flush sends the buffered records, and continues the batch.
+func (b *Batch) Flush(send SendFunc) error {
+	unsent := b.unsent.Swap(nil)
+	if unsent == nil {
+		return errAlertInProgress
+	}
+	defer b.unsent.Store(unsent)
+	return sendRecords(unsent, send)
+}
+
+// End sends the buffered records, and ends the batch.
 func (b *Batch) End(send SendFunc) error {
 	unsent := b.unsent.Swap(nil)
 	if unsent == nil {
-		// A fatal alert is being written.
-		return net.ErrClosed
+		return errAlertInProgress
 	}
 	defer unsent.Release()
-	if unsent.Len() == 0 {
-		return nil
+	return sendRecords(unsent, send)
+}
+
+func sendRecords(unsent *buffer.Buffer, send SendFunc) (err error) {
+	if unsent.Len() > 0 {
+		_, err = send(unsent.Bytes)
+		unsent.Bytes = unsent.Bytes[:0]
 	}
-	_, err := send(unsent.Bytes)
 	return err
 }

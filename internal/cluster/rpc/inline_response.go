@@ -15,6 +15,7 @@ import (
 	"crypto/tls"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/recordbatch"
 )
 
 // inlineResponses belongs to the reading goroutine of a server's connection.
@@ -29,7 +30,7 @@ type inlineResponses struct {
 func (r Responder[Response]) RespondInline(response *Response, payload *buffer.Buffer) {
 	c := r.connection
 	frame, err := encodeFrame(kindResponse, "", response, payload)
-	if err != nil || r.callID == oneWayCallID || c.inline.size >= socketBufferSize {
+	if err != nil || r.callID == oneWayCallID || c.inline.size >= recordbatch.MaxSize {
 		frame.release()
 		r.Respond(response, payload, nil)
 		return

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/recordbatch"
 )
 
 const (
@@ -124,7 +125,7 @@ func (q *sendQueue) close() {
 }
 
 // takeBatch accounts for the writtenBytes of the previous batch, waits for frames, and moves
-// about socketBufferSize of them to batch. It returns no frame once the queue is closed.
+// about recordbatch.MaxSize of them to batch. It returns no frame once the queue is closed.
 func (q *sendQueue) takeBatch(batch []outgoingFrame, writtenBytes int) (_ []outgoingFrame, size int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -137,7 +138,7 @@ func (q *sendQueue) takeBatch(batch []outgoingFrame, writtenBytes int) (_ []outg
 			runtime.Gosched()
 			q.mutex.Lock()
 		}
-		for ; q.next < len(q.frames) && size < socketBufferSize; q.next++ {
+		for ; q.next < len(q.frames) && size < recordbatch.MaxSize; q.next++ {
 			if frame := q.frames[q.next]; frame.head != nil {
 				batch, size = append(batch, *frame), size+frame.getSize()
 				*frame = outgoingFrame{}
@@ -186,8 +187,8 @@ func (q *sendQueue) tryWriteBatch(stream *tls.Conn, transport *socket, batch []o
 }
 
 func sendBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size int) error {
-	transport.beginBatch(size)
-	return errors.Join(writeBatch(stream, transport, batch, size), transport.endBatch())
+	transport.unsent.Begin(size)
+	return errors.Join(writeBatch(stream, transport, batch, size), transport.unsent.End(transport.send))
 }
 
 // writeBatch encrypts and releases the frames. Small parts are copied to share a record, and

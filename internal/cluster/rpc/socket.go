@@ -5,15 +5,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"photostore/internal/base/buffer"
+	"photostore/internal/base/recordbatch"
 )
 
-// socketBufferSize bounds the TLS records that one system call writes. It fits a core's L2 cache.
-const socketBufferSize = 256 << 10
-
-// socket sits between crypto/tls and the kernel. TLS writes each record of 16 KiB with one system
-// call; socket writes many records with one. It holds a pooled buffer only during a batch, so an
-// idle connection has none.
+// socket sits between crypto/tls and the kernel. It joins the records of a batch, and separates the
+// payloads that bypass TLS from the records.
 type socket struct {
 	net.Conn
 
@@ -21,9 +17,7 @@ type socket struct {
 	receivedBytes atomic.Uint64
 	sentBytes     atomic.Uint64
 
-	// unsent is not nil between beginBatch and endBatch. TLS may also write an alert from the
-	// reading goroutine, but it serializes its writes, and unsent is taken for each use.
-	unsent atomic.Pointer[buffer.Buffer]
+	unsent recordbatch.Batch
 
 	// Only the reading goroutine uses these.
 	records recordScanner
@@ -62,58 +56,18 @@ func (r clearReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-// beginBatch buffers writes, of about size bytes in total, until endBatch.
-func (s *socket) beginBatch(size int) {
-	const recordOverhead = 64
-	unsent := buffer.Get(min(size+size/256+recordOverhead, socketBufferSize))
-	unsent.Bytes = unsent.Bytes[:0]
-	s.unsent.Store(unsent)
-}
-
-func (s *socket) Write(record []byte) (int, error) {
-	unsent := s.unsent.Swap(nil)
-	if unsent == nil {
-		return s.send(record)
-	}
-	defer s.unsent.Store(unsent)
-	if len(unsent.Bytes)+len(record) > socketBufferSize {
-		if _, err := s.send(unsent.Bytes); err != nil {
-			return 0, err
-		}
-		unsent.Bytes = unsent.Bytes[:0]
-	}
-	unsent.Bytes = append(unsent.Bytes, record...)
-	return len(record), nil
-}
+func (s *socket) Write(record []byte) (int, error) { return s.unsent.Write(record, s.send) }
 
 // sendClearPayload sends the batch's records so far, and then payload outside TLS, without a copy.
 func (s *socket) sendClearPayload(payload []byte) error {
-	unsent := s.unsent.Swap(nil)
-	if unsent == nil {
-		// A fatal alert is being written.
-		return net.ErrClosed
+	_, err := s.Write([]byte{clearPayloadMarker})
+	if err == nil {
+		err = s.unsent.Flush(s.send)
 	}
-	defer s.unsent.Store(unsent)
-	_, err := s.send(append(unsent.Bytes, clearPayloadMarker))
-	unsent.Bytes = unsent.Bytes[:0]
 	if err == nil && len(payload) > 0 {
 		// Only a server's watchdog needs progress in sentBytes, and only clients send these payloads.
 		_, err = s.send(payload)
 	}
-	return err
-}
-
-func (s *socket) endBatch() error {
-	unsent := s.unsent.Swap(nil)
-	if unsent == nil {
-		// A fatal alert is being written.
-		return net.ErrClosed
-	}
-	defer unsent.Release()
-	if unsent.Len() == 0 {
-		return nil
-	}
-	_, err := s.send(unsent.Bytes)
 	return err
 }
 
