@@ -16,16 +16,16 @@ import (
 // repairTimeout is ten times the longest repair delay that a seed draws, and far more than the copying takes.
 const repairTimeout = 40 * time.Second
 
-// Disaster is a scenario that exceeds the bounds of P1, or in which a fault never ends. The status must
-// stay true, no acknowledged blob may be deleted, and what can be repaired must be.
-type Disaster struct {
+// Scenario is a disaster or a scripted schedule.
+type Scenario struct {
 	Name     string
 	scenario func(*simulation)
 }
 
-// ListDisasters returns all disasters.
-func ListDisasters() []Disaster {
-	return []Disaster{
+// ListDisasters returns the scenarios that exceed the bounds of P1, or in which a fault never ends. The
+// status must stay true, no acknowledged blob may be deleted, and what can be repaired must be.
+func ListDisasters() []Scenario {
+	return []Scenario{
 		{"restore", (*simulation).runRestore},
 		{"loss-of-all-replicas", (*simulation).runLossOfAllReplicas},
 		{"full-racks", (*simulation).runFullRacks},
@@ -36,8 +36,8 @@ func ListDisasters() []Disaster {
 	}
 }
 
-// Run simulates the disaster for one seed, as the function Run does.
-func (d Disaster) Run(seed uint64, trace io.Writer) (Result, error) {
+// Run simulates the scenario for one seed, as the function Run does.
+func (d Scenario) Run(seed uint64, trace io.Writer) (Result, error) {
 	return runScenario(seed, trace, d.scenario)
 }
 

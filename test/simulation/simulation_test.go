@@ -21,7 +21,7 @@ const quickSeedCount = 200
 var (
 	firstSeed         = flag.Uint64("first-seed", 0, "first seed")
 	seedCount         = flag.Uint64("seeds", quickSeedCount, "number of seeds of TestSeeds")
-	disasterSeedCount = flag.Uint64("disaster-seeds", 10, "number of seeds of each disaster")
+	disasterSeedCount = flag.Uint64("disaster-seeds", 10, "number of seeds of each disaster and scripted schedule")
 	replayCount       = flag.Uint64("replays", 20, "number of seeds of TestSeedGivesSameTrace")
 	isTraced          = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
 )
@@ -88,11 +88,15 @@ func TestSeedGivesSameTrace(t *testing.T) {
 	})
 }
 
-func TestDisasters(t *testing.T) {
-	for _, disaster := range simulation.ListDisasters() {
-		t.Run(disaster.Name, func(t *testing.T) {
+func TestDisasters(t *testing.T) { runScenarios(t, simulation.ListDisasters()) }
+
+func TestReadSchedules(t *testing.T) { runScenarios(t, simulation.ListReadSchedules()) }
+
+func runScenarios(t *testing.T, scenarios []simulation.Scenario) {
+	for _, scenario := range scenarios {
+		t.Run(scenario.Name, func(t *testing.T) {
 			runSeeds(*disasterSeedCount, func(seed uint64) {
-				if _, err := disaster.Run(seed, getTrace(t)); err != nil {
+				if _, err := scenario.Run(seed, getTrace(t)); err != nil {
 					t.Errorf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -disaster-seeds 1 -trace-seeds", err, t.Name(), seed)
 				}
 			})

@@ -1,0 +1,130 @@
+package plantedbugs
+
+// The paths are relative to internal/.
+const (
+	roundPath   = "cluster/quorumread/round.go"
+	tablePath   = "cluster/quorumread/table.go"
+	effectPath  = "cluster/indexcmd/effect.go"
+	replicaPath = "meta/consensus/replica/quorum_read.go"
+	readerPath  = "cluster/metaclient/quorum.go"
+	batchPath   = "cluster/metaclient/commit_batch.go"
+	delayPath   = "cluster/metaclient/commit_delay.go"
+)
+
+const (
+	staleRound   = "P2: a round can confirm"
+	staleLookup  = `P2: key-\d+ is`
+	staleConfig  = "P2: a lookup that began"
+	undoneWrite  = "I6: a mutation"
+	wrongRefusal = "P2: a mutation of .* refused"
+)
+
+// checkSeeds is the simulation's default set of random seeds.
+func checkSeeds(failure string) check {
+	return check{[]string{"./test/simulation", "-run", "^TestSeeds$"}, failure}
+}
+
+func checkSchedule(name string) check {
+	return check{[]string{"./test/simulation", "-run", "^TestReadSchedules$/" + name}, "(" + staleRound + "|" + staleLookup + ")"}
+}
+
+// checkUnitTest serves for a rule that other rules make redundant in every known schedule.
+func checkUnitTest(packagePath, name string) check {
+	return check{[]string{"./internal/" + packagePath, "-run", "^" + name + "$"}, "--- FAIL: " + name}
+}
+
+var bugs = []bug{
+	// The gateway's part of a quorum read.
+	{"lookup joins a sent round", "cluster/metaclient/resolve.go",
+		"waiter := c.quorumReader.startLookup(query)",
+		"waiters := &c.config.Load().buckets\n\tstored, _ := waiters.Load(query)\n\twaiter, _ := stored.(*PendingLookup)\n" +
+			"\tif waiter == nil || waiter.IsDone() {\n\t\twaiter = c.quorumReader.startLookup(query)\n\t\twaiters.Store(query, waiter)\n\t}",
+		checkSchedule("paused-gateway")},
+	{"one confirmation too few", roundPath, "if confirmationCount >= majority {", "if confirmationCount >= majority-1 {",
+		checkSeeds(staleRound)},
+	{"change just above the answer is ignored", roundPath, "<= answer.Applied.Index {", "<= answer.Applied.Index+1 {",
+		checkSeeds(staleRound)},
+	{"probe of a non-voter counts", roundPath,
+		"for _, voter := range answer.Voters {",
+		"var responders []uint64\n\tfor _, call := range r.probeCalls {\n" +
+			"\t\tif call.response != nil && !slices.Contains(responders, call.response.MemberID) {\n" +
+			"\t\t\tresponders = append(responders, call.response.MemberID)\n\t\t}\n\t}\n\tfor _, voter := range responders {",
+		checkSchedule("removed-voters")},
+	{"probe counts once for each address", roundPath,
+		"probes = append(probes, &sender.Probe)",
+		"for _, call := range r.probeCalls {\n\t\t\t\tif call.response != nil && call.response.MemberID == voter {\n" +
+			"\t\t\t\t\tprobes = append(probes, &call.response.Probe)\n\t\t\t\t}\n\t\t\t}",
+		checkSeeds(staleRound)},
+	{"probe of another term counts", roundPath, " && sender.Applied.Term == answer.Applied.Term", "",
+		checkSchedule("longer-fork")},
+	{"probe of another group counts", roundPath, "sender.Applied.Group == answer.Applied.Group && ", "",
+		checkUnitTest("cluster/quorumread", "TestSecondProbeDoesNotConfirm")},
+	{"no probe holds the witness", roundPath, "{ return probe.HoldsWitness }", "{ return true }",
+		checkSchedule("lost-write")},
+	{"response of another cluster counts", readerPath, "state.Cluster != known.Cluster || ", "",
+		checkUnitTest("cluster/metaclient", "TestQuorumResponseCountsOnlyInTheKnownHistory")},
+	{"response of an earlier lineage counts", readerPath, " || state.Lineage < known.Lineage", "",
+		checkUnitTest("cluster/metaclient", "TestQuorumResponseCountsOnlyInTheKnownHistory")},
+	{"state is adopted from a log without the witness", readerPath, "response.Probe.HoldsWitness && ", "",
+		checkUnitTest("cluster/metaclient", "TestQuorumResponseCountsOnlyInTheKnownHistory")},
+	{"cached configuration is used at any version", "cluster/metaclient/resolve.go",
+		"err != nil || !cache.isCurrent(state)", "err != nil", checkSeeds(staleConfig)},
+	{"cached authorization is confirmed at any version", "cluster/metaclient/optimistic.go",
+		"r.cache.isCurrent(state), err", "state != nil, err", checkSeeds(staleConfig)},
+
+	// The change table.
+	{"probe has a gap below the known index", tablePath, "\treturn baseIndex, changes",
+		"\treturn model.LogIndex(t.globalChange.Load()), changes", checkSeeds(staleRound)},
+	{"entry is recorded only once it is committed", replicaPath, "for _, entry := range task.entries {",
+		"stored, _ := s.log.Entries(uint64(s.machine.GetPosition().Index)+1, s.log.GetLastEntry().Index+1, 1<<20)\n" +
+			"\tfor _, entry := range append(stored, task.entries...) {\n\t\tif entry.GetIndex() > task.state.Commit {\n\t\t\tbreak\n\t\t}",
+		checkSeeds(staleRound)},
+	{"overwritten entries clear the table", replicaPath, "if task.isDiscard {",
+		"if task.isDiscard || len(task.entries) > 0 && task.entries[0].GetIndex() <= s.log.GetLastEntry().Index {",
+		checkSeeds("the probe of")},
+	{"change of voters changes no key", replicaPath,
+		"raftpb.EntryNormal:\n\t\t\tchanges.RecordGlobalChange(entry.GetIndex())", "raftpb.EntryNormal:",
+		checkSchedule("removed-voters")},
+	{"entries before the start change no key", "meta/consensus/replica/storage.go",
+		"s.changes.Load().RecordGlobalChange(log.GetLastEntry().Index)", "", checkSchedule("restarted-voters")},
+	{"snapshot changes no key", replicaPath, "changes.RecordGlobalChange(task.Install.Applied.Index)", "",
+		checkSeeds("the probe of")},
+	{"bucket settings change no key", effectPath, "case c.CreateUpload != nil,", "case c.UpdateBucket != nil, c.CreateUpload != nil,",
+		checkSeeds(staleRound)},
+	{"revocation changes no key", effectPath, "case c.CreateUpload != nil,", "case c.RevokeAccessKey != nil, c.CreateUpload != nil,",
+		checkSeeds(staleRound)},
+	{"unlisted command changes no key", effectPath,
+		"return Effect{IsGlobal: true}\n}\n\nfunc", "return Effect{}\n}\n\nfunc", checkSeeds(staleRound)},
+	{"lifecycle expiry changes no key", effectPath, "Effect{Key: m.ExpireVersion.Target.Key}", "Effect{}", checkSeeds(staleRound)},
+
+	// When a member may send probes.
+	{"restarted voter does not catch up", replicaPath,
+		"!c.catchUp.hasLeaderReport || c.record.Applied.Index < c.catchUp.index || ", "", checkSchedule("late-acknowledgement")},
+	{"catch-up confirms no read round", replicaPath,
+		"func (c *Core) tickCatchUp() {", "func (c *Core) tickCatchUp() {\n\tc.catchUp.hasConfirmedRound = true",
+		checkSchedule("deposed-leader")},
+	{"catch-up needs no report of the leader", replicaPath, "if !c.catchUp.hasLeaderReport || ", "if !c.catchUp.hasConfirmedRound || ",
+		checkSchedule("late-acknowledgement")},
+	{"catch-up takes the report of any member", replicaPath,
+		"report.IsLeader && report.ID == c.leader && report.Term == c.state.Term", "report.Term == c.state.Term",
+		checkSchedule("late-acknowledgement")},
+	{"catch-up ignores the leader's uncommitted entries", replicaPath, "report.LastEntry.Index", "report.Applied.Index",
+		checkSchedule("late-acknowledgement")},
+	{"catch-up does not wait for the apply", replicaPath, "c.record.Applied.Index < c.catchUp.index || ", "",
+		checkSchedule("late-acknowledgement")},
+	{"fenced member sends probes", replicaPath, "c.catchUp.index || c.checkServing() != nil", "c.catchUp.index",
+		checkSchedule("lost-write")},
+	{"status is not checked again after the probe", replicaPath, "getStatus().QuorumReadID != response.MemberID", "false",
+		checkSchedule("discard-during-read")},
+
+	// Commits and blob writes.
+	{"departed client's command is sent", batchPath, "err := pending.checkClient()", "var err error", checkSeeds(undoneWrite)},
+	{"delayed command carries the newest index", delayPath, "min(known.index, newest.index)", "newest.index", checkSeeds(undoneWrite)},
+	{"delayed command skips later writes of its gateway", delayPath, " && !span.lastArrival.After(delayed.getDeadline())", "",
+		checkSeeds(undoneWrite)},
+	{"refusal of a repeated batch is final", batchPath, "case attempts.isRepeated:", "case false:",
+		checkSeeds("(I2: a mutation|" + wrongRefusal + ")")},
+	{"timeout of a sent batch is a refusal", "cluster/metaclient/leader.go", "if a.isRepeated {", "if false {", checkSeeds(wrongRefusal)},
+	{"write ends one acknowledgement early", "gateway/dataclient/write_plan.go",
+		"len(proof.Acks) == len(attempt.calls)", "len(proof.Acks) == len(attempt.calls)-1", checkSeeds("a request without faults")},
+}
