@@ -118,6 +118,13 @@ func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 // single step toward them, and a repair may go to a node outside the plan.
 func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	partition := pending.partition
+	if d.isRepairBlocked(partition, pending.copyCount) {
+		mustReplace := func(node *ring.Node) bool { return needsRepair(node) || isFullReceiver(partition, node) }
+		if claims := d.selector.replaceOwners(partition, mustReplace); d.reserveWindows(pending, claims) {
+			d.isOffPlan = true
+			return claims
+		}
+	}
 	plannedIDs := d.plan.GetOwners(partition.ID)
 	planned := make([]ring.Claim, len(plannedIDs))
 	isAvailable := true

@@ -14,6 +14,7 @@ type moveKind uint8
 
 const (
 	// moveRepair replaces an owner for which needsRepair holds, or starts the backfill of a substitute for one.
+	// It also replaces a full receiver that blocks a repair.
 	moveRepair moveKind = iota
 	// moveRestore gives a partition its first owners, or returns it from a substitute. It copies
 	// only what was written in between, and is not throttled.
@@ -41,6 +42,23 @@ type backfill struct {
 // needsRepair reports whether the node has failed and is not expected back.
 func needsRepair(node *ring.Node) bool {
 	return node.Health.IsDead || (node.Health.IsDown && !node.IsMember())
+}
+
+// isFullReceiver reports whether the node is an owner whose disk became full before its backfill ended.
+func isFullReceiver(partition *ring.Partition, node *ring.Node) bool {
+	if !node.Health.IsFull {
+		return false
+	}
+	owner := partition.FindOwner(node.ID)
+	return owner != nil && owner.Confirmed == 0 && owner.SubstituteFor == 0
+}
+
+// isRepairBlocked reports whether the partition lacks a copy, has a source, and has a full receiver.
+func (s *placementSummary) isRepairBlocked(partition *ring.Partition, copyCount int) bool {
+	isRepairable := copyCount > 0 && copyCount < s.placementMap.ReplicaCount()
+	return isRepairable && slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {
+		return isFullReceiver(partition, s.placementMap.GetNode(owner.Node))
+	})
 }
 
 // nodeCounts are one node's vnodes.
@@ -174,6 +192,9 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 		case node.State == ring.NodeRetiring:
 			move.kind = min(move.kind, moveRetire)
 		}
+	}
+	if s.isRepairBlocked(partition, copyCount) {
+		isPending, move.kind = true, moveRepair
 	}
 	// Without a verified source a retirement or a rebalancing could not end, so it waits for one.
 	if isPending && copyCount == 0 && move.kind >= moveRetire {

@@ -77,6 +77,19 @@ func TestDeadSubstituteIsRepairedWhileARackIsFull(t *testing.T) {
 	f.runUntil(5*time.Minute, f.hasAllVerifiedCopies)
 }
 
+func TestRepairLeavesAReceiverThatBecomesFull(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	receiver := f.getNode(2)
+	receiver.isStuck = true
+	f.stopNodes(1)
+	f.runUntil(2*repairDelay, func() bool { return f.getStatus().DataNodes[1].UnconfirmedVnodes > 0 })
+	receiver.report.IsFull = true
+	f.runUntil(5*time.Minute, f.hasAllVerifiedCopies)
+
+	receiver.isStuck, receiver.report.IsFull = false, false
+	f.requireBalanced()
+}
+
 func TestRestartedSubstituteIsVerifiedWhileARackIsFull(t *testing.T) {
 	f, substituteNumber := newFleetWithFullRack(t)
 	f.restartNodes(substituteNumber)
