@@ -61,7 +61,11 @@ func (c *metaClient) commitCommands(commands []indexcmd.Command, request *mutati
 		return nil
 	})
 	requireSuccess(err, "queue commands")
-	c.runAfter(requestTimeout, c.resumeWaiters)
+	if request != nil {
+		// A caller that waits longer sees how the core classifies a batch that was stalled or has timed out.
+		deadline += drawElement(&c.scheduler, 0, requestTimeout+2*c.settings.GCGrace)
+	}
+	c.runAfter(deadline-c.now, c.resumeWaiters)
 	results := make([]indexcmd.CommandResult, len(commands))
 	for index, proposal := range proposals {
 		isDone := false
