@@ -45,7 +45,8 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	// A node outlives the reader of its log. By default, its next log line would end it with SIGPIPE.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	var node nodeEnvironment
-	if node.hostName, err = os.Hostname(); err != nil {
+	node.hostName, err = os.Hostname()
+	if err != nil {
 		return err
 	}
 	node.name = cmp.Or(f.Name, node.hostName+"-"+nameSuffix)
@@ -55,14 +56,17 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
 	node.logger = slog.New(handler).With("node", node.name)
-	if node.credentials, err = secret.loadCredentials(); err != nil {
+	node.credentials, err = secret.loadCredentials()
+	if err != nil {
 		return err
 	}
-	if node.monitor, err = telemetry.Start(f.MonitorListen, f.Pprof); err != nil {
+	node.monitor, err = telemetry.Start(f.MonitorListen, f.Pprof)
+	if err != nil {
 		return err
 	}
 	defer node.monitor.Close()
-	node.logger.Info("starting", "version", formatVersion(), "pid", os.Getpid(), "monitor_address", node.monitor.Address.String())
+	node.logger.Info("starting", "version", formatVersion(),
+		"pid", os.Getpid(), "monitor_address", node.monitor.Address.String())
 	if err := run(node); err != nil {
 		return err
 	}
@@ -88,8 +92,10 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--erasure-interval is %v, expected a positive duration", c.ErasureInterval)
 	}
 	advertiseAddress := cmp.Or(c.Advertise, c.Listen)
-	if host, port, err := net.SplitHostPort(advertiseAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
-		return fmt.Errorf("other nodes cannot connect to %q; give --listen or --advertise this host's own name or address, and a fixed port", advertiseAddress)
+	if host, port, err := net.SplitHostPort(advertiseAddress); err != nil ||
+		host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("other nodes cannot connect to %q; give --listen or --advertise this host's own name or "+
+			"address, and a fixed port", advertiseAddress)
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
 		go heapgrowth.Limit(ctx)

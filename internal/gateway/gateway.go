@@ -41,7 +41,8 @@ func Run(ctx context.Context, config Config) error {
 	defer metadata.Close()
 	keys := keyring.New(metadata)
 	blobs := dataclient.New(dataclient.Config{
-		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, CacheBytes: config.Memory.CacheBytes, Metrics: config.Metrics,
+		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys,
+		CacheBytes: config.Memory.CacheBytes, Metrics: config.Metrics,
 	})
 	s3Server := newServer(config, spoolFile)
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
@@ -88,9 +89,11 @@ func openSpool(config Config) (*spool.File, error) {
 	if config.SpoolBytes == 0 {
 		return nil, nil
 	}
-	file, err := spool.Open(cmp.Or(config.SpoolDirectory, os.Getenv("TMPDIR"), defaultSpoolDirectory), config.SpoolBytes)
+	file, err := spool.Open(cmp.Or(config.SpoolDirectory, os.Getenv("TMPDIR"), defaultSpoolDirectory),
+		config.SpoolBytes)
 	if err != nil && config.SpoolDirectory == "" {
-		config.Logger.Warn("slow clients are limited by the transfer memory: set --spool-dir to a writable directory", "error", err)
+		config.Logger.Warn("slow clients are limited by the transfer memory: set --spool-dir to a writable directory",
+			"error", err)
 		return nil, nil
 	}
 	return file, err

@@ -36,7 +36,8 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	require.NoError(t, err)
 	address, data := cluster.GetNode("data-1").Address, buffer.Wrap(make([]byte, model.MaxBlobSize))
 	put := &wire.PutBlobRequest{
-		DiskID: identity.DiskID, ID: model.FirstBlobID(state.Generation), CRC: model.ComputeCRC(data.Bytes), Bucket: "photos", Key: "key",
+		DiskID: identity.DiskID, ID: model.FirstBlobID(state.Generation),
+		CRC: model.ComputeCRC(data.Bytes), Bucket: "photos", Key: "key",
 	}
 	get := &wire.GetBlobRequest{DiskID: put.DiskID, ID: put.ID, CRC: put.CRC, Length: model.MaxBlobSize}
 	healthyPeer := rpctest.NewClient(t, credentials)
@@ -48,9 +49,10 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	for range slowPeerCount {
 		peer := rpctest.NewClient(t, credentials)
 		for range readsPerPeer {
-			wire.MethodGetBlob.WithLane(rpc.LaneBulk).Start(t.Context(), peer, address, get, nil, func(*rpc.Empty, *buffer.Buffer, error) {
-				<-resumed // This blocks the goroutine that reads the connection.
-			})
+			wire.MethodGetBlob.WithLane(rpc.LaneBulk).Start(t.Context(), peer, address, get, nil,
+				func(*rpc.Empty, *buffer.Buffer, error) {
+					<-resumed // This blocks the goroutine that reads the connection.
+				})
 		}
 	}
 	var writes sync.WaitGroup
@@ -59,7 +61,8 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 		peer := rpctest.NewClient(t, credentials)
 		for range writesPerWriter {
 			writes.Go(func() {
-				if _, _, err := wire.MethodPutBlob.WithLane(rpc.LaneBulk).CallWithPayload(t.Context(), peer, address, put, data); err == nil {
+				if _, _, err := wire.MethodPutBlob.WithLane(rpc.LaneBulk).
+					CallWithPayload(t.Context(), peer, address, put, data); err == nil {
 					storedCount.Add(1)
 				}
 			})
@@ -68,7 +71,8 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	writes.Wait()
 	require.Positive(t, storedCount.Load())
 	harness.WaitUntil(t, func() error {
-		if served := cluster.ReadMetric("data-1", "photostore_data_request_bytes_total"); served < slowPeerCount*readsPerPeer*model.MaxBlobSize {
+		if served := cluster.ReadMetric("data-1",
+			"photostore_data_request_bytes_total"); served < slowPeerCount*readsPerPeer*model.MaxBlobSize {
 			return fmt.Errorf("the node has handled %.0f bytes", served)
 		}
 		return nil

@@ -69,7 +69,8 @@ func startUpload(t *testing.T, request *http.Request, content []byte, isChunked 
 		framing, trailer = fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n", len(content)), "\r\n0\r\n\r\n"
 	}
 	split := len(content) - 1000
-	_, err := fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: %s\r\n%s%s", request.URL.RequestURI(), request.URL.Host, framing, content[:split])
+	_, err := fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: %s\r\n%s%s",
+		request.URL.RequestURI(), request.URL.Host, framing, content[:split])
 	require.NoError(t, err)
 	return func() {
 		_, err := fmt.Fprintf(connection, "%s%s", content[split:], trailer)
@@ -90,7 +91,8 @@ func skipUnderRaceDetector(t *testing.T) {
 func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 	const memoryBytes, photoSize, pairCount = 512 << 20, 4_000_000, 80
 	skipUnderRaceDetector(t)
-	cluster, bucket := startSmallCluster(t, harness.Options{ReplicaCount: 1}, fmt.Sprint("--memory=", memoryBytes), "--cache-size=128MiB")
+	cluster, bucket := startSmallCluster(t, harness.Options{ReplicaCount: 1},
+		fmt.Sprint("--memory=", memoryBytes), "--cache-size=128MiB")
 	cluster.LimitMemory("gateway-1", memoryBytes)
 	photo := bucket.PutRandomObject("photo", photoSize)
 	var finishers []func()
@@ -143,7 +145,9 @@ func TestFloodingKeyAndForgedKeyLeaveAnotherKeyItsShare(t *testing.T) {
 	defer floods.Wait()
 	defer cancel()
 	bucket.RequireObjects(photos)
-	for accessKeyID, secret := range map[string]string{flooder.ID: flooder.Secret, cluster.GetLayout().AccessKeyID: "forged"} {
+	for accessKeyID, secret := range map[string]string{
+		flooder.ID: flooder.Secret, cluster.GetLayout().AccessKeyID: "forged",
+	} {
 		presigned, err := s3.NewPresignClient(cluster.NewS3Client("gateway-1", func(options *s3.Options) {
 			options.Credentials = credentials.NewStaticCredentialsProvider(accessKeyID, secret, "")
 		})).PresignHeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket.Name})

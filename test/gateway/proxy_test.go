@@ -60,7 +60,8 @@ func startProxy(t *testing.T, cluster *harness.Cluster) *proxy {
 	require.NoError(t, err)
 	defer socket.Close()
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, proxyConfiguration, cluster.GetNode("gateway-1").Address), 0o600))
+	require.NoError(t,
+		os.WriteFile(path, fmt.Appendf(nil, proxyConfiguration, cluster.GetNode("gateway-1").Address), 0o600))
 	command := harness.NewCommand(t, nil, "haproxy", "-db", "-f", path)
 	command.ExtraFiles = []*os.File{socket}
 	output, err := command.StdoutPipe()
@@ -102,7 +103,9 @@ type mutation func(ctx context.Context, client *s3.Client, bucket *string) error
 func (p *proxy) abandonRequest(send mutation, bucket string) {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	defer cancel()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { time.AfterFunc(clientTimeout, cancel) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		WroteHeaders: func() { time.AfterFunc(clientTimeout, cancel) },
+	})
 	require.ErrorIs(p.t, send(ctx, p.client, &bucket), context.Canceled)
 }
 
@@ -110,7 +113,9 @@ var photoKey = new("photo")
 
 func buildPut(content []byte) mutation {
 	return func(ctx context.Context, client *s3.Client, bucket *string) error {
-		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: photoKey, Body: bytes.NewReader(content)})
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: bucket, Key: photoKey, Body: bytes.NewReader(content),
+		})
 		return err
 	}
 }
@@ -127,7 +132,9 @@ func deletePhotoList(ctx context.Context, client *s3.Client, bucket *string) err
 }
 
 func copyPhoto(ctx context.Context, client *s3.Client, bucket *string) error {
-	_, err := client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: bucket, Key: photoKey, CopySource: new("source/photo")})
+	_, err := client.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: bucket, Key: photoKey, CopySource: new("source/photo"),
+	})
 	return err
 }
 
@@ -141,7 +148,9 @@ func buildACL(acl types.ObjectCannedACL) mutation {
 func buildVersioning(status types.BucketVersioningStatus) mutation {
 	return func(ctx context.Context, client *s3.Client, bucket *string) error {
 		configuration := &types.VersioningConfiguration{Status: status}
-		_, err := client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: bucket, VersioningConfiguration: configuration})
+		_, err := client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+			Bucket: bucket, VersioningConfiguration: configuration,
+		})
 		return err
 	}
 }
@@ -204,7 +213,9 @@ func TestDelayedPutsSucceedWhileNoLaterRequestChangesTheirKey(t *testing.T) {
 			cluster.Pause(pausedNodes...)
 			var puts errgroup.Group
 			for index := range 8 {
-				puts.Go(func() error { return bucket.PutObject(t.Context(), fmt.Sprint(name, index), []byte("content")) })
+				puts.Go(func() error {
+					return bucket.PutObject(t.Context(), fmt.Sprint(name, index), []byte("content"))
+				})
 			}
 			time.Sleep(2 * clientTimeout)
 			cluster.Resume(pausedNodes...)
@@ -217,7 +228,9 @@ func TestSlowUploadReplacesObjectThatChangedDuringIt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 2})
 	bucket := cluster.CreateBucket("photos")
-	presigned, err := s3.NewPresignClient(bucket.Client).PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket.Name, Key: photoKey})
+	presigned, err := s3.NewPresignClient(bucket.Client).PresignPutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: photoKey,
+	})
 	require.NoError(t, err)
 	body, sender := net.Pipe()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, presigned.URL, body)
@@ -245,7 +258,9 @@ func TestConcurrentPutsToOneKeySucceedThroughSlowCommit(t *testing.T) {
 	client := cluster.ConnectMetadata()
 	resolution, err := client.Resolve(t.Context(), "", bucket.Name, "", model.LatestVersion)
 	require.NoError(t, err)
-	command := indexcmd.Command{PutObject: &indexcmd.PutObject{Bucket: resolution.Bucket.ID, Object: model.Object{Key: *photoKey}}}
+	command := indexcmd.Command{
+		PutObject: &indexcmd.PutObject{Bucket: resolution.Bucket.ID, Object: model.Object{Key: *photoKey}},
+	}
 
 	cluster.Pause("meta-1")
 	requester := waitingRequester{time.Now()}

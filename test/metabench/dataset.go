@@ -32,13 +32,15 @@ func (d dataset) scramblePosition(position int) int { return position * scramble
 
 // formatKey returns a key such as users/00001234/1b4e28ba-2fa1-4d2e-883f-0016d3cca427.jpg.
 func formatKey(user int, high, low uint64) string {
-	return fmt.Sprintf("users/%08d/%08x-%04x-4%03x-%04x-%012x.jpg", user, high>>32, high>>16&0xffff, high&0xfff, low>>48, low&(1<<48-1))
+	return fmt.Sprintf("users/%08d/%08x-%04x-4%03x-%04x-%012x.jpg",
+		user, high>>32, high>>16&0xffff, high&0xfff, low>>48, low&(1<<48-1))
 }
 
 func (d dataset) getKey(position int) string {
 	const width = math.MaxUint64 / photosPerUser
 	random := rand.NewPCG(uint64(position), 1)
-	return formatKey(position/photosPerUser, uint64(position%photosPerUser)*width+random.Uint64()%(width-1<<32), random.Uint64())
+	return formatKey(position/photosPerUser,
+		uint64(position%photosPerUser)*width+random.Uint64()%(width-1<<32), random.Uint64())
 }
 
 // getBlob returns the blobs by partition and generation.

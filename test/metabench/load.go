@@ -75,10 +75,12 @@ func (s *stream) printSummary(label string, duration time.Duration) error {
 	s.latencies, s.errors = nil, nil
 	s.mutex.Unlock()
 	slices.Sort(latencies)
-	fmt.Printf("%-7s %4.0f s  %-7s %8.0f/s", label, duration.Seconds(), s.name, float64(len(latencies)*s.groupSize)/duration.Seconds())
+	fmt.Printf("%-7s %4.0f s  %-7s %8.0f/s",
+		label, duration.Seconds(), s.name, float64(len(latencies)*s.groupSize)/duration.Seconds())
 	if count := len(latencies); count > 0 {
 		fmt.Printf("  p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms",
-			latencies[count/2].Seconds()*1000, latencies[count*99/100].Seconds()*1000, latencies[count-1].Seconds()*1000)
+			latencies[count/2].Seconds()*1000, latencies[count*99/100].Seconds()*1000,
+			latencies[count-1].Seconds()*1000)
 	}
 	fmt.Printf("  %d failed groups\n", len(errors))
 	if len(errors) > 0 {
@@ -106,7 +108,9 @@ func (d dataset) buildCommits(groupSize int, placement *indexcmd.Placement) oper
 				key = formatKey(position/photosPerUser, random.Uint64(), random.Uint64())
 			}
 			blob := drawBlob(random, generation, model.PartitionID(random.IntN(model.MaxPartitionCount)))
-			commands[i].PutObject = &indexcmd.PutObject{Bucket: d.bucket, Object: buildObject(key, blob), Placement: placement}
+			commands[i].PutObject = &indexcmd.PutObject{
+				Bucket: d.bucket, Object: buildObject(key, blob), Placement: placement,
+			}
 		}
 		results, err := client.CommitAll(ctx, commands)
 		for _, result := range results {
@@ -133,10 +137,13 @@ func (d dataset) buildLookup(uniformPercent int) operation {
 
 // listPage lists a full page from a random key in the first half of the bucket.
 func (d dataset) listPage(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
-	listRange := indexquery.ListRange{Bucket: d.bucket, After: d.getKey(random.IntN(d.objectCount / 2)), Limit: model.MaxListCount}
+	listRange := indexquery.ListRange{
+		Bucket: d.bucket, After: d.getKey(random.IntN(d.objectCount / 2)), Limit: model.MaxListCount,
+	}
 	result, _, err := client.Query(ctx, indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{Range: listRange}})
 	if err == nil && len(result.Objects.Objects) != model.MaxListCount {
-		return fmt.Errorf("the page after %q has %d keys, expected %d", listRange.After, len(result.Objects.Objects), model.MaxListCount)
+		return fmt.Errorf("the page after %q has %d keys, expected %d",
+			listRange.After, len(result.Objects.Objects), model.MaxListCount)
 	}
 	return err
 }

@@ -55,7 +55,8 @@ func (c *fillCommand) Run() (err error) {
 	}
 	data := dataset{objectCount: c.Objects}
 	err = index.BulkLoad(members, index.BulkSource{
-		Bucket: bucketName, Count: c.Objects, GetObject: data.getObject, GetBlob: data.getBlob, Generation: 2 * loadedGenerations,
+		Bucket: bucketName, Count: c.Objects, GetObject: data.getObject,
+		GetBlob: data.getBlob, Generation: 2 * loadedGenerations,
 	})
 	if err != nil {
 		return err

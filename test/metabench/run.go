@@ -43,7 +43,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	clients := make([]*metaclient.Client, c.Clients)
 	for i := range clients {
-		clients[i] = metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, FollowMap: !c.ReadIndex})
+		clients[i] = metaclient.New(metaclient.Config{
+			Addresses: c.Meta, Credentials: credentials, FollowMap: !c.ReadIndex,
+		})
 		defer clients[i].Close()
 		if _, err := clients[i].RefreshState(ctx); err != nil {
 			return err

@@ -32,7 +32,9 @@ func TestMetadataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	require.NoError(t, err)
 	address := cluster.GetNode("meta-1").Address
 	listing := &wire.ReadRequest{Queries: []indexquery.Query{{
-		ListObjects: &indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: buckets.Buckets[0].ID, Limit: keyCount}},
+		ListObjects: &indexquery.ListObjectsQuery{
+			Range: indexquery.ListRange{Bucket: buckets.Buckets[0].ID, Limit: keyCount},
+		},
 	}}}
 
 	resumed := make(chan struct{})
@@ -43,10 +45,11 @@ func TestMetadataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	for range slowPeerCount {
 		peer := rpctest.NewClient(t, credentials)
 		for range listingsPerPeer {
-			wire.MethodRead.Start(t.Context(), peer, address, listing, nil, func(*wire.ReadResponse, *buffer.Buffer, error) {
-				<-resumed // This blocks the goroutine that reads the connection.
-				answers.Done()
-			})
+			wire.MethodRead.Start(t.Context(), peer, address, listing, nil,
+				func(*wire.ReadResponse, *buffer.Buffer, error) {
+					<-resumed // This blocks the goroutine that reads the connection.
+					answers.Done()
+				})
 		}
 	}
 	healthyPeer := rpctest.NewClient(t, credentials)

@@ -14,11 +14,14 @@ func (c client) formatSourceHeader(source string) string {
 
 func (c client) TestCopySelectsSource(_ *testing.T) {
 	c.enableVersioning()
-	version := c.send("PUT", "a%20b%2B", "hello", "X-Amz-Meta-A: 1", "X-Amz-Acl: public-read").header.Get("x-amz-version-id")
+	version := c.send("PUT", "a%20b%2B",
+		"hello", "X-Amz-Meta-A: 1", "X-Amz-Acl: public-read").header.Get("x-amz-version-id")
 	c.send("PUT", "a%20b%2B", "newer").expectStatus(200)
 	c.send("PUT", "latest", "", "X-Amz-Copy-Source: /"+c.bucket+"/a%20b%2B").expectStatus(200)
-	c.send("PUT", "older", "", c.formatSourceHeader("a%20b%2B?versionId="+version)).expectTexts("ETag", helloETag).expectHeader("x-amz-copy-source-version-id", version)
-	c.send("PUT", "older", "", c.formatSourceHeader("latest"), "X-Amz-Copy-Source-If-Match: "+helloETag).expectError(412, "PreconditionFailed")
+	c.send("PUT", "older", "", c.formatSourceHeader("a%20b%2B?versionId="+version)).
+		expectTexts("ETag", helloETag).expectHeader("x-amz-copy-source-version-id", version)
+	c.send("PUT", "older", "", c.formatSourceHeader("latest"), "X-Amz-Copy-Source-If-Match: "+helloETag).
+		expectError(412, "PreconditionFailed")
 	c.send("PUT", "older", "", c.formatSourceHeader("missing")).expectError(404, "NoSuchKey")
 
 	c.send("DELETE", "a%20b%2B?versionId="+version, "").expectStatus(204)
@@ -30,11 +33,13 @@ func (c client) TestCopySelectsSource(_ *testing.T) {
 func (c client) TestCopyOntoItself(_ *testing.T) {
 	c.send("PUT", "key", "hello", "X-Amz-Meta-A: 1").expectStatus(200)
 	c.send("PUT", "key", "", c.formatSourceHeader("key")).expectError(400, "InvalidRequest")
-	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-B: 2").expectStatus(200)
+	c.send("PUT", "key", "", c.formatSourceHeader("key"),
+		"X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-B: 2").expectStatus(200)
 	c.send("GET", "key", "").expectBody("hello").expectHeader("x-amz-meta-a", "").expectHeader("x-amz-meta-b", "2")
 
 	c.enableVersioning()
-	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE").expectTexts("ETag", helloETag)
+	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE").
+		expectTexts("ETag", helloETag)
 	c.send("GET", "key", "").expectBody("hello").expectHeader("x-amz-meta-b", "")
 	c.send("GET", "key?versionId=null", "").expectBody("hello").expectHeader("x-amz-meta-b", "2")
 }
@@ -60,8 +65,10 @@ func (c client) TestCopyPart(_ *testing.T) {
 	c.send("PUT", "source", "say hello!").expectStatus(200)
 	id := c.createUpload("key")
 	target := "key?partNumber=1&uploadId=" + id
-	c.send("PUT", target, "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-Range: bytes=4-").expectError(400, "InvalidArgument")
-	c.send("PUT", target, "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-Range: bytes=4-8").expectTexts("ETag", helloETag)
+	c.send("PUT", target, "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-Range: bytes=4-").
+		expectError(400, "InvalidArgument")
+	c.send("PUT", target, "", c.formatSourceHeader("source"), "X-Amz-Copy-Source-Range: bytes=4-8").
+		expectTexts("ETag", helloETag)
 	c.completeUpload("key", id, formatPart(1, helloETag)).expectStatus(200)
 	c.send("GET", "key", "").expectBody("hello")
 }

@@ -28,7 +28,10 @@ type metaClient struct {
 }
 
 func newMetaClient(owner *process) *metaClient {
-	c := &metaClient{process: owner, leader: drawElement(&owner.scheduler, owner.metaNodes...), requests: map[indexcmd.Command]*mutation{}}
+	c := &metaClient{
+		process: owner, leader: drawElement(&owner.scheduler, owner.metaNodes...),
+		requests: map[indexcmd.Command]*mutation{},
+	}
 	c.Core = metaclient.NewCore(metaclient.CoreConfig{
 		Environment: clientEnvironment{c}, Session: owner.random.Uint64() | 1, HasQuorumReads: true,
 	})
@@ -38,7 +41,9 @@ func newMetaClient(owner *process) *metaClient {
 // callLeader makes one attempt, and chooses another member for the next one if it fails.
 func callLeader[Response any](c *metaClient, handle func(*metaProcess, func(Response, error))) (Response, error) {
 	target := c.leader
-	response, err := callHost(c.process, target.host, attemptTimeout, func(respond func(Response, error)) { handle(target.running, respond) })
+	response, err := callHost(c.process, target.host, attemptTimeout, func(respond func(Response, error)) {
+		handle(target.running, respond)
+	})
 	c.recordLeaderAttempt(err)
 	return response, err
 }
@@ -51,16 +56,22 @@ func (c *metaClient) recordLeaderAttempt(err error) {
 
 // QueryAll implements reconcile.Index. It asks random members, and does not filter stale answers, so
 // that the oracle and the reconciler see them.
-func (c *metaClient) QueryAll(_ context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+func (c *metaClient) QueryAll(
+	_ context.Context, queries []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
 	for deadline := c.now + requestTimeout; ; c.sleep(retryDelay) {
-		target, request := drawElement(&c.scheduler, c.metaNodes...), &wire.ReadRequest{Witness: c.GetState().Witness, Queries: queries}
+		target, request := drawElement(&c.scheduler, c.metaNodes...), &wire.ReadRequest{
+			Witness: c.GetState().Witness, Queries: queries,
+		}
 		committedIndex := c.oracle.lastIndex
-		response, err := callHost(c.process, target.host, attemptTimeout, func(respond func(*wire.ReadResponse, error)) {
-			target.running.handleRead(request, respond)
-		})
+		response, err := callHost(c.process, target.host, attemptTimeout,
+			func(respond func(*wire.ReadResponse, error)) {
+				target.running.handleRead(request, respond)
+			})
 		if err == nil {
 			if response.State.Index < committedIndex && !c.oracle.isBeyondBounds {
-				reportViolation("P2: %s answered a read from log index %d, although %d was applied before the read began",
+				reportViolation(
+					"P2: %s answered a read from log index %d, although %d was applied before the read began",
 					target.name, response.State.Index, committedIndex)
 			}
 			c.ObserveState(response.State)

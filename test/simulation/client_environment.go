@@ -29,7 +29,9 @@ func (e clientEnvironment) StartTimer(delay time.Duration, run func()) metaclien
 	return started
 }
 
-func (e clientEnvironment) StartQuorumCall(address string, request *quorumread.Request, complete func(*quorumread.Response, error)) {
+func (e clientEnvironment) StartQuorumCall(
+	address string, request *quorumread.Request, complete func(*quorumread.Response, error),
+) {
 	if isHedge := len(request.Slots) == 0; isHedge {
 		e.countPath(pathLookupHedged)
 	}

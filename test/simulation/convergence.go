@@ -56,8 +56,10 @@ func (s *simulation) checkMembers() error {
 	members := leader.core.GetMembers()
 	for _, node := range s.metaNodes {
 		if node.running == nil || node.running.core.GetStatus().Leader != leader.host.name ||
-			!slices.Contains(members, model.Member{ID: node.running.core.GetReport().ID, Name: node.name, Address: node.name}) {
-			return fmt.Errorf("%s is no voter that follows %s; the members are %v", node.name, leader.host.name, members)
+			!slices.Contains(members,
+				model.Member{ID: node.running.core.GetReport().ID, Name: node.name, Address: node.name}) {
+			return fmt.Errorf("%s is no voter that follows %s; the members are %v",
+				node.name, leader.host.name, members)
 		}
 	}
 	return nil
@@ -103,8 +105,10 @@ func (s *simulation) checkDisks() error {
 		}
 		var flipped []model.BlobID
 		for _, id := range slices.SortedFunc(maps.Keys(node.disk.blobs), model.BlobID.Compare) {
-			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || placementMap.LocateBlob(id).FindOwner(record.ID) == nil {
-				return fmt.Errorf("%s keeps the orphan %s of partition %d", node.name, id, placementMap.LocateBlob(id).ID)
+			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive ||
+				placementMap.LocateBlob(id).FindOwner(record.ID) == nil {
+				return fmt.Errorf("%s keeps the orphan %s of partition %d",
+					node.name, id, placementMap.LocateBlob(id).ID)
 			}
 			if node.disk.flipped[id] {
 				flipped = append(flipped, id)

@@ -76,10 +76,12 @@ func (s *simulation) startDataNode(node *dataNode) {
 	requireSuccess(err, "open the store of "+node.name)
 	identity := d.store.GetIdentity()
 	d.registration = ring.Registration{
-		Disk: identity.DiskID, StartID: s.random.Uint64() | 1, Name: node.name, Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
+		Disk: identity.DiskID, StartID: s.random.Uint64() | 1, Name: node.name,
+		Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
 	}
 	d.reconciler, err = reconcile.New(reconcile.Config{
-		Store: d.store, Index: d, Peers: d, Budget: budget, Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
+		Store: d.store, Index: d, Peers: d, Budget: budget,
+		Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
 	})
 	requireSuccess(err, "start the reconciler of "+node.name)
 	d.membership = datanode.NewMembership(datanode.MembershipConfig{
@@ -194,7 +196,9 @@ func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond 
 
 // QueryAll implements reconcile.Index. Now and then it answers as an empty index of another
 // cluster or of the past would, on whose word nothing may be deleted (I10).
-func (d *dataProcess) QueryAll(ctx context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+func (d *dataProcess) QueryAll(
+	ctx context.Context, queries []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
 	results, state, err := d.metaClient.QueryAll(ctx, queries)
 	d.isStoreChanged = true
 	if err != nil || !d.drawChance(d.wrongIndexRate) {
@@ -220,21 +224,25 @@ func (d *dataProcess) QueryAll(ctx context.Context, queries []indexquery.Query) 
 func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
 	for index, fetch := range fetches {
 		source := d.findDataNode(fetch.Address)
-		outcome, err := callHost(d.process, source.host, fetchTimeout, func(respond func(reconcile.FetchOutcome, error)) {
-			if d.isFull() {
-				respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeUnavailable, "%s is full", d.host.name))
-				return
-			}
-			if fetch.Request.DiskID != source.running.registration.Disk {
-				respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeWrongCluster, "%s has another disk", source.name))
-				return
-			}
-			response, payload, err := reconcile.ServeFetch(source.running.store, &fetch.Request)
-			requireSuccess(err, "serve a fetch")
-			respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))}, nil)
-			payload.Release()
-		})
-		if outcome.Index, outcome.Err = index, err; err == nil {
+		outcome, err := callHost(d.process, source.host, fetchTimeout,
+			func(respond func(reconcile.FetchOutcome, error)) {
+				if d.isFull() {
+					respond(reconcile.FetchOutcome{}, model.Errorf(model.CodeUnavailable, "%s is full", d.host.name))
+					return
+				}
+				if fetch.Request.DiskID != source.running.registration.Disk {
+					respond(reconcile.FetchOutcome{},
+						model.Errorf(model.CodeWrongCluster, "%s has another disk", source.name))
+					return
+				}
+				response, payload, err := reconcile.ServeFetch(source.running.store, &fetch.Request)
+				requireSuccess(err, "serve a fetch")
+				respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))},
+					nil)
+				payload.Release()
+			})
+		outcome.Index, outcome.Err = index, err
+		if err == nil {
 			d.countPath(pathBackfillFetch)
 		}
 		d.isStoreChanged = true

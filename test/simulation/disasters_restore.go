@@ -48,7 +48,9 @@ func (s *simulation) runRestore() {
 	s.runUntil(s.now + s.drawDuration(0, 3*s.settings.GCGrace))
 
 	s.exceedBounds()
-	maps.DeleteFunc(s.oracle.protectedBlobs, func(id model.BlobID, _ bool) bool { return !slices.Contains(backedUpBlobs, id) })
+	maps.DeleteFunc(s.oracle.protectedBlobs, func(id model.BlobID, _ bool) bool {
+		return !slices.Contains(backedUpBlobs, id)
+	})
 	s.restoreBackup(backup)
 	s.runUntil(s.now + s.drawDuration(0, 3*time.Second))
 	if s.drawChance(0.7) {
@@ -75,7 +77,9 @@ func (s *simulation) runRestore() {
 
 func (s *simulation) setBackgroundCap(bytesPerSecond int64) {
 	s.waitUntil(func() error {
-		return s.commitAsOperator(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{BackgroundBytesPerSecond: &bytesPerSecond}})
+		return s.commitAsOperator(indexcmd.Command{
+			UpdateSettings: &indexcmd.UpdateSettings{BackgroundBytesPerSecond: &bytesPerSecond},
+		})
 	})
 }
 
@@ -105,7 +109,8 @@ func (s *simulation) restoreBackup(backup snapshot) {
 		reports = append(reports, node.running.core.GetReport())
 	}
 	first := s.metaNodes[0].running
-	_, err := vfs.Clone(backup.files, first.node.disk, checkpointDirectory, first.storage.GetStagedDirectory(), vfs.CloneSync)
+	_, err := vfs.Clone(backup.files, first.node.disk, checkpointDirectory,
+		first.storage.GetStagedDirectory(), vfs.CloneSync)
 	requireSuccess(err, "stage the backup")
 	record, err := first.core.BeginBootstrap(reports[1:], backup.record.Applied)
 	requireSuccess(err, "begin the restore")

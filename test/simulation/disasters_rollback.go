@@ -168,7 +168,8 @@ func (s *simulation) observeGroup(lastKey int) {
 			func(respond func(*wire.ReadResponse, error)) { node.running.handleRead(request, respond) },
 			func(received reply[*wire.ReadResponse]) {
 				// A gateway discards an answer from a log index below one that it has seen.
-				if received.err == nil && received.response.Results[0].Object == nil && received.response.State.Index >= s.operator.GetState().Index {
+				if received.err == nil && received.response.Results[0].Object == nil &&
+					received.response.State.Index >= s.operator.GetState().Index {
 					reportViolation("P2: %s answered that the acknowledged key %s does not exist", node.name, key)
 				}
 			})

@@ -100,8 +100,10 @@ func (d *dataDisk) flipBit(s *scheduler, id model.BlobID, content []byte) {
 		file, err := d.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		requireSuccess(err, "open "+path)
 		data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
-		if idOffset := bytes.LastIndex(data, id[:]); idOffset >= 0 && bytes.Contains(data[idOffset:min(len(data), idOffset+headerBytes+len(content))], content) {
-			offset := idOffset + bytes.Index(data[idOffset:], content) - headerBytes + s.random.IntN(headerBytes+len(content))
+		if idOffset := bytes.LastIndex(data, id[:]); idOffset >= 0 &&
+			bytes.Contains(data[idOffset:min(len(data), idOffset+headerBytes+len(content))], content) {
+			offset := idOffset + bytes.Index(data[idOffset:], content) - headerBytes +
+				s.random.IntN(headerBytes+len(content))
 			_, err = file.WriteAt([]byte{data[offset] ^ 1<<s.random.IntN(8)}, int64(offset))
 		}
 		requireSuccess(errors.Join(err, file.Sync(), file.Close()), "flip a bit in "+path)
@@ -113,7 +115,9 @@ func (d *dataDisk) verifyBlobs(ids []model.BlobID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	store, err := blobstore.Open(blobstore.Options{FS: cloneSyncedData(d.files), Directory: dataDirectory, ManualCommit: true})
+	store, err := blobstore.Open(blobstore.Options{
+		FS: cloneSyncedData(d.files), Directory: dataDirectory, ManualCommit: true,
+	})
 	requireSuccess(err, "open a copy of a disk")
 	for _, id := range ids {
 		err = errors.Join(err, store.Verify(id))

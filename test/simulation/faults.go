@@ -52,7 +52,8 @@ func (s *simulation) startFaults(kinds []func()) {
 }
 
 func (s *simulation) drawRequestFaults() {
-	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.2), s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
+	s.stallRate, s.oldMapRate, s.partialWriteRate, s.wrongIndexRate = s.drawRate(0.2),
+		s.drawRate(0.9), s.drawRate(1), s.drawRate(0.1)
 	s.interruptionRate = s.drawRate(0.6)
 }
 
@@ -77,7 +78,8 @@ func (s *simulation) recordFault(format string, arguments ...any) {
 
 // drawFaultDuration favours short faults, and ends every fault soon after the fault period.
 func (s *simulation) drawFaultDuration() time.Duration {
-	return min(s.drawDuration(0, s.drawDuration(0, maxFaultDuration)+time.Second), max(0, s.faultsEndAt-s.now)+time.Second)
+	return min(s.drawDuration(0, s.drawDuration(0, maxFaultDuration)+time.Second),
+		max(0, s.faultsEndAt-s.now)+time.Second)
 }
 
 func (s *simulation) drawMetaNode() *metaNode {
@@ -136,7 +138,8 @@ func (s *simulation) crashGateway() {
 }
 
 func (s *simulation) pauseProcess() {
-	if paused := drawElement(&s.scheduler, s.drawMetaNode().host, s.drawDataNode().host, s.gateways[0]); paused.process != nil {
+	if paused := drawElement(&s.scheduler, s.drawMetaNode().host,
+		s.drawDataNode().host, s.gateways[0]); paused.process != nil {
 		paused.process.pausedUntil = max(paused.process.pausedUntil, s.now+s.drawFaultDuration())
 		s.recordFault("pause %s until %v", paused.name, paused.process.pausedUntil)
 	}
@@ -163,7 +166,8 @@ func (s *simulation) isolateLeader() {
 
 // cutOffHosts blocks the packets from side, to side, or both.
 func (s *simulation) cutOffHosts(side []*host) {
-	until, direction := s.now+s.drawFaultDuration(), drawElement(&s.scheduler, "from", "to", "from and to", "from and to")
+	until, direction := s.now+s.drawFaultDuration(), drawElement(&s.scheduler,
+		"from", "to", "from and to", "from and to")
 	var names []string
 	for _, inside := range side {
 		names = append(names, inside.name)
@@ -332,7 +336,9 @@ func (s *simulation) retireDataNode() {
 	s.operator.startTask(func() {
 		s.operator.ObserveState(s.oracle.reference.GetState())
 		// The index may refuse the retirement, and either outcome is valid.
-		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{MapChange: &ring.Change{Retire: []model.NodeID{record.ID}}})
+		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{
+			MapChange: &ring.Change{Retire: []model.NodeID{record.ID}},
+		})
 	})
 }
 

@@ -34,7 +34,9 @@ type gateway struct {
 
 func newGateway(owner *process) *gateway {
 	random := dataclient.Randomness{DrawIndex: owner.random.IntN, FillBytes: owner.drawBytes}
-	return &gateway{metaClient: newMetaClient(owner), selector: dataclient.NewNodeSelector(random, func(string) {}, nil)}
+	return &gateway{
+		metaClient: newMetaClient(owner), selector: dataclient.NewNodeSelector(random, func(string) {}, nil),
+	}
 }
 
 func formatKey(number int) string { return fmt.Sprintf("key-%03d", number) }
@@ -94,7 +96,9 @@ func (g *gateway) runRequest() {
 }
 
 func (g *gateway) listObjects(hasAllVersions bool) []indexquery.ListedObject {
-	query := &indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}, AllVersions: hasAllVersions}
+	query := &indexquery.ListObjectsQuery{
+		Range: indexquery.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}, AllVersions: hasAllVersions,
+	}
 	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{ListObjects: query}})
 	if err != nil || results[0].Error != nil {
 		return nil
@@ -112,7 +116,8 @@ func (g *gateway) deleteObject(key string, version model.VersionID) {
 
 func (g *gateway) beginMutation(key string) *mutation {
 	g.oracle.mutationCount++
-	timeout := drawElement(&g.scheduler, 100*time.Millisecond, 300*time.Millisecond, time.Second, time.Minute, time.Minute)
+	timeout := drawElement(&g.scheduler, 100*time.Millisecond,
+		300*time.Millisecond, time.Second, time.Minute, time.Minute)
 	request := &mutation{key: key, invokedAt: g.now, abandonedAt: g.now + timeout}
 	request.isBehindProxy = timeout > metaclient.MaxUndetectedDelay && g.drawChance(0.5)
 	binary.BigEndian.PutUint64(request.tag[:], g.oracle.mutationCount)
@@ -123,7 +128,9 @@ func (g *gateway) putObject(key string, blobCount int) error {
 	request := g.beginMutation(key)
 	command := &indexcmd.PutObject{Bucket: g.bucket, Object: model.Object{Key: key, MD5: request.tag}}
 	if blobCount > 1 {
-		result, err := g.commitCommand(indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: g.bucket, Upload: model.Upload{Key: key, IsInternal: true}}}, nil)
+		result, err := g.commitCommand(indexcmd.Command{
+			CreateUpload: &indexcmd.CreateUpload{Bucket: g.bucket, Upload: model.Upload{Key: key, IsInternal: true}},
+		}, nil)
 		if err != nil {
 			return err
 		}
@@ -135,7 +142,8 @@ func (g *gateway) putObject(key string, blobCount int) error {
 		if err != nil {
 			return err
 		}
-		command.Object.Blobs, command.Object.Size = append(command.Object.Blobs, blob), command.Object.Size+int64(blob.Size)
+		command.Object.Blobs, command.Object.Size = append(command.Object.Blobs, blob), command.Object.Size+
+			int64(blob.Size)
 		if g.drawChance(g.stallRate) {
 			g.sleep(g.drawDuration(g.settings.GCGrace, 2*g.settings.GCGrace))
 			// With a current state the batch passes, and only the blob's generation is too old.
@@ -152,7 +160,9 @@ func (g *gateway) putObject(key string, blobCount int) error {
 			g.oracle.observeOutcome(request, err)
 			return err
 		}
-		if _, err := g.commitCommand(indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: placement}}, nil); err != nil {
+		if _, err := g.commitCommand(indexcmd.Command{
+			StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: placement},
+		}, nil); err != nil {
 			return err
 		}
 	}

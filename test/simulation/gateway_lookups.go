@@ -78,7 +78,9 @@ func (g *gateway) runLookup() {
 func (g *gateway) changeConfig() {
 	value := fmt.Sprintf("value-%x", g.random.Uint64())
 	_, _ = g.commitCommand(drawElement(&g.scheduler, // The oracle reads the outcome from the log.
-		indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{Bucket: g.bucket, DocumentKind: model.DocumentTags, Document: []byte(value)}},
+		indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{
+			Bucket: g.bucket, DocumentKind: model.DocumentTags, Document: []byte(value),
+		}},
 		indexcmd.Command{CreateAccessKey: &model.AccessKey{ID: temporaryKeyID, Secret: value}},
 		indexcmd.Command{RevokeAccessKey: new(temporaryKeyID)},
 	), nil)

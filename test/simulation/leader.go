@@ -48,7 +48,9 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 }
 
 func (m *metaProcess) getView() controller.View {
-	return controller.View{State: m.addGroupStatus(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings()}
+	return controller.View{
+		State: m.addGroupStatus(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings(),
+	}
 }
 
 func (m *metaProcess) runController(current *leadership) {
@@ -100,7 +102,8 @@ func (m *metaProcess) handleHeartbeat(request *wire.HeartbeatRequest, respond fu
 func (s *simulation) findLeader() *metaProcess {
 	var leader *metaProcess
 	for _, node := range s.metaNodes {
-		if m := node.running; m != nil && m.getController() != nil && (leader == nil || m.leadership.term > leader.leadership.term) {
+		if m := node.running; m != nil && m.getController() != nil &&
+			(leader == nil || m.leadership.term > leader.leadership.term) {
 			leader = m
 		}
 	}

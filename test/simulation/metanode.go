@@ -99,7 +99,9 @@ func (s *simulation) startMetaNode(node *metaNode) {
 	m := &metaProcess{process: s.startProcess(node.host), node: node}
 	logger := s.newLogger(node.name)
 	var err error
-	m.index, err = index.Open(index.Config{Directory: "index", FS: node.disk, CacheBytes: indexCacheBytes, Logger: logger})
+	m.index, err = index.Open(index.Config{
+		Directory: "index", FS: node.disk, CacheBytes: indexCacheBytes, Logger: logger,
+	})
 	requireSuccess(err, "open the index of "+node.name)
 	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
 	requireSuccess(err, "open the log of "+node.name)
@@ -114,7 +116,8 @@ func (s *simulation) startMetaNode(node *metaNode) {
 		m.core.Tick()
 	})
 	m.repeatEvery(truncationInterval, func() {
-		requireSuccess(m.storage.TruncateLog(m.core.GetRetainedIndex(), s.retainedLogBytes, 4*s.retainedLogBytes), "truncate the log")
+		requireSuccess(m.storage.TruncateLog(m.core.GetRetainedIndex(), s.retainedLogBytes, 4*s.retainedLogBytes),
+			"truncate the log")
 	})
 }
 
@@ -169,7 +172,8 @@ func (m *metaProcess) dispatchOutput() {
 
 func (m *metaProcess) sendEnvelope(envelope replica.Envelope) {
 	receiver := m.findMetaNode(envelope.Address)
-	m.sendMessage(receiver.host, func() { receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message)) }, nil)
+	m.sendMessage(receiver.host,
+		func() { receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message)) }, nil)
 }
 
 // drawDiskDelay returns the duration of a write that cannot start before stalledUntil.

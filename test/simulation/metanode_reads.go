@@ -29,7 +29,9 @@ func (m *metaProcess) handleQuorumRead(request *quorumread.Request, respond func
 		return
 	}
 	m.startTask(func() {
-		serve(func(lookups []indexquery.ResolveQuery) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+		serve(func(
+			lookups []indexquery.ResolveQuery,
+		) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
 			m.sleep(m.drawDuration(0, attemptTimeout))
 			return m.index.LookUp(lookups)
 		})
@@ -37,7 +39,9 @@ func (m *metaProcess) handleQuorumRead(request *quorumread.Request, respond func
 }
 
 // answerQuorumRead does not change the member.
-func (m *metaProcess) answerQuorumRead(request *quorumread.Request, lookUp replica.LookupFunc) (*quorumread.Response, error) {
+func (m *metaProcess) answerQuorumRead(
+	request *quorumread.Request, lookUp replica.LookupFunc,
+) (*quorumread.Response, error) {
 	earlierStatus := m.earlierStatus
 	return m.storage.AnswerQuorumRead(request, func() replica.Status {
 		if status := earlierStatus; status != nil {

@@ -12,7 +12,8 @@ const maxPartNumber = 2
 
 // uploadParts runs a multipart upload, which may replace a part. It leaves the upload open after an error.
 func (g *gateway) uploadParts(key string) error {
-	created, err := g.commitCommand(indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: g.bucket, Upload: model.Upload{Key: key}}}, nil)
+	created, err := g.commitCommand(
+		indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: g.bucket, Upload: model.Upload{Key: key}}}, nil)
 	if err != nil {
 		return err
 	}
@@ -22,9 +23,12 @@ func (g *gateway) uploadParts(key string) error {
 		if err != nil {
 			return err
 		}
-		part := model.Part{Number: 1 + g.random.IntN(maxPartNumber), Size: int64(blob.Size), Blobs: []model.BlobRef{blob}}
+		part := model.Part{
+			Number: 1 + g.random.IntN(maxPartNumber), Size: int64(blob.Size), Blobs: []model.BlobRef{blob},
+		}
 		// A part with an unknown outcome may arrive later, and race with the completion.
-		_, _ = g.commitCommand(indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: upload, Part: part, Placement: placement}}, nil)
+		_, _ = g.commitCommand(
+			indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: upload, Part: part, Placement: placement}}, nil)
 	}
 	if g.drawChance(0.2) {
 		_, err := g.commitCommand(indexcmd.Command{AbortUpload: &upload}, nil)

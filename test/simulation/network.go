@@ -81,7 +81,9 @@ type reply[Response any] struct {
 type handler[Response any] func(respond func(Response, error))
 
 // startCall calls complete once, in the caller's process.
-func startCall[Response any](p *process, receiver *host, timeout time.Duration, handle handler[Response], complete func(reply[Response])) {
+func startCall[Response any](
+	p *process, receiver *host, timeout time.Duration, handle handler[Response], complete func(reply[Response]),
+) {
 	isComplete := false
 	completeOnce := func(received reply[Response]) {
 		if !isComplete {
@@ -90,7 +92,9 @@ func startCall[Response any](p *process, receiver *host, timeout time.Duration, 
 		}
 	}
 	respond := func(response Response, err error) {
-		p.sendPacket(receiver, p.host, func() { p.runAfter(0, func() { completeOnce(reply[Response]{response, err}) }) })
+		p.sendPacket(receiver, p.host, func() {
+			p.runAfter(0, func() { completeOnce(reply[Response]{response, err}) })
+		})
 	}
 	var zero Response
 	p.sendMessage(receiver, func() { handle(respond) }, func() { respond(zero, errRefused) })
@@ -98,7 +102,9 @@ func startCall[Response any](p *process, receiver *host, timeout time.Duration, 
 }
 
 // callHost is startCall for a task.
-func callHost[Response any](p *process, receiver *host, timeout time.Duration, handle handler[Response]) (Response, error) {
+func callHost[Response any](
+	p *process, receiver *host, timeout time.Duration, handle handler[Response],
+) (Response, error) {
 	received := await(p, func(complete func(reply[Response])) { startCall(p, receiver, timeout, handle, complete) })
 	return received.response, received.err
 }

@@ -93,7 +93,9 @@ func (o *oracle) observeStatus(member string, status replica.Status, sent []repl
 	}
 	for _, envelope := range sent {
 		if message := envelope.Message; message.GetType() == raftpb.MsgApp && message.GetTerm() == status.Term {
-			o.witness = o.witness.Merge(model.Witness{Group: status.Witness.Group, Term: status.Term, Index: model.LogIndex(message.GetCommit())})
+			o.witness = o.witness.Merge(model.Witness{
+				Group: status.Witness.Group, Term: status.Term, Index: model.LogIndex(message.GetCommit()),
+			})
 		}
 	}
 	if known, isKnown := o.leadersByTerm[status.Term]; !isKnown {
@@ -111,14 +113,18 @@ func (o *oracle) observeChecksum(member string, checksum wire.StateChecksum) {
 		return
 	}
 	values := append(o.checksums[checksum.Index], checksum.Value)
-	if o.checksums[checksum.Index] = values; values[0] != checksum.Value {
-		reportViolation("the state of %s at log index %d has checksum %x, and another member's %x", member, checksum.Index, checksum.Value, values[0])
+	o.checksums[checksum.Index] = values
+	if values[0] != checksum.Value {
+		reportViolation("the state of %s at log index %d has checksum %x, and another member's %x",
+			member, checksum.Index, checksum.Value, values[0])
 	}
 }
 
 // observeApply checks that all members apply one log with the same results (I8). The proposals are
 // those after the log index previous and up to last.
-func (o *oracle) observeApply(member string, previous, last model.LogIndex, proposals []model.Proposal, results [][]byte) {
+func (o *oracle) observeApply(
+	member string, previous, last model.LogIndex, proposals []model.Proposal, results [][]byte,
+) {
 	if o.isBeyondBounds {
 		return
 	}
@@ -127,8 +133,10 @@ func (o *oracle) observeApply(member string, previous, last model.LogIndex, prop
 		if proposal.Index > o.lastIndex {
 			o.commitProposal(proposal)
 		}
-		if position == len(o.log) || o.log[position].Index != proposal.Index || !bytes.Equal(o.log[position].Data, proposal.Data) {
-			reportViolation("I8: %s applied another proposal at log index %d than an earlier member", member, proposal.Index)
+		if position == len(o.log) || o.log[position].Index != proposal.Index ||
+			!bytes.Equal(o.log[position].Data, proposal.Data) {
+			reportViolation("I8: %s applied another proposal at log index %d than an earlier member",
+				member, proposal.Index)
 		}
 		if !bytes.Equal(o.log[position].result, results[offset]) {
 			reportViolation("%s computed another result at log index %d than the reference", member, proposal.Index)
@@ -147,7 +155,9 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	results, err := o.reference.Apply([]model.Proposal{proposal}, model.AppliedPosition{Index: proposal.Index})
 	requireSuccess(err, "apply a proposal to the reference")
 	state := o.reference.GetState()
-	o.log = append(o.log, committedEntry{Proposal: proposal, result: results[0], placementMap: o.reference.GetMap(), floor: state.Floor})
+	o.log = append(o.log, committedEntry{
+		Proposal: proposal, result: results[0], placementMap: o.reference.GetMap(), floor: state.Floor,
+	})
 	o.lastIndex = proposal.Index
 	_, _ = o.traceHash.Write(proposal.Data)
 

@@ -39,8 +39,10 @@ func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexc
 		reportViolation("I4: blob %s entered the index in generation %d", id, state.Generation)
 	}
 	for _, owner := range placementMap.LocateBlob(id).Owners {
-		if node := placementMap.GetNode(owner.Node); !slices.Contains(proof.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
-			reportViolation("I1: blob %s entered the index without an acknowledgement from incarnation %d of %s", id, node.Incarnation, node.Name)
+		if node := placementMap.GetNode(owner.Node); !slices.Contains(proof.Acks,
+			model.Ack{Node: node.ID, Incarnation: node.Incarnation}) {
+			reportViolation("I1: blob %s entered the index without an acknowledgement from incarnation %d of %s",
+				id, node.Incarnation, node.Name)
 		}
 	}
 	record := &blobRecord{id: id, upload: upload, releasedIn: state.Generation}
@@ -93,7 +95,9 @@ func (o *oracle) doomBlobs(blobs []model.BlobRef) {
 func (o *oracle) observePurge() {
 	var queries []indexquery.Query
 	for partition := range o.reference.GetMap().Partitions() {
-		queries = append(queries, indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: partition.ID, Limit: len(o.indexed) + 1}})
+		queries = append(queries, indexquery.Query{
+			Partition: &indexquery.PartitionQuery{Partition: partition.ID, Limit: len(o.indexed) + 1},
+		})
 	}
 	results, state, err := o.reference.Read(queries)
 	requireSuccess(err, "list the blobs of the reference")
@@ -108,7 +112,8 @@ func (o *oracle) observePurge() {
 			return false
 		}
 		if record.state == blobLive || record.releasedIn+model.GenerationsPerGrace >= state.Generation {
-			reportViolation("I5: blob %s was purged in generation %d, while live or within its grace period", record.id, state.Generation)
+			reportViolation("I5: blob %s was purged in generation %d, while live or within its grace period",
+				record.id, state.Generation)
 		}
 		record.state = blobPurged
 		return true
@@ -137,12 +142,15 @@ func (o *oracle) checkBlobCopies(placementMap *ring.Map, id model.BlobID) {
 			copyCount++
 		}
 		owner, running := partition.FindOwner(holder), o.findDataNode(node.Address).running
-		if owner != nil && owner.Confirmed == node.Incarnation && running != nil && running.registration.StartID == node.StartID {
-			reportViolation("I3: %s is a confirmed owner of partition %d but lacks blob %s", node.Name, partition.ID, id)
+		if owner != nil && owner.Confirmed == node.Incarnation &&
+			running != nil && running.registration.StartID == node.StartID {
+			reportViolation("I3: %s is a confirmed owner of partition %d but lacks blob %s",
+				node.Name, partition.ID, id)
 		}
 	}
 	if copyCount < o.replicaCount {
-		reportViolation("P5: the holders of partition %d have %d copies of blob %s; expected %d", partition.ID, copyCount, id, o.replicaCount)
+		reportViolation("P5: the holders of partition %d have %d copies of blob %s; expected %d",
+			partition.ID, copyCount, id, o.replicaCount)
 	}
 }
 

@@ -49,7 +49,8 @@ func (o *oracle) checkConfig(startIndex model.LogIndex, accessKeyID string, reso
 			return
 		}
 		if config.index <= startIndex {
-			reportViolation("P2: a lookup that began at log index %d returned the bucket's document %q and the secret %q of %s; expected %+v or newer",
+			reportViolation("P2: a lookup that began at log index %d returned the bucket's document %q and the "+
+				"secret %q of %s; expected %+v or newer",
 				startIndex, document, secret, accessKeyID, config)
 		}
 	}

@@ -90,7 +90,8 @@ func (o *oracle) applyMutation(request *mutation, added *model.Object, isRemoved
 	case request.isRefused:
 		reportViolation("P2: a mutation of %s took effect after it was refused", request.key)
 	case request.abandonedAt < history.lastInvokedAt:
-		reportViolation("I6: a mutation of %s that was abandoned at %v undid one that began at %v", request.key, request.abandonedAt, history.lastInvokedAt)
+		reportViolation("I6: a mutation of %s that was abandoned at %v undid one that began at %v",
+			request.key, request.abandonedAt, history.lastInvokedAt)
 	}
 	request.isApplied, history.lastInvokedAt = true, max(history.lastInvokedAt, request.invokedAt)
 	o.changeVersions(request.key, added, isRemoved)
@@ -99,7 +100,9 @@ func (o *oracle) applyMutation(request *mutation, added *model.Object, isRemoved
 // observeExpiry asks the reference whether the version is gone, because the command has no result.
 func (o *oracle) observeExpiry(expiry *indexcmd.ExpireVersion) {
 	key := expiry.Target.Key
-	results, _, _, err := o.reference.LookUp([]indexquery.ResolveQuery{{Bucket: bucketName, Key: key, Version: expiry.Version}})
+	results, _, _, err := o.reference.LookUp([]indexquery.ResolveQuery{
+		{Bucket: bucketName, Key: key, Version: expiry.Version},
+	})
 	requireSuccess(err, "read the reference index")
 	isExpired := func(object *model.Object) bool { return object.Version == expiry.Version }
 	if results[0].Object == nil && slices.ContainsFunc(o.listVersions(key, o.lastIndex), isExpired) {
@@ -145,7 +148,8 @@ func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.
 	}
 	o.result.ReadCount++
 	expected := o.findObject(key, logIndex)
-	if (expected == nil) != (actual == nil) || expected != nil && (expected.MD5 != actual.MD5 || !slices.Equal(expected.Blobs, actual.Blobs)) {
+	if (expected == nil) != (actual == nil) ||
+		expected != nil && (expected.MD5 != actual.MD5 || !slices.Equal(expected.Blobs, actual.Blobs)) {
 		reportViolation("P2: %s is %v at log index %d; expected %v", key, actual, logIndex, expected)
 	}
 }
@@ -170,6 +174,7 @@ func (o *oracle) checkListing(logIndex model.LogIndex, hasAllVersions bool, actu
 		return a.Key == b.Key && a.MD5 == b.MD5 && a.Version == b.Version && a.IsDeleteMarker == b.IsDeleteMarker
 	}
 	if !slices.EqualFunc(expected, actual, isEqual) {
-		reportViolation("P2: the listing at log index %d is %v; expected %d other entries", logIndex, actual, len(expected))
+		reportViolation("P2: the listing at log index %d is %v; expected %d other entries",
+			logIndex, actual, len(expected))
 	}
 }

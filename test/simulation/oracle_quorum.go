@@ -71,7 +71,8 @@ func (s *simulation) auditLaggingMembers() {
 		}
 		s.runAllRounds(node, lookups, witness, func(outcome quorumread.Outcome) {
 			key := lookups[outcome.Position].Key
-			reportViolation("P2: a round can confirm the answer of %s for %s at log index %d, although it changed at %d",
+			reportViolation(
+				"P2: a round can confirm the answer of %s for %s at log index %d, although it changed at %d",
 				node.name, key, outcome.State.Index, s.oracle.findLastChange(key, s.oracle.lastIndex))
 		})
 	}
@@ -81,18 +82,22 @@ func (s *simulation) auditLaggingMembers() {
 // and so also serves after a disaster.
 func (s *simulation) auditAcknowledgedKey(key string, witness model.Witness) {
 	for _, node := range s.metaNodes {
-		s.runAllRounds(node, []indexquery.ResolveQuery{{Bucket: bucketName, Key: key}}, witness, func(outcome quorumread.Outcome) {
-			if outcome.Result.Object == nil {
-				reportViolation("P2: a round can confirm the answer of %s that the acknowledged key %s does not exist", node.name, key)
-			}
-		})
+		s.runAllRounds(node, []indexquery.ResolveQuery{{Bucket: bucketName, Key: key}}, witness,
+			func(outcome quorumread.Outcome) {
+				if outcome.Result.Object == nil {
+					reportViolation(
+						"P2: a round can confirm the answer of %s that the acknowledged key %s does not exist",
+						node.name, key)
+				}
+			})
 	}
 }
 
 // runAllRounds passes each answer of answerer that some subset of the probes confirms to handleConfirmed.
 // The answerer is listed twice, as a member with two addresses would be.
 func (s *simulation) runAllRounds(
-	answerer *metaNode, lookups []indexquery.ResolveQuery, witness model.Witness, handleConfirmed func(quorumread.Outcome),
+	answerer *metaNode, lookups []indexquery.ResolveQuery,
+	witness model.Witness, handleConfirmed func(quorumread.Outcome),
 ) {
 	if answerer.running == nil || len(lookups) == 0 {
 		return
@@ -109,7 +114,8 @@ func (s *simulation) runAllRounds(
 	responses := make([]*quorumread.Response, len(calls))
 	for index, call := range calls {
 		member := nodes[index].running
-		responses[index], _ = member.answerQuorumRead(&call.Request, member.index.LookUp) // A refusal is a nil response.
+		// A refusal is a nil response.
+		responses[index], _ = member.answerQuorumRead(&call.Request, member.index.LookUp)
 		if responses[0] == nil {
 			return
 		}
@@ -146,6 +152,7 @@ func (s *simulation) auditProbe(node *metaNode, key string) {
 		bound = max(bound, change.Index)
 	}
 	if changeIndex := s.oracle.findLastChange(key, response.Applied.Index); bound < changeIndex {
-		reportViolation("the probe of %s bounds the changes to %s by log index %d; expected at least %d", node.name, key, bound, changeIndex)
+		reportViolation("the probe of %s bounds the changes to %s by log index %d; expected at least %d",
+			node.name, key, bound, changeIndex)
 	}
 }

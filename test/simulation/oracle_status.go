@@ -106,6 +106,7 @@ func (s *simulation) countCopies(id model.BlobID, countsRemovedNodes bool) (coun
 // A removed node counts, because the copy may have become surplus before the removal.
 func (o *oracle) checkDeletionAfterDisaster(d *dataProcess, id model.BlobID) {
 	if count := o.countCopies(id, true); o.protectedBlobs[id] && count < o.replicaCount {
-		reportViolation("I10: %s deleted blob %s of an acknowledged object, of which %d copies remain", d.host.name, id, count)
+		reportViolation("I10: %s deleted blob %s of an acknowledged object, of which %d copies remain",
+			d.host.name, id, count)
 	}
 }

@@ -103,13 +103,16 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 }
 
 func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (result Result, err error) {
-	s := &simulation{scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, trace: trace, traceHash: fnv.New64a()}
+	s := &simulation{
+		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, trace: trace, traceHash: fnv.New64a(),
+	}
 	s.oracle = newOracle(s)
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("seed %d at %v: %w", seed, s.now, convertPanic(cause).error)
 		}
-		s.result.TraceHash, s.result.SimulatedTime, s.result.StepCount = s.traceHash.Sum64()+uint64(s.stepCount), s.now, s.stepCount
+		s.result.TraceHash, s.result.SimulatedTime, s.result.StepCount = s.traceHash.Sum64()+uint64(s.stepCount),
+			s.now, s.stepCount
 		result = s.result
 	}()
 	s.drawParameters()
@@ -148,8 +151,9 @@ func (s *simulation) drawParameters() {
 		replicaCount: drawElement(draw, 2, 3, 3), partitionCount: drawElement(draw, 2, 4, 8),
 		memberCount: drawElement(draw, 3, 3, 3, 5), racks: []string{"a", "b", "c"}[:drawElement(draw, 0, 0, 2, 3)],
 		byteScale: drawElement[int64](draw, 1, 1<<30), isVersioned: draw.drawChance(0.4),
-		keyCount:         drawElement(draw, 2, 8, 30),
-		settings:         model.NewSettings(drawElement(draw, 0, time.Second, 4*time.Second), drawElement(draw, time.Second, 2*time.Second, 3*time.Second)),
+		keyCount: drawElement(draw, 2, 8, 30),
+		settings: model.NewSettings(drawElement(draw, 0, time.Second, 4*time.Second),
+			drawElement(draw, time.Second, 2*time.Second, 3*time.Second)),
 		retainedLogBytes: drawElement[uint64](draw, 1<<7, 1<<9, 4<<10, 1<<20),
 		maxRequestGap:    drawElement(draw, 250*time.Millisecond, 600*time.Millisecond),
 	}
@@ -173,9 +177,13 @@ func (s *simulation) formCluster() {
 	first := s.metaNodes[0].running
 	record, err := first.core.BeginBootstrap(reports[1:], model.EntryID{})
 	requireSuccess(err, "begin the bootstrap")
-	_, err = first.storage.CreateGroup(record, codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: 1, Commands: []indexcmd.Command{{
-		Initialize: &indexcmd.Initialize{Format: model.NewestFormat, PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount, Settings: s.settings, AccessKey: model.AccessKey{ID: permanentKeyID, Secret: "secret"}},
-	}}}))
+	_, err = first.storage.CreateGroup(record,
+		codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: 1, Commands: []indexcmd.Command{{
+			Initialize: &indexcmd.Initialize{
+				Format: model.NewestFormat, PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount,
+				Settings: s.settings, AccessKey: model.AccessKey{ID: permanentKeyID, Secret: "secret"},
+			},
+		}}}))
 	requireSuccess(err, "create the group")
 	first.core.CompleteBootstrap(record)
 

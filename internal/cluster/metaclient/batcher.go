@@ -24,7 +24,9 @@ type pipeline struct {
 }
 
 func newPipeline(overlapDelay time.Duration, maxInFlight int) pipeline {
-	return pipeline{overlapDelay: overlapDelay, slots: make(chan struct{}, maxInFlight), pending: make(chan struct{}, 1)}
+	return pipeline{
+		overlapDelay: overlapDelay, slots: make(chan struct{}, maxInFlight), pending: make(chan struct{}, 1),
+	}
 }
 
 func (p pipeline) signalWork() { wait.Notify(p.pending) }
@@ -70,7 +72,8 @@ func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMor
 const maxQueuedBatches = 256
 
 func newLookupOverloadError() error {
-	return model.Errorf(model.CodeOverloaded, "%d batches of lookups are waiting for the metadata nodes", maxQueuedBatches)
+	return model.Errorf(model.CodeOverloaded,
+		"%d batches of lookups are waiting for the metadata nodes", maxQueuedBatches)
 }
 
 // batcher merges concurrent reads. A read only joins a batch that has not been sent yet, so its

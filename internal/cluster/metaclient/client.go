@@ -4,7 +4,6 @@ package metaclient
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
@@ -83,7 +83,8 @@ func New(config Config) *Client {
 		mapOutdated: make(chan struct{}, 1),
 	}
 	c.Core = NewCore(CoreConfig{
-		Environment: networkEnvironment{c}, Session: rand.Uint64() | 1, HasQuorumReads: config.FollowMap, Metrics: config.Metrics,
+		Environment: networkEnvironment{c}, Session: model.DrawID(),
+		HasQuorumReads: config.FollowMap, Metrics: config.Metrics,
 	})
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",

@@ -44,18 +44,23 @@ func startFakeGroup(t *testing.T, group *fakeGroup) *Client {
 	var members []string
 	for memberIndex := range 2 {
 		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
-			wire.MethodRead.Handle(server, func(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
-				response := &wire.ReadResponse{Results: make([]indexquery.QueryResult, len(request.Queries))}
-				if group.onRead != nil {
-					response.Results = group.onRead(ctx, request.Queries)
-				}
-				response.State = group.getState()
-				return response, nil
-			})
-			wire.MethodCommit.Handle(server, func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
-				result, err := group.onCommit(ctx, group.getState().Members[memberIndex], request.Batch)
-				return &wire.CommitResponse{State: group.updateState(func(s *indexquery.State) { s.Index++ }), Result: codec.Marshal(result)}, err
-			})
+			wire.MethodRead.Handle(server,
+				func(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+					response := &wire.ReadResponse{Results: make([]indexquery.QueryResult, len(request.Queries))}
+					if group.onRead != nil {
+						response.Results = group.onRead(ctx, request.Queries)
+					}
+					response.State = group.getState()
+					return response, nil
+				})
+			wire.MethodCommit.Handle(server,
+				func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+					result, err := group.onCommit(ctx, group.getState().Members[memberIndex], request.Batch)
+					return &wire.CommitResponse{
+						State:  group.updateState(func(s *indexquery.State) { s.Index++ }),
+						Result: codec.Marshal(result),
+					}, err
+				})
 		})
 		members = append(members, address)
 	}

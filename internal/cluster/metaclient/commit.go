@@ -16,7 +16,9 @@ func (c *Client) Commit(ctx context.Context, command indexcmd.Command) (indexcmd
 }
 
 // CommitFor is Commit for a command that requester may abandon (invariant I6).
-func (c *Client) CommitFor(ctx context.Context, requester Requester, command indexcmd.Command) (indexcmd.CommandResult, error) {
+func (c *Client) CommitFor(
+	ctx context.Context, requester Requester, command indexcmd.Command,
+) (indexcmd.CommandResult, error) {
 	results, err := c.CommitAllFor(ctx, requester, []indexcmd.Command{command})
 	if err != nil {
 		return indexcmd.CommandResult{}, err

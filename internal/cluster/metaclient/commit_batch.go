@@ -10,7 +10,9 @@ import (
 
 // QueueCommands returns a proposal for each of commands. checkClient reports an error once nobody
 // waits for them, and does not block. The core must know a state.
-func (c *Core) QueueCommands(commands []indexcmd.Command, timing RequestTiming, checkClient func() error) ([]*Proposal, error) {
+func (c *Core) QueueCommands(
+	commands []indexcmd.Command, timing RequestTiming, checkClient func() error,
+) ([]*Proposal, error) {
 	proposals := make([]*Proposal, len(commands))
 	for index, command := range commands {
 		proposals[index] = &Proposal{
@@ -19,7 +21,8 @@ func (c *Core) QueueCommands(commands []indexcmd.Command, timing RequestTiming, 
 		}
 	}
 	if !c.commits.add(proposals) {
-		return nil, model.Errorf(model.CodeOverloaded, "%d commands are waiting for the metadata leader", maxQueuedProposals)
+		return nil, model.Errorf(model.CodeOverloaded,
+			"%d commands are waiting for the metadata leader", maxQueuedProposals)
 	}
 	c.environment.SignalCommitWork()
 	return proposals, nil

@@ -136,7 +136,9 @@ func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.Comman
 		}
 		// The command's success shows that nothing else changed the key after its known index.
 		lastArrival := selectLater(arrivals[key], arrivals[indexcmd.ObjectKey{}])
-		span := writeSpan{lineage: position.lineage, from: sent.knownIndex, to: position.index, lastArrival: lastArrival}
+		span := writeSpan{
+			lineage: position.lineage, from: sent.knownIndex, to: position.index, lastArrival: lastArrival,
+		}
 		earlier, hasEarlier := w.findSpan(key)
 		if hasEarlier && earlier.lineage == span.lineage && earlier.to >= span.from {
 			span.from = min(span.from, earlier.from)
@@ -184,7 +186,9 @@ func (p *Proposal) getDeadline() time.Time { return p.timing.DelayStart.Add(MaxU
 
 // orderByDeadline returns the proposals that one batch may hold, in order, and those that must wait.
 func orderByDeadline(proposals []*Proposal) (ordered, postponed []*Proposal) {
-	slices.SortStableFunc(proposals, func(a, b *Proposal) int { return a.timing.DelayStart.Compare(b.timing.DelayStart) })
+	slices.SortStableFunc(proposals, func(a, b *Proposal) int {
+		return a.timing.DelayStart.Compare(b.timing.DelayStart)
+	})
 	for _, pending := range slices.Backward(proposals) {
 		if len(ordered) > 0 && pending.timing.ArrivedAt.After(ordered[len(ordered)-1].getDeadline()) {
 			postponed = append(postponed, pending)

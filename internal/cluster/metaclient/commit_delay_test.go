@@ -23,7 +23,9 @@ func getTestTime(milliseconds int) time.Time {
 
 func newTimedProposal(arrivalMilliseconds, delayStartMilliseconds int) *Proposal {
 	timed := newDeleteProposal("hot")
-	timed.timing = RequestTiming{ArrivedAt: getTestTime(arrivalMilliseconds), DelayStart: getTestTime(delayStartMilliseconds)}
+	timed.timing = RequestTiming{
+		ArrivedAt: getTestTime(arrivalMilliseconds), DelayStart: getTestTime(delayStartMilliseconds),
+	}
 	return timed
 }
 

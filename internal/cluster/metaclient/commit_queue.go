@@ -145,7 +145,9 @@ func (q *commitQueue) takeBatch() (batch *CommitBatch, hasMore bool) {
 func (q *commitQueue) finishBatch(batch *CommitBatch, retries []*Proposal) (heldKeys []indexcmd.ObjectKey) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.openSequences = slices.DeleteFunc(q.openSequences, func(sequence uint64) bool { return sequence == batch.sequence })
+	q.openSequences = slices.DeleteFunc(q.openSequences, func(sequence uint64) bool {
+		return sequence == batch.sequence
+	})
 	q.waitingCount += len(retries)
 	q.ready = append(q.ready, retries...)
 	for _, retry := range retries {

@@ -10,7 +10,9 @@ import (
 )
 
 func newDeleteProposal(key string) *Proposal {
-	return &Proposal{command: indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: 1, Key: key}}}}
+	return &Proposal{command: indexcmd.Command{
+		DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: 1, Key: key}},
+	}}
 }
 
 func newCommitQueue() *commitQueue {

@@ -27,7 +27,9 @@ type Environment interface {
 	// AwaitLookup blocks until lookup is decided.
 	AwaitLookup(lookup *PendingLookup)
 	// LookUpWithReadIndex blocks until it has a linearizable answer to query, or an error.
-	LookUpWithReadIndex(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error)
+	LookUpWithReadIndex(
+		ctx context.Context, query indexquery.ResolveQuery,
+	) (*indexquery.QueryResult, *indexquery.State, error)
 	// HandleState receives each state that the Core adopts, in order. It does not block.
 	HandleState(state *indexquery.State)
 	// SignalCommitWork asks for a call of Core.TakeBatch. It does not block.
@@ -82,25 +84,33 @@ type Core struct {
 func NewCore(config CoreConfig) *Core {
 	metrics := promauto.With(config.Metrics)
 	newSizeHistogram := func(name, help string) prometheus.Histogram {
-		return metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(1, 4, 6)})
+		return metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(1, 4, 6),
+		})
 	}
 	c := &Core{
-		environment:      config.Environment,
-		session:          config.Session,
-		commits:          commitQueue{blocked: map[indexcmd.ObjectKey][]*Proposal{}},
-		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size", "Distinct lookups in each batch sent to a metadata node."),
-		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size", "Commands in each batch sent to the metadata leader."),
+		environment: config.Environment,
+		session:     config.Session,
+		commits:     commitQueue{blocked: map[indexcmd.ObjectKey][]*Proposal{}},
+		lookupBatchSizes: newSizeHistogram("photostore_lookup_batch_size",
+			"Distinct lookups in each batch sent to a metadata node."),
+		commitBatchSizes: newSizeHistogram("photostore_commit_batch_size",
+			"Commands in each batch sent to the metadata leader."),
 		lookupHedges: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_lookup_hedges_total", Help: "Batches of lookups that were sent to another member because the first was late.",
+			Name: "photostore_lookup_hedges_total",
+			Help: "Batches of lookups that were sent to another member because the first was late.",
 		}),
 		unconfirmedLookups: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_lookups_unconfirmed_total", Help: "Lookups that a quorum read did not confirm, and that needed the leader.",
+			Name: "photostore_lookups_unconfirmed_total",
+			Help: "Lookups that a quorum read did not confirm, and that needed the leader.",
 		}),
 		conflicts: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_commit_conflicts_total", Help: "Commands that were sent again because their key had just changed.",
+			Name: "photostore_commit_conflicts_total",
+			Help: "Commands that were sent again because their key had just changed.",
 		}),
 		delayedConflicts: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "photostore_delayed_commit_conflicts_total", Help: "Delayed commands that were refused because their key had changed.",
+			Name: "photostore_delayed_commit_conflicts_total",
+			Help: "Delayed commands that were refused because their key had changed.",
 		}),
 	}
 	c.state.Store(&indexquery.State{})

@@ -22,7 +22,9 @@ func (networkEnvironment) StartTimer(delay time.Duration, run func()) Timer {
 	return time.AfterFunc(delay, run)
 }
 
-func (e networkEnvironment) StartQuorumCall(address string, request *quorumread.Request, complete func(*quorumread.Response, error)) {
+func (e networkEnvironment) StartQuorumCall(
+	address string, request *quorumread.Request, complete func(*quorumread.Response, error),
+) {
 	wire.MethodQuorumRead.Start(context.Background(), e.client.transport, address, request, nil,
 		func(response *quorumread.Response, _ *buffer.Buffer, err error) { complete(response, err) })
 }

@@ -17,7 +17,9 @@ const leaderCheckInterval = 100 * time.Millisecond
 // CallLeader calls method on the Raft leader and follows leader changes, until ctx ends or the
 // request timeout passes. The method must tolerate repetition. A failure is
 // model.CodeOutcomeUnknown if any attempt may have taken effect.
-func CallLeader[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+func CallLeader[Request, Response any](
+	ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var response *Response
@@ -56,12 +58,16 @@ func (a *LeaderAttempts) DescribeTimeout(lastErr error) error {
 }
 
 // retryOnLeader repeats call until a leader has answered it.
-func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Context, address string) error) (attempts LeaderAttempts, err error) {
+func (c *Client) retryOnLeader(
+	ctx context.Context, call func(ctx context.Context, address string) error,
+) (attempts LeaderAttempts, err error) {
 	var backoff wait.Backoff
 	for retryDelay := time.Duration(0); ; retryDelay = backoff.Advance(minRetryDelay, maxRetryDelay) {
 		leader, leaderCtx := c.router.getLeader()
 		if leader != "" && !c.isWitnessDisputed.Load() {
-			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error { return call(ctx, leader) })
+			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error {
+				return call(ctx, leader)
+			})
 			if model.CodeOf(err) == model.CodeUnavailable {
 				c.transport.CheckRoute(leader)
 			}
@@ -86,7 +92,9 @@ func (c *Client) retryOnLeader(ctx context.Context, call func(ctx context.Contex
 }
 
 // callWhileLeader runs call and cancels it when leaderCtx ends.
-func (c *Client) callWhileLeader(ctx, leaderCtx context.Context, leader string, call func(ctx context.Context) error) error {
+func (c *Client) callWhileLeader(
+	ctx, leaderCtx context.Context, leader string, call func(ctx context.Context) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leaderCtx, cancel)()

@@ -107,7 +107,8 @@ func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *Pendi
 		if waiter == nil {
 			waiter = &PendingLookup{}
 			waiter.done.Add(1)
-			open.byQuery[query], open.queries, open.waiters = waiter, append(open.queries, query), append(open.waiters, waiter)
+			open.byQuery[query] = waiter
+			open.queries, open.waiters = append(open.queries, query), append(open.waiters, waiter)
 		}
 	})
 	return waiter
@@ -187,19 +188,22 @@ func (r *quorumReader) queueCall(now time.Duration, current *lookupRound, call *
 
 func (r *quorumReader) sendCall(next roundCall) {
 	startedAt := r.getTime()
-	r.core.environment.StartQuorumCall(next.call.Address, &next.call.Request, func(response *quorumread.Response, err error) {
-		if err != nil || !r.core.observeQuorumResponse(response) {
-			response = nil
-		}
-		r.update(func(work *pendingWork) {
-			now := r.getTime()
-			r.tracker.EndCall(now, startedAt, next.call.Address, response)
-			r.handleResponse(now, next, response, work)
+	r.core.environment.StartQuorumCall(next.call.Address, &next.call.Request,
+		func(response *quorumread.Response, err error) {
+			if err != nil || !r.core.observeQuorumResponse(response) {
+				response = nil
+			}
+			r.update(func(work *pendingWork) {
+				now := r.getTime()
+				r.tracker.EndCall(now, startedAt, next.call.Address, response)
+				r.handleResponse(now, next, response, work)
+			})
 		})
-	})
 }
 
-func (r *quorumReader) handleResponse(now time.Duration, ended roundCall, response *quorumread.Response, work *pendingWork) {
+func (r *quorumReader) handleResponse(
+	now time.Duration, ended roundCall, response *quorumread.Response, work *pendingWork,
+) {
 	current := ended.round
 	if current.round.IsFinished() {
 		return

@@ -39,7 +39,9 @@ func (c *Client) Query(ctx context.Context, query indexquery.Query) (indexquery.
 }
 
 // QueryAll answers all queries from one view. Each result may hold an error of its own.
-func (c *Client) QueryAll(ctx context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+func (c *Client) QueryAll(
+	ctx context.Context, queries []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := c.read(ctx, queries, maxHedgeDelay)
@@ -56,7 +58,9 @@ type readOutcome struct {
 }
 
 // read asks the fastest member, and further members while no answer has come, until ctx ends.
-func (c *Client) read(ctx context.Context, queries []indexquery.Query, minHedgeDelay time.Duration) (*wire.ReadResponse, error) {
+func (c *Client) read(
+	ctx context.Context, queries []indexquery.Query, minHedgeDelay time.Duration,
+) (*wire.ReadResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -95,13 +99,16 @@ func (c *Client) read(ctx context.Context, queries []indexquery.Query, minHedgeD
 			if lastError == nil {
 				lastError = context.Cause(ctx)
 			}
-			return nil, model.Errorf(model.CodeUnavailable, "no metadata node confirmed the read with a majority in time: %w", lastError)
+			return nil, model.Errorf(model.CodeUnavailable,
+				"no metadata node confirmed the read with a majority in time: %w", lastError)
 		}
 	}
 }
 
 // readMember sends queries to one member and records how long it took.
-func (c *Client) readMember(ctx context.Context, address string, queries []indexquery.Query) (*wire.ReadResponse, error) {
+func (c *Client) readMember(
+	ctx context.Context, address string, queries []indexquery.Query,
+) (*wire.ReadResponse, error) {
 	known := c.GetState()
 	request := wire.ReadRequest{Witness: known.Witness, Queries: queries}
 	start := time.Now()

@@ -36,7 +36,9 @@ func (c *configCache) isCurrent(state *indexquery.State) bool {
 // Resolve looks up an access key, a bucket and a version of a key. Any of the names may be empty.
 // The lookup is never skipped. The bucket and the access key come from a cache only if the
 // lookup's own view has the cache's configuration version.
-func (c *Core) Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (Resolution, error) {
+func (c *Core) Resolve(
+	ctx context.Context, accessKeyID, bucket, key string, version model.VersionID,
+) (Resolution, error) {
 	query := indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version}
 	if resolution, isResolved, err := c.resolveWithCache(ctx, accessKeyID, query); isResolved || err != nil {
 		return resolution, err
@@ -69,7 +71,9 @@ func (c *Core) resolveWithCache(
 	return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state}, true, nil
 }
 
-func (c *Core) resolveWithConfig(ctx context.Context, accessKeyID string, query indexquery.ResolveQuery) (Resolution, error) {
+func (c *Core) resolveWithConfig(
+	ctx context.Context, accessKeyID string, query indexquery.ResolveQuery,
+) (Resolution, error) {
 	query.IncludeConfig, query.AccessKeyID = true, accessKeyID
 	result, state, err := c.lookUp(ctx, query)
 	if err != nil {
@@ -122,7 +126,9 @@ func (c *Core) usesQuorumReads(known *indexquery.State) bool {
 	return c.quorumReader != nil && known.Format >= model.Format2 && len(known.Members) > 0
 }
 
-func (c *Core) lookUp(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
+func (c *Core) lookUp(
+	ctx context.Context, query indexquery.ResolveQuery,
+) (*indexquery.QueryResult, *indexquery.State, error) {
 	if !c.usesQuorumReads(c.state.Load()) {
 		return c.environment.LookUpWithReadIndex(ctx, query)
 	}
@@ -146,7 +152,9 @@ func (c *Core) awaitLookup(
 	return c.environment.LookUpWithReadIndex(ctx, query)
 }
 
-func (c *Client) lookUpWithReadIndex(ctx context.Context, query indexquery.ResolveQuery) (*indexquery.QueryResult, *indexquery.State, error) {
+func (c *Client) lookUpWithReadIndex(
+	ctx context.Context, query indexquery.ResolveQuery,
+) (*indexquery.QueryResult, *indexquery.State, error) {
 	response, index, err := c.lookups.submit(ctx, query)
 	if err != nil {
 		return nil, nil, err

@@ -87,12 +87,14 @@ func (r *router) chooseReader(excluded []string) (best string, bestLatency time.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, address := range r.addresses {
-		if latency := r.getLatency(address).Get(); !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
+		latency := r.getLatency(address).Get()
+		if !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
 			best, bestLatency = address, latency
 		}
 	}
 	leaderLatency := r.getLatency(r.leader).Get()
-	if r.memberCount > maxSmallGroupSize && r.leader != "" && !slices.Contains(excluded, r.leader) && leaderLatency <= leaderPreference*bestLatency {
+	isLeaderAvailable := r.leader != "" && !slices.Contains(excluded, r.leader)
+	if r.memberCount > maxSmallGroupSize && isLeaderAvailable && leaderLatency <= leaderPreference*bestLatency {
 		return r.leader, leaderLatency
 	}
 	return best, bestLatency

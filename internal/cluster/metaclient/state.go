@@ -37,9 +37,11 @@ func (c *Core) ObserveState(state indexquery.State) {
 func checkSuccession(known, state *indexquery.State) error {
 	switch {
 	case known.Cluster != 0 && state.Cluster != known.Cluster:
-		return model.Errorf(model.CodeWrongCluster, "a metadata node belongs to cluster %016x instead of %016x", state.Cluster, known.Cluster)
+		return model.Errorf(model.CodeWrongCluster,
+			"a metadata node belongs to cluster %016x instead of %016x", state.Cluster, known.Cluster)
 	case state.Lineage < known.Lineage || state.Lineage == known.Lineage && state.Index < known.Index:
-		return model.Errorf(model.CodeUnavailable, "a metadata node is at lineage %d, index %d, although lineage %d, index %d was committed",
+		return model.Errorf(model.CodeUnavailable,
+			"a metadata node is at lineage %d, index %d, although lineage %d, index %d was committed",
 			state.Lineage, state.Index, known.Lineage, known.Index)
 	}
 	return nil
@@ -60,7 +62,8 @@ func (c *Core) CheckLinearizableState(known, state *indexquery.State) error {
 		c.isWitnessDisputed.Store(true)
 	case isUnchecked && c.isWitnessDisputed.Load():
 		return model.Errorf(model.CodeUnavailable,
-			"the metadata nodes have been behind index %d, which was committed; upgrade them, and run 'photostore member history'", known.Index)
+			"the metadata nodes have been behind index %d, which was committed; upgrade them, "+
+				"and run 'photostore member history'", known.Index)
 	}
 	return err
 }

@@ -50,13 +50,19 @@ type Member struct {
 
 // StartRound returns the round and the calls to send. members has the same order in every gateway,
 // and at least one is preferred. knownIndex is one that the preferred members have likely applied.
-func StartRound(lookups []indexquery.ResolveQuery, members []Member, witness model.Witness, knownIndex model.LogIndex) (*Round, []*Call) {
-	round := &Round{lookups: lookups, witness: witness, isDecided: make([]bool, len(lookups)), undecidedCount: len(lookups)}
+func StartRound(
+	lookups []indexquery.ResolveQuery, members []Member, witness model.Witness, knownIndex model.LogIndex,
+) (*Round, []*Call) {
+	round := &Round{
+		lookups: lookups, witness: witness, isDecided: make([]bool, len(lookups)), undecidedCount: len(lookups),
+	}
 	slots := make([]Slot, len(lookups))
 	calls := make([]Call, len(members))
 	var preferredCalls []*Call
 	for index, member := range members {
-		calls[index] = Call{Address: member.Address, Request: Request{Witness: witness, Slots: slots, KnownIndex: knownIndex}}
+		calls[index] = Call{
+			Address: member.Address, Request: Request{Witness: witness, Slots: slots, KnownIndex: knownIndex},
+		}
 		if member.IsPreferred {
 			preferredCalls = append(preferredCalls, &calls[index])
 		}
@@ -146,7 +152,9 @@ func (r *Round) appendDecisions(outcomes []Outcome, call *Call) []Outcome {
 // listProbes returns one probe for each of the answer's voters whose log can be compared with it.
 func (r *Round) listProbes(answer *Response) (probes []*Probe) {
 	for _, voter := range answer.Voters {
-		index := slices.IndexFunc(r.probeCalls, func(call *Call) bool { return call.response != nil && call.response.MemberID == voter })
+		index := slices.IndexFunc(r.probeCalls, func(call *Call) bool {
+			return call.response != nil && call.response.MemberID == voter
+		})
 		if index < 0 {
 			continue
 		}

@@ -29,7 +29,9 @@ func newVoters(count int) []*voter {
 	var voters []*voter
 	for _, id := range ids {
 		voters = append(voters, &voter{response: Response{
-			MemberID: id, Voters: ids, Applied: model.Witness{Group: 1, Term: 7, Index: appliedIndex}, Probe: Probe{HoldsWitness: true},
+			MemberID: id, Voters: ids, Applied: model.Witness{
+				Group: 1, Term: 7, Index: appliedIndex,
+			}, Probe: Probe{HoldsWitness: true},
 		}})
 	}
 	return voters
@@ -84,7 +86,9 @@ func TestMajorityConfirmsOnlyTheKeysThatItsLogsLeaveUnchanged(t *testing.T) {
 func TestSecondProbeDoesNotConfirm(t *testing.T) {
 	expiry := &indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: 1, Key: "key"}}
 	for name, damage := range map[string]func(*voter){
-		"revoked access key": func(v *voter) { v.appendCommand(appliedIndex+1, indexcmd.Command{RevokeAccessKey: new("id")}) },
+		"revoked access key": func(v *voter) {
+			v.appendCommand(appliedIndex+1, indexcmd.Command{RevokeAccessKey: new("id")})
+		},
 		"unknown command":    func(v *voter) { v.appendCommand(appliedIndex+1, indexcmd.Command{}) },
 		"malformed proposal": func(v *voter) { v.table.RecordProposal(appliedIndex+1, []byte{0xff}) },
 		"lifecycle expiry": func(v *voter) {

@@ -51,7 +51,9 @@ func (t *ChangeTable) RecordProposal(index uint64, proposal []byte) {
 }
 
 // FindChanges returns the fields of a Probe for slots. The changes up to knownIndex are not listed.
-func (t *ChangeTable) FindChanges(slots []Slot, knownIndex model.LogIndex) (baseIndex model.LogIndex, changes []Change) {
+func (t *ChangeTable) FindChanges(
+	slots []Slot, knownIndex model.LogIndex,
+) (baseIndex model.LogIndex, changes []Change) {
 	baseIndex = max(model.LogIndex(t.globalChange.Load()), knownIndex)
 	for position, slot := range slots {
 		if index := model.LogIndex(t.keyChanges[slot%slotCount].Load()); index > baseIndex {

@@ -64,7 +64,8 @@ func (t *Tracker) ListMembers(now time.Duration, addresses []string) (members []
 	for index, address := range addresses {
 		record := t.getRecord(address)
 		isSilent := record.pendingCount > 0 && now-record.silentSince > slowLatency
-		keepsUp := record.isServing && !isSilent && record.latency.Get() <= slowLatency && record.applied >= t.majorityIndexes[0]
+		keepsUp := record.isServing && !isSilent &&
+			record.latency.Get() <= slowLatency && record.applied >= t.majorityIndexes[0]
 		isSkipped := record.pendingCount >= maxPendingCalls
 		members[index] = Member{Address: address, IsSkipped: isSkipped, IsPreferred: keepsUp && !isSkipped}
 		if members[index].IsPreferred {

@@ -50,9 +50,10 @@ func startInterceptedPair(t *testing.T, register func(*rpc.Server), read readFun
 
 func TestClearAndEncryptedPayloadsShareAConnection(t *testing.T) {
 	readSizes := rand.New(rand.NewPCG(1, 1))
-	client, address := startInterceptedPair(t, registerEcho, func(connection net.Conn, destination []byte) (int, error) {
-		return connection.Read(destination[:min(len(destination), 1<<readSizes.IntN(18))])
-	})
+	client, address := startInterceptedPair(t, registerEcho,
+		func(connection net.Conn, destination []byte) (int, error) {
+			return connection.Read(destination[:min(len(destination), 1<<readSizes.IntN(18))])
+		})
 	var callers sync.WaitGroup
 	for caller := range 8 {
 		callers.Go(func() {
@@ -81,16 +82,18 @@ func TestClearAndEncryptedPayloadsShareAConnection(t *testing.T) {
 func TestOnlyThePayloadBypassesTLS(t *testing.T) {
 	var mutex sync.Mutex
 	var received []byte
-	client, address := startInterceptedPair(t, registerEcho, func(connection net.Conn, destination []byte) (int, error) {
-		count, err := connection.Read(destination)
-		mutex.Lock()
-		defer mutex.Unlock()
-		received = append(received, destination[:count]...)
-		return count, err
-	})
+	client, address := startInterceptedPair(t, registerEcho,
+		func(connection net.Conn, destination []byte) (int, error) {
+			count, err := connection.Read(destination)
+			mutex.Lock()
+			defer mutex.Unlock()
+			received = append(received, destination[:count]...)
+			return count, err
+		})
 	payload := buffer.Wrap([]byte("the sealed payload"))
 	tag := rpc.GeneratePayloadTag(payload.Bytes)
-	_, _, err := echoMethod.WithClearPayload(tag).CallWithPayload(t.Context(), client, address, new("holiday.jpg"), payload)
+	_, _, err := echoMethod.WithClearPayload(tag).
+		CallWithPayload(t.Context(), client, address, new("holiday.jpg"), payload)
 	require.NoError(t, err)
 
 	mutex.Lock()

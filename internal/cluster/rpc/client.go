@@ -99,7 +99,9 @@ type target struct {
 }
 
 // send queues a request on the route that the peer has now. complete is nil for a one-way request.
-func (c *Client) send(ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion) (Call, error) {
+func (c *Client) send(
+	ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion,
+) (Call, error) {
 	return c.sendThrough(ctx, c.routes.getRelays()[to.address], to, request, payload, complete)
 }
 
@@ -114,7 +116,9 @@ func (c *Client) sendThrough(
 	return c.sendDirectly(ctx, to, request, payload, complete)
 }
 
-func (c *Client) sendDirectly(ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion) (Call, error) {
+func (c *Client) sendDirectly(
+	ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion,
+) (Call, error) {
 	connection := c.getConnection(to.address, to.lane)
 	if connection == nil {
 		return Call{}, model.Errorf(model.CodeUnavailable, "request not sent to %s: %v", to.address, errClientClosed)
@@ -151,7 +155,8 @@ func (c *Client) getConnection(address string, lane Lane) *clientConnection {
 	if c.ctx.Err() != nil {
 		return nil
 	}
-	if connection = c.connections[key]; connection == nil || connection.isReplaceable() {
+	connection = c.connections[key]
+	if connection == nil || connection.isReplaceable() {
 		connection = newClientConnection(c.ctx, address)
 		c.connections[key] = connection
 		c.goroutines.Go(func() { connection.run(c.credentials) })

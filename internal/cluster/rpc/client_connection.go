@@ -74,7 +74,10 @@ type clientConnection struct {
 }
 
 func newClientConnection(ctx context.Context, address string) *clientConnection {
-	connection := &clientConnection{address: address, queue: newSendQueue(&sendBudget{limitBytes: clientSendBudgetBytes}), calls: map[uint64]*call{}}
+	connection := &clientConnection{
+		address: address, queue: newSendQueue(&sendBudget{limitBytes: clientSendBudgetBytes}),
+		calls: map[uint64]*call{},
+	}
 	connection.ctx, connection.cancel = context.WithCancel(ctx)
 	return connection
 }
@@ -217,9 +220,9 @@ func (c *clientConnection) failCall(pending *call, cause error) {
 // describeFailure returns an error that has a class and also matches cause.
 func (c *clientConnection) describeFailure(wasSent bool, cause error) error {
 	if wasSent {
-		return fmt.Errorf("%w: %w", model.Errorf(model.CodeOutcomeUnknown, "no answer from %s", c.address), cause)
+		return model.Errorf(model.CodeOutcomeUnknown, "no answer from %s: %w", c.address, cause)
 	}
-	return fmt.Errorf("%w: %w", model.Errorf(model.CodeUnavailable, "request not sent to %s", c.address), cause)
+	return model.Errorf(model.CodeUnavailable, "request not sent to %s: %w", c.address, cause)
 }
 
 // close fails every pending call. Only the first cause counts.

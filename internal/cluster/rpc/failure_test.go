@@ -43,10 +43,11 @@ func startBlockingServer(t *testing.T, isInline bool) *blockingServer {
 			blockMethod.Handle(server, block)
 			return
 		}
-		blockMethod.HandleInline(server, func(request *rpc.Empty, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-			response, err := block(responder.Context(), request)
-			responder.Respond(response, nil, err)
-		})
+		blockMethod.HandleInline(server,
+			func(request *rpc.Empty, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+				response, err := block(responder.Context(), request)
+				responder.Respond(response, nil, err)
+			})
 	})
 	return s
 }
@@ -54,7 +55,8 @@ func startBlockingServer(t *testing.T, isInline bool) *blockingServer {
 // startBlockedCall returns once the handler runs.
 func (s *blockingServer) startBlockedCall(ctx context.Context) <-chan error {
 	outcome := make(chan error, 1)
-	blockMethod.Start(ctx, s.client, s.address, &rpc.Empty{}, nil, func(_ *rpc.Empty, _ *buffer.Buffer, err error) { outcome <- err })
+	blockMethod.Start(ctx, s.client, s.address, &rpc.Empty{}, nil,
+		func(_ *rpc.Empty, _ *buffer.Buffer, err error) { outcome <- err })
 	<-s.entered
 	return outcome
 }
@@ -84,7 +86,8 @@ func TestClientReconnectsToARestartedServer(t *testing.T) {
 	s := &blockingServer{client: rpctest.NewClient(t, credentials), address: address}
 	require.NoError(t, s.callEcho(t.Context()))
 	server.Close()
-	require.Eventually(t, func() bool { return model.CodeOf(s.callEcho(t.Context())) == model.CodeUnavailable }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return model.CodeOf(s.callEcho(t.Context())) == model.CodeUnavailable },
+		time.Minute, time.Millisecond)
 
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
@@ -103,7 +106,8 @@ func TestFrozenPeerPinsBoundedMemoryAndReleasesCancelledCalls(t *testing.T) {
 	payload := buffer.Get(model.MaxBlobSize)
 	outcomes := make(chan error, callCount)
 	for range callCount {
-		echoMethod.Start(ctx, s.client, s.address, new(""), payload, func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
+		echoMethod.Start(ctx, s.client, s.address, new(""), payload,
+			func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
 	}
 	cancel()
 	counts := map[model.Code]int{}
@@ -126,7 +130,8 @@ func TestPeerThatNeverCompletesTheHandshakeIsUnavailable(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	_, err = echoMethod.Call(context.Background(), rpctest.NewClient(t, rpctest.NewCredentials(t)), listener.Addr().String(), new(""))
+	_, err = echoMethod.Call(context.Background(),
+		rpctest.NewClient(t, rpctest.NewCredentials(t)), listener.Addr().String(), new(""))
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 }
 
@@ -143,7 +148,8 @@ func TestShutdownAnswersAcceptedCallsAndRefusesNewOnes(t *testing.T) {
 	s := startBlockingServer(t, false)
 	outcome := s.startBlockedCall(t.Context())
 	go s.server.Shutdown(t.Context())
-	require.Eventually(t, func() bool { return model.CodeOf(s.callEcho(t.Context())) == model.CodeUnavailable }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return model.CodeOf(s.callEcho(t.Context())) == model.CodeUnavailable },
+		time.Minute, time.Millisecond)
 	close(s.release)
 	require.NoError(t, <-outcome)
 }

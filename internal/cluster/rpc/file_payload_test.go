@@ -46,7 +46,8 @@ func (s *fileServer) registerMethods(server *rpc.Server) {
 	fileMethod.HandleInline(server, func(request *fileRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 		s.openedCount.Add(1)
 		responder.RespondWithFile(&rpc.FilePayload{
-			Descriptor: s.file.Fd(), Offset: int64(request.Offset), Length: request.Length, Release: func() { s.openedCount.Add(-1) },
+			Descriptor: s.file.Fd(), Offset: int64(request.Offset),
+			Length: request.Length, Release: func() { s.openedCount.Add(-1) },
 		})
 		s.respondedCount.Add(1)
 	})
@@ -55,7 +56,8 @@ func (s *fileServer) registerMethods(server *rpc.Server) {
 func (s *fileServer) checkRange(t *testing.T, client *rpc.Client, address string, offset, length int) {
 	_, payload, err := fileMethod.CallWithPayload(t.Context(), client, address, &fileRequest{offset, length}, nil)
 	if assert.NoError(t, err) {
-		assert.True(t, bytes.Equal(s.content[offset:][:length], payload.Bytes), "%d bytes from offset %d", length, offset)
+		assert.True(t, bytes.Equal(s.content[offset:][:length], payload.Bytes),
+			"%d bytes from offset %d", length, offset)
 	}
 }
 
@@ -103,7 +105,9 @@ func TestRelayForwardsAFileResponse(t *testing.T) {
 	files, credentials := newFileServer(t), rpctest.NewCredentials(t)
 	_, address := rpctest.StartServer(t, credentials, files.registerMethods)
 	relayClient := rpctest.NewClient(t, credentials)
-	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) { server.ServeRelay(relayClient, 32<<20) })
+	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+		server.ServeRelay(relayClient, 32<<20)
+	})
 	client := rpctest.NewClient(t, credentials)
 	client.SetRelay(address, relayAddress)
 	files.checkRange(t, client, address, 7, 1<<20)
@@ -120,7 +124,8 @@ func TestUnreadResponsesReleaseTheirFiles(t *testing.T) {
 		fileMethod.Start(t.Context(), client, address, &fileRequest{0, len(files.content)}, nil,
 			func(*rpc.Empty, *buffer.Buffer, error) { <-resume })
 	}
-	require.Eventually(t, func() bool { return files.respondedCount.Load() == callCount }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return files.respondedCount.Load() == callCount },
+		time.Minute, time.Millisecond)
 	require.Greater(t, files.openedCount.Load(), int32(1))
 	require.Less(t, files.openedCount.Load(), int32(callCount))
 	server.Close()

@@ -45,7 +45,8 @@ func (c *serverConnection) checkPeerFormat() error {
 	}
 	c.server.lastOutdatedCall.Store(&OutdatedCall{Time: time.Now(), Peer: c.transport.RemoteAddr()})
 	if required := c.server.getRequiredFormat(); c.peerFormat < required {
-		return model.Errorf(model.CodeUnavailable, "the cluster has format %d and this process implements format %d: upgrade photostore",
+		return model.Errorf(model.CodeUnavailable,
+			"the cluster has format %d and this process implements format %d: upgrade photostore",
 			required, c.peerFormat)
 	}
 	return nil

@@ -142,7 +142,9 @@ func (r *frameReader) readFrame() (incomingFrame, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return incomingFrame{}, err
 	}
-	frame := incomingFrame{kind: frameKind(r.header[0] &^ clearPayloadFlag), callID: binary.BigEndian.Uint64(r.header[2:])}
+	frame := incomingFrame{
+		kind: frameKind(r.header[0] &^ clearPayloadFlag), callID: binary.BigEndian.Uint64(r.header[2:]),
+	}
 	methodSize := int(r.header[1])
 	messageSize, payloadSize := int(binary.BigEndian.Uint32(r.header[10:])), int(binary.BigEndian.Uint32(r.header[14:]))
 	if frame.kind < kindRequest || frame.kind > kindFileResponse {

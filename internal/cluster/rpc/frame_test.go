@@ -10,7 +10,9 @@ import (
 	"photostore/internal/base/buffer"
 )
 
-func marshalFrame(t testing.TB, kind frameKind, callID uint64, method string, message rawMessage, payload *buffer.Buffer) []byte {
+func marshalFrame(
+	t testing.TB, kind frameKind, callID uint64, method string, message rawMessage, payload *buffer.Buffer,
+) []byte {
 	frame, err := encodeFrame(kind, method, &message, payload)
 	require.NoError(t, err)
 	defer frame.release()
@@ -23,7 +25,8 @@ func marshalFrame(t testing.TB, kind frameKind, callID uint64, method string, me
 
 func TestFrameFormatIsStable(t *testing.T) {
 	expected := "\x01\x03\x00\x00\x00\x00\x00\x00\x00\x07\x00\x00\x00\x02\x00\x00\x00\x04Gethidata"
-	require.Equal(t, expected, string(marshalFrame(t, kindRequest, 7, "Get", rawMessage("hi"), buffer.Wrap([]byte("data")))))
+	require.Equal(t, expected,
+		string(marshalFrame(t, kindRequest, 7, "Get", rawMessage("hi"), buffer.Wrap([]byte("data")))))
 }
 
 func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
@@ -40,7 +43,8 @@ func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
 func FuzzReadFrame(f *testing.F) {
 	request := marshalFrame(f, kindRequest, 7, "Get", rawMessage("hi"), buffer.Wrap([]byte("data")))
 	f.Add(request[:len(request)-1])
-	f.Add(slices.Concat(request, marshalFrame(f, kindKeepalive, 0, "", nil, nil), marshalFrame(f, kindError, 7, "", rawMessage("\xa1\x01\x41x"), nil)))
+	f.Add(slices.Concat(request, marshalFrame(f, kindKeepalive, 0, "", nil, nil),
+		marshalFrame(f, kindError, 7, "", rawMessage("\xa1\x01\x41x"), nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		source := bytes.NewReader(stream)
 		reader := frameReader{source: source, clearSource: bytes.NewReader(nil)}
@@ -50,7 +54,8 @@ func FuzzReadFrame(f *testing.F) {
 			if err != nil {
 				return
 			}
-			require.Equal(t, stream[start:len(stream)-source.Len()], marshalFrame(t, frame.kind, frame.callID, string(frame.method), frame.message, frame.payload))
+			require.Equal(t, stream[start:len(stream)-source.Len()],
+				marshalFrame(t, frame.kind, frame.callID, string(frame.method), frame.message, frame.payload))
 			require.Error(t, decodeError(frame.message))
 			frame.head.Release()
 			frame.payload.Release()

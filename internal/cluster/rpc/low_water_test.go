@@ -37,7 +37,8 @@ func TestSlowPayloadShowsProgressAndLeavesNoLowWaterMark(t *testing.T) {
 		_, err := sender.Write(make([]byte, size))
 		require.NoError(t, err)
 		sentBytes += uint64(size)
-		require.Eventually(t, func() bool { return receiver.receivedBytes.Load() == sentBytes }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return receiver.receivedBytes.Load() == sentBytes },
+			time.Minute, time.Millisecond)
 	}
 	require.NoError(t, <-result)
 }

@@ -41,7 +41,9 @@ func (m Method[Request, Response]) WithClearPayload(tag *PayloadTag) Method[Requ
 }
 
 // Call sends request to address, and waits for the response or the end of ctx.
-func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address string, request *Request) (*Response, error) {
+func (m Method[Request, Response]) Call(
+	ctx context.Context, client *Client, address string, request *Request,
+) (*Response, error) {
 	response, payload, err := m.CallWithPayload(ctx, client, address, request, m.encodeOperator())
 	payload.Release()
 	return response, err
@@ -52,10 +54,11 @@ func (m Method[Request, Response]) CallWithPayload(
 	ctx context.Context, client *Client, address string, request *Request, payload *buffer.Buffer,
 ) (response *Response, responsePayload *buffer.Buffer, err error) {
 	completed := make(chan struct{})
-	m.Start(ctx, client, address, request, payload, func(result *Response, resultPayload *buffer.Buffer, resultErr error) {
-		response, responsePayload, err = result, resultPayload, resultErr
-		close(completed)
-	})
+	m.Start(ctx, client, address, request, payload,
+		func(result *Response, resultPayload *buffer.Buffer, resultErr error) {
+			response, responsePayload, err = result, resultPayload, resultErr
+			close(completed)
+		})
 	<-completed
 	return response, responsePayload, err
 }
@@ -67,19 +70,21 @@ func (m Method[Request, Response]) Start(
 	ctx context.Context, client *Client, address string, request *Request, payload *buffer.Buffer,
 	complete func(*Response, *buffer.Buffer, error),
 ) Call {
-	started, err := client.send(ctx, m.getTarget(address), request, payload, func(message []byte, responsePayload *buffer.Buffer, err error) {
-		if err != nil {
-			complete(nil, nil, err)
-			return
-		}
-		response := new(Response)
-		if err := decodeMessage(message, response); err != nil {
-			responsePayload.Release()
-			complete(nil, nil, model.Errorf(model.CodeOutcomeUnknown, "malformed %s response from %s: %v", m.Name, address, err))
-			return
-		}
-		complete(response, responsePayload, nil)
-	})
+	started, err := client.send(ctx, m.getTarget(address), request, payload,
+		func(message []byte, responsePayload *buffer.Buffer, err error) {
+			if err != nil {
+				complete(nil, nil, err)
+				return
+			}
+			response := new(Response)
+			if err := decodeMessage(message, response); err != nil {
+				responsePayload.Release()
+				complete(nil, nil,
+					model.Errorf(model.CodeOutcomeUnknown, "malformed %s response from %s: %v", m.Name, address, err))
+				return
+			}
+			complete(response, responsePayload, nil)
+		})
 	if err != nil {
 		complete(nil, nil, err)
 	}
@@ -87,7 +92,9 @@ func (m Method[Request, Response]) Start(
 }
 
 // Send queues a request that gets no response, without blocking. A nil error does not promise delivery.
-func (m Method[Request, Response]) Send(client *Client, address string, request *Request, payload *buffer.Buffer) error {
+func (m Method[Request, Response]) Send(
+	client *Client, address string, request *Request, payload *buffer.Buffer,
+) error {
 	_, err := client.send(context.Background(), m.getTarget(address), request, payload, nil)
 	return err
 }
@@ -98,7 +105,9 @@ func (m Method[Request, Response]) getTarget(address string) target {
 
 // Handle serves the method with a goroutine for each call. ctx ends when the connection closes,
 // and not when the caller stops waiting, so serve must bound its own time.
-func (m Method[Request, Response]) Handle(server *Server, serve func(ctx context.Context, request *Request) (*Response, error)) {
+func (m Method[Request, Response]) Handle(
+	server *Server, serve func(ctx context.Context, request *Request) (*Response, error),
+) {
 	m.HandleWithOperator(server, func(ctx context.Context, _ string, request *Request) (*Response, error) {
 		return serve(ctx, request)
 	})
@@ -106,7 +115,9 @@ func (m Method[Request, Response]) Handle(server *Server, serve func(ctx context
 
 // HandleInline serves the method on the connection's reading goroutine, in order of arrival.
 // serve must not block. It calls Respond exactly once, at once or later from any goroutine.
-func (m Method[Request, Response]) HandleInline(server *Server, serve func(request *Request, payload *buffer.Buffer, responder Responder[Response])) {
+func (m Method[Request, Response]) HandleInline(
+	server *Server, serve func(request *Request, payload *buffer.Buffer, responder Responder[Response]),
+) {
 	if server.handlers[m.Name] != nil {
 		panic(fmt.Sprintf("rpc: method %q is registered twice", m.Name))
 	}

@@ -43,7 +43,8 @@ func TestConcurrentCallsGetTheirOwnPayloads(t *testing.T) {
 				request := fmt.Sprint(caller, "/", index)
 				payload := buffer.Get(1 + random.IntN(1<<random.IntN(21)))
 				_, _ = source.Read(payload.Bytes)
-				response, echoed, err := echoMethod.WithLane(rpc.Lane(caller%4)).CallWithPayload(t.Context(), client, address, &request, payload)
+				response, echoed, err := echoMethod.WithLane(rpc.Lane(caller%4)).
+					CallWithPayload(t.Context(), client, address, &request, payload)
 				if assert.NoError(t, err) {
 					assert.Equal(t, request, *response)
 					assert.True(t, bytes.Equal(payload.Bytes, echoed.Bytes), "payload of call %s", request)

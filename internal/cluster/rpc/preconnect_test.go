@@ -11,7 +11,8 @@ import (
 
 func TestKeepOpenConnectsWithoutACall(t *testing.T) {
 	client, _, address := startPair(t, registerEcho)
-	require.Eventually(t, func() bool { return !client.KeepOpen(address, rpc.LaneSmall) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return !client.KeepOpen(address, rpc.LaneSmall) },
+		time.Minute, time.Millisecond)
 	_, err := echoMethod.Call(t.Context(), client, address, new(""))
 	require.NoError(t, err)
 	require.False(t, client.KeepOpen(address, rpc.LaneSmall))

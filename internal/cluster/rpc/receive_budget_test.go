@@ -56,7 +56,9 @@ func TestClearPayloadWithoutRoomIsDiscarded(t *testing.T) {
 		require.NoError(t, err)
 		frame.markPayloadClear(GeneratePayloadTag(payload.Bytes))
 		clearSource := bytes.NewReader(append([]byte{clearPayloadMarker}, payload.Bytes...))
-		reader := &frameReader{source: bytes.NewReader(frame.head.Bytes), clearSource: clearSource, budget: semaphore.NewWeighted(1)}
+		reader := &frameReader{
+			source: bytes.NewReader(frame.head.Bytes), clearSource: clearSource, budget: semaphore.NewWeighted(1),
+		}
 
 		received, err := reader.readFrame()
 		require.NoError(t, err)

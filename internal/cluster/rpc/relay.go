@@ -67,7 +67,8 @@ func (s *Server) ServeRelay(client *Client, limitBytes int64) {
 		defer payload.Release()
 		size := int64(len(*request.message.(*rawMessage)) + payload.Len())
 		if !budget.TryAcquire(size) {
-			responder.Respond(nil, nil, model.Errorf(model.CodeOverloaded, "the relay holds %d bytes of requests", limitBytes))
+			responder.Respond(nil, nil,
+				model.Errorf(model.CodeOverloaded, "the relay holds %d bytes of requests", limitBytes))
 			return
 		}
 		complete := func(message []byte, responsePayload *buffer.Buffer, err error) {
@@ -75,7 +76,8 @@ func (s *Server) ServeRelay(client *Client, limitBytes int64) {
 			responder.Respond((*rawMessage)(&message), responsePayload, err)
 			responsePayload.Release()
 		}
-		if _, err := client.sendDirectly(responder.Context(), request.target, request.message, payload, complete); err != nil {
+		_, err := client.sendDirectly(responder.Context(), request.target, request.message, payload, complete)
+		if err != nil {
 			complete(nil, nil, err)
 		}
 	})

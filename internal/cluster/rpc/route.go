@@ -138,11 +138,12 @@ func (c *Client) findRoute(address string, candidates []string) (relay string, i
 	directAnswers, relayAnswers := make(chan string, 1), make(chan string, len(candidates))
 	startPing := func(relay string, answers chan<- string) {
 		// A ping that cannot be sent is a ping without an answer.
-		_, _ = c.sendThrough(ctx, relay, methodPing.getTarget(address), &Empty{}, nil, func(_ []byte, _ *buffer.Buffer, err error) {
-			if err == nil {
-				answers <- relay
-			}
-		})
+		_, _ = c.sendThrough(ctx, relay, methodPing.getTarget(address), &Empty{}, nil,
+			func(_ []byte, _ *buffer.Buffer, err error) {
+				if err == nil {
+					answers <- relay
+				}
+			})
 	}
 	awaitDirectAnswer := func() bool {
 		select {

@@ -46,7 +46,9 @@ func startCutPeer(t *testing.T) (client *rpc.Client, address string, listener *c
 	rpctest.ServeListener(t, credentials, listener, registerEcho)
 
 	relayClient := rpctest.NewClient(t, credentials)
-	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) { server.ServeRelay(relayClient, relayLimitBytes) })
+	_, relayAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+		server.ServeRelay(relayClient, relayLimitBytes)
+	})
 	// The relay's connections, for calls and for pings, exist before the cut.
 	for _, lane := range []rpc.Lane{rpc.LaneSmall, rpc.LaneRouteCheck} {
 		_, err = echoMethod.WithLane(lane).Call(t.Context(), relayClient, address, new(""))
@@ -70,11 +72,13 @@ func TestCallsTakeARelayWhileThePeerIsCutOff(t *testing.T) {
 	t.Parallel()
 	client, address, listener := startCutPeer(t)
 	outcomes := make(chan error, 1)
-	echoMethod.Start(context.Background(), client, address, new(""), nil, func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
+	echoMethod.Start(context.Background(), client, address, new(""), nil,
+		func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
 	waitForRelayCount(t, client, address, 1)
 	require.ErrorIs(t, <-outcomes, rpc.ErrRerouted)
 
-	response, payload, err := echoMethod.CallWithPayload(t.Context(), client, address, new("text"), buffer.Wrap([]byte("payload")))
+	response, payload, err := echoMethod.CallWithPayload(t.Context(),
+		client, address, new("text"), buffer.Wrap([]byte("payload")))
 	require.NoError(t, err)
 	require.Equal(t, "text", *response)
 	require.Equal(t, "payload", string(payload.Bytes))
@@ -90,10 +94,12 @@ func TestRelayRefusesARequestBeyondItsBudget(t *testing.T) {
 	t.Parallel()
 	client, address, _ := startCutPeer(t)
 	waitForRelayCount(t, client, address, 1)
-	_, _, err := echoMethod.CallWithPayload(t.Context(), client, address, new(""), buffer.Wrap(make([]byte, relayLimitBytes+1)))
+	_, _, err := echoMethod.CallWithPayload(t.Context(), client,
+		address, new(""), buffer.Wrap(make([]byte, relayLimitBytes+1)))
 	require.Equal(t, model.CodeOverloaded, model.CodeOf(err))
 	for range 4 {
-		_, _, err = echoMethod.CallWithPayload(t.Context(), client, address, new(""), buffer.Wrap(make([]byte, relayLimitBytes/2)))
+		_, _, err = echoMethod.CallWithPayload(t.Context(), client, address,
+			new(""), buffer.Wrap(make([]byte, relayLimitBytes/2)))
 		require.NoError(t, err)
 	}
 }
@@ -105,7 +111,8 @@ func TestWithdrawEndsOnlyACallThatWasNotSent(t *testing.T) {
 	payload, outcomes := buffer.Get(model.MaxBlobSize), make(chan error, callCount)
 	var last rpc.Call
 	for range callCount {
-		last = echoMethod.Start(t.Context(), s.client, s.address, new(""), payload, func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
+		last = echoMethod.Start(t.Context(), s.client, s.address, new(""), payload,
+			func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
 	}
 	last.Withdraw()
 	require.ErrorIs(t, <-outcomes, rpc.ErrWithdrawn)

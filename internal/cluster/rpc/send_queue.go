@@ -158,7 +158,8 @@ func (q *sendQueue) writeFrames(stream *tls.Conn, transport *socket) error {
 	var batch []outgoingFrame
 	var size int
 	for {
-		if batch, size = q.takeBatch(batch[:0], size); len(batch) == 0 {
+		batch, size = q.takeBatch(batch[:0], size)
+		if len(batch) == 0 {
 			return net.ErrClosed
 		}
 		q.writeMutex.Lock()
@@ -171,7 +172,9 @@ func (q *sendQueue) writeFrames(stream *tls.Conn, transport *socket) error {
 }
 
 // tryWriteBatch writes frames that were never queued, unless another batch is being written.
-func (q *sendQueue) tryWriteBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size int) (isWritten bool, err error) {
+func (q *sendQueue) tryWriteBatch(
+	stream *tls.Conn, transport *socket, batch []outgoingFrame, size int,
+) (isWritten bool, err error) {
 	if !q.writeMutex.TryLock() {
 		return false, nil
 	}

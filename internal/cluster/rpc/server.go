@@ -58,7 +58,9 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		sendBudget:        sendBudget{limitBytes: serverSendBudgetBytes},
 		getRequiredFormat: func() model.Format { return model.Format1 },
 	}
-	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) { responder.Respond(nil, nil, nil) })
+	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) {
+		responder.Respond(nil, nil, nil)
+	})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.goroutines.Go(func() {
 		wait.Repeat(server.ctx, watchdogInterval, func() {

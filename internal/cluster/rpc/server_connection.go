@@ -43,7 +43,9 @@ type serverConnection struct {
 }
 
 func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
-	connection := &serverConnection{server: server, queue: newSendQueue(&server.sendBudget), transport: socket{Conn: rawsocket.WrapIfTCP(accepted)}}
+	connection := &serverConnection{
+		server: server, queue: newSendQueue(&server.sendBudget), transport: socket{Conn: rawsocket.WrapIfTCP(accepted)},
+	}
 	connection.ctx, connection.cancel = context.WithCancel(server.ctx)
 	return connection
 }
@@ -91,11 +93,13 @@ func (c *serverConnection) dispatchRequest(frame incomingFrame) {
 	switch {
 	case refusal != nil:
 	case serve == nil:
-		refusal = model.Errorf(model.CodeUnavailable, "%s does not serve the method %q", c.transport.LocalAddr(), frame.method)
+		refusal = model.Errorf(model.CodeUnavailable,
+			"%s does not serve the method %q", c.transport.LocalAddr(), frame.method)
 	case c.server.isDraining.Load():
 		refusal = model.Errorf(model.CodeUnavailable, "%s is shutting down", c.transport.LocalAddr())
 	case activeRequests > maxActiveRequests:
-		refusal = model.Errorf(model.CodeOverloaded, "%s has %d unanswered requests from this client", c.transport.LocalAddr(), maxActiveRequests)
+		refusal = model.Errorf(model.CodeOverloaded, "%s has %d unanswered requests from this client",
+			c.transport.LocalAddr(), maxActiveRequests)
 	case frame.isPayloadDiscarded:
 		refusal = model.Errorf(model.CodeOverloaded, "%s has no memory for another payload", c.transport.LocalAddr())
 	default:

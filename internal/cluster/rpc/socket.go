@@ -46,7 +46,8 @@ func (r clearReader) Read(destination []byte) (int, error) {
 	s := r.socket
 	if len(s.unread) > 0 {
 		count := copy(destination, s.unread)
-		if s.unread = s.unread[count:]; len(s.unread) == 0 {
+		s.unread = s.unread[count:]
+		if len(s.unread) == 0 {
 			s.unread = nil
 		}
 		return count, nil

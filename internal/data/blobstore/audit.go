@@ -32,7 +32,8 @@ func (a *Auditor) CheckBlob(ref model.BlobRef, deep bool) error {
 	case !isInFile && model.CodeOf(err) == model.CodeBlobCorrupt:
 		return model.Errorf(model.CodeBlobMissing, "the file of blob %s is missing or truncated", ref.ID)
 	case err == nil && e.getRef() != ref:
-		return model.Errorf(model.CodeBlobCorrupt, "blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
+		return model.Errorf(model.CodeBlobCorrupt,
+			"blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
 			ref.ID, e.getSize(), e.crc, ref.Size, ref.CRC)
 	}
 	return err

@@ -22,7 +22,9 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkPut writes to six stores that share one disk, as the nodes of a local cluster do.
 func BenchmarkPut(b *testing.B) {
-	for _, shape := range []struct{ size, writersPerStore int }{{4 << 10, 1}, {4 << 10, 8}, {4 << 10, 64}, {2 << 20, 1}, {2 << 20, 8}} {
+	for _, shape := range []struct{ size, writersPerStore int }{
+		{4 << 10, 1}, {4 << 10, 8}, {4 << 10, 64}, {2 << 20, 1}, {2 << 20, 8},
+	} {
 		b.Run(fmt.Sprintf("size=%d/writers=%d", shape.size, shape.writersPerStore), func(b *testing.B) {
 			stores := make([]*Store, 6)
 			for index := range stores {
@@ -99,7 +101,8 @@ func BenchmarkOpen(b *testing.B) {
 	blob := generator.generateBlob(16)
 	for index := range blobCount {
 		partition, entropy := model.PartitionID(generator.IntN(partitionCount)), generator.generateID(0)
-		blob.Ref.ID = model.NewBlobID(model.Generation(index>>16), partition, model.MaxPartitionCount, [12]byte(entropy[4:]))
+		blob.Ref.ID = model.NewBlobID(model.Generation(index>>16),
+			partition, model.MaxPartitionCount, [12]byte(entropy[4:]))
 		store.PutAsync(blob, func(err error) {
 			if err != nil {
 				b.Fatal(err)

@@ -143,7 +143,8 @@ func (s *Store) queueWrite(request writeRequest) error {
 	var crc uint32
 	crc, request.table = computeBlockChecksums(request.blob.Data)
 	if ref, size := request.blob.Ref, len(request.blob.Data); crc != ref.CRC || size != int(ref.Size) {
-		return model.Errorf(model.CodeBlobCorrupt, "blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
+		return model.Errorf(model.CodeBlobCorrupt,
+			"blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
 			ref.ID, size, crc, ref.Size, ref.CRC)
 	}
 	return s.queue.push(request)

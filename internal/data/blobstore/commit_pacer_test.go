@@ -27,7 +27,8 @@ func TestCommitIntervalFollowsTheLoad(t *testing.T) {
 		var interval time.Duration
 		for range phase.commitCount {
 			now = now.Add(phase.period)
-			interval = pacer.computeInterval(now, queueSize{phase.writeCount, phase.writeCount * phase.blobSize}, queueSize{})
+			interval = pacer.computeInterval(now,
+				queueSize{phase.writeCount, phase.writeCount * phase.blobSize}, queueSize{})
 		}
 		require.Equal(t, phase.expected, interval, phase.name)
 	}

@@ -17,7 +17,9 @@ import (
 
 func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	var reported []model.BlobID
-	store := openStore(t, Options{FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) }})
+	store := openStore(t, Options{
+		FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) },
+	})
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 4*blockSize)[0]
 	id, partition := blob.Ref.ID, blob.Ref.ID.Partition(testPartitionCount)
 	expectedDigest := store.ComputeDigestBelow(partition, math.MaxUint32)
@@ -103,7 +105,8 @@ func TestRecoveryOfTruncatedSegment(t *testing.T) {
 		torn, err := store.findEntry(blobs[7].Ref.ID)
 		require.NoError(t, err)
 		require.NoError(t, store.Close())
-		require.NoError(t, os.Truncate(store.directory.getPath(torn.segment.formatFileName(segmentSuffix)), torn.getEndOffset()-1))
+		require.NoError(t,
+			os.Truncate(store.directory.getPath(torn.segment.formatFileName(segmentSuffix)), torn.getEndOffset()-1))
 		if !keepIndexFile {
 			require.NoError(t, store.directory.removeFile(torn.segment.formatFileName(indexSuffix)))
 		}
@@ -135,7 +138,9 @@ func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
 	inner := putBlobs(t, store, generator, 1, 100)[0]
 	segmentBytes, err := store.directory.readFile(segmentNumber(1).formatFileName(segmentSuffix), nil)
 	require.NoError(t, err)
-	outer := Blob{Ref: model.BlobRef{ID: generator.generateID(1), Size: uint32(len(segmentBytes)), CRC: model.ComputeCRC(segmentBytes)}, Data: segmentBytes}
+	outer := Blob{Ref: model.BlobRef{
+		ID: generator.generateID(1), Size: uint32(len(segmentBytes)), CRC: model.ComputeCRC(segmentBytes),
+	}, Data: segmentBytes}
 	require.NoError(t, putBlob(store, outer))
 	require.NoError(t, store.Delete(inner.Ref.ID))
 	require.NoError(t, store.Sync())
@@ -217,7 +222,9 @@ type badPageFile struct {
 	offset int64
 }
 
-func (f badPageFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f badPageFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
 	return badPageFile{file, f.offset}, err
 }

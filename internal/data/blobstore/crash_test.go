@@ -64,11 +64,16 @@ func (c *crashSimulation) restart() {
 			_ = c.store.Close()
 		}
 		if c.generator.IntN(3) > 0 {
-			c.disk = c.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.generator.IntN(3) * 45, RNG: rand.New(rand.NewPCG(c.generator.Uint64(), 0))})
+			c.disk = c.disk.CrashClone(vfs.CrashCloneCfg{
+				UnsyncedDataPercent: c.generator.IntN(3) * 45, RNG: rand.New(rand.NewPCG(c.generator.Uint64(), 0)),
+			})
 		}
 		c.remainingCalls = c.generator.IntN(200)
 		var err error
-		c.store, err = Open(Options{FS: errorfs.Wrap(c.disk, errorfs.InjectorFunc(c.injectError)), Directory: "/node/data", ManualCommit: true, minSegmentBytes: 200_000})
+		c.store, err = Open(Options{
+			FS:        errorfs.Wrap(c.disk, errorfs.InjectorFunc(c.injectError)),
+			Directory: "/node/data", ManualCommit: true, minSegmentBytes: 200_000,
+		})
 		if err == nil {
 			return
 		}
@@ -117,7 +122,9 @@ func (c *crashSimulation) runRandomOperation() {
 			c.states[blob.Ref.ID] = stateUnknown
 		}
 	case choice < 7:
-		stored := slices.DeleteFunc(slices.Clone(c.blobs), func(b Blob) bool { return c.states[b.Ref.ID] != stateStored })
+		stored := slices.DeleteFunc(slices.Clone(c.blobs), func(b Blob) bool {
+			return c.states[b.Ref.ID] != stateStored
+		})
 		for range min(len(stored)/3, 4) {
 			if id := stored[c.generator.IntN(len(stored))].Ref.ID; c.store.Delete(id) == nil {
 				c.states[id] = stateDeleted
@@ -143,7 +150,10 @@ func TestCrashesLoseNoAcknowledgedBlobAndRestoreNoSyncedDeletion(t *testing.T) {
 	var copiedBytes int64
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			c := &crashSimulation{t: t, generator: newBlobGenerator(seed), disk: vfs.NewCrashableMem(), states: map[model.BlobID]blobState{}}
+			c := &crashSimulation{
+				t: t, generator: newBlobGenerator(seed), disk: vfs.NewCrashableMem(),
+				states: map[model.BlobID]blobState{},
+			}
 			require.NoError(t, openStore(t, Options{FS: c.disk}).Close())
 			for range 12 {
 				c.restart()

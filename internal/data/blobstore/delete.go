@@ -129,7 +129,8 @@ func (d *directory) rewriteDeletions(number segmentNumber) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
+	_, err = file.WriteAt(content, 0)
+	if err == nil {
 		err = syncFile(file)
 	}
 	return errors.Join(err, file.Close())

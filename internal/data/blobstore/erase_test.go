@@ -23,9 +23,12 @@ func requireErased(t *testing.T, store *Store, blobs ...Blob) {
 		require.NoError(t, err)
 		for _, blob := range blobs {
 			size := len(blob.Data)
-			pieces := [][]byte{blob.Data[:pieceSize], blob.Data[size/2:][:pieceSize], blob.Data[size-pieceSize:], []byte(blob.Key)}
+			pieces := [][]byte{
+				blob.Data[:pieceSize], blob.Data[size/2:][:pieceSize], blob.Data[size-pieceSize:], []byte(blob.Key),
+			}
 			for index, piece := range append(pieces, blob.Descriptor) {
-				require.False(t, len(piece) > 0 && bytes.Contains(content, piece), "%s holds piece %d of a blob of %d bytes", name, index, size)
+				require.False(t, len(piece) > 0 && bytes.Contains(content, piece),
+					"%s holds piece %d of a blob of %d bytes", name, index, size)
 			}
 		}
 	}

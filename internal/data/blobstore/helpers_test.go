@@ -128,7 +128,8 @@ func runUntilDone(t testing.TB, step func() (Progress, error)) (totalBytes int64
 	for range 100_000 {
 		progress, err := step()
 		require.NoError(t, err)
-		if totalBytes += progress.Bytes; progress.Done {
+		totalBytes += progress.Bytes
+		if progress.Done {
 			return totalBytes
 		}
 	}

@@ -119,7 +119,8 @@ func (s *Store) checkDirectory() error {
 func checkIdentityChange(current, next Identity) error {
 	switch {
 	case next.DiskID != current.DiskID:
-		return model.Errorf(model.CodeInvalidArgument, "cannot change DiskID from %x to %x", current.DiskID, next.DiskID)
+		return model.Errorf(model.CodeInvalidArgument,
+			"cannot change DiskID from %x to %x", current.DiskID, next.DiskID)
 	case current.ClusterID != 0 && next.ClusterID != current.ClusterID:
 		return model.Errorf(model.CodeWrongCluster, "the data directory belongs to cluster %x, not %x",
 			current.ClusterID, next.ClusterID)

@@ -21,7 +21,8 @@ func (s *Store) writeIndexFile(number segmentNumber, entries []entry) {
 		content = binary.LittleEndian.AppendUint32(content, e.packed)
 	}
 	if err := s.directory.writeChecksummedFile(number.formatFileName(indexSuffix), content, false); err != nil {
-		s.options.Logger.Warn("cannot write index file; the next start scans the segment", "segment", number, "error", err)
+		s.options.Logger.Warn("cannot write index file; the next start scans the segment",
+			"segment", number, "error", err)
 	}
 }
 

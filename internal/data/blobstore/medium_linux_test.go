@@ -131,7 +131,9 @@ func TestRestartDoesNotListABlobThatOnlyTheCacheHolds(t *testing.T) {
 func TestStoreWorksWithSectorsOf16KiB(t *testing.T) {
 	disk := mountLoopDisk(t, "4096", "mkfs.xfs", "-b", "size=16384", "-s", "size=16384")
 	testEveryKindOfIO(t, disk)
-	t.Run("on the device too", func(t *testing.T) { testEveryKindOfIO(t, mountLoopDisk(t, "16384", "mkfs.xfs", "-b", "size=16384")) })
+	t.Run("on the device too", func(t *testing.T) {
+		testEveryKindOfIO(t, mountLoopDisk(t, "16384", "mkfs.xfs", "-b", "size=16384"))
+	})
 }
 
 func testEveryKindOfIO(t *testing.T, disk loopDisk) {

@@ -14,7 +14,9 @@ import (
 const adviceBytes = 128 << 10
 
 // getNullDescriptor returns a descriptor of /dev/null that stays open.
-var getNullDescriptor = sync.OnceValues(func() (int, error) { return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0) })
+var getNullDescriptor = sync.OnceValues(func() (int, error) {
+	return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+})
 
 // readCachedPages fails unless the page cache can fill destination.
 func readCachedPages(file vfs.File, destination []byte, offset int64) (int, error) {

@@ -62,7 +62,8 @@ func TestTryLoadRangeDeclinesWhatGetMustExplain(t *testing.T) {
 	truncated := putBlobs(t, store, generator, 1, 200_000)[0]
 	e, err := store.findEntry(truncated.Ref.ID)
 	require.NoError(t, err)
-	require.NoError(t, unix.Truncate(store.directory.getPath(e.segment.formatFileName(segmentSuffix)), int64(e.offset)+199_999))
+	require.NoError(t,
+		unix.Truncate(store.directory.getPath(e.segment.formatFileName(segmentSuffix)), int64(e.offset)+199_999))
 	requireDeclined(truncated.Ref.ID, 0, len(truncated.Data))
 }
 

@@ -186,7 +186,8 @@ func (s *Store) readRange(file io.ReaderAt, e entry, offset int, destination []b
 	checksums = binary.LittleEndian.AppendUint32(checksums, e.crc)
 	readBlocks := func(start int, content []byte) error {
 		seed := binary.LittleEndian.Uint32(checksums[start/blockSize*checksumSize:])
-		expected := binary.LittleEndian.Uint32(checksums[roundUp(start+len(content), blockSize)/blockSize*checksumSize:])
+		expected := binary.LittleEndian.Uint32(
+			checksums[roundUp(start+len(content), blockSize)/blockSize*checksumSize:])
 		return readVerified(file, dataOffset+int64(start), content, seed, expected)
 	}
 	scratch := buffer.Get(blockSize)

@@ -149,7 +149,8 @@ func (s *Store) addRecoveredPartition(id model.PartitionID, p *partition) error 
 		kept := entries[0]
 		if copyCount > 1 {
 			var err error
-			if kept, err = s.resolveCopies(entries[:copyCount]); err != nil {
+			kept, err = s.resolveCopies(entries[:copyCount])
+			if err != nil {
 				return err
 			}
 		}

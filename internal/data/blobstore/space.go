@@ -178,7 +178,8 @@ func (s *Store) resizeReserveFile(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err = file.Preallocate(0, size); errors.Is(err, errors.ErrUnsupported) {
+	err = file.Preallocate(0, size)
+	if errors.Is(err, errors.ErrUnsupported) {
 		err = nil
 	}
 	return errors.Join(err, file.Close())

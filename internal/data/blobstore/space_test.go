@@ -20,7 +20,8 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 				options.minSegmentBytes = 4 << 20
 				store := openStore(t, options)
 				emptyBytes := measureDirectory(t, options)
-				blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
+				blobs := deleteAllButEvery(t, store,
+					putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
 				runUntilDone(t, store.CompactStep)
 				require.Less(t, measureDirectory(t, options), store.GetUsage().Bytes*3/2)
 				require.NoError(t, store.Close())

@@ -20,7 +20,9 @@ func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		store, generator := openStore(t, options), newBlobGenerator(1)
 		var blobs []Blob
-		for _, size := range []int{0, 1, 4096, blockSize - 1, blockSize, 5*blockSize + 17, blockSize + 1, model.MaxBlobSize, 3, 4 * blockSize} {
+		for _, size := range []int{
+			0, 1, 4096, blockSize - 1, blockSize, 5*blockSize + 17, blockSize + 1, model.MaxBlobSize, 3, 4 * blockSize,
+		} {
 			blobs = append(blobs, putBlobs(t, store, generator, 1, size)...)
 		}
 		requireStored(t, store, blobs...)
@@ -31,7 +33,9 @@ func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
 		for _, blob := range blobs {
 			require.NoError(t, store.Verify(blob.Ref.ID))
 			size := len(blob.Data)
-			bounds := []int{0, 1, blockSize - 1, blockSize, blockSize + 1, 3 * blockSize, size - 1, size, generator.IntN(size + 1)}
+			bounds := []int{
+				0, 1, blockSize - 1, blockSize, blockSize + 1, 3 * blockSize, size - 1, size, generator.IntN(size + 1),
+			}
 			for _, start := range bounds {
 				for _, end := range bounds {
 					if start < 0 || start > end || end > size {
@@ -39,7 +43,8 @@ func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
 					}
 					data := make([]byte, end-start)
 					require.NoError(t, store.Get(blob.Ref.ID, start, data))
-					require.True(t, string(blob.Data[start:end]) == string(data), "range %d to %d of %d bytes", start, end, size)
+					require.True(t, string(blob.Data[start:end]) == string(data),
+						"range %d to %d of %d bytes", start, end, size)
 				}
 			}
 			requireCode(t, model.CodeInvalidArgument, store.Get(blob.Ref.ID, size, make([]byte, 1)))
@@ -55,12 +60,16 @@ func TestPutRejectsInvalidBlobs(t *testing.T) {
 		modify   func(*Blob)
 		expected model.Code
 	}{
-		"wrong checksum":       {func(b *Blob) { b.Data[5]++ }, model.CodeBlobCorrupt},
-		"wrong size":           {func(b *Blob) { b.Ref.Size++ }, model.CodeBlobCorrupt},
-		"oversized blob":       {func(b *Blob) { *b = generator.generateBlob(model.MaxBlobSize + 1) }, model.CodeInvalidArgument},
-		"oversized key":        {func(b *Blob) { b.Key = strings.Repeat("k", maxNameSize) }, model.CodeInvalidArgument},
-		"oversized descriptor": {func(b *Blob) { b.Descriptor = make([]byte, model.MaxDescriptorSize+1) }, model.CodeInvalidArgument},
-		"ID in use":            {func(b *Blob) { b.Ref.ID = stored.Ref.ID }, model.CodeInvalidArgument},
+		"wrong checksum": {func(b *Blob) { b.Data[5]++ }, model.CodeBlobCorrupt},
+		"wrong size":     {func(b *Blob) { b.Ref.Size++ }, model.CodeBlobCorrupt},
+		"oversized blob": {func(b *Blob) {
+			*b = generator.generateBlob(model.MaxBlobSize + 1)
+		}, model.CodeInvalidArgument},
+		"oversized key": {func(b *Blob) { b.Key = strings.Repeat("k", maxNameSize) }, model.CodeInvalidArgument},
+		"oversized descriptor": {func(b *Blob) {
+			b.Descriptor = make([]byte, model.MaxDescriptorSize+1)
+		}, model.CodeInvalidArgument},
+		"ID in use": {func(b *Blob) { b.Ref.ID = stored.Ref.ID }, model.CodeInvalidArgument},
 	} {
 		blob := generator.generateBlob(100)
 		testCase.modify(&blob)
@@ -141,7 +150,8 @@ func TestOpenRefusesSegmentsWithoutValidIdentity(t *testing.T) {
 		"does not exist": func(t *testing.T, s *Store) { require.NoError(t, s.directory.removeFile(identityFileName)) },
 		"checksum":       func(t *testing.T, s *Store) { flipFileByte(t, s, identityFileName, 3) },
 		"format version 3": func(t *testing.T, s *Store) {
-			require.NoError(t, s.directory.writeChecksummedFile(identityFileName, codec.Marshal(identityFile{Version: 3}), true))
+			require.NoError(t,
+				s.directory.writeChecksummedFile(identityFileName, codec.Marshal(identityFile{Version: 3}), true))
 		},
 	} {
 		options := Options{FS: vfs.NewMem(), Directory: "/data"}
@@ -213,7 +223,8 @@ func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
 }
 
 func TestReadsWorkWithMoreSegmentsThanOpenReaders(t *testing.T) {
-	store, generator := openStore(t, Options{FS: vfs.NewMem(), minSegmentBytes: 1, ManualCommit: true}), newBlobGenerator(8)
+	store, generator := openStore(t, Options{FS: vfs.NewMem(), minSegmentBytes: 1, ManualCommit: true}),
+		newBlobGenerator(8)
 	var blobs []Blob
 	for len(store.catalog.segments) < maxOpenReaders+50 {
 		blobs = append(blobs, putBlobs(t, store, generator, 1, 10)...)

@@ -15,5 +15,6 @@ func punchHole(file vfs.File, hole extent) error {
 	if file.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported
 	}
-	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.start, hole.getSize())
+	return unix.Fallocate(int(file.Fd()),
+		unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.start, hole.getSize())
 }

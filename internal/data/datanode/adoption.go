@@ -12,7 +12,8 @@ import (
 func (n *node) handleDescribeCluster(context.Context, *rpc.Empty) (*wire.DescribeClusterResponse, error) {
 	saved, state := n.reconciler.GetSavedCheckpoint(), n.meta.GetState()
 	if saved.ClusterID == 0 {
-		return nil, model.Errorf(model.CodeInvalidRequest, "data node %s has never joined a cluster", n.registration.Name)
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"data node %s has never joined a cluster", n.registration.Name)
 	}
 	return &wire.DescribeClusterResponse{PartitionCount: saved.PartitionCount, Adoption: indexcmd.Adoption{
 		Cluster: saved.ClusterID, Lineage: max(saved.Lineage, state.Lineage),

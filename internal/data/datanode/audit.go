@@ -36,7 +36,9 @@ func (d auditServer) checkDiskID(expected model.DiskID) error {
 	return nil
 }
 
-func (d auditServer) checkCopies(_ context.Context, request *wire.CheckCopiesRequest) (*wire.CheckCopiesResponse, error) {
+func (d auditServer) checkCopies(
+	_ context.Context, request *wire.CheckCopiesRequest,
+) (*wire.CheckCopiesResponse, error) {
 	if err := d.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}
@@ -64,7 +66,8 @@ func (d auditServer) listPage(
 	request *wire.ListCopiesRequest, limit int,
 ) (page []blobstore.Entry, next *wire.CopyPosition) {
 	from := request.From.ID
-	for partition := request.From.Partition; partition < min(request.EndPartition, model.MaxPartitionCount); partition++ {
+	endPartition := min(request.EndPartition, model.MaxPartitionCount)
+	for partition := request.From.Partition; partition < endPartition; partition++ {
 		page = append(page, d.store.List(partition, from, limit+1-len(page))...)
 		if len(page) > limit {
 			return page[:limit], d.getPosition(page[limit])
@@ -90,7 +93,9 @@ func (d auditServer) listCopies(_ context.Context, request *wire.ListCopiesReque
 	return response, nil
 }
 
-func (d auditServer) listRecords(_ context.Context, request *wire.ListCopiesRequest) (*wire.ListRecordsResponse, error) {
+func (d auditServer) listRecords(
+	_ context.Context, request *wire.ListCopiesRequest,
+) (*wire.ListRecordsResponse, error) {
 	if err := d.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,9 @@ func TestListRecordsPagesThroughNamesAndDescriptors(t *testing.T) {
 		_, err := c.putBlob(put, data)
 		require.NoError(t, err)
 		ref := model.BlobRef{ID: put.ID, Size: uint32(len(data)), CRC: put.CRC}
-		expected = append(expected, wire.StoredRecord{Ref: ref, Bucket: put.Bucket, Key: put.Key, Descriptor: put.Descriptor})
+		expected = append(expected, wire.StoredRecord{
+			Ref: ref, Bucket: put.Bucket, Key: put.Key, Descriptor: put.Descriptor,
+		})
 	}
 	registration, pageCount := c.getHeartbeat().Registration, 0
 	for from := new(wire.CopyPosition); from != nil; pageCount++ {

@@ -22,7 +22,9 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkGetBlob reads from the page cache over loopback TLS. cpu-ns/op covers both ends.
 func BenchmarkGetBlob(b *testing.B) {
-	for _, test := range []struct{ size, callerCount int }{{4 << 10, 1}, {4 << 10, 8}, {4 << 10, 128}, {2 << 20, 1}, {2 << 20, 8}} {
+	for _, test := range []struct{ size, callerCount int }{
+		{4 << 10, 1}, {4 << 10, 8}, {4 << 10, 128}, {2 << 20, 1}, {2 << 20, 8},
+	} {
 		b.Run(fmt.Sprintf("size=%d/callers=%d", test.size, test.callerCount), func(b *testing.B) {
 			c, data := newTestCluster(b), make([]byte, test.size)
 			c.startNode("")

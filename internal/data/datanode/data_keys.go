@@ -89,7 +89,8 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 		k.logger.Info("imported a data key into the index", "key", key.ID)
 	}
 	if len(inventory.Locked) > 0 {
-		k.logger.Error("the index lacks data keys that this disk holds under another cluster secret; add that secret to the secret file",
+		k.logger.Error("the index lacks data keys that this disk holds under another cluster secret; add that "+
+			"secret to the secret file",
 			"keys", inventory.Locked)
 	}
 	for _, wrapper := range k.wrappers {

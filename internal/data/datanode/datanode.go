@@ -149,7 +149,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.SetReadinessCheck != nil {
 		config.SetReadinessCheck(n.checkReadiness)
 	}
-	n.logger.Info("data node started", "address", n.registration.Address, "disk", fmt.Sprintf("%016x", n.registration.Disk),
+	n.logger.Info("data node started", "address", n.registration.Address,
+		"disk", fmt.Sprintf("%016x", n.registration.Disk),
 		"blobs", n.store.GetUsage().Blobs)
 	return n.serve(ctx, rpc.NewServer(config.Credentials, config.Logger), listener)
 }
@@ -159,7 +160,7 @@ func newRegistration(config *Config, store *blobstore.Store, listenAddress net.A
 	capacityWeight := uint32(min(max((store.GetUsage().CapacityBytes+gibibyte/2)/gibibyte, 1), ring.MaxWeight))
 	return ring.Registration{
 		Disk:    store.GetIdentity().DiskID,
-		StartID: rand.Uint64() | 1,
+		StartID: model.DrawID(),
 		Name:    config.Name,
 		Address: cmp.Or(config.AdvertiseAddress, listenAddress.String()),
 		Host:    config.Host,

@@ -117,17 +117,21 @@ func (c *testCluster) newPutRequest(data []byte) *wire.PutBlobRequest {
 	var entropy [12]byte
 	_, _ = rand.Read(entropy[:])
 	id := model.NewBlobID(testFloor, 3, testPartitionCount, entropy)
-	return &wire.PutBlobRequest{DiskID: c.getHeartbeat().Registration.Disk, ID: id, CRC: model.ComputeCRC(data), Bucket: "photos", Key: "key"}
+	return &wire.PutBlobRequest{
+		DiskID: c.getHeartbeat().Registration.Disk, ID: id, CRC: model.ComputeCRC(data), Bucket: "photos", Key: "key",
+	}
 }
 
 func (c *testCluster) putBlob(request *wire.PutBlobRequest, data []byte) (*wire.PutBlobResponse, error) {
-	response, _, err := wire.MethodPutBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, buffer.Wrap(data))
+	response, _, err := wire.MethodPutBlob.CallWithPayload(c.t.Context(), c.client,
+		c.getHeartbeat().Registration.Address, request, buffer.Wrap(data))
 	return response, err
 }
 
 func (c *testCluster) getBlob(put *wire.PutBlobRequest, offset, length uint32) (*buffer.Buffer, error) {
 	request := &wire.GetBlobRequest{DiskID: put.DiskID, ID: put.ID, CRC: put.CRC, Offset: offset, Length: length}
-	_, payload, err := wire.MethodGetBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, nil)
+	_, payload, err := wire.MethodGetBlob.CallWithPayload(c.t.Context(),
+		c.client, c.getHeartbeat().Registration.Address, request, nil)
 	return payload, err
 }
 

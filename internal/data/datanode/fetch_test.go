@@ -22,17 +22,19 @@ func TestFetchGivesUpAFrozenSourceAndAwaitsABusyOne(t *testing.T) {
 	defer frozen.Close()
 	credentials := rpctest.NewCredentials(t)
 	_, busyAddress := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
-		wire.MethodFetchBlobs.Handle(server, func(context.Context, *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, error) {
-			time.Sleep(2 * (livenessInterval + livenessTimeout))
-			return nil, model.Errorf(model.CodeOverloaded, "no budget")
-		})
+		wire.MethodFetchBlobs.Handle(server,
+			func(context.Context, *wire.FetchBlobsRequest) (*wire.FetchBlobsResponse, error) {
+				time.Sleep(2 * (livenessInterval + livenessTimeout))
+				return nil, model.Errorf(model.CodeOverloaded, "no budget")
+			})
 	})
 
 	failures := map[int]error{}
 	fetches := []reconcile.Fetch{{Address: frozen.Addr().String()}, {Address: busyAddress}}
-	peers{client: rpctest.NewClient(t, credentials)}.FetchAll(t.Context(), fetches, func(outcome reconcile.FetchOutcome) {
-		failures[outcome.Index] = outcome.Err
-	})
+	peers{client: rpctest.NewClient(t, credentials)}.FetchAll(t.Context(), fetches,
+		func(outcome reconcile.FetchOutcome) {
+			failures[outcome.Index] = outcome.Err
+		})
 	require.ErrorIs(t, failures[0], errUnresponsiveSource)
 	require.Equal(t, model.CodeOverloaded, model.CodeOf(failures[1]))
 }

@@ -70,7 +70,8 @@ func NewMembership(config MembershipConfig) *Membership {
 func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 	usage, progress := m.config.Store.GetUsage(), m.config.Reconciler.GetProgress()
 	report := wire.NodeReport{
-		BlobCount: usage.Blobs, BlobBytes: usage.Bytes, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
+		BlobCount: usage.Blobs, BlobBytes: usage.Bytes,
+		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
 	}

@@ -76,7 +76,9 @@ func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget
 	}, []string{"operation", "code"})
 	newRequestMetrics := func(operation string) requestMetrics {
 		labels := prometheus.Labels{"operation": operation}
-		return requestMetrics{latency: latency.With(labels), bytes: bytes.With(labels), errors: errors.MustCurryWith(labels)}
+		return requestMetrics{
+			latency: latency.With(labels), bytes: bytes.With(labels), errors: errors.MustCurryWith(labels),
+		}
 	}
 	return &metrics{
 		reads:  newRequestMetrics("get"),

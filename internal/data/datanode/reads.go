@@ -38,7 +38,9 @@ func (n *node) handleGet(request *wire.GetBlobRequest, payload *buffer.Buffer, r
 	n.startRead(readRequest{GetBlobRequest: request, responder: responder})
 }
 
-func (n *node) handleGetSealed(request *wire.GetBlobRequest, payload *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+func (n *node) handleGetSealed(
+	request *wire.GetBlobRequest, payload *buffer.Buffer, responder rpc.Responder[rpc.Empty],
+) {
 	payload.Release()
 	n.startRead(readRequest{GetBlobRequest: request, responder: responder, isSealed: true})
 }
@@ -115,7 +117,9 @@ func (n *node) trySendFile(read readRequest) bool {
 		return false
 	}
 	n.recordRead(read, length, nil)
-	read.responder.RespondWithFile(&rpc.FilePayload{Descriptor: pages.Descriptor, Offset: pages.Offset, Length: length, Release: pages.Release})
+	read.responder.RespondWithFile(&rpc.FilePayload{
+		Descriptor: pages.Descriptor, Offset: pages.Offset, Length: length, Release: pages.Release,
+	})
 	return true
 }
 

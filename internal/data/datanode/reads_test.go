@@ -17,7 +17,8 @@ import (
 
 func (c *testCluster) getSealedBlob(put *wire.PutBlobRequest, offset, length uint32) (*buffer.Buffer, error) {
 	request := &wire.GetBlobRequest{DiskID: put.DiskID, ID: put.ID, CRC: put.CRC, Offset: offset, Length: length}
-	_, payload, err := wire.MethodGetSealedBlob.CallWithPayload(c.t.Context(), c.client, c.getHeartbeat().Registration.Address, request, nil)
+	_, payload, err := wire.MethodGetSealedBlob.CallWithPayload(c.t.Context(),
+		c.client, c.getHeartbeat().Registration.Address, request, nil)
 	return payload, err
 }
 

@@ -52,14 +52,17 @@ type blobLoad struct {
 
 func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 	lookups := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "photostore_gateway_cache_lookups_total", Help: "Lookups in the blob cache. One that joins another's fetch is a hit.",
+		Name: "photostore_gateway_cache_lookups_total",
+		Help: "Lookups in the blob cache. One that joins another's fetch is a hit.",
 	}, []string{"result"})
 	cache := &blobCache{
 		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
 		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
 	}
 	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_cache_bytes", Help: "Memory held by the blob cache."}, func() float64 {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_gateway_cache_bytes", Help: "Memory held by the blob cache.",
+	}, func() float64 {
 		cache.mutex.RLock()
 		defer cache.mutex.RUnlock()
 		return float64(cache.size)
@@ -69,7 +72,9 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 
 // getBlob returns a reference to a whole blob. On a miss it calls fetch if shouldLoad is set, and
 // otherwise returns nil. A failed fetch is not cached.
-func (c *blobCache) getBlob(blob model.BlobRef, shouldLoad bool, fetch func() (*buffer.Buffer, error)) (*buffer.Buffer, error) {
+func (c *blobCache) getBlob(
+	blob model.BlobRef, shouldLoad bool, fetch func() (*buffer.Buffer, error),
+) (*buffer.Buffer, error) {
 	c.mutex.RLock()
 	data := c.retainEntry(blob.ID)
 	c.mutex.RUnlock()

@@ -45,10 +45,13 @@ func newSystemRandomness() Randomness {
 
 // NewNodeSelector returns a selector without observations. checkRoute gets the address of a node whose
 // call is late or unanswered, and does not block. registerer may be nil.
-func NewNodeSelector(random Randomness, checkRoute func(address string), registerer prometheus.Registerer) *NodeSelector {
+func NewNodeSelector(
+	random Randomness, checkRoute func(address string), registerer prometheus.Registerer,
+) *NodeSelector {
 	metrics := promauto.With(registerer)
 	hedges := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "photostore_gateway_blob_hedges_total", Help: "Blob reads and writes that were repeated elsewhere because a data node was late.",
+		Name: "photostore_gateway_blob_hedges_total",
+		Help: "Blob reads and writes that were repeated elsewhere because a data node was late.",
 	}, []string{"operation"})
 	failures := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
@@ -82,7 +85,9 @@ func (s *NodeSelector) listWritablePartitions(placementMap *ring.Map) []model.Pa
 
 // choosePartition draws a writable partition with as few suspect owners as it can find, and none
 // in excluded. It returns nil if there is none.
-func (s *NodeSelector) choosePartition(now time.Duration, placementMap *ring.Map, excluded []model.NodeID) (chosen *ring.Partition, suspectCount int) {
+func (s *NodeSelector) choosePartition(
+	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
+) (chosen *ring.Partition, suspectCount int) {
 	partitions := s.listWritablePartitions(placementMap)
 	if len(partitions) == 0 {
 		return nil, 0
@@ -97,7 +102,8 @@ func (s *NodeSelector) choosePartition(now time.Duration, placementMap *ring.Map
 			}
 		}
 		if !isExcluded && (chosen == nil || count < suspectCount) {
-			if chosen, suspectCount = candidate, count; count == 0 {
+			chosen, suspectCount = candidate, count
+			if count == 0 {
 				break
 			}
 		}
@@ -110,7 +116,9 @@ func (s *NodeSelector) choosePartition(now time.Duration, placementMap *ring.Map
 // Each blob prefers one of its confirmed owners, so that the owners' page caches hold different
 // blobs. The preference yields to an owner with less than half as many calls pending, which
 // spreads a hot blob and relieves a slow node. Suspect nodes come last.
-func (s *NodeSelector) appendReplicas(nodes []*ring.Node, placementMap *ring.Map, id model.BlobID, now time.Duration) []*ring.Node {
+func (s *NodeSelector) appendReplicas(
+	nodes []*ring.Node, placementMap *ring.Map, id model.BlobID, now time.Duration,
+) []*ring.Node {
 	nodes, confirmedCount := placementMap.AppendReadOrder(nodes, placementMap.LocateBlob(id))
 	if confirmedCount > 1 {
 		countPending := func(index int) int32 { return s.reads.getHealth(nodes[index].ID).pendingCount.Load() }

@@ -80,7 +80,8 @@ func (c *Client) refreshMapAfterDelay(ctx context.Context) (*ring.Map, error) {
 }
 
 func describeCancellation(ctx context.Context) error {
-	return model.Errorf(model.CodeUnavailable, "the request ended while it waited for a data node: %w", context.Cause(ctx))
+	return model.Errorf(model.CodeUnavailable,
+		"the request ended while it waited for a data node: %w", context.Cause(ctx))
 }
 
 func chooseLane(payloadSize int) rpc.Lane {

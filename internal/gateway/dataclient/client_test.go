@@ -110,7 +110,9 @@ func TestWaitsForAWritablePartition(t *testing.T) {
 	cluster := startFakeCluster(t, testReplicaCount)
 	client := cluster.newClient(0)
 	setFull := func(isFull bool) {
-		cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: isFull}}}})
+		cluster.applyChange(t, ring.Change{
+			Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: isFull}}},
+		})
 	}
 	setFull(true)
 	cluster.cached.Store(cluster.current.Load())
@@ -146,7 +148,9 @@ func TestServesWholeBlobsAndRangesFromTheCache(t *testing.T) {
 
 func TestRefusesAWriteAfterOneRefreshWhenTheDisksAreFull(t *testing.T) {
 	cluster := startFakeCluster(t, testReplicaCount)
-	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
+	cluster.applyChange(t, ring.Change{
+		Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}},
+	})
 	cluster.cached.Store(cluster.current.Load())
 	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "1 have a full disk")
@@ -178,7 +182,9 @@ func TestWriteErrorDoesNotCountRetiredNodes(t *testing.T) {
 	spare := []model.NodeID{testReplicaCount + 1}
 	cluster.applyChange(t, ring.Change{Retire: spare})
 	cluster.applyChange(t, ring.Change{FinishRetirement: spare})
-	cluster.applyChange(t, ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}}})
+	cluster.applyChange(t, ring.Change{
+		Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}},
+	})
 	cluster.cached.Store(cluster.current.Load())
 	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "2 can store data")

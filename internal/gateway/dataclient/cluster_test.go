@@ -53,15 +53,16 @@ func (n *fakeNode) answerCall(serve func(failure error)) {
 }
 
 func (n *fakeNode) registerHandlers(server *rpc.Server, id model.NodeID) {
-	wire.MethodPutBlob.HandleInline(server, func(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
-		blobID := request.ID
-		n.answerCall(func(failure error) {
-			if failure == nil {
-				n.blobs.Store(blobID, slices.Clone(payload.Bytes))
-			}
-			responder.Respond(&wire.PutBlobResponse{Ack: model.Ack{Node: id, Incarnation: 1}}, nil, failure)
+	wire.MethodPutBlob.HandleInline(server,
+		func(request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse]) {
+			blobID := request.ID
+			n.answerCall(func(failure error) {
+				if failure == nil {
+					n.blobs.Store(blobID, slices.Clone(payload.Bytes))
+				}
+				responder.Respond(&wire.PutBlobResponse{Ack: model.Ack{Node: id, Incarnation: 1}}, nil, failure)
+			})
 		})
-	})
 	n.registerRead(server, wire.MethodGetBlob, func(stored []byte) []byte {
 		n.verifiedReadCount.Add(1)
 		return stored
@@ -75,16 +76,20 @@ func (n *fakeNode) registerHandlers(server *rpc.Server, id model.NodeID) {
 }
 
 // registerRead serves a method with the bytes that transform returns for the stored ones.
-func (n *fakeNode) registerRead(server *rpc.Server, method rpc.Method[wire.GetBlobRequest, rpc.Empty], transform func([]byte) []byte) {
-	method.HandleInline(server, func(request *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-		n.answerCall(func(failure error) {
-			if data, isStored := n.blobs.Load(request.ID); isStored {
-				responder.Respond(nil, buffer.Wrap(transform(data.([]byte)[request.Offset:][:request.Length])), failure)
-			} else {
-				responder.Respond(nil, nil, model.Errorf(model.CodeBlobMissing, "the blob is missing"))
-			}
+func (n *fakeNode) registerRead(
+	server *rpc.Server, method rpc.Method[wire.GetBlobRequest, rpc.Empty], transform func([]byte) []byte,
+) {
+	method.HandleInline(server,
+		func(request *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+			n.answerCall(func(failure error) {
+				if data, isStored := n.blobs.Load(request.ID); isStored {
+					responder.Respond(nil,
+						buffer.Wrap(transform(data.([]byte)[request.Offset:][:request.Length])), failure)
+				} else {
+					responder.Respond(nil, nil, model.Errorf(model.CodeBlobMissing, "the blob is missing"))
+				}
+			})
 		})
-	})
 }
 
 // fakeCluster is a MapSource whose cached map changes only through RefreshMap.
@@ -104,9 +109,15 @@ func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 	for id := model.NodeID(1); int(id) <= nodeCount; id++ {
 		node, name := &fakeNode{}, fmt.Sprintf("data-%d", id)
 		var address string
-		node.server, address = rpctest.StartServer(t, credentials, func(server *rpc.Server) { node.registerHandlers(server, id) })
+		node.server, address = rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+			node.registerHandlers(server, id)
+		})
 		cluster.nodes[id] = node
-		cluster.applyChange(t, ring.Change{Register: []ring.Registration{{Disk: model.DiskID(id), StartID: 1, Name: name, Address: address, Host: name, Weight: 1}}})
+		cluster.applyChange(t, ring.Change{
+			Register: []ring.Registration{
+				{Disk: model.DiskID(id), StartID: 1, Name: name, Address: address, Host: name, Weight: 1},
+			},
+		})
 	}
 	plan := planner.ComputePlan(cluster.current.Load())
 	for partition := range cluster.current.Load().Partitions() {

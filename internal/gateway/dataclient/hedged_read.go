@@ -52,7 +52,8 @@ func acquireReadCalls(holderCount int, hedgeDelay time.Duration) *readCalls {
 		return calls
 	}
 	return &readCalls{
-		started: make([]readCall, 0, capacity), finished: make(chan *readCall, capacity), hedgeTimer: time.NewTimer(hedgeDelay),
+		started: make([]readCall, 0, capacity), finished: make(chan *readCall, capacity),
+		hedgeTimer: time.NewTimer(hedgeDelay),
 	}
 }
 
@@ -113,7 +114,8 @@ func (c *Client) readFromHolders(
 				return nil, fmt.Errorf("no holder answered within %s", readTimeout)
 			}
 			isNodeUnresponsive := newest.getSilence(now) >= silenceThreshold
-			shouldAskNext = c.reads.markLate(newest) && len(unasked) > 0 && c.reads.allowHedge(length, isNodeUnresponsive)
+			shouldAskNext = c.reads.markLate(newest) && len(unasked) > 0 &&
+				c.reads.allowHedge(length, isNodeUnresponsive)
 		case <-ctx.Done():
 			return nil, describeCancellation(ctx)
 		}
@@ -133,11 +135,13 @@ func (c *Client) startRead(calls *readCalls, node *ring.Node, read *rangeRead, i
 		method = wire.MethodGetSealedBlob
 	}
 	request := wire.GetBlobRequest{
-		DiskID: node.Disk, ID: read.blob.ID, CRC: read.blob.CRC, Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
+		DiskID: node.Disk, ID: read.blob.ID, CRC: read.blob.CRC,
+		Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
 	}
-	method.Start(context.Background(), c.transport, node.Address, &request, nil, func(_ *rpc.Empty, data *buffer.Buffer, err error) {
-		c.reads.endCall(&call.nodeCall, c.getTime(), err)
-		call.data, call.err = data, err
-		calls.finished <- call
-	})
+	method.Start(context.Background(), c.transport, node.Address, &request, nil,
+		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
+			c.reads.endCall(&call.nodeCall, c.getTime(), err)
+			call.data, call.err = data, err
+			calls.finished <- call
+		})
 }

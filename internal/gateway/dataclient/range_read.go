@@ -24,7 +24,9 @@ type rangeRead struct {
 	cipher *seal.Cipher
 }
 
-func (c *Client) planRead(ctx context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int) (rangeRead, error) {
+func (c *Client) planRead(
+	ctx context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int,
+) (rangeRead, error) {
 	read := rangeRead{blob: blob, span: seal.Span{Offset: offset, Length: length}, contentLength: length}
 	if blobSeal.IsZero() {
 		return read, nil

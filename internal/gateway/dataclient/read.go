@@ -29,7 +29,9 @@ func (e Extent) Release() { e.buffer.Release() }
 
 // ReadBlob returns length bytes of a blob's content from offset, verified (invariant I7). If no
 // replica is readable, it fails with model.CodeUnavailable or model.CodeOverloaded.
-func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int) (Extent, error) {
+func (c *Client) ReadBlob(
+	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int,
+) (Extent, error) {
 	if c.cache != nil {
 		// A range loads its whole blob with a probability proportional to its length, so that hot
 		// blobs enter the cache and cold ones cost little more than their ranges.
@@ -55,7 +57,9 @@ func (c *Client) ReadBlob(ctx context.Context, blob model.BlobRef, seal model.Se
 
 // fetchRange returns a range of content. It refreshes the map if every holder fails, because the
 // blob may have moved.
-func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int) (*buffer.Buffer, error) {
+func (c *Client) fetchRange(
+	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int,
+) (*buffer.Buffer, error) {
 	read, err := c.planRead(ctx, blob, seal, offset, length)
 	if err != nil {
 		return nil, err
@@ -76,7 +80,8 @@ func (c *Client) fetchRange(ctx context.Context, blob model.BlobRef, seal model.
 		if round == maxReadRounds || c.getTime() >= deadline {
 			return nil, model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob.ID, readErr)
 		}
-		if placementMap, err = c.refreshMapAfterDelay(ctx); err != nil {
+		placementMap, err = c.refreshMapAfterDelay(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -124,7 +124,9 @@ func (p *WritePlan) Advance(now time.Duration, placementMap *ring.Map, generatio
 	case p.winner != nil:
 		return WriteStep{Winner: &p.winner.stored}
 	case now-p.startedAt >= writeTimeout:
-		return WriteStep{Err: model.Errorf(model.CodeUnavailable, "the data nodes did not store the blob within %s", writeTimeout)}
+		return WriteStep{
+			Err: model.Errorf(model.CodeUnavailable, "the data nodes did not store the blob within %s", writeTimeout),
+		}
 	case len(p.active) == 0:
 		return p.planReplacement(now, placementMap, generation)
 	}
@@ -213,14 +215,18 @@ func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool
 	return false
 }
 
-func (p *WritePlan) addAttempt(now time.Duration, placementMap *ring.Map, partition *ring.Partition, generation model.Generation) []WriteCall {
+func (p *WritePlan) addAttempt(
+	now time.Duration, placementMap *ring.Map, partition *ring.Partition, generation model.Generation,
+) []WriteCall {
 	var entropy [12]byte
 	p.selector.random.FillBytes(entropy[:])
 	tracker := p.selector.writes
 	attempt := &writeAttempt{
 		stored: StoredBlob{
-			Ref:       p.blob,
-			Placement: indexcmd.Placement{Epoch: placementMap.Epoch(), Acks: make([]model.Ack, 0, len(partition.Owners))},
+			Ref: p.blob,
+			Placement: indexcmd.Placement{
+				Epoch: placementMap.Epoch(), Acks: make([]model.Ack, 0, len(partition.Owners)),
+			},
 		},
 		calls:         make([]nodeCall, len(partition.Owners)),
 		hedgeDeadline: now + max(stragglerFactor*tracker.getMeanLatency(int(p.blob.Size)), minUnansweredDelay),
@@ -290,7 +296,8 @@ func isOutOfSpace(placementMap *ring.Map) bool {
 // describeUnwritable explains why no attempt could be planned. lastErr may be nil.
 func describeUnwritable(placementMap *ring.Map, lastErr error) error {
 	if lastErr != nil && !isOutOfSpace(placementMap) {
-		return model.Errorf(model.CodeUnavailable, "no %d data nodes could store the blob: %v", placementMap.ReplicaCount(), lastErr)
+		return model.Errorf(model.CodeUnavailable, "no %d data nodes could store the blob: %v",
+			placementMap.ReplicaCount(), lastErr)
 	}
 	var liveCount, fullCount int
 	for node := range placementMap.Nodes() {

@@ -50,7 +50,8 @@ func (b *requestBody) Read(data []byte) (count int, err error) {
 		b.response.WriteHeader(http.StatusContinue)
 	}
 	now := time.Now()
-	if connection := b.response.connection; now.Sub(b.deadlineSetAt) >= connection.server.BodyTimeout/deadlineSlackDivisor {
+	connection := b.response.connection
+	if now.Sub(b.deadlineSetAt) >= connection.server.BodyTimeout/deadlineSlackDivisor {
 		b.deadlineSetAt = now
 		connection.setReadTimeout(connection.server.BodyTimeout)
 	}

@@ -58,7 +58,8 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 	}
 	switch {
 	case err != nil && isAtLimit:
-		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes", c.server.MaxHeaderSize)
+		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes",
+			c.server.MaxHeaderSize)
 	case err != nil:
 		return nil, http.StatusBadRequest, err
 	case request.ProtoMajor != 1:

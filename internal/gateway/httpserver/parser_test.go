@@ -11,9 +11,12 @@ import (
 )
 
 var usualRequests = []string{
-	"GET /photos/a/b.jpg HTTP/1.1\r\nHost: s3.test:9000\r\nX-Amz-Date: 20270101T000000Z\r\nAuthorization: AWS4-HMAC-SHA256 x\r\n\r\n",
-	"GET /photos/a%20b+%C3%A4?X-Amz-Signature=ab%2F&x HTTP/1.1\r\nhost: test\r\nconnection: keep-alive\r\nPragma: no-cache\r\n\r\nGET",
-	"PUT /photos/a HTTP/1.1\r\nHost: test\r\ncontent-length: 3\r\nx-amz-meta-name:  \xc3\xa4 \r\nConnection: close\r\n\r\nonetwo",
+	"GET /photos/a/b.jpg HTTP/1.1\r\nHost: s3.test:9000\r\nX-Amz-Date: 20270101T000000Z\r\nAuthorization: " +
+		"AWS4-HMAC-SHA256 x\r\n\r\n",
+	"GET /photos/a%20b+%C3%A4?X-Amz-Signature=ab%2F&x HTTP/1.1\r\nhost: test\r\nconnection: keep-alive\r\nPragma: " +
+		"no-cache\r\n\r\nGET",
+	"PUT /photos/a HTTP/1.1\r\nHost: test\r\ncontent-length: 3\r\nx-amz-meta-name:  \xc3\xa4 \r\nConnection: " +
+		"close\r\n\r\nonetwo",
 	"PUT //a? HTTP/1.1\r\nHost: test\r\nContent-Length: 9\r\nExpect: 100-continue\r\nEmpty:\r\n\r\nshort",
 }
 

@@ -23,7 +23,8 @@ const testHeaderLimit = 32 << 10
 func newServer(handler http.HandlerFunc) *Server {
 	return &Server{
 		Handler: handler, NewContext: func(net.Conn) context.Context { return context.Background() },
-		HeaderTimeout: time.Minute, BodyTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderSize: testHeaderLimit, Logger: slog.New(slog.DiscardHandler),
+		HeaderTimeout: time.Minute, BodyTimeout: time.Minute, IdleTimeout: time.Minute,
+		MaxHeaderSize: testHeaderLimit, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -70,7 +71,8 @@ func (c *testClient) requireClosed() {
 }
 
 func formatRequest(method, path, fields, body string) string {
-	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n%s\r\n%s", method, path, len(body), fields, body)
+	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n%s\r\n%s",
+		method, path, len(body), fields, body)
 }
 
 // serveEcho returns the request's body in two writes. /ignore reads nothing, and /declared sets the length.
@@ -94,7 +96,9 @@ func serveEcho(writer http.ResponseWriter, request *http.Request) {
 func TestBodiesAroundTheBufferSizeArriveIntactOnOneConnection(t *testing.T) {
 	client := connectClient(t, newServer(serveEcho))
 	for _, path := range []string{"/declared", "/undeclared"} {
-		for _, size := range []int{0, 1, maxBufferedSize, maxBufferedSize + 1, 2 * maxBufferedSize, 9 * maxBufferedSize} {
+		for _, size := range []int{
+			0, 1, maxBufferedSize, maxBufferedSize + 1, 2 * maxBufferedSize, 9 * maxBufferedSize,
+		} {
 			expected := strings.Repeat("0123456", size)[:size]
 			response := client.sendRequest(formatRequest("PUT", path, "", expected))
 			require.NoError(t, response.bodyError)
@@ -109,13 +113,15 @@ func TestPipelinedChunkedAndHeadRequestsKeepTheirBoundaries(t *testing.T) {
 	chunked := "PUT / HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n3\r\none\r\n0\r\n\r\n"
 	assert.Equal(t, "one", client.sendRequest(chunked+"\r\n"+formatRequest("PUT", "/", "", "two")).body)
 	assert.Equal(t, "two", client.sendRequest("").body)
-	assert.Equal(t, "5", client.sendRequest(formatRequest("HEAD", "/declared", "", "three")).header.Get("Content-Length"))
+	assert.Equal(t,
+		"5", client.sendRequest(formatRequest("HEAD", "/declared", "", "three")).header.Get("Content-Length"))
 	assert.Equal(t, "four", client.sendRequest(formatRequest("PUT", "/", "", "four")).body)
 }
 
 func TestUnreadBodyIsNeverTakenForARequest(t *testing.T) {
 	client := connectClient(t, newServer(serveEcho))
-	assert.False(t, client.sendRequest(formatRequest("PUT", "/ignore", "", formatRequest("PUT", "/", "", "inner"))).isClosing)
+	assert.False(t,
+		client.sendRequest(formatRequest("PUT", "/ignore", "", formatRequest("PUT", "/", "", "inner"))).isClosing)
 	assert.Equal(t, "next", client.sendRequest(formatRequest("PUT", "/", "", "next")).body)
 
 	response := client.sendRequest(formatRequest("PUT", "/ignore", "", strings.Repeat("x", maxDiscardSize+1)))
@@ -135,12 +141,13 @@ func TestContinueIsSentOnlyWhenTheBodyIsRead(t *testing.T) {
 
 func TestMalformedRequestIsRefusedAndEndsTheConnection(t *testing.T) {
 	for text, expectedStatus := range map[string]int{
-		"nonsense\r\n\r\n":                                                               http.StatusBadRequest,
-		"GET / HTTP/1.1\r\n\r\n":                                                         http.StatusBadRequest,
-		"GET / HTTP/2.0\r\nHost: test\r\n\r\n":                                           http.StatusHTTPVersionNotSupported,
-		formatRequest("PUT", "/", "Content-Length: 7\r\n", ""):                           http.StatusBadRequest,
-		formatRequest("PUT", "/", "Transfer-Encoding : chunked\r\n", ""):                 http.StatusBadRequest,
-		formatRequest("GET", "/", "A: "+strings.Repeat("a", testHeaderLimit)+"\r\n", ""): http.StatusRequestHeaderFieldsTooLarge,
+		"nonsense\r\n\r\n":                                               http.StatusBadRequest,
+		"GET / HTTP/1.1\r\n\r\n":                                         http.StatusBadRequest,
+		"GET / HTTP/2.0\r\nHost: test\r\n\r\n":                           http.StatusHTTPVersionNotSupported,
+		formatRequest("PUT", "/", "Content-Length: 7\r\n", ""):           http.StatusBadRequest,
+		formatRequest("PUT", "/", "Transfer-Encoding : chunked\r\n", ""): http.StatusBadRequest,
+		formatRequest("GET", "/", "A: "+strings.Repeat("a", testHeaderLimit)+"\r\n",
+			""): http.StatusRequestHeaderFieldsTooLarge,
 	} {
 		client := connectClient(t, newServer(serveEcho))
 		assert.Equal(t, expectedStatus, client.sendRequest(text).status, "%.80q", text)
@@ -177,7 +184,8 @@ func TestAmbiguousFramingEndsTheConnection(t *testing.T) {
 
 func TestHTTP10ConnectionStaysOpenOnlyOnRequest(t *testing.T) {
 	client := connectClient(t, newServer(serveEcho))
-	assert.Equal(t, "keep-alive", client.sendRequest("GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n").header.Get("Connection"))
+	assert.Equal(t,
+		"keep-alive", client.sendRequest("GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n").header.Get("Connection"))
 	assert.Equal(t, http.StatusOK, client.sendRequest("GET / HTTP/1.0\r\n\r\n").status)
 	client.requireClosed()
 }
@@ -217,7 +225,8 @@ func TestStalledBodyTimesOut(t *testing.T) {
 	server := newServer(serveEcho)
 	server.BodyTimeout = 100 * time.Millisecond
 	client := connectClient(t, server)
-	assert.Equal(t, http.StatusBadRequest, client.sendRequest("PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\no").status)
+	assert.Equal(t, http.StatusBadRequest,
+		client.sendRequest("PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\no").status)
 	client.requireClosed()
 }
 
@@ -247,7 +256,8 @@ func (s *replaySocket) RemoteAddr() net.Addr           { return &net.TCPAddr{} }
 // FuzzConnection checks that any input gives one well-formed response for each request.
 func FuzzConnection(f *testing.F) {
 	f.Add(formatRequest("PUT", "/", "Expect: 100-continue\r\n", "one") + formatRequest("HEAD", "/declared", "", "two"))
-	f.Add("PUT /ignore HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\nGET / HTTP/1.0\r\n\r\n")
+	f.Add("PUT /ignore HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\nGET / " +
+		"HTTP/1.0\r\n\r\n")
 	f.Fuzz(func(t *testing.T, input string) {
 		var methods []string
 		socket := &replaySocket{input: strings.NewReader(input)}

@@ -48,18 +48,24 @@ func newTestStore(t *testing.T) (*Store, *testCluster) {
 		require.NoError(t, opened.Close())
 	})
 	cluster.requireCommit(t, indexcmd.Command{Initialize: &indexcmd.Initialize{
-		Format: model.NewestFormat, PartitionCount: 1, ReplicaCount: 1, AccessKey: model.AccessKey{ID: "root", Secret: "secret"},
+		Format: model.NewestFormat, PartitionCount: 1, ReplicaCount: 1, AccessKey: model.AccessKey{
+			ID: "root", Secret: "secret",
+		},
 		Settings: model.Settings{GCGrace: time.Hour, UploadExpiry: time.Hour},
 	}})
 	node := ring.Registration{Disk: 1, StartID: 1, Name: "data-1", Address: "data-1:1", Weight: 1}
 	cluster.requireCommit(t, indexcmd.Command{MapChange: &ring.Change{Register: []ring.Registration{node}}})
 	for partition := range opened.GetMap().Partitions() {
-		move := ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: []ring.Claim{{Node: 1}}}
+		move := ring.Move{
+			Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: []ring.Claim{{Node: 1}},
+		}
 		cluster.requireCommit(t, indexcmd.Command{MapChange: &ring.Change{Moves: []ring.Move{move}}})
 	}
 	cluster.requireCommit(t, indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: testKey}})
 	cluster.requireCommit(t, indexcmd.Command{CreateBucket: &model.Bucket{Name: "photos"}})
-	results, _, err := opened.Read([]indexquery.Query{{Resolve: &indexquery.ResolveQuery{Bucket: "photos", IncludeConfig: true}}})
+	results, _, err := opened.Read([]indexquery.Query{
+		{Resolve: &indexquery.ResolveQuery{Bucket: "photos", IncludeConfig: true}},
+	})
 	require.NoError(t, err)
 	cluster.bucket = results[0].Bucket
 	return store, cluster
@@ -74,10 +80,14 @@ func (c *testCluster) requireCommit(t *testing.T, command indexcmd.Command) inde
 func (c *testCluster) countCommands(matches func(indexcmd.Command) bool) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(c.appliedCommands), func(command indexcmd.Command) bool { return !matches(command) }))
+	return len(slices.DeleteFunc(slices.Clone(c.appliedCommands), func(command indexcmd.Command) bool {
+		return !matches(command)
+	}))
 }
 
-func (c *testCluster) CommitFor(_ context.Context, _ metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error) {
+func (c *testCluster) CommitFor(
+	_ context.Context, _ metaclient.Requester, command indexcmd.Command,
+) (indexcmd.CommandResult, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := c.index.GetState()
@@ -110,7 +120,9 @@ func (c *testCluster) GetState() indexquery.State {
 	return state
 }
 
-func (c *testCluster) WriteBlob(_ context.Context, _ dataclient.Label, data *buffer.Buffer) (dataclient.StoredBlob, error) {
+func (c *testCluster) WriteBlob(
+	_ context.Context, _ dataclient.Label, data *buffer.Buffer,
+) (dataclient.StoredBlob, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var entropy [12]byte
@@ -122,10 +134,14 @@ func (c *testCluster) WriteBlob(_ context.Context, _ dataclient.Label, data *buf
 	}
 	ref := model.BlobRef{ID: model.NewBlobID(state.Generation, 0, 1, entropy), Size: uint32(data.Len())}
 	c.blobs[ref.ID] = slices.Clone(data.Bytes)
-	return dataclient.StoredBlob{Ref: ref, Placement: indexcmd.Placement{Epoch: state.Epoch, Acks: []model.Ack{ack}}}, nil
+	return dataclient.StoredBlob{
+		Ref: ref, Placement: indexcmd.Placement{Epoch: state.Epoch, Acks: []model.Ack{ack}},
+	}, nil
 }
 
-func (c *testCluster) ReadBlob(_ context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int) (dataclient.Extent, error) {
+func (c *testCluster) ReadBlob(
+	_ context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int,
+) (dataclient.Extent, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.blobs[blob.ID] == nil {

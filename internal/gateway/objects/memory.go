@@ -45,7 +45,8 @@ type Memory struct {
 // recordRefusals may be nil.
 func NewMemory(capacity int64, spoolFile *spool.File, recordRefusals func(queueName string, count int)) *Memory {
 	return &Memory{spool: spoolFile, gate: admission.NewGate(admission.Config{
-		Resource: "bytes in transfer", Capacity: capacity, TargetDelay: memoryTargetDelay, RecordRefusals: recordRefusals,
+		Resource: "bytes in transfer", Capacity: capacity,
+		TargetDelay: memoryTargetDelay, RecordRefusals: recordRefusals,
 	})}
 }
 

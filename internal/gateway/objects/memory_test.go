@@ -44,7 +44,9 @@ func TestStalledUploadHoldsNoMemoryAndArrivesIntact(t *testing.T) {
 	const blobSize = model.MaxContentSize
 	source := generateBytes(2*blobSize + maxUnmeteredSize + 1)
 	for _, testCase := range []struct{ size, stallOffset int }{
-		{maxUnmeteredSize + 1, 0}, {maxUnmeteredSize + 2, maxUnmeteredSize + 1}, {2_000_000, 1000}, {2_000_000, 1_500_000},
+		{maxUnmeteredSize + 1, 0}, {
+			maxUnmeteredSize + 2, maxUnmeteredSize + 1,
+		}, {2_000_000, 1000}, {2_000_000, 1_500_000},
 		{2_000_000, 2_000_000}, {blobSize, blobSize}, {blobSize + 1, blobSize}, {len(source), blobSize + 1},
 		{len(source), blobSize + 300_000}, {len(source), 2 * blobSize},
 	} {
@@ -58,8 +60,11 @@ func TestStalledUploadHoldsNoMemoryAndArrivesIntact(t *testing.T) {
 						time.Sleep(time.Minute)
 						assert.Equal(t, pressureUtilization, store.memory.GetUtilization())
 					})
-					body := io.MultiReader(bytes.NewReader(data[:testCase.stallOffset]), stall, bytes.NewReader(data[testCase.stallOffset:]))
-					object, err := putPayload(t, store, Payload{Reader: iotest.HalfReader(body), Size: declaredSize, MaxSize: 5 << 30})
+					body := io.MultiReader(bytes.NewReader(data[:testCase.stallOffset]),
+						stall, bytes.NewReader(data[testCase.stallOffset:]))
+					object, err := putPayload(t, store, Payload{
+						Reader: iotest.HalfReader(body), Size: declaredSize, MaxSize: 5 << 30,
+					})
 					require.NoError(t, err)
 					assert.Len(t, object.Blobs, (len(data)+blobSize-1)/blobSize)
 					assert.Equal(t, md5.Sum(data), object.MD5)
@@ -78,10 +83,11 @@ func TestFastUploadUnderPressureNeverTouchesTheSpool(t *testing.T) {
 			data := generateBytes(size)
 			var pieces []io.Reader
 			for offset := 0; offset < size; offset += spool.ProgressSize {
-				pieces = append(pieces, bytes.NewReader(data[offset:min(size, offset+spool.ProgressSize)]), callbackReader(func() {
-					time.Sleep(spool.SlowWait / 4)
-					assert.Zero(t, store.memory.spool.GetUsedSize())
-				}))
+				pieces = append(pieces, bytes.NewReader(data[offset:min(size, offset+spool.ProgressSize)]),
+					callbackReader(func() {
+						time.Sleep(spool.SlowWait / 4)
+						assert.Zero(t, store.memory.spool.GetUsedSize())
+					}))
 			}
 			object, err := putPayload(t, store, Payload{Reader: io.MultiReader(pieces...), Size: -1, MaxSize: 5 << 30})
 			require.NoError(t, err)

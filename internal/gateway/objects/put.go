@@ -58,16 +58,18 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
 		sealer: sealer{attributes: request.Attributes},
 	}
-	result, err := upload.storeAndCommit(ctx, func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
-		object = model.Object{
-			Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
-			Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
-		}
-		return indexcmd.Command{PutObject: &indexcmd.PutObject{
-			Bucket: request.Bucket.ID, Object: object, Placement: placement, Upload: upload.uploadID, Condition: request.Condition,
-			Source: request.Source,
-		}}
-	})
+	result, err := upload.storeAndCommit(ctx,
+		func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+			object = model.Object{
+				Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
+				Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
+			}
+			return indexcmd.Command{PutObject: &indexcmd.PutObject{
+				Bucket: request.Bucket.ID, Object: object, Placement: placement,
+				Upload: upload.uploadID, Condition: request.Condition,
+				Source: request.Source,
+			}}
+		})
 	if err != nil {
 		if upload.uploadID != 0 {
 			err = upload.abandonInternalUpload(ctx, err)
@@ -86,15 +88,20 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 	var part model.Part
 	upload := transfer{
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
-		uploadID: request.Upload, sealer: sealer{common: seal.Descriptor{Upload: request.Upload, PartNumber: request.Number}},
+		uploadID: request.Upload, sealer: sealer{
+			common: seal.Descriptor{Upload: request.Upload, PartNumber: request.Number},
+		},
 	}
-	result, err := upload.storeAndCommit(ctx, func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
-		part = model.Part{
-			Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
-			Blobs: blobs, Seals: upload.sealer.seals,
-		}
-		return indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement}}
-	})
+	result, err := upload.storeAndCommit(ctx,
+		func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+			part = model.Part{
+				Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
+				Blobs: blobs, Seals: upload.sealer.seals,
+			}
+			return indexcmd.Command{
+				PutPart: &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement},
+			}
+		})
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,8 @@ type fetchOutcome struct {
 // closes the reader. A copy passes it to Put or PutPart.
 func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
 	if offset < 0 || length < 0 || length > object.Size-offset {
-		return nil, model.Errorf(model.CodeInvalidArgument, "%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
 	}
 	reader := &Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length}
 	if length == 0 {
@@ -59,10 +60,12 @@ func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, le
 		startOffset = endOffset
 	}
 	if startOffset != object.Size {
-		return nil, model.Errorf(model.CodeInternal, "the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
+		return nil, model.Errorf(model.CodeInternal,
+			"the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
 	}
 	var err error
-	if reader.memory, err = s.memory.reserveBlob(ctx, largestSize, false); err != nil {
+	reader.memory, err = s.memory.reserveBlob(ctx, largestSize, false)
+	if err != nil {
 		return nil, err
 	}
 	if reader.advanceBlob(); reader.err != nil {
@@ -81,7 +84,9 @@ type blobRange struct {
 
 // takeNextRange returns the range to read from the first unrequested blob, and passes that blob.
 func (r *Reader) takeNextRange() blobRange {
-	next := blobRange{blob: r.object.Blobs[r.nextIndex], seal: r.object.Seals.GetSeal(r.nextIndex), offset: int(r.offset)}
+	next := blobRange{
+		blob: r.object.Blobs[r.nextIndex], seal: r.object.Seals.GetSeal(r.nextIndex), offset: int(r.offset),
+	}
 	next.length = int(min(int64(next.seal.GetContentSize(next.blob))-r.offset, r.unrequestedSize))
 	r.nextIndex, r.offset, r.unrequestedSize = r.nextIndex+1, 0, r.unrequestedSize-int64(next.length)
 	return next

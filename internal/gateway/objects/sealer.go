@@ -86,7 +86,9 @@ func trimAttributes(summary *model.Object) {
 }
 
 func (s *sealer) prepareLastBlob(data *buffer.Buffer, hashes PayloadHashes) outgoingBlob {
-	return s.prepareBlob(data, &model.Object{Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum, Attributes: s.attributes})
+	return s.prepareBlob(data, &model.Object{
+		Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum, Attributes: s.attributes,
+	})
 }
 
 // sealInPlace replaces the content, which nothing else may be reading, by the bytes to store.

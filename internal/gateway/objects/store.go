@@ -17,7 +17,9 @@ import (
 
 // Index commits to the metadata group. *metaclient.Client implements it.
 type Index interface {
-	CommitFor(ctx context.Context, requester metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error)
+	CommitFor(
+		ctx context.Context, requester metaclient.Requester, command indexcmd.Command,
+	) (indexcmd.CommandResult, error)
 	RefreshMap(ctx context.Context) (*ring.Map, error)
 	GetState() indexquery.State
 }

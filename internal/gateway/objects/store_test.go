@@ -51,7 +51,8 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 		for _, declaredSize := range []int64{int64(size), -1} {
 			store, _ := newTestStore(t)
 			object, err := putPayload(t, store, Payload{
-				Reader: iotest.HalfReader(bytes.NewReader(data)), Size: declaredSize, MaxSize: 5 << 30, ChecksumAlgorithm: model.ChecksumSHA256,
+				Reader: iotest.HalfReader(bytes.NewReader(data)), Size: declaredSize,
+				MaxSize: 5 << 30, ChecksumAlgorithm: model.ChecksumSHA256,
 			})
 			require.NoError(t, err)
 			assert.Len(t, object.Blobs, (size+model.MaxContentSize-1)/model.MaxContentSize)
@@ -87,7 +88,11 @@ func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
 	reader, err := store.OpenReader(t.Context(), source, 0, source.Size)
 	require.NoError(t, err)
 	defer reader.Close()
-	part, err := store.PutPart(t.Context(), PartRequest{Bucket: cluster.bucket, Key: "copy", Upload: upload, Number: 1, Payload: Payload{Reader: reader, Size: source.Size}})
+	part, err := store.PutPart(t.Context(), PartRequest{
+		Bucket: cluster.bucket, Key: "copy", Upload: upload, Number: 1, Payload: Payload{
+			Reader: reader, Size: source.Size,
+		},
+	})
 	require.NoError(t, err)
 	requireRange(t, store, &model.Object{Size: part.Size, Blobs: part.Blobs, Seals: part.Seals}, 0, data)
 }
@@ -100,18 +105,29 @@ func TestCommitsNothingForAnInvalidPayload(t *testing.T) {
 			payload  Payload
 			expected model.Code
 		}{
-			"error after the last byte": {Payload{Reader: io.MultiReader(bytes.NewReader(data), iotest.ErrReader(refusal)), Size: size}, refusal.Code},
-			"failed verification":       {Payload{Reader: bytes.NewReader(data), Size: size, Verify: func(PayloadHashes) error { return refusal }}, refusal.Code},
-			"short":                     {Payload{Reader: bytes.NewReader(data), Size: size + 1}, model.CodeIncompleteBody},
-			"above the limit":           {Payload{Reader: bytes.NewReader(data), Size: -1, MaxSize: size - 1}, model.CodeEntityTooLarge},
+			"error after the last byte": {Payload{
+				Reader: io.MultiReader(bytes.NewReader(data), iotest.ErrReader(refusal)), Size: size,
+			}, refusal.Code},
+			"failed verification": {Payload{
+				Reader: bytes.NewReader(data), Size: size, Verify: func(PayloadHashes) error { return refusal },
+			}, refusal.Code},
+			"short": {
+				Payload{Reader: bytes.NewReader(data), Size: size + 1}, model.CodeIncompleteBody,
+			},
+			"above the limit": {
+				Payload{Reader: bytes.NewReader(data), Size: -1, MaxSize: size - 1}, model.CodeEntityTooLarge,
+			},
 		} {
 			store, cluster := newTestStore(t)
 			_, err := putPayload(t, store, testCase.payload)
 			assert.Equal(t, testCase.expected, model.CodeOf(err), name)
 			assert.Zero(t, store.memory.GetUtilization(), name)
 			store.Close()
-			assert.Zero(t, cluster.countCommands(func(command indexcmd.Command) bool { return command.PutObject != nil }), name)
-			abortCount := cluster.countCommands(func(command indexcmd.Command) bool { return command.AbortUpload != nil })
+			assert.Zero(t,
+				cluster.countCommands(func(command indexcmd.Command) bool { return command.PutObject != nil }), name)
+			abortCount := cluster.countCommands(func(command indexcmd.Command) bool {
+				return command.AbortUpload != nil
+			})
 			assert.EqualValues(t, size/model.MaxContentSize, abortCount, name)
 		}
 	}
@@ -143,7 +159,8 @@ func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
 	store, cluster := newTestStore(t)
 	data := generateBytes(model.MaxContentSize + 30)
 	split := model.MaxContentSize + 10
-	slowReader := io.MultiReader(bytes.NewReader(data[:split]), generationAdvancer{cluster}, bytes.NewReader(data[split:]))
+	slowReader := io.MultiReader(bytes.NewReader(data[:split]),
+		generationAdvancer{cluster}, bytes.NewReader(data[split:]))
 	_, err := putPayload(t, store, Payload{Reader: slowReader, Size: int64(len(data))})
 	require.NoError(t, err)
 	assert.Equal(t, 1, cluster.countCommands(func(command indexcmd.Command) bool {

@@ -61,7 +61,9 @@ func (b *pendingBlob) releaseBuffer() {
 // commandBuilder returns the final command. placement belongs to the last blob, if there is one.
 type commandBuilder func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
 
-func (t *transfer) storeAndCommit(ctx context.Context, buildCommand commandBuilder) (result indexcmd.CommandResult, err error) {
+func (t *transfer) storeAndCommit(
+	ctx context.Context, buildCommand commandBuilder,
+) (result indexcmd.CommandResult, err error) {
 	t.digester = newDigester(t.payload.ChecksumAlgorithm, t.payload.KnownMD5)
 	defer t.releaseResources()
 	if err := t.sealer.start(ctx, t.store, t.bucket.Name, t.key); err != nil {
@@ -141,7 +143,8 @@ func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast b
 	case err == nil && t.digester.size == t.getSizeLimit():
 		return false, model.Errorf(model.CodeEntityTooLarge, "the body is longer than %d bytes", t.getSizeLimit())
 	case isLast && t.digester.size < t.payload.Size:
-		return false, model.Errorf(model.CodeIncompleteBody, "the body has %d of the declared %d bytes", t.digester.size, t.payload.Size)
+		return false, model.Errorf(model.CodeIncompleteBody,
+			"the body has %d of the declared %d bytes", t.digester.size, t.payload.Size)
 	case isLast:
 		return true, nil
 	}
@@ -184,7 +187,9 @@ func (t *transfer) renewUpload(ctx context.Context) error {
 		return nil
 	}
 	t.renewedGeneration = generation
-	_, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef()}})
+	_, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{
+		StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef()},
+	})
 	return err
 }
 
@@ -193,7 +198,9 @@ func (t *transfer) renewUpload(ctx context.Context) error {
 // finds no upload. If the abort is lost, the upload expires.
 func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error {
 	abort := indexcmd.Command{AbortUpload: new(t.getUploadRef())}
-	t.store.aborts.Go(func() { _, _ = t.store.index.CommitFor(context.WithoutCancel(ctx), metaclient.NoRequester, abort) })
+	t.store.aborts.Go(func() {
+		_, _ = t.store.index.CommitFor(context.WithoutCancel(ctx), metaclient.NoRequester, abort)
+	})
 	if model.CodeOf(cause) == model.CodeNoSuchUpload {
 		return model.Errorf(model.CodeUnavailable, "the upload was idle for too long, or its bucket was deleted")
 	}
@@ -210,7 +217,9 @@ func (t *transfer) startStaging(ctx context.Context, blob *pendingBlob) {
 		blob.hashing.Wait()
 		_, err := t.writeAndCommit(ctx, sealing, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
 			staged = stored.Ref
-			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef(), Blob: stored.Ref, Placement: &stored.Placement}}, nil
+			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{
+				Upload: t.getUploadRef(), Blob: stored.Ref, Placement: &stored.Placement,
+			}}, nil
 		})
 		blob.releaseBuffer()
 		outcome <- stageOutcome{staged, err}
@@ -225,7 +234,9 @@ func (t *transfer) awaitOldestBlob() error {
 
 // commitLastBlob verifies the payload before it writes the last blob, whose descriptor tells
 // salvage that the payload is whole.
-func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder) (indexcmd.CommandResult, error) {
+func (t *transfer) commitLastBlob(
+	ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder,
+) (indexcmd.CommandResult, error) {
 	digests := t.digester.computeHashes()
 	if t.payload.Verify != nil {
 		if err := t.payload.Verify(digests); err != nil {
@@ -246,9 +257,10 @@ func (t *transfer) commitLastBlob(ctx context.Context, data *buffer.Buffer, buil
 		return buildCommand(digests, slices.Concat(t.staged, last), placement), nil
 	}
 	if data.Len() > 0 {
-		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, digests), func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
-			return buildFinalCommand(&stored.Placement, stored.Ref)
-		})
+		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, digests),
+			func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+				return buildFinalCommand(&stored.Placement, stored.Ref)
+			})
 	}
 	command, err := buildFinalCommand(nil)
 	if err != nil {
@@ -277,7 +289,8 @@ func (t *transfer) writeAndCommit(
 			return result, err
 		}
 		if attempt == maxPlacementAttempts {
-			return result, model.Errorf(model.CodeUnavailable, "the index rejected %d placements of a blob: %v", attempt, err)
+			return result, model.Errorf(model.CodeUnavailable,
+				"the index rejected %d placements of a blob: %v", attempt, err)
 		}
 		if _, err := t.store.index.RefreshMap(ctx); err != nil {
 			return result, err

@@ -99,7 +99,9 @@ func BenchmarkAddLine(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		log.AddLine(HighPriority, "PutObject", slog.String("access_key", "PSABCDEFGHIJKLMNOPQR"),
-			slog.String("bucket", "photos"), slog.String("key", "users/1234567/originals/IMG_0001.jpg"), slog.Int("status", 200),
-			slog.String("client", "192.0.2.1:50000"), slog.String("request_id", "0123456789abcdef"), slog.Int("duration_ms", 12))
+			slog.String("bucket", "photos"), slog.String("key",
+				"users/1234567/originals/IMG_0001.jpg"), slog.Int("status", 200),
+			slog.String("client", "192.0.2.1:50000"), slog.String("request_id",
+				"0123456789abcdef"), slog.Int("duration_ms", 12))
 	}
 }

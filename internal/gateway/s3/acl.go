@@ -64,7 +64,8 @@ func parseACLDocument(data []byte) (isPublic bool, err error) {
 
 // readNewACL reads the ACL of PutBucketAcl or PutObjectAcl, and checks that the bucket permits it.
 func (h *Handler) readNewACL(r *request) (isPublic bool, err error) {
-	if isPublic, err = h.readACL(r); err != nil {
+	isPublic, err = h.readACL(r)
+	if err != nil {
 		return false, err
 	}
 	if err := r.bucket.CheckACLsEnabled(); err != nil {
@@ -93,9 +94,11 @@ func (r *request) writeACL(isPublic bool) error {
 	document := xmldoc.NewBuilder("AccessControlPolicy", 512)
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><AccessControlList>")
 	if isPublic {
-		document.AddMarkup(grantee + `"Group"><URI>` + allUsersURI + "</URI></Grantee><Permission>READ</Permission></Grant>")
+		document.AddMarkup(grantee + `"Group"><URI>` + allUsersURI +
+			"</URI></Grantee><Permission>READ</Permission></Grant>")
 	}
-	document.AddMarkup(grantee + `"CanonicalUser">` + ownerMarkup + "</Grantee><Permission>FULL_CONTROL</Permission></Grant>")
+	document.AddMarkup(grantee + `"CanonicalUser">` + ownerMarkup +
+		"</Grantee><Permission>FULL_CONTROL</Permission></Grant>")
 	document.Close("AccessControlList")
 	return r.writeDocument(document)
 }

@@ -93,7 +93,8 @@ func (h *Handler) checkAddressing(r *request) error {
 	hostBucket, isCached := h.hostBuckets.findBucket(r.configVersion, r.unlistedHost)
 	if !isCached {
 		var err error
-		if hostBucket, err = h.lookUpHostBucket(r); err != nil {
+		hostBucket, err = h.lookUpHostBucket(r)
+		if err != nil {
 			return err
 		}
 		h.hostBuckets.storeBucket(r.configVersion, r.unlistedHost, hostBucket)
@@ -101,8 +102,9 @@ func (h *Handler) checkAddressing(r *request) error {
 	if hostBucket == "" || hostBucket == r.bucketName {
 		return nil
 	}
-	return model.Errorf(model.CodeInvalidRequest, "the host %q begins with the name of a bucket, but the gateway has no "+
-		"--domain for it: add %s for virtual-host URLs, or %s for path-style URLs",
+	return model.Errorf(model.CodeInvalidRequest,
+		"the host %q begins with the name of a bucket, but the gateway has no "+
+			"--domain for it: add %s for virtual-host URLs, or %s for path-style URLs",
 		r.unlistedHost, r.unlistedHost[len(hostBucket)+1:], r.unlistedHost)
 }
 

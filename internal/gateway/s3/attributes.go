@@ -36,16 +36,19 @@ func getContentHeaderName(name string) string {
 
 // parseAttributes collects what a request attaches to an object in bucket.
 func (h *Handler) parseAttributes(bucket *model.Bucket, header http.Header) (attributes model.Attributes, err error) {
-	if attributes.Headers, err = parseStoredHeaders(header); err != nil {
+	attributes.Headers, err = parseStoredHeaders(header)
+	if err != nil {
 		return attributes, err
 	}
 	if values := header["X-Amz-Tagging"]; values != nil {
-		if attributes.Tags, err = parseTagHeader(values[0]); err != nil {
+		attributes.Tags, err = parseTagHeader(values[0])
+		if err != nil {
 			return attributes, err
 		}
 	}
 	if values := header["X-Amz-Acl"]; values != nil {
-		if attributes.IsPublic, err = parseCannedACL(values[0]); err != nil {
+		attributes.IsPublic, err = parseCannedACL(values[0])
+		if err != nil {
 			return attributes, err
 		}
 	}

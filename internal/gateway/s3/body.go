@@ -43,7 +43,8 @@ func (e *expectedDigests) verifyDigests(actual objects.PayloadHashes) (err error
 		return model.Errorf(apierror.BadDigest, "the MD5 digest of the body differs from Content-MD5")
 	}
 	if e.trailer != nil {
-		if e.checksum.Value, err = decodeChecksum(e.checksum.Algorithm, e.trailer.GetTrailer()); err != nil {
+		e.checksum.Value, err = decodeChecksum(e.checksum.Algorithm, e.trailer.GetTrailer())
+		if err != nil {
 			return err
 		}
 	}
@@ -63,7 +64,8 @@ func (e *expectedDigests) buildPayload(reader io.Reader, size, maxSize int64) ob
 // parseExpectedDigests reads Content-MD5 and the checksum header.
 func parseExpectedDigests(header http.Header) (expected expectedDigests, err error) {
 	if values, isPresent := header["Content-Md5"]; isPresent {
-		if expected.md5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(expected.md5) != md5.Size {
+		expected.md5, err = base64.StdEncoding.DecodeString(values[0])
+		if err != nil || len(expected.md5) != md5.Size {
 			return expected, model.Errorf(apierror.InvalidDigest,
 				"Content-MD5 must be %d bytes in base64, not %.64q", md5.Size, values[0])
 		}
@@ -95,7 +97,8 @@ func (r *request) openPayload(maxSize int64) (objects.Payload, error) {
 		}
 		expected.trailer = body
 		algorithmName := strings.TrimPrefix(body.TrailerName, "x-amz-checksum-")
-		if expected.checksum.Algorithm, err = parseChecksumAlgorithm(algorithmName); err != nil {
+		expected.checksum.Algorithm, err = parseChecksumAlgorithm(algorithmName)
+		if err != nil {
 			return objects.Payload{}, err
 		}
 	}
@@ -136,7 +139,9 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	if err := r.reserveDocumentMemory(h.documentMemory, xmldoc.EstimateMemory(data)); err != nil {
 		return nil, err
 	}
-	return data, payload.Verify(objects.PayloadHashes{MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data)})
+	return data, payload.Verify(objects.PayloadHashes{
+		MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data),
+	})
 }
 
 // documentReader charges bytes to the gateway's limit as they arrive, so a declared length costs
@@ -151,7 +156,8 @@ type documentReader struct {
 func (d documentReader) Read(buffer []byte) (int, error) {
 	count, err := d.source.Read(buffer)
 	if time.Now().After(d.deadline) {
-		return 0, model.Errorf(sigv4.CodeRequestTimeout, "the request document did not arrive within %s", documentTimeout)
+		return 0, model.Errorf(sigv4.CodeRequestTimeout,
+			"the request document did not arrive within %s", documentTimeout)
 	}
 	if err := d.request.reserveDocumentMemory(d.memory, int64(count)); err != nil {
 		return 0, err
@@ -170,7 +176,8 @@ func (r *request) reserveDocumentMemory(memory *semaphore.Weighted, size int64) 
 }
 
 func newDocumentSizeError(maxSize int64) error {
-	return model.Errorf(apierror.MaxMessageLengthExceeded, "the request document exceeds the limit of %d bytes", maxSize)
+	return model.Errorf(apierror.MaxMessageLengthExceeded,
+		"the request document exceeds the limit of %d bytes", maxSize)
 }
 
 func (h *Handler) readXML(r *request, maxSize int64, document any) error {

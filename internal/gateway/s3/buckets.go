@@ -29,7 +29,9 @@ func ValidateBucketName(name string) error {
 	isValid := len(name) >= 3 && len(name) <= maxBucketNameSize
 	for label := range strings.SplitSeq(name, ".") {
 		isValid = isValid && label != "" && label[0] != '-' && label[len(label)-1] != '-' &&
-			!strings.ContainsFunc(label, func(c rune) bool { return (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' })
+			!strings.ContainsFunc(label, func(c rune) bool {
+				return (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-'
+			})
 	}
 	if isValid && strings.Count(name, ".") == 3 {
 		_, err := netip.ParseAddr(name)
@@ -122,7 +124,8 @@ func (h *Handler) createBucket(r *request) error {
 		}
 	}
 	bucket := &model.Bucket{Name: r.bucketName, Creator: r.accessKey.ID}
-	if bucket.Documents, err = r.buildBucketDocuments(&configuration); err != nil {
+	bucket.Documents, err = r.buildBucketDocuments(&configuration)
+	if err != nil {
 		return err
 	}
 	err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
@@ -230,7 +233,8 @@ func (h *Handler) putLifecycle(r *request) error {
 		return err
 	}
 	update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, SetLifecycle: true, DocumentKind: model.DocumentLifecycle}
-	if update.Lifecycle, update.Document, err = lifecycle.Parse(data, r.getHeader(transitionSizeHeader)); err != nil {
+	update.Lifecycle, update.Document, err = lifecycle.Parse(data, r.getHeader(transitionSizeHeader))
+	if err != nil {
 		return err
 	}
 	r.setHeader(transitionSizeHeader, lifecycle.GetTransitionSize(update.Document))
@@ -260,13 +264,16 @@ func getDocument(kind model.DocumentKind, missingCode model.Code) step {
 
 func deleteDocument(kind model.DocumentKind) step {
 	return func(h *Handler, r *request) error {
-		update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: kind, SetLifecycle: kind == model.DocumentLifecycle}
+		update := &indexcmd.UpdateBucket{
+			Bucket: r.bucket.ID, DocumentKind: kind, SetLifecycle: kind == model.DocumentLifecycle,
+		}
 		return h.updateBucket(r, update, http.StatusNoContent)
 	}
 }
 
 func (h *Handler) storeDocument(r *request, kind model.DocumentKind, document []byte, status int) error {
-	return h.updateBucket(r, &indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: kind, Document: document}, status)
+	return h.updateBucket(r,
+		&indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: kind, Document: document}, status)
 }
 
 func (h *Handler) updateBucket(r *request, update *indexcmd.UpdateBucket, status int) error {

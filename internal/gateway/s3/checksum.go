@@ -54,7 +54,8 @@ func findChecksumHeader(header http.Header) (algorithm model.ChecksumAlgorithm, 
 		if algorithm != model.ChecksumNone {
 			return 0, "", model.Errorf(model.CodeInvalidRequest, "the request has more than one checksum header")
 		}
-		if algorithm, err = parseChecksumAlgorithm(suffix); err != nil {
+		algorithm, err = parseChecksumAlgorithm(suffix)
+		if err != nil {
 			return 0, "", err
 		}
 		text = values[0]
@@ -73,7 +74,8 @@ func decodeChecksum(algorithm model.ChecksumAlgorithm, text string) ([]byte, err
 }
 
 func newChecksumMismatchError(algorithm model.ChecksumAlgorithm) error {
-	return model.Errorf(apierror.BadDigest, "the checksum of the bytes differs from %s", describeChecksum(algorithm).header)
+	return model.Errorf(apierror.BadDigest, "the checksum of the bytes differs from %s",
+		describeChecksum(algorithm).header)
 }
 
 func computeChecksum(algorithm model.ChecksumAlgorithm, data []byte) model.Checksum {

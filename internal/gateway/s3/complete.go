@@ -121,7 +121,8 @@ func (c objectClaims) getChecksumKind(upload *model.Upload) model.Checksum {
 func (c objectClaims) verifyObject(object *model.Object) error {
 	checksum := object.Checksum
 	// Clients send a composite checksum with or without the number of parts.
-	hasSameValue := c.checksum == formatChecksum(checksum, object.PartCount) || c.checksum == formatChecksum(checksum, 0)
+	hasSameValue := c.checksum == formatChecksum(checksum, object.PartCount) ||
+		c.checksum == formatChecksum(checksum, 0)
 	switch {
 	case c.size != "" && c.size != strconv.FormatInt(object.Size, 10):
 		return model.Errorf(model.CodeInvalidRequest,
@@ -145,7 +146,8 @@ func (h *Handler) completeUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if command.Condition, err = r.parseWriteCondition(); err != nil {
+	command.Condition, err = r.parseWriteCondition()
+	if err != nil {
 		return err
 	}
 	var list partList
@@ -153,7 +155,8 @@ func (h *Handler) completeUpload(r *request) error {
 		return err
 	}
 	object := &command.Object
-	if object.MD5, err = list.computeMD5(); err != nil {
+	object.MD5, err = list.computeMD5()
+	if err != nil {
 		return err
 	}
 	page, err := h.queryParts(r, partRange{limit: maxPartCount})

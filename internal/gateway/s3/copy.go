@@ -36,7 +36,8 @@ func parseCopySource(codec *model.IDCodec, text string) (bucket, key string, ver
 		return "", "", 0, newNoSuchBucketError(bucket)
 	}
 	if hasVersion {
-		if version, err = parseVersionID(codec, versionText); err != nil {
+		version, err = parseVersionID(codec, versionText)
+		if err != nil {
 			return "", "", 0, err
 		}
 	}
@@ -74,7 +75,8 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 		err = model.Errorf(model.CodePreconditionFailed,
 			"the source fails x-amz-copy-source-if-none-match or x-amz-copy-source-if-modified-since")
 	}
-	r.setVersionHeader("x-amz-copy-source-version-id", source.bucket, source.object.Version, source.object.IsNullVersion)
+	r.setVersionHeader("x-amz-copy-source-version-id", source.bucket,
+		source.object.Version, source.object.IsNullVersion)
 	return source, err
 }
 
@@ -200,7 +202,9 @@ func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model
 	return r.writeDocument(buildCopyResult("CopyPartResult", stored.MD5, 0, stored.ModifiedAt, stored.Checksum))
 }
 
-func buildCopyResult(root string, digest [16]byte, partCount int, modifiedAt int64, checksum model.Checksum) *xmldoc.Builder {
+func buildCopyResult(
+	root string, digest [16]byte, partCount int, modifiedAt int64, checksum model.Checksum,
+) *xmldoc.Builder {
 	document := xmldoc.NewBuilder(root, 0)
 	document.AddText("ETag", formatETag(digest, partCount))
 	document.AddTime("LastModified", modifiedAt)

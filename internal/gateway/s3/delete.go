@@ -65,18 +65,22 @@ type deleteEntry struct {
 	Other     *xmldoc.Unsupported `xml:",any"`
 }
 
-func (e *deleteEntry) buildCommand(codec *model.IDCodec, bucket model.BucketID) (command *indexcmd.DeleteObject, err error) {
+func (e *deleteEntry) buildCommand(
+	codec *model.IDCodec, bucket model.BucketID,
+) (command *indexcmd.DeleteObject, err error) {
 	command = &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: bucket, Key: e.Key}}
 	if e.Key == "" {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the key is empty")
 	}
 	if e.VersionID != nil {
-		if command.Version, err = parseVersionID(codec, *e.VersionID); err != nil {
+		command.Version, err = parseVersionID(codec, *e.VersionID)
+		if err != nil {
 			return nil, model.Errorf(model.CodeNoSuchVersion, "%s", err)
 		}
 	}
 	if e.ETag != nil {
-		if command.Condition.IfMatch, err = parseIfMatch(*e.ETag); err != nil {
+		command.Condition.IfMatch, err = parseIfMatch(*e.ETag)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -100,7 +100,8 @@ func (r *request) selectBytes() (selected selection, err error) {
 	if validator := r.getCondition("If-Range"); validator != "" && unquoteETag(validator) != r.object.FormatETag() {
 		rangeText = ""
 	}
-	if selected.byteRange, err = parseRange(rangeText, r.object.Size); err != nil {
+	selected.byteRange, err = parseRange(rangeText, r.object.Size)
+	if err != nil {
 		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(r.object.Size, 10))
 	} else if selected.length == r.object.Size {
 		selected.checksum = r.object.Checksum
@@ -127,7 +128,8 @@ func (h *Handler) getObject(r *request) error {
 	var reader *objects.Reader
 	if r.Method == http.MethodGet && selected.length > 0 {
 		// The first blob is verified before the status line (invariant I7).
-		if reader, err = h.objects.OpenReader(r.Context(), r.object, selected.offset, selected.length); err != nil {
+		reader, err = h.objects.OpenReader(r.Context(), r.object, selected.offset, selected.length)
+		if err != nil {
 			return err
 		}
 		defer reader.Close()

@@ -37,7 +37,8 @@ func (h *Handler) checkEncryptionHeader(method string, header http.Header) error
 		return nil
 	}
 	if method == http.MethodGet || method == http.MethodHead {
-		return model.Errorf(model.CodeInvalidArgument, "x-amz-server-side-encryption is not valid in a %s request", method)
+		return model.Errorf(model.CodeInvalidArgument,
+			"x-amz-server-side-encryption is not valid in a %s request", method)
 	}
 	return h.checkEncryption(strings.Join(values, ","))
 }

@@ -36,11 +36,15 @@ import (
 type Index interface {
 	GetState() indexquery.State
 	RefreshState(ctx context.Context) (indexquery.State, error)
-	Resolve(ctx context.Context, accessKeyID, bucket, key string, version model.VersionID) (metaclient.Resolution, error)
+	Resolve(
+		ctx context.Context, accessKeyID, bucket, key string, version model.VersionID,
+	) (metaclient.Resolution, error)
 	GetCachedAccessKey(accessKeyID string) *model.AccessKey
 	ResolveFromCache(accessKeyID, bucket string) *metaclient.CachedResolution
 	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
-	CommitFor(ctx context.Context, requester metaclient.Requester, command indexcmd.Command) (indexcmd.CommandResult, error)
+	CommitFor(
+		ctx context.Context, requester metaclient.Requester, command indexcmd.Command,
+	) (indexcmd.CommandResult, error)
 	CommitAllFor(
 		ctx context.Context, requester metaclient.Requester, commands []indexcmd.Command,
 	) ([]indexcmd.CommandResult, error)
@@ -115,31 +119,37 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 		startedAt := time.Now()
 		defer func() { h.logRequest(r, startedAt, err) }() // A failed download panics.
 	}
-	if err = h.serveRequest(r); err != nil {
+	err = h.serveRequest(r)
+	if err != nil {
 		h.writeError(r, err)
 	}
 }
 
 func (h *Handler) serveRequest(r *request) (err error) {
-	if err = r.parseTarget(h.domains); err != nil {
+	err = r.parseTarget(h.domains)
+	if err != nil {
 		return err
 	}
-	if err = r.parseVersionParameter(); err != nil {
+	err = r.parseVersionParameter()
+	if err != nil {
 		return err
 	}
 	if r.Method == http.MethodOptions {
 		return h.servePreflight(r)
 	}
-	if r.operation, err = h.operations.findOperation(r); err != nil {
+	r.operation, err = h.operations.findOperation(r)
+	if err != nil {
 		return err
 	}
-	if r.signature, err = sigv4.ParseRequest(r.Request); err != nil {
+	r.signature, err = sigv4.ParseRequest(r.Request)
+	if err != nil {
 		return err
 	}
 	if cached := h.resolveOptimistically(r); cached != nil {
 		return h.serveOptimisticPut(r, cached)
 	}
-	if err = h.resolveRequest(r); err != nil {
+	err = h.resolveRequest(r)
+	if err != nil {
 		return err
 	}
 	return h.authorizeAndServe(r)
@@ -147,24 +157,29 @@ func (h *Handler) serveRequest(r *request) (err error) {
 
 // authorizeAndServe continues a request whose records have been resolved.
 func (h *Handler) authorizeAndServe(r *request) (err error) {
-	if err = h.checkAddressing(r); err != nil {
+	err = h.checkAddressing(r)
+	if err != nil {
 		return err
 	}
 	if r.signature != nil {
-		if err = h.verifySignature(r); err != nil {
+		err = h.verifySignature(r)
+		if err != nil {
 			return err
 		}
 	}
-	if err = checkHeaders(r.Header); err != nil {
+	err = checkHeaders(r.Header)
+	if err != nil {
 		return err
 	}
-	if err = h.checkEncryptionHeader(r.Method, r.Header); err != nil {
+	err = h.checkEncryptionHeader(r.Method, r.Header)
+	if err != nil {
 		return err
 	}
 	if r.bucket == nil && r.bucketName != "" && !r.operation.createsBucket {
 		return newNoSuchBucketError(r.bucketName)
 	}
-	if err = r.operation.authorize(h, r); err != nil {
+	err = r.operation.authorize(h, r)
+	if err != nil {
 		return err
 	}
 	return r.operation.serve(h, r)

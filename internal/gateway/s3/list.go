@@ -74,7 +74,8 @@ func (l *listing) addObjectFields(document *xmldoc.Builder, object *indexquery.L
 	l.addKey(document, "Key", object.Key)
 	document.AddTime("LastModified", object.ModifiedAt)
 	if !object.IsDeleteMarker {
-		document.AddMarkupElement("ETag", appendQuotedETag(make([]byte, 0, quotedETagSize), object.MD5, object.PartCount))
+		document.AddMarkupElement("ETag",
+			appendQuotedETag(make([]byte, 0, quotedETagSize), object.MD5, object.PartCount))
 		document.AddInteger("Size", object.Size)
 		document.AddMarkup("<StorageClass>STANDARD</StorageClass>")
 	}
@@ -190,7 +191,8 @@ func (h *Handler) listVersions(r *request) error {
 	if err != nil {
 		return err
 	}
-	document := l.startDocument("ListVersionsResult", "Name", 2*len(page.Objects), page.CommonPrefixes, page.IsTruncated)
+	document := l.startDocument("ListVersionsResult",
+		"Name", 2*len(page.Objects), page.CommonPrefixes, page.IsTruncated)
 	l.addKey(document, "KeyMarker", l.After)
 	document.AddText("VersionIdMarker", marker)
 	if page.IsTruncated {
@@ -229,7 +231,8 @@ func (h *Handler) listUploads(r *request) error {
 	}
 	result := indexquery.QueryResult{Uploads: &indexquery.UploadPage{}}
 	if l.Limit > 0 {
-		if result, _, err = h.index.Query(r.Context(), indexquery.Query{ListUploads: query}); err != nil {
+		result, _, err = h.index.Query(r.Context(), indexquery.Query{ListUploads: query})
+		if err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,8 @@ func (r *request) getUploadRef() indexcmd.UploadRef {
 
 // parseUploadChecksum returns the algorithm and type of the checksum that a new upload will have.
 func (r *request) parseUploadChecksum() (checksum model.Checksum, err error) {
-	if checksum.Algorithm, err = parseChecksumAlgorithm(r.getHeader("X-Amz-Checksum-Algorithm")); err != nil {
+	checksum.Algorithm, err = parseChecksumAlgorithm(r.getHeader("X-Amz-Checksum-Algorithm"))
+	if err != nil {
 		return checksum, err
 	}
 	specification := describeChecksum(checksum.Algorithm)
@@ -50,10 +51,12 @@ func (r *request) parseUploadChecksum() (checksum model.Checksum, err error) {
 
 func (h *Handler) createUpload(r *request) (err error) {
 	upload := model.Upload{Key: r.key}
-	if upload.Attributes, err = h.parseAttributes(r.bucket, r.Header); err != nil {
+	upload.Attributes, err = h.parseAttributes(r.bucket, r.Header)
+	if err != nil {
 		return err
 	}
-	if upload.Checksum, err = r.parseUploadChecksum(); err != nil {
+	upload.Checksum, err = r.parseUploadChecksum()
+	if err != nil {
 		return err
 	}
 	command := &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}
@@ -79,7 +82,8 @@ type partRange struct {
 }
 
 func parsePartRange(limitText, markerText string) (page partRange, err error) {
-	if page.limit, err = parseCount("max-parts", limitText, model.MaxListCount, model.MaxListCount); err != nil {
+	page.limit, err = parseCount("max-parts", limitText, model.MaxListCount, model.MaxListCount)
+	if err != nil {
 		return page, err
 	}
 	page.afterNumber, err = parseCount("part-number-marker", markerText, 0, maxPartCount)
@@ -113,7 +117,8 @@ func (h *Handler) queryOpenUpload(r *request, page partRange) (*indexquery.PartP
 // uploadPart serves UploadPart and UploadPartCopy.
 func (h *Handler) uploadPart(r *request) (err error) {
 	part := objects.PartRequest{Requester: r.requester, Bucket: r.bucket, Key: r.key, Upload: r.getUploadRef().ID}
-	if part.Number, err = r.parsePartNumber(); err != nil {
+	part.Number, err = r.parsePartNumber()
+	if err != nil {
 		return err
 	}
 	page, err := h.queryOpenUpload(r, partRange{afterNumber: maxPartCount, limit: 1})
@@ -124,7 +129,8 @@ func (h *Handler) uploadPart(r *request) (err error) {
 	if r.isCopy() {
 		return h.copyPart(r, part, algorithm)
 	}
-	if part.Payload, err = r.openObjectPayload(); err != nil {
+	part.Payload, err = r.openObjectPayload()
+	if err != nil {
 		return err
 	}
 	if sent := part.Payload.ChecksumAlgorithm; sent == model.ChecksumNone {

@@ -27,7 +27,8 @@ var errConfigChanged = errors.New("the access key or the bucket has changed")
 // request is signed in its headers, so serving it changes nothing in r.Request but the body.
 // Otherwise it has reserved the memory for the body's copy, which serveOptimisticPut releases.
 func (h *Handler) resolveOptimistically(r *request) *metaclient.CachedResolution {
-	isPlainPut := r.operation.name == "PutObject" && !r.isCopy() && (r.URL.RawQuery == "" || r.URL.RawQuery == "x-id=PutObject")
+	isPlainPut := r.operation.name == "PutObject" && !r.isCopy() &&
+		(r.URL.RawQuery == "" || r.URL.RawQuery == "x-id=PutObject")
 	isSmall := r.ContentLength > 0 && r.ContentLength <= maxOptimisticPutSize
 	if !isPlainPut || !isSmall || r.signature == nil || r.getHeader("X-Amz-Content-Sha256") == "" {
 		return nil

@@ -20,7 +20,9 @@ import (
 )
 
 func FuzzRangeStaysWithinObject(f *testing.F) {
-	for _, text := range []string{"bytes=1-2", "bytes=-2", "bytes=0-", "bytes=-0", "bytes=3-1", "bytes=0-1,3-4", "bytes=0-99999999999999999999"} {
+	for _, text := range []string{
+		"bytes=1-2", "bytes=-2", "bytes=0-", "bytes=-0", "bytes=3-1", "bytes=0-1,3-4", "bytes=0-99999999999999999999",
+	} {
 		f.Add(text, uint32(5))
 		f.Add(text, uint32(0))
 	}
@@ -29,17 +31,22 @@ func FuzzRangeStaysWithinObject(f *testing.F) {
 		for _, parse := range []func(string, int64) (byteRange, error){parseRange, parseCopyRange} {
 			selected, err := parse(text, size)
 			require.NotEqual(t, model.CodeInternal, model.CodeOf(err))
-			require.True(t, selected.offset >= 0 && selected.length >= 0 && selected.offset+selected.length <= size, "%+v", selected)
+			require.True(t, selected.offset >= 0 && selected.length >= 0 && selected.offset+selected.length <= size,
+				"%+v", selected)
 			require.False(t, selected.isPartial && selected.length == 0)
 		}
 	})
 }
 
 func FuzzRequestDocuments(f *testing.F) {
-	f.Add([]byte(`<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"00000000000000000000000000000000"</ETag><ChecksumCRC32/></Part></CompleteMultipartUpload>`))
+	f.Add(
+		[]byte(
+			`<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"00000000000000000000000000000000"</ETag><ChecksumCRC32/></Part></CompleteMultipartUpload>`))
 	f.Add([]byte(`<Delete><Quiet>true</Quiet><Object><Key>a</Key><VersionId>null</VersionId></Object></Delete>`))
 	f.Add([]byte(`<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>`))
-	f.Add([]byte(`<AccessControlPolicy><AccessControlList><Grant><Grantee><ID>photostore</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList></AccessControlPolicy>`))
+	f.Add(
+		[]byte(
+			`<AccessControlPolicy><AccessControlList><Grant><Grantee><ID>photostore</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList></AccessControlPolicy>`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, err := parseACLDocument(data)
 		require.NotEqual(t, model.CodeInternal, model.CodeOf(err))
@@ -90,23 +97,30 @@ func TestCombinedCRCEqualsCRCOfWholeBody(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	for range 100 {
-		for _, algorithm := range []model.ChecksumAlgorithm{model.ChecksumCRC32, model.ChecksumCRC32C, model.ChecksumCRC64NVME} {
+		for _, algorithm := range []model.ChecksumAlgorithm{
+			model.ChecksumCRC32, model.ChecksumCRC32C, model.ChecksumCRC64NVME,
+		} {
 			var body []byte
 			var parts []model.PartSummary
 			for range 1 + random.IntN(6) {
 				part := make([]byte, random.IntN(4)*(1+random.IntN(3)*333))
 				_, _ = source.Read(part)
 				body = append(body, part...)
-				parts = append(parts, model.PartSummary{Size: int64(len(part)), Checksum: computeChecksum(algorithm, part).Value})
+				parts = append(parts, model.PartSummary{
+					Size: int64(len(part)), Checksum: computeChecksum(algorithm, part).Value,
+				})
 			}
-			require.Equal(t, computeChecksum(algorithm, body), combineChecksums(model.Checksum{Algorithm: algorithm}, parts))
+			require.Equal(t, computeChecksum(algorithm, body),
+				combineChecksums(model.Checksum{Algorithm: algorithm}, parts))
 		}
 	}
 }
 
 func TestDocumentReaderIsBounded(t *testing.T) {
 	readHello := func(memorySize int64, timeout time.Duration) model.Code {
-		_, err := io.ReadAll(documentReader{strings.NewReader("hello"), &request{}, semaphore.NewWeighted(memorySize), time.Now().Add(timeout)})
+		_, err := io.ReadAll(documentReader{
+			strings.NewReader("hello"), &request{}, semaphore.NewWeighted(memorySize), time.Now().Add(timeout),
+		})
 		return model.CodeOf(err)
 	}
 	require.Empty(t, readHello(5, time.Hour))

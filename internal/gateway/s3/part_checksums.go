@@ -49,7 +49,8 @@ func (h *Handler) fillPartChecksums(r *request, parts []model.Part, algorithm mo
 func (h *Handler) computePartChecksum(
 	ctx context.Context, part *model.Part, algorithm model.ChecksumAlgorithm,
 ) (model.Checksum, error) {
-	reader, err := h.objects.OpenReader(ctx, &model.Object{Size: part.Size, Blobs: part.Blobs, Seals: part.Seals}, 0, part.Size)
+	reader, err := h.objects.OpenReader(ctx,
+		&model.Object{Size: part.Size, Blobs: part.Blobs, Seals: part.Seals}, 0, part.Size)
 	if err != nil {
 		return model.Checksum{}, err
 	}

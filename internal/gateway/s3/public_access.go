@@ -52,7 +52,8 @@ func (r *request) addOwnership(documents map[model.DocumentKind][]byte, ownershi
 	case ownership == "ObjectWriter" || ownership == "BucketOwnerPreferred":
 	case ownership != model.BucketOwnerEnforced:
 		return model.Errorf(model.CodeInvalidArgument,
-			"the object ownership must be BucketOwnerEnforced, BucketOwnerPreferred or ObjectWriter, not %.64q", ownership)
+			"the object ownership must be BucketOwnerEnforced, BucketOwnerPreferred or ObjectWriter, not %.64q",
+			ownership)
 	default:
 		if err := r.requireFormat2(ownership); err != nil {
 			return err

@@ -83,7 +83,8 @@ func (r *request) parseTarget(domains domainList) (err error) {
 			return newNoSuchBucketError(r.bucketName)
 		}
 	}
-	if err = validateKey(r.key); err != nil {
+	err = validateKey(r.key)
+	if err != nil {
 		return err
 	}
 	r.query, err = sigv4.ParseQuery(r.URL.RawQuery)
@@ -92,7 +93,8 @@ func (r *request) parseTarget(domains domainList) (err error) {
 
 func validateKey(key string) error {
 	if len(key) > model.MaxKeySize {
-		return model.Errorf(apierror.KeyTooLong, "the key has %d bytes, and the limit is %d", len(key), model.MaxKeySize)
+		return model.Errorf(apierror.KeyTooLong,
+			"the key has %d bytes, and the limit is %d", len(key), model.MaxKeySize)
 	}
 	if !utf8.ValidString(key) {
 		return model.Errorf(apierror.InvalidURI, "the key %.200q is not valid UTF-8", key)
@@ -203,7 +205,8 @@ func parseCount(name, text string, defaultCount, limit int) (int, error) {
 	}
 	count, err := strconv.ParseUint(text, 10, 31)
 	if err != nil {
-		return 0, model.Errorf(model.CodeInvalidArgument, "%s must be a non-negative 32-bit integer, not %.64q", name, text)
+		return 0, model.Errorf(model.CodeInvalidArgument,
+			"%s must be a non-negative 32-bit integer, not %.64q", name, text)
 	}
 	return min(int(count), limit), nil
 }
@@ -233,5 +236,6 @@ func isForwardedFromTLS(header http.Header) bool {
 		return strings.NewReplacer(`"`, "", " ", "").Replace(hop)
 	}
 	return getFirstHop("X-Forwarded-Proto") == "https" || getFirstHop("X-Forwarded-Scheme") == "https" ||
-		getFirstHop("X-Forwarded-Ssl") == "on" || slices.Contains(strings.Split(getFirstHop("Forwarded"), ";"), "proto=https")
+		getFirstHop("X-Forwarded-Ssl") == "on" ||
+		slices.Contains(strings.Split(getFirstHop("Forwarded"), ";"), "proto=https")
 }

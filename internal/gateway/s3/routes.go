@@ -43,7 +43,8 @@ type operationTable map[route]*operation
 
 func newOperationTable() operationTable {
 	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
-	reader, writer, owner := requireRight(model.RightRead), requireRight(model.RightWrite), requireRight(model.RightOwner)
+	reader, writer := requireRight(model.RightRead), requireRight(model.RightWrite)
+	owner := requireRight(model.RightOwner)
 	// Clients probe a bucket and resume their uploads whichever right they hold.
 	const anyRight = model.RightRead | model.RightWrite
 	lister := requireListRight(model.RightRead, policy.ListBucket)
@@ -64,15 +65,18 @@ func newOperationTable() operationTable {
 			parameters: listing("max-keys", "marker")},
 		{bucketLevel, get, "list-type"}: {name: "ListObjectsV2", authorize: lister, serve: (*Handler).listObjectsV2,
 			parameters: listing("max-keys", "continuation-token", "start-after", "fetch-owner")},
-		{bucketLevel, get, "versions"}: {name: "ListObjectVersions", authorize: requireListRight(model.RightRead, policy.NoAction),
-			serve: (*Handler).listVersions, parameters: listing("max-keys", "key-marker", "version-id-marker")},
-		{bucketLevel, get, "uploads"}: {name: "ListMultipartUploads", authorize: requireListRight(anyRight, policy.NoAction),
-			serve: (*Handler).listUploads, parameters: listing("max-uploads", "key-marker", "upload-id-marker")},
+		{bucketLevel, get, "versions"}: {name: "ListObjectVersions",
+			authorize: requireListRight(model.RightRead, policy.NoAction),
+			serve:     (*Handler).listVersions, parameters: listing("max-keys", "key-marker", "version-id-marker")},
+		{bucketLevel, get, "uploads"}: {name: "ListMultipartUploads",
+			authorize: requireListRight(anyRight, policy.NoAction),
+			serve:     (*Handler).listUploads, parameters: listing("max-uploads", "key-marker", "upload-id-marker")},
 		{bucketLevel, post, "delete"}: {name: "DeleteObjects", authorize: requireDeleteRight,
 			serve: (*Handler).deleteObjects},
 
-		{bucketLevel, get, "location"}: {name: "GetBucketLocation", authorize: requireMembership(policy.GetBucketLocation),
-			serve: (*Handler).getLocation},
+		{bucketLevel, get, "location"}: {name: "GetBucketLocation",
+			authorize: requireMembership(policy.GetBucketLocation),
+			serve:     (*Handler).getLocation},
 		{bucketLevel, get, "versioning"}: {name: "GetBucketVersioning", authorize: requireMembership(policy.NoAction),
 			serve: (*Handler).getVersioning},
 		{bucketLevel, put, "versioning"}: {name: "PutBucketVersioning", authorize: owner,
@@ -190,7 +194,8 @@ func (t operationTable) findOperation(r *request) (*operation, error) {
 		return nil, apierror.Unsupported("the IAM or STS API")
 	}
 	if found == nil {
-		return nil, model.Errorf(model.CodeMethodNotAllowed, "the method %.16s is not allowed on this resource", r.Method)
+		return nil, model.Errorf(model.CodeMethodNotAllowed,
+			"the method %.16s is not allowed on this resource", r.Method)
 	}
 	return found, nil
 }
@@ -206,7 +211,8 @@ func isProtocolParameter(name string) bool {
 
 func isObjectSubresource(name string) bool {
 	switch name {
-	case "acl", "attributes", "encryption", "legal-hold", "restore", "retention", "select", "tagging", "torrent", "uploadId", "uploads":
+	case "acl", "attributes", "encryption", "legal-hold", "restore",
+		"retention", "select", "tagging", "torrent", "uploadId", "uploads":
 		return true
 	}
 	return strings.HasPrefix(name, "annotation")

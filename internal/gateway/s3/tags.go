@@ -64,7 +64,8 @@ func normalizeTags(tags []model.Pair, maxCount int) ([]model.Pair, error) {
 	}
 	slices.SortFunc(tags, comparePairNames)
 	for index, tag := range tags {
-		if tag.Name == "" || !isValidTagText(tag.Name, maxTagKeyLength) || !isValidTagText(tag.Value, maxTagValueLength) {
+		if tag.Name == "" || !isValidTagText(tag.Name, maxTagKeyLength) ||
+			!isValidTagText(tag.Value, maxTagValueLength) {
 			return nil, model.Errorf(apierror.InvalidTag,
 				"the tag %.64q needs a key of 1 to %d and a value of at most %d printable characters", tag.Name,
 				maxTagKeyLength, maxTagValueLength)
@@ -77,7 +78,8 @@ func normalizeTags(tags []model.Pair, maxCount int) ([]model.Pair, error) {
 }
 
 func isValidTagText(text string, maxLength int) bool {
-	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
+	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength &&
+		!strings.ContainsFunc(text, unicode.IsControl)
 }
 
 func buildTagDocument(tags []model.Pair) *xmldoc.Builder {

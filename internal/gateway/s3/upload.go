@@ -17,16 +17,19 @@ import (
 // putObject serves PutObject and CopyObject.
 func (h *Handler) putObject(r *request) (err error) {
 	put := objects.PutRequest{Requester: r.requester, Bucket: r.bucket, Key: r.key}
-	if put.Attributes, err = h.parseAttributes(r.bucket, r.Header); err != nil {
+	put.Attributes, err = h.parseAttributes(r.bucket, r.Header)
+	if err != nil {
 		return err
 	}
-	if put.Condition, err = r.parseWriteCondition(); err != nil {
+	put.Condition, err = r.parseWriteCondition()
+	if err != nil {
 		return err
 	}
 	if r.isCopy() {
 		return h.copyObject(r, put)
 	}
-	if put.Payload, err = r.openObjectPayload(); err != nil {
+	put.Payload, err = r.openObjectPayload()
+	if err != nil {
 		return err
 	}
 	put.Payload.Authorize = r.confirmConfig
@@ -73,7 +76,8 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.key, err = form.GetKey(); err != nil {
+	r.key, err = form.GetKey()
+	if err != nil {
 		return err
 	}
 	if err := validateKey(r.key); err != nil {
@@ -99,7 +103,8 @@ func (h *Handler) postObject(r *request) error {
 }
 
 func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {
-	if r.signature, err = sigv4.ParseForm(form.Fields); err != nil {
+	r.signature, err = sigv4.ParseForm(form.Fields)
+	if err != nil {
 		return err
 	}
 	if r.signature == nil {
@@ -138,11 +143,13 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 		return put, err
 	}
 	put.Requester, put.Bucket, put.Key = r.requester, r.bucket, r.key
-	if put.Attributes, err = h.parseAttributes(r.bucket, header); err != nil {
+	put.Attributes, err = h.parseAttributes(r.bucket, header)
+	if err != nil {
 		return put, err
 	}
 	if document, hasTags := form.Fields["tagging"]; hasTags {
-		if put.Attributes.Tags, err = parseTagDocument([]byte(document), maxObjectTagCount); err != nil {
+		put.Attributes.Tags, err = parseTagDocument([]byte(document), maxObjectTagCount)
+		if err != nil {
 			return put, err
 		}
 	}

@@ -88,7 +88,8 @@ func NewBody(request *http.Request, signature *Signature) (*Body, error) {
 	if text := request.Header.Get("X-Amz-Decoded-Content-Length"); text != "" {
 		size, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
-			return nil, model.Errorf(model.CodeInvalidArgument, "x-amz-decoded-content-length must be a number of bytes.")
+			return nil, model.Errorf(model.CodeInvalidArgument,
+				"x-amz-decoded-content-length must be a number of bytes.")
 		}
 		body.Size = int64(size)
 	}
@@ -101,9 +102,10 @@ func announcesChunks(request *http.Request) bool {
 	if decodedLength != nil && decodedLength[0] != strconv.FormatInt(request.ContentLength, 10) {
 		return true
 	}
-	return request.ContentLength != 0 && slices.ContainsFunc(request.Header["Content-Encoding"], func(encodings string) bool {
-		return strings.Contains(strings.ToLower(encodings), "aws-chunked")
-	})
+	return request.ContentLength != 0 &&
+		slices.ContainsFunc(request.Header["Content-Encoding"], func(encodings string) bool {
+			return strings.Contains(strings.ToLower(encodings), "aws-chunked")
+		})
 }
 
 // GetTrailer returns the value of the trailer TrailerName, after Read has returned io.EOF.
@@ -125,7 +127,8 @@ func (b *Body) Read(buffer []byte) (int, error) {
 	}
 	switch {
 	case b.Size >= 0 && b.readSize > b.Size:
-		count, b.err = 0, model.Errorf(model.CodeIncompleteBody, "The body is longer than the declared %d bytes.", b.Size)
+		count, b.err = 0, model.Errorf(model.CodeIncompleteBody,
+			"The body is longer than the declared %d bytes.", b.Size)
 	case err == io.EOF:
 		b.err = b.verifyEnd()
 	case err != nil:
@@ -140,7 +143,8 @@ func (b *Body) verifyEnd() error {
 		return model.Errorf(model.CodeIncompleteBody, "The body has %d of the declared %d bytes.", b.readSize, b.Size)
 	}
 	if b.hash != nil && !bytes.Equal(b.hash.Sum(nil), b.expectedDigest) {
-		return model.Errorf(CodeContentSHA256Mismatch, "The SHA-256 digest of the body differs from x-amz-content-sha256.")
+		return model.Errorf(CodeContentSHA256Mismatch,
+			"The SHA-256 digest of the body differs from x-amz-content-sha256.")
 	}
 	return io.EOF
 }

@@ -42,7 +42,9 @@ type chunkReader struct {
 }
 
 func newChunkReader(source io.Reader, signature *Signature, trailerName string) *chunkReader {
-	reader := &chunkReader{source: bufio.NewReaderSize(source, maxLineSize), signature: signature, trailerName: trailerName}
+	reader := &chunkReader{
+		source: bufio.NewReaderSize(source, maxLineSize), signature: signature, trailerName: trailerName,
+	}
 	if signature != nil {
 		reader.hash, reader.previousSignature = sha256.New(), signature.value
 	}
@@ -85,7 +87,8 @@ func (r *chunkReader) advanceChunk() error {
 		return err
 	}
 	sizeText, extension, _ := strings.Cut(line, ";")
-	if r.remainingSize, err = strconv.ParseUint(sizeText, 16, 63); err != nil {
+	r.remainingSize, err = strconv.ParseUint(sizeText, 16, 63)
+	if err != nil {
 		return model.Errorf(model.CodeIncompleteBody, "The chunk size %.32q is not a hexadecimal number.", sizeText)
 	}
 	r.chunkSignature, r.hasOpenChunk = strings.TrimPrefix(extension, "chunk-signature="), true
@@ -163,7 +166,8 @@ func (r *chunkReader) verifyTrailer(trailerSignature string) error {
 func (r *chunkReader) readLine() (string, error) {
 	line, err := r.source.ReadSlice('\n')
 	if errors.Is(err, bufio.ErrBufferFull) {
-		return "", model.Errorf(model.CodeIncompleteBody, "A chunk header or trailer is longer than %d bytes.", maxLineSize)
+		return "", model.Errorf(model.CodeIncompleteBody,
+			"A chunk header or trailer is longer than %d bytes.", maxLineSize)
 	}
 	return strings.TrimRight(string(line), "\r\n"), err
 }

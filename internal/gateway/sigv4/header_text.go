@@ -41,5 +41,7 @@ func decodeLatin1(value string) string {
 
 // hasSeveralForms reports whether value has a tab or a byte outside ASCII, on which the forms disagree.
 func hasSeveralForms(value string) bool {
-	return strings.ContainsFunc(value, func(character rune) bool { return character == '\t' || character >= utf8.RuneSelf })
+	return strings.ContainsFunc(value, func(character rune) bool {
+		return character == '\t' || character >= utf8.RuneSelf
+	})
 }

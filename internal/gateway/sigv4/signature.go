@@ -209,7 +209,8 @@ func (s *Signature) parsePresignedV4() error {
 	}
 	s.timestamp = s.query.GetValue("X-Amz-Date")
 	var err error
-	if s.signedAt, err = parseTimestamp(s.timestamp); err != nil {
+	s.signedAt, err = parseTimestamp(s.timestamp)
+	if err != nil {
 		return model.Errorf(code, "X-Amz-Date must have the format yyyyMMddTHHmmssZ.")
 	}
 	seconds, err := strconv.ParseInt(s.query.GetValue("X-Amz-Expires"), 10, 32)
@@ -233,7 +234,8 @@ func (s *Signature) parseCredential(credential string, code model.Code) error {
 		return model.Errorf(code, "The credential must have the format ACCESS_KEY_ID/yyyyMMdd/REGION%s.", scopeSuffix)
 	}
 	if !strings.HasPrefix(s.timestamp, s.scope[:dateLength]) {
-		return model.Errorf(code, "The credential's date %q differs from the date of the request.", s.scope[:dateLength])
+		return model.Errorf(code,
+			"The credential's date %q differs from the date of the request.", s.scope[:dateLength])
 	}
 	return nil
 }
@@ -251,7 +253,8 @@ func checkAlgorithm(algorithm string, code model.Code) error {
 func (s *Signature) checkTime(now time.Time) error {
 	switch {
 	case !s.IsPresigned && now.Sub(s.signedAt).Abs() > maxClockSkew:
-		return model.Errorf(CodeRequestTimeTooSkewed, "The request time %s differs from the server time %s by more than %s.",
+		return model.Errorf(CodeRequestTimeTooSkewed,
+			"The request time %s differs from the server time %s by more than %s.",
 			s.timestamp, now.UTC().Format(timestampLayout), maxClockSkew)
 	case s.IsPresigned && now.After(s.expiresAt):
 		return model.Errorf(CodeAccessDenied, "Request has expired.")

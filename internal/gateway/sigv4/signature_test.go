@@ -50,11 +50,13 @@ func signWithSDK(t require.TestingT, target, payloadHash string, header http.Hea
 	signer := awssigner.NewSigner(func(options *awssigner.SignerOptions) { options.DisableURIPathEscaping = true })
 	credentials := aws.Credentials{AccessKeyID: exampleKeyID, SecretAccessKey: exampleSecret}
 	if !presigns {
-		require.NoError(t, signer.SignHTTP(request.Context(), credentials, request, payloadHash, "s3", "eu-north-1", getExampleTime()))
+		require.NoError(t,
+			signer.SignHTTP(request.Context(), credentials, request, payloadHash, "s3", "eu-north-1", getExampleTime()))
 		return transmitRequest(t, request)
 	}
 	request.URL.RawQuery += "&X-Amz-Expires=60"
-	signedURL, _, err := signer.PresignHTTP(request.Context(), credentials, request, payloadHash, "s3", "eu-north-1", getExampleTime())
+	signedURL, _, err := signer.PresignHTTP(request.Context(), credentials,
+		request, payloadHash, "s3", "eu-north-1", getExampleTime())
 	require.NoError(t, err)
 	request.URL, err = url.Parse(signedURL)
 	require.NoError(t, err)
@@ -95,11 +97,15 @@ func TestRefusesChangedRequests(t *testing.T) {
 		change   func(*http.Request)
 		expected model.Code
 	}{
-		"method":          {func(r *http.Request) { r.Method = http.MethodDelete }, CodeSignatureDoesNotMatch},
-		"key":             {func(r *http.Request) { r.URL.Path, r.RequestURI = "/bucket/other", "/bucket/other" }, CodeSignatureDoesNotMatch},
-		"query":           {func(r *http.Request) { r.URL.RawQuery += "&acl;x" }, CodeSignatureDoesNotMatch},
-		"host":            {func(r *http.Request) { r.Host = "localhost:9001" }, CodeSignatureDoesNotMatch},
-		"signed header":   {func(r *http.Request) { r.Header.Set("Content-Type", "text/html") }, CodeSignatureDoesNotMatch},
+		"method": {func(r *http.Request) { r.Method = http.MethodDelete }, CodeSignatureDoesNotMatch},
+		"key": {func(r *http.Request) {
+			r.URL.Path, r.RequestURI = "/bucket/other", "/bucket/other"
+		}, CodeSignatureDoesNotMatch},
+		"query": {func(r *http.Request) { r.URL.RawQuery += "&acl;x" }, CodeSignatureDoesNotMatch},
+		"host":  {func(r *http.Request) { r.Host = "localhost:9001" }, CodeSignatureDoesNotMatch},
+		"signed header": {func(r *http.Request) {
+			r.Header.Set("Content-Type", "text/html")
+		}, CodeSignatureDoesNotMatch},
 		"unsigned header": {func(r *http.Request) { r.Header.Set("X-Amz-Acl", "public-read") }, CodeAccessDenied},
 		"second method":   {func(r *http.Request) { r.URL.RawQuery += "&Signature=x" }, model.CodeInvalidArgument},
 	}
@@ -127,14 +133,17 @@ func TestChecksTheTime(t *testing.T) {
 		{true, time.Minute + time.Second, CodeAccessDenied},
 		{true, -20 * time.Minute, CodeAccessDenied},
 	} {
-		request := signWithSDK(t, "/bucket/key", unsignedPayload, http.Header{contentSHA256Header: {unsignedPayload}}, testCase.presigns)
+		request := signWithSDK(t, "/bucket/key", unsignedPayload,
+			http.Header{contentSHA256Header: {unsignedPayload}}, testCase.presigns)
 		_, _, err := verifyAndRead(request, "", getExampleTime().Add(testCase.age))
 		assert.Equal(t, testCase.expected, model.CodeOf(err), "%+v", testCase)
 	}
 }
 
 func TestVerifiesThePayloadHash(t *testing.T) {
-	for payloadHash, expected := range map[string]model.Code{helloSHA256: "", emptySHA256: CodeContentSHA256Mismatch, "abc": model.CodeInvalidArgument} {
+	for payloadHash, expected := range map[string]model.Code{
+		helloSHA256: "", emptySHA256: CodeContentSHA256Mismatch, "abc": model.CodeInvalidArgument,
+	} {
 		request := signWithSDK(t, "/bucket/key", payloadHash, http.Header{contentSHA256Header: {payloadHash}}, false)
 		_, _, err := verifyAndRead(request, "", getExampleTime())
 		assert.Equal(t, expected, model.CodeOf(err), payloadHash)
@@ -142,27 +151,32 @@ func TestVerifiesThePayloadHash(t *testing.T) {
 }
 
 func TestAcceptsAnUndeclaredPayloadHashAsCurlSignsIt(t *testing.T) {
-	payload, _, err := verifyAndRead(signWithSDK(t, "/bucket/key", helloSHA256, http.Header{}, false), "", getExampleTime())
+	payload, _, err := verifyAndRead(signWithSDK(t, "/bucket/key", helloSHA256, http.Header{}, false),
+		"", getExampleTime())
 	require.NoError(t, err)
 	assert.Equal(t, "hello", payload)
 	for _, length := range []int64{5, -1} {
 		request := signWithSDK(t, "/bucket/key", emptySHA256, http.Header{}, false)
 		request.ContentLength = length
 		_, _, err = verifyAndRead(request, "", getExampleTime())
-		assert.Equal(t, CodeSignatureDoesNotMatch, model.CodeOf(err), "a signature over no body, and Content-Length %d", length)
+		assert.Equal(t, CodeSignatureDoesNotMatch, model.CodeOf(err),
+			"a signature over no body, and Content-Length %d", length)
 	}
 	request := signWithSDK(t, "/bucket/key", helloSHA256, http.Header{}, false)
 	request.Body = io.NopCloser(strings.NewReader("jello"))
 	signature, err := ParseRequest(request)
 	require.NoError(t, err)
-	assert.Equal(t, CodeSignatureDoesNotMatch, model.CodeOf(NewVerifier().Verify(request, signature, exampleSecret, "", getExampleTime())))
+	assert.Equal(t, CodeSignatureDoesNotMatch,
+		model.CodeOf(NewVerifier().Verify(request, signature, exampleSecret, "", getExampleTime())))
 }
 
 func TestVerifiesVersion2Examples(t *testing.T) {
 	const (
-		byHeader = "GET /photos/puppy.jpg HTTP/1.1\r\nHost: johnsmith.s3.amazonaws.com\r\nDate: Tue, 27 Mar 2007 19:36:42 +0000\r\n" +
+		byHeader = "GET /photos/puppy.jpg HTTP/1.1\r\nHost: johnsmith.s3.amazonaws.com\r\nDate: Tue, 27 Mar 2007 " +
+			"19:36:42 +0000\r\n" +
 			"Authorization: AWS " + exampleKeyID + ":bWq2s1WEIj+Ydj0vQ697zp+IXMU=\r\n\r\n"
-		byURL = "GET /photos/puppy.jpg?AWSAccessKeyId=" + exampleKeyID + "&Signature=NpgCjnDzrM%2BWFzoENXmpNDUsSn8%3D&Expires=1175139620 HTTP/1.1\r\n" +
+		byURL = "GET /photos/puppy.jpg?AWSAccessKeyId=" + exampleKeyID +
+			"&Signature=NpgCjnDzrM%2BWFzoENXmpNDUsSn8%3D&Expires=1175139620 HTTP/1.1\r\n" +
 			"Host: johnsmith.s3.amazonaws.com\r\n\r\n"
 	)
 	now := time.Date(2007, time.March, 27, 19, 40, 0, 0, time.UTC)
@@ -185,15 +199,17 @@ func TestVerifiesPolicySignatures(t *testing.T) {
 	for _, fields := range []map[string]string{
 		{"awsaccesskeyid": exampleKeyID, "signature": "4QWH4O9CWtowYUW+X4P2gZ/6fNc="},
 		{
-			"x-amz-algorithm": algorithmV4, "x-amz-date": "20130524T000000Z", "x-amz-credential": exampleKeyID + "/20130524/us-east-1/s3/aws4_request",
-			"x-amz-signature": "8cc20de44575f07f263ba70fcbe56cf2e1ac19605e95c4f59e3cf08a4470f402",
+			"x-amz-algorithm": algorithmV4, "x-amz-date": "20130524T000000Z",
+			"x-amz-credential": exampleKeyID + "/20130524/us-east-1/s3/aws4_request",
+			"x-amz-signature":  "8cc20de44575f07f263ba70fcbe56cf2e1ac19605e95c4f59e3cf08a4470f402",
 		},
 	} {
 		signature, err := ParseForm(fields)
 		require.NoError(t, err)
 		assert.Equal(t, exampleKeyID, signature.AccessKeyID)
 		assert.NoError(t, NewVerifier().VerifyPolicy(signature, exampleSecret, "e30="))
-		assert.Equal(t, CodeSignatureDoesNotMatch, model.CodeOf(NewVerifier().VerifyPolicy(signature, exampleSecret, "e31=")))
+		assert.Equal(t, CodeSignatureDoesNotMatch,
+			model.CodeOf(NewVerifier().VerifyPolicy(signature, exampleSecret, "e31=")))
 	}
 	_, err := ParseForm(map[string]string{"awsaccesskeyid": exampleKeyID})
 	assert.Equal(t, model.CodeInvalidArgument, model.CodeOf(err), "an incomplete signature is not anonymous")
@@ -203,7 +219,8 @@ func FuzzParseAndVerify(f *testing.F) {
 	scope := exampleKeyID + "/20130524/us-east-1/s3/aws4_request"
 	f.Add("AWS4-HMAC-SHA256 Credential="+scope+",SignedHeaders=host;x-amz-date,Signature=00", "uploads&a=b")
 	f.Add("AWS key:c2lnbmF0dXJl", "acl&x-amz-meta-a=b")
-	f.Add("", "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential="+scope+"&X-Amz-Date=20130524T000000Z&X-Amz-Expires=9&X-Amz-SignedHeaders=host&X-Amz-Signature=0")
+	f.Add("", "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential="+scope+
+		"&X-Amz-Date=20130524T000000Z&X-Amz-Expires=9&X-Amz-SignedHeaders=host&X-Amz-Signature=0")
 	f.Add("", "AWSAccessKeyId=a&Signature=b&Expires=9999999999")
 	verifier := NewVerifier()
 	f.Fuzz(func(t *testing.T, authorization, query string) {
@@ -226,7 +243,8 @@ func FuzzParseAndVerify(f *testing.F) {
 }
 
 func BenchmarkParseAndVerify(b *testing.B) {
-	request := signWithSDK(b, "/bucket/users/42/photo.jpg", unsignedPayload, http.Header{contentSHA256Header: {unsignedPayload}}, false)
+	request := signWithSDK(b, "/bucket/users/42/photo.jpg", unsignedPayload,
+		http.Header{contentSHA256Header: {unsignedPayload}}, false)
 	verifier := NewVerifier()
 	b.ReportAllocs()
 	for b.Loop() {
@@ -238,7 +256,9 @@ func BenchmarkParseAndVerify(b *testing.B) {
 }
 
 func FuzzTimestampAgreesWithParse(f *testing.F) {
-	for _, text := range []string{"20270108T091400Z", "20270229T000000Z", "20270108T240000Z", "20270108t091400z", "20270108T91400.Z", ""} {
+	for _, text := range []string{
+		"20270108T091400Z", "20270229T000000Z", "20270108T240000Z", "20270108t091400z", "20270108T91400.Z", "",
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -69,15 +69,17 @@ func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, h
 		// --data-binary, and the hash of the empty string otherwise, even with --upload-file.
 		if key.matchesRequest(request, signature, emptySHA256) {
 			if request.ContentLength != 0 {
-				return model.Errorf(CodeSignatureDoesNotMatch, "The signature covers an empty body, but the request has one. "+
-					"Send x-amz-content-sha256 with the digest of the body or %s. "+
-					"With curl 7, use --data-binary.", unsignedPayload)
+				return model.Errorf(CodeSignatureDoesNotMatch,
+					"The signature covers an empty body, but the request has one. "+
+						"Send x-amz-content-sha256 with the digest of the body or %s. "+
+						"With curl 7, use --data-binary.", unsignedPayload)
 			}
 			signature.key = key
 			return nil
 		}
 		var err error
-		if payloadHash, err = v.bufferAndHashBody(request); err != nil {
+		payloadHash, err = v.bufferAndHashBody(request)
+		if err != nil {
 			return err
 		}
 	}
@@ -102,7 +104,8 @@ func (v *Verifier) VerifyPolicy(signature *Signature, secret, policy string) err
 
 func newMismatchError(subject string) error {
 	return model.Errorf(CodeSignatureDoesNotMatch,
-		"The %s signature differs from the calculated one. Check the secret access key and the signing method.", subject)
+		"The %s signature differs from the calculated one. Check the secret access key and the signing method.",
+		subject)
 }
 
 func (v *Verifier) getSigningKey(secret, scope string) *signingKey {

@@ -29,7 +29,8 @@ func (s *Signature) parsePresignedV2() error {
 	s.AccessKeyID, s.value = s.query.GetValue("AWSAccessKeyId"), s.query.GetValue("Signature")
 	seconds, err := strconv.ParseInt(s.query.GetValue("Expires"), 10, 48)
 	if err != nil || s.AccessKeyID == "" || s.value == "" {
-		return model.Errorf(CodeAccessDenied, "A presigned URL must have AWSAccessKeyId, Signature and a numeric Expires.")
+		return model.Errorf(CodeAccessDenied,
+			"A presigned URL must have AWSAccessKeyId, Signature and a numeric Expires.")
 	}
 	s.expiresAt = time.Unix(seconds, 0)
 	return nil

@@ -88,22 +88,27 @@ func (k *signingKey) matchesRequest(request *http.Request, signature *Signature,
 	return !signature.IsPresigned && raw.query != canonical.query && k.matchesAnyHeaderForm(request, signature, raw)
 }
 
-func (k *signingKey) matchesAnyHeaderForm(request *http.Request, signature *Signature, canonical canonicalRequest) bool {
+func (k *signingKey) matchesAnyHeaderForm(
+	request *http.Request, signature *Signature, canonical canonicalRequest,
+) bool {
 	if k.matchesCanonicalRequest(request, signature, canonical) {
 		return true
 	}
 	for _, values := range request.Header {
 		if slices.ContainsFunc(values, hasSeveralForms) {
-			return slices.ContainsFunc([]headerForm{reduceWhitespace, reduceLatin1Whitespace}, func(form headerForm) bool {
-				canonical.form = form
-				return k.matchesCanonicalRequest(request, signature, canonical)
-			})
+			return slices.ContainsFunc([]headerForm{reduceWhitespace, reduceLatin1Whitespace},
+				func(form headerForm) bool {
+					canonical.form = form
+					return k.matchesCanonicalRequest(request, signature, canonical)
+				})
 		}
 	}
 	return false
 }
 
-func (k *signingKey) matchesCanonicalRequest(request *http.Request, signature *Signature, canonical canonicalRequest) bool {
+func (k *signingKey) matchesCanonicalRequest(
+	request *http.Request, signature *Signature, canonical canonicalRequest,
+) bool {
 	signer := k.signers.Get().(*signer)
 	message := appendLines(signer.message[:0], request.Method, canonical.path, canonical.query)
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {

@@ -81,7 +81,8 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			state:       *x.state.Load(),
 			applyCaches: x.applyCaches,
 			rowReader: rowReader{
-				createIterator: writes.NewIter, isMutable: true, historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan,
+				createIterator: writes.NewIter, isMutable: true,
+				historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan,
 			},
 			openedUsage:    map[model.BucketID]*indexquery.Usage{},
 			writes:         writes,
@@ -140,14 +141,15 @@ func (t *transaction) applyProposal(index model.LogIndex, decoded *decodedBatch)
 	batch := &decoded.Batch
 	switch {
 	case decoded.err != nil:
-		return encodeRefusal(model.CodeInvalidRequest, "the proposal is no batch: %v", decoded.err)
+		return encodeRefusal(model.CodeInvalidRequest, "cannot decode the proposal as a batch: %v", decoded.err)
 	case batch.Version > indexcmd.BatchVersion:
 		// Refusing it would make this member diverge from those that understand it.
 		t.recordError(fmt.Errorf("log index %d has batch version %d, expected at most %d: upgrade this member",
 			index, batch.Version, indexcmd.BatchVersion))
 		return nil
 	case batch.Version != indexcmd.BatchVersion:
-		return encodeRefusal(model.CodeInvalidRequest, "batch version is %d, expected %d", batch.Version, indexcmd.BatchVersion)
+		return encodeRefusal(model.CodeInvalidRequest,
+			"batch version is %d, expected %d", batch.Version, indexcmd.BatchVersion)
 	case t.Cluster == 0:
 		return t.applyFirstBatch(index, batch)
 	case batch.Cluster != t.Cluster || batch.Lineage != t.Lineage:

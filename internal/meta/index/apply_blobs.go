@@ -40,7 +40,8 @@ func (t *transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Place
 		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d",
 			blob.ID, generation, t.getFloor(), t.Generation)
 	}
-	if t.newBlobs.mayContain(blob.ID) && !t.absentBlobs[blob.ID] && t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil {
+	if t.newBlobs.mayContain(blob.ID) && !t.absentBlobs[blob.ID] &&
+		t.get(encodeBlobKey(t.locateBlob(blob.ID), blob.ID)) != nil {
 		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
 	}
 	return t.placementMap.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
@@ -146,7 +147,8 @@ func (s *state) readPurgeableRow(rows *rowReader) *pendingDeletionRow {
 		return nil
 	}
 	row := decodeRecord[pendingDeletionRow](rows, rows.get(tablePendingDeletion.encodeNumber(s.PendingDeletionHead)))
-	if row == nil || row.Generation >= s.getFloor() || s.Uptime-row.Uptime < s.Settings.GCGrace+s.getGenerationInterval() {
+	if row == nil || row.Generation >= s.getFloor() ||
+		s.Uptime-row.Uptime < s.Settings.GCGrace+s.getGenerationInterval() {
 		return nil
 	}
 	return row

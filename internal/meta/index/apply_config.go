@@ -41,7 +41,8 @@ func (t *transaction) storeBuckets() {
 
 func validateName(kind, name string) error {
 	if name == "" || len(name) > maxNameSize {
-		return model.Errorf(model.CodeInvalidArgument, "the %s has %d bytes, expected 1 to %d", kind, len(name), maxNameSize)
+		return model.Errorf(model.CodeInvalidArgument,
+			"the %s has %d bytes, expected 1 to %d", kind, len(name), maxNameSize)
 	}
 	return nil
 }
@@ -99,7 +100,8 @@ func (s *state) checkLifecycleSize(bucket *model.Bucket) error {
 	}
 	totalSize := size
 	for _, other := range s.bucketsByID {
-		if otherSize := len(other.Documents[model.DocumentLifecycle]); otherSize > maxDocumentSize && other != previous {
+		if otherSize := len(other.Documents[model.DocumentLifecycle]); otherSize > maxDocumentSize &&
+			other != previous {
 			totalSize += otherSize
 		}
 	}
@@ -166,7 +168,8 @@ func (t *transaction) deleteBucket(id model.BucketID) error {
 		return err
 	}
 	if t.hasVersions(id) {
-		return model.Errorf(model.CodeBucketNotEmpty, "bucket %q still has objects, versions or delete markers", bucket.Name)
+		return model.Errorf(model.CodeBucketNotEmpty,
+			"bucket %q still has objects, versions or delete markers", bucket.Name)
 	}
 	if err := t.checkUploadsUnchanged(uploadScope{bucket: id}); err != nil {
 		return err
@@ -190,7 +193,8 @@ func (t *transaction) createAccessKey(key model.AccessKey) error {
 		return model.Errorf(model.CodeInvalidArgument, "access key %q already exists", key.ID)
 	}
 	if len(t.accessKeys) >= maxAccessKeyCount {
-		return model.Errorf(model.CodeInvalidRequest, "the cluster has %d access keys, which is the limit", maxAccessKeyCount)
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster has %d access keys, which is the limit", maxAccessKeyCount)
 	}
 	key.CreatedAt = t.batch.time
 	t.editConfig()

@@ -86,7 +86,8 @@ func (t *transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 
 func validateKey(key string) error {
 	if key == "" || len(key) > model.MaxKeySize {
-		return model.Errorf(model.CodeInvalidArgument, "the key has %d bytes, expected 1 to %d", len(key), model.MaxKeySize)
+		return model.Errorf(model.CodeInvalidArgument,
+			"the key has %d bytes, expected 1 to %d", len(key), model.MaxKeySize)
 	}
 	return nil
 }

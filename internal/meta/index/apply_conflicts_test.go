@@ -37,7 +37,8 @@ func TestDelayedCommandHasItsOwnKnownIndex(t *testing.T) {
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownIndex := f.GetState().Index
 	f.requireCommit(f.buildPut(bucket, "a"))
-	batch := f.buildBatch(buildDelete(bucket, "a", model.LatestVersion), f.buildPut(bucket, "b"), f.buildPut(bucket, "a"))
+	batch := f.buildBatch(buildDelete(bucket, "a", model.LatestVersion),
+		f.buildPut(bucket, "b"), f.buildPut(bucket, "a"))
 	batch.DelayedKnownIndexes = map[int]model.LogIndex{0: knownIndex, 1: knownIndex}
 	result := f.applyBatch(batch)
 	require.Equal(t, f.GetState().Index, result.Index)
@@ -51,7 +52,8 @@ func TestLateDeleteBucketConflictsWithRepeatedCreateBucket(t *testing.T) {
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownIndex := f.GetState().Index
 	f.commit(indexcmd.Command{CreateBucket: &model.Bucket{Name: "photos"}})
-	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, indexcmd.Command{DeleteBucket: &bucket}).Error))
+	require.Equal(t, model.CodeConflict,
+		getCode(f.commitKnowing(knownIndex, indexcmd.Command{DeleteBucket: &bucket}).Error))
 	require.Nil(t, f.commitKnowing(knownIndex, f.buildPut(bucket, "a")).Error, "uploads are unaffected")
 }
 

@@ -56,7 +56,8 @@ func (t *transaction) addDataKey(command *indexcmd.AddDataKey) error {
 	case existing != nil, command.IfFirst && len(known.keys) > 0:
 		return nil
 	case !isImport && len(known.keys) >= maxDataKeyCount:
-		return model.Errorf(model.CodeInvalidRequest, "the cluster has %d data keys, which is the limit", len(known.keys))
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster has %d data keys, which is the limit", len(known.keys))
 	}
 	if !isImport {
 		key.Sequence, key.CreatedAt = 1, t.batch.time
@@ -74,7 +75,8 @@ func (t *transaction) addDataKey(command *indexcmd.AddDataKey) error {
 func (s *state) checkSeals(seals model.Seals) error {
 	for _, seal := range seals {
 		if !seal.IsZero() && s.dataKeys.keysByID[seal.Key] == nil {
-			return model.Errorf(model.CodeUnavailable, "a blob is sealed with data key %s, which is not in the index", seal.Key)
+			return model.Errorf(model.CodeUnavailable,
+				"a blob is sealed with data key %s, which is not in the index", seal.Key)
 		}
 	}
 	return nil

@@ -15,7 +15,8 @@ func buildAddKey(key model.DataKey, ifFirst bool) indexcmd.Command {
 }
 
 func TestNewestDataKeySealsAndNoneIsReplaced(t *testing.T) {
-	newFixtureWithFormat(t, 1, model.Format1).requireRejection(model.CodeInvalidRequest, buildAddKey(model.GenerateDataKey(), true))
+	newFixtureWithFormat(t, 1, model.Format1).
+		requireRejection(model.CodeInvalidRequest, buildAddKey(model.GenerateDataKey(), true))
 
 	f := newFixture(t, 1)
 	first, second, imported := model.GenerateDataKey(), model.GenerateDataKey(), model.GenerateDataKey()
@@ -37,7 +38,9 @@ func TestManifestNeedsItsDataKeyInTheIndex(t *testing.T) {
 	f, key := newFixture(t, 1), model.GenerateDataKey()
 	put := f.buildPut(f.createBucket(model.Bucket{Name: "sealed"}), "key")
 	object := &put.PutObject.Object
-	object.Size, object.Blobs[0].Size, object.Seals = 100, 100+model.SealTagSize, model.Seals{{Key: key.ID, Salt: [16]byte{1}}}
+	object.Size, object.Blobs[0].Size, object.Seals = 100, 100+model.SealTagSize, model.Seals{
+		{Key: key.ID, Salt: [16]byte{1}},
+	}
 	f.requireRejection(model.CodeUnavailable, put)
 	f.requireCommit(buildAddKey(key, true))
 	f.requireCommit(put)

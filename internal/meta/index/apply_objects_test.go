@@ -11,11 +11,17 @@ import (
 
 func TestSelfCopyTakesTheTagsThatItsSourceHasAtCommit(t *testing.T) {
 	tags := []model.Pair{{Name: "state", Value: "new"}}
-	for name, versioning := range map[string]model.Versioning{"rewrite": model.VersioningOff, "new version": model.VersioningEnabled} {
+	for name, versioning := range map[string]model.Versioning{
+		"rewrite": model.VersioningOff, "new version": model.VersioningEnabled,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
-			target := indexcmd.ObjectKey{Bucket: f.createBucket(model.Bucket{Name: "photos", Versioning: versioning}), Key: "a"}
-			source := indexcmd.SelfCopy{Version: f.requireCommit(f.buildPut(target.Bucket, "a")).Version, KeepsTags: true}
+			target := indexcmd.ObjectKey{
+				Bucket: f.createBucket(model.Bucket{Name: "photos", Versioning: versioning}), Key: "a",
+			}
+			source := indexcmd.SelfCopy{
+				Version: f.requireCommit(f.buildPut(target.Bucket, "a")).Version, KeepsTags: true,
+			}
 			buildCopy := func() indexcmd.Command {
 				if versioning == model.VersioningOff {
 					return indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{Target: target, Source: source}}
@@ -24,7 +30,9 @@ func TestSelfCopyTakesTheTagsThatItsSourceHasAtCommit(t *testing.T) {
 				command.PutObject.Source = source
 				return command
 			}
-			f.requireCommit(indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: target, SetTags: true, Tags: tags}})
+			f.requireCommit(indexcmd.Command{
+				UpdateObject: &indexcmd.UpdateObject{Target: target, SetTags: true, Tags: tags},
+			})
 			f.requireCommit(buildCopy())
 			require.Equal(t, tags, f.resolveObject("photos", "a", model.LatestVersion).Attributes.Tags)
 

@@ -22,8 +22,9 @@ func (t *transaction) updateRecoverySettings(command *indexcmd.UpdateSettings, s
 		return nil
 	}
 	if settings.CollectionEnabled && t.Settings.NeedsSalvage(t.Lineage) && command.SalvagedLineage != t.Lineage {
-		return model.Errorf(model.CodeInvalidRequest, "the index was restored, and collection would delete the uploads that are newer "+
-			"than the backup; run `photostore salvage`, and then `photostore collection on` of this release")
+		return model.Errorf(model.CodeInvalidRequest,
+			"the index was restored, and collection would delete the uploads that are newer "+
+				"than the backup; run `photostore salvage`, and then `photostore collection on` of this release")
 	}
 	if settings.CollectionEnabled || t.Settings.CollectionEnabled {
 		settings.SalvagedLineage = t.Lineage

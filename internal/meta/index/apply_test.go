@@ -32,16 +32,21 @@ func TestLateMutationsConflict(t *testing.T) {
 			f.buildPut(bucket, "a"),
 			{UpdateObject: &indexcmd.UpdateObject{Target: target, IsPublic: new(true)}},
 			buildDelete(bucket, "a", model.LatestVersion),
-			{UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket, DocumentKind: model.DocumentPolicy, Document: []byte("{}")}},
+			{UpdateBucket: &indexcmd.UpdateBucket{
+				Bucket: bucket, DocumentKind: model.DocumentPolicy, Document: []byte("{}"),
+			}},
 		} {
 			knownIndex := f.GetState().Index
 			f.requireCommit(change)
 			for range 2 {
-				require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, f.buildPut(bucket, "a")).Error))
-				require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, buildDelete(bucket, "a", model.LatestVersion)).Error))
+				require.Equal(t, model.CodeConflict,
+					getCode(f.commitKnowing(knownIndex, f.buildPut(bucket, "a")).Error))
+				require.Equal(t, model.CodeConflict,
+					getCode(f.commitKnowing(knownIndex, buildDelete(bucket, "a", model.LatestVersion)).Error))
 				f.restart()
 			}
-			require.Equal(t, change.UpdateBucket != nil, f.commitKnowing(knownIndex, f.buildPut(bucket, "b")).Error != nil)
+			require.Equal(t, change.UpdateBucket != nil,
+				f.commitKnowing(knownIndex, f.buildPut(bucket, "b")).Error != nil)
 		}
 	}
 }
@@ -51,8 +56,11 @@ func TestLateMutationsCannotUndoAnUploadOrAPart(t *testing.T) {
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownIndex := f.GetState().Index
 	ref := indexcmd.UploadRef{Target: indexcmd.ObjectKey{Bucket: bucket, Key: "a"}}
-	ref.ID = f.requireCommit(indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: bucket, Upload: model.Upload{Key: "a"}}}).Upload
-	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, indexcmd.Command{DeleteBucket: &bucket}).Error))
+	ref.ID = f.requireCommit(indexcmd.Command{
+		CreateUpload: &indexcmd.CreateUpload{Bucket: bucket, Upload: model.Upload{Key: "a"}},
+	}).Upload
+	require.Equal(t, model.CodeConflict,
+		getCode(f.commitKnowing(knownIndex, indexcmd.Command{DeleteBucket: &bucket}).Error))
 
 	buildPart := func(number int) indexcmd.Command {
 		return indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: ref, Part: model.Part{Number: number}}}
@@ -91,7 +99,8 @@ func TestDeletedBucketStaysDeleted(t *testing.T) {
 	f.requireCommit(buildDelete(bucket, "a", model.LatestVersion))
 	f.requireCommit(indexcmd.Command{DeleteBucket: &bucket})
 
-	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, indexcmd.Command{CreateBucket: &model.Bucket{Name: "photos"}}).Error))
+	require.Equal(t, model.CodeConflict,
+		getCode(f.commitKnowing(knownIndex, indexcmd.Command{CreateBucket: &model.Bucket{Name: "photos"}}).Error))
 	require.NotEqual(t, bucket, f.createBucket(model.Bucket{Name: "photos"}))
 	f.requireRejection(model.CodeNoSuchBucket, f.buildPut(bucket, "a"))
 	f.requireRejection(model.CodeNoSuchBucket, f.buildPart(ref, 2))
@@ -114,12 +123,14 @@ func TestBatchIsAppliedOnce(t *testing.T) {
 	require.Equal(t, first, f.applyBatch(put))
 	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(delayed).Error), "an acknowledged sequence")
 	overrun := buildSessionBatch(2+resultSlotCount, 1, f.buildPut(bucket, "c"))
-	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(overrun).Error), "it would replace the result of sequence 2")
+	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(overrun).Error),
+		"it would replace the result of sequence 2")
 
 	f.passGracePeriod()
 	require.NoError(t, f.readView(func(v *view) { require.False(t, v.hasPrefix(tableResult.encodePrefix())) }))
 	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(put).Error), "a batch of a dropped session")
-	require.Empty(t, f.listAllObjects(indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: 10}}))
+	require.Empty(t,
+		f.listAllObjects(indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: 10}}))
 }
 
 func TestBlobEntersTheIndexOnce(t *testing.T) {
@@ -149,7 +160,11 @@ func TestStalePlacementIsRejected(t *testing.T) {
 	f.passGracePeriod()
 	f.requireRejection(model.CodeStalePlacement, belowFloor)
 	oldIncarnation := f.buildPut(bucket, "a")
-	f.requireCommit(indexcmd.Command{MapChange: &ring.Change{Register: []ring.Registration{{Disk: 1, StartID: 2, Name: "data-1", Address: "data-1:1", Weight: 1}}}})
+	f.requireCommit(indexcmd.Command{
+		MapChange: &ring.Change{
+			Register: []ring.Registration{{Disk: 1, StartID: 2, Name: "data-1", Address: "data-1:1", Weight: 1}},
+		},
+	})
 	f.requireRejection(model.CodeStalePlacement, oldIncarnation)
 	f.requireCommit(f.buildPut(bucket, "a"))
 }
@@ -209,7 +224,10 @@ func FuzzApply(fuzzer *testing.F) {
 	f, ref := prepare(fuzzer)
 	listRange := indexquery.ListRange{Bucket: ref.Target.Bucket, Prefix: "a", Delimiter: "/", After: "a", Limit: 2}
 	fuzzer.Add(
-		codec.Marshal([]indexcmd.Command{f.buildPut(ref.Target.Bucket, "a"), f.buildPart(ref, 2), f.buildComplete(ref), buildDelete(ref.Target.Bucket, "a", 0)}),
+		codec.Marshal([]indexcmd.Command{
+			f.buildPut(ref.Target.Bucket, "a"), f.buildPart(ref,
+				2), f.buildComplete(ref), buildDelete(ref.Target.Bucket, "a", 0),
+		}),
 		codec.Marshal([]indexquery.Query{
 			{ListObjects: &indexquery.ListObjectsQuery{Range: listRange, AllVersions: true, AfterVersion: 2}},
 			{ListUploads: &indexquery.ListUploadsQuery{Range: listRange}},

@@ -16,7 +16,8 @@ const (
 	completedUploadRetention = time.Hour
 )
 
-var errNoSuchUpload = model.Errorf(model.CodeNoSuchUpload, "the upload does not exist: it was completed, aborted or has expired")
+var errNoSuchUpload = model.Errorf(model.CodeNoSuchUpload,
+	"the upload does not exist: it was completed, aborted or has expired")
 
 // uploadRow is a row of tableUpload or tableUnlistedUpload.
 type uploadRow struct {
@@ -156,7 +157,8 @@ func (t *transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	}
 	part.Revision, part.ModifiedAt = t.assignID(), t.batch.time
 	t.setRecord(key, part)
-	t.recordUploadChange(scope, uploadScope{bucket: scope.bucket, upload: scope.upload}, uploadScope{bucket: scope.bucket})
+	t.recordUploadChange(scope, uploadScope{bucket: scope.bucket, upload: scope.upload},
+		uploadScope{bucket: scope.bucket})
 	t.storeUpload(upload)
 	return indexcmd.CommandResult{ModifiedAt: part.ModifiedAt}, nil
 }
@@ -209,7 +211,9 @@ func (t *transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 }
 
 // collectPartBlobs returns the blobs of the parts that a CompleteUpload names, in order.
-func (t *transaction) collectPartBlobs(command *indexcmd.CompleteUpload) (blobs []model.BlobRef, seals model.Seals, err error) {
+func (t *transaction) collectPartBlobs(
+	command *indexcmd.CompleteUpload,
+) (blobs []model.BlobRef, seals model.Seals, err error) {
 	parts := command.Object.Parts
 	if len(parts) == 0 || len(parts) != len(command.Revisions) {
 		return nil, nil, model.Errorf(model.CodeInvalidArgument,
@@ -218,12 +222,14 @@ func (t *transaction) collectPartBlobs(command *indexcmd.CompleteUpload) (blobs 
 	}
 	for i, summary := range parts {
 		if i > 0 && summary.Number <= parts[i-1].Number {
-			return nil, nil, model.Errorf(model.CodeInvalidArgument, "part %d follows part %d, expected ascending order",
+			return nil, nil, model.Errorf(model.CodeInvalidArgument,
+				"part %d follows part %d, expected ascending order",
 				summary.Number, parts[i-1].Number)
 		}
 		part := decodeRecord[model.Part](&t.rowReader, t.get(encodePartKey(command.Upload.ID, summary.Number)))
 		if part == nil || part.Revision != command.Revisions[i] || part.Size != summary.Size {
-			return nil, nil, model.Errorf(model.CodeInvalidPart, "part %d does not exist or was replaced", summary.Number)
+			return nil, nil, model.Errorf(model.CodeInvalidPart,
+				"part %d does not exist or was replaced", summary.Number)
 		}
 		t.batch.work += len(part.Blobs)
 		for index, blob := range part.Blobs {

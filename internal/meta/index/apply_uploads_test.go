@@ -28,7 +28,9 @@ func (f *fixture) buildComplete(ref indexcmd.UploadRef) indexcmd.Command {
 	for query := (indexquery.ListPartsQuery{Upload: ref, Limit: 2}); ; {
 		page := f.query(indexquery.Query{ListParts: &query}).Parts
 		for _, part := range page.Parts {
-			complete.Object.Parts = append(complete.Object.Parts, model.PartSummary{Number: part.Number, Size: part.Size})
+			complete.Object.Parts = append(complete.Object.Parts, model.PartSummary{
+				Number: part.Number, Size: part.Size,
+			})
 			complete.Object.Size += part.Size
 			complete.Revisions = append(complete.Revisions, part.Revision)
 			query.AfterNumber = part.Number
@@ -68,9 +70,13 @@ func TestRepeatedCompleteHasNoEffect(t *testing.T) {
 func TestOnlyBlobsOfTheSameUploadAreLinked(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	own, other := f.createUpload(bucket, model.Upload{Key: "a", IsInternal: true}), f.createUpload(bucket, model.Upload{Key: "a", IsInternal: true})
+	own, other := f.createUpload(bucket, model.Upload{Key: "a", IsInternal: true}), f.createUpload(bucket, model.Upload{
+		Key: "a", IsInternal: true,
+	})
 	blob := f.drawBlob()
-	f.requireCommit(indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: own, Blob: blob, Placement: f.buildPlacement()}})
+	f.requireCommit(indexcmd.Command{
+		StageBlob: &indexcmd.StageBlob{Upload: own, Blob: blob, Placement: f.buildPlacement()},
+	})
 	buildLink := func(ref indexcmd.UploadRef, blobs ...model.BlobRef) indexcmd.Command {
 		object := model.Object{Key: "a", Size: int64(len(blobs)) * int64(blob.Size), Blobs: blobs}
 		return indexcmd.Command{PutObject: &indexcmd.PutObject{Bucket: bucket, Object: object, Upload: ref.ID}}

@@ -119,7 +119,8 @@ func (t *transaction) hasVersions(bucket model.BucketID) bool {
 	if t.IsUsageComplete {
 		return *t.openUsage(bucket) != indexquery.Usage{}
 	}
-	return t.hasPrefix(tableCurrent.encodeNumber(uint64(bucket))) || t.hasPrefix(tableHistory.encodeNumber(uint64(bucket)))
+	return t.hasPrefix(tableCurrent.encodeNumber(uint64(bucket))) ||
+		t.hasPrefix(tableHistory.encodeNumber(uint64(bucket)))
 }
 
 // listUsage returns the usage of every bucket, sorted by name.

@@ -12,7 +12,9 @@ import (
 )
 
 func (f *fixture) computeUsageByListing(bucket model.BucketID) (usage indexquery.Usage) {
-	query := &indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: model.MaxListCount}, AllVersions: true}
+	query := &indexquery.ListObjectsQuery{
+		Range: indexquery.ListRange{Bucket: bucket, Limit: model.MaxListCount}, AllVersions: true,
+	}
 	for isTruncated := true; isTruncated; {
 		page := f.query(indexquery.Query{ListObjects: query}).Objects
 		for _, object := range page.Objects {
@@ -62,6 +64,8 @@ func TestUpgradeCountsEachVersionOnceWhileClientsWrite(t *testing.T) {
 	}
 	require.Greater(t, stepCount, 2)
 	require.Equal(t, []indexquery.BucketUsage{
-		{Name: "plain", Usage: f.computeUsageByListing(plain)}, {Name: "versioned", Usage: f.computeUsageByListing(versioned)},
+		{Name: "plain", Usage: f.computeUsageByListing(plain)}, {
+			Name: "versioned", Usage: f.computeUsageByListing(versioned),
+		},
 	}, f.query(usageQuery).BucketUsage)
 }

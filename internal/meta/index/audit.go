@@ -71,18 +71,21 @@ func (a *auditor) auditVersions() {
 			hasNull = hasNull && !isLatest
 			a.check(row.isCurrent == (isLatest && !row.IsDeleteMarker), "version %d of key %q is in the wrong table",
 				row.Version, row.Key)
-			a.check(isLatest || row.Version < newer.Version, "version %d of key %q is out of order", row.Version, row.Key)
+			a.check(isLatest || row.Version < newer.Version,
+				"version %d of key %q is out of order", row.Version, row.Key)
 			a.check(uint64(row.Version) <= a.LastID && row.writtenIndex <= a.Position.Index,
 				"version %d is from the future", row.Version)
 			a.check(bucket.Versioning != model.VersioningOff || row.isCurrent && row.IsNullVersion,
 				"unversioned key %q has versions", row.Key)
 			a.check(!hasNull || !row.IsNullVersion, "key %q has two null versions", row.Key)
-			a.check(validateBlobList(row.Blobs, row.Seals, row.Size) == nil, "version %d differs in size from its blobs",
+			a.check(validateBlobList(row.Blobs, row.Seals, row.Size) == nil,
+				"version %d differs in size from its blobs",
 				row.Version)
 			a.check(a.checkSeals(row.Seals) == nil, "version %d needs a data key that the index lacks", row.Version)
 			if row.IsNullVersion && !row.isCurrent {
 				found := a.readHistory(indexcmd.ObjectKey{Bucket: id, Key: row.Key}, model.NullVersion)
-				a.check(found != nil && found.Version == row.Version, "the null version of key %q cannot be found", row.Key)
+				a.check(found != nil && found.Version == row.Version,
+					"the null version of key %q cannot be found", row.Key)
 				oldNullCount++
 			}
 			a.addReferences(row.Blobs...)
@@ -106,7 +109,8 @@ func (a *auditor) auditUsage() {
 		}
 	}
 	for bucket, usage := range expected {
-		a.check(a.readUsage(bucket) == usage, "bucket %d has usage %+v, but stores %+v", bucket, usage, a.readUsage(bucket))
+		a.check(a.readUsage(bucket) == usage, "bucket %d has usage %+v, but stores %+v",
+			bucket, usage, a.readUsage(bucket))
 	}
 	a.check(len(expected) == a.countRows(tableUsage), "a bucket without versions has a usage row")
 }
@@ -125,7 +129,8 @@ func (a *auditor) auditUploads() {
 	listed := loadRecords[uploadRow](&a.rowReader, tableUpload)
 	for _, row := range append(listed, loadRecords[uploadRow](&a.rowReader, tableUnlistedUpload)...) {
 		id := uint64(row.Upload.ID)
-		a.check(row.BlobCount == blobCounts[id], "upload %d has %d blobs, but counts %d", id, blobCounts[id], row.BlobCount)
+		a.check(row.BlobCount == blobCounts[id],
+			"upload %d has %d blobs, but counts %d", id, blobCounts[id], row.BlobCount)
 		if row.Upload.Completed == nil {
 			delete(blobCounts, id)
 		}

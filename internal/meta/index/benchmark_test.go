@@ -41,9 +41,12 @@ func BenchmarkApply(b *testing.B) {
 				batch := f.buildBatch()
 				batch.Session, batch.Sequence, batch.AckedSequence = 1, sequence+1, sequence
 				for range batchSize {
-					batch.Commands = append(batch.Commands, f.buildPut(bucket, fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64())))
+					batch.Commands = append(batch.Commands,
+						f.buildPut(bucket, fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64())))
 				}
-				proposals = append(proposals, model.Proposal{Index: batch.KnownIndex + 1 + model.LogIndex(sequence), Data: codec.Marshal(batch)})
+				proposals = append(proposals, model.Proposal{
+					Index: batch.KnownIndex + 1 + model.LogIndex(sequence), Data: codec.Marshal(batch),
+				})
 			}
 			b.ReportAllocs()
 			b.ResetTimer()
@@ -78,15 +81,21 @@ func BenchmarkListPage(b *testing.B) {
 		b.Run(scenario.name, func(b *testing.B) {
 			f := newDiskFixture(b)
 			bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: scenario.versioning})
-			f.commitMany(keyCount+model.MaxListCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatName(i)) })
+			f.commitMany(keyCount+model.MaxListCount, func(i int) indexcmd.Command {
+				return f.buildPut(bucket, formatName(i))
+			})
 			if order := f.random.Perm(keyCount); scenario.isDeleted {
 				if !scenario.isShuffled {
 					slices.Sort(order)
 				}
-				f.commitMany(keyCount, func(i int) indexcmd.Command { return buildDelete(bucket, formatName(order[i]), model.LatestVersion) })
+				f.commitMany(keyCount, func(i int) indexcmd.Command {
+					return buildDelete(bucket, formatName(order[i]), model.LatestVersion)
+				})
 			}
 			listPage := func() {
-				listRange := indexquery.ListRange{Bucket: bucket, Delimiter: scenario.delimiter, Limit: model.MaxListCount}
+				listRange := indexquery.ListRange{
+					Bucket: bucket, Delimiter: scenario.delimiter, Limit: model.MaxListCount,
+				}
 				page := f.query(indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{Range: listRange}}).Objects
 				require.Equal(b, model.MaxListCount, len(page.Objects)+len(page.CommonPrefixes))
 			}
@@ -121,7 +130,9 @@ func BenchmarkLifecycleScan(b *testing.B) {
 			f := newDiskFixture(b)
 			var rules []model.LifecycleRule
 			for number := range ruleCount {
-				rules = append(rules, model.LifecycleRule{IsEnabled: true, Prefix: formatKey(number)[:4+min(number, 7)], ExpirationDays: 30})
+				rules = append(rules, model.LifecycleRule{
+					IsEnabled: true, Prefix: formatKey(number)[:4+min(number, 7)], ExpirationDays: 30,
+				})
 			}
 			bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: rules})
 			f.commitMany(versionCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })

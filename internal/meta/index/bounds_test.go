@@ -21,7 +21,9 @@ func (f *fixture) countApplySteps(commands []indexcmd.Command) (stepCount int) {
 		t.currentRows = map[indexcmd.ObjectKey]*versionRow{}
 		var result indexcmd.BatchResult
 		require.NoError(f, codec.Unmarshal(t.applyCommands(index, &batch), &result))
-		require.False(f, slices.ContainsFunc(result.Results, func(result indexcmd.CommandResult) bool { return result.Error != nil }))
+		require.False(f, slices.ContainsFunc(result.Results, func(result indexcmd.CommandResult) bool {
+			return result.Error != nil
+		}))
 		stepCount = t.tombstoneCount
 	}))
 	return stepCount
@@ -46,7 +48,8 @@ func TestDeletingVersionsNewestFirstTakesLinearWork(t *testing.T) {
 			}
 			// A marker that is added and removed again must not cost the tombstones below it.
 			for version := range model.VersionID(versionCount) {
-				commands = append(commands, buildDelete(bucket, "a", model.LatestVersion), buildDelete(bucket, "a", oldest+versionCount+version+1))
+				commands = append(commands, buildDelete(bucket, "a", model.LatestVersion),
+					buildDelete(bucket, "a", oldest+versionCount+version+1))
 			}
 			require.Less(t, f.countApplySteps(commands), minGapTombstones*len(commands))
 			require.Equal(t, oldest, f.resolveObject("photos", "a", model.LatestVersion).Version)
@@ -69,7 +72,8 @@ func TestLargeLifecycleDocumentsAreStoredButNotListed(t *testing.T) {
 	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format2})
 	f.requireRejection(model.CodeInvalidArgument, buildLifecycleUpdate(bucket, maxLifecycleDocumentSize+1))
 	f.requireCommit(buildLifecycleUpdate(bucket, maxLifecycleDocumentSize))
-	require.Equal(t, []model.Bucket{{ID: bucket, Name: "photos", CreatedAt: f.now.UnixMilli()}}, f.query(indexquery.Query{ListBuckets: true}).Buckets)
+	require.Equal(t, []model.Bucket{{ID: bucket, Name: "photos", CreatedAt: f.now.UnixMilli()}},
+		f.query(indexquery.Query{ListBuckets: true}).Buckets)
 
 	lookup := indexquery.Query{Resolve: &indexquery.ResolveQuery{Bucket: "photos", IncludeConfig: true}}
 	results, _, err := f.Read(slices.Repeat([]indexquery.Query{lookup}, 512))
@@ -105,12 +109,15 @@ func TestBatchStopsWhenLargeManifestsHaveSpentItsBudget(t *testing.T) {
 			put.Object.Blobs = append(put.Object.Blobs, blob)
 			put.Object.Size += int64(blob.Size)
 			upload := indexcmd.UploadRef{Target: target, ID: put.Upload}
-			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: f.buildPlacement()}}
+			return indexcmd.Command{
+				StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: f.buildPlacement()},
+			}
 		})
 		f.requireCommit(indexcmd.Command{PutObject: put})
 
 		update := indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: target, SetTags: true}}
-		for position, result := range f.applyBatch(f.buildBatch(slices.Repeat([]indexcmd.Command{update}, 100)...)).Results {
+		for position, result := range f.applyBatch(f.buildBatch(slices.Repeat([]indexcmd.Command{update}, 100)...)).
+			Results {
 			if position < expectedCount {
 				require.Nil(t, result.Error)
 			} else {

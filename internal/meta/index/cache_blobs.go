@@ -18,7 +18,9 @@ type blobFilter struct {
 // newBlobFilter returns a filter for an index that has no blob from generation first on.
 func newBlobFilter(byteCount int64, first model.Generation) *blobFilter {
 	wordCount := max(1, byteCount/2/8)
-	return &blobFilter{words: [2][]uint64{make([]uint64, wordCount), make([]uint64, wordCount)}, first: first, newest: first}
+	return &blobFilter{
+		words: [2][]uint64{make([]uint64, wordCount), make([]uint64, wordCount)}, first: first, newest: first,
+	}
 }
 
 // locateBits uses the ID's random bytes as its hash.

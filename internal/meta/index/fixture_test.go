@@ -59,7 +59,9 @@ func newFixtureWithFormat(t testing.TB, seed uint64, format model.Format) *fixtu
 }
 
 func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount int, format model.Format) *fixture {
-	f := &fixture{TB: t, Index: index, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)}
+	f := &fixture{
+		TB: t, Index: index, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC),
+	}
 	f.planner = NewMaintenancePlanner(f.Index)
 	f.requireCommit(indexcmd.Command{Initialize: &indexcmd.Initialize{
 		Format:         format,
@@ -67,10 +69,16 @@ func initializeFixture(t testing.TB, index *Index, seed uint64, partitionCount i
 		Settings:  model.Settings{GCGrace: testGrace, UploadExpiry: 365 * 24 * time.Hour, CollectionEnabled: true},
 		AccessKey: model.AccessKey{ID: "root", Secret: "secret"},
 	}})
-	f.requireCommit(indexcmd.Command{MapChange: &ring.Change{Register: []ring.Registration{{Disk: 1, StartID: 1, Name: "data-1", Address: "data-1:1", Weight: 1}}}})
+	f.requireCommit(indexcmd.Command{
+		MapChange: &ring.Change{
+			Register: []ring.Registration{{Disk: 1, StartID: 1, Name: "data-1", Address: "data-1:1", Weight: 1}},
+		},
+	})
 	var moves []ring.Move
 	for partition := range f.GetMap().Partitions() {
-		moves = append(moves, ring.Move{Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: []ring.Claim{{Node: 1}}})
+		moves = append(moves, ring.Move{
+			Partition: partition.ID, ChangedEpoch: partition.ChangedEpoch, Owners: []ring.Claim{{Node: 1}},
+		})
 	}
 	f.requireCommit(indexcmd.Command{MapChange: &ring.Change{Moves: moves}})
 	return f
@@ -152,12 +160,16 @@ func (f *fixture) query(query indexquery.Query) indexquery.QueryResult {
 }
 
 func (f *fixture) resolveObject(bucket, key string, version model.VersionID) *model.Object {
-	return f.query(indexquery.Query{Resolve: &indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version}}).Object
+	return f.query(indexquery.Query{
+		Resolve: &indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version},
+	}).Object
 }
 
 func (f *fixture) createBucket(bucket model.Bucket) model.BucketID {
 	f.requireCommit(indexcmd.Command{CreateBucket: &bucket})
-	return f.query(indexquery.Query{Resolve: &indexquery.ResolveQuery{Bucket: bucket.Name, IncludeConfig: true}}).Bucket.ID
+	return f.query(indexquery.Query{
+		Resolve: &indexquery.ResolveQuery{Bucket: bucket.Name, IncludeConfig: true},
+	}).Bucket.ID
 }
 
 func (f *fixture) drawBlob() model.BlobRef {
@@ -169,17 +181,23 @@ func (f *fixture) drawBlob() model.BlobRef {
 }
 
 func (f *fixture) buildPlacement() *indexcmd.Placement {
-	return &indexcmd.Placement{Epoch: f.GetState().Epoch, Acks: []model.Ack{{Node: 1, Incarnation: f.GetMap().GetNode(1).Incarnation}}}
+	return &indexcmd.Placement{
+		Epoch: f.GetState().Epoch, Acks: []model.Ack{{Node: 1, Incarnation: f.GetMap().GetNode(1).Incarnation}},
+	}
 }
 
 func (f *fixture) buildPut(bucket model.BucketID, key string) indexcmd.Command {
 	blob := f.drawBlob()
 	object := model.Object{Key: key, Size: int64(blob.Size), MD5: md5.Sum(blob.ID[:]), Blobs: []model.BlobRef{blob}}
-	return indexcmd.Command{PutObject: &indexcmd.PutObject{Bucket: bucket, Object: object, Placement: f.buildPlacement()}}
+	return indexcmd.Command{
+		PutObject: &indexcmd.PutObject{Bucket: bucket, Object: object, Placement: f.buildPlacement()},
+	}
 }
 
 func buildDelete(bucket model.BucketID, key string, version model.VersionID) indexcmd.Command {
-	return indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: bucket, Key: key}, Version: version}}
+	return indexcmd.Command{
+		DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: bucket, Key: key}, Version: version},
+	}
 }
 
 // advanceTime lets duration pass in the given steps, and commits all maintenance after each.
@@ -201,7 +219,9 @@ func (f *fixture) passGracePeriod() { f.advanceTime(testGrace+3*time.Second, tim
 func (f *fixture) listBlobs() (blobs []model.BlobRef) {
 	for partition := range model.PartitionID(testPartitionCount) {
 		for from := new(model.BlobID); from != nil; {
-			page := f.query(indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: partition, From: *from, Limit: 5}}).Partition
+			page := f.query(indexquery.Query{
+				Partition: &indexquery.PartitionQuery{Partition: partition, From: *from, Limit: 5},
+			}).Partition
 			blobs, from = append(blobs, page.Blobs...), page.Next
 		}
 	}

@@ -88,7 +88,8 @@ func (h *MaintenancePlanner) planClock(v *view, elapsed time.Duration, now time.
 		h.isStarted, h.uptimeOffset = true, v.Uptime-elapsed
 	}
 	uptime := h.uptimeOffset + elapsed
-	isDue := !h.isClockSent || uptime-v.Uptime >= v.getClockStep() || uptime-v.GenerationStart >= v.getGenerationInterval()
+	isDue := !h.isClockSent || uptime-v.Uptime >= v.getClockStep() ||
+		uptime-v.GenerationStart >= v.getGenerationInterval()
 	if uptime == v.Uptime || !isDue {
 		return nil
 	}

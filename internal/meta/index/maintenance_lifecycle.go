@@ -20,7 +20,8 @@ func hasAge(start int64, dayCount int, now int64) bool {
 
 func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, now int64) bool {
 	return slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
-		return rule.IsEnabled && strings.HasPrefix(upload.Key, rule.Prefix) && hasAge(upload.CreatedAt, rule.AbortUploadDays, now)
+		return rule.IsEnabled && strings.HasPrefix(upload.Key, rule.Prefix) &&
+			hasAge(upload.CreatedAt, rule.AbortUploadDays, now)
 	})
 }
 
@@ -37,7 +38,8 @@ func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context 
 	case !rule.MatchesObject(object):
 		return false
 	case context.newerCount > 0:
-		return context.newerCount > rule.NewerNoncurrentVersions && hasAge(context.successorTime, rule.NoncurrentDays, now)
+		return context.newerCount > rule.NewerNoncurrentVersions &&
+			hasAge(context.successorTime, rule.NoncurrentDays, now)
 	case object.IsDeleteMarker:
 		return !context.hasOlder && (rule.ExpiresDeleteMarkers || hasAge(object.ModifiedAt, rule.ExpirationDays, now))
 	}
@@ -120,7 +122,8 @@ func (s *lifecycleScan) chooseStart(v *view, database *pebble.DB) {
 	for _, file := range slices.Concat(levels...) {
 		if rowKey := file.Smallest.UserKey; len(rowKey) > numberKeySize && table(rowKey[0]) == tableCurrent {
 			start := decodeObjectKey(rowKey)
-			if bucket := v.bucketsByID[start.Bucket]; bucket != nil && slices.ContainsFunc(bucket.Lifecycle, expiresVersions) {
+			if bucket := v.bucketsByID[start.Bucket]; bucket != nil &&
+				slices.ContainsFunc(bucket.Lifecycle, expiresVersions) {
 				starts = append(starts, start)
 			}
 		}
@@ -155,7 +158,9 @@ func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*index
 }
 
 // scanBucket evaluates versions until the bucket ends, budget rows are read or steps is full.
-func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, budget *int, steps *[]*indexcmd.Maintenance) (isFinished bool) {
+func (s *lifecycleScan) scanBucket(
+	v *view, bucket *model.Bucket, budget *int, steps *[]*indexcmd.Maintenance,
+) (isFinished bool) {
 	prefix, hasRules := findRulePrefix(bucket)
 	if !hasRules {
 		return true

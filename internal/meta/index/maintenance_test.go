@@ -22,7 +22,8 @@ func TestGenerationsFollowMonotonicTime(t *testing.T) {
 		f.advanceTime(termDuration, planInterval)
 	}
 	generation := f.GetState().Generation
-	require.GreaterOrEqual(t, generation, model.Generation(termCount*planInterval/(testGrace/8)), "short terms must add up")
+	require.GreaterOrEqual(t, generation,
+		model.Generation(termCount*planInterval/(testGrace/8)), "short terms must add up")
 	require.LessOrEqual(t, generation, model.Generation(termCount*termDuration/(testGrace/8)))
 
 	f.advanceTime(day, day)
@@ -52,7 +53,8 @@ func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
 		query := indexquery.DeletionsQuery{Generation: generation, Partitions: partitions, Limit: 50}
 		for isTruncated := true; isTruncated; {
 			page := f.query(indexquery.Query{Deletions: &query}).Deletions
-			if actual, isTruncated = append(actual, page.Blobs...), page.IsTruncated; isTruncated {
+			actual, isTruncated = append(actual, page.Blobs...), page.IsTruncated
+			if isTruncated {
 				query.After = &page.Blobs[len(page.Blobs)-1]
 			}
 		}
@@ -60,7 +62,8 @@ func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
 	require.Equal(t, expected, actual)
 
 	f.advanceTime((deletionLogGenerations+2*model.GenerationsPerGrace)*time.Second, time.Second)
-	require.True(t, f.query(indexquery.Query{Deletions: &indexquery.DeletionsQuery{Generation: 9, Limit: 1}}).Deletions.IsExpired)
+	require.True(t,
+		f.query(indexquery.Query{Deletions: &indexquery.DeletionsQuery{Generation: 9, Limit: 1}}).Deletions.IsExpired)
 	require.NoError(t, f.readView(func(v *view) { require.False(t, v.hasPrefix(tableDeletion.encodePrefix())) }))
 }
 
@@ -89,12 +92,13 @@ func (f *fixture) countVersions(bucket model.BucketID, prefix string) int {
 
 func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
 	f := newFixture(t, 1)
-	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
-		{IsEnabled: true, Prefix: "p/temporary", ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 1},
-		{IsEnabled: true, Prefix: "p/history", NoncurrentDays: 1, NewerNoncurrentVersions: 2},
-		{IsEnabled: true, Prefix: "p/", Tags: []model.Pair{{Name: "expire", Value: "yes"}}, ExpirationDays: 1},
-		{ExpirationDays: 1},
-	}})
+	bucket := f.createBucket(model.Bucket{Name: "photos",
+		Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
+			{IsEnabled: true, Prefix: "p/temporary", ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 1},
+			{IsEnabled: true, Prefix: "p/history", NoncurrentDays: 1, NewerNoncurrentVersions: 2},
+			{IsEnabled: true, Prefix: "p/", Tags: []model.Pair{{Name: "expire", Value: "yes"}}, ExpirationDays: 1},
+			{ExpirationDays: 1},
+		}})
 	const manyCount = rowsPerScanStep + 10
 	f.commitMany(manyCount, func(int) indexcmd.Command { return f.buildPut(bucket, "p/history") })
 	f.commitMany(manyCount, func(i int) indexcmd.Command { return f.buildPut(bucket, "p/kept/"+formatKey(i)) })
@@ -118,7 +122,9 @@ func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
 
 func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
 	f := newFixture(t, 1)
-	bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}})
+	bucket := f.createBucket(model.Bucket{
+		Name: "photos", Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}},
+	})
 	f.requireCommit(f.buildPut(bucket, "a"))
 	correctTime, wrongTime := f.now, f.now.Add(365*day)
 	f.now = wrongTime
@@ -139,7 +145,9 @@ func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "a"))
-	expiry := indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: bucket, Key: "a"}, KnownIndex: f.GetState().Index}
+	expiry := indexcmd.ExpireVersion{
+		Target: indexcmd.ObjectKey{Bucket: bucket, Key: "a"}, KnownIndex: f.GetState().Index,
+	}
 	f.requireCommit(f.buildPut(bucket, "a"))
 	f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{ExpireVersion: &expiry}})
 	require.Equal(t, 1, f.countVersions(bucket, "a"))
@@ -147,9 +155,10 @@ func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
 
 func TestOneScanExpiresEveryVersionOfAKey(t *testing.T) {
 	f := newFixture(t, 1)
-	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
-		{IsEnabled: true, NoncurrentDays: 1, NewerNoncurrentVersions: 2},
-	}})
+	bucket := f.createBucket(model.Bucket{Name: "photos",
+		Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
+			{IsEnabled: true, NoncurrentDays: 1, NewerNoncurrentVersions: 2},
+		}})
 	f.commitMany(5*expiriesPerStep, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })
 	f.commitMany(5, func(int) indexcmd.Command { return f.buildPut(bucket, "b") })
 	f.advanceTime(3*day, day)

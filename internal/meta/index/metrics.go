@@ -38,15 +38,21 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "generation", Help: "Current write generation."},
 		func() float64 { return float64(index.GetState().Generation) })
 	factory.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: prefix + "last_backup_timestamp_seconds", Help: "When the newest backup began, or 0 without one."},
+		prometheus.GaugeOpts{
+			Name: prefix + "last_backup_timestamp_seconds", Help: "When the newest backup began, or 0 without one.",
+		},
 		func() float64 { return float64(index.GetSettings().LastBackupAt) / 1000 })
 	if registerer != nil {
 		registerer.MustRegister(usageCollector{index})
 	}
 	return &metrics{
-		commands: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commands_total", Help: "Commands applied."}),
+		commands: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "commands_total", Help: "Commands applied.",
+		}),
 		rejections: factory.NewCounterVec(
-			prometheus.CounterOpts{Name: prefix + "rejected_commands_total", Help: "Commands that failed, by error code."},
+			prometheus.CounterOpts{
+				Name: prefix + "rejected_commands_total", Help: "Commands that failed, by error code.",
+			},
 			[]string{"code"}),
 		queries: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "queries_total", Help: "Queries answered."}),
 		skippedTombstones: factory.NewCounter(prometheus.CounterOpts{
@@ -81,7 +87,8 @@ func (c usageCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	for _, bucket := range buckets {
 		exportSample := func(description *prometheus.Desc, kind string, value int64) {
-			samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), bucket.Name, kind)
+			samples <- prometheus.MustNewConstMetric(description,
+				prometheus.GaugeValue, float64(value), bucket.Name, kind)
 		}
 		exportSample(bucketObjectsMetric, "current", bucket.Objects)
 		exportSample(bucketObjectsMetric, "noncurrent", bucket.NoncurrentVersions)

@@ -53,7 +53,9 @@ func (w *workload) drawCommand(allowsVersioning bool) indexcmd.Command {
 	key := w.drawText(1, 3)
 	switch choice := w.random.IntN(100); {
 	case choice < 2 && allowsVersioning:
-		return indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{Bucket: w.bucket, Versioning: model.Versioning(1 + w.random.IntN(2))}}
+		return indexcmd.Command{
+			UpdateBucket: &indexcmd.UpdateBucket{Bucket: w.bucket, Versioning: model.Versioning(1 + w.random.IntN(2))},
+		}
 	case choice < 35:
 		command := w.buildPut(w.bucket, key)
 		command.PutObject.Condition = w.drawCondition(key)
@@ -67,10 +69,14 @@ func (w *workload) drawCommand(allowsVersioning bool) indexcmd.Command {
 		}}
 	case choice < 73:
 		return indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{
-			Target: indexcmd.ObjectKey{Bucket: w.bucket, Key: key}, Attributes: model.Attributes{IsPublic: true}, Condition: w.drawCondition(key),
+			Target: indexcmd.ObjectKey{
+				Bucket: w.bucket, Key: key,
+			}, Attributes: model.Attributes{IsPublic: true}, Condition: w.drawCondition(key),
 		}}
 	case choice < 80 || len(w.uploads) == 0:
-		return indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: w.bucket, Upload: model.Upload{Key: key, IsInternal: choice%3 == 0}}}
+		return indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+			Bucket: w.bucket, Upload: model.Upload{Key: key, IsInternal: choice%3 == 0},
+		}}
 	}
 	return w.drawUploadCommand(slices.Sorted(maps.Keys(w.uploads))[w.random.IntN(len(w.uploads))])
 }
@@ -87,7 +93,9 @@ func (w *workload) drawUploadCommand(id model.UploadID) indexcmd.Command {
 	case choice == 0:
 		return indexcmd.Command{AbortUpload: &ref}
 	case choice < 5:
-		return indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: ref, Blob: w.drawBlob(), Placement: put.Placement}}
+		return indexcmd.Command{
+			StageBlob: &indexcmd.StageBlob{Upload: ref, Blob: w.drawBlob(), Placement: put.Placement},
+		}
 	case upload.isInternal:
 		put.Upload, put.Condition = id, w.drawCondition(upload.key)
 		return indexcmd.Command{PutObject: put}
@@ -95,7 +103,9 @@ func (w *workload) drawUploadCommand(id model.UploadID) indexcmd.Command {
 		part := model.Part{Number: 1 + w.random.IntN(3), Size: put.Object.Size, Blobs: put.Object.Blobs}
 		return indexcmd.Command{PutPart: &indexcmd.PutPart{Upload: ref, Part: part, Placement: put.Placement}}
 	}
-	complete := &indexcmd.CompleteUpload{Upload: ref, Object: model.Object{Key: upload.key}, Condition: w.drawCondition(upload.key)}
+	complete := &indexcmd.CompleteUpload{
+		Upload: ref, Object: model.Object{Key: upload.key}, Condition: w.drawCondition(upload.key),
+	}
 	for _, number := range slices.Sorted(maps.Keys(upload.parts))[w.random.IntN(len(upload.parts)):] {
 		part := upload.parts[number]
 		complete.Object.Parts = append(complete.Object.Parts, model.PartSummary{Number: number, Size: part.Size})
@@ -136,20 +146,25 @@ func (w *workload) compareReads() {
 		require.Equal(w, w.findVersion(key, version), w.resolveObject("photos", key, version))
 	}
 	listRange := indexquery.ListRange{
-		Bucket: w.bucket, Prefix: w.drawText(0, 1), Delimiter: w.drawText(0, 2), After: w.drawText(0, 2), Limit: 1 + w.random.IntN(6),
+		Bucket: w.bucket, Prefix: w.drawText(0, 1), Delimiter: w.drawText(0, 2),
+		After: w.drawText(0, 2), Limit: 1 + w.random.IntN(6),
 	}
 	for _, allVersions := range []bool{false, true} {
 		actual := w.listAllObjects(indexquery.ListObjectsQuery{Range: listRange, AllVersions: allVersions})
 		require.Equal(w, selectItems(w.listVersions(allVersions), listRange), actual, "range %+v", listRange)
 	}
-	require.Equal(w, selectItems(w.listUploads(), listRange), w.listAllUploads(indexquery.ListUploadsQuery{Range: listRange}))
+	require.Equal(w, selectItems(w.listUploads(), listRange),
+		w.listAllUploads(indexquery.ListUploadsQuery{Range: listRange}))
 }
 
-func (f *fixture) appendPage(items, entries []listItem, commonPrefixes []string, isTruncated bool, limit int) []listItem {
+func (f *fixture) appendPage(
+	items, entries []listItem, commonPrefixes []string, isTruncated bool, limit int,
+) []listItem {
 	for _, prefix := range commonPrefixes {
 		entries = append(entries, listItem{key: prefix})
 	}
-	require.True(f, len(entries) == limit || !isTruncated && len(entries) < limit, "the page has %d items", len(entries))
+	require.True(f, len(entries) == limit || !isTruncated && len(entries) < limit,
+		"the page has %d items", len(entries))
 	require.False(f, len(items) > 0 && len(entries) == 0, "a truncated page is followed by an empty one")
 	return append(items, sortItems(entries)...)
 }
@@ -161,7 +176,8 @@ func (f *fixture) listAllObjects(query indexquery.ListObjectsQuery) (items []lis
 		for _, object := range page.Objects {
 			entries = append(entries, listItem{object.Key, uint64(object.Version), object.IsLatest})
 		}
-		if items = f.appendPage(items, entries, page.CommonPrefixes, page.IsTruncated, query.Range.Limit); !page.IsTruncated {
+		items = f.appendPage(items, entries, page.CommonPrefixes, page.IsTruncated, query.Range.Limit)
+		if !page.IsTruncated {
 			return items
 		}
 		query.Range.After, query.AfterVersion = page.NextKey, page.NextVersion
@@ -178,7 +194,8 @@ func (f *fixture) listAllUploads(query indexquery.ListUploadsQuery) (items []lis
 		for _, upload := range page.Uploads {
 			entries = append(entries, listItem{key: upload.Key, id: uint64(upload.ID)})
 		}
-		if items = f.appendPage(items, entries, page.CommonPrefixes, page.IsTruncated, query.Range.Limit); !page.IsTruncated {
+		items = f.appendPage(items, entries, page.CommonPrefixes, page.IsTruncated, query.Range.Limit)
+		if !page.IsTruncated {
 			return items
 		}
 		query.Range.After, query.AfterUpload = page.NextKey, page.NextUpload
@@ -191,7 +208,8 @@ func (f *fixture) listManifestBlobs() (blobs []model.BlobRef) {
 		for _, manifest := range page.Manifests {
 			blobs = append(blobs, manifest.Blobs...)
 		}
-		if query.Cursor = page.Next; page.Next == nil {
+		query.Cursor = page.Next
+		if page.Next == nil {
 			return blobs
 		}
 	}
@@ -236,7 +254,10 @@ func TestIndexMatchesTheReference(t *testing.T) {
 			t.Parallel()
 			w := &workload{fixture: newFixture(t, seed)}
 			w.bucket = w.createBucket(model.Bucket{Name: "photos"})
-			w.reference = reference{versions: map[string][]model.Object{}, uploads: map[model.UploadID]*referenceUpload{}, lastID: uint64(w.bucket)}
+			w.reference = reference{
+				versions: map[string][]model.Object{},
+				uploads:  map[model.UploadID]*referenceUpload{}, lastID: uint64(w.bucket),
+			}
 			for i := range batchCount {
 				w.applyRandomBatch(i > batchCount/4)
 				w.compareReads()

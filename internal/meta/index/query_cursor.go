@@ -103,7 +103,9 @@ type versionCursor struct {
 }
 
 func (v *view) openVersionCursor(bucket model.BucketID, prefix string, includesHistory bool) *versionCursor {
-	cursor := &versionCursor{current: v.openTableCursor(tableCurrent, bucket, prefix), history: tableCursor{rows: &v.rowReader}}
+	cursor := &versionCursor{
+		current: v.openTableCursor(tableCurrent, bucket, prefix), history: tableCursor{rows: &v.rowReader},
+	}
 	if includesHistory {
 		cursor.history = v.openTableCursor(tableHistory, bucket, prefix)
 	}

@@ -52,7 +52,8 @@ func (v *view) readPartition(query *indexquery.PartitionQuery) (*indexquery.Part
 // readDeletions returns blobs by partition, and by ID within a partition.
 func (v *view) readDeletions(query *indexquery.DeletionsQuery) (*indexquery.DeletionPage, error) {
 	if !slices.IsSorted(query.Partitions) || query.Limit <= 0 {
-		return nil, model.Errorf(model.CodeInvalidArgument, "a query for deletions needs ascending partitions and a positive limit")
+		return nil, model.Errorf(model.CodeInvalidArgument,
+			"a query for deletions needs ascending partitions and a positive limit")
 	}
 	page := &indexquery.DeletionPage{IsExpired: query.Generation < v.DeletionFloor}
 	if page.IsExpired || len(query.Partitions) == 0 {

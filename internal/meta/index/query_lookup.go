@@ -7,7 +7,9 @@ import (
 )
 
 // LookUp is Read for lookups. It also returns the position of the view.
-func (x *Index) LookUp(lookups []indexquery.ResolveQuery) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+func (x *Index) LookUp(
+	lookups []indexquery.ResolveQuery,
+) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
 	if len(lookups) == 0 {
 		newest := x.state.Load()
 		return nil, newest.buildWireState(), newest.Position, nil

@@ -33,7 +33,8 @@ func (r *reference) assignID() uint64 {
 
 func (r *reference) findVersion(key string, version model.VersionID) *model.Object {
 	for i, object := range r.versions[key] {
-		if version == model.LatestVersion || version == object.Version || version == model.NullVersion && object.IsNullVersion {
+		if version == model.LatestVersion || version == object.Version ||
+			version == model.NullVersion && object.IsNullVersion {
 			return &r.versions[key][i]
 		}
 	}
@@ -42,19 +43,27 @@ func (r *reference) findVersion(key string, version model.VersionID) *model.Obje
 
 func (r *reference) removeVersion(key string, version model.VersionID) (result indexcmd.CommandResult) {
 	if object := r.findVersion(key, version); object != nil {
-		result = indexcmd.CommandResult{Version: object.Version, IsNullVersion: object.IsNullVersion, IsDeleteMarker: object.IsDeleteMarker}
-		r.versions[key] = slices.DeleteFunc(r.versions[key], func(other model.Object) bool { return other.Version == result.Version })
+		result = indexcmd.CommandResult{
+			Version: object.Version, IsNullVersion: object.IsNullVersion, IsDeleteMarker: object.IsDeleteMarker,
+		}
+		r.versions[key] = slices.DeleteFunc(r.versions[key], func(other model.Object) bool {
+			return other.Version == result.Version
+		})
 	}
 	return result
 }
 
 func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(r.assignID()), now
-	if object.IsNullVersion = r.versioning != model.VersioningEnabled; object.IsNullVersion {
+	object.IsNullVersion = r.versioning != model.VersioningEnabled
+	if object.IsNullVersion {
 		r.removeVersion(object.Key, model.NullVersion)
 	}
 	r.versions[object.Key] = slices.Insert(r.versions[object.Key], 0, object)
-	return indexcmd.CommandResult{Version: object.Version, IsNullVersion: object.IsNullVersion, IsDeleteMarker: object.IsDeleteMarker, ModifiedAt: now}
+	return indexcmd.CommandResult{
+		Version: object.Version, IsNullVersion: object.IsNullVersion,
+		IsDeleteMarker: object.IsDeleteMarker, ModifiedAt: now,
+	}
 }
 
 func buildFailure(code model.Code) indexcmd.CommandResult {
@@ -97,7 +106,9 @@ func (r *reference) applyCommand(command indexcmd.Command, now int64) (result in
 	case command.CreateUpload != nil:
 		result.Upload = model.UploadID(r.assignID())
 		upload := command.CreateUpload.Upload
-		r.uploads[result.Upload] = &referenceUpload{key: upload.Key, isInternal: upload.IsInternal, parts: map[int]model.Part{}}
+		r.uploads[result.Upload] = &referenceUpload{
+			key: upload.Key, isInternal: upload.IsInternal, parts: map[int]model.Part{},
+		}
 	case command.StageBlob != nil:
 		upload := r.uploads[command.StageBlob.Upload.ID]
 		upload.staged = append(upload.staged, command.StageBlob.Blob)
@@ -133,7 +144,9 @@ func (r *reference) updateObject(update *indexcmd.UpdateObject) indexcmd.Command
 		return buildFailure(model.CodeMethodNotAllowed)
 	}
 	object.Attributes.Tags = update.Tags
-	return indexcmd.CommandResult{Version: object.Version, IsNullVersion: object.IsNullVersion, ModifiedAt: object.ModifiedAt}
+	return indexcmd.CommandResult{
+		Version: object.Version, IsNullVersion: object.IsNullVersion, ModifiedAt: object.ModifiedAt,
+	}
 }
 
 func (r *reference) rewriteObject(rewrite *indexcmd.RewriteObject, now int64) indexcmd.CommandResult {

@@ -33,8 +33,8 @@ type header struct {
 	WallTime    int64 `cbor:"12,keyasint,omitempty"`
 	GatewayTime int64 `cbor:"13,keyasint,omitempty"`
 
-	// The rows of tablePendingDeletion are numbered from PendingDeletionHead to before PendingDeletionTail, so finding the
-	// head of the queue never steps over removed rows.
+	// The rows of tablePendingDeletion are numbered from PendingDeletionHead to before PendingDeletionTail,
+	// so finding the head of the queue never steps over removed rows.
 	PendingDeletionHead uint64 `cbor:"14,keyasint,omitempty"`
 	PendingDeletionTail uint64 `cbor:"15,keyasint,omitempty"`
 	// DeletionFloor is the oldest generation that the deletion log still covers.

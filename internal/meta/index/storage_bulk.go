@@ -36,7 +36,8 @@ type BulkSource struct {
 func BulkLoad(members []*Index, source BulkSource) error {
 	first := members[0]
 	if loaded := first.state.Load(); !loaded.IsUsageComplete || loaded.LastID != 0 {
-		return fmt.Errorf("bulk load into %s: expected an initialized index that never had a bucket", first.config.Directory)
+		return fmt.Errorf("bulk load into %s: expected an initialized index that never had a bucket",
+			first.config.Directory)
 	}
 	bucket := model.BucketID(source.Count + 1)
 	digests := make([]model.Digest, first.GetMap().PartitionCount())

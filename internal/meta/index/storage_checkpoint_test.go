@@ -117,7 +117,8 @@ func TestVerifyCheckpointFindsDamageInEveryFile(t *testing.T) {
 		path := "/checkpoint/" + name
 		info, err := f.fs.Stat(path)
 		require.NoError(t, err)
-		isChecksummed := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST")
+		isChecksummed := strings.HasSuffix(name, ".sst") ||
+			strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST")
 		if !isChecksummed || info.Size() < 100 {
 			continue
 		}

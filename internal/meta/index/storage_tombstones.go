@@ -146,7 +146,8 @@ func (r *rowReader) findTombstoneRun(rowKey []byte) (lower, upper []byte) {
 	lower = skipPage(iterator.SeekLT(rowKey), iterator.Prev, lower)
 	upper = skipPage(iterator.SeekGE(rowKey), iterator.Next, upper)
 	statistics := iterator.Stats()
-	stepCount := statistics.ForwardStepCount[pebble.InternalIterCall] + statistics.ReverseStepCount[pebble.InternalIterCall]
+	stepCount := statistics.ForwardStepCount[pebble.InternalIterCall] +
+		statistics.ReverseStepCount[pebble.InternalIterCall]
 	if stepCount <= maxStepsPerSpan {
 		return nil, nil
 	}

@@ -42,17 +42,23 @@ func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
 	const deletedCount = maxStepsPerSpan + 1
 	f, bucket := newTombstoneFixture(t, deletedCount)
 	f.sampler.isRunning = true // No sample is checked.
-	f.commitMany(deletedCount, func(i int) indexcmd.Command { return buildDelete(bucket, formatKey(i), model.LatestVersion) })
+	f.commitMany(deletedCount, func(i int) indexcmd.Command {
+		return buildDelete(bucket, formatKey(i), model.LatestVersion)
+	})
 	require.Greater(t, f.countTombstones(bucket, true), maxStepsPerSpan)
-	require.Eventually(t, func() bool { return f.countTombstones(bucket, true) < model.MaxListCount }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return f.countTombstones(bucket, true) < model.MaxListCount },
+		time.Minute, 10*time.Millisecond)
 }
 
 func TestMassDeletionIsCompactedWithoutAListing(t *testing.T) {
 	const deletedCount = 4 * maxStepsPerSpan
 	f, bucket := newTombstoneFixture(t, deletedCount)
 	order := f.random.Perm(deletedCount)
-	f.commitMany(deletedCount, func(i int) indexcmd.Command { return buildDelete(bucket, formatKey(order[i]), model.LatestVersion) })
+	f.commitMany(deletedCount, func(i int) indexcmd.Command {
+		return buildDelete(bucket, formatKey(order[i]), model.LatestVersion)
+	})
 	// The last sample may be checked before the last batch is visible.
 	const maxTombstoneCount = maxStepsPerSpan + 2*deletionsPerSample
-	require.Eventually(t, func() bool { return f.countTombstones(bucket, false) < maxTombstoneCount }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return f.countTombstones(bucket, false) < maxTombstoneCount },
+		time.Minute, 10*time.Millisecond)
 }

@@ -24,7 +24,9 @@ const verificationCacheBytes = 8 << 20
 func VerifyCheckpoint(ctx context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
 	cache := pebble.NewCache(verificationCacheBytes)
 	defer cache.Unref()
-	config := Config{FS: uncached.Wrap(fileSystem), CacheBytes: verificationCacheBytes, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{
+		FS: uncached.Wrap(fileSystem), CacheBytes: verificationCacheBytes, Logger: slog.New(slog.DiscardHandler),
+	}
 	options := buildOptions(&config, cache)
 	options.EnsureDefaults()
 	names, err := fileSystem.List(directory)

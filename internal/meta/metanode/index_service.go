@@ -62,7 +62,9 @@ func limitResponseSize(results []indexquery.QueryResult) {
 		switch {
 		case object == nil:
 		case blobCount+len(object.Blobs)+len(object.Parts) > maxBlobsPerResponse:
-			results[index] = indexquery.QueryResult{Error: model.Errorf(model.CodeOverloaded, "too many very large objects were requested at once")}
+			results[index] = indexquery.QueryResult{
+				Error: model.Errorf(model.CodeOverloaded, "too many very large objects were requested at once"),
+			}
 		default:
 			blobCount += len(object.Blobs) + len(object.Parts)
 		}

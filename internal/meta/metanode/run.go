@@ -36,7 +36,8 @@ type Config struct {
 	ListenAddress    string
 	AdvertiseAddress string
 	Credentials      *rpc.Credentials
-	// MemoryBytes is the budget of the process. CacheBytes, unless zero, replaces its share for index.Config.CacheBytes.
+	// MemoryBytes is the budget of the process. CacheBytes, unless zero, replaces its share for
+	// index.Config.CacheBytes.
 	MemoryBytes, CacheBytes int64
 	// SetHeapLimit is debug.SetMemoryLimit.
 	SetHeapLimit func(int64) int64
@@ -92,9 +93,11 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
-		Name: config.Name, Address: config.AdvertiseAddress, Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
+		Name: config.Name, Address: config.AdvertiseAddress,
+		Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
 		VerifyCheckpoint: index.VerifyCheckpoint, IsDisposable: IsDisposable,
-		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server, Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
+		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
+		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", config.Directory, err)

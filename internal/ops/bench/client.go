@@ -108,7 +108,10 @@ func newClient(target *Target, largestObjectSize int64) (*client, error) {
 	}
 	c := &client{target: target, payloads: newPayloadSource()}
 	c.bufferPool.New = func() any {
-		return &requestBuffers{signer: signer{target: target}, buffer: make([]byte, maxRequestHeadSize+min(largestObjectSize, maxTransferSize))}
+		return &requestBuffers{
+			signer: signer{target: target},
+			buffer: make([]byte, maxRequestHeadSize+min(largestObjectSize, maxTransferSize)),
+		}
 	}
 	for _, text := range target.Endpoints {
 		server, err := newEndpoint(text, target)
@@ -162,7 +165,8 @@ func (c *client) sendToEndpoint(server *endpoint, call *request, buffers *reques
 		isReused := socket != nil
 		if !isReused {
 			var err error
-			if socket, err = server.dialConnection(deadline); err != nil {
+			socket, err = server.dialConnection(deadline)
+			if err != nil {
 				return err
 			}
 		}
@@ -232,7 +236,9 @@ func (c *client) writeChunkedObject(socket *connection, head []byte, uploaded ob
 }
 
 // readResponse reads the body and judges the answer.
-func (c *client) readResponse(socket *connection, head responseHead, call *request, buffers *requestBuffers) (isReusable bool, err error) {
+func (c *client) readResponse(
+	socket *connection, head responseHead, call *request, buffers *requestBuffers,
+) (isReusable bool, err error) {
 	isSuccess := head.status < http.StatusMultipleChoices
 	isDownload := isSuccess && call.method == http.MethodGet && call.object.set != nil
 	received, isEqual := int64(0), true

@@ -41,7 +41,8 @@ type endpoint struct {
 
 func newEndpoint(text string, target *Target) (*endpoint, error) {
 	parsed, err := url.Parse(text)
-	if err != nil || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+	if err != nil || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" ||
+		(parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("endpoint %q is not of the form http://HOST[:PORT] or https://HOST[:PORT]", text)
 	}
 	result := &endpoint{

@@ -80,7 +80,9 @@ func (g *Generator) Preload(ctx context.Context, shard Shard) error {
 		return err
 	}
 	return g.runUntimed(ctx, count, func(position int) error {
-		return g.sendRequest(&request{method: http.MethodPut, object: g.keySelector.preloaded.getObject(shard.getObjectIndex(position))})
+		return g.sendRequest(&request{
+			method: http.MethodPut, object: g.keySelector.preloaded.getObject(shard.getObjectIndex(position)),
+		})
 	})
 }
 
@@ -100,7 +102,8 @@ func (g *Generator) createBucket() error {
 func (g *Generator) CheckPreloaded(ctx context.Context) error {
 	call := newDownload(g.keySelector.preloaded.getObject(g.keySelector.preloadedCount - 1))
 	if err := retryRequest(ctx, func() error { return g.sendRequest(&call) }); err != nil {
-		return fmt.Errorf("read an object preloaded with seed %d, %d photos and sizes %q: %w", g.workload.Seed, g.workload.Photos, g.workload.Sizes, err)
+		return fmt.Errorf("read an object preloaded with seed %d, %d photos and sizes %q: %w",
+			g.workload.Seed, g.workload.Photos, g.workload.Sizes, err)
 	}
 	return nil
 }

@@ -35,7 +35,9 @@ func TestSlowLinksLimitTheRateAndAbortedTransfersAreNotFailures(t *testing.T) {
 	workload := newTestWorkload("get,put")
 	workload.Sizes = "30KB"
 	generator, _ := startGenerator(t, workload, func(target *Target) { target.IsChunked = true })
-	result, err := generator.Run(t.Context(), Load{Concurrency: clientCount, LinkRates: "200KB", Duration: 2 * time.Second})
+	result, err := generator.Run(t.Context(), Load{
+		Concurrency: clientCount, LinkRates: "200KB", Duration: 2 * time.Second,
+	})
 	require.NoError(t, err)
 	summary := result.Summarize()
 	require.Zero(t, summary.Failed, "%v", result.Errors)
@@ -56,9 +58,15 @@ func TestWrongAnswersAreDetected(t *testing.T) {
 			content[len(content)-1] ^= 1
 			_, _ = writer.Write(content)
 		}},
-		"short object":  {"get", func(writer http.ResponseWriter, content []byte) { _, _ = writer.Write(content[:len(content)-1]) }},
-		"missing key":   {"get", func(writer http.ResponseWriter, _ []byte) { writer.WriteHeader(http.StatusNotFound) }},
-		"wrong length":  {"head", func(writer http.ResponseWriter, _ []byte) { writer.Header().Set("Content-Length", "1") }},
+		"short object": {"get", func(writer http.ResponseWriter, content []byte) {
+			_, _ = writer.Write(content[:len(content)-1])
+		}},
+		"missing key": {"get", func(writer http.ResponseWriter, _ []byte) {
+			writer.WriteHeader(http.StatusNotFound)
+		}},
+		"wrong length": {"head", func(writer http.ResponseWriter, _ []byte) {
+			writer.Header().Set("Content-Length", "1")
+		}},
 		"empty listing": {"list", func(http.ResponseWriter, []byte) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +99,9 @@ func TestAbortedBodyIsAFailureAndNotAWrongAnswer(t *testing.T) {
 func TestReadBackDetectsIgnoredWrites(t *testing.T) {
 	for _, method := range []string{http.MethodPut, http.MethodDelete} {
 		generator, store := startGenerator(t, newTestWorkload("put:2,delete"), nil)
-		store.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ []byte) bool { return request.Method == method })
+		store.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ []byte) bool {
+			return request.Method == method
+		})
 		require.True(t, runLoad(t, generator).Summarize().Passed)
 		_, err := generator.ReadBack(t.Context(), Shard{Count: 1})
 		require.ErrorIs(t, err, errWrongAnswer, method)
@@ -135,7 +145,9 @@ func TestSelectedSecondsExcludeTheOthers(t *testing.T) {
 
 func TestRefusalsAreCountedOrRetried(t *testing.T) {
 	for _, retries := range []int{0, 1} {
-		generator, store := startGenerator(t, newTestWorkload(DefaultMix), func(target *Target) { target.Retries = retries })
+		generator, store := startGenerator(t, newTestWorkload(DefaultMix), func(target *Target) {
+			target.Retries = retries
+		})
 		var refusalCount atomic.Int64
 		store.setIntercept(func(writer http.ResponseWriter, request *http.Request, _ []byte) bool {
 			if request.TLS != nil {
@@ -159,7 +171,9 @@ func TestOpenLoopChargesAStallToEveryDelayedRequest(t *testing.T) {
 		stall.Do(func() { time.Sleep(400 * time.Millisecond) })
 		return false
 	})
-	result, err := generator.Run(t.Context(), Load{Rate: 1000, Duration: 200 * time.Millisecond, Limits: Limits{Read: 100 * time.Millisecond}})
+	result, err := generator.Run(t.Context(), Load{
+		Rate: 1000, Duration: 200 * time.Millisecond, Limits: Limits{Read: 100 * time.Millisecond},
+	})
 	require.NoError(t, err)
 	summary := result.Summarize()
 	require.Greater(t, summary.Succeeded, int64(100))
@@ -248,7 +262,8 @@ func TestRateSearchEndsJustBelowTheCapacity(t *testing.T) {
 			search, lastRate := newRateSearch(estimate), 0.0
 			for isOver := false; !isOver; {
 				lastRate = search.rate
-				isOver = search.recordOutcome(lastRate <= 50000 && (!search.isConfirming || lastRate <= sustainedCapacity), min(lastRate, 50000))
+				isOver = search.recordOutcome(
+					lastRate <= 50000 && (!search.isConfirming || lastRate <= sustainedCapacity), min(lastRate, 50000))
 			}
 			require.LessOrEqual(t, lastRate, sustainedCapacity)
 			require.Greater(t, lastRate, 0.85*sustainedCapacity)

@@ -50,7 +50,9 @@ func newObjectSet(workload *parsedWorkload, name string, seed uint64) *objectSet
 }
 
 func (s *objectSet) getObject(index int) object {
-	result := object{set: s, photo: hashInteger(s.seed + uint64(index/s.renditionCount)), rendition: index % s.renditionCount}
+	result := object{
+		set: s, photo: hashInteger(s.seed + uint64(index/s.renditionCount)), rendition: index % s.renditionCount,
+	}
 	result.id = hashInteger(result.photo + uint64(result.rendition))
 	sizes := s.workload.sizeRanges.values[result.rendition]
 	if !s.workload.Renditions {

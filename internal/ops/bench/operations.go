@@ -87,7 +87,8 @@ func (g *Generator) checkObjectAbsent(target object) error {
 func (g *Generator) uploadObject(deletableTarget int) (size int64, err error) {
 	index := g.keySelector.allocateUpload()
 	call := request{method: http.MethodPut, object: g.keySelector.uploaded.getObject(index)}
-	if err = g.sendRequest(&call); err == nil {
+	err = g.sendRequest(&call)
+	if err == nil {
 		g.keySelector.recordUpload(index, deletableTarget)
 	}
 	return call.object.size, err
@@ -105,14 +106,17 @@ func (g *Generator) deleteObject(index int) error {
 func (g *Generator) listPage() error {
 	keys := g.keySelector.getSortedKeys()
 	first := rand.IntN(max(len(keys)-listPageSize, 0) + 1)
-	query := url.Values{"list-type": {"2"}, "max-keys": {strconv.Itoa(listPageSize)}, "prefix": {g.keySelector.preloaded.prefix}}
+	query := url.Values{
+		"list-type": {"2"}, "max-keys": {strconv.Itoa(listPageSize)}, "prefix": {g.keySelector.preloaded.prefix},
+	}
 	if first > 0 {
 		query.Set("start-after", keys[first-1])
 	}
 	expected := keys[first:min(first+listPageSize, len(keys))]
-	return g.sendRequest(&request{method: http.MethodGet, query: query.Encode(), checkDocument: func(document []byte) error {
-		return checkListing(document, expected)
-	}})
+	return g.sendRequest(&request{method: http.MethodGet,
+		query: query.Encode(), checkDocument: func(document []byte) error {
+			return checkListing(document, expected)
+		}})
 }
 
 // checkListing compares the Key elements of a listing with expected. The keys need no escaping,

@@ -52,13 +52,15 @@ func (g *Generator) ReadBack(ctx context.Context, shard Shard, earlier ...Acknow
 
 func (g *Generator) verifyAcknowledgements(ctx context.Context, acknowledged Acknowledgements) error {
 	if acknowledged.Version != acknowledgementsVersion {
-		return fmt.Errorf("the acknowledgements have format version %d, expected %d", acknowledged.Version, acknowledgementsVersion)
+		return fmt.Errorf("the acknowledgements have format version %d, expected %d",
+			acknowledged.Version, acknowledgementsVersion)
 	}
 	workload, err := parseWorkload(acknowledged.Workload)
 	if err != nil {
 		return err
 	}
-	uploads, present, absent := newObjectSet(workload, uploadSetName, acknowledged.UploadSeed), acknowledged.Present, acknowledged.Absent
+	uploads, present, absent := newObjectSet(workload, uploadSetName, acknowledged.UploadSeed),
+		acknowledged.Present, acknowledged.Absent
 	return g.runUntimed(ctx, len(absent)+len(present), func(index int) error {
 		if index < len(absent) {
 			return g.checkObjectAbsent(uploads.getObject(absent[index]))

@@ -30,12 +30,14 @@ func readResponseHead(reader *bufio.Reader) (responseHead, error) {
 	if len(line) < len("HTTP/1.1 200") || !bytes.HasPrefix(line, []byte("HTTP/1.")) {
 		return head, fmt.Errorf("malformed status line %.40q", line)
 	}
-	if head.status, err = strconv.Atoi(string(line[9:12])); err != nil || head.status < http.StatusOK {
+	head.status, err = strconv.Atoi(string(line[9:12]))
+	if err != nil || head.status < http.StatusOK {
 		return head, fmt.Errorf("unexpected status line %.40q", line)
 	}
 	head.closes = line[7] == '0'
 	for {
-		if line, err = reader.ReadSlice('\n'); err != nil {
+		line, err = reader.ReadSlice('\n')
+		if err != nil {
 			return head, err
 		}
 		name, value, isHeader := bytes.Cut(line, []byte(":"))
@@ -45,7 +47,8 @@ func readResponseHead(reader *bufio.Reader) (responseHead, error) {
 		value = bytes.TrimSpace(value)
 		switch {
 		case equalsToken(name, "content-length"):
-			if head.contentLength, err = strconv.ParseInt(string(value), 10, 64); err != nil || head.contentLength < 0 {
+			head.contentLength, err = strconv.ParseInt(string(value), 10, 64)
+			if err != nil || head.contentLength < 0 {
 				return head, fmt.Errorf("malformed Content-Length %.40q", value)
 			}
 		case equalsToken(name, "transfer-encoding"):

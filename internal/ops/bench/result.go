@@ -165,12 +165,15 @@ func (r *Result) getSecond(index int) Interval {
 // SelectSeconds returns the part of the result from second first up to, but not including, second
 // end. The part has no CPU times and quotes no failures, since those belong to the whole run.
 func (r *Result) SelectSeconds(first, end int) (*Result, error) {
-	if end = min(end, len(r.Seconds)); first < 0 || first >= end {
+	end = min(end, len(r.Seconds))
+	if first < 0 || first >= end {
 		return nil, fmt.Errorf("seconds %d to %d are not a part of a run of %d seconds", first, end, len(r.Seconds))
 	}
 	return &Result{
-		Version: r.Version, Workload: r.Workload, Limits: r.Limits, OfferedRate: r.OfferedRate, Concurrency: r.Concurrency,
-		Start: r.Start.Add(time.Duration(first) * time.Second), ElapsedSeconds: float64(end - first), Seconds: r.Seconds[first:end],
+		Version: r.Version, Workload: r.Workload, Limits: r.Limits,
+		OfferedRate: r.OfferedRate, Concurrency: r.Concurrency,
+		Start:          r.Start.Add(time.Duration(first) * time.Second),
+		ElapsedSeconds: float64(end - first), Seconds: r.Seconds[first:end],
 	}, nil
 }
 
@@ -179,13 +182,17 @@ func MergeResults(results []*Result) (*Result, error) {
 	if len(results) == 0 {
 		return nil, errors.New("no results to merge")
 	}
-	merged := &Result{Version: resultVersion, Workload: results[0].Workload, Limits: results[0].Limits, Start: results[0].Start}
+	merged := &Result{
+		Version: resultVersion, Workload: results[0].Workload, Limits: results[0].Limits, Start: results[0].Start,
+	}
 	for index, result := range results {
 		if result.Version != resultVersion {
-			return nil, fmt.Errorf("result %d has format version %d, expected %d", index+1, result.Version, resultVersion)
+			return nil, fmt.Errorf("result %d has format version %d, expected %d",
+				index+1, result.Version, resultVersion)
 		}
 		if !result.Start.Equal(merged.Start) || result.Limits != merged.Limits {
-			return nil, fmt.Errorf("result %d has start %v and limits %v, but result 1 has %v and %v: give every generator the same start time and limits",
+			return nil, fmt.Errorf("result %d has start %v and limits %v, but result 1 has %v and %v: give every "+
+				"generator the same start time and limits",
 				index+1, result.Start, result.Limits, merged.Start, merged.Limits)
 		}
 		merged.OfferedRate += result.OfferedRate

@@ -24,19 +24,23 @@ const (
 // of stepDuration bracket and bisect the rate, and a run of load.Duration confirms it. Search calls
 // onStep after each run. It returns the last result, which has not passed if no rate does or if
 // any answer was wrong.
-func (g *Generator) Search(ctx context.Context, load Load, stepDuration time.Duration, onStep func(*Result)) (*Result, error) {
+func (g *Generator) Search(
+	ctx context.Context, load Load, stepDuration time.Duration, onStep func(*Result),
+) (*Result, error) {
 	load.MaxQueueDelay = searchQueueDelayFactor * load.Limits.Write
 	var result *Result
 	var err error
 	runStep := func(step Load) (summary Summary, isFinal bool) {
-		if result, err = g.Run(ctx, step); err == nil {
+		result, err = g.Run(ctx, step)
+		if err == nil {
 			err = ctx.Err()
 		}
 		if err != nil {
 			return summary, true
 		}
 		onStep(result)
-		if summary = result.Summarize(); !summary.Passed {
+		summary = result.Summarize()
+		if !summary.Passed {
 			sleepUntil(ctx, time.Now().Add(searchPause))
 		}
 		return summary, summary.Wrong > 0
@@ -50,7 +54,8 @@ func (g *Generator) Search(ctx context.Context, load Load, stepDuration time.Dur
 	}
 	for search := newRateSearch(capacity.Throughput); ; {
 		step := load
-		if step.Rate = search.rate; !search.isConfirming {
+		step.Rate = search.rate
+		if !search.isConfirming {
 			step.Duration = stepDuration
 		}
 		if summary, isFinal := runStep(step); isFinal || search.recordOutcome(summary.Passed, summary.Goodput) {

@@ -42,7 +42,9 @@ func (s *fakeStore) setIntercept(intercept func(http.ResponseWriter, *http.Reque
 func hasValidSignature(request *http.Request) bool {
 	signingTime, _ := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
 	payloadHash := request.Header.Get("X-Amz-Content-Sha256")
-	expected := &http.Request{Method: request.Method, URL: request.URL, Host: request.Host, Header: http.Header{"X-Amz-Content-Sha256": {payloadHash}}}
+	expected := &http.Request{Method: request.Method, URL: request.URL, Host: request.Host, Header: http.Header{
+		"X-Amz-Content-Sha256": {payloadHash},
+	}}
 	credentials := aws.Credentials{AccessKeyID: testAccessKeyID, SecretAccessKey: testSecret}
 	err := v4.NewSigner().SignHTTP(request.Context(), credentials, expected, payloadHash, "s3", testRegion, signingTime)
 	return err == nil && expected.Header.Get("Authorization") == request.Header.Get("Authorization")
@@ -113,7 +115,9 @@ func startGenerator(t *testing.T, workload Workload, adjustTarget func(*Target))
 
 // runLoad sends about 200 requests in an open loop.
 func runLoad(t *testing.T, generator *Generator) *Result {
-	result, err := generator.Run(t.Context(), Load{Rate: 1000, Duration: 200 * time.Millisecond, Limits: Limits{time.Minute, time.Minute}})
+	result, err := generator.Run(t.Context(), Load{
+		Rate: 1000, Duration: 200 * time.Millisecond, Limits: Limits{time.Minute, time.Minute},
+	})
 	require.NoError(t, err)
 	return result
 }

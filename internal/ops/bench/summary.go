@@ -76,7 +76,8 @@ func (r *Result) Summarize() Summary {
 		summary.addCounts(samples.Counts)
 		if samples.exceedsLimit() {
 			summary.addViolation("%.1f%% of %s failed or took over %v",
-				100*float64(samples.Slow+samples.Failed)/float64(samples.Succeeded+samples.Failed), operation, r.Limits.getLimit(operation))
+				100*float64(samples.Slow+samples.Failed)/float64(samples.Succeeded+samples.Failed),
+				operation, r.Limits.getLimit(operation))
 		}
 	}
 	if summary.Wrong > 0 {

@@ -107,7 +107,8 @@ func parseSizeRange(text string) (sizeRange, error) {
 	minimum, minimumErr := humanize.ParseBytes(minimumText)
 	maximum, maximumErr := humanize.ParseBytes(maximumText)
 	if minimumErr != nil || maximumErr != nil || minimum > maximum || maximum > maxObjectSize {
-		return sizeRange{}, fmt.Errorf("%q is not a size such as 4KiB or a range such as 1MiB-3MiB, of at most 5GiB", text)
+		return sizeRange{}, fmt.Errorf("%q is not a size such as 4KiB or a range such as 1MiB-3MiB, of at most 5GiB",
+			text)
 	}
 	return sizeRange{int64(minimum), int64(maximum)}, nil
 }
@@ -146,7 +147,8 @@ func parseWeightedList[T comparable](name, text string, parseValue func(string) 
 // selectIndex maps a uniform sample in [0, 1) to an index of the list.
 func (l weightedList[T]) selectIndex(sample float64) int {
 	for index, share := range l.shares {
-		if sample -= share; sample < 0 {
+		sample -= share
+		if sample < 0 {
 			return index
 		}
 	}

@@ -82,7 +82,8 @@ func FuzzReadResponse(f *testing.F) {
 		reader := bufio.NewReader(strings.NewReader(text))
 		head, err := readResponseHead(reader)
 		bodySize := int64(0)
-		if err != nil || readResponseBody(reader, &head, make([]byte, 2), func(data []byte) { bodySize += int64(len(data)) }) != nil {
+		if err != nil || readResponseBody(reader, &head, make([]byte, 2),
+			func(data []byte) { bodySize += int64(len(data)) }) != nil {
 			return
 		}
 		if !head.chunked && head.contentLength >= 0 {

@@ -27,7 +27,9 @@ func NewClient(t testing.TB, credentials *rpc.Credentials) *rpc.Client {
 }
 
 // StartServer serves the methods that register adds, on a free port, until the end of the test.
-func StartServer(t testing.TB, credentials *rpc.Credentials, register func(*rpc.Server)) (server *rpc.Server, address string) {
+func StartServer(
+	t testing.TB, credentials *rpc.Credentials, register func(*rpc.Server),
+) (server *rpc.Server, address string) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -35,7 +37,9 @@ func StartServer(t testing.TB, credentials *rpc.Credentials, register func(*rpc.
 }
 
 // ServeListener is StartServer on a given listener.
-func ServeListener(t testing.TB, credentials *rpc.Credentials, listener net.Listener, register func(*rpc.Server)) *rpc.Server {
+func ServeListener(
+	t testing.TB, credentials *rpc.Credentials, listener net.Listener, register func(*rpc.Server),
+) *rpc.Server {
 	server := rpc.NewServer(credentials, slog.New(slog.DiscardHandler))
 	register(server)
 	served := make(chan error, 1)

@@ -60,7 +60,8 @@ func Classify(err error) (model.Code, int) {
 
 func getClientErrorStatus(code model.Code) int {
 	switch code {
-	case AccessDenied, AccessForbidden, InvalidAccessKeyID, sigv4.CodeSignatureDoesNotMatch, sigv4.CodeRequestTimeTooSkewed:
+	case AccessDenied, AccessForbidden, InvalidAccessKeyID,
+		sigv4.CodeSignatureDoesNotMatch, sigv4.CodeRequestTimeTooSkewed:
 		return http.StatusForbidden
 	case model.CodeNoSuchBucket, model.CodeNoSuchKey, model.CodeNoSuchVersion, model.CodeNoSuchUpload,
 		NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchLifecycleConfiguration, NoSuchTagSet,

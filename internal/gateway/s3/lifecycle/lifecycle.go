@@ -169,7 +169,8 @@ func (r *rule) convertActions(converted *model.LifecycleRule) error {
 		if action.NewerNoncurrentVersions < 0 {
 			return model.Errorf(model.CodeInvalidArgument, "NewerNoncurrentVersions in rule %q is negative", r.ID)
 		}
-		converted.NoncurrentDays, converted.NewerNoncurrentVersions = action.NoncurrentDays, action.NewerNoncurrentVersions
+		converted.NoncurrentDays = action.NoncurrentDays
+		converted.NewerNoncurrentVersions = action.NewerNoncurrentVersions
 		dayCounts = append(dayCounts, action.NoncurrentDays)
 	}
 	if action := r.AbortIncompleteMultipartUpload; action != nil {

@@ -21,7 +21,8 @@ func TestParseConvertsFilterAndActions(t *testing.T) {
 	rules, _, err := Parse(buildConfiguration(filteredRule), "")
 	require.NoError(t, err)
 	require.Equal(t, []model.LifecycleRule{{
-		ID: "old", IsEnabled: true, Prefix: "tmp/", Tags: []model.Pair{{Name: "k", Value: "v"}}, SizeGreaterThan: new(int64(0)),
+		ID: "old", IsEnabled: true, Prefix: "tmp/",
+		Tags: []model.Pair{{Name: "k", Value: "v"}}, SizeGreaterThan: new(int64(0)),
 		ExpirationDays: 3, NoncurrentDays: 7, NewerNoncurrentVersions: 2,
 	}}, rules)
 }
@@ -52,7 +53,9 @@ func TestParseRefusesRulesThatItWouldMisapply(t *testing.T) {
 
 func FuzzStoredDocumentHasSameRules(f *testing.F) {
 	f.Add(buildConfiguration(filteredRule))
-	f.Add(buildConfiguration("<Prefix/><Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>"))
+	f.Add(
+		buildConfiguration(
+			"<Prefix/><Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		rules, document, err := Parse(data, "")
 		require.NotEqual(t, model.CodeInternal, model.CodeOf(err))
@@ -70,6 +73,7 @@ func TestEarliestMatchingRuleSetsExpiration(t *testing.T) {
 		{ID: "late", IsEnabled: true, Prefix: "tmp/", ExpirationDays: 9},
 		{ID: `"early"`, IsEnabled: true, Prefix: "tmp/", ExpirationDays: 2},
 	}
-	require.Equal(t, `expiry-date="Sun, 04 Jan 1970 00:00:00 GMT", rule-id="%22early%22"`, FormatExpiration(rules, &model.Object{Key: "tmp/a", ModifiedAt: 1}))
+	require.Equal(t, `expiry-date="Sun, 04 Jan 1970 00:00:00 GMT", rule-id="%22early%22"`,
+		FormatExpiration(rules, &model.Object{Key: "tmp/a", ModifiedAt: 1}))
 	require.Empty(t, FormatExpiration(rules, &model.Object{Key: "photos/a"}))
 }

@@ -24,7 +24,8 @@ func parseConditions(blocks map[string]json.RawMessage) (conditions []condition,
 		}
 		var valuesByKey map[string]oneOrMany[string]
 		if json.Unmarshal(block, &valuesByKey) != nil || len(valuesByKey) == 0 {
-			return nil, model.Errorf(apierror.MalformedPolicy, "the policy Condition %s must map keys to strings", operator)
+			return nil, model.Errorf(apierror.MalformedPolicy,
+				"the policy Condition %s must map keys to strings", operator)
 		}
 		for key, values := range valuesByKey {
 			isDelimiter := strings.EqualFold(key, "s3:delimiter")

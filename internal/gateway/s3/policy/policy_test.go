@@ -70,18 +70,24 @@ func FuzzMatchPatternAgreesWithRegexp(f *testing.F) {
 		}
 		var expression strings.Builder
 		for _, character := range pattern {
-			expression.WriteString(strings.NewReplacer(`\*`, ".*", `\?`, ".").Replace(regexp.QuoteMeta(string(character))))
+			expression.WriteString(strings.NewReplacer(`\*`, ".*", `\?`, ".").
+				Replace(regexp.QuoteMeta(string(character))))
 		}
-		require.Equal(t, regexp.MustCompile("(?s)^"+expression.String()+"$").MatchString(text), MatchPattern(pattern, text))
+		require.Equal(t, regexp.MustCompile("(?s)^"+expression.String()+"$").MatchString(text),
+			MatchPattern(pattern, text))
 	})
 }
 
 func TestEveryConditionMustHold(t *testing.T) {
-	parsed, err := Parse([]byte(`{"Statement":{"Effect":"Allow","Principal":"*","Action":["s3:ListBucket","s3:GetObject"],
+	parsed, err := Parse(
+		[]byte(`{"Statement":{"Effect":"Allow","Principal":"*","Action":["s3:ListBucket","s3:GetObject"],
 		"Resource":"arn:aws:s3:::photos*","Condition":{"StringLike":{"s3:prefix":["","public/*"]},"StringEquals":{"s3:delimiter":"/"}}}}`), "photos")
 	require.NoError(t, err)
-	for prefix, isAllowed := range map[string]bool{"": true, "public/": true, "public/a": true, "public": false, "private/": false} {
-		require.Equal(t, isAllowed, parsed.Allows(Access{Action: ListBucket, Bucket: "photos", Prefix: prefix, Delimiter: "/"}), prefix)
+	for prefix, isAllowed := range map[string]bool{
+		"": true, "public/": true, "public/a": true, "public": false, "private/": false,
+	} {
+		require.Equal(t, isAllowed,
+			parsed.Allows(Access{Action: ListBucket, Bucket: "photos", Prefix: prefix, Delimiter: "/"}), prefix)
 		require.False(t, parsed.Allows(Access{Action: ListBucket, Bucket: "photos", Prefix: prefix}))
 	}
 	require.False(t, parsed.Allows(Access{Action: GetObject, Bucket: "photos", Key: "a", Delimiter: "/"}))

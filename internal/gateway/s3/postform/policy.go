@@ -88,7 +88,8 @@ func (f *Form) parsePolicy() (time.Time, []condition, error) {
 	}
 	var expiration time.Time
 	var entries []json.RawMessage
-	if json.Unmarshal(document["expiration"], &expiration) != nil || json.Unmarshal(document["conditions"], &entries) != nil {
+	if json.Unmarshal(document["expiration"], &expiration) != nil ||
+		json.Unmarshal(document["conditions"], &entries) != nil {
 		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument,
 			"the POST policy needs an ISO 8601 expiration and a list of conditions")
 	}

@@ -25,7 +25,8 @@ func buildField(name, value string) string {
 
 func buildForm(policy, fields, file string) string {
 	return buildField("policy", base64.StdEncoding.EncodeToString([]byte(policy))) + fields +
-		"--B\r\nContent-Disposition: form-data; name=\"file\"; filename=\"C:\\\\pictures\\\\cat.jpg\"\r\n\r\n" + file + "\r\n--B--\r\n"
+		"--B\r\nContent-Disposition: form-data; name=\"file\"; filename=\"C:\\\\pictures\\\\cat.jpg\"\r\n\r\n" +
+		file + "\r\n--B--\r\n"
 }
 
 // submitForm performs the steps of an upload and returns its key and bytes.
@@ -34,7 +35,8 @@ func submitForm(body string) (key string, content []byte, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	if key, err = form.GetKey(); err != nil {
+	key, err = form.GetKey()
+	if err != nil {
 		return "", nil, err
 	}
 	if err := form.CheckPolicy("photos", time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)); err != nil {
@@ -53,24 +55,40 @@ func TestFormIsCheckedAgainstPolicy(t *testing.T) {
 	require.Equal(t, "hello", string(content))
 
 	for body, expectedCode := range map[string]model.Code{
-		strings.Replace(valid, "image/jpeg", "image/jpeg, text/html", 1):                              apierror.AccessDenied,
-		strings.Replace(valid, "up/$", "other/$", 1):                                                  apierror.AccessDenied,
-		buildForm(testPolicy, fields+buildField("acl", "public-read"), "hello"):                       apierror.AccessDenied,
-		buildForm(strings.Replace(testPolicy, "2030", "2028", 1), fields, "hello"):                    apierror.AccessDenied,
-		buildForm(strings.Replace(testPolicy, "photos", "other", 1), fields, "hello"):                 apierror.AccessDenied,
-		buildForm(strings.Replace(testPolicy, "starts-with", "matches", 1), fields, "hello"):          apierror.InvalidPolicyDocument,
-		buildForm(testPolicy, fields+buildField("key", "up/second"), "hello"):                         apierror.MalformedPOSTRequest,
-		buildForm(testPolicy, buildField("x-ignore-a", strings.Repeat("a", MaxFieldsSize)), ""):       apierror.MaxPostPreDataLengthExceeded,
-		buildForm(testPolicy, fields, "hello world"):                                                  model.CodeEntityTooLarge,
-		buildForm(testPolicy, fields, ""):                                                             apierror.EntityTooSmall,
-		strings.TrimSuffix(valid, "\r\n"):                                                             "",
+		strings.Replace(valid, "image/jpeg",
+			"image/jpeg, text/html", 1): apierror.AccessDenied,
+		strings.Replace(valid, "up/$",
+			"other/$", 1): apierror.AccessDenied,
+		buildForm(testPolicy, fields+buildField("acl", "public-read"),
+			"hello"): apierror.AccessDenied,
+		buildForm(strings.Replace(testPolicy, "2030", "2028", 1),
+			fields, "hello"): apierror.AccessDenied,
+		buildForm(strings.Replace(testPolicy, "photos", "other", 1),
+			fields, "hello"): apierror.AccessDenied,
+		buildForm(strings.Replace(testPolicy, "starts-with", "matches", 1),
+			fields, "hello"): apierror.InvalidPolicyDocument,
+		buildForm(testPolicy, fields+buildField("key", "up/second"),
+			"hello"): apierror.MalformedPOSTRequest,
+		buildForm(testPolicy, buildField("x-ignore-a", strings.Repeat("a", MaxFieldsSize)),
+			""): apierror.MaxPostPreDataLengthExceeded,
+		buildForm(testPolicy, fields,
+			"hello world"): model.CodeEntityTooLarge,
+		buildForm(testPolicy, fields,
+			""): apierror.EntityTooSmall,
+		strings.TrimSuffix(valid, "\r\n"): "",
 		strings.TrimSuffix(valid, "--B--\r\n") + buildField("submit", "Upload") + "--B--\r\nepilogue": "",
-		strings.TrimSuffix(valid, "--\r\n"):                                                           apierror.MalformedPOSTRequest,
-		strings.TrimSuffix(valid, "--\r\n") + "\r\n":                                                  apierror.MalformedPOSTRequest,
-		strings.TrimSuffix(valid, "--B--\r\n") + buildField("submit", "Upload"):                       apierror.MalformedPOSTRequest,
-		buildForm(testPolicy, fields, "a\r\n--B b"):                                                   apierror.MalformedPOSTRequest,
-		valid + strings.Repeat("a", 2*MaxFieldsSize):                                                  apierror.MalformedPOSTRequest,
-		strings.TrimSuffix(valid, "o\r\n--B--\r\n"):                                                   model.CodeIncompleteBody,
+		strings.TrimSuffix(valid,
+			"--\r\n"): apierror.MalformedPOSTRequest,
+		strings.TrimSuffix(valid, "--\r\n") +
+			"\r\n": apierror.MalformedPOSTRequest,
+		strings.TrimSuffix(valid, "--B--\r\n") +
+			buildField("submit", "Upload"): apierror.MalformedPOSTRequest,
+		buildForm(testPolicy, fields,
+			"a\r\n--B b"): apierror.MalformedPOSTRequest,
+		valid + strings.Repeat("a",
+			2*MaxFieldsSize): apierror.MalformedPOSTRequest,
+		strings.TrimSuffix(valid,
+			"o\r\n--B--\r\n"): model.CodeIncompleteBody,
 	} {
 		_, _, err := submitForm(body)
 		require.Equal(t, expectedCode, model.CodeOf(err), "%.600s", body)
@@ -83,7 +101,8 @@ func FuzzAcceptedFormObeysPolicy(f *testing.F) {
 		key, content, err := submitForm(buildForm(testPolicy, fields, file))
 		require.NotEqual(t, model.CodeInternal, model.CodeOf(err))
 		if err == nil {
-			require.True(t, strings.HasPrefix(key, "up/") && len(content) >= 1 && len(content) <= 10, "key %q, %d bytes", key, len(content))
+			require.True(t, strings.HasPrefix(key, "up/") && len(content) >= 1 && len(content) <= 10,
+				"key %q, %d bytes", key, len(content))
 		}
 	})
 }
@@ -97,7 +116,8 @@ func FuzzPolicyErrorsAreClassified(f *testing.F) {
 }
 
 func TestPolicySyntaxBeyondJSON(t *testing.T) {
-	require.JSONEq(t, `{"a":["$1,]\u000b","\\$\",}"]}`, string(convertToStrictJSON([]byte(`{"a":["\$1,]\v","\\$\",}", ] ,
+	require.JSONEq(t,
+		`{"a":["$1,]\u000b","\\$\",}"]}`, string(convertToStrictJSON([]byte(`{"a":["\$1,]\v","\\$\",}", ] ,
 }`))))
 }
 

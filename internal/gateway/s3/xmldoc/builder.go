@@ -134,6 +134,7 @@ func (b *Builder) AddTime(name string, unixMilliseconds int64) {
 	// RFC3339 is the only layout for which package time has a fast path.
 	b.data = time.UnixMilli(unixMilliseconds).UTC().AppendFormat(b.data, time.RFC3339)
 	fraction := unixMilliseconds % 1000
-	b.data = append(b.data[:len(b.data)-1], '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z')
+	b.data = append(b.data[:len(b.data)-1], '.', byte('0'+fraction/100),
+		byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z')
 	b.Close(name)
 }

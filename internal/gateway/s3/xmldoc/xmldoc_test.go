@@ -26,7 +26,9 @@ func FuzzTextSurvivesRoundTrip(f *testing.F) {
 	f.Add("a&b<c>]]>\"'\r\n\t ä", uint32(1007))
 	f.Add("</Key><Key>injected", uint32(0))
 	f.Fuzz(func(t *testing.T, text string, milliseconds uint32) {
-		isOutsideXML := func(c rune) bool { return c < ' ' && !strings.ContainsRune("\t\r\n", c) || c == 0xfffe || c == 0xffff }
+		isOutsideXML := func(c rune) bool {
+			return c < ' ' && !strings.ContainsRune("\t\r\n", c) || c == 0xfffe || c == 0xffff
+		}
 		if !utf8.ValidString(text) || strings.ContainsFunc(text, isOutsideXML) {
 			t.Skip("XML 1.0 cannot carry the text")
 		}
@@ -52,9 +54,11 @@ func TestParseRefusesBadDocuments(t *testing.T) {
 		"<Root>" + strings.Repeat("<Key/>", defaultMaxCount+1) + "</Root>": apierror.MalformedXML,
 		"<Other/>":                   apierror.MalformedXML,
 		"<Root><Transition/></Root>": apierror.NotImplemented,
-		`<!DOCTYPE Root [<!ENTITY e "x">]><Root><Key>&e;</Key></Root>`:                                             apierror.MalformedXML,
-		"<Root><Filter>" + strings.Repeat("<a>", maxDepth) + strings.Repeat("</a>", maxDepth) + "</Filter></Root>": apierror.MalformedXML,
-		"<Root><Filter>" + strings.Repeat("<a/>", maxElementCount) + "</Filter></Root>":                            apierror.MalformedXML,
+		`<!DOCTYPE Root [<!ENTITY e "x">]><Root><Key>&e;</Key></Root>`: apierror.MalformedXML,
+		"<Root><Filter>" + strings.Repeat("<a>", maxDepth) +
+			strings.Repeat("</a>", maxDepth) + "</Filter></Root>": apierror.MalformedXML,
+		"<Root><Filter>" + strings.Repeat("<a/>", maxElementCount) +
+			"</Filter></Root>": apierror.MalformedXML,
 	} {
 		require.Equal(t, expectedCode, model.CodeOf(Parse([]byte(document), &testDocument{})), "%.60s", document)
 	}
