@@ -38,7 +38,7 @@ type nodeEnvironment struct {
 	hostName    string
 	logger      *slog.Logger
 	credentials *rpc.Credentials
-	monitor     *telemetry.Server
+	telemetry   *telemetry.Server
 }
 
 func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(nodeEnvironment) error) (err error) {
@@ -60,13 +60,13 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	if err != nil {
 		return err
 	}
-	node.monitor, err = telemetry.Start(f.MonitorListen, f.Pprof)
+	node.telemetry, err = telemetry.Start(f.MonitorListen, f.Pprof)
 	if err != nil {
 		return err
 	}
-	defer node.monitor.Close()
+	defer node.telemetry.Close()
 	node.logger.Info("starting", "version", formatVersion(),
-		"pid", os.Getpid(), "monitor_address", node.monitor.Address.String())
+		"pid", os.Getpid(), "monitor_address", node.telemetry.Address.String())
 	if err := run(node); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
 			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit, ErasureInterval: c.ErasureInterval,
-			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})
 }
@@ -139,7 +139,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 			Host: cmp.Or(c.Host, node.hostName), Rack: c.Rack, Weight: c.Weight,
 			CapacityBytes: int64(c.Capacity), ScrubInterval: c.ScrubInterval,
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit,
-			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})
 }
@@ -196,7 +196,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			MetaAddresses: c.Meta, Credentials: node.credentials,
 			Memory: budget, SpoolDirectory: c.SpoolDir, SpoolBytes: int64(c.SpoolSize),
 			MaxRequests: c.MaxRequests, DrainDelay: c.DrainDelay,
-			Logger: node.logger, Metrics: node.monitor.Registry, SetReadinessCheck: node.monitor.SetReadinessCheck,
+			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})
 }

@@ -59,9 +59,9 @@ type Client struct {
 	router    *router
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
-	// hedgeFloor is a lower bound on every hedge delay and on the interval between leader checks.
-	hedgeFloor time.Duration
-	operator   string
+	// minHedgeInterval is a lower bound on every hedge delay and on the interval between leader checks.
+	minHedgeInterval time.Duration
+	operator         string
 
 	currentMap atomic.Pointer[cachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
@@ -90,7 +90,7 @@ func New(config Config) *Client {
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
 	}, func() float64 { return float64(c.transport.CountRelayedPeers()) })
 	if config.IsBackground {
-		c.hedgeFloor = backgroundHedgeDelay
+		c.minHedgeInterval = backgroundHedgeDelay
 	}
 	c.transport.UseRelays(c.listRelays)
 	c.currentMap.Store(&cachedMap{})

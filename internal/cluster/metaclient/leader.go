@@ -98,7 +98,7 @@ func (c *Client) callWhileLeader(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leaderCtx, cancel)()
-	interval := max(leaderCheckInterval, c.hedgeFloor)
+	interval := max(leaderCheckInterval, c.minHedgeInterval)
 	watcher := time.AfterFunc(interval, func() {
 		wait.Repeat(ctx, interval, func() {
 			c.transport.CheckRoute(leader)

@@ -74,7 +74,7 @@ func (c *Client) read(
 	for {
 		if address, latency := c.router.chooseReader(slices.Concat(inFlight, failed)); address != "" {
 			inFlight = append(inFlight, address)
-			timer.Reset(max(min(hedgeFactor*latency, maxHedgeDelay), minHedgeDelay, c.hedgeFloor))
+			timer.Reset(max(min(hedgeFactor*latency, maxHedgeDelay), minHedgeDelay, c.minHedgeInterval))
 			go func() {
 				response, err := c.readMember(ctx, address, queries)
 				select {

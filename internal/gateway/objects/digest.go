@@ -105,12 +105,12 @@ func (d *digester) stopWorker() {
 
 func (d *digester) computeHashes() PayloadHashes {
 	d.stopWorker()
-	digests := PayloadHashes{Size: d.size, MD5: [md5.Size]byte(d.md5.Sum(nil))}
+	hashes := PayloadHashes{Size: d.size, MD5: [md5.Size]byte(d.md5.Sum(nil))}
 	if d.knownMD5 != nil {
-		digests.MD5 = *d.knownMD5
+		hashes.MD5 = *d.knownMD5
 	}
 	if d.checksum != nil {
-		digests.Checksum = model.Checksum{Algorithm: d.algorithm, Value: d.checksum.Sum(nil)}
+		hashes.Checksum = model.Checksum{Algorithm: d.algorithm, Value: d.checksum.Sum(nil)}
 	}
-	return digests
+	return hashes
 }

@@ -59,9 +59,9 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		sealer: sealer{attributes: request.Attributes},
 	}
 	result, err := upload.storeAndCommit(ctx,
-		func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 			object = model.Object{
-				Key: request.Key, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
+				Key: request.Key, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
 				Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
 			}
 			return indexcmd.Command{PutObject: &indexcmd.PutObject{
@@ -93,9 +93,9 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 		},
 	}
 	result, err := upload.storeAndCommit(ctx,
-		func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 			part = model.Part{
-				Number: request.Number, Size: digests.Size, MD5: digests.MD5, Checksum: digests.Checksum,
+				Number: request.Number, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
 				Blobs: blobs, Seals: upload.sealer.seals,
 			}
 			return indexcmd.Command{

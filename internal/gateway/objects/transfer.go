@@ -59,7 +59,7 @@ func (b *pendingBlob) releaseBuffer() {
 }
 
 // commandBuilder returns the final command. placement belongs to the last blob, if there is one.
-type commandBuilder func(digests PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
+type commandBuilder func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
 
 func (t *transfer) storeAndCommit(
 	ctx context.Context, buildCommand commandBuilder,
@@ -237,9 +237,9 @@ func (t *transfer) awaitOldestBlob() error {
 func (t *transfer) commitLastBlob(
 	ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder,
 ) (indexcmd.CommandResult, error) {
-	digests := t.digester.computeHashes()
+	hashes := t.digester.computeHashes()
 	if t.payload.Verify != nil {
-		if err := t.payload.Verify(digests); err != nil {
+		if err := t.payload.Verify(hashes); err != nil {
 			return indexcmd.CommandResult{}, err
 		}
 	}
@@ -254,10 +254,10 @@ func (t *transfer) commitLastBlob(
 				return indexcmd.Command{}, err
 			}
 		}
-		return buildCommand(digests, slices.Concat(t.staged, last), placement), nil
+		return buildCommand(hashes, slices.Concat(t.staged, last), placement), nil
 	}
 	if data.Len() > 0 {
-		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, digests),
+		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes),
 			func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
 				return buildFinalCommand(&stored.Placement, stored.Ref)
 			})

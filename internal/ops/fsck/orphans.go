@@ -39,11 +39,11 @@ type partitionRange struct{ start, end model.PartitionID }
 type suspectSet map[model.BlobID]*blobCopies
 
 func (a *audit) findOrphans(ctx context.Context) error {
-	placement, err := a.index.RefreshMap(ctx)
+	placementMap, err := a.index.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
-	partitionCount := int64(placement.PartitionCount())
+	partitionCount := int64(placementMap.PartitionCount())
 	rangeSize := max(1, min(partitionCount/minRangeCount, rowsPerRange*partitionCount/max(1, a.blobCount)))
 	suspects := suspectSet{}
 	for start := int64(0); start < partitionCount; start += rangeSize {
@@ -60,7 +60,7 @@ func (a *audit) findOrphans(ctx context.Context) error {
 
 // scanRange compares what every node stores in a range of partitions with the index's blob rows.
 func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspects suspectSet) error {
-	placement, err := a.index.RefreshMap(ctx)
+	placementMap, err := a.index.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspec
 		a.report.Copies += int64(len(page))
 		for _, ref := range page {
 			_, isIndexed := rows[ref.ID]
-			if a.isDue(ref.ID, isIndexed, placement.LocateBlob(ref.ID).IsHolder(node), state.Floor) {
+			if a.isDue(ref.ID, isIndexed, placementMap.LocateBlob(ref.ID).IsHolder(node), state.Floor) {
 				if suspects[ref.ID] == nil {
 					suspects[ref.ID] = &blobCopies{ref: ref}
 				}
@@ -92,7 +92,7 @@ func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspec
 		return a.confirmOrphans(ctx, suspects)
 	}
 	var listings errgroup.Group
-	for node := range placement.Nodes() {
+	for node := range placementMap.Nodes() {
 		// A retired node may be switched off with whatever it still holds.
 		if node.State != ring.NodeRetired {
 			listings.Go(func() error {
@@ -156,17 +156,17 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 		return nil
 	}
 	defer clear(suspects)
-	placement, err := a.index.RefreshMap(ctx)
+	placementMap, err := a.index.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
 	deadline := time.Now().Add(a.options.CollectionTimeout)
-	if err := a.dropRecentlyPurged(ctx, placement, suspects); err != nil {
+	if err := a.dropRecentlyPurged(ctx, placementMap, suspects); err != nil {
 		return err
 	}
 	for len(suspects) > 0 {
 		isLastRound := !time.Now().Before(deadline)
-		if err := a.recheckSuspects(ctx, placement, suspects); err != nil {
+		if err := a.recheckSuspects(ctx, placementMap, suspects); err != nil {
 			return err
 		}
 		if isLastRound || len(suspects) == 0 {
@@ -180,10 +180,10 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 		blob := suspects[id]
 		a.report.Orphans += int64(len(blob.nodes))
 		if a.reserveFinding(KindOrphan) {
-			bucket, key := a.nodes.readName(ctx, placement, blob)
+			bucket, key := a.nodes.readName(ctx, placementMap, blob)
 			a.report.Findings = append(a.report.Findings, Finding{
 				Kind: KindOrphan, Bucket: bucket, Key: key, Blob: id.String(),
-				Nodes: getNodeNames(placement, blob.nodes),
+				Nodes: getNodeNames(placementMap, blob.nodes),
 			})
 		}
 	}
@@ -191,14 +191,14 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 }
 
 // dropRecentlyPurged removes the suspects that left the index within the last collectionGenerations.
-func (a *audit) dropRecentlyPurged(ctx context.Context, placement *ring.Map, suspects suspectSet) error {
+func (a *audit) dropRecentlyPurged(ctx context.Context, placementMap *ring.Map, suspects suspectSet) error {
 	_, state, err := a.runQuery(ctx, indexquery.Query{Settings: true})
 	if err != nil {
 		return err
 	}
 	var partitions []model.PartitionID
 	for id := range suspects {
-		partitions = append(partitions, id.Partition(placement.PartitionCount()))
+		partitions = append(partitions, id.Partition(placementMap.PartitionCount()))
 	}
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
@@ -227,13 +227,13 @@ func (a *audit) dropRecentlyPurged(ctx context.Context, placement *ring.Map, sus
 }
 
 // recheckSuspects drops the copies that are gone, and those that the index accounts for by now.
-func (a *audit) recheckSuspects(ctx context.Context, placement *ring.Map, suspects suspectSet) error {
+func (a *audit) recheckSuspects(ctx context.Context, placementMap *ring.Map, suspects suspectSet) error {
 	blobs := slices.Collect(maps.Values(suspects))
-	a.nodes.checkCopies(ctx, placement, blobs, false)
+	a.nodes.checkCopies(ctx, placementMap, blobs, false)
 	queries := make([]indexquery.Query, len(blobs))
 	for index, blob := range blobs {
 		queries[index].Partition = &indexquery.PartitionQuery{
-			Partition: blob.ref.ID.Partition(placement.PartitionCount()), From: blob.ref.ID, Limit: 1,
+			Partition: blob.ref.ID.Partition(placementMap.PartitionCount()), From: blob.ref.ID, Limit: 1,
 		}
 	}
 	return a.runQueries(ctx, queries, lookupGroupSize, func(index int, result *indexquery.QueryResult) error {
