@@ -46,7 +46,7 @@ func listPartialFaults() []fault {
 func TestPartialFaults(t *testing.T) {
 	r := startRun(t, 9, rackCount)
 	for _, partial := range listPartialFaults() {
-		if partial.needsNamespaces && !*namespacesFlag || !regexp.MustCompile(*faultsFlag).MatchString(partial.name) {
+		if (partial.needsNamespaces && !*namespacesFlag) || !regexp.MustCompile(*faultsFlag).MatchString(partial.name) {
 			continue
 		}
 		r.waitForAllNodes()
@@ -90,7 +90,7 @@ func (r *run) cutLinks(nodes []string, role devcluster.Role, dropped direction) 
 	return r.dropPackets(func(source, destination string) bool {
 		isOutbound := slices.Contains(nodes, source) && slices.Contains(peers, destination)
 		isInbound := slices.Contains(peers, source) && slices.Contains(nodes, destination)
-		return isOutbound && dropped.isOutbound || isInbound && dropped.isInbound
+		return (isOutbound && dropped.isOutbound) || (isInbound && dropped.isInbound)
 	})
 }
 

@@ -47,8 +47,8 @@ func hasLegalOrder(state groupState, operations []Operation) bool {
 			continue
 		}
 		next := state
-		isLegal := candidate.Kind.isMutation() && next.keys[0].applyMutation(&candidate, true) ||
-			!candidate.Kind.isMutation() && next.matchesRead(&candidate)
+		isLegal := (candidate.Kind.isMutation() && next.keys[0].applyMutation(&candidate, true)) ||
+			(!candidate.Kind.isMutation() && next.matchesRead(&candidate))
 		if isLegal && hasLegalOrder(next, rest) {
 			return true
 		}

@@ -67,12 +67,14 @@ func TestEachBugFailsItsCheck(t *testing.T) {
 	for _, planted := range bugs {
 		t.Run(planted.name, func(t *testing.T) {
 			path, source := applyBug(t, planted)
-			arguments := append([]string{"test", "-vet=off", "-count=1", "-overlay", writeOverlay(t, path, source)}, planted.check.arguments...)
+			arguments := append([]string{"test", "-vet=off", "-count=1", "-overlay", writeOverlay(t, path, source)},
+				planted.check.arguments...)
 			command := exec.CommandContext(t.Context(), "go", arguments...)
 			command.Dir = harness.GetRepositoryRoot()
 			output, err := command.CombinedOutput()
 			failures := regexp.MustCompile(planted.check.failure+".*").FindAllString(string(output), -1)
-			require.NotEmpty(t, failures, "no line matches %q; go test returned %v:\n%s", planted.check.failure, err, output)
+			require.NotEmpty(t, failures, "no line matches %q; go test returned %v:\n%s",
+				planted.check.failure, err, output)
 			require.Error(t, err)
 			t.Logf("%d failures of %v, such as: %s", len(failures), planted.check.arguments, failures[0])
 		})

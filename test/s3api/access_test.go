@@ -47,7 +47,7 @@ func (c client) TestKeyRights(t *testing.T) {
 			reader: request.allowsReader, writer: request.allowsWriter, owner: true, c.withoutCredentials(): false,
 		} {
 			status := sender.send(request.method, request.target, request.body).status
-			require.True(t, isAllowed && status/100 == 2 || !isAllowed && status == 403,
+			require.True(t, (isAllowed && status/100 == 2) || (!isAllowed && status == 403),
 				"%+v: status %d", request, status)
 		}
 	}

@@ -30,7 +30,7 @@ func (c client) TestKeyLimitedToPrefixes(t *testing.T) {
 			limited.send("DELETE", upload, ""),
 			limited.send("DELETE", key, ""),
 		} {
-			require.True(t, isAllowed && result.status/100 == 2 || !isAllowed && result.status == 403,
+			require.True(t, (isAllowed && result.status/100 == 2) || (!isAllowed && result.status == 403),
 				"%q: %+v", prefix, result)
 		}
 	}

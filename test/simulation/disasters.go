@@ -77,7 +77,8 @@ func (s *simulation) putObjects(first, last int) {
 // commitAsOperator makes one attempt to commit command.
 func (s *simulation) commitAsOperator(command indexcmd.Command) (err error) {
 	s.runOperatorTask(func() error {
-		if _, _, err = s.operator.QueryAll(context.Background(), nil); err == nil {
+		_, _, err = s.operator.QueryAll(context.Background(), nil)
+		if err == nil {
 			_, err = s.operator.Commit(context.Background(), command)
 		}
 		return nil
@@ -190,7 +191,8 @@ func (s *simulation) runCrashLoop() {
 	s.exceedBounds()
 	node := s.drawDataNode()
 	s.removeForGood(node)
-	uptime, downtime := s.drawDuration(50*time.Millisecond, 500*time.Millisecond), s.drawDuration(time.Second, 3*time.Second)
+	uptime, downtime := s.drawDuration(50*time.Millisecond, 500*time.Millisecond), s.drawDuration(time.Second,
+		3*time.Second)
 	s.recordFault("run %s for %v after each pause of %v", node.name, uptime, downtime)
 	s.waitAtMost(10*s.settings.RepairDelay, func() error {
 		s.runUntil(s.now + downtime)

@@ -295,7 +295,7 @@ func (s *simulation) flipBits() {
 func (s *simulation) fillDataDisks() {
 	drawn, until := s.drawDataNode(), s.now+s.drawFaultDuration()
 	for _, node := range s.dataNodes {
-		if node == drawn || node.rack != "" && node.rack == drawn.rack {
+		if node == drawn || (node.rack != "" && node.rack == drawn.rack) {
 			s.recordFault("fill the disk of %s until %v", node.name, until)
 			node.fullUntil = until
 		}

@@ -44,7 +44,7 @@ func (s *simulation) addHost(name string) *host {
 
 // sendPacket calls arrive zero, one or two times.
 func (s *simulation) sendPacket(sender, receiver *host, arrive func()) {
-	if sender.blockedUntil[receiver] > s.now || sender != receiver && s.drawChance(s.lossRate) {
+	if sender.blockedUntil[receiver] > s.now || (sender != receiver && s.drawChance(s.lossRate)) {
 		return
 	}
 	s.scheduleEvent(s.drawPacketDelay(), nil, arrive)

@@ -149,7 +149,7 @@ func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.
 	o.result.ReadCount++
 	expected := o.findObject(key, logIndex)
 	if (expected == nil) != (actual == nil) ||
-		expected != nil && (expected.MD5 != actual.MD5 || !slices.Equal(expected.Blobs, actual.Blobs)) {
+		(expected != nil && (expected.MD5 != actual.MD5 || !slices.Equal(expected.Blobs, actual.Blobs))) {
 		reportViolation("P2: %s is %v at log index %d; expected %v", key, actual, logIndex, expected)
 	}
 }

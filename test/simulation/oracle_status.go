@@ -89,7 +89,7 @@ func (o *oracle) checkStatus(leader *metaProcess) {
 func (o *oracle) mayHoldBlob(node *ring.Node, id model.BlobID) bool {
 	disk, running := o.disks[node.Disk], o.findDataNode(node.Address).running
 	isRegistered := running != nil && running.registration.StartID == node.StartID
-	return disk.blobs[id] || !isRegistered && (disk.lost[id] || disk.flipped[id])
+	return disk.blobs[id] || (!isRegistered && (disk.lost[id] || disk.flipped[id]))
 }
 
 // countCopies returns the number of data nodes that hold the blob.

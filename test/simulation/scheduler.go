@@ -23,7 +23,7 @@ type eventQueue []*event
 func (q eventQueue) Len() int      { return len(q) }
 func (q eventQueue) Swap(a, b int) { q[a], q[b] = q[b], q[a] }
 func (q eventQueue) Less(a, b int) bool {
-	return q[a].at < q[b].at || q[a].at == q[b].at && q[a].sequence < q[b].sequence
+	return q[a].at < q[b].at || (q[a].at == q[b].at && q[a].sequence < q[b].sequence)
 }
 func (q *eventQueue) Push(item any) { *q = append(*q, item.(*event)) }
 func (q *eventQueue) Pop() any {

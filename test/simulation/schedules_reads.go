@@ -175,7 +175,9 @@ func (s *simulation) runLateAcknowledgement() {
 		return envelope.Address == lagging.name && dropAppends(sender, envelope)
 	}
 	s.operator.startTask(func() {
-		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{CreateAccessKey: &model.AccessKey{ID: temporaryKeyID, Secret: "secret"}})
+		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{
+			CreateAccessKey: &model.AccessKey{ID: temporaryKeyID, Secret: "secret"},
+		})
 	})
 	s.runUntil(s.now + settleTime)
 
@@ -185,13 +187,15 @@ func (s *simulation) runLateAcknowledgement() {
 	// Replies to the probes of its start keep arriving, from a member that lacks the write too.
 	for end := s.now + time.Second; s.now < end; s.runUntil(s.now + auditStep) {
 		report := lagging.running.core.GetReport()
-		damaged.running.core.HandleProbeReply(model.Member{ID: report.ID, Name: report.Name, Address: report.Address}, report)
+		damaged.running.core.HandleProbeReply(model.Member{ID: report.ID, Name: report.Name, Address: report.Address},
+			report)
 	}
 	for _, envelope := range acknowledgements {
 		damaged.running.sendEnvelope(envelope)
 	}
 	s.runWithAudits(settleTime)
-	requireState(s.oracle.getNewestConfig().secret != "" && leader.running.leadership != nil, "the late acknowledgement commits the write")
+	requireState(s.oracle.getNewestConfig().secret != "" && leader.running.leadership != nil,
+		"the late acknowledgement commits the write")
 }
 
 // runDeposedLeader: a frozen leader is replaced, and three of five voters commit a write. One of them

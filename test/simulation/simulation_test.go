@@ -55,7 +55,8 @@ func TestSeeds(t *testing.T) {
 	runSeeds(*seedCount, func(seed uint64) {
 		result, err := simulation.Run(seed, getTrace(t))
 		if err != nil {
-			t.Errorf("%v\nreplay: go test ./test/simulation -run TestSeeds -first-seed %d -seeds 1 -trace-seeds", err, seed)
+			t.Errorf("%v\nreplay: go test ./test/simulation -run TestSeeds -first-seed %d -seeds 1 -trace-seeds",
+				err, seed)
 		}
 		totalMutex.Lock()
 		defer totalMutex.Unlock()
@@ -69,7 +70,8 @@ func TestSeeds(t *testing.T) {
 		}
 	})
 	t.Logf("seeds: %d\nsimulated seconds: %.0f\nsteps: %d\nfaults: %d\nacknowledged mutations: %d\nchecked reads: %d",
-		*seedCount, total.SimulatedTime.Seconds(), total.StepCount, total.FaultCount, total.MutationCount, total.ReadCount)
+		*seedCount, total.SimulatedTime.Seconds(), total.StepCount,
+		total.FaultCount, total.MutationCount, total.ReadCount)
 	for path, count := range total.PathCounts {
 		t.Logf("%v: %d", simulation.Path(path), count)
 		assert.True(t, count > 0 || *seedCount < quickSeedCount, "no seed reached the path %q", simulation.Path(path))
@@ -97,7 +99,8 @@ func runScenarios(t *testing.T, scenarios []simulation.Scenario) {
 		t.Run(scenario.Name, func(t *testing.T) {
 			runSeeds(*disasterSeedCount, func(seed uint64) {
 				if _, err := scenario.Run(seed, getTrace(t)); err != nil {
-					t.Errorf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -disaster-seeds 1 -trace-seeds", err, t.Name(), seed)
+					t.Errorf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -disaster-seeds "+
+						"1 -trace-seeds", err, t.Name(), seed)
 				}
 			})
 		})

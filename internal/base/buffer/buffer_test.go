@@ -12,7 +12,7 @@ func TestEverySizeHasAClassThatFitsItClosely(t *testing.T) {
 		class, capacity := findClass(size)
 		isSameClass := class == previousClass && capacity == previousCapacity
 		isNextClass := class == previousClass+1 && size == previousCapacity+1 && capacity <= size+size/4
-		if capacity < size || class >= classCount || !isSameClass && !isNextClass {
+		if capacity < size || class >= classCount || (!isSameClass && !isNextClass) {
 			t.Fatalf("size %d has class %d with capacity %d, after class %d with capacity %d",
 				size, class, capacity, previousClass, previousCapacity)
 		}

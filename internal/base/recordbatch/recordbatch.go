@@ -28,8 +28,9 @@ type Batch struct {
 
 // Begin buffers the records of about size bytes of plaintext, until End.
 func (b *Batch) Begin(size int) {
-	const recordOverhead = 64
-	unsent := buffer.Get(min(size+size/256+recordOverhead, MaxSize))
+	// The headers and tags of full records add less than one byte for each plaintextPerOverheadByte.
+	const plaintextPerOverheadByte, recordOverhead = 256, 64
+	unsent := buffer.Get(min(size+size/plaintextPerOverheadByte+recordOverhead, MaxSize))
 	unsent.Bytes = unsent.Bytes[:0]
 	b.unsent.Store(unsent)
 }

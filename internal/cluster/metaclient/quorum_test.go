@@ -14,7 +14,9 @@ func TestQuorumResponseCountsOnlyInTheKnownHistory(t *testing.T) {
 	known := indexquery.State{Cluster: 1, Lineage: 2, Index: 10}
 	client.ObserveState(known)
 	observeState := func(state indexquery.State, holdsWitness bool) bool {
-		return client.observeQuorumResponse(&quorumread.Response{State: state, Probe: quorumread.Probe{HoldsWitness: holdsWitness}})
+		return client.observeQuorumResponse(&quorumread.Response{
+			State: state, Probe: quorumread.Probe{HoldsWitness: holdsWitness},
+		})
 	}
 	require.False(t, observeState(indexquery.State{Cluster: 2, Lineage: 2, Index: 20}, true), "another cluster")
 	require.False(t, observeState(indexquery.State{Cluster: 1, Lineage: 1, Index: 20}, true), "an earlier lineage")

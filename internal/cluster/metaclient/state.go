@@ -39,7 +39,7 @@ func checkSuccession(known, state *indexquery.State) error {
 	case known.Cluster != 0 && state.Cluster != known.Cluster:
 		return model.Errorf(model.CodeWrongCluster,
 			"a metadata node belongs to cluster %016x instead of %016x", state.Cluster, known.Cluster)
-	case state.Lineage < known.Lineage || state.Lineage == known.Lineage && state.Index < known.Index:
+	case state.Lineage < known.Lineage || (state.Lineage == known.Lineage && state.Index < known.Index):
 		return model.Errorf(model.CodeUnavailable,
 			"a metadata node is at lineage %d, index %d, although lineage %d, index %d was committed",
 			state.Lineage, state.Index, known.Lineage, known.Index)

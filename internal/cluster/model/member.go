@@ -20,5 +20,5 @@ type EntryID struct {
 
 // IsBefore reports whether a log that ends at e is less up to date than one that ends at other.
 func (e EntryID) IsBefore(other EntryID) bool {
-	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+	return e.Term < other.Term || (e.Term == other.Term && e.Index < other.Index)
 }

@@ -63,7 +63,7 @@ func (c *IDCodec) FormatID(id uint64) string {
 func (c *IDCodec) ParseID(text string) uint64 {
 	data, err := hex.DecodeString(text)
 	isPlain := len(text) == PlainIDLength
-	if err != nil || !isPlain && len(text) != EncryptedIDLength {
+	if err != nil || (!isPlain && len(text) != EncryptedIDLength) {
 		return 0
 	}
 	if !isPlain {

@@ -109,5 +109,5 @@ func (s Seals) AppendSeal(blobCount int, seal Seal) Seals {
 
 // IsSealed reports whether all of the object's bytes are encrypted at rest.
 func (o *Object) IsSealed() bool {
-	return o.Size == 0 || len(o.Seals) > 0 && !slices.ContainsFunc(o.Seals, Seal.IsZero)
+	return o.Size == 0 || (len(o.Seals) > 0 && !slices.ContainsFunc(o.Seals, Seal.IsZero))
 }

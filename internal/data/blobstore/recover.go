@@ -206,8 +206,11 @@ func (l *segmentLoader) loadSegment(number segmentNumber) (*segment, []entry, er
 	content, err := d.readChecksummedFile(number.formatFileName(indexSuffix), l.content)
 	if err == nil && len(content) > 0 {
 		l.content, l.entries = content, decodeIndexFile(l.entries[:0], number, content)
-	} else if l.entries, err = l.store.rebuildIndexFile(seg, info.Size()); err != nil {
-		return nil, nil, fmt.Errorf("scan %s: %w", number.formatFileName(segmentSuffix), err)
+	} else {
+		l.entries, err = l.store.rebuildIndexFile(seg, info.Size())
+		if err != nil {
+			return nil, nil, fmt.Errorf("scan %s: %w", number.formatFileName(segmentSuffix), err)
+		}
 	}
 	entries := l.entries
 	for len(entries) > 0 && entries[len(entries)-1].getEndOffset() > info.Size() {

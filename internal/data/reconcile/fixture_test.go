@@ -336,7 +336,7 @@ func (f *fixture) readDeletions(query *indexquery.DeletionsQuery) *indexquery.De
 	}
 	ids := slices.DeleteFunc(slices.Clone(f.deletionLog[query.Generation]), func(id model.BlobID) bool {
 		return !slices.Contains(query.Partitions, id.Partition(testPartitionCount)) ||
-			query.After != nil && id.Compare(*query.After) <= 0
+			(query.After != nil && id.Compare(*query.After) <= 0)
 	})
 	slices.SortFunc(ids, model.BlobID.Compare)
 	return &indexquery.DeletionPage{Blobs: ids[:min(len(ids), pageSize)], IsTruncated: len(ids) > pageSize}

@@ -106,7 +106,7 @@ func comparePairNames(left, right model.Pair) int { return strings.Compare(left.
 // validateHeader checks text from a form or a query string that will be sent as a response header.
 func validateHeader(name, value string) error {
 	isInvalidInName := func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) }
-	isInvalidInValue := func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }
+	isInvalidInValue := func(c rune) bool { return (c < ' ' && c != '\t') || c == 0x7f }
 	if strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(value, isInvalidInValue) {
 		return model.Errorf(model.CodeInvalidArgument,
 			"the name or value of %.64q contains a character that an HTTP header cannot carry", name)

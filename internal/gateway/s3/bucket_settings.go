@@ -48,7 +48,7 @@ func (s *bucketSettings) hasPublicACL(object *model.Object) bool {
 
 // allowsEveryone reports whether the bucket's ACL or policy permits access.
 func (s *bucketSettings) allowsEveryone(access policy.Access) bool {
-	return access.Action == policy.ListBucket && s.isListable || s.policy.Allows(access)
+	return (access.Action == policy.ListBucket && s.isListable) || s.policy.Allows(access)
 }
 
 // settingsCache needs no invalidation: an entry is valid while the index client returns the same

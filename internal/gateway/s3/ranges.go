@@ -33,7 +33,7 @@ func parseRangeBound(text string) (int64, bool) {
 	}
 	// On overflow ParseUint returns its largest value, which is past the end of every object.
 	bound, err := strconv.ParseUint(text, 10, 63)
-	return int64(bound), err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(text, "0123456789") == ""
+	return int64(bound), err == nil || (errors.Is(err, strconv.ErrRange) && strings.Trim(text, "0123456789") == "")
 }
 
 // parseRange evaluates a Range header. As in S3, a malformed header or a list selects the whole object.

@@ -42,7 +42,8 @@ type operation struct {
 type operationTable map[route]*operation
 
 func newOperationTable() operationTable {
-	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+	const get, head = http.MethodGet, http.MethodHead
+	const put, post, del = http.MethodPut, http.MethodPost, http.MethodDelete
 	reader, writer := requireRight(model.RightRead), requireRight(model.RightWrite)
 	owner := requireRight(model.RightOwner)
 	// Clients probe a bucket and resume their uploads whichever right they hold.

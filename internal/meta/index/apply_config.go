@@ -91,7 +91,7 @@ func (s *state) validateBucket(bucket *model.Bucket) error {
 
 func (s *state) checkLifecycleSize(bucket *model.Bucket) error {
 	size, previous := len(bucket.Documents[model.DocumentLifecycle]), s.bucketsByID[bucket.ID]
-	if size <= maxDocumentSize || previous != nil && size <= len(previous.Documents[model.DocumentLifecycle]) {
+	if size <= maxDocumentSize || (previous != nil && size <= len(previous.Documents[model.DocumentLifecycle])) {
 		return nil
 	}
 	if size > maxLifecycleDocumentSize {

@@ -75,7 +75,7 @@ func (a *auditor) auditVersions() {
 				"version %d of key %q is out of order", row.Version, row.Key)
 			a.check(uint64(row.Version) <= a.LastID && row.writtenIndex <= a.Position.Index,
 				"version %d is from the future", row.Version)
-			a.check(bucket.Versioning != model.VersioningOff || row.isCurrent && row.IsNullVersion,
+			a.check(bucket.Versioning != model.VersioningOff || (row.isCurrent && row.IsNullVersion),
 				"unversioned key %q has versions", row.Key)
 			a.check(!hasNull || !row.IsNullVersion, "key %q has two null versions", row.Key)
 			a.check(validateBlobList(row.Blobs, row.Seals, row.Size) == nil,

@@ -47,5 +47,5 @@ func (f *blobFilter) addBlob(id model.BlobID) {
 
 func (f *blobFilter) mayContain(id model.BlobID) bool {
 	word, mask := f.locateBits(id)
-	return id.Generation() < f.first || id.Generation() <= f.newest && *word&mask == mask
+	return id.Generation() < f.first || (id.Generation() <= f.newest && *word&mask == mask)
 }

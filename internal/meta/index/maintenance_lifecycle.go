@@ -43,7 +43,8 @@ func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context 
 	case object.IsDeleteMarker:
 		return !context.hasOlder && (rule.ExpiresDeleteMarkers || hasAge(object.ModifiedAt, rule.ExpirationDays, now))
 	}
-	return hasAge(object.ModifiedAt, rule.ExpirationDays, now) || rule.ExpirationDate != 0 && now >= rule.ExpirationDate
+	return hasAge(object.ModifiedAt, rule.ExpirationDays, now) ||
+		(rule.ExpirationDate != 0 && now >= rule.ExpirationDate)
 }
 
 func isSelectedByAnyRule(rules []model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {

@@ -163,7 +163,7 @@ func (f *fixture) appendPage(
 	for _, prefix := range commonPrefixes {
 		entries = append(entries, listItem{key: prefix})
 	}
-	require.True(f, len(entries) == limit || !isTruncated && len(entries) < limit,
+	require.True(f, len(entries) == limit || (!isTruncated && len(entries) < limit),
 		"the page has %d items", len(entries))
 	require.False(f, len(items) > 0 && len(entries) == 0, "a truncated page is followed by an empty one")
 	return append(items, sortItems(entries)...)

@@ -35,7 +35,7 @@ func (v *view) resolveCachedObject(query *indexquery.ResolveQuery, result *index
 	}
 	current, isCached := v.findCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
 	isSelected := current != nil && query.Version == model.LatestVersion
-	if !isCached || !isSelected && bucket.Versioning != model.VersioningOff {
+	if !isCached || (!isSelected && bucket.Versioning != model.VersioningOff) {
 		return false
 	}
 	result.Object = v.selectObject(bucket, query, current)

@@ -34,7 +34,7 @@ func (r *reference) assignID() uint64 {
 func (r *reference) findVersion(key string, version model.VersionID) *model.Object {
 	for i, object := range r.versions[key] {
 		if version == model.LatestVersion || version == object.Version ||
-			version == model.NullVersion && object.IsNullVersion {
+			(version == model.NullVersion && object.IsNullVersion) {
 			return &r.versions[key][i]
 		}
 	}
@@ -175,7 +175,7 @@ type listItem struct {
 func (r *reference) listVersions(allVersions bool) (items []listItem) {
 	for _, key := range slices.Sorted(maps.Keys(r.versions)) {
 		for i, object := range r.versions[key] {
-			if allVersions || i == 0 && !object.IsDeleteMarker {
+			if allVersions || (i == 0 && !object.IsDeleteMarker) {
 				items = append(items, listItem{key, uint64(object.Version), i == 0})
 			}
 		}

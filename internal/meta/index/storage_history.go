@@ -43,7 +43,7 @@ func (r *rowReader) readNewestHistory(target indexcmd.ObjectKey) *versionRow {
 		value, _ = r.readFirst(encodeHistoryKey(target, gap.older), end)
 	}
 	row := r.decodeVersion(target.Key, value, tableHistory)
-	if r.historyGaps == nil || r.err != nil || !isBehindGap && tombstoneCount < minGapTombstones {
+	if r.historyGaps == nil || r.err != nil || (!isBehindGap && tombstoneCount < minGapTombstones) {
 		return row
 	}
 	if len(r.historyGaps) >= maxGapCount {

@@ -35,7 +35,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		}
 		// The duties start from the whole committed state, which a new leader may not have applied.
 		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil {
-			time.Sleep(maintenanceInterval)
+			_ = wait.Sleep(ctx, maintenanceInterval) // The loop ends with ctx.
 			continue
 		}
 		term := &leaderTerm{node: n, client: metaclient.New(n.clientConfig)}

@@ -41,7 +41,7 @@ var errDropped = errors.New("not sent: all connections were busy for too long")
 // Run sends the load. Cancelling ctx ends the run early; requests in flight complete, and the
 // result covers what was sent.
 func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
-	if load.Duration <= 0 || load.Warmup < 0 || !(load.Rate > 0 || load.Rate == 0 && load.Concurrency > 0) {
+	if load.Duration <= 0 || load.Warmup < 0 || !(load.Rate > 0 || (load.Rate == 0 && load.Concurrency > 0)) {
 		return nil, fmt.Errorf("duration (%v) and either rate (%g) or concurrency (%d) must be positive, and warmup "+
 			"(%v) must not be negative",
 			load.Duration, load.Rate, load.Concurrency, load.Warmup)

@@ -217,7 +217,7 @@ func assembleUnsealed(pieces []*piece, hasSealedFragments bool) (uploads []*uplo
 	slices.SortFunc(pieces, func(a, b *piece) int { return a.records[0].Ref.ID.Compare(b.records[0].Ref.ID) })
 	mayBeSplit := slices.ContainsFunc(pieces, func(p *piece) bool {
 		return p.getSize() == model.MaxContentSize ||
-			p.getSize() >= minPartSize && (len(pieces) > 1 || hasSealedFragments)
+			(p.getSize() >= minPartSize && (len(pieces) > 1 || hasSealedFragments))
 	})
 	for _, found := range pieces {
 		ref := found.records[0].Ref

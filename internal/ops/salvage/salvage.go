@@ -198,11 +198,11 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 		}
 		isSalvaged := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs)
 		isWritten := false
-		if s.WriteVersion != nil && (!isSalvaged || isObject && hasWrittenObject) {
+		if s.WriteVersion != nil && (!isSalvaged || (isObject && hasWrittenObject)) {
 			err = s.writeUpload(ctx, found, destinationBucket, destinationKey)
 			isWritten = err == nil
 		}
-		hasWrittenObject = hasWrittenObject || isWritten && isObject
+		hasWrittenObject = hasWrittenObject || (isWritten && isObject)
 		if !isSalvaged && !isWritten {
 			s.recordFailure(bucket, key, err)
 		}

@@ -132,9 +132,9 @@ func (r *rule) convertFilter(converted *model.LifecycleRule) error {
 	filter := predicates{Prefix: r.Prefix}
 	if r.Filter != nil {
 		filter = r.Filter.predicates
-		hasPredicate := filter.Prefix != nil && *filter.Prefix != "" || len(filter.Tags) > 0 ||
+		hasPredicate := (filter.Prefix != nil && *filter.Prefix != "") || len(filter.Tags) > 0 ||
 			filter.ObjectSizeGreaterThan != nil || filter.ObjectSizeLessThan != nil
-		if r.Prefix != nil && *r.Prefix != "" || r.Filter.And != nil && hasPredicate {
+		if (r.Prefix != nil && *r.Prefix != "") || (r.Filter.And != nil && hasPredicate) {
 			return model.Errorf(apierror.MalformedXML,
 				"rule %q must have all its predicates in one of Prefix, Filter and And", r.ID)
 		}

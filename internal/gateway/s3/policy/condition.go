@@ -49,6 +49,6 @@ func (c condition) rejects(access Access) bool {
 	if c.isDelimiter {
 		actual = access.Delimiter
 	}
-	isMatch := func(value string) bool { return value == actual || c.isPattern && MatchPattern(value, actual) }
+	isMatch := func(value string) bool { return value == actual || (c.isPattern && MatchPattern(value, actual)) }
 	return access.Action != ListBucket || !slices.ContainsFunc(c.values, isMatch)
 }

@@ -156,7 +156,7 @@ func parseResource(resource, bucket string) (string, error) {
 func isEveryone(principal json.RawMessage) bool {
 	var typed struct{ AWS oneOrMany[string] }
 	return string(principal) == `"*"` ||
-		decodeStrictly(principal, &typed) == nil && slices.Equal(typed.AWS, []string{"*"})
+		(decodeStrictly(principal, &typed) == nil && slices.Equal(typed.AWS, []string{"*"}))
 }
 
 // Allows reports whether the policy grants access to everyone.

@@ -27,7 +27,7 @@ func FuzzTextSurvivesRoundTrip(f *testing.F) {
 	f.Add("</Key><Key>injected", uint32(0))
 	f.Fuzz(func(t *testing.T, text string, milliseconds uint32) {
 		isOutsideXML := func(c rune) bool {
-			return c < ' ' && !strings.ContainsRune("\t\r\n", c) || c == 0xfffe || c == 0xffff
+			return (c < ' ' && !strings.ContainsRune("\t\r\n", c)) || c == 0xfffe || c == 0xffff
 		}
 		if !utf8.ValidString(text) || strings.ContainsFunc(text, isOutsideXML) {
 			t.Skip("XML 1.0 cannot carry the text")
