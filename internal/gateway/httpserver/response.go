@@ -56,7 +56,10 @@ type Summary struct {
 
 // Summarize takes the writer that a Server has passed to its handler.
 func Summarize(writer http.ResponseWriter) Summary {
-	r := writer.(*response)
+	r, isOwn := writer.(*response)
+	if !isOwn {
+		return Summary{}
+	}
 	return Summary{Status: r.status, ReceivedSize: r.body.readSize, SentSize: r.writtenSize}
 }
 
