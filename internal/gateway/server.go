@@ -129,11 +129,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	workerCtx, stopWorkers := context.WithCancel(context.Background())
 	defer stopWorkers()
 	for _, listener := range s.listeners {
-		workers.Go(func() {
-			if !s.serveCandidate(listener) {
-				httpServer.Serve(listener)
-			}
-		})
+		workers.Go(func() { httpServer.Serve(listener) })
 	}
 	workers.Go(func() { s.runConnectionScan(workerCtx) })
 	workers.Go(func() {

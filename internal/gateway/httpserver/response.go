@@ -56,10 +56,7 @@ type Summary struct {
 
 // Summarize takes the writer that a Server has passed to its handler.
 func Summarize(writer http.ResponseWriter) Summary {
-	r, isOwn := writer.(*response)
-	if !isOwn {
-		return Summary{}
-	}
+	r := writer.(*response)
 	return Summary{Status: r.status, ReceivedSize: r.body.readSize, SentSize: r.writtenSize}
 }
 
