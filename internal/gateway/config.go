@@ -32,7 +32,7 @@ const (
 	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
 	// That fills the batches, and bounds the time that an admitted request waits for the CPU.
 	requestsPerCore    = 128
-	maxDefaultRequests = 512
+	maxDefaultRequests = 1024
 )
 
 // Config configures a gateway.
