@@ -42,3 +42,5 @@ framing of bodies, where a mistake lets one request hide another, to the standar
 
 At 84,000/s a request costs about 93 µs in the gateways, 34 µs in the data nodes and 32 µs in the metadata nodes. System calls are
 30% of a gateway, and the one write of the response alone is 18%. No other function exceeds 4% by itself.
+
+[A gateway's CPU](gateway-cpu.md) and [the HTTP server](http-server.md) continue this entry, and reverse its verdicts on huge pages, `GOGC` and a parser.
