@@ -13,7 +13,6 @@ const (
 
 const (
 	staleRound   = "P2: a round can confirm"
-	staleLookup  = `P2: key-\d+ is`
 	staleConfig  = "P2: a lookup that began"
 	undoneWrite  = "I6: a mutation"
 	wrongRefusal = "P2: a mutation of .* refused"
@@ -25,7 +24,7 @@ func checkSeeds(failure string) check {
 }
 
 func checkSchedule(name string) check {
-	return check{[]string{"./test/simulation", "-run", "^TestReadSchedules$/" + name}, "(" + staleRound + "|" + staleLookup + ")"}
+	return check{[]string{"./test/simulation", "-run", "^TestSchedules$/" + name}, "(P2|I2|I6): "}
 }
 
 // checkUnitTest serves for a rule that other rules make redundant in every known schedule.
@@ -122,9 +121,9 @@ var bugs = []bug{
 	{"departed client's command is sent", batchPath, "err := pending.checkClient()", "var err error", checkSeeds(undoneWrite)},
 	{"delayed command carries the newest index", delayPath, "min(known.index, newest.index)", "newest.index", checkSeeds(undoneWrite)},
 	{"delayed command skips later writes of its gateway", delayPath, " && !span.lastArrival.After(delayed.getDeadline())", "",
-		checkSeeds(undoneWrite)},
+		checkSchedule("overtaken-delete")},
 	{"refusal of a repeated batch is final", batchPath, "case attempts.isRepeated:", "case false:",
-		checkSeeds("(I2: a mutation|" + wrongRefusal + ")")},
+		checkSchedule("forgotten-result")},
 	{"timeout of a sent batch is a refusal", "cluster/metaclient/leader.go", "if a.isRepeated {", "if false {", checkSeeds(wrongRefusal)},
 	{"write ends one acknowledgement early", "gateway/dataclient/write_plan.go",
 		"len(proof.Acks) == len(attempt.calls)", "len(proof.Acks) == len(attempt.calls)-1", checkSeeds("a request without faults")},

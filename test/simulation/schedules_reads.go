@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,83 +15,10 @@ import (
 	"photostore/internal/meta/consensus/replica"
 )
 
-const (
-	// settleTime lets every message in flight arrive, and a heartbeat spread the commit index.
-	settleTime = 3 * replica.TickInterval
-	// restartTime exceeds the time for which a restarted member waits for witnesses.
-	restartTime = 4 * time.Second
-	auditStep   = time.Millisecond
-)
-
-// ListReadSchedules returns scripted schedules in which a quorum read would be stale without one rule
-// of package quorumread or of replica's catchUpState. Random faults seldom or never produce them.
-func ListReadSchedules() []Scenario {
-	return []Scenario{
-		{"paused-gateway", (*simulation).runPausedGateway},
-		{"restarted-voters", (*simulation).runRestartedVoters},
-		{"removed-voters", (*simulation).runRemovedVoters},
-		{"late-acknowledgement", (*simulation).runLateAcknowledgement},
-		{"deposed-leader", (*simulation).runDeposedLeader},
-		{"discard-during-read", (*simulation).runDiscardDuringRead},
-		{"longer-fork", (*simulation).runLongerFork},
-		{"lost-write", (*simulation).runLostWrite},
-	}
-}
-
-// formGroup forms a cluster with key 0, in which every member answers quorum reads.
-func (s *simulation) formGroup(memberCount int) (leader *metaNode, followers []*metaNode) {
-	s.memberCount, s.retainedLogBytes, s.keyCount = memberCount, 1<<20, 2
-	s.formCluster()
-	s.waitUntil(s.checkSettled)
-	s.putObjects(0, 0)
-	s.waitForProbes(s.metaNodes...)
-	s.runUntil(s.now + settleTime)
-	leader = s.findLeader().node
-	return leader, slices.DeleteFunc(slices.Clone(s.metaNodes), func(node *metaNode) bool { return node == leader })
-}
-
-func (s *simulation) waitForProbes(nodes ...*metaNode) {
-	s.waitUntil(func() error {
-		for _, node := range nodes {
-			if node.running.core.GetStatus().QuorumReadID == raft.None {
-				return fmt.Errorf("%s answers no quorum read", node.name)
-			}
-		}
-		return nil
-	})
-}
-
-// isolateMembers permanently blocks the packets between nodes and all other hosts.
-func (s *simulation) isolateMembers(nodes ...*metaNode) {
-	for _, node := range nodes {
-		s.recordFault("isolate %s", node.name)
-		for _, other := range s.hosts {
-			node.blockedUntil[other], other.blockedUntil[node.host] = math.MaxInt64, math.MaxInt64
-		}
-	}
-}
-
-func connectMembers(first, second *metaNode) {
-	first.blockedUntil[second.host], second.blockedUntil[first.host] = 0, 0
-}
-
-func (s *simulation) runWithAudits(duration time.Duration) {
-	for end := s.now + duration; s.now < end; s.runUntil(s.now + auditStep) {
-		s.auditLaggingMembers()
-	}
-}
-
-// requireState fails a schedule that no longer reaches the state that it was written for.
-func requireState(isReached bool, description string) {
-	if !isReached {
-		reportViolation("the schedule requires that %s", description)
-	}
-}
-
 // runPausedGateway: a gateway is paused with a round in flight, and another gateway writes the key. When
 // it resumes, an equal lookup begins before the round's responses are read.
 func (s *simulation) runPausedGateway() {
-	const pauseDuration = time.Second
+	const pauseDuration = quorumCallTimeout / 2
 	s.formGroup(3)
 	paused, key := newGateway(s.startProcess(s.gateways[0])), formatKey(1)
 	answerCount := 0

@@ -92,7 +92,7 @@ func TestSeedGivesSameTrace(t *testing.T) {
 
 func TestDisasters(t *testing.T) { runScenarios(t, simulation.ListDisasters()) }
 
-func TestReadSchedules(t *testing.T) { runScenarios(t, simulation.ListReadSchedules()) }
+func TestSchedules(t *testing.T) { runScenarios(t, simulation.ListSchedules()) }
 
 func runScenarios(t *testing.T, scenarios []simulation.Scenario) {
 	for _, scenario := range scenarios {

@@ -30,7 +30,7 @@
 // A leader can still count the voters of the configuration before A's, because Raft changes them when
 // it applies the entry. The two differ by one voter at most, so their majorities intersect too.
 //
-// The argument needs these rules. test/simulation plants a bug against each.
+// The argument needs these rules. test/plantedbugs plants a bug against each.
 //
 //   - A lookup joins only a round that has not been sent, so every probe is read after it began.
 //   - A voter records an entry in its table before it acknowledges the entry, and never lowers a value.

@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/consensus/replica"
+)
+
+// commitDelete deletes the key of request through the operator's gateway. The oracle judges the outcome.
+func (s *simulation) commitDelete(request *mutation) (err error) {
+	target := indexcmd.ObjectKey{Bucket: s.operator.bucket, Key: request.key}
+	s.runOperatorTask(func() error {
+		_, err = s.operator.commitCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: target}}, request)
+		s.oracle.observeOutcome(request, err)
+		return nil
+	})
+	return err
+}
+
+// runOvertakenDelete: a client behind a proxy gives up a DELETE that its gateway delays, and then writes
+// the key through the same gateway. The DELETE must not undo that write (I6).
+func (s *simulation) runOvertakenDelete() {
+	s.formGroup(3)
+	request := s.operator.beginMutation(formatKey(0))
+	request.isBehindProxy, request.abandonedAt = true, s.now+metaclient.MaxUndetectedDelay+time.Millisecond
+	s.runUntil(request.abandonedAt - replica.TickInterval)
+	s.runOperatorTask(func() error {
+		_, err := s.operator.resolveKey(request.key)
+		return err
+	})
+	s.runUntil(request.abandonedAt + time.Millisecond)
+	s.putObjects(0, 0)
+	requireState(model.CodeOf(s.commitDelete(request)) == model.CodeUnavailable, "the DELETE is refused")
+}
+
+// runForgottenResult: a DELETE is applied, and its responses are lost until the index refuses the
+// batch as too old. The client must not take that refusal to mean that the DELETE had no effect (I2).
+func (s *simulation) runForgottenResult() {
+	s.settings.GCGrace = time.Second
+	s.formGroup(3)
+	s.putObjects(1, 1)
+	request := s.operator.beginMutation(formatKey(1))
+	request.abandonedAt = s.now + time.Minute
+	for _, node := range s.metaNodes {
+		node.blockedUntil[s.operator.host] = s.now + 2*s.settings.GCGrace
+	}
+	err := s.commitDelete(request)
+	requireState(request.isApplied && model.CodeOf(err) == model.CodeOutcomeUnknown, "the DELETE is applied with an unknown outcome")
+}
