@@ -13,7 +13,8 @@ the cluster, the faults and every delay.
 | Part | In the simulation |
 |---|---|
 | Raft driver and log, index, housekeeper, controller, reconciler, maintainer, blob store | Production code, on Pebble's crashable `MemFS` |
-| Transport, metadata client, gateway, and the handlers of `metanode` and `datanode` | Rewritten in a simple form. Bugs in the production versions are left to the tests with real processes |
+| The gateway's lookups, commits and blob writes | Production code, since [simulated-gateways.md](simulated-gateways.md) |
+| Transport, the rest of the gateway, and the handlers of `metanode` and `datanode` | Rewritten in a simple form. Bugs in the production versions are left to the tests with real processes |
 
 - **Blocking code runs as coroutines** (`iter.Pull`). The reconciler's `Step` blocks on the index and on its peers, and
   other nodes run meanwhile. `testing/synctest` would have run the whole production runtime, but it does not fix the

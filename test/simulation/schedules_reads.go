@@ -178,9 +178,10 @@ func (s *simulation) runLongerFork() {
 	s.cutOffClients(observationTime)
 	s.runUntil(s.now + replica.TickInterval)
 	oldDisk := copyMetaDisk(damaged)
-	s.runUntil(s.now + observationTime - settleTime)
+	s.runUntil(s.now + observationTime - 2*settleTime)
 	s.isolateMembers(abandoned)
 	s.replaceMetaDisk(damaged, oldDisk)
+	s.runUntil(s.now + settleTime) // A report that is still in flight would prevent the fork.
 	s.startMetaNode(first)
 	s.startMetaNode(damaged)
 	s.waitForProbes(s.metaNodes...)
