@@ -105,11 +105,13 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	path := filepath.Join(indexDirectory, "erasure.json")
 	progress := n.loadErasureProgress(path)
 	minPause := max(minErasurePause, interval/maxErasureStepsPerInterval)
-	for pause := minPause; ; {
-		erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix())))
-		if wait.Sleep(ctx, pause) != nil {
-			return
-		}
+	publishProgress := func() { erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix()))) }
+	publishProgress()
+	// The first step waits too, so that it does not compete with the start.
+	if wait.Sleep(ctx, minPause) != nil {
+		return
+	}
+	wait.RunSteps(ctx, nil, func() time.Duration {
 		start := time.Now()
 		if progress.startPassIfDue(n.markErasure(), interval) {
 			err := errors.Join(n.runErasureStep(ctx, &progress), progress.storeProgress(path))
@@ -117,8 +119,9 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 				n.logger.Warn("a step of erasure failed and will be repeated", "error", err)
 			}
 		}
-		pause = max(minPause, erasurePauseFactor*time.Since(start))
-	}
+		publishProgress()
+		return max(minPause, erasurePauseFactor*time.Since(start))
+	})
 }
 
 func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress) (err error) {
