@@ -265,7 +265,8 @@ func (c *clientConnection) checkLiveness() {
 		c.silentTicks = 0
 	}
 	c.receivedBytesAtTick = receivedBytes
-	if c.idleTicks++; c.idleTicks > maxIdleTicks && len(c.calls) == 0 {
+	c.idleTicks++
+	if c.idleTicks > maxIdleTicks && len(c.calls) == 0 {
 		c.markClosed(errIdleConnection)
 	}
 	isSilent := c.silentTicks >= maxSilentTicks

@@ -162,7 +162,8 @@ func (c *serverConnection) checkLiveness() {
 	case sentBytes != c.sentBytesAtTick:
 		c.stalledTicks = 0
 	case !c.queue.isEmpty():
-		if c.stalledTicks++; c.stalledTicks >= maxStalledTicks {
+		c.stalledTicks++
+		if c.stalledTicks >= maxStalledTicks {
 			c.cancel()
 		}
 	case receivedBytes != c.receivedBytesAtTick:

@@ -46,7 +46,8 @@ func (c *crashSimulation) injectError(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 		return nil
 	}
-	if c.remainingCalls--; c.remainingCalls < 0 {
+	c.remainingCalls--
+	if c.remainingCalls < 0 {
 		return syscall.EIO
 	}
 	if op.Kind == errorfs.OpFileWriteAt && c.generator.IntN(40) == 0 {

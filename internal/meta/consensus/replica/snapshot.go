@@ -67,7 +67,8 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 	if offeredIndex < staged.Applied.Index {
 		// The checkpoint may come from an earlier leader, and this leader may need this member in
 		// order to commit as far. Only a checkpoint of its own helps then.
-		if snapshot.olderOfferCount++; snapshot.olderOfferCount >= maxOlderOfferCount {
+		snapshot.olderOfferCount++
+		if snapshot.olderOfferCount >= maxOlderOfferCount {
 			snapshot.staged = nil
 		}
 		return false
