@@ -5,6 +5,8 @@
 #
 #   operations  small objects: the highest rate, the 60:8 mix, GET, LIST, PUT, DELETE
 #   photos      2 MiB objects: GET hot and uniform, the 60:8 mix, PUT
+#   originals   uniform GETs of 2 MiB, then a mix with ranges on sizes up to 40 MiB
+#   renditions  the 60:8 mix and its highest rate, on four sizes of each photo from 14 KiB to 2 MiB
 #   shapes      newest, viral, ranges, renditions, signed payloads, HTTPS
 #   uncached    uniform reads without the gateway's cache, then also without the page cache
 #   faults      70% of PEAK_RATE while a data node or the leader is killed, frozen or slowed
@@ -17,7 +19,7 @@
 #   PHOTO_COUNT    preloaded objects of 2 MiB (default: 1000)
 #   SMALL_CLIENTS  clients of a closed loop with small objects (default: 512)
 #   PHOTO_CLIENTS  clients of a closed loop with large objects or listings (default: 64)
-#   EXTERNAL_PIDS  process IDs of a running S3 store, comma-separated. operations and photos then
+#   EXTERNAL_PIDS  process IDs of a running S3 store, comma-separated. The first four groups then
 #                  measure the store at S3_ENDPOINTS instead of a new cluster.
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
@@ -37,6 +39,7 @@ measure_row() {
     { cat "$directory/log" >&2; return 1; }
   jq -r --arg name "$1" '.summary as $summary | [
     $name, "\(.highest_rate // $summary.throughput | round)/s",
+    if $summary.bytes_per_second >= 1e8 then "\($summary.bytes_per_second / 1e6 | round)MB/s" else empty end,
     ($summary.operations | to_entries[] | "\(.key) \(.value.p99_ms | round)/\(.value.max_ms | round)"),
     "cpu \(1e6 * .result.server_cpu_seconds / .result.sent_count | round)us",
     if .result.offered_rate and $summary.seconds_over_limit > 0 then
@@ -72,6 +75,25 @@ measure_photos() {
   measure_closed_loop 2MiB-get-uniform "$photo_clients" --mix get --keys uniform
   measure_closed_loop 2MiB-mix "$photo_clients"
   measure_closed_loop 2MiB-put "$photo_clients" --mix put
+}
+
+measure_originals() {
+  prepare_store
+  preload_objects "${large_objects[@]}"
+  run_generator "${objects[@]}" --read-back-only >/dev/null 2>&1
+  measure_closed_loop 2MiB-get-uniform "$photo_clients" --mix get --keys uniform
+  preload_objects "${large_objects[@]}" --sizes 512KiB-2MiB:60,2MiB-6MiB:36,6MiB-40MiB:4 --bucket originals
+  run_generator "${objects[@]}" --read-back-only >/dev/null 2>&1
+  measure_closed_loop originals-read "$photo_clients" --mix get:45,range:15
+  measure_closed_loop originals-mix "$photo_clients" --mix get:45,range:15,put:8
+}
+
+measure_renditions() {
+  prepare_store
+  preload_objects "${large_objects[@]}" --renditions --sizes 14KiB:60,100KiB:25,400KiB:10,2MiB:5 --bucket renditions
+  run_generator "${objects[@]}" --read-back-only >/dev/null 2>&1
+  measure_closed_loop renditions-mix "$photo_clients"
+  measure_row renditions-highest-rate --step-duration 1500ms --duration 4s --warmup 500ms
 }
 
 measure_shapes() {
