@@ -94,3 +94,21 @@ func writeSealedText(
 	sealed = cipher.Seal(append(make([]byte, 0, model.ComputeSealedSize(len(content))), content...))
 	return cluster.writeText(t, client, string(sealed)), cipher.GetSeal(), sealed
 }
+
+func TestExtentHoldsNoMoreThanItsBound(t *testing.T) {
+	cluster, keys := startFakeCluster(t, 3), &countingKeySource{key: model.GenerateDataKey()}
+	content := strings.Repeat("0123456789", 200_000)
+	blob, blobSeal, _ := writeSealedText(t, cluster, cluster.newClient(0), &keys.key, content)
+	for _, cacheBytes := range []int64{0, 8 << 20} {
+		client := New(Config{Maps: cluster, Transport: cluster.transport, Keys: keys, CacheBytes: cacheBytes})
+		for _, length := range []int{len(content), 2, maxCopiedRangeSize, maxCopiedRangeSize + 1} {
+			offset := min(model.BlockContentSize-1, len(content)-length)
+			extent, err := client.ReadBlob(t.Context(), blob, blobSeal, offset, length)
+			require.NoError(t, err)
+			require.True(t, content[offset:][:length] == string(extent.Bytes))
+			// A pooled buffer is up to a quarter larger than its request.
+			require.LessOrEqual(t, cap(extent.buffer.Bytes), ComputeExtentBound(length, len(content))*5/4)
+			extent.Release()
+		}
+	}
+}

@@ -16,6 +16,9 @@ const (
 
 	// rangePromotionDivisor bounds the extra bytes that ranged reads fetch for the cache to a quarter.
 	rangePromotionDivisor = 4
+	// maxCopiedRangeSize is the longest range that is copied out of a cached blob, so that its
+	// reader does not hold the whole blob.
+	maxCopiedRangeSize = 256 << 10
 )
 
 // Extent is a verified range of a blob. Its bytes are shared and must not be modified.
@@ -26,6 +29,27 @@ type Extent struct {
 
 // Release ends the use of Bytes. It does nothing for the zero Extent.
 func (e Extent) Release() { e.buffer.Release() }
+
+// ComputeExtentBound returns the most memory that an Extent of length bytes of a blob holds. A load
+// for the cache comes on top, and averages less than the range (see rangePromotionDivisor).
+func ComputeExtentBound(length, contentSize int) int {
+	if length > maxCopiedRangeSize {
+		return contentSize
+	}
+	return min(length+2*model.SealedBlockSize, contentSize)
+}
+
+// selectExtent returns a range of a whole blob, and takes over the reference to whole.
+func selectExtent(whole *buffer.Buffer, offset, length int) Extent {
+	selected := whole.Bytes[offset : offset+length]
+	if ComputeExtentBound(length, whole.Len()) == whole.Len() {
+		return Extent{selected, whole}
+	}
+	defer whole.Release()
+	copied := buffer.Get(length)
+	copy(copied.Bytes, selected)
+	return Extent{copied.Bytes, copied}
+}
 
 // ReadBlob returns length bytes of a blob's content from offset, verified (invariant I7). If no
 // replica is readable, it fails with model.CodeUnavailable or model.CodeOverloaded.
@@ -45,7 +69,7 @@ func (c *Client) ReadBlob(
 			return Extent{}, err
 		}
 		if whole != nil {
-			return Extent{whole.Bytes[offset : offset+length], whole}, nil
+			return selectExtent(whole, offset, length), nil
 		}
 	}
 	data, err := c.fetchRange(ctx, blob, seal, offset, length)

@@ -150,3 +150,14 @@ func TestSpooledDownloadHoldsNoMemoryBetweenBlobs(t *testing.T) {
 	require.NoError(t, output.FlushSpool())
 	assert.True(t, bytes.Equal(data, output.received.Bytes()))
 }
+
+func TestShortRangesDoNotReserveTheirWholeBlobs(t *testing.T) {
+	store, _ := newTestStore(t)
+	object := putBytes(t, store, generateBytes(model.MaxContentSize+5000))
+	store.memory = NewMemory(MinMemoryBytes, nil, nil)
+	for index := range int64(100) {
+		reader, err := store.OpenReader(t.Context(), object, model.MaxContentSize-100*index, 4096)
+		require.NoError(t, err, "reader %d", index)
+		defer reader.Close()
+	}
+}

@@ -53,9 +53,9 @@ func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, le
 		if startOffset <= offset && offset < endOffset {
 			reader.nextIndex, reader.offset = index, offset-startOffset
 		}
-		if startOffset < offset+length && offset < endOffset {
-			// A range may hold its whole blob, if that came from the cache.
-			largestSize = max(largestSize, endOffset-startOffset)
+		if overlap := min(endOffset, offset+length) - max(startOffset, offset); overlap > 0 {
+			bound := dataclient.ComputeExtentBound(int(overlap), int(endOffset-startOffset))
+			largestSize = max(largestSize, int64(bound))
 		}
 		startOffset = endOffset
 	}
