@@ -5,6 +5,8 @@
 
 ## Reads
 
+[The read path](read-path.md) has the later work, which halved these costs.
+
 A miss in the gateway's cache costs 7 to 7.8 ms of CPU. The gateway spends 58% in system calls, 16% in AES-GCM, 10% in the CRC and
 6% in copies; a data node 45%, 25%, 15% and 10%.
 

@@ -1,0 +1,58 @@
+# The read path
+
+**Problem.** A 2 MiB GET that missed the gateway's cache cost 7 to 8 ms of server CPU, as much as in SeaweedFS. The data node read, checksummed and
+encrypted bytes that were [sealed](sealed-blobs.md) already, and the gateway decrypted them twice.
+
+Unless noted, the figures are three alternating runs of 2 s on an idle 32-core AMD EPYC guest, with the servers on 16 cores and the gateways' cache off.
+"Evicted" drops the segments from the page cache every 0.1 s, so some reads still hit it.
+
+## Large reads
+
+| Option | Verdict |
+|---|---|
+| A second, plain connection that a TLS connection authorizes | Not built. It needs a handshake, liveness checks and descriptors of its own, and its payloads must be matched with calls |
+| The payload between two TLS records of the same connection | Chosen. Writes use that framing too, and budgets, relays and hedging stay as they are |
+| A GMAC over the payload, as writes have | Not needed: the gateway verifies the blob's tags, and the data node would have to read the bytes |
+
+`sendfile` from a cold file would block a connection's other responses and its keepalives. So a worker first loads the pages, with `POSIX_FADV_WILLNEED`
+and a `sendfile` to `/dev/null`, which waits for them and reports errors without a copy.
+
+2 MiB, 64 clients, 1,000 objects, uniform. CPU is the median in ms for one GET; the metadata nodes add 0.2 to 0.4. Each row below the second changes one thing in it.
+
+| Variant | GETs/s | Gateway | Data node | Evicted: GETs/s | Gateway | Data node |
+|---|---|--:|--:|---|--:|--:|
+| TLS on every hop | 1,825; 2,070; 1,939 | 3.83 | 3.31 | 1,613; 1,896; 1,787 | 3.94 | 3.69 |
+| `sendfile`, with the socket changes under "Small reads" | 3,493; 4,075; 4,088 | 2.39 | 1.19 | 3,010; 2,742; 3,011 | 2.85 | 1.76 |
+| `SO_RCVLOWAT` of 256 KiB (kept) | 3,890; 4,541; 4,146 | 2.56 | 1.00 | 3,399; 3,160; 3,027 | 2.75 | 1.41 |
+| `cachestat` to skip the load, and one advice for the whole range (the second is kept) | 3,464; 4,161; 4,076 | 2.46 | 1.14 | 3,360; 3,172; 2,842 | 2.69 | 1.51 |
+| Huge pages for pooled buffers (rejected) | 3,455; 3,706; 3,640 | 2.65 | 1.36 | 3,214; 3,135; 2,827 | 2.71 | 1.69 |
+| Reno instead of the host's BBR (not adopted) | 4,950; 4,780; 4,660 | 2.38 | 0.69 | 3,217; 3,055; 3,224 | 2.71 | 1.10 |
+
+- The load walks the pages a second time, which was 17% of a data node's profile. Skipping it gained almost nothing, so that was a wrong guess.
+- Without the `fq` queue discipline, BBR paces with a high-resolution timer, which is dear in a guest. Congestion control is the operator's choice, so the sockets keep the host's.
+- A low-water mark hides a slow link's progress from the watchdog. The kept version also reads after 20 ms, which the measured one did not.
+- What remains in the gateway: AES-GCM 25% (3 GB/s a core; Go does not use VAES), the two kernel copies 20%, and most of the rest TCP. Moving each block over
+  the preceding tags is 1%, so opening blocks as they arrive was not built.
+
+## Small reads
+
+About 5 KB, uniform over 20,000 objects. CPU in µs for one GET. Each row adds to the one above. The second row also has unrelated changes in the gateway.
+
+| Variant | Data node at 10,000/s | Gateway at 10,000/s | GETs/s with 512 clients | Data node |
+|---|---|---|---|---|
+| Every read on a worker | 168; 145; 152 | 466; 450; 456 | 84,259; 89,068; 91,459 | 38; 36; 36 |
+| `preadv2(RWF_NOWAIT)` on the connection's goroutine; the gateway reuses its timer and channel | 159; 156; 155 | 466; 468; 459 | 89,612; 91,067; 81,729 | 37; 35; 38 |
+| Raw system calls on the sockets between nodes | 147; 153; 154 | 406; 412; 404 | 94,216; 93,215; 94,862 | 35; 34; 35 |
+| The reading goroutine writes the response | 117; 115; 124 | 409; 403; 419 | 100,051; 103,232; 95,572 | 29; 28; 29 |
+
+Removing the worker gained nothing by itself: the response still woke the writing goroutine, and a third of the node's profile was context switches.
+The data node still checks the CRC of a small sealed read. That is under 2% of its profile, and it flags a bad copy without a second call.
+
+## Through other clients
+
+One gateway on a busy machine, one run of `wrk` or three of `curl` each. Public and presigned GETs of 2 MiB ran equally fast (1,970 and 2,014/s, one object), and HTTPS at 1,547/s.
+One `curl` took an object of 512 MiB at 1.3 to 1.6 GB/s, and at 0.7 to 0.8 over HTTPS, with the first byte after 12 to 38 ms. rclone took 0.8 s and the AWS CLI 3.9 s.
+
+- A range reserved its whole blob, so a gateway served 64 ranges of a large object at a time. A range of up to 256 KiB is now copied out of a cached blob, and reserves only
+  itself. Ranges of 4 KiB went from 25,499 to 36,794/s with 256 connections; on an object of 2 MiB, which was not limited, from 23,981 to 30,771, so much of that is noise.
+- HTTPS wrote each record of 16 KiB with one system call. Joining them gave 1,190, 1,674 and 1,890/s against 1,067, 1,175 and 1,780, at equal gateway CPU. That is within the noise.
