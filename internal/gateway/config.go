@@ -28,6 +28,9 @@ const (
 	// connectionBytes is the memory of a connection with a slow transfer: its read buffer, its
 	// goroutine's stack and one spool block.
 	connectionBytes = 48 << 10
+	// recordBufferBytes is added once an HTTPS connection receives a large body: crypto/tls then
+	// grows its input buffer, and never shrinks it.
+	recordBufferBytes = 40 << 10
 
 	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
 	// That fills the batches, and bounds the time that an admitted request waits for the CPU.
@@ -94,7 +97,8 @@ type MemoryBudget struct {
 	CacheBytes int64
 	// TransferBytes bounds the blobs in transfer.
 	TransferBytes int64
-	// MaxConnections bounds the client connections, which take connectionBytes each.
+	// MaxConnections bounds the client connections, which take connectionBytes each. One that
+	// also takes recordBufferBytes counts for that much more.
 	MaxConnections int
 	// otherBytes is for request documents, metadata, calls to other nodes and the Go runtime.
 	otherBytes int64

@@ -59,6 +59,9 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		socket.requester = s.newRequester(socket, request, startedAt)
 		gate, client = s.writeGate, socket.requester
+		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxUnblockedBodySize) {
+			s.sockets.chargeRecordBuffer(socket)
+		}
 	}
 	var err error
 	socket.slot, err = gate.Acquire(ctx, 1)

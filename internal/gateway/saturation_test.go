@@ -7,17 +7,19 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestSaturationNeedsSustainedDelayAndEndsWithIt(t *testing.T) {
+func TestRefusalDelayFollowsSustainedSaturationGradually(t *testing.T) {
+	const probesPerSecond = int(time.Second / scanInterval)
 	var detector saturationDetector
-	recordDelays := func(count int, delay time.Duration) (isSaturated bool) {
+	recordDelays := func(count int, delay time.Duration) (refusalDelay time.Duration) {
 		for range count {
 			detector.recordDelay(delay)
 		}
-		return detector.isSaturated.Load()
+		return detector.getRefusalDelay()
 	}
-	assert.False(t, recordDelays(1, time.Minute), "one pause of the process")
-	assert.False(t, recordDelays(100, saturatedDelay/2), "a busy process")
-	assert.True(t, recordDelays(3, time.Second))
-	assert.True(t, recordDelays(100, 2*recoveredDelay), "deferring has shortened the delay, and the cores are still busy")
-	assert.False(t, recordDelays(int(time.Second/scanInterval)/2, 0))
+	assert.Zero(t, recordDelays(1, time.Minute), "one pause of the process")
+	assert.Zero(t, recordDelays(100, saturatedDelay/2), "a busy process")
+	assert.Less(t, recordDelays(3, time.Second), 4*minRefusalDelay, "a short saturation")
+	assert.Equal(t, maxRefusalDelay, recordDelays(probesPerSecond, time.Second))
+	assert.Greater(t, recordDelays(probesPerSecond/2, 0), maxRefusalDelay/2, "a sudden drop would refuse most waiters at once")
+	assert.Zero(t, recordDelays(8*probesPerSecond, 0))
 }

@@ -62,18 +62,31 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	s := &server{config: config, clock: clock{origin: time.Now()}}
 	s.sockets = &socketTable{
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
-		sockets: map[*clientSocket]struct{}{},
+		sockets: map[*clientSocket]int{},
 	}
 	s.metrics = newServerMetrics(config.Metrics, s)
 	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
 		return admission.NewGate(admission.Config{
 			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay,
-			DefersRefusals: &s.saturation.isSaturated, RecordRefusals: s.metrics.newRefusalRecorder(kind),
+			Process: s, RecordRefusals: s.metrics.newRefusalRecorder(kind),
 		})
 	}
 	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
 	s.memory = objects.NewMemory(config.Memory.TransferBytes, spoolFile, s.metrics.newRefusalRecorder("memory"))
 	return s
+}
+
+// GetRefusalDelay implements admission.Process.
+func (s *server) GetRefusalDelay() time.Duration { return s.saturation.getRefusalDelay() }
+
+// GetRecentPause implements admission.Process.
+func (s *server) GetRecentPause() time.Duration {
+	now := s.clock.getUptime()
+	history := s.pauses.recordProgress(now)
+	if !history.hasStallBacklog(now) {
+		return 0
+	}
+	return history.stallEnd - history.stallStart
 }
 
 // openListeners opens the listeners, which serveUntilDrained closes.

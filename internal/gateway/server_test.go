@@ -277,6 +277,29 @@ func TestIdleConnectionsCannotLockOutANewClient(t *testing.T) {
 	assert.LessOrEqual(t, gateway.sockets.countSockets(), maxConnections)
 }
 
+func TestRecordBuffersCountAgainstTheConnectionLimit(t *testing.T) {
+	table := newServer(Config{Memory: MemoryBudget{MaxConnections: 20}}, nil).sockets
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	var sockets []*clientSocket
+	for !table.areConnectionsScarce() {
+		connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+		require.NoError(t, err)
+		added := table.addSocket(connection)
+		table.chargeRecordBuffer(added)
+		table.chargeRecordBuffer(added)
+		sockets = append(sockets, added)
+	}
+	assert.Len(t, sockets, 10)
+	for _, socket := range sockets {
+		require.NoError(t, socket.Close())
+		table.removeSocket(socket)
+		table.chargeRecordBuffer(socket)
+	}
+	assert.Zero(t, table.usedBytes)
+}
+
 func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
 	connections, release := make(chan *clientSocket), make(chan struct{})
 	defer close(release)

@@ -35,8 +35,10 @@ type socketTable struct {
 	// spool is nil if spooling is off.
 	spool *spool.File
 
-	mutex   sync.Mutex
-	sockets map[*clientSocket]struct{}
+	mutex sync.Mutex
+	// sockets has the memory of each connection, and usedBytes their sum.
+	sockets   map[*clientSocket]int
+	usedBytes int
 }
 
 // addSocket returns nil if the table is full.
@@ -45,16 +47,28 @@ func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added.readWait.beginWait(t.clock.getUptime())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.sockets) >= t.maxCount {
+	if t.usedBytes+connectionBytes > t.maxCount*connectionBytes {
 		return nil
 	}
-	t.sockets[added] = struct{}{}
+	t.sockets[added] = connectionBytes
+	t.usedBytes += connectionBytes
 	return added
+}
+
+// chargeRecordBuffer may exceed the limit, until a scan has evicted slow or idle clients.
+func (t *socketTable) chargeRecordBuffer(charged *clientSocket) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sockets[charged] == connectionBytes {
+		t.sockets[charged] += recordBufferBytes
+		t.usedBytes += recordBufferBytes
+	}
 }
 
 func (t *socketTable) removeSocket(removed *clientSocket) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.usedBytes -= t.sockets[removed]
 	delete(t.sockets, removed)
 }
 
@@ -72,7 +86,9 @@ type scarcity struct {
 }
 
 func (t *socketTable) areConnectionsScarce() bool {
-	return float64(t.countSockets()) >= evictionUtilization*float64(t.maxCount)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return float64(t.usedBytes) >= evictionUtilization*float64(t.maxCount*connectionBytes)
 }
 
 // scanSockets diverts slow responses to the spool. It closes the connections whose response has

@@ -14,6 +14,23 @@ import (
 // expiryInterval separates the checks of the queues while any exists.
 const expiryInterval = 10 * time.Millisecond
 
+// Process reports on the process in which a Gate runs. Its methods are called under the gate's lock.
+type Process interface {
+	// GetRefusalDelay returns the shortest wait before a refusal. It is zero unless refusals would
+	// take CPU that admitted requests need.
+	GetRefusalDelay() time.Duration
+	// GetRecentPause returns the length of a pause of the process whose requests are arriving now,
+	// or zero. A gate cannot observe such a stall, because its waiters were still in their sockets.
+	GetRecentPause() time.Duration
+}
+
+// idleProcess is never saturated or paused.
+type idleProcess struct{}
+
+func (idleProcess) GetRefusalDelay() time.Duration { return 0 }
+
+func (idleProcess) GetRecentPause() time.Duration { return 0 }
+
 // Config configures a Gate.
 type Config struct {
 	// Resource names the units in the error for a refusal.
@@ -21,9 +38,8 @@ type Config struct {
 	Capacity int64
 	// TargetDelay is the longest wait in a queue during an overload.
 	TargetDelay time.Duration
-	// DefersRefusals, unless nil, is set while a refusal costs CPU that admitted requests need. An
-	// overloaded queue then refuses only after MaxDeferredWait.
-	DefersRefusals *atomic.Bool
+	// Process may be nil.
+	Process Process
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)
 }
@@ -57,6 +73,9 @@ type Gate struct {
 
 // NewGate returns a gate with all units free.
 func NewGate(config Config) *Gate {
+	if config.Process == nil {
+		config.Process = idleProcess{}
+	}
 	return &Gate{
 		config: config, queues: map[string]*queue{},
 		errRefused: model.Errorf(model.CodeOverloaded, "the gateway is at its limit of %d %s", config.Capacity, config.Resource),
@@ -143,7 +162,10 @@ func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
 	if g.waiterCount.Add(1) == 1 {
 		g.stalls.progressAt = now
 	}
-	joined.addWaiter(pending, now, g.stalls.getStallTime(now))
+	if joined.waiters.Len() == 0 {
+		joined.beginBacklog(now, g.stalls.getStallTime(now)-min(g.config.Process.GetRecentPause(), MaxWait))
+	}
+	joined.addWaiter(pending, now)
 	g.admitWaiters(now)
 	g.refuseWaiters(queueName, joined, now)
 	return joined
@@ -191,8 +213,8 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 
 func (g *Gate) refuseWaiters(queueName string, checked *queue, now time.Time) {
 	stallTime, count := g.stalls.getStallTime(now), 0
-	isDeferring := g.config.DefersRefusals != nil && g.config.DefersRefusals.Load()
-	for ; checked.shouldRefuseOldest(now, stallTime, isDeferring); count++ {
+	refusalDelay := g.config.Process.GetRefusalDelay()
+	for ; checked.shouldRefuseOldest(now, stallTime, refusalDelay); count++ {
 		checked.refusedAt = now
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}

@@ -113,6 +113,28 @@ func (s *service) measureCapacity() float64 {
 	return float64(count.Load()) / duration.Seconds()
 }
 
+// testProcess keeps the requests of its pause from reaching the gate.
+type testProcess struct {
+	refusalDelay        time.Duration
+	pausedAt, resumedAt time.Time
+}
+
+func (p *testProcess) GetRefusalDelay() time.Duration { return p.refusalDelay }
+
+func (p *testProcess) GetRecentPause() time.Duration {
+	elapsed := time.Since(p.resumedAt)
+	if elapsed < 0 || elapsed > 250*time.Millisecond {
+		return 0
+	}
+	return p.resumedAt.Sub(p.pausedAt)
+}
+
+func (p *testProcess) waitForPauseEnd() {
+	if p != nil && time.Now().After(p.pausedAt) {
+		time.Sleep(time.Until(p.resumedAt))
+	}
+}
+
 type outcome struct {
 	decidedAt time.Time
 	wait      time.Duration
@@ -123,6 +145,7 @@ type outcome struct {
 type load struct {
 	service  *service
 	name     string
+	process  *testProcess
 	random   *rand.Rand
 	requests sync.WaitGroup
 	mutex    sync.Mutex
@@ -136,6 +159,7 @@ func (l *load) sendRequests(perSecond float64, duration time.Duration, costFacto
 		time.Sleep(time.Duration(l.random.ExpFloat64() / perSecond * float64(time.Second)))
 		holdFactor := 0.5 + l.random.Float64()
 		l.requests.Go(func() {
+			l.process.waitForPauseEnd()
 			startedAt := time.Now()
 			permit, err := l.service.gate.Acquire(ctx, 1)
 			defer permit.Release()
@@ -283,20 +307,43 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	})
 }
 
-func TestDeferredRefusalsKeepGoodputAndComeLate(t *testing.T) {
+func TestDelayedRefusalsKeepGoodputAndComeAfterTheDelay(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		traffic.service.gate.config.DefersRefusals = new(atomic.Bool)
-		traffic.service.gate.config.DefersRefusals.Store(true)
-		traffic.sendRequests(3*capacity, MaxDeferredWait, 1)
+		refusalDelay := time.Duration(1+traffic.random.IntN(20)) * 200 * time.Millisecond
+		traffic.service.gate.config.Process = &testProcess{refusalDelay: refusalDelay}
+		traffic.sendRequests(3*capacity, maxBurstWait+time.Second, 1)
 		start := time.Now()
 		traffic.sendRequests(3*capacity, 3*time.Second, 1)
-		during := traffic.summarizeOutcomes(start, time.Now())
+		end := time.Now()
+		during := traffic.summarizeOutcomes(start, end)
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity)
 		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit())
 		assert.Positive(t, during.refusedCount)
 		assert.False(t, slices.ContainsFunc(traffic.outcomes, func(decided outcome) bool {
-			return decided.isRefused && decided.wait < MaxDeferredWait
+			isLate := decided.decidedAt.After(start) && decided.wait > refusalDelay+expiryInterval
+			return decided.isRefused && (decided.wait < refusalDelay || isLate)
 		}))
+	})
+}
+
+func TestBurstThatSaturatesTheProcessCausesNoRefusal(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		traffic.service.gate.config.Process = &testProcess{refusalDelay: testTargetDelay}
+		start := time.Now()
+		traffic.sendRequests(min(2*capacity, 0.4*maxBurstCount), 2*time.Second, 1)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(maxBurstWait)).refusedCount)
+	})
+}
+
+func TestPauseOfTheProcessNearCapacityCausesNoRefusal(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		start, rate := time.Now(), 0.9*capacity
+		pause := time.Duration(100+traffic.random.IntN(200)) * time.Millisecond
+		warmup := time.Second + traffic.service.holdTime
+		traffic.process = &testProcess{pausedAt: start.Add(warmup), resumedAt: start.Add(warmup + pause)}
+		traffic.service.gate.config.Process = traffic.process
+		traffic.sendRequests(rate, warmup+8*time.Second, 1)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
 	})
 }
 

@@ -9,9 +9,11 @@ import (
 const (
 	// MaxWait bounds a wait in a queue. It exceeds a metadata leader failover.
 	MaxWait = 2 * time.Second
-	// MaxDeferredWait replaces it while Config.DefersRefusals is set. A client with 4,096
-	// connections then causes about 500 refusals a second.
-	MaxDeferredWait = 8 * time.Second
+	// While the CPU is saturated, the first maxBurstCount waiters of a backlog may wait for
+	// maxBurstWait. Even reading them takes seconds if each has opened a connection, as a load
+	// balancer does on failover.
+	maxBurstCount = 8192
+	maxBurstWait  = 8 * time.Second
 	// burstTolerance is how long a queue may stay non-empty before it counts as overloaded.
 	burstTolerance = time.Second
 	// burstDelayFactor times the target delay is the wait after which a waiter of a burst is late.
@@ -38,7 +40,7 @@ const (
 //	a stall                oldest first   MaxWait, while the backlog may be draining
 //	a short burst          oldest first   never, since its waits are below 2 × targetDelay
 //	a long burst           newest first   MaxWait, for burstTolerance
-//	an overload            newest first   targetDelay
+//	an overload            newest first   targetDelay, or Process.GetRefusalDelay if that is longer
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560
 // waiters. The queue may now stay non-empty for 17 s, and is empty after 1.9 s. At 3,000/s it never
@@ -57,7 +59,9 @@ type queue struct {
 	// busySince is when waiters last became non-empty, and initialStallTime the stallClock then.
 	busySince        time.Time
 	initialStallTime time.Duration
-	refusedAt        time.Time
+	// arrivalCount counts the waiters since busySince.
+	arrivalCount int
+	refusedAt    time.Time
 }
 
 type waiter struct {
@@ -68,10 +72,13 @@ type waiter struct {
 	isAdmitted chan bool
 }
 
-func (q *queue) addWaiter(added *waiter, now time.Time, stallTime time.Duration) {
-	if q.waiters.Len() == 0 {
-		q.busySince, q.initialStallTime = now, stallTime
-	}
+// beginBacklog precedes the addWaiter of an empty queue.
+func (q *queue) beginBacklog(now time.Time, initialStallTime time.Duration) {
+	q.busySince, q.initialStallTime, q.arrivalCount = now, initialStallTime, 0
+}
+
+func (q *queue) addWaiter(added *waiter, now time.Time) {
+	q.arrivalCount++
 	added.queuedAt = now
 	added.element = q.waiters.PushBack(added)
 }
@@ -94,7 +101,7 @@ func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	return q.waiters.Back().Value.(*waiter)
 }
 
-func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration, isDeferring bool) bool {
+func (q *queue) shouldRefuseOldest(now time.Time, stallTime, refusalDelay time.Duration) bool {
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
 	}
@@ -103,10 +110,11 @@ func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration, isDef
 		tolerance = overloadTolerance
 	}
 	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince) >= tolerance
-	if isDeferring {
-		return wait >= MaxDeferredWait
+	isSaturatingBurst := refusalDelay > 0 && q.arrivalCount <= maxBurstCount && !q.hasRecentRefusal(now)
+	if isSaturatingBurst {
+		return wait >= maxBurstWait
 	}
-	return wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
+	return wait >= max(MaxWait, refusalDelay) || (isOverloaded && wait >= max(q.targetDelay, refusalDelay))
 }
 
 // precedes reports whether q is served before other. Queues that hold equally much take turns.

@@ -14,6 +14,8 @@ import (
 const (
 	// readBufferSize lets one system call read the header and the body of a small upload.
 	readBufferSize = 16 << 10
+	// tlsReadBufferSize only holds the usual header, since TLS has its own buffer.
+	tlsReadBufferSize = 4 << 10
 	// idleDeadlineSlack is how much of the idle timeout may pass before its timer is reset.
 	idleDeadlineSlack = time.Second
 	// lingerTimeout is how long a client may go on sending after the last response. Closing a
@@ -50,10 +52,12 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
+	bufferSize := readBufferSize
 	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
 		c.batcher, _ = encrypted.NetConn().(RecordBatcher)
+		bufferSize = tlsReadBufferSize
 	}
-	c.reader = bufio.NewReaderSize(&c.recorder, readBufferSize)
+	c.reader = bufio.NewReaderSize(&c.recorder, bufferSize)
 	c.response.connection, c.response.header = c, http.Header{}
 	return c
 }
