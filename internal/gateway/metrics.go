@@ -66,8 +66,13 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 		Name: "photostore_gateway_transfer_memory_utilization", Help: "Share of the transfer memory that is reserved.",
 	}, func() float64 { return observed.memory.GetUtilization() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "photostore_gateway_refusal_delay_seconds", Help: "Wait before a 503 that spares a saturated CPU, or 0.",
-	}, func() float64 { return observed.GetRefusalDelay().Seconds() })
+		Name: "photostore_gateway_cpu_saturated", Help: "1 while the gateway's cores are fully used.",
+	}, func() float64 {
+		if observed.saturation.isSaturated.Load() {
+			return 1
+		}
+		return 0
+	})
 	return metrics
 }
 

@@ -5,60 +5,60 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/wait"
 )
 
 const (
-	// saturatedDelay, at each of its round trips, leaves a read within its latency limit.
-	saturatedDelay = 8 * time.Millisecond
-	// delaySmoothing is the reciprocal of one probe's weight. With maxProbeDelay it takes three
+	// The shares of GOMAXPROCS at which saturation begins and ends.
+	saturatedUtilization = 0.85
+	recoveredUtilization = 0.7
+	// saturatedDelay makes a read of two round trips miss its latency limit, and recoveredDelay
+	// means that a core is usually idle.
+	saturatedDelay = 20 * time.Millisecond
+	recoveredDelay = time.Millisecond
+	// probeSmoothing is the reciprocal of one probe's weight. With maxProbeDelay it takes three
 	// late probes to reach saturatedDelay, so one pause of the process does not.
-	delaySmoothing = 4
+	probeSmoothing = 4
 	maxProbeDelay  = 2 * saturatedDelay
-
-	// At maxRefusalDelay, a client with 4,096 connections causes 1,000 refusals a second, which
-	// take less than a tenth of a core.
-	minRefusalDelay = 25 * time.Millisecond
-	maxRefusalDelay = 4 * time.Second
-	// Each probe multiplies the refusal delay by one of these.
-	refusalDelayGrowth = 1.3
-	refusalDelayDecay  = 0.96
 )
 
-// saturationDetector makes refusals as quick as the gateway's cores can afford.
+// saturationDetector notices that the gateway's cores are its bottleneck.
 //
-// Reading and refusing a small request costs about half as much CPU as serving it. At twice the
-// capacity, quick refusals would therefore take all of the CPU, and the answers of the other nodes
-// would wait behind them in the kernel's list of readable sockets. The detector measures that wait
-// with a pipe. While it is long, the delay before a refusal grows, and otherwise it decays to zero.
-// A waiting request costs no CPU, and keeps its connection from sending another, so N connections
-// cause at most N refusals in each delay. The delay never keeps a request from being admitted.
+// Reading and refusing a small request costs over half as much CPU as serving it. Quick refusals
+// would therefore halve the throughput at 1.2 times the capacity. While the cores are saturated, the
+// gates pace their refusals: a waiting request costs no CPU, and keeps its connection from sending
+// another. journal/admission-control.md has the figures.
 //
-// The delay changes gradually, because a sudden drop refuses thousands of waiters at once, which
-// saturates the CPU again. journal/admission-control.md has the figures.
+// On cores of its own, the process's CPU time shows saturation. If other processes take the cores,
+// only the wait of a readable socket for its goroutine does, which the detector measures with a pipe.
 type saturationDetector struct {
-	refusalDelay atomic.Int64
-	meanDelay    time.Duration
+	isSaturated     atomic.Bool
+	meanDelay       time.Duration
+	meanUtilization float64
 }
 
-func (d *saturationDetector) getRefusalDelay() time.Duration {
-	return time.Duration(d.refusalDelay.Load())
-}
-
-func (d *saturationDetector) recordDelay(delay time.Duration) {
-	d.meanDelay += (min(delay, maxProbeDelay) - d.meanDelay) / delaySmoothing
-	previous := float64(d.getRefusalDelay())
-	next := time.Duration(previous * refusalDelayDecay)
-	if d.meanDelay >= saturatedDelay {
-		next = min(max(time.Duration(previous*refusalDelayGrowth), minRefusalDelay), maxRefusalDelay)
-	} else if next < minRefusalDelay/2 {
-		next = 0
+func (d *saturationDetector) recordProbe(delay time.Duration, utilization float64) {
+	d.meanDelay += (min(delay, maxProbeDelay) - d.meanDelay) / probeSmoothing
+	d.meanUtilization += (min(utilization, 1) - d.meanUtilization) / probeSmoothing
+	if d.meanDelay >= saturatedDelay || d.meanUtilization >= saturatedUtilization {
+		d.isSaturated.Store(true)
+	} else if d.meanDelay <= recoveredDelay && d.meanUtilization <= recoveredUtilization {
+		d.isSaturated.Store(false)
 	}
-	d.refusalDelay.Store(int64(next))
+}
+
+// readCPUTime returns the user and system time of the process.
+func readCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // runProbes sends its own uptime through a pipe every scanInterval, until ctx ends.
@@ -77,8 +77,16 @@ func (d *saturationDetector) runProbes(ctx context.Context, clock clock) error {
 		})
 	})
 	var sentAt int64
+	sampledAt, sampledCPUTime, utilization := clock.getUptime(), readCPUTime(), 0.0
 	for binary.Read(reader, binary.NativeEndian, &sentAt) == nil {
-		d.recordDelay(clock.getUptime() - uptime(sentAt))
+		now := clock.getUptime()
+		// Probes that arrive together share one sample.
+		if now-sampledAt >= scanInterval/2 {
+			cpuTime := readCPUTime()
+			utilization = float64(cpuTime-sampledCPUTime) / float64(now-sampledAt) / float64(runtime.GOMAXPROCS(0))
+			sampledAt, sampledCPUTime = now, cpuTime
+		}
+		d.recordProbe(now-uptime(sentAt), utilization)
 	}
 	return nil
 }

@@ -7,19 +7,32 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestRefusalDelayFollowsSustainedSaturationGradually(t *testing.T) {
-	const probesPerSecond = int(time.Second / scanInterval)
+func TestSaturationNeedsSustainedDelayAndEndsWithIt(t *testing.T) {
 	var detector saturationDetector
-	recordDelays := func(count int, delay time.Duration) (refusalDelay time.Duration) {
+	recordDelays := func(count int, delay time.Duration) (isSaturated bool) {
 		for range count {
-			detector.recordDelay(delay)
+			detector.recordProbe(delay, 0)
 		}
-		return detector.getRefusalDelay()
+		return detector.isSaturated.Load()
 	}
-	assert.Zero(t, recordDelays(1, time.Minute), "one pause of the process")
-	assert.Zero(t, recordDelays(100, saturatedDelay/2), "a busy process")
-	assert.Less(t, recordDelays(3, time.Second), 4*minRefusalDelay, "a short saturation")
-	assert.Equal(t, maxRefusalDelay, recordDelays(probesPerSecond, time.Second))
-	assert.Greater(t, recordDelays(probesPerSecond/2, 0), maxRefusalDelay/2, "a sudden drop would refuse most waiters at once")
-	assert.Zero(t, recordDelays(8*probesPerSecond, 0))
+	assert.False(t, recordDelays(1, time.Minute), "one pause of the process")
+	assert.False(t, recordDelays(100, saturatedDelay/2), "a busy process")
+	assert.True(t, recordDelays(3, time.Second))
+	assert.True(t, recordDelays(100, 2*recoveredDelay), "pacing has shortened the delay, and the cores are still busy")
+	assert.False(t, recordDelays(int(time.Second/scanInterval)/2, 0))
+}
+
+func TestSaturationLastsWhileTheProcessUsesItsCores(t *testing.T) {
+	var detector saturationDetector
+	recordUtilization := func(count int, utilization float64) (isSaturated bool) {
+		for range count {
+			detector.recordProbe(0, utilization)
+		}
+		return detector.isSaturated.Load()
+	}
+	assert.False(t, recordUtilization(2, 1), "one garbage collection")
+	assert.False(t, recordUtilization(100, 0.8))
+	assert.True(t, recordUtilization(10, 1))
+	assert.True(t, recordUtilization(100, 0.8), "pacing has freed a little CPU")
+	assert.False(t, recordUtilization(5, 0.5))
 }

@@ -76,8 +76,8 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	return s
 }
 
-// GetRefusalDelay implements admission.Process.
-func (s *server) GetRefusalDelay() time.Duration { return s.saturation.getRefusalDelay() }
+// IsSaturated implements admission.Process.
+func (s *server) IsSaturated() bool { return s.saturation.isSaturated.Load() }
 
 // GetRecentPause implements admission.Process.
 func (s *server) GetRecentPause() time.Duration {
@@ -148,7 +148,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	workers.Go(func() {
 		err := s.saturation.runProbes(workerCtx, s.clock)
 		if err != nil {
-			s.config.Logger.Error("refusals will not be deferred", "error", err)
+			s.config.Logger.Error("refusals will not be paced", "error", err)
 		}
 	})
 	if s.certificates != nil {

@@ -16,9 +16,8 @@ const expiryInterval = 10 * time.Millisecond
 
 // Process reports on the process in which a Gate runs. Its methods are called under the gate's lock.
 type Process interface {
-	// GetRefusalDelay returns the shortest wait before a refusal. It is zero unless refusals would
-	// take CPU that admitted requests need.
-	GetRefusalDelay() time.Duration
+	// IsSaturated reports whether refusals take CPU that admitted requests need.
+	IsSaturated() bool
 	// GetRecentPause returns the length of a pause of the process whose requests are arriving now,
 	// or zero. A gate cannot observe such a stall, because its waiters were still in their sockets.
 	GetRecentPause() time.Duration
@@ -27,7 +26,7 @@ type Process interface {
 // idleProcess is never saturated or paused.
 type idleProcess struct{}
 
-func (idleProcess) GetRefusalDelay() time.Duration { return 0 }
+func (idleProcess) IsSaturated() bool { return false }
 
 func (idleProcess) GetRecentPause() time.Duration { return 0 }
 
@@ -196,6 +195,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 		g.stalls.recordProgress(now)
 		g.admissionCount++
 		chosen.lastAdmission = g.admissionCount
+		chosen.recordAdmission()
 		chosen.heldWeight.Add(next.weight)
 		g.completeWaiter(chosen, next, true)
 	}
@@ -213,9 +213,9 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 
 func (g *Gate) refuseWaiters(queueName string, checked *queue, now time.Time) {
 	stallTime, count := g.stalls.getStallTime(now), 0
-	refusalDelay := g.config.Process.GetRefusalDelay()
-	for ; checked.shouldRefuseOldest(now, stallTime, refusalDelay); count++ {
-		checked.refusedAt = now
+	isSaturated := g.config.Process.IsSaturated()
+	for ; checked.shouldRefuseOldest(now, stallTime, isSaturated); count++ {
+		checked.recordRefusal(now)
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}
 	if count > 0 && g.config.RecordRefusals != nil {

@@ -115,11 +115,11 @@ func (s *service) measureCapacity() float64 {
 
 // testProcess keeps the requests of its pause from reaching the gate.
 type testProcess struct {
-	refusalDelay        time.Duration
+	isSaturated         bool
 	pausedAt, resumedAt time.Time
 }
 
-func (p *testProcess) GetRefusalDelay() time.Duration { return p.refusalDelay }
+func (p *testProcess) IsSaturated() bool { return p.isSaturated }
 
 func (p *testProcess) GetRecentPause() time.Duration {
 	elapsed := time.Since(p.resumedAt)
@@ -307,31 +307,50 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	})
 }
 
-func TestDelayedRefusalsKeepGoodputAndComeAfterTheDelay(t *testing.T) {
+func TestSaturatedProcessKeepsGoodputAndPacesItsRefusals(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		refusalDelay := time.Duration(1+traffic.random.IntN(20)) * 200 * time.Millisecond
-		traffic.service.gate.config.Process = &testProcess{refusalDelay: refusalDelay}
-		traffic.sendRequests(3*capacity, maxBurstWait+time.Second, 1)
+		traffic.service.gate.config.Process = &testProcess{isSaturated: true}
+		traffic.sendRequests(3*capacity, maxSaturatedWait+time.Second, 1)
 		start := time.Now()
 		traffic.sendRequests(3*capacity, 3*time.Second, 1)
-		end := time.Now()
-		during := traffic.summarizeOutcomes(start, end)
+		during := traffic.summarizeOutcomes(start, time.Now())
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity)
 		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit())
 		assert.Positive(t, during.refusedCount)
+		admittedCount, earlyRefusalCount := 0, 0
+		for _, decided := range traffic.outcomes {
+			if !decided.isRefused {
+				admittedCount++
+			} else if decided.wait < maxSaturatedWait {
+				earlyRefusalCount++
+			}
+		}
+		assert.LessOrEqual(t, earlyRefusalCount, admittedCount/admissionsPerRefusal)
+	})
+}
+
+func TestSaturatedProcessRefusesASmallExcessQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Capacity: 50, TargetDelay: testTargetDelay, Process: &testProcess{isSaturated: true}})
+		tested := &service{gate: gate, holdTime: 10 * time.Millisecond, nextBatch: make(chan struct{})}
+		traffic, rate := &load{service: tested, name: "key", random: rand.New(rand.NewPCG(1, 1))}, 1.06*tested.measureCapacity()
+		traffic.sendRequests(rate, 5*time.Second, 1)
+		start := time.Now()
+		traffic.sendRequests(rate, 2*time.Second, 1)
+		assert.Positive(t, traffic.summarizeOutcomes(start, time.Now()).refusedCount)
 		assert.False(t, slices.ContainsFunc(traffic.outcomes, func(decided outcome) bool {
-			isLate := decided.decidedAt.After(start) && decided.wait > refusalDelay+expiryInterval
-			return decided.isRefused && (decided.wait < refusalDelay || isLate)
+			return decided.decidedAt.After(start) && decided.wait > time.Second
 		}))
+		time.Sleep(2 * overloadMemory)
 	})
 }
 
 func TestBurstThatSaturatesTheProcessCausesNoRefusal(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		traffic.service.gate.config.Process = &testProcess{refusalDelay: testTargetDelay}
+		traffic.service.gate.config.Process = &testProcess{isSaturated: true}
 		start := time.Now()
 		traffic.sendRequests(min(2*capacity, 0.4*maxBurstCount), 2*time.Second, 1)
-		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(maxBurstWait)).refusedCount)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(maxSaturatedWait)).refusedCount)
 	})
 }
 

@@ -9,11 +9,15 @@ import (
 const (
 	// MaxWait bounds a wait in a queue. It exceeds a metadata leader failover.
 	MaxWait = 2 * time.Second
-	// While the CPU is saturated, the first maxBurstCount waiters of a backlog may wait for
-	// maxBurstWait. Even reading them takes seconds if each has opened a connection, as a load
-	// balancer does on failover.
+	// maxSaturatedWait replaces it while the CPU is saturated.
+	maxSaturatedWait = 8 * time.Second
+	// admissionsPerRefusal paces the earlier refusals meanwhile. A refusal costs up to two thirds of
+	// an admitted request, so they take less than a tenth of the CPU.
+	admissionsPerRefusal = 8
+	maxRefusalCredit     = 64 * admissionsPerRefusal
+	// maxBurstCount waiters of a backlog are then a burst, however long they take to arrive. Reading
+	// them takes seconds if each has opened a connection, as a load balancer does on failover.
 	maxBurstCount = 8192
-	maxBurstWait  = 8 * time.Second
 	// burstTolerance is how long a queue may stay non-empty before it counts as overloaded.
 	burstTolerance = time.Second
 	// burstDelayFactor times the target delay is the wait after which a waiter of a burst is late.
@@ -40,7 +44,7 @@ const (
 //	a stall                oldest first   MaxWait, while the backlog may be draining
 //	a short burst          oldest first   never, since its waits are below 2 × targetDelay
 //	a long burst           newest first   MaxWait, for burstTolerance
-//	an overload            newest first   targetDelay, or Process.GetRefusalDelay if that is longer
+//	an overload            newest first   targetDelay, or later at the pace of admissionsPerRefusal
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560
 // waiters. The queue may now stay non-empty for 17 s, and is empty after 1.9 s. At 3,000/s it never
@@ -62,6 +66,8 @@ type queue struct {
 	// arrivalCount counts the waiters since busySince.
 	arrivalCount int
 	refusedAt    time.Time
+	// refusalCredit counts the admissions that no refusal has used up.
+	refusalCredit int
 }
 
 type waiter struct {
@@ -101,7 +107,7 @@ func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	return q.waiters.Back().Value.(*waiter)
 }
 
-func (q *queue) shouldRefuseOldest(now time.Time, stallTime, refusalDelay time.Duration) bool {
+func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration, isSaturated bool) bool {
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
 	}
@@ -110,11 +116,18 @@ func (q *queue) shouldRefuseOldest(now time.Time, stallTime, refusalDelay time.D
 		tolerance = overloadTolerance
 	}
 	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince) >= tolerance
-	isSaturatingBurst := refusalDelay > 0 && q.arrivalCount <= maxBurstCount && !q.hasRecentRefusal(now)
-	if isSaturatingBurst {
-		return wait >= maxBurstWait
+	isLate := wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
+	if !isSaturated {
+		return isLate
 	}
-	return wait >= max(MaxWait, refusalDelay) || (isOverloaded && wait >= max(q.targetDelay, refusalDelay))
+	isBurst := q.arrivalCount <= maxBurstCount && !q.hasRecentRefusal(now)
+	return wait >= maxSaturatedWait || (isLate && !isBurst && q.refusalCredit >= admissionsPerRefusal)
+}
+
+func (q *queue) recordAdmission() { q.refusalCredit = min(q.refusalCredit+1, maxRefusalCredit) }
+
+func (q *queue) recordRefusal(now time.Time) {
+	q.refusedAt, q.refusalCredit = now, max(0, q.refusalCredit-admissionsPerRefusal)
 }
 
 // precedes reports whether q is served before other. Queues that hold equally much take turns.
