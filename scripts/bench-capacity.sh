@@ -87,11 +87,12 @@ measure_overload() {
   print_report 50%
 }
 
-# confine_processes CPU_LIST PID...
-confine_processes() {
-  local pid
-  for pid in "${@:2}"; do taskset -acp "$1" "$pid" >/dev/null; done
-  sleep 1 # The Go runtime follows the change.
+# restart_gateway CPU_LIST. A process sizes its runtime and its limits by the CPUs that it starts on.
+restart_gateway() {
+  kill -KILL "$(list_pids name gateway-1)"
+  sleep 0.5
+  taskset -c "$1" "$photostore" dev start --dir "$cluster_directory" gateway-1 >/dev/null
+  SERVER_PIDS=$(jq -r '[.[].pid] | join(",")' "$cluster_directory/processes.json")
 }
 
 measure_shared() {
@@ -101,19 +102,17 @@ measure_shared() {
 }
 
 measure_gateway() {
-  start_cluster --gateways 1 --node-flag gateway:--max-requests=128 # The default for one core.
+  server_cpus=${server_cpus#*,} start_cluster --gateways 1
+  restart_gateway "${server_cpus%%,*}"
   preload_objects --seed 1 --photos 20000
-  confine_processes "${server_cpus#*,}" $(list_pids role meta) $(list_pids role data)
-  confine_processes "${server_cpus%%,*}" $(list_pids role gateway)
   measure_overload gateway 128
 }
 
 measure_cluster() {
-  start_cluster --gateways 1
-  preload_objects --seed 1 --photos 20000
-  confine_processes "${server_cpus#*,}" $(list_pids role gateway)
-  confine_processes "${server_cpus%%,*}" $(list_pids role meta) $(list_pids role data)
-  measure_overload cluster 256
+  server_cpus=${server_cpus%%,*} start_cluster --gateways 1
+  restart_gateway "${server_cpus#*,}"
+  preload_objects --seed 1 --photos 10000
+  measure_overload cluster 512
 }
 
 measure_photos() {
