@@ -3,6 +3,8 @@ package index
 import (
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -58,8 +60,14 @@ func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]
 			}
 		}
 	}
+	if len(misses) == 0 {
+		return rows
+	}
 	loaded := make([]*versionRow, len(misses))
-	v.readInParallel(len(misses), func(reader *view, i int) { loaded[i] = reader.readCachedCurrent(misses[i]) })
+	filtered := v.clone()
+	filtered.pointOptions = &pebble.IterOptions{UseL6Filters: v.rows.needsLastLevelFilters}
+	filtered.readInParallel(len(misses), func(reader *view, i int) { loaded[i] = reader.readCachedCurrent(misses[i]) })
+	v.recordError(filtered.close())
 	for i, key := range misses {
 		rows[key] = loaded[i]
 	}

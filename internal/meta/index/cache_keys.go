@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
-	"time"
 )
 
 // A keyFilter shows with one memory access that a key has no row in tableCurrent. Pebble needs a
@@ -28,7 +27,7 @@ const (
 	// A new filter has room for a quarter more keys, and for minSpareKeyCount.
 	spareKeyDivisor  = 4
 	minSpareKeyCount = 1 << 16
-	keysPerScanStep  = 1 << 14
+	keysPerScanStep  = 1 << 16
 )
 
 // keyFilter is a Bloom filter that keeps the bits of a key in one word. It is safe for concurrent use.
@@ -97,6 +96,15 @@ func (f *keyFilters) discard() {
 	*f = keyFilters{}
 }
 
+// needsLastLevelFilters reports whether commits should consult Pebble's filters of the last level,
+// which save the disk read for a new key until the first scan has ended. Pebble reads a table's filter
+// as one block of hundreds of KiB, so they must fit into the cache.
+func (x *Index) needsLastLevelFilters() bool {
+	filters := &x.keyFilters
+	return filters.current == nil && filters.pending != nil &&
+		filters.pending.capacity*bloomBitsPerKey/8 <= x.config.CacheBytes/lastLevelFilterDivisor
+}
+
 // renewKeyFilter starts a pending filter if one is needed (step 1). Every write has been published.
 func (x *Index) renewKeyFilter() {
 	current := x.keyFilters.current
@@ -121,12 +129,10 @@ func (x *Index) renewKeyFilter() {
 	go x.scanKeys(x.keyFilters.pending)
 }
 
-// scanKeys is step 2. It pauses for as long as it works, so that it leaves the disk to lookups.
-// After a storage error the filter stays pending, and reads go on without it.
+// scanKeys is step 2. After a storage error the filter stays pending, and reads go on without it.
 func (x *Index) scanKeys(filter *keyFilter) {
 	end := computePrefixEnd(tableCurrent.encodePrefix())
 	for next := tableCurrent.encodePrefix(); !filter.isDiscarded.Load(); {
-		start := time.Now()
 		err := x.readView(func(v *view) {
 			rows, keyCount := v.scanRange(next, end), int64(0)
 			next = nil
@@ -144,6 +150,5 @@ func (x *Index) scanKeys(filter *keyFilter) {
 			filter.isComplete.Store(err == nil)
 			return
 		}
-		time.Sleep(time.Since(start))
 	}
 }

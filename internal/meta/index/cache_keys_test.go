@@ -25,7 +25,7 @@ func (f *fixture) waitForKeyFilter() *keyFilter {
 }
 
 func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
-	const deletedCount, keyCount = 1000, minSpareKeyCount + 2*keysPerScanStep
+	const deletedCount, keyCount = 1000, minSpareKeyCount + keysPerScanStep/2
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	firstFilter := f.waitForKeyFilter()

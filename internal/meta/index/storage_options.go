@@ -20,7 +20,9 @@ const (
 	rowCacheDivisor   = 8
 	// keyFilterDivisor gives the largest share that a key filter takes from the block cache.
 	keyFilterDivisor = 3
-	bloomBitsPerKey  = 10
+	// lastLevelFilterDivisor gives the largest share for the Bloom filters of the last level.
+	lastLevelFilterDivisor = 6
+	bloomBitsPerKey        = 10
 	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
 	minTableBytes = 4 << 20
 	maxTableBytes = 32 << 20
@@ -42,7 +44,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 		LBaseMaxBytes:               8 * memTableBytes,
 		MaxOpenFiles:                16 << 10,
 		FlushDelayDeleteRange:       time.Minute,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2) },
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(minTableBytes)<<level, maxTableBytes)
@@ -54,7 +56,5 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
-	// Lookups mostly find their row in the last level, and keyFilter answers for the absent keys.
-	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
 }

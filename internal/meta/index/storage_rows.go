@@ -19,6 +19,8 @@ type rowReader struct {
 	createIterator func(*pebble.IterOptions) (*pebble.Iterator, error)
 	// pointIterator serves get. It is created on first use.
 	pointIterator *pebble.Iterator
+	// pointOptions configures pointIterator, and may be nil.
+	pointOptions *pebble.IterOptions
 	// isMutable means that rows are written between reads, so that pointIterator needs a refresh.
 	isMutable bool
 	// tombstoneCount sums the results of checkTombstones.
@@ -57,10 +59,12 @@ func (r *rowReader) closeIterator(iterator *pebble.Iterator) {
 // get returns the value of a row, or nil. The value is valid until the next call of get.
 func (r *rowReader) get(key []byte) []byte {
 	if r.pointIterator == nil {
-		r.pointIterator = r.openIterator(nil, nil)
-		if r.pointIterator == nil {
+		iterator, err := r.createIterator(r.pointOptions)
+		if err != nil {
+			r.recordError(err)
 			return nil
 		}
+		r.pointIterator = iterator
 	} else if r.isMutable {
 		r.pointIterator.SetOptions(&pebble.IterOptions{})
 	}
