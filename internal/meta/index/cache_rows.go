@@ -17,7 +17,7 @@ const (
 	cacheEntryHeaderBytes = 4
 )
 
-// rowCache keeps recently read and written rows of tableCurrent, and the absence of such rows. A
+// rowCache keeps recently read rows of tableCurrent, and the absence of such rows. A
 // hot row costs its own size here, against a whole block in Pebble's cache, and a hit saves a seek
 // in every level. The cache holds no pointers, so the garbage collector does not scan it.
 //
@@ -72,13 +72,15 @@ func (c *rowCache) fill(key, value []byte, viewIndex model.LogIndex) {
 	}
 }
 
-// write stores a value that the view at index will be the first to show.
+// write records a value that the view at index will be the first to show. It adds no entry: every
+// member applies every write, but serves only its share of the lookups.
 func (c *rowCache) write(key, value []byte, index model.LogIndex) {
 	set := c.lockSet(key)
 	defer set.mutex.Unlock()
 	set.writtenIndex = index
-	start, end := set.findEntry(key)
-	set.replaceEntry(start, end, key, value)
+	if start, end := set.findEntry(key); start < end {
+		set.replaceEntry(start, end, key, value)
+	}
 }
 
 func (s *cacheSet) getEntryEnd(start int) int {

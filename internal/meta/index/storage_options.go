@@ -17,7 +17,7 @@ const (
 	maxMemTableBytes  = 64 << 20
 	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
 	blobFilterDivisor = 128
-	rowCacheDivisor   = 8
+	rowCacheDivisor   = 5
 	// keyFilterDivisor gives the largest share that a key filter takes from the block cache.
 	keyFilterDivisor = 3
 	// lastLevelFilterDivisor gives the largest share for the Bloom filters of the last level.
