@@ -10,7 +10,7 @@ cluster=$work_directory/cluster
 photostore=$work_directory/photostore
 trap '"$photostore" dev stop --dir "$cluster" >/dev/null; rm -rf "$work_directory"' EXIT
 
-go build -o "$work_directory/" ./cmd/photostore ./test/metabench
+CGO_ENABLED=0 go build -o "$work_directory/" ./cmd/photostore ./test/metabench
 "$photostore" dev --dir "$cluster" --detach --base-port "${BASE_PORT:-9000}" --meta-nodes "$voters" --data-nodes 3 --gateways 1 \
   --partitions 65536 --repair-delay 1000h --node-flag "meta:--cache-size=${CACHE_SIZE:-1GiB}" >/dev/null
 "$photostore" dev stop --dir "$cluster" >/dev/null

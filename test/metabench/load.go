@@ -31,6 +31,8 @@ type stream struct {
 	mutex     sync.Mutex
 	latencies []time.Duration
 	errors    []error
+	// intervalStart is the time since which latencies and errors were collected.
+	intervalStart time.Time
 }
 
 // run sends groups until ctx ends. An open loop times each group from its intended start.
@@ -69,10 +71,11 @@ func (s *stream) recordGroup(latency time.Duration, err error) {
 }
 
 // printSummary prints and forgets the groups that have ended since the last call.
-func (s *stream) printSummary(label string, duration time.Duration) error {
+func (s *stream) printSummary(label string) error {
 	s.mutex.Lock()
 	latencies, errors := s.latencies, s.errors
-	s.latencies, s.errors = nil, nil
+	duration := time.Since(s.intervalStart)
+	s.latencies, s.errors, s.intervalStart = nil, nil, s.intervalStart.Add(duration)
 	s.mutex.Unlock()
 	slices.Sort(latencies)
 	fmt.Printf("%-7s %4.0f s  %-7s %8.0f/s",

@@ -60,6 +60,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer stopLoad()
 	for _, stream := range streams {
+		stream.intervalStart = time.Now()
 		running.Go(func() { stream.run(loadCtx, clients) })
 	}
 	err = measurePhase(streams, "warmup", func() error { return wait.Sleep(ctx, c.Warmup) })
@@ -103,11 +104,9 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 
 // measurePhase runs phase, prints what the streams did meanwhile, and fails if a request did.
 func measurePhase(streams []*stream, label string, phase func() error) error {
-	start := time.Now()
 	err := phase()
-	duration := time.Since(start)
 	for _, stream := range streams {
-		err = errors.Join(err, stream.printSummary(label, duration))
+		err = errors.Join(err, stream.printSummary(label))
 	}
 	return err
 }
