@@ -28,7 +28,7 @@ const (
 
 // memoryBudget bounds the memory of a metadata node (I9).
 type memoryBudget struct {
-	// baseBytes is Config.MemoryBytes. A cacheBytes other than its share adds the difference.
+	// baseBytes is Config.MemoryBytes. A cacheBytes above its share raises the heap limit in proportion.
 	baseBytes, cacheBytes int64
 }
 
@@ -40,9 +40,11 @@ func newMemoryBudget(config *Config) (memoryBudget, error) {
 	return memoryBudget{config.MemoryBytes, cmp.Or(config.CacheBytes, config.MemoryBytes/cacheShareDivisor)}, nil
 }
 
-// getHeapLimit returns the garbage collector's limit.
+// getHeapLimit returns the garbage collector's limit. Without cgo a full cache is about 1.3 times
+// its size in live heap, and a limit below that would make the collector run without pause.
 func (b memoryBudget) getHeapLimit() int64 {
-	return b.baseBytes - b.baseBytes/cacheShareDivisor - b.baseBytes/runtimeShareDivisor + b.cacheBytes
+	totalBytes := max(b.baseBytes, cacheShareDivisor*b.cacheBytes)
+	return totalBytes - totalBytes/cacheShareDivisor - totalBytes/runtimeShareDivisor + b.cacheBytes
 }
 
 // getResponseBytes returns the share of the responses that wait for their peers.
