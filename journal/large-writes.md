@@ -79,3 +79,20 @@ GMAC 2.3, sealing 0.9, CRCs 0.9, copies in user space 1, and the kernel's TCP, d
 ## Copies
 
 A copy hashed its source again. The MD5 of an object that is not multipart is in its manifest, and the reader verifies every byte, so a copy now takes it from there.
+
+## Result
+
+Three alternating runs of 2.5 s on a guest whose host was busy. The probe uses huge pages.
+
+| | PUTs/s | MB/s to the disk | CPU ms a PUT |
+|---|---|---|---|
+| Probe | | 3,397; 3,209; 3,082 | |
+| Before | 260; 340; 271 | 1,583; 2,086; 1,672 | 31.1; 27.3; 30.6 |
+| After | 385; 302; 412 | 2,395; 1,954; 2,516 | 22.6; 25.2; 21.0 |
+| MinIO, EC 4+2, which writes half the bytes | 168; 217; 287 | 543; 691; 922 | 43.1; 36.2; 31.2 |
+| SeaweedFS, made durable | 192; 169; 168 | 1,204; 1,044; 1,045 | 66.3; 78.8; 84.2 |
+
+On a quieter host the same design, without the single system call, made 477, 497 and 455 PUTs/s.
+
+One minute of PUTs and DELETEs in equal numbers, after a preload and the 60:8 mix, with a grace period of 3 s, the scrub, and a node that joined: the disks of 6 GB were
+74% to 85% full when sampled. They took 1,271 MB/s and discarded 1,146. The probe, deleting its own old files, took 2,241 before and 2,091 after. Of 13,331 PUTs, 2,137 were refused.

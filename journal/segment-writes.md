@@ -60,3 +60,18 @@ single writer never waits. A node whose CPU is the limit would gain another 7 µ
 The index entry holds the blob's checksum, so a whole blob is one `pread` into the caller's buffer and one
 CRC pass: 2.9 µs for 4 KiB and 0.40 ms for 2 MiB from the page cache, with no allocation (one run).
 The block table stores running checksums, so a write computes the block checksums and the blob's in one pass.
+
+## A longer interval for a busy store
+
+At 16,000 PUTs/s of about 5 KB, six nodes spent 64 to 67 µs of CPU on each replica. Most of it was context switches: each commit blocks
+several times, and each blocking call makes the Go runtime's monitor poll. Three alternating runs of 2 s on 16 cores:
+
+| | Data nodes' CPU µs a replica | Disk flushes/s | PUT p99, ms | Closed loop of 64 clients, PUTs/s |
+|---|---|---|---|---|
+| 1 ms | 64; 65; 67 | 3,509; 3,529; 3,628 | 108; 137; 90 | 8,432; 8,632; 8,587 |
+| 5 ms above 5,000 writes/s (chosen) | 50; 50; 50 | 2,241; 2,275; 2,188 | 98; 111; 136 | 8,523; 8,438; 8,181 |
+
+The 60:8 mix at 75,000 requests/s stays below that rate of writes, and costs the data nodes 36 to 40 µs a request either way.
+
+Rejected: waiting, for up to 6 or 12 ms, while each millisecond brings three more writes. It saved about as much system time, but clients that wait for their answers
+kept it waiting until all were blocked: 64 of them made 5,652 and 6,175 PUTs/s instead of 7,276 and 9,458. Skipping the zero fill from batches of 64 KiB on gained nothing.
