@@ -51,7 +51,7 @@ for random seeds and of 10 for a schedule. They vary with any change to the simu
 | It ignores the leader's uncommitted entries; does not wait for the apply | `late-acknowledgement` | 9; 9 | Round |
 | A fenced member sends probes | `lost-write` | 10 | Round |
 | The status is not checked again after the probe | `discard-during-read` | 10 | Round |
-| Another group, cluster or earlier lineage counts; a state is adopted from a log without the witness | Unit tests | | |
+| Another group, cluster or earlier lineage counts; a state is adopted from a log without the witness; an overwriting entry lowers its slot | Unit tests | | |
 | A departed client's command is sent | Random | 6 | I6 |
 | A delayed command carries the newest index | Random | 14 | I6 |
 | A delayed command skips later writes of its gateway | `overtaken-delete` | 8 | I6. Random seeds: none of 200 |
@@ -65,8 +65,8 @@ Some rules have no stale schedule that we could construct, because other rules c
 
 - A snapshot holds only committed entries, which a majority has recorded one by one. The check is therefore stricter than P2: a probe
   must bound every change that its sender has applied.
-- Lowering a slot to the index of an overwriting entry loses nothing, since everything committed precedes that entry. The planted bug
-  is the tempting variant, which clears the table.
+- Lowering a slot to the index of an overwriting entry loses nothing, since everything committed precedes that entry. A unit test
+  covers it. The simulation catches the tempting variant, which clears the table; its check runs 1,000 seeds.
 - Another group, cluster or lineage has other Raft IDs and lacks the witness. Unit tests cover those comparisons.
 
 ## Found
