@@ -111,6 +111,12 @@ func TestRollbackToSoleVoterKeepsAcknowledgedWrites(t *testing.T) {
 	cluster.WaitForReadiness("meta-1")
 	bucket.RequireObjects(objects)
 	cluster.Run("member", "verify")
+
+	// The other two members are still a majority.
+	cluster.Wipe("meta-1")
+	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("content")) })
+	bucket.RequireObjects(objects)
+	requireNothingCollected(t, cluster)
 }
 
 // Every metadata directory is replaced by an earlier copy, and the group elects a leader before any
