@@ -119,7 +119,35 @@ the intended start, reports no goodput. By the gateway's own histogram, 91 to 94
 A fixed budget of quick refusals would need no detector, but would also hold back clients of a gateway with idle cores. The length of Go's run queue does not show the backlog, which is in
 the kernel. A pipe that passes through the same poller does.
 
-The deferral is 8 s. With 2 s, a gateway under the race detector on two cores refused 440 of a burst of 4,000 requests that it was still draining.
+The deferral was 8 s. With 2 s, a gateway under the race detector on two cores refused 440 of a burst of 4,000 requests that it was still draining.
+
+### Pacing refusals
+
+A deferral of 8 s is no quick 503, and it applied even to an excess of 1%. If a refusal costs r answers, quick refusals at L times the capacity leave (1 − L·r) ÷ (1 − r) of the throughput.
+Keeping 90% at L = 5 needs r below 0.025. A profile shows mostly the socket calls that an answer needs too, and the throughput below implies r near 0.7. So a gateway whose own cores
+are the limit must choose between quick refusals and throughput. One that waits for the cluster need not.
+
+`scripts/bench-capacity.sh gateway`, one run each, at a load average near 50. The figures are shares of a closed loop of 128, about 10,500 a second. A flood is a closed loop of 4,096.
+
+| Variant | 120% offered | 200% | Flood | Flood's GET p50 |
+|---|--:|--:|--:|--:|
+| Quick refusals | 52% | 26% | 34% | 82 ms |
+| Every refusal after 8 s, while the pipe is slow | 87% | 77% | 78% | 28 ms |
+| A delay that grows while the pipe waits for over 8 ms, and decays otherwise (*) | 62% | 55% | 38% | 61 ms |
+| The same with 3 ms (*) | 43% | 70% | 63% | 26 ms |
+| Every refusal after 1 s, while the pipe is slow (*) | 65% | 68% | 87% | 348 ms |
+| One refusal for eight admissions, while the CPU time or the pipe shows saturation (chosen) | 80% | 77% | 83% | 34 ms |
+
+(*) These gateways had been moved to their core after their start, and kept six threads. That was a mistake of the script, but it also showed that the pipe alone is a poor signal: its wait stayed below 8 ms while
+refusals halved the throughput, and it recovered under a deferral, which then ended and refused thousands of waiters at once. The adaptive delay is the commit before "Pace refusals while the gateway's cores are saturated".
+
+Pacing keeps about the throughput of the deferral, and refuses an excess of up to an eighth without a growing wait. The first 8,192 waiters of a backlog count as a burst, which keeps the case above.
+No variant gives a pooled client timely answers once all of its connections are held, since it then queues on its own side.
+
+### Pauses of the gateway
+
+A gate saw a stall only as a gap between admissions while it had waiters. During a pause of the process the requests wait in their sockets, so the backlog looked like an overload after 1 s.
+With pauses of 100 to 300 ms at 90% of the capacity, 5 of 16 seeds of `gate_test.go` had refusals. The pause detector now reports the pause to the gate, and none has.
 
 ### What fixed limits cost
 
@@ -131,6 +159,14 @@ With all other nodes on one core, the cluster is the bottleneck, and an admitted
 | Fixed at 512 | 7,089 | 91 ms | 254 ms |
 
 The runs had different loads beside them (closed loops of 10,927 and 7,976 a second). A lower default would refuse work on a network with slow round trips, which is the worse fault.
-The remedy that remains to be built is for data and metadata nodes to shed by the age of their own queues.
+
+Two remedies were considered and not built. Data and metadata nodes cannot shed by the age of a queue when their CPU is the limit: the requests wait in sockets and within one batch, and a refused read
+returns as a retry. A lower limit during an overload shrinks the batches, and costs as much as it gains (`scripts/bench-capacity.sh cluster`, a flood, one run each at a load average near 45):
+
+| `--max-requests` | Successful a second | Within the latency limits | GET p50 |
+|--:|--:|--:|--:|
+| 512 | 14,695 | 7,791 | 41 ms |
+| 128 | 8,694 | 6,026 | 30 ms |
+| 64 | 5,580 | 4,407 | 35 ms |
 
 [Slow clients](slow-clients.md) have their own entry.
