@@ -47,6 +47,18 @@ A guess that the Go memory limit caused the failures was not confirmed: the thir
 With 1,000 chunked uploads, or 1,000 downloads, and the spool on the disk, every transfer and every fast request succeeded, in 297 and 162 MiB. After a burst to 1,800 uploads no fast GET failed,
 where 96 to 100% had failed during the burst before. In that run 8 of 1,024 PUTs got 503. They shared their keys with other clients, and took up to 1.9 s beside the spool's writes on the same disk.
 
+## HTTPS
+
+`scripts/bench-capacity.sh phones_https` has the same 10,000 transfers, and a fast client with 100 requests of 2 MB a second. One run each, with the spool on a `tmpfs`:
+
+| Variant | Load average | Refused or reset | Fast GET p50 and p99, against those at rest | Peak resident |
+|---|--:|--:|---|--:|
+| Read buffers of 16 KiB | 34 to 49 | 0 | 11 and 69 ms, against 7 and 20 | 1,885 MiB |
+| Read buffers of 4 KiB above TLS | 50 to 74 | 0 | 26 and 158 ms, against 8 and 23 | 1,825 MiB |
+
+The peak follows the Go memory limit. The heap profile showed what the budget had missed: `crypto/tls` grows the input buffer of an upload to about 46 KiB, and never shrinks it. With every connection
+uploading, 16,384 of them would have needed 1.5 GiB where the budget has 768 MiB. Such a connection is now charged 40 KiB more. The smaller read buffer saves 120 MB of the live heap.
+
 ## Steady readers
 
 A reader of 16 KB/s was reset after 60 s, because a write to a large socket buffer stays blocked until a third of it has drained. The gateway now asks the kernel when it last sent
