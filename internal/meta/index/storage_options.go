@@ -24,8 +24,9 @@ const (
 	lastLevelFilterDivisor = 6
 	bloomBitsPerKey        = 10
 	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
-	minTableBytes = 4 << 20
-	maxTableBytes = 32 << 20
+	minTableBytes   = 4 << 20
+	maxTableBytes   = 32 << 20
+	walBytesPerSync = 512 << 10
 )
 
 // buildOptions returns the Pebble options of the index.
@@ -46,6 +47,8 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 		FlushDelayDeleteRange:       time.Minute,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2) },
 	}
+	// Apply waits for the sync of the whole write-ahead log when a memtable is full.
+	options.WALBytesPerSync = walBytesPerSync
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(minTableBytes)<<level, maxTableBytes)
 	}
