@@ -19,7 +19,7 @@ func decodeBatches(proposals []model.Proposal) []*decodedBatch {
 	for _, proposal := range proposals {
 		byteCount += len(proposal.Data)
 	}
-	queue := workQueue{itemCount: len(proposals)}
+	queue := workQueue{itemCount: len(proposals), pool: new(workerPool)}
 	queue.work = func() {
 		for i := range queue.claimItems {
 			batches[i] = new(decodedBatch)
@@ -66,7 +66,9 @@ func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]
 	loaded := make([]*versionRow, len(misses))
 	filtered := v.clone()
 	filtered.pointOptions = &pebble.IterOptions{UseL6Filters: v.rows.needsLastLevelFilters}
-	filtered.readInParallel(len(misses), func(reader *view, i int) { loaded[i] = reader.readCachedCurrent(misses[i]) })
+	filtered.readInParallel(new(workerPool), len(misses), func(reader *view, i int) {
+		loaded[i] = reader.readCachedCurrent(misses[i])
+	})
 	v.recordError(filtered.close())
 	for i, key := range misses {
 		rows[key] = loaded[i]
@@ -87,7 +89,7 @@ func (v *view) findAbsentBlobs(batches []*decodedBatch, filter *blobFilter) map[
 		}
 	}
 	isAbsent := make([]bool, len(blobs))
-	v.readInParallel(len(blobs), func(reader *view, i int) {
+	v.readInParallel(new(workerPool), len(blobs), func(reader *view, i int) {
 		isAbsent[i] = reader.get(encodeBlobKey(reader.locateBlob(blobs[i]), blobs[i])) == nil
 	})
 	absentBlobs := make(map[model.BlobID]bool, len(blobs))

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -120,4 +121,27 @@ func TestColdLookupsOfOneBatchOverlap(t *testing.T) {
 		require.Equal(t, lookups[i].Key, result.Object.Key)
 	}
 	require.Greater(t, reads.maxRunningCount.Load(), int64(2))
+}
+
+func TestConcurrentBatchesShareTheirWorkers(t *testing.T) {
+	const batchCount, lookupCount = 8, 2 * maxWorkers
+	f, _, reads := newColdFixture(t)
+	reads.delay.Store(int64(20 * time.Millisecond))
+	reads.maxRunningCount.Store(0)
+	var batches errgroup.Group
+	for batch := range batchCount {
+		lookups := make([]indexquery.ResolveQuery, lookupCount)
+		for i := range lookups {
+			number := (batch*lookupCount + i) * coldKeyCount / (batchCount * lookupCount)
+			lookups[i] = indexquery.ResolveQuery{Bucket: "photos", Key: formatKey(2 * number)}
+		}
+		batches.Go(func() error {
+			_, _, _, err := f.LookUp(lookups)
+			return err
+		})
+	}
+	require.NoError(t, batches.Wait())
+	// Pebble's background work may read too.
+	const backgroundReadCount = 4
+	require.LessOrEqual(t, reads.maxRunningCount.Load(), int64(batchCount+maxWorkers+backgroundReadCount))
 }

@@ -51,7 +51,9 @@ type Index struct {
 	databaseName string
 	applyCaches  *applyCaches
 	rowCache     *rowCache
-	keyFilters   keyFilters
+	// lookupWorkers is shared by all reads. Apply has its own, so that they cannot starve it.
+	lookupWorkers workerPool
+	keyFilters    keyFilters
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction atomic.Pointer[context.CancelFunc]
 	sampler          tombstoneSampler

@@ -18,7 +18,9 @@ func (x *Index) LookUp(
 	var viewed *state
 	err := x.readView(func(v *view) {
 		viewed = v.state
-		v.answerQueries(results, func(i int) indexquery.Query { return indexquery.Query{Resolve: &lookups[i]} })
+		v.answerQueries(&x.lookupWorkers, results, func(i int) indexquery.Query {
+			return indexquery.Query{Resolve: &lookups[i]}
+		})
 	})
 	if err != nil {
 		return nil, indexquery.State{}, model.AppliedPosition{}, err
