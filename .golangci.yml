@@ -34,9 +34,6 @@ linters:
         source: '</[A-Z]|":[\[{"]|;x-amz-|-signature:'
       - linters: [lll]
         path: test/plantedbugs/bugs_test\.go
-      # These directories still have longer lines.
-      - linters: [lll]
-        path: ^(internal/(gateway|data/(blobstore|datanode)|meta/index|cluster/(rpc|metaclient|quorumread)|ops/bench)|test/(simulation|metabench|gateway))/
 formatters:
   enable:
     - gofmt

@@ -84,9 +84,11 @@ func (c *Config) applyDefaults() error {
 	case hasTLS != (c.TLSCertificateFile != "") || hasTLS != (c.TLSKeyFile != ""):
 		return errors.New("HTTPS needs all three of a listen address, a certificate file and a key file")
 	case c.Memory.TransferBytes < objects.MinMemoryBytes:
-		return fmt.Errorf("the transfer memory of %d bytes is below the minimum of %d", c.Memory.TransferBytes, objects.MinMemoryBytes)
+		return fmt.Errorf("the transfer memory of %d bytes is below the minimum of %d",
+			c.Memory.TransferBytes, objects.MinMemoryBytes)
 	case c.MaxRequests <= 0 || c.Memory.MaxConnections <= 0:
-		return fmt.Errorf("the limits of %d requests and %d connections must be positive", c.MaxRequests, c.Memory.MaxConnections)
+		return fmt.Errorf("the limits of %d requests and %d connections must be positive",
+			c.MaxRequests, c.Memory.MaxConnections)
 	}
 	return nil
 }
@@ -107,11 +109,13 @@ type MemoryBudget struct {
 // DivideMemory returns the default budget for totalBytes.
 func DivideMemory(totalBytes int64) (MemoryBudget, error) {
 	if totalBytes < minMemoryBytes {
-		return MemoryBudget{}, fmt.Errorf("the memory of %d bytes is below the minimum of %d", totalBytes, minMemoryBytes)
+		return MemoryBudget{}, fmt.Errorf("the memory of %d bytes is below the minimum of %d",
+			totalBytes, minMemoryBytes)
 	}
 	eighth := totalBytes / 8
 	return MemoryBudget{
-		CacheBytes: 2 * eighth, TransferBytes: 2 * eighth, MaxConnections: int(3 * eighth / connectionBytes), otherBytes: eighth,
+		CacheBytes: 2 * eighth, TransferBytes: 2 * eighth,
+		MaxConnections: int(3 * eighth / connectionBytes), otherBytes: eighth,
 	}, nil
 }
 

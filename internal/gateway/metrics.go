@@ -43,24 +43,34 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 			Name: "photostore_gateway_requests_total", Help: "S3 requests by HTTP method and status.",
 		}, []string{"method", "status"}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "photostore_gateway_refused_requests_total", Help: "Requests that got 503 SlowDown, by exhausted resource and access key.",
+			Name: "photostore_gateway_refused_requests_total",
+			Help: "Requests that got 503 SlowDown, by exhausted resource and access key.",
 		}, []string{"resource", "access_key"}),
-		methods:          map[string]*methodMetrics{},
-		receivedBytes:    newCounter("photostore_gateway_received_bytes_total", "Bytes of request bodies."),
-		sentBytes:        newCounter("photostore_gateway_sent_bytes_total", "Bytes of response bodies."),
-		evictions:        newCounter("photostore_gateway_evicted_connections_total", "Connections closed because their client was slow or idle."),
-		droppedMutations: newCounter("photostore_gateway_dropped_mutations_total", "Mutations dropped because the client had left or the gateway was paused."),
+		methods:       map[string]*methodMetrics{},
+		receivedBytes: newCounter("photostore_gateway_received_bytes_total", "Bytes of request bodies."),
+		sentBytes:     newCounter("photostore_gateway_sent_bytes_total", "Bytes of response bodies."),
+		evictions: newCounter("photostore_gateway_evicted_connections_total",
+			"Connections closed because their client was slow or idle."),
+		droppedMutations: newCounter("photostore_gateway_dropped_mutations_total",
+			"Mutations dropped because the client had left or the gateway was paused."),
 	}
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "photostore_gateway_request_duration_seconds", Help: "Time from the request header to the end of the response.",
+		Name:    "photostore_gateway_request_duration_seconds",
+		Help:    "Time from the request header to the end of the response.",
 		Buckets: listDurationBounds(),
 	}, []string{"method"})
-	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete, otherMethod} {
-		metrics.methods[method] = &methodMetrics{method, durations.WithLabelValues(method).(prometheus.Histogram), metrics.requests.WithLabelValues(method, "200")}
+	for _, method := range []string{
+		http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete, otherMethod,
+	} {
+		metrics.methods[method] = &methodMetrics{
+			method, durations.WithLabelValues(method).(prometheus.Histogram),
+			metrics.requests.WithLabelValues(method, "200"),
+		}
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_connections", Help: "Open client connections."},
 		func() float64 { return float64(observed.sockets.countSockets()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_spool_bytes", Help: "Bytes of slow transfers on disk."},
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "photostore_gateway_spool_bytes", Help: "Bytes of slow transfers on disk."},
 		func() float64 { return float64(observed.sockets.spool.GetUsedSize()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_transfer_memory_utilization", Help: "Share of the transfer memory that is reserved.",

@@ -170,7 +170,8 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if abortedCount := httpServer.Shutdown(ctx); abortedCount > 0 {
-		s.config.Logger.Warn("closed the connections that did not finish", "count", abortedCount, "timeout", drainTimeout)
+		s.config.Logger.Warn("closed the connections that did not finish",
+			"count", abortedCount, "timeout", drainTimeout)
 	}
 }
 

@@ -210,7 +210,8 @@ func TestSlowReadersOfDocumentsAreSpooledWithoutMemoryPressure(t *testing.T) {
 	for range clientCount {
 		gateway.sendText(t, formatRequest("GET", "/", 0))
 	}
-	require.Eventually(t, func() bool { return finishedCount.Load() >= clientCount-maxUnspooledCount }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return finishedCount.Load() >= clientCount-maxUnspooledCount },
+		waitTimeout, pollInterval)
 	assert.Positive(t, gateway.sockets.spool.GetUsedSize())
 }
 
@@ -256,7 +257,8 @@ func TestSteadyReaderOutlastsTheStallTimeoutAndAStalledOneDoesNot(t *testing.T) 
 	_, err = fmt.Fprintf(steady, request, "steady")
 	require.NoError(t, err)
 	gateway.sendText(t, fmt.Sprintf(request, "stalled"))
-	for start := time.Now(); len(finishedKeys) == 0 || time.Since(start) < 3*timeout; time.Sleep(50 * time.Millisecond) {
+	for start := time.Now(); len(finishedKeys) == 0 ||
+		time.Since(start) < 3*timeout; time.Sleep(50 * time.Millisecond) {
 		_, err := io.CopyN(io.Discard, steady, 1<<10)
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), waitTimeout)
@@ -331,10 +333,11 @@ func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
 
 func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
 	entered := make(chan struct{}, 3)
-	gateway := startServer(t, Config{DrainDelay: 3 * time.Second}, func(writer http.ResponseWriter, request *http.Request) {
-		entered <- struct{}{}
-		serveTransfer(writer, request)
-	})
+	gateway := startServer(t, Config{DrainDelay: 3 * time.Second},
+		func(writer http.ResponseWriter, request *http.Request) {
+			entered <- struct{}{}
+			serveTransfer(writer, request)
+		})
 	uploading := gateway.sendText(t, formatRequest("PUT", "/", 2)+"o")
 	<-entered
 	idle := gateway.sendText(t, formatRequest("GET", "/", 0))
@@ -360,7 +363,10 @@ func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
 func writeCertificate(t *testing.T, config Config, serialNumber int64, roots *x509.CertPool) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(serialNumber), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		NotAfter: time.Now().Add(time.Hour),
+	}
 	certificate, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
 	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
@@ -368,14 +374,16 @@ func writeCertificate(t *testing.T, config Config, serialNumber int64, roots *x5
 	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
 	require.True(t, roots.AppendCertsFromPEM(certificatePEM))
 	require.NoError(t, os.WriteFile(config.TLSCertificateFile, certificatePEM, 0o600))
-	require.NoError(t, os.WriteFile(config.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	require.NoError(t,
+		os.WriteFile(config.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 }
 
 // addCertificate returns config with an HTTPS listener, whose certificate has the serial number 1.
 func addCertificate(t *testing.T, config Config, roots *x509.CertPool) Config {
 	directory := t.TempDir()
 	config.TLSListenAddress = "127.0.0.1:0"
-	config.TLSCertificateFile, config.TLSKeyFile = filepath.Join(directory, "certificate"), filepath.Join(directory, "key")
+	config.TLSCertificateFile, config.TLSKeyFile = filepath.Join(directory, "certificate"), filepath.Join(directory,
+		"key")
 	writeCertificate(t, config, 1, roots)
 	return config
 }
@@ -392,7 +400,9 @@ func TestReloadsTheCertificateAndKeepsItWhenTheFileIsInvalid(t *testing.T) {
 	roots, messages := x509.NewCertPool(), make(messageChannel, 100)
 	config := addCertificate(t, Config{Logger: slog.New(slog.NewTextHandler(messages, nil))}, roots)
 	gateway := startServer(t, config, serveTransfer)
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	client := &http.Client{
+		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true},
+	}
 	servesSerialNumber := func(expected int64) bool {
 		response, err := client.Get("https://" + gateway.address)
 		if !assert.NoError(t, err) {

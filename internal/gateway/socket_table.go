@@ -119,7 +119,9 @@ func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
 	}
 	t.mutex.Unlock()
 
-	stalled = slices.DeleteFunc(stalled, func(blocked candidate) bool { return blocked.socket.hasSentWithin(t.stallTimeout) })
+	stalled = slices.DeleteFunc(stalled, func(blocked candidate) bool {
+		return blocked.socket.hasSentWithin(t.stallTimeout)
+	})
 	slices.SortFunc(slow, func(left, right candidate) int { return cmp.Compare(right.wait, left.wait) })
 	evicted := append(stalled, slow[:(len(slow)+evictionDivisor-1)/evictionDivisor]...)
 	for _, victim := range evicted {

@@ -13,7 +13,8 @@ import (
 func (s *simulation) commitDelete(request *mutation) (err error) {
 	target := indexcmd.ObjectKey{Bucket: s.operator.bucket, Key: request.key}
 	s.runOperatorTask(func() error {
-		_, err = s.operator.commitCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: target}}, request)
+		_, err = s.operator.commitCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: target}},
+			request)
 		s.oracle.observeOutcome(request, err)
 		return nil
 	})
@@ -48,5 +49,6 @@ func (s *simulation) runForgottenResult() {
 		node.blockedUntil[s.operator.host] = s.now + 2*s.settings.GCGrace
 	}
 	err := s.commitDelete(request)
-	requireState(request.isApplied && model.CodeOf(err) == model.CodeOutcomeUnknown, "the DELETE is applied with an unknown outcome")
+	requireState(request.isApplied && model.CodeOf(err) == model.CodeOutcomeUnknown,
+		"the DELETE is applied with an unknown outcome")
 }

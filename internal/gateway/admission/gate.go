@@ -77,7 +77,8 @@ func NewGate(config Config) *Gate {
 	}
 	return &Gate{
 		config: config, queues: map[string]*queue{},
-		errRefused: model.Errorf(model.CodeOverloaded, "the gateway is at its limit of %d %s", config.Capacity, config.Resource),
+		errRefused: model.Errorf(model.CodeOverloaded,
+			"the gateway is at its limit of %d %s", config.Capacity, config.Resource),
 	}
 }
 

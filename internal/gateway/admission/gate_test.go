@@ -104,7 +104,8 @@ func (s *service) measureCapacity() float64 {
 	for index := range s.gate.config.Capacity {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(uint64(index), 0))
-			for s.serveRequest(0.5 + random.Float64()); time.Now().Before(deadline); s.serveRequest(0.5 + random.Float64()) {
+			for s.serveRequest(0.5 + random.Float64()); time.Now().
+				Before(deadline); s.serveRequest(0.5 + random.Float64()) {
 				count.Add(1)
 			}
 		})
@@ -208,7 +209,8 @@ func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, c
 				random := rand.New(rand.NewPCG(seed, 1))
 				tested := newRandomService(random)
 				capacity := tested.measureCapacity()
-				t.Logf("batch %v, item %v, hold %v, capacity %.0f/s", tested.batchTime, tested.itemTime, tested.holdTime, capacity)
+				t.Logf("batch %v, item %v, hold %v, capacity %.0f/s",
+					tested.batchTime, tested.itemTime, tested.holdTime, capacity)
 				check(t, &load{service: tested, name: "key", random: random}, capacity)
 				time.Sleep(2 * overloadMemory)
 				tested.gate.mutex.Lock()
@@ -289,7 +291,9 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 				flooderRefusalCount.Add(int64(count))
 			}
 		}
-		flood := &load{service: traffic.service, name: "flooder", random: rand.New(rand.NewPCG(traffic.random.Uint64(), 0))}
+		flood := &load{
+			service: traffic.service, name: "flooder", random: rand.New(rand.NewPCG(traffic.random.Uint64(), 0)),
+		}
 		const costFactor = 4
 		// Units are not preempted, so a key gains its share only as the flooder's requests end.
 		warmup := time.Second + costFactor*traffic.service.holdTime
@@ -333,7 +337,8 @@ func TestSaturatedProcessRefusesASmallExcessQuickly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{Capacity: 50, TargetDelay: testTargetDelay, Process: &testProcess{isSaturated: true}})
 		tested := &service{gate: gate, holdTime: 10 * time.Millisecond, nextBatch: make(chan struct{})}
-		traffic, rate := &load{service: tested, name: "key", random: rand.New(rand.NewPCG(1, 1))}, 1.06*tested.measureCapacity()
+		traffic, rate := &load{service: tested, name: "key", random: rand.New(rand.NewPCG(1, 1))},
+			1.06*tested.measureCapacity()
 		traffic.sendRequests(rate, 5*time.Second, 1)
 		start := time.Now()
 		traffic.sendRequests(rate, 2*time.Second, 1)

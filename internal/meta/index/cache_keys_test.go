@@ -30,7 +30,9 @@ func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	firstFilter := f.waitForKeyFilter()
-	getTarget := func(number int) indexcmd.ObjectKey { return indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)} }
+	getTarget := func(number int) indexcmd.ObjectKey {
+		return indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)}
+	}
 	f.commitMany(deletedCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(keyCount+i)) })
 	oldView := f.openView()
 	defer func() { require.NoError(t, oldView.close()) }()
@@ -47,7 +49,8 @@ func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
 	}
 	falsePositiveCount := 0
 	for number := keyCount; number < keyCount+deletedCount; number++ {
-		require.NotNil(t, oldView.readCachedCurrent(getTarget(number)), "key %d in the view before its deletion", number)
+		require.NotNil(t, oldView.readCachedCurrent(getTarget(number)),
+			"key %d in the view before its deletion", number)
 		if filter.mayContain(tableCurrent.encodeObjectKey(getTarget(number))) {
 			falsePositiveCount++
 		}
@@ -102,7 +105,8 @@ func TestNewKeysNeedNoTableRead(t *testing.T) {
 		batch.Commands = append(batch.Commands, f.buildPut(bucket, formatKey(i*2*coldKeyCount/newKeyCount+1)))
 	}
 	countBefore := reads.totalCount.Load()
-	require.NoError(t, f.readView(func(v *view) { require.Len(t, v.readReplacedRows([]*decodedBatch{&batch}), newKeyCount) }))
+	require.NoError(t,
+		f.readView(func(v *view) { require.Len(t, v.readReplacedRows([]*decodedBatch{&batch}), newKeyCount) }))
 	require.Less(t, reads.totalCount.Load()-countBefore, int64(newKeyCount/2))
 }
 

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	cacheSetBytes = 2048 - 24
+	// A cacheSet takes 2 KiB, of which its other fields have cacheSetHeaderBytes.
+	cacheSetHeaderBytes = 24
+	cacheSetBytes       = 2<<10 - cacheSetHeaderBytes
 	// maxCacheEntryBytes keeps one large manifest from evicting a whole set.
 	maxCacheEntryBytes = cacheSetBytes / 2
 	// cacheEntryHeaderBytes holds the size of the entry and of its key, 16 bits each.

@@ -45,7 +45,9 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 		LBaseMaxBytes:               8 * memTableBytes,
 		MaxOpenFiles:                16 << 10,
 		FlushDelayDeleteRange:       time.Minute,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2) },
+		CompactionConcurrencyRange: func() (int, int) {
+			return 1, max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)
+		},
 	}
 	// Apply waits for the sync of the whole write-ahead log when a memtable is full.
 	options.WALBytesPerSync = walBytesPerSync

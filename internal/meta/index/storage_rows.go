@@ -194,7 +194,9 @@ func (r *rowReader) readHistory(target indexcmd.ObjectKey, version model.Version
 }
 
 // findVersion returns the selected version of a key whose row in tableCurrent is current, or nil.
-func (r *rowReader) findVersion(bucket *model.Bucket, key string, current *versionRow, version model.VersionID) *versionRow {
+func (r *rowReader) findVersion(
+	bucket *model.Bucket, key string, current *versionRow, version model.VersionID,
+) *versionRow {
 	if current != nil && (version == model.LatestVersion || version == current.Version ||
 		version == model.NullVersion && current.IsNullVersion) {
 		return current

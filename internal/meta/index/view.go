@@ -81,7 +81,9 @@ func (v *view) clone() *view {
 	v.rows.referenceCount.Add(1)
 	return &view{
 		state: v.state, rows: v.rows, rowCache: v.rowCache,
-		rowReader: rowReader{createIterator: v.rows.createIterator, pointOptions: v.pointOptions, compactSpan: v.compactSpan},
+		rowReader: rowReader{
+			createIterator: v.rows.createIterator, pointOptions: v.pointOptions, compactSpan: v.compactSpan,
+		},
 	}
 }
 
