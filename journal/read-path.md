@@ -15,7 +15,12 @@ Unless noted, the figures are three alternating runs of 2 s on an idle 32-core A
 | A GMAC over the payload, as writes have | Not needed: the gateway verifies the blob's tags, and the data node would have to read the bytes |
 
 `sendfile` from a cold file would block a connection's other responses and its keepalives. So a worker first loads the pages, with `POSIX_FADV_WILLNEED`
-and a `sendfile` to `/dev/null`, which waits for them and reports errors without a copy.
+and a read of one byte in each 128 KiB, which waits for them. A bad sector between two such bytes delays that connection, and the verified read after the bad tag reports it.
+
+The first version waited with a `sendfile` to `/dev/null`, and the table below measured that one. It failed on data larger than memory. With the data nodes in a cgroup of 1.5 GiB and
+2.4 GiB of objects, on a busy machine, it served 366, 473 and 484 GETs/s with a p99 of 1.7 to 2.1 s, against 761, 796 and 781 with 0.2 s over TLS. Each page was accessed twice, which presumably
+moved cold blobs to the active list, so that loaded pages were evicted before their turn. One more run each: 314/s, with 1.1 blobs read from the disk for each GET; 733/s and 0.7 with the single bytes; and
+669/s and 0.7 over TLS. Evicting the page cache, as the table does, had not shown this.
 
 2 MiB, 64 clients, 1,000 objects, uniform. CPU is the median in ms for one GET; the metadata nodes add 0.2 to 0.4. Each row below the second changes one thing in it.
 

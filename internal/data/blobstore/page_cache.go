@@ -42,7 +42,7 @@ type FileRange struct {
 func (r FileRange) Release() { r.reader.releaseWithoutBlocking() }
 
 // TryLoadRange brings length bytes of a blob from offset into the page cache, without copying them,
-// so that a sendfile of the range does not wait for the disk. It declines a copy that is flagged corrupt.
+// so that a sendfile of the range rarely waits for the disk. It declines a copy that is flagged corrupt.
 func (s *Store) TryLoadRange(id model.BlobID, offset, length int) (_ FileRange, isLoaded bool) {
 	e, err := s.findEntry(id)
 	if err != nil || e.isCorrupt() || checkRange(e, offset, length) != nil {

@@ -2,9 +2,6 @@ package blobstore
 
 import (
 	"errors"
-	"io"
-	"os"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -12,11 +9,6 @@ import (
 
 // adviceBytes is the kernel's default read-ahead size, to which it may cut one POSIX_FADV_WILLNEED.
 const adviceBytes = 128 << 10
-
-// getNullDescriptor returns a descriptor of /dev/null that stays open.
-var getNullDescriptor = sync.OnceValues(func() (int, error) {
-	return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-})
 
 // readCachedPages fails unless the page cache can fill destination.
 func readCachedPages(file vfs.File, destination []byte, offset int64) (int, error) {
@@ -33,15 +25,14 @@ func readCachedPages(file vfs.File, destination []byte, offset int64) (int, erro
 	return count, nil
 }
 
-// loadPages returns once an extent is in the page cache. The advice submits all reads at once, and
-// a sendfile to /dev/null waits for them and reports their errors without touching a byte.
+// loadPages submits the reads of an extent, and waits for them by reading one byte in each adviceBytes.
+//
+// It must not touch every page. The later sendfile would be a second access, which moves a page to
+// the kernel's active list. That list would fill with cold blobs, and the pages of reads in progress
+// would be evicted before they are sent (journal/read-path.md).
 func loadPages(file vfs.File, pages extent) error {
 	if file.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported
-	}
-	nullDescriptor, err := getNullDescriptor()
-	if err != nil {
-		return err
 	}
 	// Only speed depends on the advice. The first makes the largest requests that the disk takes,
 	// and the others cover what the kernel has cut from it.
@@ -49,13 +40,10 @@ func loadPages(file vfs.File, pages extent) error {
 	for offset := pages.start + adviceBytes; offset < pages.end; offset += adviceBytes {
 		_ = unix.Fadvise(int(file.Fd()), offset, min(adviceBytes, pages.end-offset), unix.FADV_WILLNEED)
 	}
-	for offset := pages.start; offset < pages.end; {
-		count, err := unix.Sendfile(nullDescriptor, int(file.Fd()), &offset, int(pages.end-offset))
-		if err != nil {
+	var probe [1]byte
+	for offset := pages.end - 1; offset >= pages.start; offset -= adviceBytes {
+		if err := readFull(file, offset, probe[:]); err != nil {
 			return err
-		}
-		if count == 0 {
-			return io.ErrUnexpectedEOF
 		}
 	}
 	return nil
