@@ -32,7 +32,7 @@ The figure is the ratio of their CPU times. Two equal gateways gave 1.004. "Shar
 |---|---|---|
 | [A parser for the usual request](http-server.md), response headers without a map, the fast paths of package `time`, no read lock for the signing key | 111 µs before; 99, 94 and 88 µs after, not paired. In the profile, reading fell from 7.2 to 3.2% and parsing the signature from 2.4 to 1.7% | Kept |
 | Huge pages for the heap | Pairs: 0.902, and 0.958 (shared) | Kept. [An earlier trial](cpu-per-request.md) rejected them, with unpaired runs on a cold guest |
-| `GOGC=400` within the memory limit | Pairs without huge pages: 0.973 (shared), and 1.054, since a new process faults more pages in. | Kept |
+| `GOGC=400` within the memory limit | Pairs without huge pages: 0.973 (shared), and 1.054, since a new process faults more pages in. With them: 0.981 | Kept |
 | Raw system calls on client sockets | Pairs: 0.999, and 0.973 and 1.017 (shared) | No measurable gain |
 | The same on the connections to other nodes | Pair: 0.976 (shared) | Kept. Both use one type |
 | Profile-guided optimization | Pairs: 1.025 and 0.992 (shared). The first build takes a minute | Rejected again |
@@ -42,7 +42,7 @@ The figure is the ratio of their CPU times. Two equal gateways gave 1.004. "Shar
 
 ## The tail
 
-Three causes were found.
+Three causes were addressed, and [a fourth](#collections-still-stop-the-gateway) remains.
 
 1. **The order of the admission queue.** It served the newest waiter first once the oldest had waited for 7.5 ms. At 90% load a backlog drains
    for nine times as long as it grew, and its oldest waiters waited for all of that. In virtual time, a pause of 30 ms made waits of over 90 ms.
@@ -65,3 +65,29 @@ The order alone shows no gain here: at this rate the queue rarely emptied, and t
 
 The generator has headroom. It sent 150,000 HEADs a second with 43 µs of CPU each, 6.5 of its 16 cores, at a median latency of 1.7 ms.
 The p99 of that run was 58 ms, and its share of that was not separated from the servers'.
+
+## Result
+
+Three alternating runs, before and after all of the above. The later commit also has other changes to the calls between nodes.
+
+| | Before | After |
+|---|---|---|
+| Closed loop of 768, requests/s | 77,200; 82,100; 77,700 | 102,000; 101,300; 100,200 |
+| Gateway CPU for each request, µs | 111; 106; 111 | 84; 85; 87 |
+| Open loop at 85,000/s, GET p99 in ms | 598; 860; 983 | 65; 113; 155 |
+| Refused there | 87,605; 8,572; 32,177 | 0; 0; 0 |
+
+wrk with 1,024 connections gave 111,700 requests/s at a p99 of 36 to 40 ms, in one run. The 55 µs were not reached.
+
+## Collections still stop the gateway
+
+The search for the highest rate ended at 69,800/s once, and was cut off twice. A step of 3 s at 97,200/s had a GET p99 of 19 ms, yet most
+runs from 90,000 to 100,000/s had 3 to 6% of their GETs over 50 ms. That suggests a periodic stall, which a closed loop hides.
+
+Marking took 15, 26 and 58 ms at live heaps of 134, 281 and 509 MB, nearly all of it blob cache. In those times the heap grew by only 1 or 2 MB,
+so hardly any request was served. On a shared machine, the trace showed most of the marking in assists of allocating goroutines.
+
+My wrong guess was that the runtime starts a cycle too close to its goal. Starting it at 70% of the allowed growth left the share of assists at
+about 70%. The likely cause is that each goroutine's first allocation in a cycle assists with at least 64 KiB of scanning (`gcOverAssistWork`),
+so a few hundred connections do all the marking at once. Pacing cannot change that. The remedy to try is less to mark: a cache entry is three heap
+objects today, and could be a pointer-free index into large slabs.

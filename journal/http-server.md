@@ -33,5 +33,6 @@ One run each, same machine, before the heap had huge pages.
 | PUT and DELETE in equal parts, 768 clients | 44,900/s, DELETE p99 26 ms |
 | Listings of 1,000 keys, 64 clients | 3,000 pages/s, p99 51 ms. A page costs 1.6 ms in a gateway and 1.8 ms in a metadata node |
 
-Before that, a profile of listings showed 20% of a gateway in escaping text rune by rune, and about as much in garbage collection. Plain text is now
+An older commit gave 2,380 pages/s with 2.7 ms in a gateway, against 2,860 with 1.7 ms on the same guest.
+Its profile showed 20% of a gateway in escaping text rune by rune, and about as much in garbage collection. Plain text is now
 copied in one piece into a pooled buffer. Decoding the page's CBOR was another 23%, and remains.
