@@ -25,7 +25,7 @@ A collision costs a retry and never a wrong answer. At the commit ceiling on 10 
 monotonic time every second, and a generation ends when enough has added up. Lifecycle rules need the wall clock. That clock follows the uptime,
 never exceeds the leader's clock, and jumps forward only as far as the timestamp of a gateway agrees.
 
-**No filters in the last level.** At 10 bits a row they would take 5 GB at full size, and Pebble reads a table's filter as one block.
+**No filters in the last level,** until [a measurement](index-beyond-memory.md) brought them in. At 10 bits a row they would take 5 GB at full size, and Pebble reads a table's filter as one block.
 This is reasoning, not a measurement. So is the rejection of ordering blob rows by era before partition, which would save at most the
 fifth of compaction bytes that blob rows take, and cost a seek for each era in every partition listing.
 
