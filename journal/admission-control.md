@@ -141,13 +141,29 @@ are the limit must choose between quick refusals and throughput. One that waits 
 (*) These gateways had been moved to their core after their start, and kept six threads. That was a mistake of the script, but it also showed that the pipe alone is a poor signal: its wait stayed below 8 ms while
 refusals halved the throughput, and it recovered under a deferral, which then ended and refused thousands of waiters at once. The adaptive delay is the commit before "Pace refusals while the gateway's cores are saturated".
 
-Pacing keeps about the throughput of the deferral, and refuses an excess of up to an eighth without a growing wait. The first 8,192 waiters of a backlog count as a burst, which keeps the case above.
+On 32 quiet cores, again one run each, with a closed loop of 15,800 to 17,100 a second:
+
+| Variant | 120% offered | 200% | Flood | Flood, within the latency limits |
+|---|--:|--:|--:|--:|
+| Quick refusals | 37% | 20% | 20% | 9% |
+| Every refusal after 8 s | 69% | 70% | 78% | 76% |
+| Pacing | 79% | 82% | 94% | 90% |
+
+With all servers on 16 cores and a closed loop of 95,000, a flood gave 115,000 a second, of which 102,000 were timely. An open loop at 200% gave 119,000, and hardly any was timely from its intended start,
+because the generator's 4,096 connections were all in use. Quick refusals did not change that. With photos of 2 MB, on the busy machine, 200% kept the throughput, but a flood had a GET p50 of 672 ms.
+A likely cause is that the transfer memory admits 256 photos at once.
+
+Pacing keeps at least the throughput of the deferral, and refuses an excess of up to an eighth without a growing wait. The first 8,192 waiters of a backlog count as a burst, which keeps the case above.
 No variant gives a pooled client timely answers once all of its connections are held, since it then queues on its own side.
 
 ### Pauses of the gateway
 
 A gate saw a stall only as a gap between admissions while it had waiters. During a pause of the process the requests wait in their sockets, so the backlog looked like an overload after 1 s.
 With pauses of 100 to 300 ms at 90% of the capacity, 5 of 16 seeds of `gate_test.go` had refusals. The pause detector now reports the pause to the gate, and none has.
+
+That did not suffice on real processes. With one of two gateways stopped for 150 ms at 99,000 requests a second, 6,054 were refused by a queue that had been non-empty for exactly 1 s and knew of no stall.
+The likely cause is the client's own backlog, which also reaches the gateway that was not stopped. This is not fixed. With a burst tolerance of 2 s, the p99 wait at 1.1 times the capacity rose to 663 ms in one seed of `gate_test.go`,
+whose bound is 500 ms.
 
 ### What fixed limits cost
 

@@ -59,6 +59,17 @@ where 96 to 100% had failed during the burst before. In that run 8 of 1,024 PUTs
 The peak follows the Go memory limit. The heap profile showed what the budget had missed: `crypto/tls` grows the input buffer of an upload to about 46 KiB, and never shrinks it. With every connection
 uploading, 16,384 of them would have needed 1.5 GiB where the budget has 768 MiB. Such a connection is now charged 40 KiB more. The smaller read buffer saves 120 MB of the live heap.
 
+## On a quiet machine
+
+32 cores with nothing else, one run each. The 10,000 transfers ran together for 14 s after a ramp of 20 s, so the slowest did not finish. The spool fitted into the page cache.
+
+| Protocol | Spool | Refused or reset | Fast GET p99, and at rest | Fast PUT p99, and at rest | Peak resident |
+|---|---|--:|---|---|--:|
+| HTTP | Disk | 0 | 9 and 10 ms | 16 and 15 ms | 1,733 MiB |
+| HTTPS | `tmpfs` | 0 | 13 and 8 ms | 21 and 15 ms | 1,904 MiB |
+
+Nothing had to change for this, which suggests that the earlier refusals came from the other work on the machine. GETs over HTTPS are at 1.6 times, just over the goal.
+
 ## Steady readers
 
 A reader of 16 KB/s was reset after 60 s, because a write to a large socket buffer stays blocked until a third of it has drained. The gateway now asks the kernel when it last sent
