@@ -104,8 +104,8 @@ func (s *service) measureCapacity() float64 {
 	for index := range s.gate.config.Capacity {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(uint64(index), 0))
-			for s.serveRequest(0.5 + random.Float64()); time.Now().
-				Before(deadline); s.serveRequest(0.5 + random.Float64()) {
+			serveRandomRequest := func() { s.serveRequest(0.5 + random.Float64()) }
+			for serveRandomRequest(); time.Now().Before(deadline); serveRandomRequest() {
 				count.Add(1)
 			}
 		})

@@ -58,6 +58,41 @@ func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
 	require.Less(t, falsePositiveCount, deletedCount/10)
 }
 
+// rebuildKeyFilter replaces the filter by one that has only the keys that exist now.
+func (f *fixture) rebuildKeyFilter() {
+	f.keyFilters.discard()
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
+	f.waitForKeyFilter()
+}
+
+func TestKeyFilterHasTheKeysOfAnInstalledCheckpoint(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.requireCommit(f.buildPut(bucket, "a"))
+	_, err := f.Checkpoint("/checkpoint")
+	require.NoError(t, err)
+	f.requireCommit(buildDelete(bucket, "a", model.LatestVersion))
+	f.rebuildKeyFilter()
+
+	require.NoError(t, f.Install("/checkpoint"))
+	require.NotNil(t, f.resolveObject("photos", "a", model.LatestVersion), "before the scan")
+	f.waitForKeyFilter()
+	require.NotNil(t, f.resolveObject("photos", "a", model.LatestVersion), "after the scan")
+}
+
+func TestKeyFilterHasAVersionThatBecomesCurrentAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
+	version := f.requireCommit(f.buildPut(bucket, "a")).Version
+	marker := f.requireCommit(buildDelete(bucket, "a", model.LatestVersion)).Version
+	f.rebuildKeyFilter()
+
+	f.requireCommit(buildDelete(bucket, "a", marker))
+	object := f.resolveObject("photos", "a", model.LatestVersion)
+	require.NotNil(t, object)
+	require.Equal(t, version, object.Version)
+}
+
 // tableReads counts the reads of table files, and makes each take delay.
 type tableReads struct {
 	delay, totalCount, runningCount, maxRunningCount atomic.Int64
@@ -91,9 +126,7 @@ func newColdFixture(t *testing.T) (*fixture, model.BucketID, *tableReads) {
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.commitMany(coldKeyCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(2*i)) })
 	require.NoError(t, f.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	f.keyFilters.discard()
-	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
-	f.waitForKeyFilter()
+	f.rebuildKeyFilter()
 	return f, bucket, reads
 }
 
