@@ -17,7 +17,7 @@ import (
 	"photostore/internal/meta/index"
 )
 
-// nodeStartTimeout allows for a node that was started just before the restore.
+// nodeStartTimeout allows for a node that was started just before the command.
 const nodeStartTimeout = 5 * time.Second
 
 type backupCommand struct {

@@ -13,6 +13,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
 )
 
 type memberCommand struct {
@@ -107,6 +108,9 @@ type memberAddCommand struct {
 
 func (c *memberAddCommand) Run(ctx context.Context) error {
 	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) error {
+		// The leader waits only briefly for a node that is still starting. It also reports one that is absent.
+		_, _ = consensus.CallStartingNode(
+			ctx, client.GetTransport(), wire.MethodRaftProbe, c.Address, &wire.MemberReport{}, nodeStartTimeout)
 		added, err := metaclient.CallLeader(ctx, client, wire.MethodAddMember.WithOperator(getOperator()), &c.Address)
 		if err != nil {
 			return err

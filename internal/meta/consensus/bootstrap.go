@@ -169,8 +169,8 @@ func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberR
 
 // CallStartingNode repeats a call while the node at address does not accept it, for up to timeout.
 func CallStartingNode[Request, Response any](
-	ctx context.Context, client *rpc.Client, method rpc.Method[Request,
-		Response], address string, request *Request, timeout time.Duration,
+	ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response],
+	address string, request *Request, timeout time.Duration,
 ) (*Response, error) {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(startPollInterval) {
 		response, err := method.Call(ctx, client, address, request)
