@@ -61,6 +61,9 @@ type collectionState struct {
 func (r *Reconciler) planCollection() {
 	c := &r.collection
 	if !r.settings.CollectionEnabled {
+		// A comparison leaves its garbage on the disk meanwhile, also in generations that were already
+		// swept. An audit finds it as soon as collection is on.
+		c.auditAt = r.Clock()
 		return
 	}
 	if r.Store.GetUsage().Blobs == 0 {
