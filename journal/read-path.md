@@ -61,3 +61,29 @@ One `curl` took an object of 512 MiB at 1.3 to 1.6 GB/s, and at 0.7 to 0.8 over 
 - A range reserved its whole blob, so a gateway served 64 ranges of a large object at a time. A range of up to 256 KiB is now copied out of a cached blob, and reserves only
   itself. Ranges of 4 KiB went from 25,499 to 36,794/s with 256 connections; on an object of 2 MiB, which was not limited, from 23,981 to 30,771, so much of that is noise.
 - HTTPS wrote each record of 16 KiB with one system call. Joining them gave 1,190, 1,674 and 1,890/s against 1,067, 1,175 and 1,780, at equal gateway CPU. That is within the noise.
+
+## Beside the peers
+
+`DURATION=2 PHOTO_COUNT=250 DEV_FLAGS="--node-flag gateway:--cache-size=0" scripts/bench-workloads.sh originals renditions`, without its rate search: closed loops of 64 clients,
+warm page caches, three alternating runs. SeaweedFS is made durable, and MinIO writes half as many bytes. No request failed.
+
+| Workload | photostore | MinIO | SeaweedFS | Median to the best peer's |
+|---|---|---|---|--:|
+| Uniform GET of 2 MiB, a second | 3,848; 4,182; 4,125 | 1,902; 1,769; 1,594 | 2,671; 2,633; 2,621 | 1.6 |
+| Its server CPU, ms | 3.96; 3.68; 3.74 | 8.30; 8.81; 9.35 | 5.56; 5.77; 5.77 | 0.65 |
+| Originals of 512 KiB to 40 MiB, GETs and ranges, MB/s | 8,173; 8,292; 8,264 | 4,347; 4,641; 4,077 | 5,656; 5,626; 5,402 | 1.5 |
+| The same with 8 PUTs in 68, MB/s | 4,476; 4,032; 3,735 | 3,358; 3,688; 3,164 | 2,321; 2,301; 2,332 | 1.2 |
+| Renditions of 14 KiB to 2 MiB at 60:8, a second | 7,669; 6,870; 6,493 | 2,029; 2,706; 2,510 | 2,716; 2,857; 2,773 | 2.5 |
+| Their GET / PUT p99, ms | 14/72; 15/108; 16/93 | 28/514; 34/246; 32/240 | 35/137; 35/137; 32/136 | |
+
+## More data than memory: not solved
+
+The six data nodes share a cgroup of 1,000 MiB, with 2,000 MiB of objects, on the idle machine:
+
+| Path | GETs/s | Server CPU, ms | p99, ms |
+|---|---|---|---|
+| TLS | 1,321; 1,382; 1,406 | 9.3; 9.8; 9.3 | 162; 143; 150 |
+| `sendfile` | 1,351; 1,278; 1,310 | 6.5; 7.4; 6.7 | 647; 610; 436 |
+
+`sendfile` saves CPU, but its tail is three to four times as long. The guess, untested, is that some loaded pages are still evicted before their turn, so that a connection waits
+for the disk. Pinning them in a pipe with `splice` would prevent that.
