@@ -3,6 +3,7 @@ package formats
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 		`"Resource":"arn:aws:s3:::photos/public/*"}]}`
 	unicodeKey    = "päivä/写真 1.jpg"
 	partSize      = 5 << 20
+	smallPartSize = 70_000
 	multiBlobSize = 8<<20 + 1000
 
 	backupDirectory = "backup"
@@ -29,13 +31,34 @@ const (
 // accessKey is the content of accessKeyFile. The key is valid only in its archive.
 type accessKey struct{ ID, Secret string }
 
+// archiveSize selects the objects of an archive. Sealed blobs do not compress, so a committed archive
+// of format 2 or later is small: it lacks the object "multi-blob", and each upload has one small part.
+type archiveSize int
+
+const (
+	fullArchive archiveSize = iota
+	smallArchive
+)
+
 // listPlainObjects returns the size of each object in plainBucket that one PUT wrote.
-func listPlainObjects() map[string]int {
-	return map[string]int{
-		"empty": 0, "multi-blob": multiBlobSize, "public/photo": 300_000,
-		"tagged": 100, unicodeKey: 70_000, "unflushed": 2000,
+func (s archiveSize) listPlainObjects() map[string]int {
+	sizes := map[string]int{"empty": 0, "public/photo": 300_000, "tagged": 100, unicodeKey: 70_000, "unflushed": 2000}
+	if s == fullArchive {
+		sizes["multi-blob"] = multiBlobSize
 	}
+	return sizes
 }
+
+// listParts returns the content of each part of the upload of key.
+func (s archiveSize) listParts(key string) [][]byte {
+	if s == smallArchive {
+		return [][]byte{generateContent(key, smallPartSize)}
+	}
+	return [][]byte{generateContent(key, partSize), []byte(key)}
+}
+
+// joinParts returns the content of the completed upload of key.
+func (s archiveSize) joinParts(key string) []byte { return slices.Concat(s.listParts(key)...) }
 
 // generateContent returns bytes that compress well, and differ by label and in every 32 KiB.
 func generateContent(label string, size int) []byte {

@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -19,6 +21,7 @@ const format2File = "format-2.json"
 
 // format2Content is the content of format2File, which an archive of format 1 lacks.
 type format2Content struct {
+	Size archiveSize
 	// ClusterSecret wraps the data keys on the data disks. It is valid only in its archive.
 	ClusterSecret []byte
 	// VersionIDs and UploadID are those that a client was given. They are encrypted with a stored key.
@@ -41,7 +44,7 @@ func listStoredIDs(t *testing.T, client *s3.Client) (content format2Content) {
 }
 
 // writeFormat2Content stores the settings that format 1 lacks, and writes format2File to directory.
-func writeFormat2Content(t *testing.T, cluster *harness.Cluster, directory string) {
+func writeFormat2Content(t *testing.T, cluster *harness.Cluster, size archiveSize, directory string) {
 	cluster.Run("key", "create", "restricted", "--write", plainBucket, "--prefix", "incoming/", "--deny-deletes")
 	client := cluster.NewS3Client("gateway-1")
 	_, err := client.PutPublicAccessBlock(t.Context(), &s3.PutPublicAccessBlockInput{
@@ -53,6 +56,7 @@ func writeFormat2Content(t *testing.T, cluster *harness.Cluster, directory strin
 	cluster.Run("data-key", "sync")
 
 	content := listStoredIDs(t, client)
+	content.Size = size
 	content.ClusterSecret, err = os.ReadFile(cluster.Dev.GetSecretPath())
 	require.NoError(t, err)
 	encoded, err := json.Marshal(content)
@@ -77,7 +81,10 @@ func checkFormat2Content(t *testing.T, cluster *harness.Cluster, expected *forma
 	require.Equal(t, expected.VersionIDs, actual.VersionIDs)
 	require.Equal(t, expected.UploadID, actual.UploadID)
 
-	for _, key := range []string{"multi-blob", "multipart"} {
+	for _, key := range append(slices.Collect(maps.Keys(expected.Size.listPlainObjects())), "multipart") {
+		if key == "empty" {
+			continue // It has no blob to seal.
+		}
 		head, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(plainBucket), Key: &key})
 		require.NoError(t, err)
 		require.Equal(t, types.ServerSideEncryptionAes256, head.ServerSideEncryption, key)
@@ -91,8 +98,8 @@ func checkFormat2Content(t *testing.T, cluster *harness.Cluster, expected *forma
 		Name           string
 		Objects, Bytes int
 	}
-	expectedUsage := bucketUsage{Name: plainBucket, Objects: 1, Bytes: partSize + len("multipart")}
-	for _, size := range listPlainObjects() {
+	expectedUsage := bucketUsage{Name: plainBucket, Objects: 1, Bytes: len(expected.Size.joinParts("multipart"))}
+	for _, size := range expected.Size.listPlainObjects() {
 		expectedUsage.Objects, expectedUsage.Bytes = expectedUsage.Objects+1, expectedUsage.Bytes+size
 	}
 	var usage []bucketUsage
@@ -101,14 +108,14 @@ func checkFormat2Content(t *testing.T, cluster *harness.Cluster, expected *forma
 }
 
 // checkSalvage shows that the descriptors and the key files on the data disks are still understood.
-func checkSalvage(t *testing.T, cluster *harness.Cluster) {
+func checkSalvage(t *testing.T, cluster *harness.Cluster, size archiveSize) {
 	salvageWithoutBackup(t, cluster)
 	salvaged := cluster.OpenBucket("salvaged-"+plainBucket, "gateway-1")
-	for key, size := range listPlainObjects() {
+	for key, objectSize := range size.listPlainObjects() {
 		// An empty object has no blob.
-		if size > 0 {
-			salvaged.RequireObject(key, generateContent(key, size))
+		if objectSize > 0 {
+			salvaged.RequireObject(key, generateContent(key, objectSize))
 		}
 	}
-	salvaged.RequireObject("multipart", append(generateContent("multipart", partSize), "multipart"...))
+	salvaged.RequireObject("multipart", size.joinParts("multipart"))
 }

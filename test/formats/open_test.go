@@ -49,8 +49,8 @@ func checkArchive(t *testing.T, path string) {
 	cluster.WaitUntilSettled()
 	cluster.WaitForReadiness("gateway-1")
 	checkContent(t, cluster)
-	if readFormat2Content(t, cluster) != nil {
-		checkSalvage(t, cluster)
+	if content := readFormat2Content(t, cluster); content != nil {
+		checkSalvage(t, cluster, content.Size)
 	}
 }
 
@@ -81,16 +81,20 @@ func startArchivedCluster(t *testing.T, path string) *harness.Cluster {
 
 // checkContent reads everything that TestWriteArchive stored, and completes the open upload.
 func checkContent(t *testing.T, cluster *harness.Cluster) {
+	size, content := fullArchive, readFormat2Content(t, cluster)
+	if content != nil {
+		size = content.Size
+	}
 	report := cluster.RunFsck("--deep")
-	require.Equal(t, len(listPlainObjects())+4, report.Objects)
+	require.Equal(t, len(size.listPlainObjects())+4, report.Objects)
 	require.Zero(t, report.Dangling+report.UnderReplicated+report.Corrupt, "%+v", report)
 	require.Contains(t, cluster.Run("key", "list"), "reader")
 
-	if content := readFormat2Content(t, cluster); content != nil {
+	if content != nil {
 		checkFormat2Content(t, cluster, content)
 	}
 	bucket := cluster.OpenBucket(plainBucket, "gateway-1")
-	checkPlainObjects(t, bucket)
+	checkPlainObjects(t, bucket, size)
 	checkBucketDocuments(t, bucket)
 	checkVersions(t, cluster.OpenBucket(versionedBucket, "gateway-1"))
 	for key, expected := range map[string]int{
@@ -105,29 +109,29 @@ func checkContent(t *testing.T, cluster *harness.Cluster) {
 	uploads, err := bucket.Client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: &bucket.Name})
 	require.NoError(t, err)
 	require.Len(t, uploads.Uploads, 1)
-	finishUpload(t, bucket, "open", uploads.Uploads[0].UploadId)
+	finishUpload(t, bucket, size, "open", uploads.Uploads[0].UploadId)
 	for _, key := range []string{"multipart", "open"} {
-		bucket.RequireObject(key, append(generateContent(key, partSize), key...))
+		bucket.RequireObject(key, size.joinParts(key))
 	}
 }
 
-func checkPlainObjects(t *testing.T, bucket *harness.Bucket) {
+func checkPlainObjects(t *testing.T, bucket *harness.Bucket, size archiveSize) {
 	listing, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name})
 	require.NoError(t, err)
 	var keys []string
 	for _, object := range listing.Contents {
 		keys = append(keys, *object.Key)
 	}
-	require.ElementsMatch(t, append(slices.Collect(maps.Keys(listPlainObjects())), "multipart"), keys)
-	for key, size := range listPlainObjects() {
-		bucket.RequireObject(key, generateContent(key, size))
+	require.ElementsMatch(t, append(slices.Collect(maps.Keys(size.listPlainObjects())), "multipart"), keys)
+	for key, objectSize := range size.listPlainObjects() {
+		bucket.RequireObject(key, generateContent(key, objectSize))
 	}
 
 	head, err := bucket.Client.HeadObject(t.Context(), &s3.HeadObjectInput{
 		Bucket: &bucket.Name, Key: new("tagged"), ChecksumMode: "ENABLED",
 	})
 	require.NoError(t, err)
-	digest := sha256.Sum256(generateContent("tagged", listPlainObjects()["tagged"]))
+	digest := sha256.Sum256(generateContent("tagged", size.listPlainObjects()["tagged"]))
 	require.Equal(t, new(base64.StdEncoding.EncodeToString(digest[:])), head.ChecksumSHA256)
 	require.Equal(t, new("image/jpeg"), head.ContentType)
 	require.Equal(t, map[string]string{"camera": "x100"}, head.Metadata)

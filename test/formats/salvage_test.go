@@ -51,7 +51,7 @@ func TestUpgradedClusterSealsNewObjectsAndCopies(t *testing.T) {
 
 	uploads, err := bucket.Client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: &bucket.Name})
 	require.NoError(t, err)
-	finishUpload(t, bucket, "open", uploads.Uploads[0].UploadId)
+	finishUpload(t, bucket, fullArchive, "open", uploads.Uploads[0].UploadId)
 	require.Empty(t, getEncryption("open"), "its first part is not sealed")
 }
 
@@ -87,7 +87,7 @@ func TestFormat1RecordsAreSalvagedWithoutABackup(t *testing.T) {
 	salvaged, fragments := cluster.OpenBucket("salvaged-photos", "gateway-1"),
 		cluster.OpenBucket("fragments-photos", "gateway-1")
 	for _, key := range []string{"public/photo", "tagged", unicodeKey, "unflushed"} {
-		salvaged.RequireObject(key, generateContent(key, listPlainObjects()[key]))
+		salvaged.RequireObject(key, generateContent(key, fullArchive.listPlainObjects()[key]))
 	}
 	_, err := salvaged.GetObject(t.Context(), "multi-blob")
 	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err),

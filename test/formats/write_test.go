@@ -3,7 +3,6 @@ package formats
 import (
 	"archive/zip"
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -20,17 +19,21 @@ import (
 
 var archivePath = flag.String("archive", "", "new file to which TestWriteArchive writes a cluster")
 
-// TestWriteArchive writes an archive of the current format and checks it. Without -archive it keeps nothing.
+// TestWriteArchive writes an archive of the current format and checks it. With -archive it keeps
+// a small archive. Without, it checks a full one and keeps nothing.
 func TestWriteArchive(t *testing.T) {
-	path := cmp.Or(*archivePath, filepath.Join(t.TempDir(), "current.zip"))
-	if t.Run("write", func(t *testing.T) { writeArchive(t, path) }) {
+	path, size := *archivePath, smallArchive
+	if path == "" {
+		path, size = filepath.Join(t.TempDir(), "current.zip"), fullArchive
+	}
+	if t.Run("write", func(t *testing.T) { writeArchive(t, size, path) }) {
 		t.Run("open", func(t *testing.T) { checkArchive(t, path) })
 	}
 }
 
 // writeArchive stores a cluster that has had one clean restart and ends with a crash, so that
 // it has sealed and open segments, and a Raft log to replay.
-func writeArchive(t *testing.T, path string) {
+func writeArchive(t *testing.T, size archiveSize, path string) {
 	cluster, staging := createCluster(t), t.TempDir()
 	cluster.StartAll()
 	cluster.WaitUntilSettled()
@@ -38,13 +41,13 @@ func writeArchive(t *testing.T, path string) {
 	plain := cluster.CreateBucket(plainBucket)
 	plain.PutRandomObject("collected", 100)
 	require.NoError(t, plain.DeleteObject(t.Context(), "collected"))
-	writePlainObjects(t, plain)
+	writePlainObjects(t, plain, size)
 	// The objects before and after this line have different data keys.
 	cluster.Run("data-key", "rotate")
-	writeUploads(t, plain)
+	writeUploads(t, plain, size)
 	writeBucketDocuments(t, plain)
 	writeVersions(t, cluster.CreateBucket(versionedBucket))
-	writeFormat2Content(t, cluster, staging)
+	writeFormat2Content(t, cluster, size, staging)
 	harness.WaitUntil(t, func() error {
 		if cluster.ReadMetric("data-1", "photostore_collected_blobs_total") == 0 {
 			return errors.New("data-1 has recorded no deletion")
@@ -56,7 +59,7 @@ func writeArchive(t *testing.T, path string) {
 	cluster.StartAll()
 	cluster.WaitUntilSettled()
 	require.NoError(t,
-		plain.PutObject(t.Context(), "unflushed", generateContent("unflushed", listPlainObjects()["unflushed"])))
+		plain.PutObject(t.Context(), "unflushed", generateContent("unflushed", size.listPlainObjects()["unflushed"])))
 	plain.PutRandomObject("deleted", 100)
 	require.NoError(t, plain.DeleteObject(t.Context(), "deleted"))
 	cluster.Run("backup", filepath.Join(staging, backupDirectory))
@@ -75,9 +78,10 @@ func writeArchive(t *testing.T, path string) {
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close()))
 }
 
-func writePlainObjects(t *testing.T, bucket *harness.Bucket) {
-	for key, size := range listPlainObjects() {
-		input := &s3.PutObjectInput{Bucket: &bucket.Name, Key: &key, Body: bytes.NewReader(generateContent(key, size))}
+func writePlainObjects(t *testing.T, bucket *harness.Bucket, size archiveSize) {
+	for key, objectSize := range size.listPlainObjects() {
+		body := bytes.NewReader(generateContent(key, objectSize))
+		input := &s3.PutObjectInput{Bucket: &bucket.Name, Key: &key, Body: body}
 		switch key {
 		case "unflushed":
 			continue
@@ -92,15 +96,15 @@ func writePlainObjects(t *testing.T, bucket *harness.Bucket) {
 }
 
 // writeUploads completes the upload "multipart", and leaves the upload "open" with one part.
-func writeUploads(t *testing.T, bucket *harness.Bucket) {
+func writeUploads(t *testing.T, bucket *harness.Bucket, size archiveSize) {
 	for _, key := range []string{"multipart", "open"} {
 		upload, err := bucket.Client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
 			Bucket: &bucket.Name, Key: &key,
 		})
 		require.NoError(t, err)
-		uploadPart(t, bucket, key, upload.UploadId, 1, generateContent(key, partSize))
+		uploadPart(t, bucket, key, upload.UploadId, 1, size.listParts(key)[0])
 		if key == "multipart" {
-			finishUpload(t, bucket, key, upload.UploadId)
+			finishUpload(t, bucket, size, key, upload.UploadId)
 		}
 	}
 }
@@ -112,9 +116,11 @@ func uploadPart(t *testing.T, bucket *harness.Bucket, key string, uploadID *stri
 	require.NoError(t, err)
 }
 
-// finishUpload adds the key as a second part, and completes the upload.
-func finishUpload(t *testing.T, bucket *harness.Bucket, key string, uploadID *string) {
-	uploadPart(t, bucket, key, uploadID, 2, []byte(key))
+// finishUpload adds the parts that follow the first, and completes the upload.
+func finishUpload(t *testing.T, bucket *harness.Bucket, size archiveSize, key string, uploadID *string) {
+	for index, content := range size.listParts(key)[1:] {
+		uploadPart(t, bucket, key, uploadID, int32(index+2), content)
+	}
 	listed, err := bucket.Client.ListParts(t.Context(), &s3.ListPartsInput{
 		Bucket: &bucket.Name, Key: &key, UploadId: uploadID,
 	})

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,24 @@ func TestObjectEncodingRoundTripsAndDetectsTruncation(t *testing.T) {
 		}
 		require.Error(t, new(Object).UnmarshalBinary(append(encoded, 0)))
 	}
+}
+
+// The archives in test/formats have no list of sealed blobs, whose first blob would be at least 5 MiB.
+func TestStoredManifestWithSealedBlobListIsDecoded(t *testing.T) {
+	const storedHex = "0280030580b883a1f7328a80c00209000000000000000000000000000000020201000000000000000000000000" +
+		"0000000200000000000000000000000000000000000000000000008080c0020300000000000000000000000000" +
+		"00000400000007000000080000000000000000000000000000001a02018080c00200020a00"
+	expected := Object{
+		Key: "video", Version: 5, ModifiedAt: 1_750_000_000_000, Size: 5<<20 + 10, MD5: [16]byte{9}, PartCount: 2,
+		Blobs: []BlobRef{{ID: BlobID{1}, Size: 5 << 20, CRC: 2}, {ID: BlobID{3}, Size: 10 + SealTagSize, CRC: 4}},
+		Seals: Seals{{}, {Key: 7, Salt: [16]byte{8}}},
+		Parts: []PartSummary{{Number: 1, Size: 5 << 20}, {Number: 2, Size: 10}},
+	}
+	stored, err := hex.DecodeString(storedHex)
+	require.NoError(t, err)
+	var actual Object
+	require.NoError(t, actual.DecodeManifest(expected.Key, stored))
+	require.Equal(t, expected, actual)
 }
 
 func FuzzObjectEncoding(f *testing.F) {
