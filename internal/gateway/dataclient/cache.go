@@ -17,11 +17,13 @@ const entryOverhead = 256
 // blobCache holds the verified and decrypted content of blobs. It needs no invalidation, because a
 // blob is immutable and every request looks its manifest up first.
 //
-// An entry keeps the pooled buffer into which its blob was received, and eviction returns that
-// buffer to the pool, so a miss costs no copy and makes no garbage. Eviction follows SIEVE (Zhang
-// et al., NSDI 2024): a hit only sets a flag, and a blob that is read once leaves soon.
+// A large blob's entry keeps the pooled buffer into which the blob was received, and eviction returns
+// that buffer to the pool, so a miss costs no copy and makes no garbage. Small blobs share an entry
+// (see cache_slab.go). Eviction follows SIEVE (Zhang et al., NSDI 2024): a hit only sets a flag, and
+// a blob that is read once leaves soon.
 type blobCache struct {
 	capacity     int64
+	slabSize     int
 	hits, misses prometheus.Counter
 
 	mutex   sync.RWMutex
@@ -32,13 +34,22 @@ type blobCache struct {
 	// candidate for eviction, or the sentinel.
 	queue cacheEntry
 	hand  *cacheEntry
+
+	slotLocations  map[model.BlobID]slotLocation
+	slabs          map[uint64]*cacheEntry
+	lastSlabNumber uint64
+	// openSlab receives new blobs, and survivorSlab those that eviction retains. Either may be nil.
+	openSlab, survivorSlab *cacheEntry
 }
 
+// cacheEntry is one large blob, or a slab if slabNumber is not zero.
 type cacheEntry struct {
 	id           model.BlobID
 	data         *buffer.Buffer
 	isVisited    atomic.Bool
 	older, newer *cacheEntry
+	slabNumber   uint64
+	slots        []slabSlot
 }
 
 // blobLoad is a fetch that concurrent misses share.
@@ -58,6 +69,8 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 	cache := &blobCache{
 		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
 		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
+		slotLocations: map[model.BlobID]slotLocation{}, slabs: map[uint64]*cacheEntry{},
+		slabSize: int(min(capacity/minSlabCount, maxSlabSize)),
 	}
 	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
@@ -76,7 +89,7 @@ func (c *blobCache) getBlob(
 	blob model.BlobRef, shouldLoad bool, fetch func() (*buffer.Buffer, error),
 ) (*buffer.Buffer, error) {
 	c.mutex.RLock()
-	data := c.retainEntry(blob.ID)
+	data := c.findBlob(blob.ID)
 	c.mutex.RUnlock()
 	if data != nil {
 		return data, nil
@@ -87,7 +100,7 @@ func (c *blobCache) getBlob(
 	}
 
 	c.mutex.Lock()
-	if data := c.retainEntry(blob.ID); data != nil {
+	if data := c.findBlob(blob.ID); data != nil {
 		c.mutex.Unlock()
 		return data, nil
 	}
@@ -109,7 +122,12 @@ func (c *blobCache) getBlob(
 	return load.data, load.err
 }
 
-func (c *blobCache) retainEntry(id model.BlobID) *buffer.Buffer {
+// findBlob returns a reference to a blob or to its copy, or nil. The caller holds either lock.
+func (c *blobCache) findBlob(id model.BlobID) *buffer.Buffer {
+	if copied := c.copyFromSlab(id); copied != nil {
+		c.hits.Inc()
+		return copied
+	}
 	entry := c.entries[id]
 	if entry == nil {
 		return nil
@@ -131,28 +149,46 @@ func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
 		load.data.Retain()
 	}
 	size := computeEntrySize(load.data)
-	if size > c.capacity {
-		return
+	switch {
+	case size <= int64(c.slabSize/minSlotCount):
+		c.insertIntoSlab(id, load.data.Bytes)
+	case size <= c.capacity:
+		c.evictUntilFree(size)
+		entry := &cacheEntry{id: id, data: load.data.Retain()}
+		c.entries[id] = entry
+		c.linkEntry(entry)
 	}
-	for c.size+size > c.capacity {
-		c.evictEntry()
-	}
-	entry := &cacheEntry{id: id, data: load.data.Retain(), older: c.queue.older, newer: &c.queue}
-	entry.older.newer, c.queue.older = entry, entry
-	c.entries[id] = entry
-	c.size += size
 }
 
-// evictEntry removes the first unvisited entry from the hand onwards. The cache is not empty.
-func (c *blobCache) evictEntry() {
-	for c.hand == &c.queue || c.hand.isVisited.Swap(false) {
-		c.hand = c.hand.newer
+// evictUntilFree advances the hand until size bytes are free. size must not exceed the capacity.
+func (c *blobCache) evictUntilFree(size int64) {
+	for c.size+size > c.capacity {
+		entry := c.hand
+		c.hand = entry.newer
+		switch {
+		case entry == &c.queue:
+			c.survivorSlab = nil // It must stay behind the hand.
+		case entry.slabNumber != 0:
+			c.sweepSlab(entry)
+		case !entry.isVisited.Swap(false):
+			delete(c.entries, entry.id)
+			c.unlinkEntry(entry)
+		}
 	}
-	victim := c.hand
-	c.hand, victim.older.newer, victim.newer.older = victim.newer, victim.newer, victim.older
-	delete(c.entries, victim.id)
-	c.size -= computeEntrySize(victim.data)
-	victim.data.Release()
+}
+
+// linkEntry makes entry the newest of the queue.
+func (c *blobCache) linkEntry(entry *cacheEntry) {
+	entry.older, entry.newer = c.queue.older, &c.queue
+	entry.older.newer, c.queue.older = entry, entry
+	c.size += computeEntrySize(entry.data)
+}
+
+// unlinkEntry removes an entry that the hand has passed, and releases its buffer.
+func (c *blobCache) unlinkEntry(entry *cacheEntry) {
+	entry.older.newer, entry.newer.older = entry.newer, entry.older
+	c.size -= computeEntrySize(entry.data)
+	entry.data.Release()
 }
 
 func computeEntrySize(data *buffer.Buffer) int64 { return int64(cap(data.Bytes)) + entryOverhead }
