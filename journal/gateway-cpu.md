@@ -91,3 +91,27 @@ My wrong guess was that the runtime starts a cycle too close to its goal. Starti
 about 70%. The likely cause is that each goroutine's first allocation in a cycle assists with at least 64 KiB of scanning (`gcOverAssistWork`),
 so a few hundred connections do all the marking at once. Pacing cannot change that. The remedy to try is less to mark: a cache entry is three heap
 objects today, and could be a pointer-free index into large slabs.
+
+## Slabs halve the marking
+
+Blobs under 64 KiB now share slabs of 1 MiB with a pointer-free index, and a hit copies its blob out (`dataclient/cache_slab.go`). Eviction is still SIEVE,
+for each blob. Pinning a slab would spare the copy, but a slow client could then hold 1 MiB for a blob of 4 KiB.
+
+Alternating open loops with `GODEBUG=gctrace=1`, a new cluster for each. The host withheld CPU time from the guest in most runs, so that is listed too.
+
+| 80,000/s for 9 s | Before | With slabs |
+|---|---|---|
+| Marking in the last cycle of each gateway, at 390 to 570 MB live, ms | 48, 45; 80, 60; 47, 46 | 25, 40; 48, 25; 23, 17 |
+| GET p99, ms | 181; 226; 53 | 211; 157; 46 |
+| Refused | 0; 8,329; 0 | 3,409; 1,854; 0 |
+| Server CPU for each request, µs | 170; 169; 169 | 170; 172; 168 |
+| Time that the guest's CPUs waited for the host, s | 10.6; 23.5; 0.4 | 26.2; 1.1; 0.2 |
+
+At 85,000/s on a guest that waited for 9 to 97 s, the p99 was 1,155, 1,368 and 258 ms before, and 700, 832 and 213 ms with slabs.
+The gain in marking is clear. That in p99 is smaller than the differences between runs.
+
+So the cache was only half of the cause. In a profile with slabs, on a shared machine, the largest part of marking is scanning and shrinking
+goroutine stacks, whose number follows the connections. `GODEBUG=gcshrinkstackoff=1` was not tried.
+
+The other processes were left alone. In the runs at 85,000/s the generator did not collect after its preload. In their last cycles, a metadata node marked
+for 4 to 29 ms and a data node for 1 to 9 ms, mostly in background workers.
