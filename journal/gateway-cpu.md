@@ -108,9 +108,12 @@ Alternating open loops with `GODEBUG=gctrace=1`, a new cluster for each. The hos
 | Time that the guest's CPUs waited for the host, s | 10.6; 23.5; 0.4 | 26.2; 1.1; 0.2 |
 
 At 85,000/s on a guest that waited for 9 to 97 s, the p99 was 1,155, 1,368 and 258 ms before, and 700, 832 and 213 ms with slabs.
+Three more pairs at 80,000/s ran slabs first, and waited for 0.3 to 11 s. Marking took 28 to 52 ms before, and 11 to 29 ms with slabs.
+The p99 was 77, 42 and 60 ms before, and 32, 58 and 57 ms with slabs. None was refused.
+
 The gain in marking is clear. That in p99 is smaller than the differences between runs.
 
-So the cache was only half of the cause. In a profile with slabs, on a shared machine, the largest part of marking is scanning and shrinking
+So the cache was only half of the cause. In a profile with slabs, on a shared machine, about half of marking is scanning and shrinking
 goroutine stacks, whose number follows the connections. `GODEBUG=gcshrinkstackoff=1` was not tried.
 
 The other processes were left alone. In the runs at 85,000/s the generator did not collect after its preload. In their last cycles, a metadata node marked
