@@ -7,7 +7,6 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,25 +18,15 @@ import (
 // startBalancedLoad starts a cluster, and load through a balancer that obeys /readyz and never retries.
 func startBalancedLoad(t *testing.T) (*harness.Cluster, *harness.Load) {
 	cluster := harness.StartCluster(t, harness.Options{
-		DataNodeCount: 4, Arguments: map[string][]string{"gateway": {"--drain-delay=1s"}},
+		DataNodeCount: 4, Arguments: map[string][]string{"gateway": {"--drain-delay=" + drainDelay.String()}},
 	})
 	gateways := cluster.GetLayout().ListNodes(harness.RoleGateway)
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}
 	t.Cleanup(transport.CloseIdleConnections)
-	var requestCount atomic.Int64
-	balancer := httptest.NewServer(&httputil.ReverseProxy{Transport: transport,
-		Rewrite: func(request *httputil.ProxyRequest) {
-			first := int(requestCount.Add(1))
-			for offset := range gateways {
-				gateway := gateways[(first+offset)%len(gateways)]
-				response, err := (&http.Client{Transport: transport}).Head("http://" +
-					gateway.MonitorAddress + "/readyz")
-				if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
-					request.Out.URL.Scheme, request.Out.URL.Host = "http", gateway.Address
-					return
-				}
-			}
-		}})
+	balancer := httptest.NewServer(&httputil.ReverseProxy{
+		Transport: &balancingTransport{transport: transport, gateways: gateways},
+		Rewrite:   func(*httputil.ProxyRequest) {},
+	})
 	t.Cleanup(balancer.Close)
 	return cluster, cluster.StartLoad(harness.LoadOptions{Rate: 200, Endpoints: []string{balancer.URL}})
 }

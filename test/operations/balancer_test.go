@@ -1,0 +1,70 @@
+package operations
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"photostore/internal/ops/devcluster"
+)
+
+// drainDelay is the gateways' --drain-delay.
+const drainDelay = time.Second
+
+// balancingTransport sends each request to a gateway whose /readyz has just succeeded. It never
+// sends a request twice.
+type balancingTransport struct {
+	transport    *http.Transport
+	gateways     []devcluster.Node
+	requestCount atomic.Int64
+}
+
+// RoundTrip reports every error but one. A gateway accepts connections for drainDelay after a
+// successful /readyz. If this process is so slow that it connects later and is refused, it checks again.
+func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	var body []byte
+	if request.Body != nil {
+		var err error
+		body, err = io.ReadAll(request.Body)
+		if err = errors.Join(err, request.Body.Close()); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		address, checkedAt, err := b.findReadyGateway()
+		if err != nil {
+			return nil, err
+		}
+		var isSent atomic.Bool
+		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
+			WroteHeaders: func() { isSent.Store(true) },
+		}))
+		attempt.URL.Scheme, attempt.URL.Host = "http", address
+		if request.Body != nil {
+			attempt.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		response, err := b.transport.RoundTrip(attempt)
+		hasCheckExpired := time.Since(checkedAt) > drainDelay
+		if !errors.Is(err, syscall.ECONNREFUSED) || isSent.Load() || !hasCheckExpired {
+			return response, err
+		}
+	}
+}
+
+// findReadyGateway returns an S3 address, and the time at which its readiness check began.
+func (b *balancingTransport) findReadyGateway() (address string, checkedAt time.Time, err error) {
+	first := int(b.requestCount.Add(1))
+	for offset := range b.gateways {
+		gateway, checkedAt := b.gateways[(first+offset)%len(b.gateways)], time.Now()
+		response, err := (&http.Client{Transport: b.transport}).Head("http://" + gateway.MonitorAddress + "/readyz")
+		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+			return gateway.Address, checkedAt, nil
+		}
+	}
+	return "", time.Time{}, errors.New("no gateway is ready")
+}
