@@ -29,7 +29,7 @@ with large objects and verified every answer:
 | d329155 | An audit when collection is turned on; `member add` waits | Fault seeds 301 and 302, the upgrade, the simulation |
 | f965556 | Slabs in the gateway's cache | Fault seeds 401 and 501, the upgrade, the virtual machines |
 
-Eight seeds of 20 episodes never drew `crash-without-repair`, so seed 501 ran 4 episodes of only that fault.
+The first six seeds of 20 episodes did not draw `crash-without-repair`, so seed 501 ran 4 episodes of only that fault.
 
 A simulation seed costs 0.21 s of CPU. Beside other load, one process with `GOMAXPROCS=20` ran 27 seeds a second, and 20 processes
 with `GOMAXPROCS=1` about 50. Each of those ran 125 seeds, too few to require the rare paths; their sums reach every path.
