@@ -57,9 +57,10 @@ func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, e
 }
 
 // findReadyGateway returns an S3 address, and the time at which its readiness check began.
+// It makes two passes: between two checks, one gateway may become ready and the next begin to drain.
 func (b *balancingTransport) findReadyGateway() (address string, checkedAt time.Time, err error) {
 	first := int(b.requestCount.Add(1))
-	for offset := range b.gateways {
+	for offset := range 2 * len(b.gateways) {
 		gateway, checkedAt := b.gateways[(first+offset)%len(b.gateways)], time.Now()
 		response, err := (&http.Client{Transport: b.transport}).Head("http://" + gateway.MonitorAddress + "/readyz")
 		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
