@@ -3,7 +3,7 @@
 ## Problem
 
 The store had only run on one machine. The goals were 68,000 requests a second for five minutes on 300 data nodes, then 136,000, and the
-same limits through joins and faults. [Performance](../docs/performance.md#fleet) has the hardware and the final figures. Every figure here is one run.
+same limits through joins and faults. [The figures of 0.1.0](performance-0.1.0.md#fleet) have the hardware and the final figures. Every figure here is one run.
 
 ## 330 and 1,000 processes on one machine
 
