@@ -68,7 +68,6 @@ type Client struct {
 	mapOutdated chan struct{}
 
 	lookups        batcher[indexquery.ResolveQuery, *wire.ReadResponse]
-	unconfirmed    batcher[indexquery.ResolveQuery, *wire.ReadResponse]
 	mapRefreshes   batcher[struct{}, *cachedMap]
 	commitPipeline pipeline
 }
@@ -85,7 +84,7 @@ func New(config Config) *Client {
 	}
 	c.Core = NewCore(CoreConfig{
 		Environment: networkEnvironment{c}, Session: model.DrawID(),
-		HasQuorumReads: false, Metrics: config.Metrics,
+		HasQuorumReads: config.FollowMap, Metrics: config.Metrics,
 	})
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
@@ -102,9 +101,6 @@ func New(config Config) *Client {
 	c.mapRefreshes.pipeline = newPipeline(0, 1)
 	c.mapRefreshes.maxItemCount, c.mapRefreshes.send = maxLookupsPerBatch, c.fetchMap
 
-	c.unconfirmed.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
-	c.unconfirmed.maxItemCount, c.unconfirmed.send = maxLookupsPerBatch, c.sendUnconfirmedLookups
-	c.workers.Go(func() { c.unconfirmed.run(ctx) })
 	c.workers.Go(func() { c.lookups.run(ctx) })
 	c.workers.Go(func() { c.mapRefreshes.run(ctx) })
 	c.workers.Go(func() { c.runCommits(ctx) })

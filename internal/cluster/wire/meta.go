@@ -26,8 +26,6 @@ type ReadRequest struct {
 	// Witness is the newest one that the client has seen (invariant I8).
 	Witness model.Witness      `cbor:"1,keyasint,omitzero"`
 	Queries []indexquery.Query `cbor:"2,keyasint,omitempty"`
-	// IsUnconfirmed asks for the applied state, without a ReadIndex round.
-	IsUnconfirmed bool `cbor:"9,keyasint,omitempty"`
 }
 
 // ReadResponse has one result for each query.

@@ -128,12 +128,7 @@ func (h *Handler) getObject(r *request) error {
 	var reader *objects.Reader
 	if r.Method == http.MethodGet && selected.length > 0 {
 		// The first blob is verified before the status line (invariant I7).
-		if selected.length == r.object.Size {
-			reader = r.speculation.takeReader(r.object.Version)
-		}
-		if reader == nil {
-			reader, err = h.objects.OpenReader(r.Context(), r.object, selected.offset, selected.length)
-		}
+		reader, err = h.objects.OpenReader(r.Context(), r.object, selected.offset, selected.length)
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,6 @@ type Index interface {
 	) (metaclient.Resolution, error)
 	GetCachedAccessKey(accessKeyID string) *model.AccessKey
 	ResolveFromCache(accessKeyID, bucket string) *metaclient.CachedResolution
-	LookUpUnconfirmed(ctx context.Context, bucket, key string) *model.Object
 	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
 	CommitFor(
 		ctx context.Context, requester metaclient.Requester, command indexcmd.Command,
@@ -145,10 +144,6 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	r.signature, err = sigv4.ParseRequest(r.Request)
 	if err != nil {
 		return err
-	}
-	if r.Method == http.MethodGet && r.operation.name == "GetObject" && r.getHeader("Range") == "" {
-		r.speculation = h.startSpeculativeRead(r)
-		defer r.speculation.close()
 	}
 	if cached := h.resolveOptimistically(r); cached != nil {
 		return h.serveOptimisticPut(r, cached)

@@ -55,8 +55,6 @@ type request struct {
 	// confirmConfig is nil unless accessKey and bucket may be out of date; see serveOptimisticPut.
 	confirmConfig func() error
 
-	speculation *speculativeRead
-
 	// documentSize is the request's share of Handler.documentMemory.
 	documentSize int64
 	// loggedDeletions has one entry for each key of DeleteObjects.

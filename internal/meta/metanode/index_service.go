@@ -29,10 +29,6 @@ func (n *node) registerIndexHandlers(server *rpc.Server) {
 }
 
 func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
-	if request.IsUnconfirmed {
-		results, state, err := n.index.Read(request.Queries)
-		return &wire.ReadResponse{State: state, Results: results}, err
-	}
 	n.group.ObserveWitness(request.Witness)
 	if err := n.group.ReadBarrier(ctx); err != nil {
 		return nil, err
