@@ -110,3 +110,14 @@ decides the p99. No server can repair that, but a load balancer does, so `bench 
 
 **Cold gateways.** 48 gateways that had never called a data node got 136,000/s at once. They took 20 s to recover, with a p99 above 5 s and
 20,286 failures. Gateways now connect to all data nodes in advance, 5 ms apart.
+
+## The final runs
+
+The data nodes' machines had 4 cores here, and there were 48 gateways. [Performance](../docs/performance.md#fleet) has the figures.
+
+- Cold gateways no longer failed a request at 136,000/s.
+- In the five-minute run one generator saw a GET p99 of 737 ms, and the other 15, which used the same gateways, 27 to 43 ms. Its machine had 370 s of steal, and theirs 30 to 210 s.
+  Four generators began 10 s early by mistake, so the results could not be merged, and the whole rate lasted 290 s. The run was not repeated.
+- The first fault run lacked the leader's partition and kill. In all three, the join had not settled when the next fault came.
+- Of the 13 seconds over a limit, 7 were PUTs during an election, 3 were GETs when the repair of 10 nodes began, and 3 came during the first retirement.
+- For a few seconds after an election the status counts only the nodes that have reported to the new leader, so it shows too few bytes, and `degraded`.
