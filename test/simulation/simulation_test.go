@@ -78,6 +78,16 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"the leader's address is unknown":           3018024,
+		"only the removed member knows its removal": 3023396,
+	} {
+		_, err := simulation.Run(seed, getTrace(t))
+		assert.NoError(t, err, name)
+	}
+}
+
 func TestSeedGivesSameTrace(t *testing.T) {
 	var seedsByTraceHash sync.Map
 	runSeeds(*replayCount, func(seed uint64) {

@@ -65,7 +65,14 @@ func (c *Core) sendProbes() {
 func (c *Core) requestReport(id uint64) {
 	if peer := c.getPeer(id); c.now-peer.probedAt >= silenceTicks {
 		peer.probedAt = c.now
-		c.output.Probes = append(c.output.Probes, model.Member{ID: id, Address: c.getAddress(id)})
+		c.probeByID(id)
+	}
+}
+
+// probeByID does nothing if the address is unknown, as that of a leader that has removed itself can be.
+func (c *Core) probeByID(id uint64) {
+	if address := c.getAddress(id); address != "" {
+		c.output.Probes = append(c.output.Probes, model.Member{ID: id, Address: address})
 	}
 }
 
@@ -137,6 +144,7 @@ func (c *Core) learnFromReport(report wire.MemberReport) {
 		c.renewID()
 	}
 	c.noteCommittedEntry(report.KnownCommittedEntry)
+	c.commitReportedMembership(report)
 	if findMemberByID(c.record.Members, report.ID) < 0 {
 		return
 	}

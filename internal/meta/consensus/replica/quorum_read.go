@@ -36,7 +36,7 @@ func (c *Core) tickCatchUp() {
 		c.catchUp.hasLeaderReport = true
 	case c.leader != c.state.ID && c.now >= c.catchUp.nextProbeAt:
 		c.catchUp.nextProbeAt = c.now + silenceTicks
-		c.output.Probes = append(c.output.Probes, model.Member{ID: c.leader, Address: c.getAddress(c.leader)})
+		c.probeByID(c.leader)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -212,6 +213,22 @@ func (c *Core) noteCommittedEntry(committed model.EntryID) {
 		// Entering the newer term deposes any leader that does not know of the entry.
 		c.enterTerm(committed.Term)
 		c.collectReady()
+	}
+}
+
+// commitReportedMembership commits a membership change in this log that a peer has already applied.
+//
+// The commit index is not synced, so a power loss can return this member to the voters before the
+// change. It may then need the vote of a removed member that remembers its removal, and no leader would
+// ever repeat the commit. Raft accepts a commit index only from a leader or at its start, so it restarts.
+func (c *Core) commitReportedMembership(report wire.MemberReport) {
+	if c.node == nil || c.leader != raft.None || c.state.Fence.IsSet() || report.MembershipIndex <= c.state.Commit {
+		return
+	}
+	term, isKnown := report.History.FindTerm(report.MembershipIndex)
+	if isKnown && c.history.Contains(model.EntryID{Term: term, Index: report.MembershipIndex}) {
+		c.stopNode()
+		c.state.Commit = report.MembershipIndex
 	}
 }
 
