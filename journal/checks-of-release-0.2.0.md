@@ -43,3 +43,15 @@ after a restart, and one while the data disks were limited to 100 IOPS.
 
 Beside the recorder, `bench` sent objects of 64 KiB to 12 MiB: 14,301 requests succeeded, 2,284 failed, and none was wrong. This run does
 not check that each failure fell in an outage. All 2,035 keys read back, `fsck --deep` found no fault in 82,377 copies, and the members' indexes were equal.
+
+## Two faults in 102,400 seeds
+
+d329155 passed 63,250 seeds from 2000000. On f965556, two of 102,400 seeds from 3000000 failed. Neither lost data or gave a wrong answer.
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 3018024 | A member probed its leader at an empty address, and the simulated network panicked | No probe without an address |
+| 3023396 | No leader, for ever. A fourth member was removed, and then all lost power and another its disk. The two intact voters had lost the unsynced commit index, so they counted four voters again. Only the removed member knew of the commit, and it no longer voted | A member without a leader commits a membership change in its log that a peer has applied |
+
+The first attempt at the second fix did nothing, because it listened only to members, and the removed one had a new ID. With both fixes, the same 102,400 seeds
+pass, as do `test/metagroup` and `test/disasters`. The virtual machines' power losses were not repeated.

@@ -25,6 +25,9 @@ new argument for safety, but it sends each lookup twice, and its PUT still confi
 | ReadIndex beside the fetch | 4.40 | 8.09 | 660 / 746 ms |
 | Quorum reads | 3.53 | 4.92 | 157 / 461 ms, and 70 ms for GET without a fault |
 
+On an idle machine, three alternating runs gave a GET of 4.20 to 4.22 and a PUT of 7.58 to 7.63 with ReadIndex, and 3.30 and 4.45 each time with quorum reads.
+Those took 104 s of CPU against 80, the proxies included: asking every member costs more messages at a low rate.
+
 ## Steps
 
 Medians in round trips, one run each on a busy machine unless stated.
