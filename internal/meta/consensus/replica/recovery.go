@@ -229,6 +229,8 @@ func (c *Core) commitReportedMembership(report wire.MemberReport) {
 	if isKnown && c.history.Contains(model.EntryID{Term: term, Index: report.MembershipIndex}) {
 		c.stopNode()
 		c.state.Commit = report.MembershipIndex
+		// The committed history has grown, so it may now conflict with a peer's.
+		clear(c.fork.comparedTerms)
 	}
 }
 
