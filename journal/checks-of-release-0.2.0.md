@@ -55,3 +55,6 @@ d329155 passed 63,250 seeds from 2000000. On f965556, two of 102,400 seeds from 
 
 The first attempt at the second fix did nothing, because it listened only to members, and the removed one had a new ID. With both fixes, the same 102,400 seeds
 pass, as do `test/metagroup` and `test/disasters`. The virtual machines' power losses were not repeated.
+
+A review then noted that the raised commit index outdates the member's comparisons of histories, which matters if the log has already forked. They are now
+repeated. That schedule was found by reading and not reproduced. The 102,400 seeds pass with this change too.
