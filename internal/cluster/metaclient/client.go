@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -70,6 +71,7 @@ type Client struct {
 	lookups        batcher[indexquery.ResolveQuery, *wire.ReadResponse]
 	mapRefreshes   batcher[struct{}, *cachedMap]
 	commitPipeline pipeline
+	readRunner     hedge.Runner[readOutcome]
 }
 
 // New returns a client that connects on first use. The caller closes it.

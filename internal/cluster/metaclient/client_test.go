@@ -203,8 +203,9 @@ func TestRegressedGroupOfOldReleaseStaysDistrusted(t *testing.T) {
 	client := startFakeGroup(t, group)
 	readState := func(index model.LogIndex, format model.Format) error {
 		state := group.updateState(func(s *indexquery.State) { s.Index, s.Format = index, format })
-		_, err := client.readMember(t.Context(), state.Leader, nil)
-		return err
+		outcomes := make(chan readOutcome, 1)
+		client.startMemberRead(t.Context(), state.Leader, nil, func(outcome readOutcome) { outcomes <- outcome })
+		return (<-outcomes).err
 	}
 	require.NoError(t, readState(10, 0))
 	require.Error(t, readState(9, 0))

@@ -1,10 +1,13 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"photostore/internal/base/buffer"
+	"photostore/internal/base/hedge"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -57,76 +60,78 @@ type readOutcome struct {
 	err      error
 }
 
+// hedgedRead is the hedge.Plan of a read through ReadIndex.
+type hedgedRead struct {
+	ctx           context.Context
+	client        *Client
+	queries       []indexquery.Query
+	minHedgeDelay time.Duration
+
+	// failed has the members that are not asked again before the next delay has passed.
+	inFlight, failed []string
+	backoff          wait.Backoff
+	lastErr          error
+}
+
 // read asks the fastest member, and further members while no answer has come, until ctx ends.
 func (c *Client) read(
 	ctx context.Context, queries []indexquery.Query, minHedgeDelay time.Duration,
 ) (*wire.ReadResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var (
-		outcomes         = make(chan readOutcome)
-		inFlight, failed []string
-		backoff          wait.Backoff
-		lastError        error
-	)
-	timer := time.NewTimer(maxHedgeDelay)
-	defer timer.Stop()
-	for {
-		if address, latency := c.router.chooseReader(slices.Concat(inFlight, failed)); address != "" {
-			inFlight = append(inFlight, address)
-			timer.Reset(max(min(hedgeFactor*latency, maxHedgeDelay), minHedgeDelay, c.minHedgeInterval))
-			go func() {
-				response, err := c.readMember(ctx, address, queries)
-				select {
-				case outcomes <- readOutcome{address, response, err}:
-				case <-ctx.Done():
-				}
-			}()
-		} else {
-			timer.Reset(backoff.Advance(minRetryDelay, maxRetryDelay))
-		}
-		select {
-		case outcome := <-outcomes:
-			if outcome.err == nil {
-				return outcome.response, nil
-			}
-			lastError = outcome.err
-			inFlight = slices.DeleteFunc(inFlight, func(address string) bool { return address == outcome.address })
-			failed = append(failed, outcome.address)
-		case <-timer.C:
-			failed = nil
-		case <-ctx.Done():
-			if lastError == nil {
-				lastError = context.Cause(ctx)
-			}
-			return nil, model.Errorf(model.CodeUnavailable,
-				"no metadata node confirmed the read with a majority in time: %w", lastError)
-		}
+	plan := &hedgedRead{ctx: ctx, client: c, queries: queries, minHedgeDelay: max(minHedgeDelay, c.minHedgeInterval)}
+	winner, err := c.readRunner.Run(ctx, plan)
+	if err != nil {
+		return nil, model.Errorf(model.CodeUnavailable,
+			"no metadata node confirmed the read with a majority in time: %w", cmp.Or(plan.lastErr, context.Cause(ctx)))
 	}
+	return winner.response, nil
 }
 
-// readMember sends queries to one member and records how long it took.
-func (c *Client) readMember(
-	ctx context.Context, address string, queries []indexquery.Query,
-) (*wire.ReadResponse, error) {
-	known := c.GetState()
-	request := wire.ReadRequest{Witness: known.Witness, Queries: queries}
-	start := time.Now()
-	response, err := wire.MethodRead.Call(ctx, c.transport, address, &request)
-	latency := time.Since(start)
-	if err == nil {
-		err = c.CheckLinearizableState(&known, &response.State)
+func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[readOutcome], isLate bool) (time.Duration, error) {
+	if isLate {
+		h.failed = nil
 	}
-	switch {
-	case err == nil:
-		c.router.recordLatency(address, latency)
-		c.ObserveState(response.State)
-		return response, nil
-	case ctx.Err() == nil:
-		c.router.recordLatency(address, failurePenalty)
-	case latency >= minLookupHedgeDelay:
-		// Another member answered first. This one would have taken longer still.
-		c.router.recordLatency(address, hedgeFactor*latency)
+	address, latency := h.client.router.chooseReader(slices.Concat(h.inFlight, h.failed))
+	if address == "" {
+		return h.backoff.Advance(minRetryDelay, maxRetryDelay), nil
 	}
-	return nil, err
+	h.inFlight = append(h.inFlight, address)
+	h.client.startMemberRead(h.ctx, address, h.queries, reporter.Report)
+	return max(min(hedgeFactor*latency, maxHedgeDelay), h.minHedgeDelay), nil
+}
+
+func (h *hedgedRead) AcceptOutcome(outcome readOutcome) bool {
+	// The end of ctx fails the calls in flight, which would hide the last refusal.
+	if outcome.err != nil && h.ctx.Err() == nil {
+		h.lastErr = outcome.err
+		h.inFlight = slices.DeleteFunc(h.inFlight, func(address string) bool { return address == outcome.address })
+		h.failed = append(h.failed, outcome.address)
+	}
+	return outcome.err == nil
+}
+
+// startMemberRead sends queries to one member and records how long it took. complete must not block.
+func (c *Client) startMemberRead(
+	ctx context.Context, address string, queries []indexquery.Query, complete func(readOutcome),
+) {
+	known, startTime := c.state.Load(), time.Now()
+	wire.MethodRead.Start(ctx, c.transport, address, &wire.ReadRequest{Witness: known.Witness, Queries: queries}, nil,
+		func(response *wire.ReadResponse, _ *buffer.Buffer, err error) {
+			latency := time.Since(startTime)
+			if err == nil {
+				err = c.CheckLinearizableState(known, &response.State)
+			}
+			switch {
+			case err == nil:
+				c.router.recordLatency(address, latency)
+				c.ObserveState(response.State)
+			case ctx.Err() == nil:
+				c.router.recordLatency(address, failurePenalty)
+			case latency >= minLookupHedgeDelay:
+				// Another member answered first. This one would have taken longer still.
+				c.router.recordLatency(address, hedgeFactor*latency)
+			}
+			complete(readOutcome{address, response, err})
+		})
 }

@@ -73,8 +73,7 @@ func (c *Client) probeMembers(ctx context.Context) {
 	wait.Repeat(ctx, probeInterval, func() {
 		addresses := c.router.getAddresses()
 		probeCtx, cancel := context.WithTimeout(ctx, probeInterval)
-		_, _ = c.readMember(probeCtx, addresses[turn%len(addresses)], nil) // It records the outcome.
-		cancel()
+		c.startMemberRead(probeCtx, addresses[turn%len(addresses)], nil, func(readOutcome) { cancel() })
 		turn++
 	})
 }

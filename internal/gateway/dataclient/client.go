@@ -4,11 +4,13 @@ package dataclient
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/hedge"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -50,6 +52,9 @@ type Client struct {
 	// origin is the zero of getTime.
 	origin time.Time
 	*NodeSelector
+
+	readRunner  hedge.Runner[*readCall]
+	writeRunner hedge.Runner[*StoredBlob]
 }
 
 // New returns a client. It starts no goroutine, and the caller keeps ownership of the transport.
@@ -82,6 +87,14 @@ func (c *Client) refreshMapAfterDelay(ctx context.Context) (*ring.Map, error) {
 func describeCancellation(ctx context.Context) error {
 	return model.Errorf(model.CodeUnavailable,
 		"the request ended while it waited for a data node: %w", context.Cause(ctx))
+}
+
+// describeRunError gives a class to an error of hedge.Runner.Run.
+func describeRunError(ctx context.Context, err error) error {
+	if errors.Is(err, hedge.ErrContextEnded) {
+		return describeCancellation(ctx)
+	}
+	return err
 }
 
 func chooseLane(payloadSize int) rpc.Lane {

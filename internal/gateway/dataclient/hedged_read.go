@@ -3,10 +3,10 @@ package dataclient
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -17,9 +17,6 @@ const (
 	readHedgeFactor   = 4
 	minReadHedgeDelay = 10 * time.Millisecond
 	maxReadHedgeDelay = 100 * time.Millisecond
-
-	// maxCallsPerHolder is one call outside TLS, and one inside after a bad tag.
-	maxCallsPerHolder = 2
 )
 
 // readCall is one call of a read. Its connection's goroutine sets data and err.
@@ -27,121 +24,106 @@ type readCall struct {
 	nodeCall
 	// isUnverified means that the holder need not have checked the bytes, nor TLS have protected them.
 	isUnverified bool
+	request      wire.GetBlobRequest
 	data         *buffer.Buffer
 	err          error
 }
 
-// readCalls is the state of one pass over a blob's holders. It is reused if the pass has received
-// the outcome of every call, as nearly all do. Otherwise it is left to the garbage collector, together
-// with the payloads of the late calls.
-type readCalls struct {
-	// started never grows past its capacity, which is also that of finished.
-	started      []readCall
-	finished     chan *readCall
+// hedgedRead is the hedge.Plan of one pass over a blob's holders. The payloads of the calls that
+// lose are left to the garbage collector.
+type hedgedRead struct {
+	client   *Client
+	read     *rangeRead
+	deadline time.Duration
+
+	// unasked has the best holder first.
+	unasked        []*ring.Node
+	unaskedStorage [ring.MaxReplicaCount]*ring.Node
+	// badTagHolder, unless it is nil, is asked again inside TLS before any other holder.
+	badTagHolder *ring.Node
+	newest       *readCall
 	pendingCount int
-	hedgeTimer   *time.Timer
-}
-
-var readCallsPool sync.Pool
-
-func acquireReadCalls(holderCount int, hedgeDelay time.Duration) *readCalls {
-	capacity := maxCallsPerHolder * holderCount
-	calls, isReused := readCallsPool.Get().(*readCalls)
-	if isReused && cap(calls.started) >= capacity {
-		calls.hedgeTimer.Reset(hedgeDelay)
-		return calls
-	}
-	return &readCalls{
-		started: make([]readCall, 0, capacity), finished: make(chan *readCall, capacity),
-		hedgeTimer: time.NewTimer(hedgeDelay),
-	}
-}
-
-func (r *readCalls) release() {
-	r.hedgeTimer.Stop()
-	if r.pendingCount == 0 {
-		clear(r.started)
-		r.started = r.started[:0]
-		readCallsPool.Put(r)
-	}
+	lastErr      error
 }
 
 // readFromHolders asks the best holder, and the next one whenever a call fails or is late.
 func (c *Client) readFromHolders(
 	ctx context.Context, placementMap *ring.Map, read *rangeRead, deadline time.Duration,
 ) (*buffer.Buffer, error) {
-	var storage [2 * ring.MaxReplicaCount]*ring.Node
-	unasked := c.appendReplicas(storage[:0], placementMap, read.blob.ID, c.getTime())
-	if len(unasked) == 0 {
+	plan := &hedgedRead{client: c, read: read, deadline: deadline}
+	plan.unasked = c.appendReplicas(plan.unaskedStorage[:0], placementMap, read.blob.ID, c.getTime())
+	if len(plan.unasked) == 0 {
 		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.Epoch())
 	}
-	length := read.span.Length
-	hedgeDelay := min(max(readHedgeFactor*c.reads.getMeanLatency(length), minReadHedgeDelay), maxReadHedgeDelay)
-	calls := acquireReadCalls(len(unasked), hedgeDelay)
-	defer calls.release()
-
-	var lastErr error
-	for shouldAskNext := true; ; calls.hedgeTimer.Reset(hedgeDelay) {
-		if shouldAskNext && len(unasked) > 0 {
-			c.startRead(calls, unasked[0], read, read.canBypassTLS())
-			unasked = unasked[1:]
-		}
-		if calls.pendingCount == 0 {
-			return nil, lastErr
-		}
-		select {
-		case call := <-calls.finished:
-			calls.pendingCount--
-			err := call.err
-			if err == nil {
-				err = read.extractContent(call.data)
-			}
-			if err == nil {
-				c.reads.recordSuccess(length, c.getTime()-call.startedAt)
-				return call.data, nil
-			}
-			call.data.Release()
-			// The link, an erasure or the disk may have changed the bytes. Only the holder can tell which.
-			needsVerifiedRead := call.err == nil && call.isUnverified
-			if needsVerifiedRead {
-				c.reads.failures.Inc()
-				c.startRead(calls, call.node, read, false)
-			}
-			shouldAskNext, lastErr = !needsVerifiedRead, fmt.Errorf("%s: %w", call.node.Name, err)
-		case <-calls.hedgeTimer.C:
-			now, newest := c.getTime(), &calls.started[len(calls.started)-1].nodeCall
-			if now >= deadline {
-				return nil, fmt.Errorf("no holder answered within %s", readTimeout)
-			}
-			isNodeUnresponsive := newest.getSilence(now) >= silenceThreshold
-			shouldAskNext = c.reads.markLate(newest) && len(unasked) > 0 &&
-				c.reads.allowHedge(length, isNodeUnresponsive)
-		case <-ctx.Done():
-			return nil, describeCancellation(ctx)
-		}
+	winner, err := c.readRunner.Run(ctx, plan)
+	if err != nil {
+		return nil, describeRunError(ctx, err)
 	}
+	return winner.data, nil
 }
 
-// startRead adds a call to calls, which later appears in calls.finished.
-func (c *Client) startRead(calls *readCalls, node *ring.Node, read *rangeRead, isUnverified bool) {
-	calls.started = calls.started[:len(calls.started)+1]
-	calls.pendingCount++
-	call := &calls.started[len(calls.started)-1]
-	call.isUnverified = isUnverified
+func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[*readCall], isLate bool) (time.Duration, error) {
+	tracker, length := h.client.reads, h.read.span.Length
+	shouldAskNext := len(h.unasked) > 0
+	if isLate {
+		now := h.client.getTime()
+		if now >= h.deadline {
+			return 0, fmt.Errorf("no holder answered within %s", readTimeout)
+		}
+		isNodeUnresponsive := h.newest.getSilence(now) >= silenceThreshold
+		shouldAskNext = tracker.markLate(&h.newest.nodeCall) && shouldAskNext &&
+			tracker.allowHedge(length, isNodeUnresponsive)
+	}
+	switch {
+	case h.badTagHolder != nil:
+		h.startCall(reporter, h.badTagHolder, false)
+		h.badTagHolder = nil
+	case shouldAskNext:
+		h.startCall(reporter, h.unasked[0], h.read.canBypassTLS())
+		h.unasked = h.unasked[1:]
+	case h.pendingCount == 0:
+		return 0, h.lastErr
+	}
+	return min(max(readHedgeFactor*tracker.getMeanLatency(length), minReadHedgeDelay), maxReadHedgeDelay), nil
+}
+
+func (h *hedgedRead) AcceptOutcome(call *readCall) bool {
+	h.pendingCount--
+	err := call.err
+	if err == nil {
+		err = h.read.extractContent(call.data)
+	}
+	if err == nil {
+		h.client.reads.recordSuccess(h.read.span.Length, h.client.getTime()-call.startedAt)
+		return true
+	}
+	call.data.Release()
+	// The link, an erasure or the disk may have changed the bytes. Only the holder can tell which.
+	if call.err == nil && call.isUnverified {
+		h.client.reads.failures.Inc()
+		h.badTagHolder = call.node
+	}
+	h.lastErr = fmt.Errorf("%s: %w", call.node.Name, err)
+	return false
+}
+
+func (h *hedgedRead) startCall(reporter hedge.Reporter[*readCall], node *ring.Node, isUnverified bool) {
+	c, read := h.client, h.read
+	call := &readCall{isUnverified: isUnverified, request: wire.GetBlobRequest{
+		DiskID: node.Disk, ID: read.blob.ID, CRC: read.blob.CRC,
+		Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
+	}}
+	h.newest, h.pendingCount = call, h.pendingCount+1
 	c.reads.beginCall(&call.nodeCall, node, c.getTime())
 
 	method := wire.MethodGetBlob.WithLane(chooseLane(read.span.Length))
 	if isUnverified {
 		method = wire.MethodGetSealedBlob
 	}
-	request := wire.GetBlobRequest{
-		DiskID: node.Disk, ID: read.blob.ID, CRC: read.blob.CRC,
-		Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
-	}
-	method.Start(context.Background(), c.transport, node.Address, &request, nil,
+	method.Start(context.Background(), c.transport, node.Address, &call.request, nil,
 		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
 			c.reads.endCall(&call.nodeCall, c.getTime(), err)
 			call.data, call.err = data, err
-			calls.finished <- call
+			reporter.Report(call)
 		})
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/base/wait"
+	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -20,15 +20,15 @@ type Label struct {
 	Descriptor []byte
 }
 
-// blobWrite runs a WritePlan on the network.
+// blobWrite is the hedge.Plan that runs a WritePlan on the network. An outcome is the winner, or nil
+// if the plan must advance or rerouted has a call.
 type blobWrite struct {
+	ctx     context.Context
 	client  *Client
 	request wire.PutBlobRequest
 	data    *buffer.Buffer
 	// payloadTag is set if data bypasses TLS.
 	payloadTag *rpc.PayloadTag
-	// wakeups holds a token when the plan must advance, or rerouted has a call.
-	wakeups chan struct{}
 	// sentCalls is used only by the caller of WriteBlob.
 	sentCalls []rpc.Call
 
@@ -49,10 +49,10 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	}
 	blob := model.BlobRef{Size: uint32(data.Len()), CRC: model.ComputeCRC(data.Bytes)}
 	write := &blobWrite{
+		ctx:     ctx,
 		client:  c,
 		request: wire.PutBlobRequest{CRC: blob.CRC, Bucket: label.Bucket, Key: label.Key, Descriptor: label.Descriptor},
 		data:    data,
-		wakeups: make(chan struct{}, 1),
 		plan:    c.PlanWrite(c.getTime(), blob),
 	}
 	// A small payload shares its TLS record and its system call with others, which saves more.
@@ -60,37 +60,32 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		write.payloadTag = rpc.GeneratePayloadTag(data.Bytes)
 	}
 	defer write.finish()
-	return write.run(ctx)
+	winner, err := c.writeRunner.Run(ctx, write)
+	if err != nil {
+		return StoredBlob{}, describeRunError(ctx, err)
+	}
+	return *winner, nil
 }
 
-func (w *blobWrite) run(ctx context.Context) (StoredBlob, error) {
-	timer := time.NewTimer(writeTimeout)
-	defer timer.Stop()
+func (w *blobWrite) StartAttempts(reporter hedge.Reporter[*StoredBlob], _ bool) (time.Duration, error) {
 	for {
 		step, unsent, delay := w.advancePlan()
 		for _, pending := range unsent {
-			w.sendCall(pending)
+			w.sendCall(reporter, pending)
 		}
-		switch {
-		case step.Winner != nil:
-			return *step.Winner, nil
-		case step.Err != nil:
-			return StoredBlob{}, step.Err
-		case step.NeedsMap:
-			if _, err := w.client.refreshMapAfterDelay(ctx); err != nil {
-				return StoredBlob{}, err
-			}
-			continue
+		if step.Winner != nil {
+			reporter.Report(step.Winner) // Its last call may not have reported it yet.
 		}
-		timer.Reset(delay)
-		select {
-		case <-w.wakeups:
-		case <-timer.C:
-		case <-ctx.Done():
-			return StoredBlob{}, describeCancellation(ctx)
+		if !step.NeedsMap {
+			return delay, step.Err
+		}
+		if _, err := w.client.refreshMapAfterDelay(w.ctx); err != nil {
+			return 0, err
 		}
 	}
 }
+
+func (*blobWrite) AcceptOutcome(winner *StoredBlob) bool { return winner != nil }
 
 // advancePlan returns the plan's next step, the calls to send, and the longest wait after them.
 func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay time.Duration) {
@@ -106,32 +101,37 @@ func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay tim
 	return step, unsent, delay
 }
 
-func (w *blobWrite) sendCall(pending WriteCall) {
+func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending WriteCall) {
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
 	method := wire.MethodPutBlob.WithLane(chooseLane(w.data.Len())).WithClearPayload(w.payloadTag)
 	sent := method.Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
 		func(response *wire.PutBlobResponse, _ *buffer.Buffer, err error) {
-			w.completeCall(pending, response, err)
+			if winner, mustAdvance := w.completeCall(pending, response, err); mustAdvance {
+				reporter.Report(winner)
+			}
 		})
 	w.sentCalls = append(w.sentCalls, sent)
 }
 
-func (w *blobWrite) completeCall(completed WriteCall, response *wire.PutBlobResponse, err error) {
+func (w *blobWrite) completeCall(
+	completed WriteCall, response *wire.PutBlobResponse, err error,
+) (winner *StoredBlob, mustAdvance bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if errors.Is(err, rpc.ErrRerouted) && !w.isFinished {
 		w.rerouted = append(w.rerouted, completed)
-		wait.Notify(w.wakeups)
-		return
+		return nil, true
 	}
 	var ack model.Ack
 	if err == nil {
 		ack = response.Ack
 	}
-	if w.plan.RecordOutcome(w.client.getTime(), completed, ack, err) {
-		wait.Notify(w.wakeups)
+	mustAdvance = w.plan.RecordOutcome(w.client.getTime(), completed, ack, err)
+	if w.plan.winner != nil {
+		winner = &w.plan.winner.stored
 	}
+	return winner, mustAdvance
 }
 
 // finish withdraws the calls that wait in a send queue, so that no queue keeps the blob's buffer
