@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -22,7 +20,7 @@ type transaction struct {
 	state
 	*applyCaches
 	rowReader
-	writes         *pebble.Batch
+	writes         *writeSet
 	metrics        *metrics
 	rowCache       *rowCache
 	keyFilters     *keyFilters
@@ -76,12 +74,12 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 // runTransaction stores the writes of run together with position, and publishes the new view.
 func (x *Index) runTransaction(position model.AppliedPosition, run func(*transaction)) error {
 	return x.useDatabase(func() error {
-		writes := x.database.NewIndexedBatch()
+		writes := openWriteSet(x.database)
 		t := &transaction{
 			state:       *x.state.Load(),
 			applyCaches: x.applyCaches,
 			rowReader: rowReader{
-				createIterator: writes.NewIter, isMutable: true,
+				createIterator: writes.createIterator, indexTable: writes.indexTable,
 				historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan,
 			},
 			openedUsage:    map[model.BucketID]*indexquery.Usage{},
@@ -101,9 +99,9 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		t.setRecord(tableHeader.encodePrefix(), &t.header)
 		err := t.close()
 		if err == nil {
-			err = writes.Commit(pebble.NoSync)
+			err = writes.commit()
 		}
-		if err := errors.Join(err, writes.Close()); err != nil {
+		if err := errors.Join(err, writes.close()); err != nil {
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
 		}
 		next := t.state
@@ -111,17 +109,17 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 	})
 }
 
-func (t *transaction) setRow(key, value []byte) { t.recordError(t.writes.Set(key, value, nil)) }
+func (t *transaction) setRow(key, value []byte) { t.writes.addWrite(key, value, false) }
 
 func (t *transaction) setRecord(key []byte, record any) { t.setRow(key, codec.Marshal(record)) }
 
-func (t *transaction) deleteRow(key []byte) { t.recordError(t.writes.Delete(key, nil)) }
+func (t *transaction) deleteRow(key []byte) { t.writes.addWrite(key, nil, true) }
 
 // deleteRange removes the rows from lower to before upper. Range deletions slow every read, so it
 // writes none for an empty range.
 func (t *transaction) deleteRange(lower, upper []byte) {
 	for range t.scanRange(lower, upper) {
-		t.recordError(t.writes.DeleteRange(lower, upper, nil))
+		t.recordError(t.writes.deleteRange(lower, upper))
 		break
 	}
 }

@@ -21,8 +21,9 @@ type rowReader struct {
 	pointIterator *pebble.Iterator
 	// pointOptions configures pointIterator, and may be nil.
 	pointOptions *pebble.IterOptions
-	// isMutable means that rows are written between reads, so that pointIterator needs a refresh.
-	isMutable bool
+	// indexTable is set if rows are written between reads. Each read then stays within one table,
+	// and first calls indexTable for it.
+	indexTable func(table) error
 	// tombstoneCount sums the results of checkTombstones.
 	tombstoneCount int
 	// historyGaps and compactSpan may be nil.
@@ -45,6 +46,9 @@ func (r *rowReader) close() error {
 
 // openIterator returns an iterator over the keys from lower to before upper, or nil after an error.
 func (r *rowReader) openIterator(lower, upper []byte) *pebble.Iterator {
+	if r.indexTable != nil {
+		r.recordError(r.indexTable(table(lower[0])))
+	}
 	iterator, err := r.createIterator(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	r.recordError(err)
 	return iterator
@@ -58,6 +62,9 @@ func (r *rowReader) closeIterator(iterator *pebble.Iterator) {
 
 // get returns the value of a row, or nil. The value is valid until the next call of get.
 func (r *rowReader) get(key []byte) []byte {
+	if r.indexTable != nil {
+		r.recordError(r.indexTable(table(key[0])))
+	}
 	if r.pointIterator == nil {
 		iterator, err := r.createIterator(r.pointOptions)
 		if err != nil {
@@ -65,7 +72,7 @@ func (r *rowReader) get(key []byte) []byte {
 			return nil
 		}
 		r.pointIterator = iterator
-	} else if r.isMutable {
+	} else if r.indexTable != nil {
 		r.pointIterator.SetOptions(&pebble.IterOptions{})
 	}
 	// The comparer treats a whole key as its prefix, so this seek uses the bloom filters.
