@@ -177,14 +177,12 @@ func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCa
 		changeIndexes: make([]model.LogIndex, changeSlotCount),
 		sessions:      map[uint64]*session{},
 		storedUsage:   map[model.BucketID]indexquery.Usage{},
+		newBlobs:      newBlobFilter(cacheBytes/blobFilterDivisor, stored.Generation),
 		gaps:          historyGaps{},
 	}
-	firstEmptyGeneration := stored.Generation
 	for key, value := range rows.scanPrefix(tableDigest.encodePrefix()) {
 		loaded.digests[decodeNumber(key)] = rows.decodeDigest(value)
-		firstEmptyGeneration = stored.Generation + 1
 	}
-	loaded.newBlobs = newBlobFilter(cacheBytes/blobFilterDivisor, firstEmptyGeneration)
 	for key, value := range rows.scanPrefix(tableChange.encodePrefix()) {
 		index, _ := rows.decodeUvarint(value)
 		loaded.changeIndexes[decodeNumber(key)] = model.LogIndex(index)

@@ -72,7 +72,11 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 			return err
 		}
 	}
-	return errors.Join(x.publishView(loaded), x.removeOtherDatabases())
+	if err := x.publishView(loaded); err != nil {
+		return err
+	}
+	x.startBlobScan(x.applyCaches.newBlobs)
+	return x.removeOtherDatabases()
 }
 
 func (x *Index) removeOtherDatabases() error {

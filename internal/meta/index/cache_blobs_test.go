@@ -1,0 +1,42 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+func TestBlobFilterCoversTheCurrentGenerationAfterAStart(t *testing.T) {
+	const blobCount = 2 * blobsPerScanStep
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	var commands []indexcmd.Command
+	for range 2 {
+		f.advanceTime(testGrace/4, testGrace/8)
+		f.commitMany(blobCount, func(int) indexcmd.Command {
+			commands = append(commands, f.buildPut(bucket, formatKey(len(commands))))
+			return commands[len(commands)-1]
+		})
+	}
+	require.NoError(t, f.Sync())
+	require.NoError(t, f.Close())
+	f.Index = openTestIndex(t, f.fs)
+	f.requireRejection(model.CodeInvalidRequest, commands[len(commands)-1])
+
+	filter := f.applyCaches.newBlobs
+	require.Eventually(t, filter.isScanned.Load, time.Minute, time.Millisecond)
+	for _, result := range f.applyBatch(f.buildBatch(commands...)).Results {
+		require.Equal(t, model.CodeInvalidRequest, getCode(result.Error))
+	}
+	falsePositiveCount := 0
+	for range blobCount {
+		if filter.mayContain(f.drawBlob().ID) {
+			falsePositiveCount++
+		}
+	}
+	require.Less(t, falsePositiveCount, blobCount/100)
+}
