@@ -95,6 +95,7 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		t.storeDigests()
 		t.storeUsage()
 		t.storeBuckets()
+		t.storeKeyFilter()
 		x.metrics.skippedTombstones.Add(float64(t.tombstoneCount))
 		t.setRecord(tableHeader.encodePrefix(), &t.header)
 		err := t.close()

@@ -3,8 +3,6 @@ package index
 import (
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -64,12 +62,9 @@ func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]
 		return rows
 	}
 	loaded := make([]*versionRow, len(misses))
-	filtered := v.clone()
-	filtered.pointOptions = &pebble.IterOptions{UseL6Filters: v.rows.needsLastLevelFilters}
-	filtered.readInParallel(new(workerPool), len(misses), func(reader *view, i int) {
+	v.readInParallel(new(workerPool), len(misses), func(reader *view, i int) {
 		loaded[i] = reader.readCachedCurrent(misses[i])
 	})
-	v.recordError(filtered.close())
 	for i, key := range misses {
 		rows[key] = loaded[i]
 	}

@@ -1,16 +1,18 @@
 package index
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A keyFilter shows with one memory access that a key has no row in tableCurrent. Pebble needs a
 // seek in every level and a disk read to show that, and most PUTs create a key.
 //
-// The filter is not stored. It is built after each start, and again when it is full, which also
-// drops the deleted keys:
+// A start loads the filter (cache_keys_store.go). It is built if none is stored, and again when it is
+// full, which also drops the deleted keys:
 //
 //  1. Between two transactions, Apply creates the pending filter. From then on it adds each key that
 //     it creates to that filter, and to the current one.
@@ -27,31 +29,55 @@ const (
 	// A new filter has room for a quarter more keys, and for minSpareKeyCount.
 	spareKeyDivisor  = 4
 	minSpareKeyCount = 1 << 16
-	keysPerScanStep  = 1 << 16
+	keysPerScanStep  = 1 << 14
+	// rebuildPauseFactor is the pause after each step, as a multiple of its duration, while a full filter serves.
+	rebuildPauseFactor = 4
 )
 
 // keyFilter is a Bloom filter that keeps the bits of a key in one word. It is safe for concurrent use.
 type keyFilter struct {
-	seed  maphash.Seed
 	words []atomic.Uint64
 	// The filter is full once it has more than capacity keys.
-	capacity                   int64
-	scannedCount, createdCount atomic.Int64
-	isComplete, isDiscarded    atomic.Bool
+	capacity int64
+	// keyCount counts the calls of addKey, and scannedCount those of them that step 2 made.
+	keyCount, scannedCount  atomic.Int64
+	isComplete, isDiscarded atomic.Bool
 	// releaseCache returns the filter's bytes to the block cache.
 	releaseCache func()
 }
 
-func (f *keyFilter) locateBits(rowKey []byte) (word *atomic.Uint64, mask uint64) {
-	hash := maphash.Bytes(f.seed, rowKey)
+func (x *Index) getMaxFilterWordCount() int {
+	return int(x.config.CacheBytes / keyFilterDivisor / wordBytes)
+}
+
+func (x *Index) computeFilterWordCount(capacity int64) int {
+	return min(int(capacity*filterBitsPerKey/8/wordBytes), x.getMaxFilterWordCount())
+}
+
+func computeFilterCapacity(keyCount int64) int64 {
+	return keyCount + max(keyCount/spareKeyDivisor, minSpareKeyCount)
+}
+
+func (x *Index) newKeyFilter(capacity int64, wordCount int) *keyFilter {
+	return &keyFilter{
+		words: make([]atomic.Uint64, wordCount), capacity: capacity,
+		releaseCache: x.cache.Reserve(wordCount * wordBytes),
+	}
+}
+
+// hashKey needs no secret seed: keys that collide only cost the read that an overwrite costs.
+func hashKey(rowKey []byte) uint64 { return xxhash.Sum64(rowKey) }
+
+func (f *keyFilter) locateBits(hash uint64) (word *atomic.Uint64, mask uint64) {
 	// The high bits select the word, and the low 30 bits the mask.
 	position, _ := bits.Mul64(hash, uint64(len(f.words)))
 	return &f.words[position], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64)
 }
 
-func (f *keyFilter) addKey(rowKey []byte) {
-	word, mask := f.locateBits(rowKey)
+func (f *keyFilter) addKey(hash uint64) {
+	word, mask := f.locateBits(hash)
 	word.Or(mask)
+	f.keyCount.Add(1)
 }
 
 // mayContain is true for every key if f is nil.
@@ -59,7 +85,7 @@ func (f *keyFilter) mayContain(rowKey []byte) bool {
 	if f == nil {
 		return true
 	}
-	word, mask := f.locateBits(rowKey)
+	word, mask := f.locateBits(hashKey(rowKey))
 	return word.Load()&mask == mask
 }
 
@@ -70,13 +96,17 @@ func (f *keyFilter) discard() {
 }
 
 // keyFilters belongs to Apply. Either filter may be nil.
-type keyFilters struct{ current, pending *keyFilter }
+type keyFilters struct {
+	current, pending *keyFilter
+	store            filterStore
+}
 
 func (f *keyFilters) addCreatedKey(rowKey []byte) {
+	hash := hashKey(rowKey)
+	f.store.logCreatedKey(hash)
 	for _, filter := range [...]*keyFilter{f.current, f.pending} {
 		if filter != nil {
-			filter.addKey(rowKey)
-			filter.createdCount.Add(1)
+			filter.addKey(hash)
 		}
 	}
 }
@@ -93,22 +123,15 @@ func (f *keyFilters) selectFilter() *keyFilter {
 func (f *keyFilters) discard() {
 	f.current.discard()
 	f.pending.discard()
-	*f = keyFilters{}
-}
-
-// needsLastLevelFilters reports whether commits should consult Pebble's filters of the last level,
-// which save the disk read for a new key until the first scan has ended. Pebble reads a table's filter
-// as one block of hundreds of KiB, so they must fit into the cache.
-func (x *Index) needsLastLevelFilters() bool {
-	filters := &x.keyFilters
-	return filters.current == nil && filters.pending != nil &&
-		filters.pending.capacity*bloomBitsPerKey/8 <= x.config.CacheBytes/lastLevelFilterDivisor
+	f.current, f.pending = nil, nil
 }
 
 // renewKeyFilter starts a pending filter if one is needed (step 1). Every write has been published.
 func (x *Index) renewKeyFilter() {
 	current := x.keyFilters.current
-	hasRoom := current != nil && current.scannedCount.Load()+current.createdCount.Load() <= current.capacity
+	// A stored filter may come from a member with a smaller cache.
+	hasRoom := current != nil && current.keyCount.Load() <= current.capacity &&
+		len(current.words) >= x.computeFilterWordCount(current.capacity)
 	if hasRoom || x.keyFilters.pending != nil {
 		return
 	}
@@ -120,24 +143,21 @@ func (x *Index) renewKeyFilter() {
 	if current != nil {
 		keyCount = max(keyCount, current.scannedCount.Load())
 	}
-	capacity := keyCount + max(keyCount/spareKeyDivisor, minSpareKeyCount)
-	byteCount := min(capacity*filterBitsPerKey/8, x.config.CacheBytes/keyFilterDivisor)
-	x.keyFilters.pending = &keyFilter{
-		seed: maphash.MakeSeed(), words: make([]atomic.Uint64, byteCount/8+1), capacity: capacity,
-		releaseCache: x.cache.Reserve(int(byteCount)),
-	}
-	go x.scanKeys(x.keyFilters.pending)
+	capacity := computeFilterCapacity(keyCount)
+	x.keyFilters.pending = x.newKeyFilter(capacity, x.computeFilterWordCount(capacity))
+	go x.scanKeys(x.keyFilters.pending, current != nil)
 }
 
 // scanKeys is step 2. After a storage error the filter stays pending, and reads go on without it.
-func (x *Index) scanKeys(filter *keyFilter) {
+func (x *Index) scanKeys(filter *keyFilter, isPaced bool) {
 	end := computePrefixEnd(tableCurrent.encodePrefix())
 	for next := tableCurrent.encodePrefix(); !filter.isDiscarded.Load(); {
+		start := time.Now()
 		err := x.readView(func(v *view) {
 			rows, keyCount := v.scanRange(next, end), int64(0)
 			next = nil
 			for rowKey := range rows {
-				filter.addKey(rowKey)
+				filter.addKey(hashKey(rowKey))
 				keyCount++
 				if keyCount == keysPerScanStep {
 					next = computeSuccessor(rowKey)
@@ -149,6 +169,9 @@ func (x *Index) scanKeys(filter *keyFilter) {
 		if err != nil || next == nil {
 			filter.isComplete.Store(err == nil)
 			return
+		}
+		if isPaced {
+			time.Sleep(rebuildPauseFactor * time.Since(start))
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (f *fixture) waitForKeyFilter() *keyFilter {
 }
 
 func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
-	const deletedCount, keyCount = 1000, minSpareKeyCount + keysPerScanStep/2
+	const deletedCount, keyCount = 1000, minSpareKeyCount + 2*keysPerScanStep
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	firstFilter := f.waitForKeyFilter()
@@ -75,9 +75,9 @@ func TestKeyFilterHasTheKeysOfAnInstalledCheckpoint(t *testing.T) {
 	f.rebuildKeyFilter()
 
 	require.NoError(t, f.Install("/checkpoint"))
-	require.NotNil(t, f.resolveObject("photos", "a", model.LatestVersion), "before the scan")
-	f.waitForKeyFilter()
-	require.NotNil(t, f.resolveObject("photos", "a", model.LatestVersion), "after the scan")
+	require.NotNil(t, f.resolveObject("photos", "a", model.LatestVersion), "after the install")
+	f.rebuildKeyFilter()
+	require.NotNil(t, f.resolveObject("photos", "a", model.LatestVersion), "after a scan")
 }
 
 func TestKeyFilterHasAVersionThatBecomesCurrentAgain(t *testing.T) {

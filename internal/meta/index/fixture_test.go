@@ -41,7 +41,7 @@ type fixture struct {
 }
 
 func openTestIndex(t testing.TB, fs vfs.FS) *Index {
-	index, err := Open(Config{Directory: "/index", FS: fs, CacheBytes: testCacheBytes})
+	index, err := Open(Config{Directory: "/index", FS: fs, CacheBytes: testCacheBytes, minStoredKeyCount: 1})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	return index

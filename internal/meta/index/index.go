@@ -34,6 +34,9 @@ type Config struct {
 	CacheBytes int64
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
+
+	// minStoredKeyCount, unless zero, replaces defaultMinStoredKeyCount.
+	minStoredKeyCount int64
 }
 
 // Index is one member's copy of the index. It implements consensus.StateMachine.

@@ -35,6 +35,8 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 		func(m *pebble.Metrics) float64 { return float64(m.Compact.EstimatedDebt) })
 	exportStorageGauge("read_amplification", "Sorted runs that a lookup may have to search.",
 		func(m *pebble.Metrics) float64 { return float64(m.ReadAmp()) })
+	exportStorageGauge("block_cache_bytes", "Size of the blocks in the block cache.",
+		func(m *pebble.Metrics) float64 { return float64(m.BlockCache.Size) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "generation", Help: "Current write generation."},
 		func() float64 { return float64(index.GetState().Generation) })
 	factory.NewGaugeFunc(

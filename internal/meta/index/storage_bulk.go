@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -32,7 +33,7 @@ type BulkSource struct {
 
 // BulkLoad fills the empty indexes of a stopped group with the same objects, outside the log. It
 // exists so that a benchmark can start from a large index. Every member needs the same load; those
-// of one call share the files by hard links.
+// of one call share the files by hard links. The caller closes the indexes afterwards.
 func BulkLoad(members []*Index, source BulkSource) error {
 	first := members[0]
 	if loaded := first.state.Load(); !loaded.IsUsageComplete || loaded.LastID != 0 {
@@ -41,6 +42,9 @@ func BulkLoad(members []*Index, source BulkSource) error {
 	}
 	bucket := model.BucketID(source.Count + 1)
 	digests := make([]model.Digest, first.GetMap().PartitionCount())
+	capacity := computeFilterCapacity(int64(source.Count))
+	filter := first.newKeyFilter(capacity, first.computeFilterWordCount(capacity))
+	defer filter.discard()
 	var writers errgroup.Group
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	writers.Go(func() error {
@@ -55,7 +59,9 @@ func BulkLoad(members []*Index, source BulkSource) error {
 		for _, encodeRow := range []func(int) (key, value []byte){
 			func(position int) (key, value []byte) {
 				row := versionRow{Object: source.GetObject(position), writtenIndex: 1}
-				return tableCurrent.encodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: row.Key}), row.encode()
+				key = tableCurrent.encodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: row.Key})
+				filter.addKey(hashKey(key))
+				return key, row.encode()
 			},
 			func(position int) (key, value []byte) {
 				blob := source.GetBlob(position)
@@ -73,7 +79,7 @@ func BulkLoad(members []*Index, source BulkSource) error {
 		return err
 	}
 	for _, member := range members {
-		if err := member.ingestBulkFiles(paths, source, digests); err != nil {
+		if err := member.ingestBulkFiles(paths, source, digests, filter); err != nil {
 			return err
 		}
 	}
@@ -100,7 +106,7 @@ func (x *Index) writeBulkFile(path string, start, end int, encodeRow func(int) (
 	return errors.Join(err, writer.Close())
 }
 
-func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []model.Digest) error {
+func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []model.Digest, filter *keyFilter) error {
 	// Ingest consumes its files, so it gets links.
 	links := make([]string, len(paths))
 	for i, path := range paths {
@@ -112,8 +118,9 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 	if err := x.database.Ingest(context.Background(), links); err != nil {
 		return err
 	}
-	// The ingested keys bypassed the filters.
 	x.keyFilters.discard()
+	x.keyFilters.current = filter
+	x.keyFilters.store.limiter.SetLimit(rate.Inf)
 	err := x.runTransaction(x.GetPosition(), func(t *transaction) {
 		t.LastID, t.Generation, t.DeletionFloor = uint64(source.Count), source.Generation, source.Generation
 		t.recordError(t.createBucket(model.Bucket{Name: source.Bucket}))

@@ -63,6 +63,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	loaded := loadState(&rows)
 	if rows.err == nil {
 		x.applyCaches = loadApplyCaches(&rows, &loaded.header, x.config.CacheBytes)
+		x.loadKeyFilter(&rows)
 	}
 	if err := rows.close(); err != nil {
 		return err
@@ -173,7 +174,7 @@ func (x *Index) StartLineage(position model.AppliedPosition) error {
 	return x.Sync()
 }
 
-// PrepareChecksum implements consensus.StateMachine. The checksum covers every row.
+// PrepareChecksum implements consensus.StateMachine. The checksum covers every replicated row.
 func (x *Index) PrepareChecksum() func(ctx context.Context) (uint64, error) {
 	// A snapshot, unlike an iterator, lets compactions release files during a long scan.
 	var snapshot *pebble.Snapshot
@@ -198,7 +199,7 @@ func computeChecksum(ctx context.Context, rows *rowReader) (uint64, error) {
 		rows.recordError(ctx.Err())
 		lower := next
 		next, chunk = nil, chunk[:0]
-		for key, value := range rows.scanRange(lower, nil) {
+		for key, value := range rows.scanRange(lower, firstLocalTable.encodePrefix()) {
 			chunk = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
 			chunk = append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
 			if len(chunk) >= bytesPerIterator {

@@ -46,6 +46,13 @@ const (
 	tableUnlistedUpload table = 't'
 	tablePart           table = 'p'
 	tableStaged         table = 's'
+
+	// The tables from firstLocalTable on differ between members. They hold the key filter. The chunks
+	// come last, so that a flush without one does not overlap them.
+	firstLocalTable        = tableFilterLog
+	tableFilterLog   table = 'x'
+	tableFilterCopy  table = 'y'
+	tableFilterChunk table = 'z'
 )
 
 const (

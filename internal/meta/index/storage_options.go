@@ -20,9 +20,7 @@ const (
 	rowCacheDivisor   = 5
 	// keyFilterDivisor gives the largest share that a key filter takes from the block cache.
 	keyFilterDivisor = 3
-	// lastLevelFilterDivisor gives the largest share for the Bloom filters of the last level.
-	lastLevelFilterDivisor = 6
-	bloomBitsPerKey        = 10
+	bloomBitsPerKey  = 10
 	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
 	minTableBytes   = 4 << 20
 	maxTableBytes   = 32 << 20
@@ -61,5 +59,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
+	// The key filter does their work, in one memory access.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
 }

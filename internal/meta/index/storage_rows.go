@@ -19,8 +19,6 @@ type rowReader struct {
 	createIterator func(*pebble.IterOptions) (*pebble.Iterator, error)
 	// pointIterator serves get. It is created on first use.
 	pointIterator *pebble.Iterator
-	// pointOptions configures pointIterator, and may be nil.
-	pointOptions *pebble.IterOptions
 	// indexTable is set if rows are written between reads. Each read then stays within one table,
 	// and first calls indexTable for it.
 	indexTable func(table) error
@@ -66,7 +64,7 @@ func (r *rowReader) get(key []byte) []byte {
 		r.recordError(r.indexTable(table(key[0])))
 	}
 	if r.pointIterator == nil {
-		iterator, err := r.createIterator(r.pointOptions)
+		iterator, err := r.createIterator(&pebble.IterOptions{})
 		if err != nil {
 			r.recordError(err)
 			return nil

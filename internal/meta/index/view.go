@@ -18,8 +18,7 @@ type pinnedRows struct {
 	mutex          sync.Mutex
 	referenceCount atomic.Int32
 	// keyFilter may be nil.
-	keyFilter             *keyFilter
-	needsLastLevelFilters bool
+	keyFilter *keyFilter
 }
 
 func (p *pinnedRows) createIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
@@ -43,7 +42,6 @@ func (x *Index) publishView(next *state) error {
 	}
 	rows := &pinnedRows{iterator: iterator, keyFilter: x.keyFilters.selectFilter()}
 	rows.referenceCount.Store(1)
-	rows.needsLastLevelFilters = x.needsLastLevelFilters()
 	x.viewLock.Lock()
 	previous := x.pinnedRows
 	x.pinnedRows = rows
@@ -81,9 +79,7 @@ func (v *view) clone() *view {
 	v.rows.referenceCount.Add(1)
 	return &view{
 		state: v.state, rows: v.rows, rowCache: v.rowCache,
-		rowReader: rowReader{
-			createIterator: v.rows.createIterator, pointOptions: v.pointOptions, compactSpan: v.compactSpan,
-		},
+		rowReader: rowReader{createIterator: v.rows.createIterator, compactSpan: v.compactSpan},
 	}
 }
 

@@ -1,0 +1,164 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/cluster/model"
+)
+
+// The key filter is stored, so that a member need not scan all keys after a start or an install.
+// Its rows belong to one member, and reach another only in a checkpoint. No command or query reads
+// them, and the checksum leaves them out.
+//
+//  1. Each transaction logs the hashes of the keys that it creates, in one row with the next
+//     sequence number.
+//  2. When the log has grown, or the filter was rebuilt, Apply takes a sequence number S and copies
+//     the filter, a few chunks in each transaction.
+//  3. The transaction that writes the last chunk makes S the stored copy, and deletes the older
+//     copies and the log before S.
+//
+// Invariant: each key of tableCurrent is in the stored copy or in the log from its S on. The filter had
+// every key that existed at step 2, and never clears a bit. The log has every later key, because its
+// row is written atomically with the key. A crash before step 3 leaves the previous copy and its log.
+
+const (
+	// defaultMinStoredKeyCount keys are scanned in about a second, so a smaller filter is not stored.
+	defaultMinStoredKeyCount = 1 << 20
+	// A new copy is due when the log has 1/filterLogDivisor of the filter's capacity. That writes 40 bytes
+	// of chunks for each created key.
+	filterLogDivisor = 32
+	wordBytes        = 8
+	wordsPerChunk    = 4 << 10
+	// The rate of a copy, and the most that one transaction writes.
+	chunksPerSecond      = 128
+	chunksPerTransaction = 32
+)
+
+// filterCopy describes the rows of tableFilterChunk that have its Sequence.
+type filterCopy struct {
+	Sequence  uint64 `cbor:"1,keyasint"`
+	WordCount int    `cbor:"2,keyasint"`
+	Capacity  int64  `cbor:"3,keyasint"`
+	// KeyCount is the filter's count at step 2.
+	KeyCount int64 `cbor:"4,keyasint"`
+}
+
+// filterStore belongs to Apply.
+type filterStore struct {
+	minKeyCount int64
+	limiter     *rate.Limiter
+	// isLogging is set from the start of the first copy on.
+	isLogging    bool
+	nextSequence uint64
+	// createdHashes is the next row of the log.
+	createdHashes []byte
+
+	// source is the filter of newestCopy, which is complete once copiedWordCount has reached its WordCount.
+	source          *keyFilter
+	newestCopy      filterCopy
+	copiedWordCount int
+}
+
+func (s *filterStore) logCreatedKey(hash uint64) {
+	if s.isLogging {
+		s.createdHashes = binary.LittleEndian.AppendUint64(s.createdHashes, hash)
+	}
+}
+
+func (s *filterStore) isCopying() bool { return s.copiedWordCount < s.newestCopy.WordCount }
+
+func (s *filterStore) isCopyDue(filter *keyFilter) bool {
+	if filter != s.source {
+		return s.isLogging || filter.capacity >= s.minKeyCount
+	}
+	loggedCount := filter.keyCount.Load() - s.newestCopy.KeyCount
+	return !s.isCopying() && loggedCount >= max(filter.capacity/filterLogDivisor, s.minKeyCount)
+}
+
+// storeKeyFilter does the three steps. It follows the last command of the transaction.
+func (t *transaction) storeKeyFilter() {
+	store, filter := &t.keyFilters.store, t.keyFilters.current
+	if len(store.createdHashes) > 0 {
+		t.setRow(tableFilterLog.encodeNumber(store.nextSequence), store.createdHashes)
+		store.nextSequence++
+		store.createdHashes = nil
+	}
+	// Release 0.1.0 would create keys without logging them.
+	if filter == nil || t.Format < model.Format2 {
+		return
+	}
+	if store.isCopyDue(filter) {
+		store.nextSequence++
+		store.isLogging, store.source, store.copiedWordCount = true, filter, 0
+		store.newestCopy = filterCopy{
+			Sequence: store.nextSequence, WordCount: len(filter.words),
+			Capacity: filter.capacity, KeyCount: filter.keyCount.Load(),
+		}
+	}
+	for store.isCopying() && store.limiter.AllowN(time.Now(), 1) {
+		t.copyFilterChunk(store)
+	}
+}
+
+func (t *transaction) copyFilterChunk(store *filterStore) {
+	sequence, words := store.newestCopy.Sequence, store.source.words[store.copiedWordCount:]
+	chunk := make([]byte, 0, wordsPerChunk*wordBytes)
+	for i := range min(len(words), wordsPerChunk) {
+		chunk = binary.LittleEndian.AppendUint64(chunk, words[i].Load())
+	}
+	t.setRow(tableFilterChunk.encodeNumbers(sequence, uint64(store.copiedWordCount)), chunk)
+	store.copiedWordCount += len(chunk) / wordBytes
+	if !store.isCopying() {
+		t.setRecord(tableFilterCopy.encodePrefix(), &store.newestCopy)
+		t.deleteRange(tableFilterChunk.encodePrefix(), tableFilterChunk.encodeNumber(sequence))
+		t.deleteRange(tableFilterLog.encodePrefix(), tableFilterLog.encodeNumber(sequence))
+	}
+}
+
+// loadKeyFilter sets x.keyFilters from the rows. It leaves the filter to a scan if none is stored, or
+// the stored one exceeds this member's cache.
+func (x *Index) loadKeyFilter(rows *rowReader) {
+	store := &x.keyFilters.store
+	*store = filterStore{
+		minKeyCount: cmp.Or(x.config.minStoredKeyCount, defaultMinStoredKeyCount),
+		limiter:     rate.NewLimiter(chunksPerSecond, chunksPerTransaction),
+	}
+	var filter *keyFilter
+	stored := decodeRecord[filterCopy](rows, rows.get(tableFilterCopy.encodePrefix()))
+	if stored != nil {
+		store.isLogging, store.nextSequence = true, stored.Sequence
+	}
+	if stored != nil && stored.WordCount <= x.getMaxFilterWordCount() {
+		filter = x.newKeyFilter(stored.Capacity, stored.WordCount)
+		filter.keyCount.Store(stored.KeyCount)
+		loadFilterChunks(rows, stored, filter)
+		x.keyFilters.current = filter
+		store.source, store.newestCopy, store.copiedWordCount = filter, *stored, stored.WordCount
+	}
+	for key, hashes := range rows.scanPrefix(tableFilterLog.encodePrefix()) {
+		store.nextSequence = decodeNumber(key) + 1
+		for ; filter != nil && len(hashes) >= wordBytes; hashes = hashes[wordBytes:] {
+			filter.addKey(binary.LittleEndian.Uint64(hashes))
+		}
+	}
+}
+
+func loadFilterChunks(rows *rowReader, stored *filterCopy, filter *keyFilter) {
+	// An interrupted copy of a larger filter may have had the same sequence number.
+	end := tableFilterChunk.encodeNumbers(stored.Sequence, uint64(stored.WordCount))
+	wordCount := 0
+	for _, chunk := range rows.scanRange(tableFilterChunk.encodeNumber(stored.Sequence), end) {
+		for ; len(chunk) >= wordBytes && wordCount < stored.WordCount; chunk = chunk[wordBytes:] {
+			filter.words[wordCount].Store(binary.LittleEndian.Uint64(chunk))
+			wordCount++
+		}
+	}
+	if wordCount != stored.WordCount {
+		rows.recordError(fmt.Errorf("the stored key filter has %d words, expected %d", wordCount, stored.WordCount))
+	}
+}
