@@ -28,11 +28,18 @@ type stream struct {
 	workerCount int
 	operation   operation
 
-	mutex     sync.Mutex
-	latencies []time.Duration
-	errors    []error
-	// intervalStart is the time since which latencies and errors were collected.
-	intervalStart time.Time
+	mutex    sync.Mutex
+	interval interval
+}
+
+// interval holds the groups that have ended since start.
+type interval struct {
+	start time.Time
+	// latencies is indexed by the second in which a group ended.
+	latencies [][]time.Duration
+	// startDelays is the part of each latency that passed before the generator sent the group.
+	startDelays []time.Duration
+	errors      []error
 }
 
 // run sends groups until ctx ends. An open loop times each group from its intended start.
@@ -52,42 +59,65 @@ func (s *stream) run(ctx context.Context, clients []*metaclient.Client) {
 						return
 					}
 				}
+				startDelay := time.Since(intended)
 				err := s.operation(context.WithoutCancel(ctx), clients[worker%len(clients)], random)
-				s.recordGroup(time.Since(intended), err)
+				s.recordGroup(intended, startDelay, err)
 			}
 		})
 	}
 	workers.Wait()
 }
 
-func (s *stream) recordGroup(latency time.Duration, err error) {
+func (s *stream) recordGroup(intended time.Time, startDelay time.Duration, err error) {
+	end := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	current := &s.interval
 	if err != nil {
-		s.errors = append(s.errors, err)
-	} else {
-		s.latencies = append(s.latencies, latency)
+		current.errors = append(current.errors, err)
+		return
 	}
+	second := max(0, int(end.Sub(current.start)/time.Second))
+	for len(current.latencies) <= second {
+		current.latencies = append(current.latencies, nil)
+	}
+	current.latencies[second] = append(current.latencies[second], end.Sub(intended))
+	current.startDelays = append(current.startDelays, startDelay)
 }
 
-// printSummary prints and forgets the groups that have ended since the last call.
-func (s *stream) printSummary(label string) error {
+// takeInterval ends the current interval.
+func (s *stream) takeInterval() interval {
 	s.mutex.Lock()
-	latencies, errors := s.latencies, s.errors
-	duration := time.Since(s.intervalStart)
-	s.latencies, s.errors, s.intervalStart = nil, nil, s.intervalStart.Add(duration)
-	s.mutex.Unlock()
-	slices.Sort(latencies)
-	fmt.Printf("%-7s %4.0f s  %-7s %8.0f/s",
-		label, duration.Seconds(), s.name, float64(len(latencies)*s.groupSize)/duration.Seconds())
-	if count := len(latencies); count > 0 {
-		fmt.Printf("  p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms",
-			latencies[count/2].Seconds()*1000, latencies[count*99/100].Seconds()*1000,
-			latencies[count-1].Seconds()*1000)
+	defer s.mutex.Unlock()
+	ended := s.interval
+	s.interval = interval{start: time.Now()}
+	return ended
+}
+
+// computePercentile returns milliseconds, or zero without a sample. It sorts samples.
+func computePercentile(samples []time.Duration, percent int) float64 {
+	if len(samples) == 0 {
+		return 0
 	}
-	fmt.Printf("  %d failed groups\n", len(errors))
-	if len(errors) > 0 {
-		return fmt.Errorf("the first failure of %s: %w", s.name, errors[0])
+	slices.Sort(samples)
+	return samples[min(len(samples)*percent/100, len(samples)-1)].Seconds() * 1000
+}
+
+// printSummary returns the first failure of the interval.
+func (s *stream) printSummary(label string, ended interval, duration time.Duration) error {
+	var worstSecond float64
+	// The last element covers only a part of a second.
+	for _, samples := range ended.latencies[:min(len(ended.latencies), int(duration/time.Second))] {
+		worstSecond = max(worstSecond, computePercentile(samples, 99))
+	}
+	latencies := slices.Concat(ended.latencies...)
+	fmt.Printf("%-7s %4.0f s  %-7s %8.0f/s  p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms  "+
+		"p99 of the worst second %6.1f ms  p99 of the generator's delay %5.1f ms  %d failed groups\n",
+		label, duration.Seconds(), s.name, float64(len(latencies)*s.groupSize)/duration.Seconds(),
+		computePercentile(latencies, 50), computePercentile(latencies, 99), computePercentile(latencies, 100),
+		worstSecond, computePercentile(ended.startDelays, 99), len(ended.errors))
+	if len(ended.errors) > 0 {
+		return fmt.Errorf("the first failure of %s: %w", s.name, ended.errors[0])
 	}
 	return nil
 }

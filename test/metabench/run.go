@@ -60,7 +60,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer stopLoad()
 	for _, stream := range streams {
-		stream.intervalStart = time.Now()
+		stream.interval.start = time.Now()
 		running.Go(func() { stream.run(loadCtx, clients) })
 	}
 	err = measurePhase(streams, "warmup", func() error { return wait.Sleep(ctx, c.Warmup) })
@@ -105,8 +105,13 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 // measurePhase runs phase, prints what the streams did meanwhile, and fails if a request did.
 func measurePhase(streams []*stream, label string, phase func() error) error {
 	err := phase()
-	for _, stream := range streams {
-		err = errors.Join(err, stream.printSummary(label))
+	end := time.Now()
+	intervals := make([]interval, len(streams))
+	for i, stream := range streams {
+		intervals[i] = stream.takeInterval()
+	}
+	for i, stream := range streams {
+		err = errors.Join(err, stream.printSummary(label, intervals[i], end.Sub(intervals[i].start)))
 	}
 	return err
 }
