@@ -27,6 +27,8 @@ type Change struct {
 	SetWeight        *SetWeight     `cbor:"9,keyasint,omitempty"`
 	// Forget removes nodes that are down, under the same conditions.
 	Forget []model.NodeID `cbor:"10,keyasint,omitempty"`
+	// FullDisks accompanies Register, and names the entries whose disk is full. Format 1 ignores it.
+	FullDisks []model.DiskID `cbor:"11,keyasint,omitempty"`
 }
 
 // HealthChange replaces the health of one incarnation of a node.
@@ -100,7 +102,7 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 	var err error
 	switch {
 	case len(change.Register) > 0:
-		next.registerNodes(change.Register)
+		next.registerNodes(change.Register, change.FullDisks)
 	case len(change.Health) > 0:
 		next.setHealth(change.Health)
 	case len(change.Moves) > 0:

@@ -1,6 +1,10 @@
 package ring
 
-import "photostore/internal/cluster/model"
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
 
 // CheckRegistration returns the reason why Change.Register would skip the registration, or nil.
 //
@@ -44,15 +48,15 @@ func (m *Map) countNodes(matches func(*Node) bool) int {
 	return count
 }
 
-func (b *mapBuilder) registerNodes(registrations []Registration) {
+func (b *mapBuilder) registerNodes(registrations []Registration, fullDisks []model.DiskID) {
 	for _, registration := range registrations {
 		if b.CheckRegistration(&registration) == nil {
-			b.registerNode(registration)
+			b.registerNode(registration, slices.Contains(fullDisks, registration.Disk))
 		}
 	}
 }
 
-func (b *mapBuilder) registerNode(registration Registration) {
+func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	node := b.FindNodeByDisk(registration.Disk)
 	if node == nil {
 		node = &Node{Registration: registration, ID: b.MaxNodeID() + 1}
@@ -69,6 +73,7 @@ func (b *mapBuilder) registerNode(registration Registration) {
 	if node.Incarnation > 0 {
 		node.Health = node.Health.RecordReturn(b.environment.Format)
 	}
+	node.Health.IsFull = isFull && b.environment.Format >= model.Format2
 	b.startIncarnation(node)
 	if node.State == NodeReplaced {
 		node.State = NodeActive

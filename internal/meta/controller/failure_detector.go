@@ -67,6 +67,8 @@ type failureDetector struct {
 	upSince       map[model.NodeID]time.Duration
 	observations  map[model.NodeID]observation
 	registrations map[model.DiskID]ring.Registration
+	// fullDisks holds the keys of registrations whose disk is full.
+	fullDisks map[model.DiskID]bool
 }
 
 func newFailureDetector() *failureDetector {
@@ -77,6 +79,7 @@ func newFailureDetector() *failureDetector {
 		upSince:          map[model.NodeID]time.Duration{},
 		observations:     map[model.NodeID]observation{},
 		registrations:    map[model.DiskID]ring.Registration{},
+		fullDisks:        map[model.DiskID]bool{},
 	}
 }
 
@@ -169,6 +172,9 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 		}
 		if request.Report.DiskError == "" && len(d.registrations) < maxRegistrationCount {
 			d.registrations[registration.Disk] = registration
+			if request.Report.IsFull && view.State.Format >= model.Format2 {
+				d.fullDisks[registration.Disk] = true
+			}
 		}
 		return reply, nil
 	}
@@ -205,8 +211,10 @@ func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
 		registrations := slices.SortedFunc(maps.Values(d.registrations), func(a, b ring.Registration) int {
 			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Disk, b.Disk))
 		})
+		change := &ring.Change{Register: registrations, FullDisks: slices.Sorted(maps.Keys(d.fullDisks))}
 		clear(d.registrations)
-		return &ring.Change{Register: registrations}
+		clear(d.fullDisks)
+		return change
 	}
 	var changes []ring.HealthChange
 	for node := range d.placementMap.Nodes() {

@@ -98,6 +98,24 @@ func TestRestartedSubstituteIsVerifiedWhileARackIsFull(t *testing.T) {
 	f.runUntil(5*time.Minute, f.hasAllVerifiedCopies)
 }
 
+func TestRestartedNodeIsFullFromItsRegistration(t *testing.T) {
+	for name, downtime := range map[string]time.Duration{"seen as down": 3 * time.Second, "never seen as down": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+			getRecord := func() *ring.Node { return f.view.Map.GetNode(f.getNodeID(1)) }
+			for _, isFull := range []bool{true, true, false} {
+				f.stopNodes(1)
+				f.runFor(downtime)
+				incarnation := getRecord().Incarnation
+				f.getNode(1).report.IsFull = isFull
+				f.restartNodes(1)
+				f.runUntil(time.Second, func() bool { return getRecord().Incarnation > incarnation })
+				require.Equal(t, isFull, getRecord().Health.IsFull)
+			}
+		})
+	}
+}
+
 func TestSubstituteRetiresWhileARackIsFull(t *testing.T) {
 	f, substituteNumber := newFleetWithFullRack(t)
 	id := f.getNodeID(substituteNumber)
