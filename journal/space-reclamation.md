@@ -75,3 +75,20 @@ Three cases needed more than the overwrite:
 | 64 KiB | 0.62; 0.67; 0.73 | 0.97; 1.03; 1.03 |
 | 256 KiB | 0.18; 0.19; 0.28 | 0.32; 0.42; 0.50 |
 | 2 MiB | 0.08; 0.08; 0.11 | 0.11; 0.14; 0.12 |
+
+## Erasure fell behind the deletions
+
+One minute of 2 MiB PUTs and DELETEs on disks that were 74 to 85% full had 2,137 of 13,331 PUTs refused. Smaller disks of 1.3 GB repeated that, and a sample
+every 0.5 s showed why: the disks were full with 490 to 850 MB of garbage each. Erasure ran in two ways: as one step of compaction, and to its end every 10 s.
+The steps share their pacer with the scrub, and slow writes cut that pacer's share to 1/16. So under load, deleted photos kept their space for 10 s.
+
+| Option | Verdict |
+|---|---|
+| Erase after every deletion | Rejected without building it: an fsync for each segment and deletion, also where space is ample |
+| A shorter interval | Rejected: any interval is too long for some rate and amount of free space |
+| Erase outside the budget once the deleted records reach 1/32 of the available space | Chosen |
+
+| 64 clients for 20 s, grace period 1 s, a scrub every 20 s; one run each on a shared machine | PUTs stored | Refused | Most garbage, MB |
+|---|--:|--:|--:|
+| Before | 3,209 | 12,971 | 852 |
+| After | 3,614 | 0 | 216 |

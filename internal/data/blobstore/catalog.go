@@ -208,18 +208,21 @@ func (c *catalog) putEntry(e entry) {
 	}
 }
 
-func (c *catalog) deleteEntry(id model.BlobID) {
+// deleteEntry returns the size of the blob's record, or zero if the blob is missing.
+func (c *catalog) deleteEntry(id model.BlobID) (recordBytes int64) {
 	partitionID := id.Partition(c.partitionCount)
 	index, found := searchEntries(c.getEntries(partitionID), id)
 	if !found {
-		return
+		return 0
 	}
 	p := c.partitions[partitionID]
+	recordBytes = int64(p.entries[index].getRecordSize())
 	c.updateCounters(p, p.entries[index], -1)
 	c.discardRecord(p.entries[index])
 	if p.removeEntry(index); len(p.entries) == 0 {
 		delete(c.partitions, partitionID)
 	}
+	return recordBytes
 }
 
 // discardRecord schedules the deletion of a record that the catalog does not refer to.

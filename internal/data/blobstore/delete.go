@@ -23,18 +23,20 @@ const (
 // Delete removes blobs from the catalog and ignores the missing ones. It performs no I/O, so it works
 // on a full disk. A deleted blob can reappear after a crash until Sync has succeeded.
 func (s *Store) Delete(ids ...model.BlobID) error {
+	var recordBytes int64
 	// The lock is released between IDs, so that a long list does not delay reads.
 	for _, id := range ids {
 		s.mutex.Lock()
 		failure := s.failure
 		if failure == nil {
-			s.catalog.deleteEntry(id)
+			recordBytes += s.catalog.deleteEntry(id)
 		}
 		s.mutex.Unlock()
 		if failure != nil {
 			return failure
 		}
 	}
+	s.reportDeletedBytes(recordBytes)
 	return nil
 }
 

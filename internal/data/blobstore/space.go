@@ -19,6 +19,8 @@ const (
 	// available, so that its state does not change with every write.
 	resumeDivisor  = 50
 	maxResumeBytes = 256 << 20
+	// An erasure is due once the deleted records reach 1/erasureDueDivisor of the available bytes.
+	erasureDueDivisor = 32
 	// The reserve file holds 1/reserveDivisor of the stored bytes, in multiples of reserveUnit and up
 	// to maxReserveBytes. It covers the case that another program uses up the headroom.
 	reserveDivisor      = 32
@@ -34,6 +36,8 @@ type spaceState struct {
 	// totalBytes and freeBytes exclude the headroom.
 	totalBytes, freeBytes int64
 	full                  bool
+	// deletedBytes is the size of the records that were deleted since the last Options.OnErasureDue.
+	deletedBytes int64
 }
 
 // Usage describes the content and the state of a store.
@@ -76,6 +80,20 @@ func (s *Store) computeCapacityBytes() int64 {
 
 func (s *Store) computeAvailableBytes() int64 {
 	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.allocatedBytes))
+}
+
+// reportDeletedBytes calls Options.OnErasureDue if recordBytes of further deletions make an erasure due.
+func (s *Store) reportDeletedBytes(recordBytes int64) {
+	s.mutex.Lock()
+	s.space.deletedBytes += recordBytes
+	isDue := s.space.deletedBytes > s.computeAvailableBytes()/erasureDueDivisor
+	if isDue {
+		s.space.deletedBytes = 0
+	}
+	s.mutex.Unlock()
+	if isDue && s.options.OnErasureDue != nil {
+		s.options.OnErasureDue()
+	}
 }
 
 // CheckDisk measures the free space, and fails the disk if the directory was wiped, replaced or

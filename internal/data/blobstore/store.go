@@ -48,6 +48,9 @@ type Options struct {
 	// OnCorrupt, if set, is called on the reading goroutine when a read finds that a stored blob has
 	// become corrupt. It must not block.
 	OnCorrupt func(model.BlobID)
+	// OnErasureDue, if set, is called by Delete when the deleted blobs take a notable share of the available
+	// space, which EraseStep would return. It must not block.
+	OnErasureDue func()
 
 	// minSegmentBytes replaces defaultMinSegmentBytes in tests.
 	minSegmentBytes int64

@@ -114,7 +114,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.budget.LimitStepBytes(memory.getBackfillBytes())
 	n.store, err = blobstore.Open(blobstore.Options{
 		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes,
-		OnCorrupt: n.handleCorruption,
+		OnCorrupt: n.handleCorruption, OnErasureDue: func() { n.maintainer.RequestErasure() },
 	})
 	if err != nil {
 		return err

@@ -36,7 +36,8 @@ type MaintainerConfig struct {
 // Maintainer runs the store's erasure, and its compaction and scrub within the budget. It needs no index.
 type Maintainer struct {
 	MaintainerConfig
-	isScrubRequested atomic.Bool
+	isScrubRequested, isErasureRequested atomic.Bool
+	wakeups                              chan struct{}
 
 	pacer     pacing.Pacer
 	compactAt time.Time
@@ -58,6 +59,7 @@ func NewMaintainer(config MaintainerConfig) *Maintainer {
 	}
 	return &Maintainer{
 		MaintainerConfig: config,
+		wakeups:          make(chan struct{}, 1),
 		creditedAt:       config.Clock(),
 		scrubbedBytes:    newCounter("photostore_scrub_bytes_total", "Bytes that the scrub has read and verified."),
 		scrubPasses:      newCounter("photostore_scrub_passes_total", "Completed passes of the scrub."),
@@ -69,8 +71,15 @@ func NewMaintainer(config MaintainerConfig) *Maintainer {
 // rarely confined to one blob. It may be called from any goroutine.
 func (m *Maintainer) RequestScrub() { m.isScrubRequested.Store(true) }
 
+// RequestErasure erases the deleted blobs now, outside the budget. Under load, the budget grants less than the
+// clients delete, and erasureInterval alone would let a nearly full disk fill up. Any goroutine may call it.
+func (m *Maintainer) RequestErasure() {
+	m.isErasureRequested.Store(true)
+	wait.Notify(m.wakeups)
+}
+
 // Run calls Step until ctx ends.
-func (m *Maintainer) Run(ctx context.Context) { wait.RunSteps(ctx, nil, m.Step) }
+func (m *Maintainer) Run(ctx context.Context) { wait.RunSteps(ctx, m.wakeups, m.Step) }
 
 // Step does one step of compaction and one of the scrub, where due, and returns the delay until the next.
 func (m *Maintainer) Step() time.Duration {
@@ -113,6 +122,9 @@ func (m *Maintainer) Step() time.Duration {
 
 // eraseDeletedBlobs does one step of erasure if it is due, and reports whether more steps follow.
 func (m *Maintainer) eraseDeletedBlobs(now time.Time) bool {
+	if m.isErasureRequested.Swap(false) {
+		m.eraseAt = now
+	}
 	if now.Before(m.eraseAt) {
 		return false
 	}

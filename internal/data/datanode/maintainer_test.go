@@ -26,8 +26,15 @@ type maintainerFixture struct {
 }
 
 func newMaintainerFixture(t *testing.T) *maintainerFixture {
+	return newMaintainerFixtureWithCapacity(t, 0)
+}
+
+func newMaintainerFixtureWithCapacity(t *testing.T, capacityBytes int64) *maintainerFixture {
 	f, fs := &maintainerFixture{now: time.Unix(1e9, 0)}, vfs.NewMem()
-	store, err := blobstore.Open(blobstore.Options{FS: fs, Directory: "data", ManualCommit: true})
+	store, err := blobstore.Open(blobstore.Options{
+		FS: fs, Directory: "data", ManualCommit: true, CapacityBytes: capacityBytes,
+		OnErasureDue: func() { f.RequestErasure() },
+	})
 	require.NoError(t, err)
 	require.NoError(t, store.SaveIdentity(blobstore.Identity{DiskID: store.GetIdentity().DiskID, PartitionCount: 1}))
 	for index := range byte(200) {
@@ -86,4 +93,17 @@ func TestPauseDoesNotDelayErasure(t *testing.T) {
 	require.NoError(t, f.Store.Delete(f.blob.Ref.ID))
 	f.runFor(erasureInterval + maintenanceInterval)
 	require.Equal(t, make([]byte, len(f.stored)), f.stored)
+}
+
+func TestErasureOnANearlyFullDiskWaitsForNoIntervalOrBudget(t *testing.T) {
+	for capacityBytes, isErasureExpected := range map[int64]bool{900_000: true, 900_000_000: false} {
+		f := newMaintainerFixtureWithCapacity(t, capacityBytes)
+		f.Budget.SetLimits(model.Settings{BackgroundBytesPerSecond: 1})
+		f.RequestScrub()
+		f.runFor(time.Second)
+		require.NoError(t, f.Store.Delete(f.blob.Ref.ID))
+		require.Equal(t, isErasureExpected, len(f.wakeups) > 0, "capacity %d", capacityBytes)
+		f.Step()
+		require.Equal(t, isErasureExpected, !bytes.Equal(f.blob.Data, f.stored), "capacity %d", capacityBytes)
+	}
 }
