@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"golang.org/x/sync/singleflight"
 
 	"photostore/internal/base/wait"
@@ -46,7 +48,8 @@ type keyVersion struct {
 
 func (k *keySynchronizer) run(ctx context.Context) {
 	var synchronized keyVersion
-	var verifiedAt, loggedAt time.Time
+	var verifiedAt time.Time
+	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	wait.Repeat(ctx, keyPollInterval, func() {
 		state := k.index.GetState()
 		version := keyVersion{state.Lineage, state.DataKeyCount}
@@ -57,9 +60,8 @@ func (k *keySynchronizer) run(ctx context.Context) {
 		_, err := k.synchronizeKeys(ctx)
 		if err == nil {
 			synchronized, verifiedAt = version, time.Now()
-		} else if ctx.Err() == nil && time.Since(loggedAt) >= errorLogInterval {
-			k.logger.Warn("cannot synchronize the data keys with the index", "error", err)
-			loggedAt = time.Now()
+		} else if ctx.Err() == nil {
+			errorLog.Do(func() { k.logger.Warn("cannot synchronize the data keys with the index", "error", err) })
 		}
 	})
 }

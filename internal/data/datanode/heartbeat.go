@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/wire"
@@ -24,8 +26,8 @@ const (
 // never touches the disk, so a stalled disk is reported and not mistaken for a stopped node.
 func (n *node) sendHeartbeats(ctx context.Context) {
 	var backoff wait.Backoff
-	var loggedAt time.Time
-	for {
+	errorLog := rate.Sometimes{Interval: errorLogInterval}
+	wait.RunSteps(ctx, nil, func() time.Duration {
 		request := n.membership.BuildRequest()
 		n.addHealth(&request.Report)
 		sentAt := time.Now()
@@ -38,22 +40,17 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 			n.membership.ApplyRefusal(err)
 		}
 		if ctx.Err() != nil {
-			return
+			return 0
 		}
 		n.heartbeatError.Store(&err)
-		if err != nil && time.Since(loggedAt) >= errorLogInterval {
-			n.logger.Warn("heartbeat failed", "error", err)
-			loggedAt = time.Now()
-		}
-		delay := backoff.Advance(minHeartbeatDelay, maxRetryDelay)
-		if err == nil && n.membership.HasAssignment() {
-			delay = reply.Interval
+		if err != nil {
+			errorLog.Do(func() { n.logger.Warn("heartbeat failed", "error", err) })
+		} else if n.membership.HasAssignment() {
 			backoff.Reset()
+			return reply.Interval
 		}
-		if wait.Sleep(ctx, delay) != nil {
-			return
-		}
-	}
+		return backoff.Advance(minHeartbeatDelay, maxRetryDelay)
+	})
 }
 
 // addHealth adds what the health tracker has measured of the disk.

@@ -3,7 +3,10 @@ package metanode
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
@@ -25,27 +28,28 @@ const (
 // runFormatUpgrade raises the cluster's format once no process of an older release is left. The
 // members then refuse such a process, so one that was stopped meanwhile cannot misread anything.
 func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
-	var loggedAt time.Time
-	for quietCount := 0; n.index.GetState().Format < model.NewestFormat; {
-		checkedAt := time.Now()
-		if wait.Sleep(ctx, upgradeCheckInterval) != nil {
-			return
+	obstacleLog := rate.Sometimes{Interval: upgradeLogInterval}
+	// The first check has no interval before it, and is not counted.
+	quietCount, checkedAt := -1, time.Now()
+	wait.RunSteps(ctx, nil, func() time.Duration {
+		format := n.index.GetState().Format
+		if format >= model.NewestFormat {
+			return math.MaxInt64
 		}
-		quietCount++
-		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(),
-			checkedAt, n.group.ListMembers(), n.index.GetMap())
+		since := checkedAt
+		quietCount, checkedAt = quietCount+1, time.Now()
+		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(), since, n.group.ListMembers(), n.index.GetMap())
 		if obstacle == nil && quietCount >= quietUpgradeChecks {
 			obstacle = n.raiseFormat(ctx)
 		}
-		if obstacle == nil {
-			continue
+		if obstacle != nil {
+			quietCount = 0
+			obstacleLog.Do(func() {
+				n.logger.Info("the cluster keeps its format", "format", format, "cause", obstacle)
+			})
 		}
-		quietCount = 0
-		if time.Since(loggedAt) >= upgradeLogInterval {
-			n.logger.Info("the cluster keeps its format", "format", n.index.GetState().Format, "cause", obstacle)
-			loggedAt = time.Now()
-		}
-	}
+		return upgradeCheckInterval
+	})
 }
 
 func (n *leaderTerm) raiseFormat(ctx context.Context) error {
