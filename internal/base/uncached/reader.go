@@ -78,18 +78,40 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 }
 
 func (r *Reader) readChunk(destination []byte, offset int64) (int, error) {
-	start := r.geometry.AlignDown(offset)
-	blocks := r.geometry.GetAlignedBuffer(r.geometry.AlignUp(offset+int64(len(destination))) - start)
+	blocks, err := r.readBlocks(offset, len(destination))
 	defer blocks.Release()
-	length, err := readDirect(r.file, blocks.Bytes, start)
+	return copy(destination, blocks.Bytes), err
+}
+
+// ReadBuffer returns length bytes from offset with one direct read and no copy. It fails with
+// errors.ErrUnsupported if the file does not allow direct reads.
+func (r *Reader) ReadBuffer(offset int64, length int) (*buffer.Buffer, error) {
+	if !r.isDirect {
+		return nil, errors.ErrUnsupported
+	}
+	blocks, err := r.readBlocks(offset, length)
 	if err != nil {
-		return 0, err
+		blocks.Release()
+		return nil, err
 	}
-	count := copy(destination, blocks.Bytes[min(int(offset-start), length):length])
-	if count < len(destination) {
-		return count, r.explainShortRead(offset + int64(count))
+	return blocks, nil
+}
+
+// readBlocks always returns a buffer. After an error, it has fewer than length bytes.
+func (r *Reader) readBlocks(offset int64, length int) (*buffer.Buffer, error) {
+	start := r.geometry.AlignDown(offset)
+	blocks := r.geometry.GetAlignedBuffer(r.geometry.AlignUp(offset+int64(length)) - start)
+	count, err := readDirect(r.file, blocks.Bytes, start)
+	if err != nil {
+		blocks.Bytes = nil
+		return blocks, err
 	}
-	return count, nil
+	skippedSize := int(offset - start)
+	blocks.Bytes = blocks.Bytes[min(skippedSize, count):min(skippedSize+length, count)]
+	if blocks.Len() < length {
+		return blocks, r.explainShortRead(offset + int64(blocks.Len()))
+	}
+	return blocks, nil
 }
 
 // explainShortRead returns the reason why a read stopped at offset.

@@ -1,6 +1,7 @@
 package rpc
 
-// A response's payload can leave from a file with sendfile, in the framing of clear_payload.go.
+// A response's payload can leave from a file with sendfile, or from a buffer as it is, in the framing
+// of clear_payload.go.
 //
 // Goal: the server neither copies, encrypts nor checksums the bytes.
 //
@@ -13,11 +14,15 @@ package rpc
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/buffer"
 )
+
+// progressBytes is the size of the writes of a buffer, after each of which the watchdog sees progress.
+const progressBytes = 1 << 20
 
 // FilePayload is a range of an open file. It must be in the page cache, or else the connection
 // waits for the disk.
@@ -48,6 +53,16 @@ func (r Responder[Response]) RespondWithFile(payload *FilePayload) {
 	r.connection.queueResponse(r.callID, &frame, err)
 }
 
+// RespondUnprotected is RespondWithFile for bytes in memory. payload is not nil, and the caller keeps
+// its reference.
+func (r Responder[Response]) RespondUnprotected(payload *buffer.Buffer) {
+	defer r.connection.activeRequests.Add(-1)
+	if r.callID != oneWayCallID {
+		frame, err := encodeFrame(kindFileResponse, "", nil, payload)
+		r.connection.queueResponse(r.callID, &frame, err)
+	}
+}
+
 func encodeFileResponse(payload *FilePayload) (outgoingFrame, error) {
 	frame, err := encodeFrame(kindFileResponse, "", nil, nil)
 	if err == nil {
@@ -62,13 +77,20 @@ func encodeFileResponse(payload *FilePayload) (outgoingFrame, error) {
 	return frame, nil
 }
 
+func (f *outgoingFrame) bypassesTLS() bool {
+	return f.hasClearPayload() || frameKind(f.head.Bytes[0]) == kindFileResponse
+}
+
 // sendOutsideTLS sends the batch's records so far, and then the payload or the file of frame.
 func (s *socket) sendOutsideTLS(frame *outgoingFrame) error {
-	if frame.file == nil {
+	if frame.hasClearPayload() {
 		return s.sendClearPayload(frame.payload.Bytes)
 	}
 	if err := s.sendClearPayload(nil); err != nil {
 		return err
+	}
+	if frame.payload != nil {
+		return s.sendInChunks(frame.payload.Bytes)
 	}
 	sentBytes := s.sendFile(frame.file)
 	if sentBytes == frame.file.Length {
@@ -79,8 +101,16 @@ func (s *socket) sendOutsideTLS(frame *outgoingFrame) error {
 	clear(rest.Bytes)
 	// A failure of the file leaves zeros, and one of the socket recurs in send.
 	_, _ = unix.Pread(int(frame.file.Descriptor), rest.Bytes, frame.file.Offset+int64(sentBytes))
-	_, err := s.send(rest.Bytes)
-	return err
+	return s.sendInChunks(rest.Bytes)
+}
+
+func (s *socket) sendInChunks(data []byte) error {
+	for chunk := range slices.Chunk(data, progressBytes) {
+		if _, err := s.send(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sendFile returns the number of bytes that it sent before the file or the socket failed.

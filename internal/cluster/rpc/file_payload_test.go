@@ -23,7 +23,7 @@ type fileRequest struct{ Offset, Length int }
 
 var fileMethod = rpc.Method[fileRequest, rpc.Empty]{Name: "test.file"}
 
-// fileServer answers fileMethod from one file of random bytes.
+// fileServer answers fileMethod from one file of random bytes, or from memory if the offset is odd.
 type fileServer struct {
 	content                     []byte
 	file                        *os.File
@@ -44,12 +44,17 @@ func newFileServer(t *testing.T) *fileServer {
 func (s *fileServer) registerMethods(server *rpc.Server) {
 	registerEcho(server)
 	fileMethod.HandleInline(server, func(request *fileRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
+		defer s.respondedCount.Add(1)
+		isFromMemory := request.Offset%2 == 1 && request.Offset+request.Length <= len(s.content)
+		if isFromMemory {
+			responder.RespondUnprotected(buffer.Wrap(s.content[request.Offset:][:request.Length]))
+			return
+		}
 		s.openedCount.Add(1)
 		responder.RespondWithFile(&rpc.FilePayload{
 			Descriptor: s.file.Fd(), Offset: int64(request.Offset),
 			Length: request.Length, Release: func() { s.openedCount.Add(-1) },
 		})
-		s.respondedCount.Add(1)
 	})
 }
 

@@ -50,7 +50,7 @@ type outgoingFrame struct {
 	// the queue, by being taken for writing or by being withdrawn.
 	head    *buffer.Buffer
 	payload *buffer.Buffer
-	// file replaces payload in a kindFileResponse.
+	// file may replace payload in a kindFileResponse.
 	file *FilePayload
 }
 

@@ -219,7 +219,7 @@ func writeBatch(stream *tls.Conn, transport *socket, batch []outgoingFrame, size
 	for index := range batch {
 		frame := &batch[index]
 		appendPart(frame.head.Bytes)
-		if frame.hasClearPayload() || frame.file != nil {
+		if frame.bypassesTLS() {
 			write(record)
 			record = record[:0]
 			if err == nil {

@@ -2,13 +2,15 @@ package blobstore
 
 import (
 	"errors"
+	"os"
+	"slices"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-)
 
-// adviceBytes is the kernel's default read-ahead size, to which it may cut one POSIX_FADV_WILLNEED.
-const adviceBytes = 128 << 10
+	"photostore/internal/base/buffer"
+)
 
 // readCachedPages fails unless the page cache can fill destination.
 func readCachedPages(file vfs.File, destination []byte, offset int64) (int, error) {
@@ -25,26 +27,23 @@ func readCachedPages(file vfs.File, destination []byte, offset int64) (int, erro
 	return count, nil
 }
 
-// loadPages submits the reads of an extent, and waits for them by reading one byte in each adviceBytes.
-//
-// It must not touch every page. The later sendfile would be a second access, which moves a page to
-// the kernel's active list. That list would fill with cold blobs, and the pages of reads in progress
-// would be evicted before they are sent (journal/read-path.md).
-func loadPages(file vfs.File, pages extent) error {
+// isResident reports whether the page cache holds every page of an extent. It uses mincore, because
+// cachestat needs Linux 6.5 and also counts the pages that are still being read.
+func isResident(file vfs.File, pages extent) bool {
 	if file.Fd() == vfs.InvalidFd {
-		return errors.ErrUnsupported
+		return false
 	}
-	// Only speed depends on the advice. The first makes the largest requests that the disk takes,
-	// and the others cover what the kernel has cut from it.
-	_ = unix.Fadvise(int(file.Fd()), pages.start, pages.getSize(), unix.FADV_WILLNEED)
-	for offset := pages.start + adviceBytes; offset < pages.end; offset += adviceBytes {
-		_ = unix.Fadvise(int(file.Fd()), offset, min(adviceBytes, pages.end-offset), unix.FADV_WILLNEED)
+	memoryPageSize := int64(os.Getpagesize())
+	start := pages.start - pages.start%memoryPageSize
+	mapping, err := unix.Mmap(int(file.Fd()), start, int(pages.end-start), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return false
 	}
-	var probe [1]byte
-	for offset := pages.end - 1; offset >= pages.start; offset -= adviceBytes {
-		if err := readFull(file, offset, probe[:]); err != nil {
-			return err
-		}
-	}
-	return nil
+	defer func() { _ = unix.Munmap(mapping) }() // It fails only for another slice.
+	states := buffer.Get(int((pages.end - start + memoryPageSize - 1) / memoryPageSize))
+	defer states.Release()
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&states.Bytes[0])))
+	isAbsent := func(state byte) bool { return state&1 == 0 }
+	return errno == 0 && !slices.ContainsFunc(states.Bytes, isAbsent)
 }

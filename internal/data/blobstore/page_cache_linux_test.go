@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
 
@@ -20,14 +22,87 @@ func readFileRange(t *testing.T, pages FileRange, length int) []byte {
 	return content[:count]
 }
 
+func openCachedRange(t *testing.T, store *Store, blob Blob, offset, length int) (pages FileRange) {
+	t.Helper()
+	require.Eventually(t, func() (isCached bool) {
+		requireStored(t, store, blob)
+		pages, isCached = store.TryOpenCachedRange(blob.Ref.ID, offset, length)
+		return isCached
+	}, time.Minute, time.Millisecond)
+	return pages
+}
+
+func isRangeCached(store *Store, id model.BlobID, offset, length int) bool {
+	pages, isCached := store.TryOpenCachedRange(id, offset, length)
+	if isCached {
+		pages.Release()
+	}
+	return isCached
+}
+
+// evictBlobPages evicts the page with a blob's byte at offset, and the others of its 2 MiB of the file.
+func evictBlobPages(t *testing.T, store *Store, id model.BlobID, offset int) {
+	t.Helper()
+	segment, pages, isFound := store.findRange(id, offset, 1)
+	require.True(t, isFound)
+	reader, err := store.readers.acquire(segment)
+	require.NoError(t, err)
+	defer reader.release()
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Fstatfs(int(reader.Fd()), &fileSystem))
+	if fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("tmpfs cannot evict pages")
+	}
+	require.Eventually(t, func() bool {
+		uncached.EvictPages(reader.File, pages.start, pages.end)
+		return !isResident(reader.File, pages)
+	}, time.Minute, time.Millisecond)
+}
+
+func TestRangeWithAnEvictedPageIsNeitherOpenedNorLoaded(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()})
+	blob := putBlobs(t, store, newBlobGenerator(1), 1, 7<<20)[0]
+	openCachedRange(t, store, blob, 0, len(blob.Data)).Release()
+
+	evictBlobPages(t, store, blob.Ref.ID, 3<<20)
+	require.False(t, isRangeCached(store, blob.Ref.ID, 0, len(blob.Data)))
+	require.False(t, isRangeCached(store, blob.Ref.ID, 3<<20, 1))
+}
+
+func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()})
+	blob := putBlobs(t, store, newBlobGenerator(1), 1, 200_000)[0]
+	requireRead := func(offset, length int) {
+		t.Helper()
+		data := store.TryReadUnverified(blob.Ref.ID, offset, length)
+		require.NotNil(t, data)
+		defer data.Release()
+		require.True(t, bytes.Equal(blob.Data[offset:][:length], data.Bytes), "%d bytes from %d", length, offset)
+	}
+	for _, offset := range []int{0, 1, 65_536, 199_999} {
+		length := len(blob.Data) - offset
+		evictBlobPages(t, store, blob.Ref.ID, offset)
+		requireRead(offset, length)
+		require.False(t, isRangeCached(store, blob.Ref.ID, offset, length), "after the first miss")
+		requireRead(offset, length)
+		require.True(t, isRangeCached(store, blob.Ref.ID, offset, length), "after the second miss")
+	}
+}
+
+func TestUnverifiedReadNeedsNoDirectIO(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem(), Directory: "store"})
+	blob := putBlobs(t, store, newBlobGenerator(1), 1, 200_000)[0]
+	require.False(t, isRangeCached(store, blob.Ref.ID, 0, len(blob.Data)))
+	require.True(t, bytes.Equal(blob.Data[7:], store.TryReadUnverified(blob.Ref.ID, 7, len(blob.Data)-7).Bytes))
+}
+
 func TestTryGetReturnsOnlyCachedAndVerifiedBytes(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()})
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 200_000)[0]
 	id, destination := blob.Ref.ID, make([]byte, 100)
 	require.False(t, store.TryGet(id, 70_000, destination), "the segment is not open")
 
-	pages, isLoaded := store.TryLoadRange(id, 0, len(blob.Data))
-	require.True(t, isLoaded)
+	pages := openCachedRange(t, store, blob, 0, len(blob.Data))
 	defer pages.Release()
 	if _, err := readCachedPages(pages.reader.File, destination, pages.Offset); errors.Is(err, unix.EOPNOTSUPP) {
 		t.Skip("the file system has no RWF_NOWAIT")
@@ -42,14 +117,15 @@ func TestTryGetReturnsOnlyCachedAndVerifiedBytes(t *testing.T) {
 	require.Zero(t, store.GetUsage().CorruptBlobs)
 }
 
-func TestTryLoadRangeDeclinesWhatGetMustExplain(t *testing.T) {
+func TestUnverifiedReadsDeclineWhatGetMustExplain(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()})
 	generator := newBlobGenerator(1)
 	blob := putBlobs(t, store, generator, 1, 200_000)[0]
 	requireDeclined := func(id model.BlobID, offset, length int) {
 		t.Helper()
-		_, isLoaded := store.TryLoadRange(id, offset, length)
-		require.False(t, isLoaded)
+		require.False(t, isRangeCached(store, id, offset, length))
+		require.Nil(t, store.TryReadUnverified(id, offset, length), "first miss")
+		require.Nil(t, store.TryReadUnverified(id, offset, length), "repeated miss")
 	}
 	requireDeclined(generator.generateID(1), 0, 1)
 	requireDeclined(blob.Ref.ID, 1, len(blob.Data))
@@ -63,15 +139,14 @@ func TestTryLoadRangeDeclinesWhatGetMustExplain(t *testing.T) {
 	e, err := store.findEntry(truncated.Ref.ID)
 	require.NoError(t, err)
 	require.NoError(t,
-		unix.Truncate(store.directory.getPath(e.segment.formatFileName(segmentSuffix)), int64(e.offset)+199_999))
+		unix.Truncate(store.directory.getPath(e.segment.formatFileName(segmentSuffix)), int64(e.offset)+100_000))
 	requireDeclined(truncated.Ref.ID, 0, len(truncated.Data))
 }
 
 func TestFileRangeOutlivesACompaction(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir(), minSegmentBytes: 1 << 20})
 	blobs := putBlobs(t, store, newBlobGenerator(1), 128, 70_000)
-	pages, isLoaded := store.TryLoadRange(blobs[0].Ref.ID, 10, 69_000)
-	require.True(t, isLoaded)
+	pages := openCachedRange(t, store, blobs[0], 10, 69_000)
 	defer pages.Release()
 	before, err := store.findEntry(blobs[0].Ref.ID)
 	require.NoError(t, err)

@@ -10,4 +10,4 @@ import (
 
 func readCachedPages(vfs.File, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 
-func loadPages(vfs.File, extent) error { return errors.ErrUnsupported }
+func isResident(vfs.File, extent) bool { return false }

@@ -66,6 +66,8 @@ type Store struct {
 	readers   *readerCache
 	queue     commitQueue
 
+	recentMisses missTable
+
 	// identityMutex serializes the uses of the identity file, and guards identityRecord.
 	identityMutex  sync.Mutex
 	identityRecord []byte

@@ -3,8 +3,9 @@ package datanode
 // A read takes one of three paths:
 //
 //   - A small read whose pages are cached is answered on its connection's goroutine.
-//   - For a MethodGetSealedBlob call, a worker loads the pages, and the connection sends them with
-//     sendfile. The node never touches the bytes: the gateway verifies their tags.
+//   - A MethodGetSealedBlob call is answered outside TLS, and the gateway verifies the bytes. If the
+//     page cache has them, the connection sends them with sendfile. Otherwise a worker reads them
+//     into a buffer, so that no connection waits for the disk.
 //   - Otherwise, and whenever one of those paths declines, a worker reads and verifies the bytes.
 //     Only this path reports errors of the disk and flags a copy as corrupt.
 
@@ -101,19 +102,16 @@ func (n *node) tryReadInline(read readRequest) bool {
 
 func (n *node) serveReads() {
 	for read := range n.reads {
-		if !n.trySendFile(read) {
-			n.readAndVerify(read)
+		if !read.isSealed || !n.trySendFile(read) {
+			n.readIntoBuffer(read)
 		}
 	}
 }
 
 func (n *node) trySendFile(read readRequest) bool {
-	if !read.isSealed {
-		return false
-	}
 	length := int(read.Length)
-	pages, isLoaded := n.store.TryLoadRange(read.ID, int(read.Offset), length)
-	if !isLoaded {
+	pages, isCached := n.store.TryOpenCachedRange(read.ID, int(read.Offset), length)
+	if !isCached {
 		return false
 	}
 	n.recordRead(read, length, nil)
@@ -123,11 +121,25 @@ func (n *node) trySendFile(read readRequest) bool {
 	return true
 }
 
-func (n *node) readAndVerify(read readRequest) {
+func (n *node) readIntoBuffer(read readRequest) {
 	_ = n.memory.reads.Acquire(context.Background(), int64(read.Length)) // Only the context could fail it.
 	defer n.memory.reads.Release(int64(read.Length))
+	if read.isSealed && n.trySendUnverified(read) {
+		return
+	}
 	data := buffer.Get(int(read.Length))
 	n.finishRead(read, data, n.store.Get(read.ID, int(read.Offset), data.Bytes))
+}
+
+func (n *node) trySendUnverified(read readRequest) bool {
+	data := n.store.TryReadUnverified(read.ID, int(read.Offset), int(read.Length))
+	if data == nil {
+		return false
+	}
+	defer data.Release()
+	n.recordRead(read, data.Len(), nil)
+	read.responder.RespondUnprotected(data)
+	return true
 }
 
 // finishRead responds with err if it is not nil, and releases data.
