@@ -1,0 +1,29 @@
+package vectorgcm
+
+import (
+	"crypto/fips140"
+
+	"golang.org/x/sys/cpu"
+)
+
+var isSupported = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VPCLMULQDQ &&
+	cpu.X86.HasAVX512VAES && cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ && !fips140.Enabled()
+
+// multiplyElement replaces product by product * factor * x^-128.
+//
+//go:noescape
+func multiplyElement(product, factor *element)
+
+// hashGroups adds data to sum. The length of data is a positive multiple of groupBytes.
+//
+//go:noescape
+func hashGroups(sum *element, powers *keyPowers, data []byte)
+
+//go:noescape
+func expandKey(keys *roundKeys, key *[KeySize]byte)
+
+// encryptGroups writes the XOR of source and the key stream to destination, and advances counter. Both have
+// the same length, a positive multiple of groupBytes.
+//
+//go:noescape
+func encryptGroups(keys *roundKeys, counter *counterBlock, destination, source []byte)
