@@ -57,6 +57,7 @@ type benchWorkloadFlags struct {
 type benchLoadFlags struct {
 	Rate         float64       `xor:"loop" placeholder:"N" help:"Run an open loop at N requests per second."`
 	Concurrency  int           `xor:"loop" placeholder:"N" help:"Run a closed loop with N clients."`
+	QueueTimeout time.Duration `placeholder:"DURATION" help:"Longest wait for a connection in an open loop, after which a request fails unsent. The default is --timeout."`
 	Ramp         time.Duration `help:"Time over which the clients of a closed loop start."`
 	LinkRates    string        `placeholder:"SIZE[-SIZE]" help:"Bytes per second of each connection, such as 8KB-200KB for phones. Raise --timeout to match."`
 	Duration     time.Duration `default:"10s" help:"Measured duration. In a search, that of the confirming run."`
@@ -174,7 +175,7 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 func (c *benchRunCommand) sendLoad(ctx context.Context, generator *bench.Generator) (*bench.Result, error) {
 	load := bench.Load{
 		Rate: c.Load.Rate, Concurrency: c.Load.Concurrency, Warmup: c.Load.Warmup, Duration: c.Load.Duration,
-		Ramp: c.Load.Ramp, LinkRates: c.Load.LinkRates,
+		Ramp: c.Load.Ramp, LinkRates: c.Load.LinkRates, MaxQueueDelay: c.Load.QueueTimeout,
 		Limits: bench.Limits{Read: c.Load.ReadLimit, Write: c.Load.WriteLimit}, ServerPIDs: c.Load.ServerPIDs,
 	}
 	if c.isSearch() {

@@ -94,6 +94,10 @@ func printSummary(report benchReport) {
 	for _, message := range slices.Concat(result.WrongAnswers, result.Errors) {
 		fmt.Println("failure", message)
 	}
+	if summary.Queued > 0 {
+		fmt.Printf("%d of the %d slow requests met the limit apart from their wait in the generator\n",
+			summary.Queued, summary.Slow)
+	}
 	microsecondsPerRequest := 1e6 / float64(max(result.SentCount, 1))
 	fmt.Printf("CPU per request: generator %.1f µs", result.GeneratorCPUSeconds*microsecondsPerRequest)
 	if result.ServerCPUSeconds > 0 {

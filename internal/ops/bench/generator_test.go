@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -180,6 +181,28 @@ func TestOpenLoopChargesAStallToEveryDelayedRequest(t *testing.T) {
 	require.Equal(t, summary.Succeeded, summary.Slow)
 	require.Equal(t, 1, summary.SecondsOverLimit)
 	require.Zero(t, summary.Goodput)
+	require.Positive(t, summary.Queued)
+	require.Less(t, summary.Queued, summary.Slow, "the stalled request did not wait in the generator")
+}
+
+func TestScheduleCountsEachStartAsDueOrDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := Load{Rate: 10_000, Start: time.Now(), Duration: 3 * time.Second, MaxQueueDelay: 5 * time.Millisecond}
+		starts, dueCount := &schedule{load: load, nextSeconds: -1}, 0
+		for range 4000 {
+			time.Sleep(time.Millisecond)
+			intendedStart, isDue := starts.takeDue()
+			if isDue {
+				dueCount++
+				require.LessOrEqual(t, time.Since(intendedStart), load.MaxQueueDelay+time.Microsecond)
+			}
+		}
+		require.InDelta(t, 3000, dueCount, 20)
+		require.Len(t, starts.droppedCounts, 3)
+		for _, count := range starts.droppedCounts {
+			require.InDelta(t, 9000, count, 700)
+		}
+	})
 }
 
 func TestClosedLoopOfDeletesEndsWithTheLastObject(t *testing.T) {

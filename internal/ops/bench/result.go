@@ -77,11 +77,14 @@ func (h *Histogram) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Counts classify requests. Slow is part of Succeeded; Refused, Dropped and Wrong are parts of Failed.
+// Counts classify requests. Slow is part of Succeeded, and Queued of Slow. Refused, Dropped and
+// Wrong are parts of Failed.
 type Counts struct {
 	Succeeded int64 `json:"succeeded"`
 	// Slow requests succeeded, but exceeded the latency limit.
-	Slow   int64 `json:"slow"`
+	Slow int64 `json:"slow"`
+	// Queued requests exceeded it only if their wait in the generator is included.
+	Queued int64 `json:"queued"`
 	Failed int64 `json:"failed"`
 	// Refused requests got status 503.
 	Refused int64 `json:"refused"`
@@ -94,6 +97,7 @@ type Counts struct {
 func (c *Counts) addCounts(other Counts) {
 	c.Succeeded += other.Succeeded
 	c.Slow += other.Slow
+	c.Queued += other.Queued
 	c.Failed += other.Failed
 	c.Refused += other.Refused
 	c.Dropped += other.Dropped
@@ -227,14 +231,23 @@ func newRecorder(workload Workload, load Load) *recorder {
 	}}
 }
 
-func (r *recorder) recordRequest(operation Operation, intendedStart time.Time, byteCount int64, err error) {
-	latency, offset := time.Since(intendedStart), intendedStart.Sub(r.result.Start)
-	isWrong, isDropped := errors.Is(err, errWrongAnswer), errors.Is(err, errDropped)
+func (r *recorder) recordDrop(operation Operation, second int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !isDropped {
-		r.result.SentCount++
-	}
+	samples := r.result.getSecond(second).getSamples(operation)
+	samples.Failed++
+	samples.Dropped++
+}
+
+// recordRequest takes a request that was sent queueDelay after intendedStart.
+func (r *recorder) recordRequest(
+	operation Operation, intendedStart time.Time, queueDelay time.Duration, byteCount int64, err error,
+) {
+	latency, offset := time.Since(intendedStart), intendedStart.Sub(r.result.Start)
+	isWrong, limit := errors.Is(err, errWrongAnswer), r.result.Limits.getLimit(operation)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.SentCount++
 	if offset < 0 && !isWrong {
 		return
 	}
@@ -243,8 +256,11 @@ func (r *recorder) recordRequest(operation Operation, intendedStart time.Time, b
 		samples.Succeeded++
 		samples.Bytes += byteCount
 		samples.Latency.recordLatency(latency)
-		if latency > r.result.Limits.getLimit(operation) {
+		if latency > limit {
 			samples.Slow++
+		}
+		if latency > limit && latency-queueDelay <= limit {
+			samples.Queued++
 		}
 		return
 	}
@@ -254,8 +270,6 @@ func (r *recorder) recordRequest(operation Operation, intendedStart time.Time, b
 	case isWrong:
 		samples.Wrong++
 		quoted = &r.result.WrongAnswers
-	case isDropped:
-		samples.Dropped++
 	case hasStatus(err, http.StatusServiceUnavailable):
 		samples.Refused++
 		samples.RefusalLatency.recordLatency(latency)

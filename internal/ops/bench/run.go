@@ -36,8 +36,6 @@ type Load struct {
 	ServerPIDs []int
 }
 
-var errDropped = errors.New("not sent: all connections were busy for too long")
-
 // Run sends the load. Cancelling ctx ends the run early; requests in flight complete, and the
 // result covers what was sent.
 func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
@@ -45,6 +43,9 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 		return nil, fmt.Errorf("duration (%v) and either rate (%g) or concurrency (%d) must be positive, and warmup "+
 			"(%v) must not be negative",
 			load.Duration, load.Rate, load.Concurrency, load.Warmup)
+	}
+	if load.MaxQueueDelay < 0 {
+		return nil, fmt.Errorf("the queue timeout (%v) must not be negative", load.MaxQueueDelay)
 	}
 	if err := g.prepareRun(ctx, load); err != nil {
 		return nil, err
@@ -72,6 +73,7 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 	defer stop()
 	samples := newRecorder(g.workload.Workload, load)
 	sendOne := func(intendedStart time.Time) {
+		queueDelay := time.Since(intendedStart)
 		operation, byteCount, err := g.performOperation()
 		if errors.Is(err, errNothingToDelete) {
 			stop()
@@ -81,7 +83,7 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 		} else if err == nil {
 			g.successCount.Add(1)
 		}
-		samples.recordRequest(operation, intendedStart, byteCount, err)
+		samples.recordRequest(operation, intendedStart, queueDelay, byteCount, err)
 		if err != nil && load.LinkRates != "" {
 			sleepUntil(ctx, time.Now().Add(linkFailureDelay))
 		}
@@ -124,6 +126,25 @@ type schedule struct {
 	mutex sync.Mutex
 	// nextSeconds is relative to load.Start.
 	nextSeconds float64
+	// droppedCounts has, for each measured second, the starts that exceeded load.MaxQueueDelay.
+	droppedCounts []int
+}
+
+func (s *schedule) advanceStart() { s.nextSeconds += rand.ExpFloat64() / s.load.Rate }
+
+// dropExpiredStarts only counts them, so that a rate far above the target's costs little CPU.
+func (s *schedule) dropExpiredStarts(now time.Time) {
+	expiredSeconds := min(now.Sub(s.load.Start)-s.load.MaxQueueDelay, s.load.Duration).Seconds()
+	for ; s.nextSeconds < expiredSeconds; s.advanceStart() {
+		if s.nextSeconds < 0 {
+			continue
+		}
+		second := int(s.nextSeconds)
+		for len(s.droppedCounts) <= second {
+			s.droppedCounts = append(s.droppedCounts, 0)
+		}
+		s.droppedCounts[second]++
+	}
 }
 
 // takeDue consumes the next intended start if it has passed. Otherwise it returns the time of the
@@ -132,6 +153,7 @@ func (s *schedule) takeDue() (next time.Time, isDue bool) {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.dropExpiredStarts(now)
 	if s.nextSeconds >= s.load.Duration.Seconds() {
 		return s.load.Start.Add(s.load.Duration), false
 	}
@@ -139,23 +161,19 @@ func (s *schedule) takeDue() (next time.Time, isDue bool) {
 	if next.After(now) {
 		return next, false
 	}
-	s.nextSeconds += rand.ExpFloat64() / s.load.Rate
+	s.advanceStart()
 	return next, true
 }
 
 // runOpenLoop starts requests on a schedule that does not depend on the answers. A goroutine that
 // finishes a request takes the next due one itself, so that the dispatcher does not limit the rate.
 func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(time.Time), samples *recorder) {
-	maxQueueDelay := cmp.Or(load.MaxQueueDelay, g.client.target.Timeout)
+	load.MaxQueueDelay = cmp.Or(load.MaxQueueDelay, g.client.target.Timeout)
 	starts := &schedule{load: load, nextSeconds: -load.Warmup.Seconds()}
 	slots := make(chan struct{}, g.client.target.Connections)
 	sendWhileDue := func(intendedStart time.Time) {
 		for isDue := true; isDue && ctx.Err() == nil; intendedStart, isDue = starts.takeDue() {
-			if time.Since(intendedStart) > maxQueueDelay {
-				samples.recordRequest(g.workload.operations.selectValue(rand.Float64()), intendedStart, 0, errDropped)
-			} else {
-				sendOne(intendedStart)
-			}
+			sendOne(intendedStart)
 		}
 		<-slots
 	}
@@ -173,6 +191,11 @@ func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(tim
 	}
 	for range cap(slots) {
 		slots <- struct{}{}
+	}
+	for second, count := range starts.droppedCounts {
+		for range count {
+			samples.recordDrop(g.workload.operations.selectValue(rand.Float64()), second)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -27,7 +28,7 @@ const (
 func (g *Generator) Search(
 	ctx context.Context, load Load, stepDuration time.Duration, onStep func(*Result),
 ) (*Result, error) {
-	load.MaxQueueDelay = searchQueueDelayFactor * load.Limits.Write
+	load.MaxQueueDelay = cmp.Or(load.MaxQueueDelay, searchQueueDelayFactor*load.Limits.Write)
 	var result *Result
 	var err error
 	runStep := func(step Load) (summary Summary, isFinal bool) {
