@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"photostore/internal/base/descriptors"
 	"photostore/internal/ops/bench"
 )
 
@@ -103,6 +104,7 @@ func (c *benchRunCommand) Validate() error {
 func (c *benchRunCommand) Run(ctx context.Context) error {
 	// The heap is small, so the default would collect many times a second and delay requests.
 	debug.SetGCPercent(800)
+	descriptors.ReserveTable()
 	if c.Workload.Seed == 0 {
 		c.Workload.Seed = 1 + rand.Uint64N(1e9)
 	}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"photostore/internal/base/descriptors"
 	"photostore/internal/base/heapgrowth"
 	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
@@ -45,6 +46,7 @@ type nodeEnvironment struct {
 func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(nodeEnvironment) error) (err error) {
 	// A node outlives the reader of its log. By default, its next log line would end it with SIGPIPE.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+	descriptors.ReserveTable()
 	var node nodeEnvironment
 	node.hostName, err = os.Hostname()
 	if err != nil {
