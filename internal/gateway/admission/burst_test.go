@@ -31,3 +31,40 @@ func TestShortPauseDelaysNoRequestByMoreThanItsLength(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+// The gate sees neither the pause nor the backlog in the client: only a queue of constant length.
+func TestBacklogOfAPausedClientCausesNoRefusal(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		start, rate := time.Now(), 0.9*capacity
+		pause := time.Duration(100+traffic.random.IntN(100)) * time.Millisecond
+		warmup := time.Second + traffic.service.holdTime
+		traffic.process = &testProcess{pausedAt: start.Add(warmup), resumedAt: start.Add(warmup + pause)}
+		traffic.connections = make(chan struct{}, int(traffic.service.gate.config.Capacity)+int(capacity/16))
+		traffic.sendRequests(rate, warmup+8*time.Second, 1)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
+	})
+}
+
+func TestShortStallBehindAStandingQueueCausesNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Capacity: 4, TargetDelay: testTargetDelay})
+		tested := &service{gate: gate, holdTime: testTargetDelay / 4, nextBatch: make(chan struct{})}
+		time.AfterFunc(2*burstTolerance, func() { tested.stallFor(3 * testTargetDelay) })
+		var clients sync.WaitGroup
+		deadline := time.Now().Add(3 * burstTolerance)
+		for range 10 {
+			clients.Go(func() {
+				for time.Now().Before(deadline) {
+					permit, err := gate.Acquire(t.Context(), 1)
+					if !assert.NoError(t, err) {
+						return
+					}
+					tested.serveRequest(1)
+					permit.Release()
+				}
+			})
+		}
+		clients.Wait()
+		time.Sleep(2 * overloadMemory)
+	})
+}

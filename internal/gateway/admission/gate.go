@@ -64,6 +64,8 @@ type Gate struct {
 	mutex  sync.Mutex
 	queues map[string]*queue
 	stalls stallClock
+	// refusedAt outlives the queues.
+	refusedAt time.Time
 	// admissionCount orders the queues that hold equally many units.
 	admissionCount uint64
 	// expiryTimer is nil unless queues has an entry.
@@ -162,7 +164,7 @@ func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
 	if g.waiterCount.Add(1) == 1 {
 		g.stalls.progressAt = now
 	}
-	if joined.waiters.Len() == 0 {
+	if joined.isOnTime(now) {
 		joined.beginBacklog(now, g.stalls.getStallTime(now)-min(g.config.Process.GetRecentPause(), MaxWait))
 	}
 	joined.addWaiter(pending, now)
@@ -213,9 +215,10 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 }
 
 func (g *Gate) refuseWaiters(queueName string, checked *queue, now time.Time) {
-	stallTime, count := g.stalls.getStallTime(now), 0
-	isSaturated := g.config.Process.IsSaturated()
-	for ; checked.shouldRefuseOldest(now, stallTime, isSaturated); count++ {
+	state := gateState{g.stalls.getStallTime(now), g.config.Process.IsSaturated(), g.refusedAt}
+	count := 0
+	for ; checked.shouldRefuseOldest(now, state); count++ {
+		g.refusedAt, state.refusedAt = now, now
 		checked.recordRefusal(now)
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}

@@ -151,6 +151,8 @@ type load struct {
 	requests sync.WaitGroup
 	mutex    sync.Mutex
 	outcomes []outcome
+	// connections, unless nil, bounds the requests in flight. The others wait in the client.
+	connections chan struct{}
 }
 
 // sendRequests offers Poisson arrivals. A request holds its unit for costFactor service times.
@@ -161,6 +163,10 @@ func (l *load) sendRequests(perSecond float64, duration time.Duration, costFacto
 		holdFactor := 0.5 + l.random.Float64()
 		l.requests.Go(func() {
 			l.process.waitForPauseEnd()
+			if l.connections != nil {
+				l.connections <- struct{}{}
+				defer func() { <-l.connections }()
+			}
 			startedAt := time.Now()
 			permit, err := l.service.gate.Acquire(ctx, 1)
 			defer permit.Release()

@@ -14,12 +14,17 @@ const (
 	// admissionsPerRefusal paces the earlier refusals meanwhile. A refusal costs up to two thirds of
 	// an admitted request, so they take less than a tenth of the CPU.
 	admissionsPerRefusal = 8
-	maxRefusalCredit     = 64 * admissionsPerRefusal
+	maxRefusalCredit     = 2048 * admissionsPerRefusal
 	// maxBurstCount waiters of a backlog are then a burst, however long they take to arrive. Reading
 	// them takes seconds if each has opened a connection, as a load balancer does on failover.
 	maxBurstCount = 8192
-	// burstTolerance is how long a queue may stay non-empty before it counts as overloaded.
+	// burstTolerance is how long a backlog may last before it counts as an overload.
 	burstTolerance = time.Second
+	// smallBacklogTolerance replaces it, and MaxWait, for a backlog of less than smallBacklogTime of
+	// work. That covers the stalls that a gate cannot observe, such as those of a client or of another
+	// gateway: 200 ms at 95% of the capacity, or 400 ms at 90%.
+	smallBacklogTolerance = 4 * time.Second
+	smallBacklogTime      = 500 * time.Millisecond
 	// burstDelayFactor times the target delay is the wait after which a waiter of a burst is late.
 	// Until then, letting newer ones overtake it would make it late for no gain.
 	burstDelayFactor = 2
@@ -60,12 +65,13 @@ type queue struct {
 
 	// waiters is in order of arrival.
 	waiters list.List
-	// busySince is when waiters last became non-empty, and initialStallTime the stallClock then.
+	// busySince is when the queue was last on time, and initialStallTime the stallClock then.
 	busySince        time.Time
 	initialStallTime time.Duration
 	// arrivalCount counts the waiters since busySince.
-	arrivalCount int
-	refusedAt    time.Time
+	arrivalCount   int
+	admissionCount int
+	refusedAt      time.Time
 	// refusalCredit counts the admissions that no refusal has used up.
 	refusalCredit int
 }
@@ -73,19 +79,34 @@ type queue struct {
 type waiter struct {
 	weight   int64
 	queuedAt time.Time
-	element  *list.Element
+	// earlierAdmissionCount is the admissionCount of its queue at queuedAt.
+	earlierAdmissionCount int
+	element               *list.Element
 	// isAdmitted receives one value, under Gate.mutex, when the waiter leaves its queue.
 	isAdmitted chan bool
 }
 
-// beginBacklog precedes the addWaiter of an empty queue.
+// isOnTime reports whether the queue has no backlog: it is empty, or short without any refusal.
+func (q *queue) isOnTime(now time.Time) bool {
+	return q.waiters.Len() == 0 || (now.Sub(q.getOldest().queuedAt) < q.targetDelay && !q.hasRecentRefusal(now))
+}
+
+// canDrainWithin reports whether the waiters would be admitted within limit if no others arrived,
+// at the mean rate since the oldest one arrived.
+func (q *queue) canDrainWithin(limit time.Duration, now time.Time) bool {
+	oldest := q.getOldest()
+	admittedCount := q.admissionCount - oldest.earlierAdmissionCount
+	return time.Duration(q.waiters.Len())*now.Sub(oldest.queuedAt) < time.Duration(admittedCount)*limit
+}
+
+// beginBacklog is called at each arrival that finds the queue on time.
 func (q *queue) beginBacklog(now time.Time, initialStallTime time.Duration) {
 	q.busySince, q.initialStallTime, q.arrivalCount = now, initialStallTime, 0
 }
 
 func (q *queue) addWaiter(added *waiter, now time.Time) {
 	q.arrivalCount++
-	added.queuedAt = now
+	added.queuedAt, added.earlierAdmissionCount = now, q.admissionCount
 	added.element = q.waiters.PushBack(added)
 }
 
@@ -99,7 +120,7 @@ func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	oldest := q.getOldest()
 	wait := now.Sub(oldest.queuedAt)
 	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait
-	isDrainingBurst := wait <= burstDelayFactor*q.targetDelay
+	isDrainingBurst := wait <= burstDelayFactor*q.targetDelay || q.canDrainWithin(q.targetDelay, now)
 	isDraining := (isDrainingStall || isDrainingBurst) && !q.hasRecentRefusal(now)
 	if q.neverRefuses || isDraining || wait <= q.targetDelay/2 {
 		return oldest
@@ -107,24 +128,40 @@ func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	return q.waiters.Back().Value.(*waiter)
 }
 
-func (q *queue) shouldRefuseOldest(now time.Time, stallTime time.Duration, isSaturated bool) bool {
+// gateState is what a queue needs to know about its gate.
+type gateState struct {
+	stallTime   time.Duration
+	isSaturated bool
+	// refusedAt is the time of the last refusal in any queue.
+	refusedAt time.Time
+}
+
+func (q *queue) shouldRefuseOldest(now time.Time, gate gateState) bool {
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
 	}
-	tolerance := burstTolerance + stallDrainFactor*(stallTime-q.initialStallTime)
+	tolerance := burstTolerance + stallDrainFactor*(gate.stallTime-q.initialStallTime)
 	if q.hasRecentRefusal(now) {
 		tolerance = overloadTolerance
 	}
-	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince) >= tolerance
+	wait, age := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince)
+	isNew := age < smallBacklogTolerance && q.busySince.Sub(gate.refusedAt) >= smallBacklogTolerance
+	if isNew && q.canDrainWithin(smallBacklogTime, now) {
+		return false
+	}
+	isOverloaded := age >= tolerance
 	isLate := wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
-	if !isSaturated {
+	if !gate.isSaturated {
 		return isLate
 	}
 	isBurst := q.arrivalCount <= maxBurstCount && !q.hasRecentRefusal(now)
 	return wait >= maxSaturatedWait || (isLate && !isBurst && q.refusalCredit >= admissionsPerRefusal)
 }
 
-func (q *queue) recordAdmission() { q.refusalCredit = min(q.refusalCredit+1, maxRefusalCredit) }
+func (q *queue) recordAdmission() {
+	q.admissionCount++
+	q.refusalCredit = min(q.refusalCredit+1, maxRefusalCredit)
+}
 
 func (q *queue) recordRefusal(now time.Time) {
 	q.refusedAt, q.refusalCredit = now, max(0, q.refusalCredit-admissionsPerRefusal)
