@@ -82,7 +82,7 @@ type metaCommand struct {
 	Listen    string   `required:"" env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes."`
 	Advertise string   `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is --listen."`
 	Memory    byteSize `default:"${default_meta_memory}" help:"Most memory of the process. A large index also needs the page cache."`
-	CacheSize byteSize `placeholder:"SIZE" help:"Size of the index's caches and write buffers. The default is half of --memory. A larger cache needs twice its size."`
+	CacheSize byteSize `placeholder:"SIZE" help:"Size of the index's caches and write buffers. The default is up to half of --memory. A larger cache needs twice its size."`
 	Reserve   byteSize `placeholder:"SIZE" help:"Free disk space below which new objects are refused. The default is 2% of the disk, from 512MiB to 16GiB."`
 
 	ErasureInterval time.Duration `default:"24h" help:"Time between the passes that remove deleted keys and metadata from the files."`

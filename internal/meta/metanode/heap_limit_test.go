@@ -14,3 +14,14 @@ func TestHeapLimitExceedsAFullCache(t *testing.T) {
 		require.Greater(t, budget.getHeapLimit(), budget.cacheBytes*17/10)
 	}
 }
+
+func TestSmallBudgetLeavesRoomForGarbage(t *testing.T) {
+	// A member under load was measured with 160 MiB of live heap beside its cache.
+	const otherLiveBytes, minGarbageBytes = 160 << 20, 128 << 20
+	for memoryBytes := int64(MinMemoryBytes); memoryBytes <= DefaultMemoryBytes; memoryBytes += 64 << 20 {
+		budget, err := newMemoryBudget(&Config{MemoryBytes: memoryBytes})
+		require.NoError(t, err)
+		require.Greater(t, budget.getHeapLimit()-budget.cacheBytes-otherLiveBytes, int64(minGarbageBytes))
+		require.LessOrEqual(t, budget.getHeapLimit(), memoryBytes-memoryBytes/runtimeShareDivisor)
+	}
+}

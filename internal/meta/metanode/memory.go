@@ -21,6 +21,12 @@ const (
 	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
 	runtimeShareDivisor = 8
 
+	// fixedHeapBytes does not shrink with the budget: 200 MiB for the Raft log's buffers, the placement map
+	// and the runtime, and 136 MiB for garbage. With less, the collector runs without pause.
+	fixedHeapBytes = 336 << 20
+	// cacheOverheadDivisor gives the heap that a cache takes beyond its size, in rounding and bookkeeping.
+	cacheOverheadDivisor = 10
+
 	// listingShareDivisor is for the pages that are being read and encoded, at up to listingBytes each.
 	listingShareDivisor = 16
 	listingBytes        = 4 << 20
@@ -37,14 +43,17 @@ func newMemoryBudget(config *Config) (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("a metadata node needs a memory budget of at least %s, not %s",
 			humanize.IBytes(MinMemoryBytes), humanize.IBytes(uint64(max(0, config.MemoryBytes))))
 	}
-	return memoryBudget{config.MemoryBytes, cmp.Or(config.CacheBytes, config.MemoryBytes/cacheShareDivisor)}, nil
+	heapBytes := config.MemoryBytes - config.MemoryBytes/runtimeShareDivisor
+	maxCacheBytes := (heapBytes - fixedHeapBytes) * cacheOverheadDivisor / (cacheOverheadDivisor + 1)
+	defaultCacheBytes := min(config.MemoryBytes/cacheShareDivisor, maxCacheBytes)
+	return memoryBudget{config.MemoryBytes, cmp.Or(config.CacheBytes, defaultCacheBytes)}, nil
 }
 
-// getHeapLimit returns the garbage collector's limit. Without cgo a full cache is about 1.3 times
-// its size in live heap, and a limit below that would make the collector run without pause.
+// getHeapLimit returns the garbage collector's limit. It exceeds the live heap of a full cache.
 func (b memoryBudget) getHeapLimit() int64 {
 	totalBytes := max(b.baseBytes, cacheShareDivisor*b.cacheBytes)
-	return totalBytes - totalBytes/cacheShareDivisor - totalBytes/runtimeShareDivisor + b.cacheBytes
+	otherBytes := totalBytes - totalBytes/cacheShareDivisor - totalBytes/runtimeShareDivisor
+	return b.cacheBytes + max(otherBytes, fixedHeapBytes+b.cacheBytes/cacheOverheadDivisor)
 }
 
 // getResponseBytes returns the share of the responses that wait for their peers.
