@@ -136,6 +136,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 		defer socket.Close()
 		c.Listen = net.JoinHostPort(socket.LocalAddr().(*net.UDPAddr).IP.String(), "0")
 	}
+	hugepages.AdviseHeap(int64(c.Memory))
 	return c.runNode(c.secretFlags, datanode.FormatDefaultNameSuffix(c.Dir), func(node nodeEnvironment) error {
 		return datanode.Run(ctx, datanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,

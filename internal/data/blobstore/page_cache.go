@@ -5,9 +5,6 @@ package blobstore
 
 import (
 	"io"
-	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
@@ -81,18 +78,16 @@ func (s *Store) TryOpenCachedRange(id model.BlobID, offset, length int) (_ FileR
 }
 
 // TryReadUnverified returns length bytes of a blob from offset, or nil. Nothing has verified them.
-//
-// Most blobs are read once in a long time, and filling and evicting their pages costs several times
-// the CPU of a direct read. So only a blob that was missed recently goes through the page cache.
+// It reads past the page cache unless cacheAdmission admits the blob.
 func (s *Store) TryReadUnverified(id model.BlobID, offset, length int) *buffer.Buffer {
 	segment, content, isFound := s.findRange(id, offset, length)
 	if !isFound {
 		return nil
 	}
-	if !s.recentMisses.recordMiss(id) {
-		if data := s.tryReadDirect(segment, content); data != nil {
-			return data
-		}
+	if s.admission.tryBeginFill(id) {
+		defer s.admission.endFill()
+	} else if data := s.tryReadDirect(segment, content); data != nil {
+		return data
 	}
 	data := buffer.Get(length)
 	err := s.readSegment(segment, fromCache, func(file io.ReaderAt) error {
@@ -113,24 +108,4 @@ func (s *Store) tryReadDirect(segment segmentNumber, content extent) *buffer.Buf
 	defer file.Close()
 	data, _ := uncached.NewReader(file, s.directory.geometry).ReadBuffer(content.start, int(content.getSize()))
 	return data
-}
-
-// missSlotCount remembers the misses of about 8 GiB of photos of 2 MiB, which is of the order of one
-// disk's share of a server's page cache.
-const missSlotCount = 4096
-
-// missTable holds the hashes of the blobs that were last read past the page cache. A collision or a
-// race only changes which read fills the cache.
-type missTable [missSlotCount]atomic.Uint64
-
-// recordMiss reports whether the table held id, and then forgets it, so that a blob needs two more
-// misses after its eviction.
-func (t *missTable) recordMiss(id model.BlobID) (isRepeated bool) {
-	hash := xxhash.Sum64(id[:])
-	slot := &t[hash%missSlotCount]
-	if slot.CompareAndSwap(hash, 0) {
-		return true
-	}
-	slot.Store(hash)
-	return false
 }

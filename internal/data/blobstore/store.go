@@ -66,7 +66,7 @@ type Store struct {
 	readers   *readerCache
 	queue     commitQueue
 
-	recentMisses missTable
+	admission cacheAdmission
 
 	// identityMutex serializes the uses of the identity file, and guards identityRecord.
 	identityMutex  sync.Mutex
