@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"photostore/internal/base/wait"
+	"golang.org/x/sync/errgroup"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
@@ -43,29 +43,30 @@ type interval struct {
 }
 
 // run sends groups until ctx ends. An open loop times each group from its intended start.
+//
+// One goroutine keeps the schedule. A timer for each group would cost more than its lookup.
 func (s *stream) run(ctx context.Context, clients []*metaclient.Client) {
-	var workers sync.WaitGroup
-	var groupCount atomic.Int64
-	start := time.Now()
-	for worker := range s.workerCount {
-		workers.Go(func() {
-			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-			for ctx.Err() == nil {
-				intended := time.Now()
-				if s.rate > 0 {
-					offset := float64(groupCount.Add(1)) * float64(s.groupSize) / float64(s.rate)
-					intended = start.Add(time.Duration(offset * float64(time.Second)))
-					if wait.Sleep(ctx, time.Until(intended)) != nil {
-						return
-					}
-				}
-				startDelay := time.Since(intended)
-				err := s.operation(context.WithoutCancel(ctx), clients[worker%len(clients)], random)
-				s.recordGroup(intended, startDelay, err)
+	var groups errgroup.Group
+	groups.SetLimit(s.workerCount)
+	start, requestCtx := time.Now(), context.WithoutCancel(ctx)
+	for number := 0; ctx.Err() == nil; number++ {
+		intended := start.Add(time.Duration(float64(number*s.groupSize) / float64(s.rate) * float64(time.Second)))
+		if s.rate > 0 {
+			time.Sleep(time.Until(intended))
+		}
+		groups.Go(func() error {
+			sentAt := time.Now()
+			timedFrom := intended
+			if s.rate < 0 {
+				timedFrom = sentAt
 			}
+			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+			err := s.operation(requestCtx, clients[number%len(clients)], random)
+			s.recordGroup(timedFrom, sentAt.Sub(timedFrom), err)
+			return nil
 		})
 	}
-	workers.Wait()
+	_ = groups.Wait() // Each group records its own error.
 }
 
 func (s *stream) recordGroup(intended time.Time, startDelay time.Duration, err error) {
