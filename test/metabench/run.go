@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
@@ -41,10 +43,12 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	registry := prometheus.NewRegistry()
 	clients := make([]*metaclient.Client, c.Clients)
 	for i := range clients {
 		clients[i] = metaclient.New(metaclient.Config{
 			Addresses: c.Meta, Credentials: credentials, FollowMap: !c.ReadIndex,
+			Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"client": fmt.Sprint(i)}, registry),
 		})
 		defer clients[i].Close()
 		if _, err := clients[i].RefreshState(ctx); err != nil {
@@ -55,6 +59,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer printCounters(registry)
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -114,4 +119,18 @@ func measurePhase(streams []*stream, label string, phase func() error) error {
 		err = errors.Join(err, stream.printSummary(label, intervals[i], end.Sub(intervals[i].start)))
 	}
 	return err
+}
+
+// printCounters prints the clients' totals of hedges, unconfirmed lookups and conflicts.
+func printCounters(registry *prometheus.Registry) {
+	families, _ := registry.Gather() // The clients' collectors cannot fail.
+	for _, family := range families {
+		var total float64
+		for _, metric := range family.GetMetric() {
+			total += metric.GetCounter().GetValue()
+		}
+		if total > 0 {
+			fmt.Printf("%s %.0f\n", family.GetName(), total)
+		}
+	}
 }
