@@ -16,12 +16,12 @@ func TestHeapLimitExceedsAFullCache(t *testing.T) {
 }
 
 func TestSmallBudgetLeavesRoomForGarbage(t *testing.T) {
-	// A member under load was measured with 160 MiB of live heap beside its cache.
-	const otherLiveBytes, minGarbageBytes = 160 << 20, 128 << 20
+	// A member under load was measured with 1.36 times its cache and 130 MiB, apart from garbage.
+	const otherLiveBytes, minGarbageBytes = 130 << 20, 160 << 20
 	for memoryBytes := int64(MinMemoryBytes); memoryBytes <= DefaultMemoryBytes; memoryBytes += 64 << 20 {
 		budget, err := newMemoryBudget(&Config{MemoryBytes: memoryBytes})
 		require.NoError(t, err)
-		require.Greater(t, budget.getHeapLimit()-budget.cacheBytes-otherLiveBytes, int64(minGarbageBytes))
+		require.Greater(t, budget.getHeapLimit()-budget.cacheBytes*136/100-otherLiveBytes, int64(minGarbageBytes))
 		require.LessOrEqual(t, budget.getHeapLimit(), memoryBytes-memoryBytes/runtimeShareDivisor)
 	}
 }

@@ -21,11 +21,11 @@ const (
 	// runtimeShareDivisor is left to the memory that the garbage collector does not count.
 	runtimeShareDivisor = 8
 
-	// fixedHeapBytes does not shrink with the budget: 200 MiB for the Raft log's buffers, the placement map
-	// and the runtime, and 136 MiB for garbage. With less, the collector runs without pause.
+	// fixedHeapBytes does not shrink with the budget: 144 MiB for the Raft log's buffers and the placement
+	// map, and 192 MiB for a backlog and garbage. Without that room the collector runs without pause.
 	fixedHeapBytes = 336 << 20
-	// cacheOverheadDivisor gives the heap that a cache takes beyond its size, in rounding and bookkeeping.
-	cacheOverheadDivisor = 10
+	// cacheOverheadDivisor gives the heap that a cache takes beyond its size, mostly in fragmentation.
+	cacheOverheadDivisor = 3
 
 	// listingShareDivisor is for the pages that are being read and encoded, at up to listingBytes each.
 	listingShareDivisor = 16
