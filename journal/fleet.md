@@ -117,7 +117,13 @@ The data nodes' machines had 4 cores here, and there were 48 gateways. [Performa
 
 - Cold gateways no longer failed a request at 136,000/s.
 - In the five-minute run one generator saw a GET p99 of 737 ms, and the other 15, which used the same gateways, 27 to 43 ms. Its machine had 370 s of steal, and theirs 30 to 210 s.
-  Four generators began 10 s early by mistake, so the results could not be merged, and the whole rate lasted 290 s. The run was not repeated.
+  Four generators began 10 s early by mistake, so the results could not be merged, and the whole rate lasted 290 s.
 - The first fault run lacked the leader's partition and kill. In all three, the join had not settled when the next fault came.
 - Of the 13 seconds over a limit, 7 were PUTs during an election, 3 were GETs when the repair of 10 nodes began, and 3 came during the first retirement.
 - For a few seconds after an election the status counts only the nodes that have reported to the new leader, so it shows too few bytes, and `degraded`.
+
+## Five minutes at 136,000/s, repeated
+
+The generators' machines had 8 cores in place of 4, so that stolen time would leave them enough. The servers' machines had the same sizes, and none was chosen or omitted (56121a6).
+All 40,805,146 requests succeeded, with a GET p99 of 30 ms and a PUT p99 of 120 ms. No second of the merged result was over a limit; the worst had 47 and 222 ms.
+The generators' steal was 10 to 221 s, and their own GET p99 27 to 43 ms. All 6,814,146 objects were read back. One run does not prove that the earlier miss was the generator's.
