@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -15,7 +17,7 @@ import (
 //
 // Every command makes all its checks before its first write, so one that fails changes nothing.
 // A command's error is a *model.Error for its client. A storage error is kept by rowReader, and
-// discards the whole transaction.
+// discards the writes since the last segment (see commitSegment).
 type transaction struct {
 	state
 	*applyCaches
@@ -62,6 +64,9 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 		x.prefetchRows(t, batches)
 		for i, batch := range batches {
 			results[i] = t.applyProposal(proposals[i].Index, batch)
+			if segmentEnd := proposals[i].Position; segmentEnd != nil && i < len(batches)-1 {
+				t.commitSegment(*segmentEnd)
+			}
 		}
 	})
 	if err != nil {
@@ -92,12 +97,8 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		}
 		t.Position = position
 		run(t)
-		t.storeDigests()
-		t.storeUsage()
-		t.storeBuckets()
-		t.storeKeyFilter()
+		t.storeSummaries(position)
 		x.metrics.skippedTombstones.Add(float64(t.tombstoneCount))
-		t.setRecord(tableHeader.encodePrefix(), &t.header)
 		err := t.close()
 		if err == nil {
 			err = writes.commit()
@@ -110,17 +111,47 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 	})
 }
 
-func (t *transaction) setRow(key, value []byte) { t.writes.addWrite(key, value, false) }
+// storeSummaries writes the rows that many commands share, so that the writes so far are the whole
+// state at position.
+func (t *transaction) storeSummaries(position model.AppliedPosition) {
+	t.storeDigests()
+	t.storeUsage()
+	t.storeBuckets()
+	t.storeKeyFilter()
+	stored := t.header
+	stored.Position = position
+	t.setRecord(tableHeader.encodePrefix(), &stored)
+}
+
+// commitSegment lets Pebble insert the rows up to position while the next commands run. No view shows
+// that position, but a checkpoint or a restart may find it.
+//
+// While Pebble is busy the segment grows instead, because a row of a large segment is cheaper to insert.
+func (t *transaction) commitSegment(position model.AppliedPosition) {
+	if t.writes.isCommitting() {
+		return
+	}
+	t.storeSummaries(position)
+	if t.err == nil {
+		t.writes.startCommit()
+	}
+}
+
+func (t *transaction) setRow(key, value []byte) {
+	t.writes.addWrite(pebble.InternalKeyKindSet, key, value)
+}
 
 func (t *transaction) setRecord(key []byte, record any) { t.setRow(key, codec.Marshal(record)) }
 
-func (t *transaction) deleteRow(key []byte) { t.writes.addWrite(key, nil, true) }
+func (t *transaction) deleteRow(key []byte) {
+	t.writes.addWrite(pebble.InternalKeyKindDelete, key, nil)
+}
 
 // deleteRange removes the rows from lower to before upper. Range deletions slow every read, so it
 // writes none for an empty range.
 func (t *transaction) deleteRange(lower, upper []byte) {
 	for range t.scanRange(lower, upper) {
-		t.recordError(t.writes.deleteRange(lower, upper))
+		t.writes.addWrite(pebble.InternalKeyKindRangeDelete, lower, upper)
 		break
 	}
 }

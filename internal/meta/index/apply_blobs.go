@@ -178,4 +178,5 @@ func (t *transaction) storeDigests() {
 	for _, partition := range slices.Compact(t.changedDigests) {
 		t.setRow(tableDigest.encodeNumber(uint64(partition)), encodeDigest(t.digests[partition]))
 	}
+	t.changedDigests = t.changedDigests[:0]
 }

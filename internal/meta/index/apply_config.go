@@ -37,6 +37,7 @@ func (t *transaction) storeBuckets() {
 			t.deleteRow(tableBucket.encodeName(name))
 		}
 	}
+	clear(t.changedBuckets)
 }
 
 func validateName(kind, name string) error {

@@ -26,7 +26,7 @@ func (r *rowReader) readUsage(bucket model.BucketID) indexquery.Usage {
 	return indexquery.Usage{}
 }
 
-// openUsage returns the bucket's counts, which the end of the transaction stores.
+// openUsage returns the bucket's counts, which storeUsage stores.
 func (t *transaction) openUsage(bucket model.BucketID) *indexquery.Usage {
 	usage := t.openedUsage[bucket]
 	if usage == nil {
@@ -50,6 +50,7 @@ func (t *transaction) storeUsage() {
 			t.storedUsage[bucket] = *usage
 		}
 	}
+	clear(t.openedUsage)
 }
 
 func (s *state) isRowCounted(rowKey []byte) bool {

@@ -10,30 +10,42 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// writeSet holds the writes of one transaction, and commits them atomically.
+// writeSet holds the writes of one transaction.
 //
 // Pebble's indexed batch would do that too, but it inserts each write into a skiplist that a PUT
-// never reads. It also keeps the order of the commands, in which every insertion into the memtable
-// misses the processor's cache. So a write is only appended to the list of its table, and:
+// never reads, and the next command cannot run while it is being inserted into the memtable. So a
+// write is only appended to the list of its table, which has two independent consumers:
 //
-//   - a read of that table first moves the list into an indexed batch, through which it reads;
-//   - commit sorts the remaining lists, and keeps only the last write of each key.
+//   - A read of the table first copies the list's new writes into the overlay, an indexed batch that
+//     is never committed, and reads the database through it.
+//   - A commit takes the new writes of all lists as one segment, which it stores atomically. It sorts
+//     them, so that they share most of their path through the memtable.
 //
-// Invariant: a table's writes in the indexed batch are older than those in its list.
+// Segments are committed in order, all but the last in the background. A read need not wait for
+// them: whichever of them it sees in the database, the overlay has the same writes or newer ones.
 type writeSet struct {
 	database *pebble.DB
-	// indexed is nil until the first read.
-	indexed *pebble.Batch
+	// overlay is nil until the first read.
+	overlay *pebble.Batch
 	// data has the key and the value of each write, in the order of the writes.
 	data []byte
-	// lists is indexed by table.
-	lists [256][]rowWrite
+	// lists is indexed by table. writtenTables names those that are not empty.
+	lists         [256]writeList
+	writtenTables []table
+	// lastCommit yields the first error of the background commits so far. It is nil if there is none to wait for.
+	lastCommit chan error
 }
 
-// rowWrite locates a write in writeSet.data. Its value follows its key.
+type writeList struct {
+	writes []rowWrite
+	// The overlay has the first indexedCount writes, and the segments the first committedCount.
+	indexedCount, committedCount int
+}
+
+// rowWrite locates a write in writeSet.data. Its value, or the end of its range, follows its key.
 type rowWrite struct {
 	keyStart, keyEnd, valueEnd int
-	isDeletion                 bool
+	kind                       pebble.InternalKeyKind
 }
 
 var writeSets = sync.Pool{New: func() any { return new(writeSet) }}
@@ -45,80 +57,116 @@ func openWriteSet(database *pebble.DB) *writeSet {
 	return writes
 }
 
-func (w *writeSet) close() (err error) {
-	if w.indexed != nil {
-		err = w.indexed.Close()
+// close waits for the commits that have started, and discards the later writes.
+func (w *writeSet) close() error {
+	err := waitForCommit(w.lastCommit)
+	if w.overlay != nil {
+		err = errors.Join(err, w.overlay.Close())
 	}
-	w.database, w.indexed, w.data = nil, nil, w.data[:0]
-	for source := range w.lists {
-		w.lists[source] = w.lists[source][:0]
+	for _, source := range w.writtenTables {
+		w.lists[source] = writeList{writes: w.lists[source].writes[:0]}
 	}
+	w.database, w.overlay, w.lastCommit, w.data, w.writtenTables = nil, nil, nil, w.data[:0], w.writtenTables[:0]
 	writeSets.Put(w)
 	return err
 }
 
-// addWrite keeps no reference to key or value.
-func (w *writeSet) addWrite(key, value []byte, isDeletion bool) {
-	keyStart := len(w.data)
+// addWrite keeps no reference to key or value. A deleted range lies within one table.
+func (w *writeSet) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
+	keyStart, list := len(w.data), &w.lists[key[0]]
+	if len(list.writes) == 0 {
+		w.writtenTables = append(w.writtenTables, table(key[0]))
+	}
 	w.data = append(append(w.data, key...), value...)
-	w.lists[key[0]] = append(w.lists[key[0]], rowWrite{keyStart, keyStart + len(key), len(w.data), isDeletion})
-}
-
-// deleteRange removes the rows from lower, which is not empty, to before upper in the same table.
-func (w *writeSet) deleteRange(lower, upper []byte) error {
-	return errors.Join(w.indexTable(table(lower[0])), w.indexed.DeleteRange(lower, upper, nil))
+	list.writes = append(list.writes, rowWrite{keyStart, keyStart + len(key), len(w.data), kind})
 }
 
 // indexTable shows the writes to source to the iterators that are created or refreshed later.
 func (w *writeSet) indexTable(source table) error {
-	if w.indexed == nil {
-		w.indexed = w.database.NewIndexedBatch()
+	if w.overlay == nil {
+		w.overlay = w.database.NewIndexedBatch()
 	}
-	return w.moveList(source, w.indexed)
+	list := &w.lists[source]
+	added := list.writes[list.indexedCount:]
+	list.indexedCount = len(list.writes)
+	return appendWrites(w.overlay, w.data, added)
 }
 
 // createIterator must follow a call of indexTable.
 func (w *writeSet) createIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	return w.indexed.NewIter(options)
+	return w.overlay.NewIter(options)
 }
 
-func (w *writeSet) getKey(write rowWrite) []byte { return w.data[write.keyStart:write.keyEnd] }
+// takeSegment returns a function that commits the writes since the last call, without a sync. The
+// function may run concurrently with later writes and reads.
+func (w *writeSet) takeSegment() (commit func() error) {
+	lists := make([][]rowWrite, len(w.writtenTables))
+	for i, source := range w.writtenTables {
+		list := &w.lists[source]
+		lists[i], list.committedCount = slices.Clone(list.writes[list.committedCount:]), len(list.writes)
+	}
+	database, data, previous := w.database, w.data, w.lastCommit
+	w.lastCommit = nil
+	return func() (err error) {
+		batch := database.NewBatch()
+		for _, writes := range lists {
+			err = cmp.Or(err, appendWrites(batch, data, sortWrites(data, writes)))
+		}
+		err = cmp.Or(waitForCommit(previous), err)
+		if err == nil {
+			err = batch.Commit(pebble.NoSync)
+		}
+		return errors.Join(err, batch.Close())
+	}
+}
 
-// moveList appends the last write of each key in the list of source to batch, and empties the list.
-func (w *writeSet) moveList(source table, batch *pebble.Batch) (err error) {
-	list := w.lists[source]
-	w.lists[source] = list[:0]
-	slices.SortFunc(list, func(a, b rowWrite) int {
-		return cmp.Or(bytes.Compare(w.getKey(a), w.getKey(b)), b.keyStart-a.keyStart)
-	})
-	var previousKey []byte
-	for _, write := range list {
-		key := w.getKey(write)
-		switch {
-		case err != nil || bytes.Equal(key, previousKey):
-		case write.isDeletion:
+// isCommitting reports whether a background commit is in progress.
+func (w *writeSet) isCommitting() bool { return w.lastCommit != nil && len(w.lastCommit) == 0 }
+
+// startCommit commits the writes since the last segment in the background.
+func (w *writeSet) startCommit() {
+	commit, result := w.takeSegment(), make(chan error, 1)
+	w.lastCommit = result
+	go func() { result <- commit() }()
+}
+
+// commit returns once new iterators of the database see all writes.
+func (w *writeSet) commit() error { return w.takeSegment()() }
+
+func waitForCommit(result chan error) error {
+	if result == nil {
+		return nil
+	}
+	return <-result
+}
+
+// sortWrites sorts writes by key, and keeps the last one of each key. The order matters if one of them
+// deletes a range, so such a list stays as it is.
+func sortWrites(data []byte, writes []rowWrite) []rowWrite {
+	isRange := func(write rowWrite) bool { return write.kind == pebble.InternalKeyKindRangeDelete }
+	if slices.ContainsFunc(writes, isRange) {
+		return writes
+	}
+	compareKeys := func(a, b rowWrite) int {
+		return bytes.Compare(data[a.keyStart:a.keyEnd], data[b.keyStart:b.keyEnd])
+	}
+	slices.SortFunc(writes, func(a, b rowWrite) int { return cmp.Or(compareKeys(a, b), b.keyStart-a.keyStart) })
+	return slices.CompactFunc(writes, func(a, b rowWrite) bool { return compareKeys(a, b) == 0 })
+}
+
+func appendWrites(batch *pebble.Batch, data []byte, writes []rowWrite) (err error) {
+	for _, write := range writes {
+		switch key, value := data[write.keyStart:write.keyEnd], data[write.keyEnd:write.valueEnd]; write.kind {
+		case pebble.InternalKeyKindDelete:
 			err = batch.Delete(key, nil)
+		case pebble.InternalKeyKindRangeDelete:
+			err = batch.DeleteRange(key, value, nil)
 		default:
-			err = batch.Set(key, w.data[write.keyEnd:write.valueEnd], nil)
+			err = batch.Set(key, value, nil)
 		}
-		previousKey = key
-	}
-	return err
-}
-
-// commit makes the writes visible to new iterators of the database. It does not sync them.
-func (w *writeSet) commit() (err error) {
-	batch := w.database.NewBatch()
-	if w.indexed != nil {
-		err = batch.Apply(w.indexed, nil)
-	}
-	for source := range w.lists {
-		if err == nil && len(w.lists[source]) > 0 {
-			err = w.moveList(table(source), batch)
+		if err != nil {
+			return err
 		}
 	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	return errors.Join(err, batch.Close())
+	return nil
 }
