@@ -39,33 +39,20 @@ func (x *Index) Prefetch(proposals []model.Proposal) {
 
 // readReplacedRows returns the row of tableCurrent, or nil, for each key that the batches change.
 func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]*versionRow {
-	commandCount := 0
-	for _, batch := range batches {
-		commandCount += len(batch.Commands)
-	}
-	rows := make(map[indexcmd.ObjectKey]*versionRow, commandCount)
-	var misses []indexcmd.ObjectKey
+	var keys []indexcmd.ObjectKey
 	for _, batch := range batches {
 		for i := range batch.Commands {
-			key, hasKey := batch.Commands[i].GetObjectKey()
-			if !hasKey {
-				continue
-			}
-			row, isCached := v.findCachedCurrent(key)
-			rows[key] = row
-			if !isCached {
-				misses = append(misses, key)
+			if key, hasKey := batch.Commands[i].GetObjectKey(); hasKey {
+				keys = append(keys, key)
 			}
 		}
 	}
-	if len(misses) == 0 {
-		return rows
-	}
-	loaded := make([]*versionRow, len(misses))
-	v.readInParallel(new(workerPool), len(misses), func(reader *view, i int) {
-		loaded[i] = reader.readCachedCurrent(misses[i])
+	loaded := make([]*versionRow, len(keys))
+	v.readInParallel(new(workerPool), len(keys), func(reader *view, i int) {
+		loaded[i] = reader.readCachedCurrent(keys[i])
 	})
-	for i, key := range misses {
+	rows := make(map[indexcmd.ObjectKey]*versionRow, len(keys))
+	for i, key := range keys {
 		rows[key] = loaded[i]
 	}
 	return rows
