@@ -83,7 +83,7 @@ func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
 }
 
 // queuePrefetches lets the reads of waiting tasks overlap the writes of the running ones. That
-// decodes each proposal twice, so it only happens under a backlog.
+// looks each key up twice, so it only happens under a backlog.
 func (n *Node) queuePrefetches(tasks []replica.ApplyTask) {
 	// Prefetches that outnumber the waiting applies have been overtaken.
 	if len(n.prefetches.tasks) > len(n.applies.tasks) {

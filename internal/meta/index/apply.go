@@ -60,7 +60,8 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 	start := time.Now()
 	results := make([][]byte, len(proposals))
 	err := x.runTransaction(position, func(t *transaction) {
-		batches := decodeBatches(proposals)
+		batches := x.prefetchedBatches.takeBatches(proposals, position.Index)
+		decodeBatches(proposals, batches)
 		x.prefetchRows(t, batches)
 		for i, batch := range batches {
 			results[i] = t.applyProposal(proposals[i].Index, batch)
@@ -159,12 +160,6 @@ func (t *transaction) deleteRange(lower, upper []byte) {
 func (t *transaction) assignID() uint64 {
 	t.LastID++
 	return t.LastID
-}
-
-// decodedBatch is a proposal's batch, or the reason why it has none.
-type decodedBatch struct {
-	indexcmd.Batch
-	err error
 }
 
 func (t *transaction) applyProposal(index model.LogIndex, decoded *decodedBatch) []byte {

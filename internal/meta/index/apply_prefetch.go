@@ -1,45 +1,23 @@
 package index
 
 import (
-	"runtime"
-
-	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
-// bytesPerDecoder is the least input for which starting a goroutine pays.
-const bytesPerDecoder = 16 << 10
-
-func decodeBatches(proposals []model.Proposal) []*decodedBatch {
-	batches := make([]*decodedBatch, len(proposals))
-	byteCount := 0
-	for _, proposal := range proposals {
-		byteCount += len(proposal.Data)
-	}
-	queue := workQueue{itemCount: len(proposals), pool: new(workerPool)}
-	queue.work = func() {
-		for i := range queue.claimItems {
-			batches[i] = new(decodedBatch)
-			batches[i].err = codec.Unmarshal(proposals[i].Data, &batches[i].Batch)
-		}
-	}
-	queue.addWorkers(min(runtime.GOMAXPROCS(0), byteCount/bytesPerDecoder) - 1)
-	queue.work()
-	queue.workers.Wait()
-	return batches
-}
-
-// Prefetch loads the rows that proposals will replace into the row cache. It may run concurrently
-// with Apply. A storage error is left for Apply to meet and report.
+// Prefetch decodes proposals for Apply, and loads the rows that they will replace into the row cache.
+// It may run concurrently with Apply. A storage error is left for Apply to meet and report.
 func (x *Index) Prefetch(proposals []model.Proposal) {
-	batches := decodeBatches(proposals)
-	_ = x.readView(func(v *view) { v.readReplacedRows(batches) })
+	batches := make([]*decodedBatch, len(proposals))
+	decodeBatches(proposals, batches)
+	keys := listChangedKeys(batches)
+	x.prefetchedBatches.addBatches(batches)
+	_ = x.readView(func(v *view) {
+		v.readInParallel(new(workerPool), len(keys), func(reader *view, i int) { reader.readCachedCurrent(keys[i]) })
+	})
 }
 
-// readReplacedRows returns the row of tableCurrent, or nil, for each key that the batches change.
-func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]*versionRow {
-	var keys []indexcmd.ObjectKey
+func listChangedKeys(batches []*decodedBatch) (keys []indexcmd.ObjectKey) {
 	for _, batch := range batches {
 		for i := range batch.Commands {
 			if key, hasKey := batch.Commands[i].GetObjectKey(); hasKey {
@@ -47,6 +25,12 @@ func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]
 			}
 		}
 	}
+	return keys
+}
+
+// readReplacedRows returns the row of tableCurrent, or nil, for each key that the batches change.
+func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]*versionRow {
+	keys := listChangedKeys(batches)
 	loaded := make([]*versionRow, len(keys))
 	v.readInParallel(new(workerPool), len(keys), func(reader *view, i int) {
 		loaded[i] = reader.readCachedCurrent(keys[i])

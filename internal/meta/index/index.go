@@ -54,6 +54,8 @@ type Index struct {
 	databaseName string
 	applyCaches  *applyCaches
 	rowCache     *rowCache
+	// prefetchedBatches is bounded by the committed entries that wait for Apply.
+	prefetchedBatches batchCache
 	// lookupWorkers is shared by all reads. Apply has its own, so that they cannot starve it.
 	lookupWorkers workerPool
 	keyFilters    keyFilters

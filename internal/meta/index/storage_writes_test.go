@@ -59,3 +59,14 @@ func TestRangeDeletionKeepsItsOrderAmongWrites(t *testing.T) {
 	}))
 	require.NoError(t, f.readView(func(v *view) { require.Equal(t, expected, listNumbers(&v.rowReader)) }))
 }
+
+func TestApplyIgnoresAPrefetchedBatchOfAnotherLog(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	forked := codec.Marshal(f.buildBatch(f.buildPut(bucket, "forked")))
+	f.Prefetch([]model.Proposal{{Index: f.GetPosition().Index + 1, Data: forked}})
+	f.requireCommit(f.buildPut(bucket, "committed"))
+	require.Nil(t, f.resolveObject("photos", "forked", model.LatestVersion))
+	require.NotNil(t, f.resolveObject("photos", "committed", model.LatestVersion))
+	require.Empty(t, f.prefetchedBatches.byIndex)
+}
