@@ -101,6 +101,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			"address, and a fixed port", advertiseAddress)
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
+		hugepages.AdviseHeap(int64(c.Memory))
 		go heapgrowth.Limit(ctx)
 		metanode.ReserveProcessorsForDiskReads()
 		return metanode.Run(ctx, metanode.Config{
