@@ -19,7 +19,7 @@ const (
 	cacheEntryHeaderBytes = 4
 )
 
-// rowCache keeps recently read rows of tableCurrent, and the absence of such rows. A
+// rowCache keeps recently read and written rows of tableCurrent, and the absence of such rows. A
 // hot row costs its own size here, against a whole block in Pebble's cache, and a hit saves a seek
 // in every level. The cache holds no pointers, so the garbage collector does not scan it.
 //
@@ -59,7 +59,7 @@ func (c *rowCache) get(key []byte, viewIndex model.LogIndex, buffer []byte) (val
 	}
 	value = append(buffer, set.data[start+cacheEntryHeaderBytes+len(key):end]...)
 	if start > 0 {
-		set.replaceEntry(start, end, key, value[len(buffer):])
+		set.replaceEntry(start, end, 0, key, value[len(buffer):])
 	}
 	return value, true
 }
@@ -70,19 +70,33 @@ func (c *rowCache) fill(key, value []byte, viewIndex model.LogIndex) {
 	defer set.mutex.Unlock()
 	if viewIndex >= set.writtenIndex {
 		start, end := set.findEntry(key)
-		set.replaceEntry(start, end, key, value)
+		set.replaceEntry(start, end, 0, key, value)
 	}
 }
 
-// write records a value that the view at index will be the first to show. It adds no entry: every
-// member applies every write, but serves only its share of the lookups.
+// write records a value that the view at index will be the first to show.
+//
+// A new row is likely to be read soon. But every member applies every write and serves only its share
+// of the lookups, so the row enters in the middle of its set, and cannot evict the half before it.
 func (c *rowCache) write(key, value []byte, index model.LogIndex) {
 	set := c.lockSet(key)
 	defer set.mutex.Unlock()
 	set.writtenIndex = index
-	if start, end := set.findEntry(key); start < end {
-		set.replaceEntry(start, end, key, value)
+	start, end := set.findEntry(key)
+	switch {
+	case start < end:
+		set.replaceEntry(start, end, 0, key, value)
+	case len(value) > 0:
+		set.replaceEntry(start, end, set.findMiddle(), key, value)
 	}
+}
+
+// findMiddle returns the last boundary between entries that leaves room for the largest entry.
+func (s *cacheSet) findMiddle() (offset int) {
+	for offset < s.size && s.getEntryEnd(offset)+maxCacheEntryBytes <= cacheSetBytes {
+		offset = s.getEntryEnd(offset)
+	}
+	return offset
 }
 
 func (s *cacheSet) getEntryEnd(start int) int {
@@ -101,8 +115,9 @@ func (s *cacheSet) findEntry(key []byte) (start, end int) {
 	return s.size, s.size
 }
 
-// replaceEntry removes the entry from start to end, and inserts the row at the front if it fits.
-func (s *cacheSet) replaceEntry(start, end int, key, value []byte) {
+// replaceEntry removes the entry from start to end, and inserts the row at offset if it fits. offset
+// is zero or the result of findMiddle, and at most start.
+func (s *cacheSet) replaceEntry(start, end, offset int, key, value []byte) {
 	entrySize := cacheEntryHeaderBytes + len(key) + len(value)
 	if entrySize != end-start {
 		s.size = start + copy(s.data[start:], s.data[end:s.size])
@@ -110,15 +125,16 @@ func (s *cacheSet) replaceEntry(start, end int, key, value []byte) {
 			return
 		}
 		// Evict the entries that no longer fit.
-		start = 0
+		start = offset
 		for start < s.size && s.getEntryEnd(start)+entrySize <= cacheSetBytes {
 			start = s.getEntryEnd(start)
 		}
 		s.size = start + entrySize
 	}
-	copy(s.data[entrySize:], s.data[:start])
-	binary.LittleEndian.PutUint16(s.data[:], uint16(entrySize))
-	binary.LittleEndian.PutUint16(s.data[2:], uint16(len(key)))
-	copy(s.data[cacheEntryHeaderBytes:], key)
-	copy(s.data[cacheEntryHeaderBytes+len(key):], value)
+	entry := s.data[offset:]
+	copy(entry[entrySize:], s.data[offset:start])
+	binary.LittleEndian.PutUint16(entry, uint16(entrySize))
+	binary.LittleEndian.PutUint16(entry[2:], uint16(len(key)))
+	copy(entry[cacheEntryHeaderBytes:], key)
+	copy(entry[cacheEntryHeaderBytes+len(key):], value)
 }

@@ -35,3 +35,20 @@ func TestRowCacheAnswersForTheReadersView(t *testing.T) {
 	}
 	require.Greater(t, hitCount, viewCount)
 }
+
+func TestWrittenRowsAreCachedAndKeepTheHotRows(t *testing.T) {
+	const hotCount, writtenCount = 5, 200
+	cache, value := newRowCache(cacheSetBytes), make([]byte, 100)
+	for key := range byte(hotCount) {
+		cache.fill([]byte{0, key}, value, 0)
+	}
+	for key := range byte(writtenCount) {
+		cache.write([]byte{1, key}, value, 1)
+	}
+	_, isCached := cache.get([]byte{1, writtenCount - 1}, 1, nil)
+	require.True(t, isCached, "the newest written row")
+	for key := range byte(hotCount) {
+		_, isCached := cache.get([]byte{0, key}, 1, nil)
+		require.True(t, isCached, "hot row %d", key)
+	}
+}
