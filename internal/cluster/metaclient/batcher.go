@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/base/workerpool"
 	"photostore/internal/cluster/model"
 )
 
@@ -35,6 +36,7 @@ func (p pipeline) signalWork() { wait.Notify(p.pending) }
 // or nil if there is none, and whether more work was left behind.
 func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMore bool)) {
 	overlap := time.NewTimer(p.overlapDelay)
+	senders := workerpool.New(ctx, new(sync.WaitGroup))
 	for {
 		select {
 		case <-p.pending:
@@ -48,11 +50,11 @@ func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMor
 			continue
 		}
 		sent := make(chan struct{})
-		go func() {
+		senders.Go(func() {
 			send()
 			<-p.slots
 			close(sent)
-		}()
+		})
 		if hasMore {
 			p.signalWork()
 			continue

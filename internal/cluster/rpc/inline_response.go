@@ -10,8 +10,11 @@ package rpc
 //
 // The write blocks while the client does not read. That only delays requests whose responses would
 // wait for the same socket, and the watchdog sees the bytes as queued.
+//
+// A handler that may block runs on a worker, which likewise writes a small response itself.
 
 import (
+	"context"
 	"crypto/tls"
 
 	"photostore/internal/base/buffer"
@@ -39,6 +42,30 @@ func (r Responder[Response]) RespondInline(response *Response, payload *buffer.B
 	c.inline.frames, c.inline.size = append(c.inline.frames, frame), c.inline.size+frame.getSize()
 }
 
+// RespondFromWorker calls serve on another goroutine, and responds with its result. Only the function
+// given to HandleInline may call it, before it returns.
+func (r Responder[Response]) RespondFromWorker(serve func(ctx context.Context) (*Response, error)) {
+	c := r.connection
+	c.server.handlerPool.Go(func() {
+		response, err := serve(c.ctx)
+		if err != nil || response == nil || r.callID == oneWayCallID {
+			r.Respond(response, nil, err)
+			return
+		}
+		defer c.activeRequests.Add(-1)
+		frame, err := encodeFrame(kindResponse, "", response, nil)
+		// Only the queue checks the send budget.
+		if err != nil || frame.getSize() > recordbatch.MaxSize {
+			c.queueResponse(r.callID, &frame, err)
+			return
+		}
+		frame.setCallID(r.callID)
+		if c.writeOrQueue([]outgoingFrame{frame}, frame.getSize()) != nil {
+			c.cancel()
+		}
+	})
+}
+
 // flushInlineResponses ends the requests that RespondInline has answered.
 func (c *serverConnection) flushInlineResponses() error {
 	frames, size := c.inline.frames, c.inline.size
@@ -47,6 +74,11 @@ func (c *serverConnection) flushInlineResponses() error {
 	}
 	c.inline.frames, c.inline.size = frames[:0], 0
 	defer c.activeRequests.Add(-int32(len(frames)))
+	return c.writeOrQueue(frames, size)
+}
+
+// writeOrQueue writes responses of size bytes in total, or queues them if another batch is being written.
+func (c *serverConnection) writeOrQueue(frames []outgoingFrame, size int) error {
 	isWritten, err := c.queue.tryWriteBatch(c.inline.stream, &c.transport, frames, size)
 	if !isWritten {
 		for _, frame := range frames {

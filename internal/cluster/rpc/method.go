@@ -103,7 +103,7 @@ func (m Method[Request, Response]) getTarget(address string) target {
 	return target{address: address, method: m.Name, lane: m.Lane, payloadTag: m.payloadTag}
 }
 
-// Handle serves the method with a goroutine for each call. ctx ends when the connection closes,
+// Handle serves each call of the method on its own goroutine. ctx ends when the connection closes,
 // and not when the caller stops waiting, so serve must bound its own time.
 func (m Method[Request, Response]) Handle(
 	server *Server, serve func(ctx context.Context, request *Request) (*Response, error),

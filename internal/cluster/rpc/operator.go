@@ -32,9 +32,8 @@ func (m Method[Request, Response]) HandleWithOperator(
 			operator = string(payload.Bytes)
 			payload.Release()
 		}
-		server.goroutines.Go(func() {
-			response, err := serve(responder.Context(), operator, request)
-			responder.Respond(response, nil, err)
+		responder.RespondFromWorker(func(ctx context.Context) (*Response, error) {
+			return serve(ctx, operator, request)
 		})
 	})
 }

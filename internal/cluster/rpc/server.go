@@ -15,6 +15,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
+	"photostore/internal/base/workerpool"
 	"photostore/internal/cluster/model"
 )
 
@@ -35,6 +36,8 @@ type Server struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+	// handlerPool runs the handlers that may block.
+	handlerPool *workerpool.Pool
 	isDraining  atomic.Bool
 	sendBudget  sendBudget
 	// receiveBudget is nil without SetReceiveBudget.
@@ -62,6 +65,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		responder.Respond(nil, nil, nil)
 	})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.handlerPool = workerpool.New(server.ctx, &server.goroutines)
 	server.goroutines.Go(func() {
 		wait.Repeat(server.ctx, watchdogInterval, func() {
 			for _, connection := range server.listConnections() {
