@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"errors"
+
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/quorumread"
 	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/index"
 )
 
 // handleQuorumRead does what packages metanode and consensus do around replica.Storage.AnswerQuorumRead.
@@ -15,6 +18,9 @@ func (m *metaProcess) handleQuorumRead(request *quorumread.Request, respond func
 	}
 	serve := func(lookUp replica.LookupFunc) {
 		response, err := m.answerQuorumRead(request, lookUp)
+		if errors.Is(err, index.ErrNotCached) {
+			response, err = m.answerQuorumRead(request, m.index.LookUp)
+		}
 		if err == nil {
 			status := m.core.GetStatus()
 			response.State.Leader, response.State.Members = status.Leader, m.listMemberAddresses()
@@ -25,7 +31,7 @@ func (m *metaProcess) handleQuorumRead(request *quorumread.Request, respond func
 		respond(response, err)
 	}
 	if !m.drawChance(m.lateRate) {
-		serve(m.index.LookUp)
+		serve(m.index.LookUpCached)
 		return
 	}
 	m.startTask(func() {

@@ -2,25 +2,44 @@ package metanode
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/quorumread"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/index"
 )
 
+// registerQuorumReadHandler answers a probe, and lookups of cached rows, on the connection's goroutine.
+// Any other request starts again on a worker.
 func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 	var clients quorumread.ClientCounter
-	wire.MethodQuorumRead.Handle(server,
-		func(_ context.Context, request *quorumread.Request) (*quorumread.Response, error) {
-			response, err := n.group.AnswerQuorumRead(request, n.index.LookUp)
-			if err != nil {
-				return nil, err
+	answer := func(request *quorumread.Request, lookUp replica.LookupFunc) (*quorumread.Response, error) {
+		response, err := n.group.AnswerQuorumRead(request, lookUp)
+		if err != nil {
+			return nil, err
+		}
+		limitResponseSize(response.Results)
+		status := n.group.GetStatus()
+		response.State.Leader, response.State.Members = status.Leader, status.Members
+		response.ClientCount = clients.RecordClient(time.Now(), request.Client)
+		return response, nil
+	}
+	wire.MethodQuorumRead.HandleInline(server,
+		func(request *quorumread.Request, payload *buffer.Buffer, responder rpc.Responder[quorumread.Response]) {
+			payload.Release()
+			switch response, err := answer(request, n.index.LookUpCached); {
+			case errors.Is(err, index.ErrNotCached):
+				responder.RespondFromWorker(func(context.Context) (*quorumread.Response, error) {
+					return answer(request, n.index.LookUp)
+				})
+			case err != nil:
+				responder.Respond(nil, nil, err)
+			default:
+				responder.RespondInline(response, nil)
 			}
-			limitResponseSize(response.Results)
-			status := n.group.GetStatus()
-			response.State.Leader, response.State.Members = status.Leader, status.Members
-			response.ClientCount = clients.RecordClient(time.Now(), request.Client)
-			return response, nil
 		})
 }
