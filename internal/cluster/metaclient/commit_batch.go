@@ -126,7 +126,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 		Version: indexcmd.BatchVersion, Cluster: known.Cluster, Lineage: known.Lineage,
 		Session: c.session, Sequence: batch.sequence, AckedSequence: batch.ackedSequence,
 		Generation: known.Generation, KnownIndex: known.Index, Time: c.environment.ReadWallClock().UnixMilli(),
-		DelayedKnownIndexes: map[int]model.LogIndex{},
+		Commands: make([]indexcmd.Command, 0, len(proposals)), DelayedKnownIndexes: map[int]model.LogIndex{},
 	}
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)

@@ -35,6 +35,8 @@ type quorumReader struct {
 	tracker quorumread.Tracker
 	// queue has the rounds that were not sent. Only the last can have room.
 	queue []*lookupRound
+	// expectedLookupCount is the capacity of a new round. It follows the larger of the recent rounds.
+	expectedLookupCount int
 	// inFlightCount counts the rounds that wait for a majority. The newest was sent at sentAt.
 	inFlightCount int
 	sentAt        time.Duration
@@ -54,6 +56,13 @@ type lookupRound struct {
 	// timer first starts the hedge, and then abandons the round.
 	timer      Timer
 	isInFlight bool
+}
+
+func newLookupRound(capacity int) *lookupRound {
+	return &lookupRound{
+		queries: make([]indexquery.ResolveQuery, 0, capacity), waiters: make([]*PendingLookup, 0, capacity),
+		byQuery: make(map[indexquery.ResolveQuery]*PendingLookup, capacity),
+	}
 }
 
 // PendingLookup is shared by the equal lookups of a round. outcome is set before done ends.
@@ -100,7 +109,7 @@ func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *Pendi
 			if len(r.queue) == maxQueuedBatches {
 				return
 			}
-			r.queue = append(r.queue, &lookupRound{byQuery: map[indexquery.ResolveQuery]*PendingLookup{}})
+			r.queue = append(r.queue, newLookupRound(r.expectedLookupCount))
 		}
 		open := r.queue[len(r.queue)-1]
 		waiter = open.byQuery[query]
@@ -170,6 +179,7 @@ func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pe
 		r.update(func(work *pendingWork) { r.handleTimeout(next, work) })
 	})
 	r.inFlightCount, r.sentAt = r.inFlightCount+1, now
+	r.expectedLookupCount = max(len(next.queries), r.expectedLookupCount*3/4)
 	r.core.lookupBatchSizes.Observe(float64(len(next.queries)))
 	for _, call := range calls {
 		r.queueCall(now, next, call, work)
@@ -233,6 +243,7 @@ func (r *quorumReader) handleTimeout(current *lookupRound, work *pendingWork) {
 }
 
 func (r *quorumReader) deliverOutcomes(current *lookupRound, outcomes []quorumread.Outcome, work *pendingWork) {
+	work.decided = slices.Grow(work.decided, len(outcomes))
 	for _, outcome := range outcomes {
 		waiter := current.waiters[outcome.Position]
 		waiter.outcome, work.decided = outcome, append(work.decided, waiter)

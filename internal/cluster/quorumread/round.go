@@ -78,14 +78,24 @@ func StartRound(
 		if !members[index].IsPreferred {
 			call = preferredCalls[rest%len(preferredCalls)]
 		}
-		call.addLookup(position, lookup)
+		if call.positions == nil {
+			call.positions = make([]int, 0, len(lookups)-position)
+		}
+		call.positions = append(call.positions, position)
+	}
+	for _, call := range preferredCalls {
+		call.copyLookups(lookups)
 	}
 	round.answerCalls = slices.Clip(round.probeCalls)
 	return round, round.probeCalls
 }
 
-func (c *Call) addLookup(position int, lookup indexquery.ResolveQuery) {
-	c.positions, c.Request.Lookups = append(c.positions, position), append(c.Request.Lookups, lookup)
+// copyLookups fills Request.Lookups from the round's lookups.
+func (c *Call) copyLookups(lookups []indexquery.ResolveQuery) {
+	c.Request.Lookups = slices.Grow(c.Request.Lookups, len(c.positions))
+	for _, position := range c.positions {
+		c.Request.Lookups = append(c.Request.Lookups, lookups[position])
+	}
 }
 
 // IsFinished reports whether every lookup has its outcome.
@@ -140,6 +150,7 @@ func (r *Round) appendDecisions(outcomes []Outcome, call *Call) []Outcome {
 				confirmationCount++
 			}
 		}
+		outcomes = slices.Grow(outcomes, len(call.positions)-offset)
 		outcome := Outcome{Position: position}
 		if confirmationCount >= majority {
 			outcome.Result, outcome.State = &answer.Results[offset], &answer.State
@@ -188,11 +199,12 @@ func (r *Round) Hedge() *Call {
 		return nil
 	}
 	hedge := &Call{Address: r.hedgeAddress, Request: Request{Witness: r.witness}}
-	for position, lookup := range r.lookups {
-		if !r.isDecided[position] {
-			hedge.addLookup(position, lookup)
+	for position, isDecided := range r.isDecided {
+		if !isDecided {
+			hedge.positions = append(hedge.positions, position)
 		}
 	}
+	hedge.copyLookups(r.lookups)
 	r.hasHedged, r.answerCalls = true, append(r.answerCalls, hedge)
 	return hedge
 }
