@@ -95,6 +95,10 @@ func (c *clientConnection) run(credentials *Credentials) {
 		c.close(err)
 		return
 	}
+	c.moveFrames(connection, credentials)
+}
+
+func (c *clientConnection) moveFrames(connection net.Conn, credentials *Credentials) {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
 	c.transport.Conn = rawsocket.WrapIfTCP(connection)
 	stream := tls.Client(&c.transport, credentials.config)

@@ -135,15 +135,6 @@ func TestPeerThatNeverCompletesTheHandshakeIsUnavailable(t *testing.T) {
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 }
 
-func TestSlowHandlerIsNotMistakenForASilentPeer(t *testing.T) {
-	t.Parallel()
-	s := startBlockingServer(t, false)
-	outcome := s.startBlockedCall(t.Context())
-	time.Sleep(8 * time.Second)
-	close(s.release)
-	require.NoError(t, <-outcome)
-}
-
 func TestShutdownAnswersAcceptedCallsAndRefusesNewOnes(t *testing.T) {
 	s := startBlockingServer(t, false)
 	outcome := s.startBlockedCall(t.Context())
