@@ -2,7 +2,7 @@
 # Functions of the bench-*.sh scripts. Source this file.
 #
 # Environment:
-#   PHOTOSTORE      binary of the servers (default: built from this checkout)
+#   PHOTOSTORE      binary of the servers (default: built from this checkout, without cgo like a release)
 #   GENERATOR       binary of the load generator (default: PHOTOSTORE)
 #   SERVER_CPUS     CPU list of the servers (default: the first half of the available CPUs)
 #   GENERATOR_CPUS  CPU list of the generator (default: the second half)
@@ -52,7 +52,7 @@ list_pids() {
 
 trap 'remove_cluster; rm -rf "$directory"' EXIT
 if [ -z "${PHOTOSTORE:-}" ]; then
-  go build -C "$(dirname "${BASH_SOURCE[0]}")/.." -o "$photostore" ./cmd/photostore
+  CGO_ENABLED=0 go build -C "$(dirname "${BASH_SOURCE[0]}")/.." -o "$photostore" ./cmd/photostore
 fi
 
 cpus=()

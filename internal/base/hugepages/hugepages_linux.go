@@ -43,7 +43,8 @@ func shouldAdvise() bool {
 	isOnRequest := strings.Contains(readSetting("/sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]")
 	// With strict accounting, even untouched memory may be refused, which ends a Go process.
 	isAccountingStrict := strings.HasPrefix(readSetting("/proc/sys/vm/overcommit_memory"), "2")
-	return isOnRequest && !isAccountingStrict
+	// A memory limit would make the allocation in AdviseHeap start collections.
+	return isOnRequest && !isAccountingStrict && os.Getenv("GOMEMLIMIT") == ""
 }
 
 // readSetting returns "" for a setting that the kernel lacks.
