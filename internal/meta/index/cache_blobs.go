@@ -2,103 +2,74 @@ package index
 
 import (
 	"encoding/binary"
-	"sync/atomic"
+	"sync"
 
 	"photostore/internal/cluster/model"
 )
 
-// blobsPerScanStep bounds the seeks for which scanBlobs holds one view.
-const blobsPerScanStep = 1024
-
 // blobFilter shows without a read that a new blob is not in the index (invariant I2). It is a
-// Bloom filter for each of the two newest generations, which nearly all new blobs have.
-//
-// It is not stored. After a start it lacks the blobs that the current generation already had, so
-// it does not answer for that generation until scanBlobs has added them.
+// Bloom filter for each of the two newest generations, which nearly all new blobs have. It is not
+// stored: a start reads those blobs, which are the last rows of each partition.
 type blobFilter struct {
-	// generations[g%2] has the indexed blobs of generation g, for g from first to newest.
-	generations   [2]blobBits
+	// words[g%2] has every indexed blob of generation g, for g from first to newest.
+	words         [2][]uint64
 	first, newest model.Generation
-	// startGeneration is complete once isScanned is set.
-	startGeneration model.Generation
-	isScanned       atomic.Bool
 }
 
-// blobBits is the Bloom filter of one generation. It is safe for concurrent use.
-type blobBits []atomic.Uint64
-
-// locateBits uses the ID's random bytes as its hash.
-func (b blobBits) locateBits(id model.BlobID) (word *atomic.Uint64, mask uint64) {
-	return &b[uint64(binary.BigEndian.Uint32(id[8:]))%uint64(len(b))],
-		1<<(id[12]%64) | 1<<(id[13]%64) | 1<<(id[14]%64) | 1<<(id[15]%64)
-}
-
-func (b blobBits) addBlob(id model.BlobID) {
-	word, mask := b.locateBits(id)
-	word.Or(mask)
-}
-
-// newBlobFilter returns a filter for an index that has no blob after generation.
-func newBlobFilter(byteCount int64, generation model.Generation) *blobFilter {
+// newBlobFilter returns an empty filter for generation newest and the one before it.
+func newBlobFilter(byteCount int64, newest model.Generation) *blobFilter {
 	wordCount := max(1, byteCount/2/8)
 	return &blobFilter{
-		generations: [2]blobBits{make(blobBits, wordCount), make(blobBits, wordCount)},
-		first:       generation, newest: generation, startGeneration: generation,
+		words: [2][]uint64{make([]uint64, wordCount), make([]uint64, wordCount)},
+		first: max(newest, 1) - 1, newest: newest,
 	}
+}
+
+// loadBlobFilter fills the filter from the newest view, before any transaction runs. In the background
+// it would compete for the disk with the reads that it saves.
+func (x *Index) loadBlobFilter() error {
+	filter, digests := x.applyCaches.newBlobs, x.applyCaches.digests
+	firstID := model.FirstBlobID(filter.first)
+	var mutex sync.Mutex
+	opened := x.openView()
+	opened.readInParallel(new(workerPool), len(digests), func(reader *view, i int) {
+		if digests[i].Count == 0 {
+			return
+		}
+		partition := model.PartitionID(i)
+		end := computePrefixEnd(encodeBlobPrefix(partition))
+		for key := range reader.scanRange(encodeBlobKey(partition, firstID), end) {
+			mutex.Lock()
+			filter.addBlob(decodeBlobID(key))
+			mutex.Unlock()
+		}
+	})
+	return opened.close()
+}
+
+// locateBits uses the ID's random bytes as its hash.
+func (f *blobFilter) locateBits(id model.BlobID) (word *uint64, mask uint64) {
+	words := f.words[id.Generation()%2]
+	return &words[uint64(binary.BigEndian.Uint32(id[8:]))%uint64(len(words))],
+		1<<(id[12]%64) | 1<<(id[13]%64) | 1<<(id[14]%64) | 1<<(id[15]%64)
 }
 
 func (f *blobFilter) addBlob(id model.BlobID) {
 	generation := id.Generation()
 	if generation > f.newest {
-		for emptied := max(f.newest+1, generation-1); emptied <= generation; emptied++ {
-			f.generations[emptied%2] = make(blobBits, len(f.generations[0]))
+		if generation > f.newest+1 {
+			clear(f.words[(generation-1)%2])
 		}
+		clear(f.words[generation%2])
 		f.first, f.newest = max(f.first, generation-1), generation
 	}
 	if generation >= f.first {
-		f.generations[generation%2].addBlob(id)
+		word, mask := f.locateBits(id)
+		*word |= mask
 	}
 }
 
 func (f *blobFilter) mayContain(id model.BlobID) bool {
-	generation := id.Generation()
-	if generation < f.first || (generation == f.startGeneration && !f.isScanned.Load()) {
-		return true
-	}
-	word, mask := f.generations[generation%2].locateBits(id)
-	return generation <= f.newest && word.Load()&mask == mask
-}
-
-// startBlobScan completes a new filter in the background. After a storage error it stays incomplete.
-func (x *Index) startBlobScan(filter *blobFilter) {
-	bits := filter.generations[filter.startGeneration%2]
-	go func() {
-		var err error
-		for next := tableBlob.encodePrefix(); next != nil && err == nil; {
-			err = x.readView(func(v *view) { next = v.scanBlobs(next, filter.startGeneration, bits) })
-		}
-		filter.isScanned.Store(err == nil)
-	}()
-}
-
-// scanBlobs adds some blobs of generation to bits, from the row key start on. It returns the key at
-// which to continue, or nil at the end. Those blobs are the last of each partition, so it seeks once in each.
-func (v *view) scanBlobs(start []byte, generation model.Generation, bits blobBits) (next []byte) {
-	iterator := v.openIterator(start, computePrefixEnd(tableBlob.encodePrefix()))
-	if iterator == nil {
-		return nil
-	}
-	defer v.closeIterator(iterator)
-	for isValid, stepCount := iterator.First(), 0; isValid; stepCount++ {
-		switch id := decodeBlobID(iterator.Key()); {
-		case stepCount == blobsPerScanStep:
-			return encodeBlobKey(v.locateBlob(id), id)
-		case id.Generation() < generation:
-			isValid = iterator.SeekGE(encodeBlobKey(v.locateBlob(id), model.FirstBlobID(generation)))
-		default:
-			bits.addBlob(id)
-			isValid = iterator.Next()
-		}
-	}
-	return nil
+	word, mask := f.locateBits(id)
+	return id.Generation() < f.first || (id.Generation() <= f.newest && *word&mask == mask)
 }

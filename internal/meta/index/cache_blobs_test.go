@@ -2,7 +2,6 @@ package index
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +10,7 @@ import (
 )
 
 func TestBlobFilterCoversTheCurrentGenerationAfterAStart(t *testing.T) {
-	const blobCount = 2 * blobsPerScanStep
+	const blobCount = 2048
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	var commands []indexcmd.Command
@@ -28,7 +27,6 @@ func TestBlobFilterCoversTheCurrentGenerationAfterAStart(t *testing.T) {
 	f.requireRejection(model.CodeInvalidRequest, commands[len(commands)-1])
 
 	filter := f.applyCaches.newBlobs
-	require.Eventually(t, filter.isScanned.Load, time.Minute, time.Millisecond)
 	for _, result := range f.applyBatch(f.buildBatch(commands...)).Results {
 		require.Equal(t, model.CodeInvalidRequest, getCode(result.Error))
 	}

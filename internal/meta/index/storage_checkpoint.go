@@ -76,8 +76,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	if err := x.publishView(loaded); err != nil {
 		return err
 	}
-	x.startBlobScan(x.applyCaches.newBlobs)
-	return x.removeOtherDatabases()
+	return errors.Join(x.loadBlobFilter(), x.removeOtherDatabases())
 }
 
 func (x *Index) removeOtherDatabases() error {
