@@ -3,7 +3,6 @@ package index
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,17 +12,15 @@ import (
 
 // pinnedRows holds the rows of one applied position for as long as it has references.
 type pinnedRows struct {
-	// iterator is only cloned, under mutex.
+	// iterator is only cloned. Clone reads its receiver and changes only atomic counts, so it needs no
+	// lock, for which every reader would wait whenever its holder is descheduled.
 	iterator       *pebble.Iterator
-	mutex          sync.Mutex
 	referenceCount atomic.Int32
 	// keyFilter may be nil.
 	keyFilter *keyFilter
 }
 
 func (p *pinnedRows) createIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	return p.iterator.Clone(pebble.CloneOptions{IterOptions: options})
 }
 
