@@ -49,6 +49,16 @@ func readDirect(file vfs.File, destination []byte, offset int64) (int, error) {
 	}
 }
 
+// writeVector makes one write of up to 1,024 parts, which may be short.
+func writeVector(file vfs.File, parts [][]byte, offset int64) (int, error) {
+	for {
+		length, err := unix.Pwritev(int(file.Fd()), parts, offset)
+		if !errors.Is(err, unix.EINTR) {
+			return length, err
+		}
+	}
+}
+
 // EvictPages drops the clean pages in and around the bytes from start to end from the page cache.
 func EvictPages(file vfs.File, start, end int64) {
 	if file.Fd() != vfs.InvalidFd {

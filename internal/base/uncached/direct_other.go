@@ -19,6 +19,10 @@ func EvictPages(vfs.File, int64, int64) {}
 
 func readDirect(vfs.File, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 
+func writeVector(file vfs.File, parts [][]byte, offset int64) (int, error) {
+	return file.WriteAt(parts[0], offset)
+}
+
 func mapHugePages(size int) ([]byte, error) { return make([]byte, size), nil }
 
 func unmapPages([]byte) {}

@@ -36,6 +36,9 @@ func (g Geometry) AlignDown(offset int64) int64 { return offset / g.alignment * 
 // AlignUp returns the first aligned offset from offset on.
 func (g Geometry) AlignUp(offset int64) int64 { return g.AlignDown(offset + g.alignment - 1) }
 
+// IsAligned reports whether data, which is not empty, starts at an address that is suitable for direct I/O.
+func (g Geometry) IsAligned(data []byte) bool { return countBytesToAlignment(data, g.alignment) == 0 }
+
 // GetAlignedBuffer returns a buffer of the given length that is suitable for direct I/O.
 func (g Geometry) GetAlignedBuffer(length int64) *buffer.Buffer {
 	aligned := buffer.Get(int(length + g.alignment))

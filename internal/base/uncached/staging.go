@@ -33,5 +33,9 @@ func (b *StagingBuffer) Release() {
 
 // alignSlice returns data from its first address that is a multiple of alignment.
 func alignSlice(data []byte, alignment int64) []byte {
-	return data[-uintptr(unsafe.Pointer(&data[0]))%uintptr(alignment):]
+	return data[countBytesToAlignment(data, alignment):]
+}
+
+func countBytesToAlignment(data []byte, alignment int64) uintptr {
+	return -uintptr(unsafe.Pointer(&data[0])) % uintptr(alignment)
 }

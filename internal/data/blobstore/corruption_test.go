@@ -159,7 +159,7 @@ func FuzzScanSegment(f *testing.F) {
 		blob, address := generator.generateBlob(size), recordAddress{disk: 5, segment: 3, offset: uint32(len(segment))}
 		e := newEntry(blob.Ref, blob.getLabelSize(), address)
 		record := make([]byte, e.getRecordSize())
-		encodeRecord(record, &blob, nil, address)
+		encodeRecord(record, &blob, nil, address, 0)
 		segment, entries = append(append(segment, record...), make([]byte, size%7)...), append(entries, e)
 	}
 	f.Add([]byte{}, uint16(0), uint16(0))

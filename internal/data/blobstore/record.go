@@ -136,9 +136,11 @@ func computeHeaderCRC(header []byte, address recordAddress) uint32 {
 	return updateCRC(seed+uint32(header[versionOffset]-recordVersion1), header[idOffset:headerSize])
 }
 
-// encodeRecord fills record, whose length must be the result of blob.getRecordSize.
-func encodeRecord(record []byte, blob *Blob, table []byte, address recordAddress) {
-	trailer := record[headerSize+copy(record[headerSize:], blob.Data):]
+// encodeRecord fills record, whose length must be the result of blob.getRecordSize. It leaves out the first
+// skippedBytes of the data.
+func encodeRecord(record []byte, blob *Blob, table []byte, address recordAddress, skippedBytes int) {
+	copy(record[headerSize+skippedBytes:], blob.Data[skippedBytes:])
+	trailer := record[headerSize+len(blob.Data):]
 	length := copy(trailer, table)
 	nameLengths := record[labelSizeOffset:]
 	if blob.getRecordVersion() == recordVersion2 {

@@ -57,37 +57,32 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 			return nil, 0, err
 		}
 	}
-	file, start, recordsEnd, writeEnd := w.planWrite(batch, s.directory.geometry, !s.GetUsage().Full)
-	content, err := s.getWriteBuffer(writeEnd-start, file == w.directFile)
+	layout, file := w.planWrite(batch, s.directory.geometry, !s.GetUsage().Full), w.file
+	if layout.isDirect {
+		file = w.directFile
+	}
+	content, err := s.getWriteBuffer(layout.writeEnd-layout.start, layout.isDirect)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer content.Release()
-	entries, position := w.entries, 0
-	for index := range batch {
-		request := &batch[index]
-		address := recordAddress{disk: s.diskID, segment: w.segment.number, offset: uint32(start) + uint32(position)}
-		record := content.Bytes[position:][:request.blob.getRecordSize()]
-		encodeRecord(record, &request.blob, request.table, address)
-		entries = append(entries, newEntry(request.blob.Ref, request.blob.getLabelSize(), address))
-		position += len(record)
-	}
-	clear(content.Bytes[position:])
-	if _, err := file.WriteAt(content.Bytes, start); err != nil {
+	address := recordAddress{disk: s.diskID, segment: w.segment.number}
+	parts, entries := layout.encodeBatch(batch, content.Bytes, address, w.entries)
+	if err := uncached.WriteParts(file, parts, layout.start); err != nil {
 		// A header of this write could survive in the padding between later records. A scan would
 		// give it an extent that overlaps them, and its deletion would deallocate their bytes.
 		w.sizeLimit, w.hasFailedWrite = 0, true
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		w.segment.scheduleErasure(extent{start: start, end: writeEnd})
+		w.segment.scheduleErasure(extent{start: layout.start, end: layout.writeEnd})
 		s.catalog.changedSegments[w.segment.number] = w.segment
 		return nil, 0, err
 	}
 	if err := syncFile(file); err != nil {
 		return nil, 0, err
 	}
-	added, writtenBytes := entries[len(w.entries):], recordsEnd-w.offset
-	w.entries, w.offset, w.fileSize = entries, recordsEnd, max(w.fileSize, writeEnd)
+	added, writtenBytes := entries[len(w.entries):], layout.recordsEnd-w.offset
+	w.entries, w.offset, w.fileSize = entries, layout.recordsEnd, max(w.fileSize, layout.writeEnd)
 	return added, writtenBytes, nil
 }
 
@@ -97,36 +92,12 @@ func (s *Store) getWriteBuffer(size int64, isDirect bool) (_ *buffer.Buffer, err
 		return buffer.Get(int(size)), nil
 	}
 	if s.staging == nil {
-		s.staging, err = uncached.NewStagingBuffer(int(s.directory.geometry.AlignUp(maxBatchBytes)))
+		s.staging, err = uncached.NewStagingBuffer(int(computeMaxDirectWriteBytes(s.directory.geometry)))
 		if err != nil {
 			return nil, err
 		}
 	}
 	return buffer.Wrap(s.staging.Bytes[:size]), nil
-}
-
-// planWrite chooses the file and the extent for a batch. The next batch starts at or after
-// recordsEnd, and the bytes from the last record to writeEnd are zeros.
-func (w *segmentWriter) planWrite(
-	batch []writeRequest, fileSystem uncached.Geometry, zeroFill bool,
-) (file vfs.File, start, recordsEnd, writeEnd int64) {
-	batchBytes, largestRecordBytes := 0, 0
-	for index := range batch {
-		size := batch[index].blob.getRecordSize()
-		batchBytes, largestRecordBytes = batchBytes+size, max(largestRecordBytes, size)
-	}
-	if largestRecordBytes >= minDirectBytes && w.directFile != nil {
-		start = fileSystem.AlignUp(w.offset)
-		writeEnd = fileSystem.AlignUp(start + int64(batchBytes))
-		return w.directFile, start, writeEnd, writeEnd
-	}
-	recordsEnd = w.offset + int64(batchBytes)
-	writeEnd = recordsEnd
-	if zeroFill && recordsEnd > w.fileSize && batchBytes < minDirectBytes {
-		// The zeros never exceed the records, so a nearly empty store stays small.
-		writeEnd = roundUp(recordsEnd+min(w.offset, maxZeroFillBytes), pageSize)
-	}
-	return w.file, w.offset, recordsEnd, writeEnd
 }
 
 func (s *Store) createSegment() error {
