@@ -3,11 +3,10 @@ package vectorgcm
 import (
 	"crypto/fips140"
 
-	"golang.org/x/sys/cpu"
+	"github.com/klauspost/cpuid/v2"
 )
 
-var isSupported = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VPCLMULQDQ &&
-	cpu.X86.HasAVX512VAES && cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ && !fips140.Enabled()
+var isSupported = cpuid.CPU.Supports(cpuid.AVX2, cpuid.AESNI, cpuid.VAES, cpuid.VPCLMULQDQ) && !fips140.Enabled()
 
 // multiplyElement replaces product by product * factor * x^-128.
 //

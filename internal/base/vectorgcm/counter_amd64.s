@@ -1,13 +1,12 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // The counters are kept with their bytes reversed, so that the first 32 bits of a lane are a number.
 DATA laneOffsets<>+0(SB)/4, $0
 DATA laneOffsets<>+16(SB)/4, $1
-DATA laneOffsets<>+32(SB)/4, $2
-DATA laneOffsets<>+48(SB)/4, $3
-GLOBL laneOffsets<>(SB), RODATA|NOPTR, $64
+GLOBL laneOffsets<>(SB), RODATA|NOPTR, $32
 
-DATA laneCount<>+0(SB)/4, $4
+DATA laneCount<>+0(SB)/4, $2
 GLOBL laneCount<>(SB), RODATA|NOPTR, $16
 
 // DERIVE_KEY replaces key, the round key before last, by the one at index. Each word of it is the XOR of the
@@ -49,42 +48,50 @@ TEXT ·expandKey(SB), NOSPLIT, $0-16
 	DERIVE_EVEN_KEY(14, 0x40)
 	RET
 
-// TAKE_COUNTERS puts the next four counter blocks into state.
+// TAKE_COUNTERS puts the next two counter blocks into state.
 #define TAKE_COUNTERS(state) \
-	VPSHUFB Z7, Z5, state \
-	VPADDD  Z6, Z5, Z5
+	VPSHUFB Y11, Y9, state \
+	VPADDD  Y10, Y9, Y9
 
-// ROUND applies operation with the round key at index to the 16 blocks in Z0 to Z3.
+// ROUND applies operation with the round key at index to the 16 blocks in Y0 to Y7.
 #define ROUND(operation, index) \
-	VBROADCASTI32X4 (16*index)(AX), Z4 \
-	operation       Z4, Z0, Z0         \
-	operation       Z4, Z1, Z1         \
-	operation       Z4, Z2, Z2         \
-	operation       Z4, Z3, Z3
+	VBROADCASTI128 (16*index)(AX), Y8 \
+	operation      Y8, Y0, Y0         \
+	operation      Y8, Y1, Y1         \
+	operation      Y8, Y2, Y2         \
+	operation      Y8, Y3, Y3         \
+	operation      Y8, Y4, Y4         \
+	operation      Y8, Y5, Y5         \
+	operation      Y8, Y6, Y6         \
+	operation      Y8, Y7, Y7
 
 #define STORE_BLOCKS(offset, keyStream) \
-	VPXORQ    offset(SI), keyStream, keyStream \
-	VMOVDQU64 keyStream, offset(DI)
+	VPXOR   offset(SI), keyStream, keyStream \
+	VMOVDQU keyStream, offset(DI)
 
 // func encryptGroups(keys *roundKeys, counter *counterBlock, destination, source []byte)
 TEXT ·encryptGroups(SB), NOSPLIT, $0-64
-	MOVQ            keys+0(FP), AX
-	MOVQ            counter+8(FP), BX
-	MOVQ            destination_base+16(FP), DI
-	MOVQ            source_base+40(FP), SI
-	MOVQ            source_len+48(FP), CX
-	VBROADCASTI32X4 ·byteReversal(SB), Z7
-	VBROADCASTI32X4 laneCount<>(SB), Z6
-	VBROADCASTI32X4 (BX), Z5
-	VPSHUFB         Z7, Z5, Z5
-	VPADDD          laneOffsets<>(SB), Z5, Z5
+	MOVQ           keys+0(FP), AX
+	MOVQ           counter+8(FP), BX
+	MOVQ           destination_base+16(FP), DI
+	MOVQ           source_base+40(FP), SI
+	MOVQ           source_len+48(FP), CX
+	VBROADCASTI128 ·byteReversal(SB), Y11
+	VBROADCASTI128 laneCount<>(SB), Y10
+	VBROADCASTI128 (BX), Y9
+	VPSHUFB        Y11, Y9, Y9
+	VPADDD         laneOffsets<>(SB), Y9, Y9
 
 nextGroup:
-	TAKE_COUNTERS(Z0)
-	TAKE_COUNTERS(Z1)
-	TAKE_COUNTERS(Z2)
-	TAKE_COUNTERS(Z3)
-	ROUND(VPXORQ, 0)
+	TAKE_COUNTERS(Y0)
+	TAKE_COUNTERS(Y1)
+	TAKE_COUNTERS(Y2)
+	TAKE_COUNTERS(Y3)
+	TAKE_COUNTERS(Y4)
+	TAKE_COUNTERS(Y5)
+	TAKE_COUNTERS(Y6)
+	TAKE_COUNTERS(Y7)
+	ROUND(VPXOR, 0)
 	ROUND(VAESENC, 1)
 	ROUND(VAESENC, 2)
 	ROUND(VAESENC, 3)
@@ -99,16 +106,20 @@ nextGroup:
 	ROUND(VAESENC, 12)
 	ROUND(VAESENC, 13)
 	ROUND(VAESENCLAST, 14)
-	STORE_BLOCKS(0, Z0)
-	STORE_BLOCKS(64, Z1)
-	STORE_BLOCKS(128, Z2)
-	STORE_BLOCKS(192, Z3)
-	ADDQ $256, SI
-	ADDQ $256, DI
-	SUBQ $256, CX
+	STORE_BLOCKS(0, Y0)
+	STORE_BLOCKS(32, Y1)
+	STORE_BLOCKS(64, Y2)
+	STORE_BLOCKS(96, Y3)
+	STORE_BLOCKS(128, Y4)
+	STORE_BLOCKS(160, Y5)
+	STORE_BLOCKS(192, Y6)
+	STORE_BLOCKS(224, Y7)
+	ADDQ $const_groupBytes, SI
+	ADDQ $const_groupBytes, DI
+	SUBQ $const_groupBytes, CX
 	JA   nextGroup
 
-	VPSHUFB X7, X5, X5
-	VMOVDQU X5, (BX)
+	VPSHUFB X11, X9, X9
+	VMOVDQU X9, (BX)
 	VZEROUPPER
 	RET

@@ -5,7 +5,7 @@ package vectorgcm
 //
 // Horner's rule, sum = (sum + block) * H, has each product wait for the previous one. For a group of 16 blocks
 // it expands to (sum + block 0) * H^16 + block 1 * H^15 + ... + block 15 * H. Those products are independent,
-// four fit into one register, and they share one reduction.
+// two fit into one register, and they share one reduction.
 
 import (
 	"crypto/aes"
@@ -18,8 +18,12 @@ const polynomialHigh = 0xc2 << 56
 // element is a member of GF(2^128). Bit i of low is the coefficient of x^i.
 type element struct{ low, high uint64 }
 
-// keyPowers holds H^16 down to H.
-type keyPowers [groupBlockCount]element
+type keyPowers struct {
+	// values holds H^16 down to H. It is the first field.
+	values [groupBlockCount]element
+	// folded holds the sum of each value's halves, in low.
+	folded [groupBlockCount]element
+}
 
 func decodeElement(block []byte) element {
 	return element{high: binary.BigEndian.Uint64(block), low: binary.BigEndian.Uint64(block[8:])}
@@ -29,10 +33,10 @@ func computeKeyPowers(hashKey []byte) (powers keyPowers) {
 	key := decodeElement(hashKey)
 	carry := key.high >> 63
 	key = element{low: key.low<<1 ^ carry, high: (key.high<<1 | key.low>>63) ^ (-carry & polynomialHigh)}
-	powers[groupBlockCount-1] = key
-	for index := groupBlockCount - 2; index >= 0; index-- {
-		powers[index] = powers[index+1]
-		multiplyElement(&powers[index], &key)
+	power := key
+	for index := groupBlockCount - 1; index >= 0; index-- {
+		powers.values[index], powers.folded[index] = power, element{low: power.low ^ power.high}
+		multiplyElement(&power, &key)
 	}
 	return powers
 }
@@ -63,5 +67,5 @@ func (p *keyPowers) hashPaddedBytes(sum *element, data []byte) {
 
 func (p *keyPowers) hashBlock(sum *element, block element) {
 	*sum = element{low: sum.low ^ block.low, high: sum.high ^ block.high}
-	multiplyElement(sum, &p[groupBlockCount-1])
+	multiplyElement(sum, &p.values[groupBlockCount-1])
 }

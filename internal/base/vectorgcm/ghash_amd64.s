@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 DATA ·byteReversal+0(SB)/8, $0x08090a0b0c0d0e0f
@@ -9,86 +10,96 @@ DATA polynomial<>+0(SB)/8, $0xc200000000000000
 DATA polynomial<>+8(SB)/8, $0
 GLOBL polynomial<>(SB), RODATA|NOPTR, $16
 
-// XOR3 is the truth table of a ^ b ^ c for VPTERNLOGQ.
-#define XOR3 $0x96
+// A product is low + middle * x^64 + high * x^128 in each 128-bit lane. By Karatsuba's method, middle is
+// (a.low + a.high) * (b.low + b.high) + low + high, so a product takes three multiplications.
 
-// MULTIPLY computes a * b = low + middle * x^64 + high * x^128 in each 128-bit lane.
-#define MULTIPLY(a, b, low, middle, high, scratch) \
-	VPCLMULQDQ $0x00, a, b, low     \
-	VPCLMULQDQ $0x01, a, b, middle  \
-	VPCLMULQDQ $0x10, a, b, scratch \
-	VPCLMULQDQ $0x11, a, b, high    \
-	VPXORQ     scratch, middle, middle
+// FOLD_HALVES puts the sum of the two halves of each lane into both halves.
+#define FOLD_HALVES(source, folded) \
+	VPSHUFD $0x4e, source, folded \
+	VPXOR   source, folded, folded
 
-// REDUCE is one step of a Montgomery reduction. It adds the multiple of the polynomial that clears the
+// REDUCE_HALF is one step of a Montgomery reduction. It adds the multiple of the polynomial that clears the
 // first 64 bits of lower, and carries the rest into upper, whose weight is x^64 times as high.
-#define REDUCE(polynomial, lower, upper, scratch) \
-	VPCLMULQDQ $0x00, polynomial, lower, scratch \
-	VPSHUFD    $0x4e, lower, lower               \
-	VPTERNLOGQ XOR3, scratch, lower, upper
+#define REDUCE_HALF(lower, upper) \
+	VPCLMULQDQ $0x00, Y9, lower, Y5 \
+	VPSHUFD    $0x4e, lower, lower  \
+	VPXOR      lower, upper, upper  \
+	VPXOR      Y5, upper, upper
 
-// LOAD_BLOCKS reads the four blocks at offset into Z1.
+// REDUCE completes the product in Y2, Y3 and Y4, and leaves its remainder in Y4. Y9 holds the polynomial.
+#define REDUCE \
+	VPXOR Y2, Y3, Y3    \
+	VPXOR Y4, Y3, Y3    \
+	REDUCE_HALF(Y2, Y3) \
+	REDUCE_HALF(Y3, Y4)
+
+// MULTIPLY multiplies Y1 by factor.
+#define MULTIPLY(factor, foldedFactor, low, middle, high) \
+	VPCLMULQDQ $0x00, factor, Y1, low  \
+	VPCLMULQDQ $0x11, factor, Y1, high \
+	FOLD_HALVES(Y1, Y8)                \
+	VPCLMULQDQ $0x00, foldedFactor, Y8, middle
+
+// LOAD_BLOCKS reads the two blocks at offset into Y1.
 #define LOAD_BLOCKS(offset) \
-	VMOVDQU64 offset(SI), Z1 \
-	VPSHUFB   Z14, Z1, Z1
+	VMOVDQU offset(SI), Y1 \
+	VPSHUFB Y10, Y1, Y1
 
-// ACCUMULATE adds Z1 * powers to the product in Z2, Z3 and Z4.
-#define ACCUMULATE(powers) \
-	MULTIPLY(Z1, powers, Z5, Z6, Z7, Z8) \
-	VPXORQ Z5, Z2, Z2                    \
-	VPXORQ Z6, Z3, Z3                    \
-	VPXORQ Z7, Z4, Z4
+// ACCUMULATE adds the product of Y1 and the two powers at offset to Y2, Y3 and Y4.
+#define ACCUMULATE(offset) \
+	MULTIPLY(offset(BX), offset(DX), Y5, Y6, Y7) \
+	VPXOR Y5, Y2, Y2                             \
+	VPXOR Y6, Y3, Y3                             \
+	VPXOR Y7, Y4, Y4
+
+#define ADD_BLOCKS(offset) \
+	LOAD_BLOCKS(offset) \
+	ACCUMULATE(offset)
 
 // func multiplyElement(product, factor *element)
 TEXT ·multiplyElement(SB), NOSPLIT, $0-16
 	MOVQ    product+0(FP), AX
 	MOVQ    factor+8(FP), BX
-	VMOVDQU (AX), X0
-	VMOVDQU (BX), X1
+	VMOVDQU (AX), X1
+	VMOVDQU (BX), X6
 	VMOVDQU polynomial<>(SB), X9
-	MULTIPLY(X0, X1, X2, X3, X4, X8)
-	REDUCE(X9, X2, X3, X8)
-	REDUCE(X9, X3, X4, X8)
+	FOLD_HALVES(Y6, Y7)
+	MULTIPLY(Y6, Y7, Y2, Y3, Y4)
+	REDUCE
 	VMOVDQU X4, (AX)
+	VZEROUPPER
 	RET
 
 // func hashGroups(sum *element, powers *keyPowers, data []byte)
 TEXT ·hashGroups(SB), NOSPLIT, $0-40
-	MOVQ            sum+0(FP), AX
-	MOVQ            powers+8(FP), BX
-	MOVQ            data_base+16(FP), SI
-	MOVQ            data_len+24(FP), CX
-	VMOVDQU         (AX), X0
-	VBROADCASTI32X4 polynomial<>(SB), Z9
-	VMOVDQU64       0(BX), Z10
-	VMOVDQU64       64(BX), Z11
-	VMOVDQU64       128(BX), Z12
-	VMOVDQU64       192(BX), Z13
-	VBROADCASTI32X4 ·byteReversal(SB), Z14
+	MOVQ           sum+0(FP), AX
+	MOVQ           powers+8(FP), BX
+	LEAQ           keyPowers_folded(BX), DX
+	MOVQ           data_base+16(FP), SI
+	MOVQ           data_len+24(FP), CX
+	VMOVDQU        (AX), X0
+	VBROADCASTI128 polynomial<>(SB), Y9
+	VBROADCASTI128 ·byteReversal(SB), Y10
 
 nextGroup:
-	// The first blocks come last, because only they depend on the sum in Z0, whose other lanes are zero.
-	LOAD_BLOCKS(192)
-	MULTIPLY(Z1, Z13, Z2, Z3, Z4, Z8)
-	LOAD_BLOCKS(128)
-	ACCUMULATE(Z12)
-	LOAD_BLOCKS(64)
-	ACCUMULATE(Z11)
+	// The first blocks come last, because only they depend on the sum in Y0, whose upper lane is zero.
+	LOAD_BLOCKS(224)
+	MULTIPLY(224(BX), 224(DX), Y2, Y3, Y4)
+	ADD_BLOCKS(192)
+	ADD_BLOCKS(160)
+	ADD_BLOCKS(128)
+	ADD_BLOCKS(96)
+	ADD_BLOCKS(64)
+	ADD_BLOCKS(32)
 	LOAD_BLOCKS(0)
-	VPXORQ Z0, Z1, Z1
-	ACCUMULATE(Z10)
-	REDUCE(Z9, Z2, Z3, Z8)
-	REDUCE(Z9, Z3, Z4, Z8)
+	VPXOR Y0, Y1, Y1
+	ACCUMULATE(0)
+	REDUCE
+	VEXTRACTI128 $1, Y4, X0
+	VPXOR        X4, X0, X0
 
-	// Add the four lanes.
-	VEXTRACTI32X4 $1, Z4, X0
-	VEXTRACTI32X4 $2, Z4, X5
-	VEXTRACTI32X4 $3, Z4, X6
-	VPTERNLOGQ    XOR3, X5, X6, X0
-	VPXOR         X4, X0, X0
-
-	ADDQ $256, SI
-	SUBQ $256, CX
+	ADDQ $const_groupBytes, SI
+	SUBQ $const_groupBytes, CX
 	JA   nextGroup
 
 	VMOVDQU X0, (AX)

@@ -1,5 +1,5 @@
-// Package vectorgcm is AES-256-GCM (NIST SP 800-38D) with the 512-bit instructions VAES and VPCLMULQDQ. The GCM of
-// crypto/cipher processes 128 bits at a time, at a quarter of the speed (journal/large-writes.md).
+// Package vectorgcm is AES-256-GCM (NIST SP 800-38D) with the 256-bit instructions VAES and VPCLMULQDQ. The GCM of
+// crypto/cipher processes 128 bits at a time, at under half the speed (journal/large-writes.md).
 //
 // The output equals that of crypto/cipher, which New returns on other processors. No branch or address depends on a
 // key or on the data.

@@ -11,7 +11,7 @@ import (
 
 func newCipherPair(t testing.TB, key *[KeySize]byte) (vector, standard cipher.AEAD) {
 	if !isSupported {
-		t.Skip("the processor lacks VAES or VPCLMULQDQ with AVX-512")
+		t.Skip("the processor lacks VAES or VPCLMULQDQ")
 	}
 	vector = New(key, minVectorBytes)
 	require.IsType(t, &gcm{}, vector)
