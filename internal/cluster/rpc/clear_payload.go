@@ -19,13 +19,12 @@ package rpc
 
 import (
 	"crypto/aes"
+	"crypto/cipher"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"io"
-
-	"photostore/internal/base/vectorgcm"
 )
 
 const (
@@ -36,7 +35,7 @@ const (
 	// A TLS record starts with its content type (1 byte), a version (2) and its length (2).
 	recordHeaderSize = 5
 
-	tagKeySize     = vectorgcm.KeySize
+	tagKeySize     = 32
 	payloadTagSize = tagKeySize + aes.BlockSize
 )
 
@@ -57,7 +56,14 @@ func GeneratePayloadTag(payload []byte) *PayloadTag {
 }
 
 func (t *PayloadTag) computeMAC(payload []byte) []byte {
-	gcm := vectorgcm.New((*[tagKeySize]byte)(t[:]), len(payload))
+	block, err := aes.NewCipher(t[:tagKeySize])
+	if err != nil {
+		panic(err) // The key size is a constant.
+	}
+	gcm, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // The block size is a constant.
+	}
 	return gcm.Seal(nil, make([]byte, gcm.NonceSize()), nil, payload)
 }
 

@@ -16,12 +16,12 @@
 package seal
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 
-	"photostore/internal/base/vectorgcm"
 	"photostore/internal/cluster/model"
 )
 
@@ -59,7 +59,10 @@ func GenerateCipher(key *model.DataKey, contentSize int) *Cipher {
 // NewCipher returns the cipher that opens a blob with contentSize bytes. key is the one that seal names.
 func NewCipher(key *model.DataKey, seal model.Seal, contentSize int) *Cipher {
 	blobKey := deriveBlobKey(&key.Secret, &seal.Salt)
-	return &Cipher{seal: seal, contentSize: contentSize, aead: vectorgcm.New(&blobKey, contentSize)}
+	return &Cipher{
+		seal: seal, contentSize: contentSize,
+		aead: requireSuccess(cipher.NewGCM(requireSuccess(aes.NewCipher(blobKey[:])))),
+	}
 }
 
 // requireSuccess is for constructors that fail only for invalid sizes, which are constants here.
