@@ -19,10 +19,12 @@ const (
 	minRecordSize = 1 << 10
 	// typicalHeaderSize is the room that a buffer has for the header. A longer one reallocates.
 	typicalHeaderSize = 1 << 10
+	// minOutputSize puts small responses into one size class, so that a core reuses one buffer, which
+	// stays in its cache.
+	minOutputSize = 10 << 10
 )
 
-// response is the http.ResponseWriter of a connection, reused for each request. The header is
-// encoded with the first bytes that are sent, so it must not change after WriteHeader.
+// response is the http.ResponseWriter of a connection, reused for each request.
 type response struct {
 	connection *connection
 	header     http.Header
@@ -36,8 +38,8 @@ type exchangeState struct {
 	request *http.Request
 	body    requestBody
 	status  int
-	// fields are sent in addition to response.header.
-	fields []Field
+	// output holds the status line and the handler's fields from WriteHeader until they are sent.
+	output *buffer.Buffer
 	// declaredSize is the Content-Length, or negative.
 	declaredSize, writtenSize int64
 	// pending is the start of a body of unknown length.
@@ -64,17 +66,17 @@ func Summarize(writer http.ResponseWriter) Summary {
 type Field struct{ Name, Value string }
 
 // WriteHeader is writer.WriteHeader for a final status, with fields that writer.Header does not
-// have. A Server's writer takes them without the cost of a map. They must not change afterwards.
+// have. A Server's writer takes them without the cost of a map, and does not retain them.
 func WriteHeader(writer http.ResponseWriter, status int, fields []Field) {
 	r, isOwn := writer.(*response)
 	if !isOwn {
 		for _, field := range fields {
 			writer.Header()[field.Name] = []string{field.Value}
 		}
+		writer.WriteHeader(status)
 	} else if r.status == 0 {
-		r.fields = fields
+		r.beginHeader(status, fields)
 	}
-	writer.WriteHeader(status)
 }
 
 func (r *response) begin(request *http.Request) {
@@ -94,17 +96,38 @@ func (r *response) WriteHeader(status int) {
 		r.body.needsContinue = false
 		r.sendBytes([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 	default:
-		r.status, r.declaredSize = status, r.parseContentLength()
+		r.beginHeader(status, nil)
 	}
 }
 
+// beginHeader encodes the status line and the handler's fields, with room for a body that is copied.
+func (r *response) beginHeader(status int, fields []Field) {
+	r.status, r.declaredSize = status, r.parseContentLength(fields)
+	capacity := minOutputSize
+	if r.hasBody() && r.declaredSize <= maxBufferedSize {
+		capacity = max(capacity, typicalHeaderSize+int(r.declaredSize))
+	}
+	r.output = buffer.Get(capacity)
+	output := strconv.AppendInt(append(r.output.Bytes[:0], "HTTP/1.1 "...), int64(status), 10)
+	output = append(append(append(output, ' '), http.StatusText(status)...), "\r\n"...)
+	for name, values := range r.header {
+		for _, value := range values {
+			output = appendField(output, name, value)
+		}
+	}
+	for _, field := range fields {
+		output = appendField(output, field.Name, field.Value)
+	}
+	r.output.Bytes = output
+}
+
 // parseContentLength returns -1 if the handler has set no length.
-func (r *response) parseContentLength() int64 {
+func (r *response) parseContentLength(fields []Field) int64 {
 	var text string
 	if values := r.header["Content-Length"]; len(values) == 1 {
 		text = values[0]
 	}
-	for _, field := range r.fields {
+	for _, field := range fields {
 		if field.Name == "Content-Length" {
 			text = field.Value
 		}
@@ -159,7 +182,7 @@ func (r *response) finish() bool {
 	r.WriteHeader(http.StatusOK)
 	if !r.isHeaderSent && r.declaredSize < 0 && r.hasBody() {
 		r.declaredSize = r.writtenSize
-		r.fields = append(r.fields, Field{"Content-Length", strconv.Itoa(len(r.pending))})
+		r.output.Bytes = appendField(r.output.Bytes, "Content-Length", strconv.Itoa(len(r.pending)))
 	}
 	r.Flush()
 	if r.isChunked {
@@ -176,17 +199,20 @@ func (r *response) sendBody(data []byte) {
 	if copiedSize > maxBufferedSize {
 		copiedSize = 0
 	}
-	pooled := buffer.Get(typicalHeaderSize + copiedSize)
-	defer pooled.Release()
-	output := pooled.Bytes[:0]
-	if !r.isHeaderSent {
-		output = r.appendHeader(output)
+	pooled := r.output
+	if r.isHeaderSent {
+		pooled = buffer.Get(typicalHeaderSize + copiedSize)
+		pooled.Bytes = pooled.Bytes[:0]
+	} else {
+		r.output, pooled.Bytes = nil, r.finishHeader(pooled.Bytes)
 	}
+	defer pooled.Release()
+	output := pooled.Bytes
 	hasChunk := r.isChunked && len(data) > 0
 	if hasChunk {
 		output = append(strconv.AppendInt(output, int64(len(data)), 16), "\r\n"...)
 	}
-	// The batch starts after appendHeader, which may read from the socket.
+	// The batch starts after finishHeader, which may read from the socket.
 	if batcher := r.connection.batcher; batcher != nil && len(data) > minRecordSize {
 		batcher.BeginBatch(len(output) + len(data))
 		defer func() { r.err = cmp.Or(r.err, batcher.EndBatch()) }()
@@ -209,8 +235,8 @@ func (r *response) sendBytes(data []byte) {
 	}
 }
 
-// appendHeader decides how the body is framed and whether the connection stays open.
-func (r *response) appendHeader(output []byte) []byte {
+// finishHeader decides how the body is framed and whether the connection stays open.
+func (r *response) finishHeader(output []byte) []byte {
 	r.isHeaderSent = true
 	isUnframed := r.declaredSize < 0 && r.hasBody()
 	r.isChunked = isUnframed && r.request.ProtoMinor > 0
@@ -221,8 +247,6 @@ func (r *response) appendHeader(output []byte) []byte {
 		r.isClosing = !r.body.discardRest()
 	}
 
-	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(r.status), 10)
-	output = append(append(append(output, ' '), http.StatusText(r.status)...), "\r\n"...)
 	switch {
 	case r.isClosing && !asksToClose:
 		output = append(output, "Connection: close\r\n"...)
@@ -231,14 +255,6 @@ func (r *response) appendHeader(output []byte) []byte {
 	}
 	if r.isChunked {
 		output = append(output, "Transfer-Encoding: chunked\r\n"...)
-	}
-	for name, values := range r.header {
-		for _, value := range values {
-			output = appendField(output, name, value)
-		}
-	}
-	for _, field := range r.fields {
-		output = appendField(output, field.Name, field.Value)
 	}
 	if now := time.Now(); now.Unix() != r.dateSeconds {
 		r.dateSeconds, r.date = now.Unix(), now.UTC().AppendFormat(r.date[:0], http.TimeFormat)
