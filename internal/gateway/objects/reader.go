@@ -39,11 +39,18 @@ type fetchOutcome struct {
 // has been read and verified on return, so an unreadable object of one blob fails here. The caller
 // closes the reader. A copy passes it to Put or PutPart.
 func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
+	return s.OpenReaderInto(ctx, new(Reader), object, offset, length)
+}
+
+// OpenReaderInto is OpenReader without an allocation: it returns reader, which must not be open, or nil.
+func (s *Store) OpenReaderInto(
+	ctx context.Context, reader *Reader, object *model.Object, offset, length int64,
+) (*Reader, error) {
 	if offset < 0 || length < 0 || length > object.Size-offset {
 		return nil, model.Errorf(model.CodeInvalidArgument,
 			"%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
 	}
-	reader := &Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length}
+	*reader = Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length}
 	if length == 0 {
 		return reader, nil
 	}

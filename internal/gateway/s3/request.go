@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/sigv4"
 )
@@ -45,8 +46,6 @@ type request struct {
 	// signature and accessKey are nil for an anonymous request.
 	signature *sigv4.Signature
 	accessKey *model.AccessKey
-	// signatureStorage spares signature an allocation.
-	signatureStorage sigv4.Signature
 	// verifiedKey, unless nil, is the cached record whose secret matched signature before the lookup.
 	verifiedKey *model.AccessKey
 	// isAuthenticated means that signature has been verified.
@@ -63,6 +62,10 @@ type request struct {
 	documentSize int64
 	// loggedDeletions has one entry for each key of DeleteObjects.
 	loggedDeletions []logSubject
+
+	// These spare signature and the reader of a download their allocations.
+	signatureStorage sigv4.Signature
+	readerStorage    objects.Reader
 }
 
 // parseTarget takes the bucket, key and query from the URL. The path is never cleaned.
