@@ -87,14 +87,6 @@ measure_overload() {
   print_report 50%
 }
 
-# restart_gateway CPU_LIST. A process sizes its runtime and its limits by the CPUs that it starts on.
-restart_gateway() {
-  kill -KILL "$(list_pids name gateway-1)"
-  sleep 0.5
-  taskset -c "$1" "$photostore" dev start --dir "$cluster_directory" gateway-1 >/dev/null
-  SERVER_PIDS=$(jq -r '[.[].pid] | join(",")' "$cluster_directory/processes.json")
-}
-
 measure_shared() {
   start_cluster
   preload_objects --seed 1 --photos 20000
@@ -102,15 +94,13 @@ measure_shared() {
 }
 
 measure_gateway() {
-  server_cpus=${server_cpus#*,} start_cluster --gateways 1
-  restart_gateway "${server_cpus%%,*}"
+  GATEWAY_CPUS=${server_cpus%%,*} server_cpus=${server_cpus#*,} start_cluster --gateways 1
   preload_objects --seed 1 --photos 20000
   measure_overload gateway 128
 }
 
 measure_cluster() {
-  server_cpus=${server_cpus%%,*} start_cluster --gateways 1
-  restart_gateway "${server_cpus#*,}"
+  GATEWAY_CPUS=${server_cpus#*,} server_cpus=${server_cpus%%,*} start_cluster --gateways 1
   preload_objects --seed 1 --photos 10000
   measure_overload cluster 512
 }

@@ -5,6 +5,7 @@
 #   PHOTOSTORE      binary of the servers (default: built from this checkout, without cgo like a release)
 #   GENERATOR       binary of the load generator (default: PHOTOSTORE)
 #   SERVER_CPUS     CPU list of the servers (default: the first half of the available CPUs)
+#   GATEWAY_CPUS    one CPU list for each gateway, separated by spaces. SERVER_CPUS then has only the other nodes
 #   GENERATOR_CPUS  CPU list of the generator (default: the second half)
 #   DEV_FLAGS       further flags of photostore dev, separated by spaces
 #   BASE_PORT       first port of the cluster (default: 9500)
@@ -16,14 +17,24 @@ photostore=${PHOTOSTORE:-$directory/photostore}
 
 # start_cluster [FLAGS OF photostore dev] replaces the cluster with a new one.
 start_cluster() {
-  local dev_flags
+  local dev_flags cpu_list gateway_count=0
   read -ra dev_flags <<<"${DEV_FLAGS:-}"
   remove_cluster
   taskset -c "$server_cpus" "$photostore" dev --dir "$cluster_directory" --detach \
     --base-port "${BASE_PORT:-9500}" "${dev_flags[@]}" "$@" >/dev/null
+  for cpu_list in ${GATEWAY_CPUS:-}; do
+    restart_node "gateway-$((++gateway_count))" "$cpu_list"
+  done
   unset AWS_CA_BUNDLE
   source "$cluster_directory/env"
   SERVER_PIDS=$(sed -n 's/.*"pid": \([0-9]*\).*/\1/p' "$cluster_directory/processes.json" | paste -sd,)
+}
+
+# restart_node NAME CPU_LIST. A process sizes its runtime and its limits by the CPUs that it starts on.
+restart_node() {
+  kill -KILL "$(list_pids name "$1")"
+  sleep 0.5
+  GOMAXPROCS=$(taskset -c "$2" nproc) taskset -c "$2" "$photostore" dev start --dir "$cluster_directory" "$1" >/dev/null
 }
 
 remove_cluster() {
@@ -61,4 +72,4 @@ for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
 done
 server_cpus=${SERVER_CPUS:-$(IFS=,; echo "${cpus[*]:0:(${#cpus[@]} + 1) / 2}")}
 generator_cpus=${GENERATOR_CPUS:-$(IFS=,; echo "${cpus[*]:${#cpus[@]} / 2}")}
-echo "servers on CPUs $server_cpus, generator on CPUs $generator_cpus" >&2
+echo "servers on CPUs $server_cpus, ${GATEWAY_CPUS:+gateways on CPUs $GATEWAY_CPUS, }generator on CPUs $generator_cpus" >&2
