@@ -22,11 +22,10 @@ type transaction struct {
 	state
 	*applyCaches
 	rowReader
-	writes         *writeSet
-	metrics        *metrics
-	rowCache       *rowCache
-	keyFilters     *keyFilters
-	sampleDeletion func(rowKey []byte)
+	writes     *writeSet
+	metrics    *metrics
+	rowCache   *rowCache
+	keyFilters *keyFilters
 
 	// currentRows and absentBlobs hold the prefetched rows. Writes keep them up to date.
 	currentRows map[indexcmd.ObjectKey]*versionRow
@@ -88,18 +87,18 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 				createIterator: writes.createIterator, indexTable: writes.indexTable,
 				historyGaps: x.applyCaches.gaps, compactSpan: x.compactSpan,
 			},
-			openedUsage:    map[model.BucketID]*indexquery.Usage{},
-			writes:         writes,
-			metrics:        x.metrics,
-			rowCache:       x.rowCache,
-			keyFilters:     &x.keyFilters,
-			sampleDeletion: x.sampleDeletion,
-			batch:          batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
+			openedUsage: map[model.BucketID]*indexquery.Usage{},
+			writes:      writes,
+			metrics:     x.metrics,
+			rowCache:    x.rowCache,
+			keyFilters:  &x.keyFilters,
+			batch:       batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
 		}
 		t.Position = position
 		run(t)
 		t.storeSummaries(position)
 		x.metrics.skippedTombstones.Add(float64(t.tombstoneCount))
+		writtenKeys, deletedKeys := writes.listKeys(listedTables)
 		err := t.close()
 		if err == nil {
 			err = writes.commit()
@@ -108,6 +107,8 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
 		}
 		next := t.state
+		next.gapSet = next.gapSet.deriveNext(writtenKeys)
+		defer x.sampleDeletions(deletedKeys)
 		return x.publishView(&next)
 	})
 }

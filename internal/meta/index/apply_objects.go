@@ -135,7 +135,6 @@ func (t *transaction) replaceCurrentRow(key keyState, row *versionRow) {
 		}
 	} else if key.current != nil {
 		t.deleteRow(rowKey)
-		t.sampleDeletion(rowKey)
 	}
 	t.rowCache.write(rowKey, value, t.Position.Index)
 }
@@ -153,7 +152,6 @@ func (t *transaction) insertHistoryRow(target indexcmd.ObjectKey, row *versionRo
 func (t *transaction) deleteHistoryRow(target indexcmd.ObjectKey, row *versionRow) {
 	rowKey := encodeHistoryKey(target, row.Version)
 	t.deleteRow(rowKey)
-	t.sampleDeletion(rowKey)
 	t.adjustUsage(rowKey, &row.Object, -1)
 	if row.IsNullVersion {
 		t.deleteRow(tableNullVersion.encodeObjectKey(target))

@@ -71,12 +71,15 @@ func BenchmarkListPage(b *testing.B) {
 		versioning            model.Versioning
 		delimiter             string
 		isDeleted, isShuffled bool
+		// isSparse spreads the page's keys among the deleted ones.
+		isSparse bool
 	}{
 		{name: "plain"},
 		{name: "common prefixes", delimiter: "/"},
 		{name: "delete markers", versioning: model.VersioningEnabled, isDeleted: true},
 		{name: "deleted in order", isDeleted: true},
 		{name: "deleted at random", isDeleted: true, isShuffled: true},
+		{name: "deleted around the page", isDeleted: true, isShuffled: true, isSparse: true},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {
 			f := newDiskFixture(b)
@@ -85,6 +88,9 @@ func BenchmarkListPage(b *testing.B) {
 				return f.buildPut(bucket, formatName(i))
 			})
 			if order := f.random.Perm(keyCount); scenario.isDeleted {
+				if scenario.isSparse {
+					order = f.random.Perm(keyCount + model.MaxListCount)
+				}
 				if !scenario.isShuffled {
 					slices.Sort(order)
 				}
@@ -99,7 +105,7 @@ func BenchmarkListPage(b *testing.B) {
 				page := f.query(indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{Range: listRange}}).Objects
 				require.Equal(b, model.MaxListCount, len(page.Objects)+len(page.CommonPrefixes))
 			}
-			if scenario.isDeleted {
+			if scenario.isDeleted && *listDelay > 0 {
 				time.Sleep(*listDelay)
 				f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
 			}

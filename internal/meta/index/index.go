@@ -60,10 +60,10 @@ type Index struct {
 	lookupWorkers workerPool
 	keyFilters    keyFilters
 	// cancelCompaction is set while compactSpan has a compaction in progress.
-	cancelCompaction atomic.Pointer[context.CancelFunc]
-	sampler          tombstoneSampler
-	eraser           *erasure.Eraser
-	cancelErasure    atomic.Pointer[context.CancelFunc]
+	cancelCompaction              atomic.Pointer[context.CancelFunc]
+	compactionSampler, gapSampler deletionSampler
+	eraser                        *erasure.Eraser
+	cancelErasure                 atomic.Pointer[context.CancelFunc]
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex

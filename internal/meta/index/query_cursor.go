@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -21,13 +19,16 @@ type keyCursor interface {
 	seekKey(key string)
 }
 
+// listedTables are those that a tableCursor walks. Only they have gaps (see storage_gaps.go).
+var listedTables = []table{tableCurrent, tableHistory, tableUpload}
+
 // tableCursor walks the rows of one table whose object keys are in one bucket and have one prefix.
 type tableCursor struct {
 	rows   *rowReader
 	table  table
 	bucket model.BucketID
 	// iterator is nil for a cursor without entries.
-	iterator *pebble.Iterator
+	iterator *gapIterator
 	// key is empty at the end.
 	key string
 
@@ -41,7 +42,9 @@ func (v *view) openTableCursor(source table, bucket model.BucketID, prefix strin
 	cursor := tableCursor{rows: &v.rowReader, table: source, bucket: bucket}
 	lower := cursor.encodeKeyPrefix(prefix)
 	cursor.lowerBound, cursor.upperBound = lower, computePrefixEnd(lower)
-	cursor.iterator = v.openIterator(lower, cursor.upperBound)
+	if iterator := v.openIterator(lower, cursor.upperBound); iterator != nil {
+		cursor.iterator = &gapIterator{Iterator: iterator, gaps: v.gapSet.getGaps()}
+	}
 	return cursor
 }
 
@@ -57,17 +60,17 @@ func (c *tableCursor) encodeKeyPrefix(prefix string) []byte {
 func (c *tableCursor) close() {
 	if c.iterator != nil {
 		c.endSpan()
-		c.rows.closeIterator(c.iterator)
+		c.rows.closeIterator(c.iterator.Iterator)
 	}
 }
 
 func (c *tableCursor) isValid() bool    { return c.key != "" }
 func (c *tableCursor) getKey() string   { return c.key }
-func (c *tableCursor) getValue() []byte { return c.rows.getValue(c.iterator) }
+func (c *tableCursor) getValue() []byte { return c.rows.getValue(c.iterator.Iterator) }
 
 func (c *tableCursor) advance() {
 	c.spanRowCount++
-	c.loadKey(c.iterator.Next())
+	c.loadKey(c.iterator.advanceRow())
 }
 
 func (c *tableCursor) seekKey(key string) { c.seekRow(c.encodeKeyPrefix(key)) }
@@ -76,7 +79,7 @@ func (c *tableCursor) seekRow(rowKey []byte) {
 	if c.iterator != nil {
 		c.endSpan()
 		c.spanStart = slices.MaxFunc([][]byte{rowKey, c.lowerBound}, bytes.Compare)
-		c.loadKey(c.iterator.SeekGE(rowKey))
+		c.loadKey(c.iterator.seekRow(c.spanStart))
 	}
 }
 

@@ -41,7 +41,7 @@ func (r *rowReader) checkTombstones(iterator *pebble.Iterator, start, upper []by
 
 // endSpan checks the rows that the cursor has stepped over since its last seek.
 func (c *tableCursor) endSpan() {
-	c.rows.checkTombstones(c.iterator, c.spanStart, c.upperBound, c.spanRowCount)
+	c.rows.checkTombstones(c.iterator.Iterator, c.spanStart, c.upperBound, c.spanRowCount)
 	c.spanRowCount = 0
 }
 
@@ -76,9 +76,8 @@ func (x *Index) lockDatabase() {
 	x.databaseLock.Lock()
 }
 
-// tombstoneSampler finds runs of tombstones before a listing meets them. It takes one in
-// deletionsPerSample deleted versions, and reads a page to each side of it in the background.
-type tombstoneSampler struct {
+// deletionSampler passes some of the deleted rows to a goroutine.
+type deletionSampler struct {
 	mutex         sync.Mutex
 	deletionCount int
 	// rowKeys are the samples that remain to be checked, oldest first.
@@ -86,24 +85,38 @@ type tombstoneSampler struct {
 	isRunning bool
 }
 
-// sampleDeletion is called for each row of a version that Apply deletes.
-func (x *Index) sampleDeletion(rowKey []byte) {
-	s := &x.sampler
+// sampleDeletions finds runs of tombstones before a listing meets them. The newest view lacks rowKeys.
+func (x *Index) sampleDeletions(rowKeys [][]byte) {
+	x.compactionSampler.addDeletions(rowKeys, deletionsPerSample, x.compactAroundDeletion)
+	x.gapSampler.addDeletions(rowKeys, deletionsPerGapSample, func(rowKey []byte) {
+		// After an error, listings only lack some gaps.
+		_ = x.readView(func(v *view) { v.searchAroundDeletion(rowKey) })
+	})
+}
+
+// addDeletions calls check in the background for one key in interval. If that falls behind, it skips the oldest.
+func (s *deletionSampler) addDeletions(rowKeys [][]byte, interval int, check func(rowKey []byte)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.deletionCount++
-	if s.deletionCount%deletionsPerSample != 0 {
+	for _, rowKey := range rowKeys {
+		s.deletionCount++
+		if s.deletionCount%interval == 0 {
+			s.rowKeys = append(s.rowKeys[max(0, len(s.rowKeys)-maxSampleCount+1):], slices.Clone(rowKey))
+		}
+	}
+	if s.isRunning || len(s.rowKeys) == 0 {
 		return
 	}
-	s.rowKeys = append(s.rowKeys[max(0, len(s.rowKeys)-maxSampleCount+1):], rowKey)
-	if !s.isRunning {
-		s.isRunning = true
-		go x.checkSamples()
-	}
+	s.isRunning = true
+	go func() {
+		for rowKey := s.takeSample(); rowKey != nil; rowKey = s.takeSample() {
+			check(rowKey)
+		}
+	}()
 }
 
 // takeSample returns nil, and ends the run, if no sample remains.
-func (s *tombstoneSampler) takeSample() (rowKey []byte) {
+func (s *deletionSampler) takeSample() (rowKey []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isRunning = len(s.rowKeys) > 0
@@ -113,16 +126,14 @@ func (s *tombstoneSampler) takeSample() (rowKey []byte) {
 	return rowKey
 }
 
-// checkSamples works for at most a fifth of the time, because each compaction flushes the memtable.
-func (x *Index) checkSamples() {
-	for rowKey := x.sampler.takeSample(); rowKey != nil; rowKey = x.sampler.takeSample() {
-		start := time.Now()
-		var lower, upper []byte
-		if x.readView(func(v *view) { lower, upper = v.findTombstoneRun(rowKey) }) == nil && lower != nil {
-			x.runCompaction(lower, upper)
-		}
-		time.Sleep(scanPauseFactor * time.Since(start))
+// compactAroundDeletion works for at most a fifth of the time, because each compaction flushes the memtable.
+func (x *Index) compactAroundDeletion(rowKey []byte) {
+	start := time.Now()
+	var lower, upper []byte
+	if x.readView(func(v *view) { lower, upper = v.findTombstoneRun(rowKey) }) == nil && lower != nil {
+		x.runCompaction(lower, upper)
 	}
+	time.Sleep(scanPauseFactor * time.Since(start))
 }
 
 // findTombstoneRun returns the span of a page to each side of rowKey, or nil if it has few tombstones.

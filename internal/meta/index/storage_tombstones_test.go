@@ -41,7 +41,7 @@ func (f *fixture) countTombstones(bucket model.BucketID, isListing bool) (tombst
 func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
 	const deletedCount = maxStepsPerSpan + 1
 	f, bucket := newTombstoneFixture(t, deletedCount)
-	f.sampler.isRunning = true // No sample is checked.
+	f.compactionSampler.isRunning, f.gapSampler.isRunning = true, true // No sample is checked.
 	f.commitMany(deletedCount, func(i int) indexcmd.Command {
 		return buildDelete(bucket, formatKey(i), model.LatestVersion)
 	})
@@ -53,11 +53,12 @@ func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
 func TestMassDeletionIsCompactedWithoutAListing(t *testing.T) {
 	const deletedCount = 4 * maxStepsPerSpan
 	f, bucket := newTombstoneFixture(t, deletedCount)
+	f.gapSampler.isRunning = true // No gap hides the tombstones.
 	order := f.random.Perm(deletedCount)
 	f.commitMany(deletedCount, func(i int) indexcmd.Command {
 		return buildDelete(bucket, formatKey(order[i]), model.LatestVersion)
 	})
-	// The last sample may be checked before the last batch is visible.
+	// The deletions after the last sample remain.
 	const maxTombstoneCount = maxStepsPerSpan + 2*deletionsPerSample
 	require.Eventually(t, func() bool { return f.countTombstones(bucket, false) < maxTombstoneCount },
 		time.Minute, 10*time.Millisecond)

@@ -97,6 +97,30 @@ func (w *writeSet) createIterator(options *pebble.IterOptions) (*pebble.Iterator
 	return w.overlay.NewIter(options)
 }
 
+// listKeys returns copies of the keys that were set in tables, and of those that were deleted singly.
+func (w *writeSet) listKeys(tables []table) (setKeys, deletedKeys [][]byte) {
+	byteCount := 0
+	for _, source := range tables {
+		for _, write := range w.lists[source].writes {
+			byteCount += write.keyEnd - write.keyStart
+		}
+	}
+	copies := make([]byte, 0, byteCount)
+	for _, source := range tables {
+		for _, write := range w.lists[source].writes {
+			start := len(copies)
+			copies = append(copies, w.data[write.keyStart:write.keyEnd]...)
+			switch write.kind {
+			case pebble.InternalKeyKindSet:
+				setKeys = append(setKeys, copies[start:])
+			case pebble.InternalKeyKindDelete:
+				deletedKeys = append(deletedKeys, copies[start:])
+			}
+		}
+	}
+	return setKeys, deletedKeys
+}
+
 // takeSegment returns a function that commits the writes since the last call, without a sync. The
 // function may run concurrently with later writes and reads.
 func (w *writeSet) takeSegment() (commit func() error) {
