@@ -181,3 +181,12 @@ func (d dataset) listPage(ctx context.Context, client *metaclient.Client, random
 	}
 	return err
 }
+
+// setExpiryRule starts a lifecycle scan of the bucket.
+func (d dataset) setExpiryRule(ctx context.Context, client *metaclient.Client, dayCount int) error {
+	_, err := client.Commit(ctx, indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{
+		Bucket: d.bucket, SetLifecycle: true,
+		Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: dayCount}},
+	}})
+	return err
+}

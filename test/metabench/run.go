@@ -35,6 +35,7 @@ type runCommand struct {
 	CommitGroup       int           `default:"16" help:"Commits that arrive at a client together."`
 	LookupConcurrency int           `default:"4096" help:"Lookups in progress at most."`
 	Concurrency       int           `default:"256" help:"Groups of commits, and LIST pages, in progress at most."`
+	ExpiryDays        int           `help:"Set a lifecycle rule that expires photos of this age. The loaded ones date from June 2025 to June 2026, and a lookup of an expired one fails."`
 	Then              []string      `arg:"" optional:"" help:"A program and its arguments, such as photostore member add. The load is measured again while it runs."`
 }
 
@@ -89,6 +90,11 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 		return nil, fmt.Errorf("bucket %q does not exist: run the fill command first", bucketName)
 	}
 	data := dataset{objectCount: c.Objects, bucket: resolution.Bucket.ID}
+	if c.ExpiryDays > 0 {
+		if err := data.setExpiryRule(ctx, client, c.ExpiryDays); err != nil {
+			return nil, err
+		}
+	}
 	placementMap, err := client.RefreshMap(ctx)
 	if err != nil {
 		return nil, err

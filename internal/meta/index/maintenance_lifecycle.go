@@ -84,6 +84,8 @@ type lifecycleScan struct {
 	// buckets remain to be scanned. The position is in the first.
 	buckets  []model.BucketID
 	position lifecyclePosition
+	// scannedCount counts the versions that the last step evaluated.
+	scannedCount int
 }
 
 // lifecyclePosition is the last version that was evaluated.
@@ -140,6 +142,7 @@ func (s *lifecycleScan) chooseStart(v *view, database *pebble.DB) {
 }
 
 func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*indexcmd.Maintenance) {
+	s.scannedCount = 0
 	if !s.schedule.isRunning && s.configVersion != v.ConfigVersion {
 		s.schedule.startTime = elapsed
 	}
@@ -147,8 +150,8 @@ func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*index
 		if len(s.buckets) == 0 {
 			s.configVersion, s.buckets = v.ConfigVersion, slices.Sorted(maps.Keys(v.bucketsByID))
 		}
-		for budget := versionsPerScanStep; len(s.buckets) > 0; {
-			if bucket := v.bucketsByID[s.buckets[0]]; bucket != nil && !s.scanBucket(v, bucket, &budget, &steps) {
+		for len(s.buckets) > 0 {
+			if bucket := v.bucketsByID[s.buckets[0]]; bucket != nil && !s.scanBucket(v, bucket, &steps) {
 				return false
 			}
 			s.buckets, s.position = s.buckets[1:], lifecyclePosition{}
@@ -158,10 +161,8 @@ func (s *lifecycleScan) planStep(v *view, elapsed time.Duration) (steps []*index
 	return steps
 }
 
-// scanBucket evaluates versions until the bucket ends, budget rows are read or steps is full.
-func (s *lifecycleScan) scanBucket(
-	v *view, bucket *model.Bucket, budget *int, steps *[]*indexcmd.Maintenance,
-) (isFinished bool) {
+// scanBucket evaluates versions until the bucket ends, the step has read enough or steps is full.
+func (s *lifecycleScan) scanBucket(v *view, bucket *model.Bucket, steps *[]*indexcmd.Maintenance) (isFinished bool) {
 	prefix, hasRules := findRulePrefix(bucket)
 	if !hasRules {
 		return true
@@ -170,8 +171,8 @@ func (s *lifecycleScan) scanBucket(
 	defer cursor.close()
 	position := &s.position
 	position.seekCursor(v, bucket.ID, cursor)
-	for ; cursor.isValid(); *budget-- {
-		if *budget <= 0 || len(*steps) >= expiriesPerStep {
+	for ; cursor.isValid(); s.scannedCount++ {
+		if s.scannedCount >= versionsPerScanStep || len(*steps) >= expiriesPerStep {
 			return false
 		}
 		row := cursor.readRow()

@@ -14,6 +14,7 @@ type metrics struct {
 	queries           prometheus.Counter
 	applyDuration     prometheus.Histogram
 	skippedTombstones prometheus.Counter
+	scannedVersions   prometheus.Counter
 }
 
 func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
@@ -59,6 +60,10 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 		queries: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "queries_total", Help: "Queries answered."}),
 		skippedTombstones: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "skipped_tombstones_total", Help: "Deleted rows that commands and queries had to step over.",
+		}),
+		scannedVersions: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "lifecycle_scanned_versions_total",
+			Help: "Versions that the leader checked against lifecycle rules.",
 		}),
 		applyDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "apply_seconds", Help: "Duration of one transaction of log entries.",
