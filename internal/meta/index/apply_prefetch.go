@@ -10,34 +10,55 @@ import (
 func (x *Index) Prefetch(proposals []model.Proposal) {
 	batches := make([]*decodedBatch, len(proposals))
 	decodeBatches(proposals, batches)
-	keys := listChangedKeys(batches)
+	targets := listTargets(batches)
 	x.prefetchedBatches.addBatches(batches)
-	_ = x.readView(func(v *view) {
-		v.readInParallel(new(workerPool), len(keys), func(reader *view, i int) { reader.readCachedCurrent(keys[i]) })
-	})
+	_ = x.readView(func(v *view) { v.readTargets(targets) })
 }
 
-func listChangedKeys(batches []*decodedBatch) (keys []indexcmd.ObjectKey) {
+// commandTarget is the key that a command changes, and the version that it selects.
+type commandTarget struct {
+	key     indexcmd.ObjectKey
+	version model.VersionID
+}
+
+func listTargets(batches []*decodedBatch) (targets []commandTarget) {
 	for _, batch := range batches {
 		for i := range batch.Commands {
-			if key, hasKey := batch.Commands[i].GetObjectKey(); hasKey {
-				keys = append(keys, key)
+			command := &batch.Commands[i]
+			switch key, hasKey := command.GetObjectKey(); {
+			case command.DeleteObject != nil:
+				targets = append(targets, commandTarget{command.DeleteObject.Target, command.DeleteObject.Version})
+			case hasKey:
+				targets = append(targets, commandTarget{key, model.LatestVersion})
+			case command.Maintenance != nil && command.Maintenance.ExpireVersion != nil:
+				expiry := command.Maintenance.ExpireVersion
+				targets = append(targets, commandTarget{expiry.Target, expiry.Version})
 			}
 		}
 	}
-	return keys
+	return targets
+}
+
+// readTargets returns the row of tableCurrent, or nil, for each target. It also reads each older
+// version that is selected, which leaves its block in the cache.
+func (v *view) readTargets(targets []commandTarget) []*versionRow {
+	currentRows := make([]*versionRow, len(targets))
+	v.readInParallel(new(workerPool), len(targets), func(reader *view, i int) {
+		key, version := targets[i].key, targets[i].version
+		currentRows[i] = reader.readCachedCurrent(key)
+		if bucket := v.bucketsByID[key.Bucket]; bucket != nil && version != model.LatestVersion {
+			reader.findVersion(bucket, key.Key, currentRows[i], version)
+		}
+	})
+	return currentRows
 }
 
 // readReplacedRows returns the row of tableCurrent, or nil, for each key that the batches change.
 func (v *view) readReplacedRows(batches []*decodedBatch) map[indexcmd.ObjectKey]*versionRow {
-	keys := listChangedKeys(batches)
-	loaded := make([]*versionRow, len(keys))
-	v.readInParallel(new(workerPool), len(keys), func(reader *view, i int) {
-		loaded[i] = reader.readCachedCurrent(keys[i])
-	})
-	rows := make(map[indexcmd.ObjectKey]*versionRow, len(keys))
-	for i, key := range keys {
-		rows[key] = loaded[i]
+	targets := listTargets(batches)
+	rows := make(map[indexcmd.ObjectKey]*versionRow, len(targets))
+	for i, row := range v.readTargets(targets) {
+		rows[targets[i].key] = row
 	}
 	return rows
 }
