@@ -31,6 +31,7 @@ var limitRelations = []struct{ relation, purpose string }{
 	{"consensus.adminTimeout < metaclient.requestTimeout", "a member change gets a second attempt"},
 	{"dataclient.placementTimeout < dataclient.writeTimeout", "a write outlasts the wait for its owners"},
 	{"dataclient.maxReadHedgeDelay < dataclient.readTimeout", "a read is hedged before it fails"},
+	{"2 * metaclient.maxBatchInterval < dataclient.minReadHedgeDelay", "a paced read is not taken for a late one"},
 	{"datanode.maxFetchDelay < datanode.fetchTimeout", "a throttled source answers in time"},
 	{"admission.MaxWait + dataclient.writeTimeout + metaclient.requestTimeout < gateway.drainTimeout",
 		"a stopping gateway finishes the writes that it has received"},

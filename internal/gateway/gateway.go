@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 		Index: metadata, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
-	s3Server.handler = handler
+	s3Server.handler, s3Server.reportSchedulingDelay = handler, metadata.SetSchedulingDelay
 	err = s3Server.openListeners()
 	if err != nil {
 		return err

@@ -27,6 +27,9 @@ const (
 	// late probes to reach saturatedDelay, so one pause of the process does not.
 	probeSmoothing = 4
 	maxProbeDelay  = 2 * saturatedDelay
+	// Below minBusyUtilization, other processes cause the delay, and larger batches would save too
+	// little CPU to shorten it.
+	minBusyUtilization = 0.25
 )
 
 // saturationDetector notices that the gateway's cores are its bottleneck.
@@ -54,6 +57,14 @@ func (d *saturationDetector) recordProbe(delay time.Duration, utilization float6
 	}
 }
 
+// getBusyDelay returns the mean scheduling delay, or zero while the process uses little CPU.
+func (d *saturationDetector) getBusyDelay() time.Duration {
+	if d.meanUtilization < minBusyUtilization {
+		return 0
+	}
+	return d.meanDelay
+}
+
 // readCPUTime returns the user and system time of the process.
 func readCPUTime() time.Duration {
 	var usage unix.Rusage
@@ -61,8 +72,9 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// runProbes sends its own uptime through a pipe every scanInterval, until ctx ends.
-func (d *saturationDetector) runProbes(ctx context.Context, clock clock) error {
+// runProbes sends its own uptime through a pipe every scanInterval, until ctx ends. reportDelay
+// gets getBusyDelay after each probe.
+func (d *saturationDetector) runProbes(ctx context.Context, clock clock, reportDelay func(time.Duration)) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return fmt.Errorf("create the pipe that detects CPU saturation: %w", err)
@@ -87,6 +99,7 @@ func (d *saturationDetector) runProbes(ctx context.Context, clock clock) error {
 			sampledAt, sampledCPUTime = now, cpuTime
 		}
 		d.recordProbe(now-uptime(sentAt), utilization)
+		reportDelay(d.getBusyDelay())
 	}
 	return nil
 }

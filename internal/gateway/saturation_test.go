@@ -36,3 +36,15 @@ func TestSaturationLastsWhileTheProcessUsesItsCores(t *testing.T) {
 	assert.True(t, recordUtilization(100, 0.8), "pacing has freed a little CPU")
 	assert.False(t, recordUtilization(5, 0.5))
 }
+
+func TestDelayIsReportedOnlyByABusyProcess(t *testing.T) {
+	var detector saturationDetector
+	for range 100 {
+		detector.recordProbe(5*time.Millisecond, minBusyUtilization/2)
+	}
+	assert.Zero(t, detector.getBusyDelay())
+	for range 100 {
+		detector.recordProbe(5*time.Millisecond, 2*minBusyUtilization)
+	}
+	assert.InEpsilon(t, 5*time.Millisecond, detector.getBusyDelay(), 0.01)
+}

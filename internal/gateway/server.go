@@ -48,9 +48,11 @@ type server struct {
 	memory              *objects.Memory
 	saturation          saturationDetector
 	pauses              pauseDetector
-	metrics             *serverMetrics
-	health              healthEndpoint
-	isDraining          atomic.Bool
+	// reportSchedulingDelay does not block.
+	reportSchedulingDelay func(time.Duration)
+	metrics               *serverMetrics
+	health                healthEndpoint
+	isDraining            atomic.Bool
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -59,7 +61,7 @@ type server struct {
 
 // newServer returns a server whose handler the caller sets. spoolFile may be nil.
 func newServer(config Config, spoolFile *spool.File) *server {
-	s := &server{config: config, clock: clock{origin: time.Now()}}
+	s := &server{config: config, clock: clock{origin: time.Now()}, reportSchedulingDelay: func(time.Duration) {}}
 	s.sockets = &socketTable{
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
 		sockets: map[*clientSocket]int{},
@@ -146,7 +148,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	}
 	workers.Go(func() { s.runConnectionScan(workerCtx) })
 	workers.Go(func() {
-		err := s.saturation.runProbes(workerCtx, s.clock)
+		err := s.saturation.runProbes(workerCtx, s.clock, s.reportSchedulingDelay)
 		if err != nil {
 			s.config.Logger.Error("refusals will not be paced", "error", err)
 		}

@@ -69,6 +69,8 @@ type Core struct {
 	quorumReader *quorumReader
 	// gatewayCount is the last quorumread.Response.ClientCount.
 	gatewayCount atomic.Int64
+	// batchInterval is set by adaptPacing.
+	batchInterval atomic.Int64
 
 	session   uint64
 	commits   commitQueue

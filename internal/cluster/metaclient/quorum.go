@@ -275,7 +275,3 @@ func (c *Core) observeQuorumResponse(response *quorumread.Response) bool {
 	}
 	return true
 }
-
-func (c *Core) getPacing() quorumread.Pacing {
-	return quorumread.ComputePacing(int(c.gatewayCount.Load()))
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -49,11 +50,12 @@ type connectionKey struct {
 
 // Client is a pool of connections, which are dialed on first use. It is safe for concurrent use.
 type Client struct {
-	credentials *Credentials
-	ctx         context.Context
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
-	routes      routeTable
+	credentials  *Credentials
+	ctx          context.Context
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	routes       routeTable
+	sendInterval atomic.Int64
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
@@ -96,6 +98,7 @@ type target struct {
 	lane    Lane
 	// payloadTag is nil unless the payload bypasses TLS.
 	payloadTag *PayloadTag
+	isPaced    bool
 }
 
 // send queues a request on the route that the peer has now. complete is nil for a one-way request.
@@ -130,6 +133,7 @@ func (c *Client) sendDirectly(
 	if err != nil {
 		return Call{}, err
 	}
+	frame.isPaced = to.isPaced
 	if to.payloadTag != nil && payload != nil {
 		frame.markPayloadClear(to.payloadTag)
 	}
@@ -158,6 +162,7 @@ func (c *Client) getConnection(address string, lane Lane) *clientConnection {
 	connection = c.connections[key]
 	if connection == nil || connection.isReplaceable() {
 		connection = newClientConnection(c.ctx, address)
+		connection.queue.pacer.interval = &c.sendInterval
 		c.connections[key] = connection
 		c.goroutines.Go(func() { connection.run(c.credentials) })
 	}

@@ -52,6 +52,8 @@ type outgoingFrame struct {
 	payload *buffer.Buffer
 	// file may replace payload in a kindFileResponse.
 	file *FilePayload
+	// isPaced is set by Method.WithPacing.
+	isPaced bool
 }
 
 // encodeFrame encodes a frame whose call ID is set later. message is nil for a keepalive.

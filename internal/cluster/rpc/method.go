@@ -25,6 +25,7 @@ type Method[Request, Response any] struct {
 
 	payloadTag *PayloadTag
 	operator   string
+	isPaced    bool
 }
 
 // WithLane returns the same method in another lane.
@@ -100,7 +101,7 @@ func (m Method[Request, Response]) Send(
 }
 
 func (m Method[Request, Response]) getTarget(address string) target {
-	return target{address: address, method: m.Name, lane: m.Lane, payloadTag: m.payloadTag}
+	return target{address: address, method: m.Name, lane: m.Lane, payloadTag: m.payloadTag, isPaced: m.isPaced}
 }
 
 // Handle serves each call of the method on its own goroutine. ctx ends when the connection closes,

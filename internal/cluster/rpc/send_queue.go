@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/recordbatch"
@@ -37,6 +38,7 @@ type sendBudget struct {
 // queued during one write leave together in the next.
 type sendQueue struct {
 	budget *sendBudget
+	pacer  sendPacer
 	// writeMutex is held while a batch is written.
 	writeMutex sync.Mutex
 
@@ -138,6 +140,7 @@ func (q *sendQueue) takeBatch(batch []outgoingFrame, writtenBytes int) (_ []outg
 			runtime.Gosched()
 			q.mutex.Lock()
 		}
+		q.awaitSendInterval()
 		for ; q.next < len(q.frames) && size < recordbatch.MaxSize; q.next++ {
 			if frame := q.frames[q.next]; frame.head != nil {
 				batch, size = append(batch, *frame), size+frame.getSize()
@@ -151,6 +154,18 @@ func (q *sendQueue) takeBatch(batch []outgoingFrame, writtenBytes int) (_ []outg
 		}
 	}
 	return batch, size
+}
+
+// awaitSendInterval releases the mutex, which the caller holds, while it waits.
+func (q *sendQueue) awaitSendInterval() {
+	if q.next == len(q.frames) {
+		return
+	}
+	if delay := q.pacer.computeDelay(q.frames[q.next], q.queuedBytes); delay > 0 {
+		q.mutex.Unlock()
+		time.Sleep(delay)
+		q.mutex.Lock()
+	}
 }
 
 // writeFrames writes batches until the queue is closed or a write fails.

@@ -97,9 +97,12 @@ func describeRunError(ctx context.Context, err error) error {
 	return err
 }
 
-func chooseLane(payloadSize int) rpc.Lane {
+// adaptMethod moves a large blob to the bulk lane, and lets the calls for small ones share a write.
+func adaptMethod[Request, Response any](
+	method rpc.Method[Request, Response], payloadSize int,
+) rpc.Method[Request, Response] {
 	if payloadSize >= wire.BulkPayloadSize {
-		return rpc.LaneBulk
+		return method.WithLane(rpc.LaneBulk)
 	}
-	return rpc.LaneSmall
+	return method.WithPacing()
 }

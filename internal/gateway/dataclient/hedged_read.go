@@ -116,7 +116,7 @@ func (h *hedgedRead) startCall(reporter hedge.Reporter[*readCall], node *ring.No
 	h.newest, h.pendingCount = call, h.pendingCount+1
 	c.reads.beginCall(&call.nodeCall, node, c.getTime())
 
-	method := wire.MethodGetBlob.WithLane(chooseLane(read.span.Length))
+	method := adaptMethod(wire.MethodGetBlob, read.span.Length)
 	if isUnverified {
 		method = wire.MethodGetSealedBlob
 	}

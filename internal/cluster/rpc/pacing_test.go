@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/base/recordbatch"
+)
+
+func TestOnlyASmallPacedBatchWaitsForTheSendInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 3 * time.Millisecond
+		queue := newSendQueue(&sendBudget{limitBytes: clientSendBudgetBytes})
+		queue.pacer.interval = new(atomic.Int64)
+		pushFrame := func(isPaced bool, payloadSize int) {
+			frame, err := encodeFrame(kindRequest, "test", &Empty{}, buffer.Wrap(make([]byte, payloadSize)))
+			require.NoError(t, err)
+			frame.isPaced = isPaced
+			require.NoError(t, queue.push(&frame))
+		}
+		var batch []outgoingFrame
+		var size int
+		measureWait := func(isPaced bool, payloadSize int) time.Duration {
+			pushFrame(isPaced, payloadSize)
+			startTime := time.Now()
+			batch, size = queue.takeBatch(nil, size)
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureWait(true, 1)+measureWait(true, 1), "without an interval")
+
+		queue.pacer.interval.Store(int64(interval))
+		require.Zero(t, measureWait(true, 1), "the first write")
+		require.Zero(t, measureWait(false, 1), "a request that is not paced")
+		require.Zero(t, measureWait(true, recordbatch.MaxSize), "a full batch")
+		time.AfterFunc(interval/2, func() { pushFrame(true, 1) })
+		require.Equal(t, interval, measureWait(true, 1))
+		require.Len(t, batch, 2, "a request that arrives during the wait joins the batch")
+		time.Sleep(interval)
+		require.Zero(t, measureWait(true, 1), "a write after the interval")
+	})
+}
