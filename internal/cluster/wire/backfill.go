@@ -19,11 +19,17 @@ type FetchBlobsRequest struct {
 	Blobs  []model.BlobRef `cbor:"2,keyasint"`
 }
 
-// MeasurePayload returns the total size of the blobs, or an error if the request exceeds the limits.
-func (r *FetchBlobsRequest) MeasurePayload() (totalBytes int, err error) {
+// SumBlobSizes returns the total size of the blobs.
+func (r *FetchBlobsRequest) SumBlobSizes() (totalBytes int) {
 	for _, ref := range r.Blobs {
 		totalBytes += int(ref.Size)
 	}
+	return totalBytes
+}
+
+// MeasurePayload is SumBlobSizes, with an error if the request exceeds the limits.
+func (r *FetchBlobsRequest) MeasurePayload() (int, error) {
+	totalBytes := r.SumBlobSizes()
 	if len(r.Blobs) > MaxFetchCount || totalBytes > model.MaxBlobSize {
 		return 0, model.Errorf(model.CodeInvalidArgument,
 			"a fetch of %d blobs and %d bytes exceeds the limits of %d and %d",

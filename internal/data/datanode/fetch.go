@@ -18,6 +18,8 @@ import (
 const (
 	// maxConcurrentFetches bounds the disk queue that peers' backfills take.
 	maxConcurrentFetches = 4
+	// maxRequestedBytes bounds the fetches that this node has in flight, and so the queue in front of its link.
+	maxRequestedBytes = 16 << 20
 	// maxFetchDelay is how long a fetch waits for the budget before the peer is told to go elsewhere.
 	maxFetchDelay = 3 * time.Second
 	// fetchTimeout ends a fetch from a peer that runs but whose disk hangs.
@@ -43,7 +45,7 @@ func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver 
 	defer cancel()
 	sourceContexts := map[string]context.Context{}
 	outcomes := make(chan reconcile.FetchOutcome, len(fetches))
-	for index := range fetches {
+	startFetch := func(index int) {
 		fetch := &fetches[index]
 		if sourceContexts[fetch.Address] == nil {
 			sourceContext, cancelSource := context.WithCancelCause(ctx)
@@ -58,8 +60,14 @@ func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver 
 				outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
 			})
 	}
+	startedCount, requestedBytes := 0, 0
 	for range fetches {
+		for ; startedCount < len(fetches) && requestedBytes < maxRequestedBytes; startedCount++ {
+			requestedBytes += fetches[startedCount].Request.SumBlobSizes()
+			startFetch(startedCount)
+		}
 		outcome := <-outcomes
+		requestedBytes -= fetches[outcome.Index].Request.SumBlobSizes()
 		if errors.Is(outcome.Err, context.Canceled) {
 			outcome.Err = cmp.Or(context.Cause(sourceContexts[fetches[outcome.Index].Address]), outcome.Err)
 		}
@@ -128,6 +136,7 @@ func (n *node) serveFetch(request *wire.FetchBlobsRequest, responder rpc.Respond
 	defer data.Release()
 	n.budget.ChargeServing(start, time.Now(), int64(data.Len()))
 	n.metrics.servedBackfillBytes.Add(float64(data.Len()))
+	responder.LowerPriority()
 	responder.Respond(response, data, nil)
 	return nil
 }

@@ -55,6 +55,7 @@ type diskHealth struct {
 type diskHealthTracker struct {
 	reads, writes     requestMeter
 	heartbeats        requestMeter
+	readBytes         atomic.Int64
 	isSlow, isStalled atomic.Bool
 
 	// These count consecutive samples, and belong to the sampling goroutine.
@@ -71,6 +72,7 @@ func (m *diskHealthTracker) takeSample() pacing.ForegroundSample {
 	var areReadsStalled, areWritesStalled bool
 	sample.ReadCount, sample.ReadLatency, areReadsStalled = m.reads.takeSample()
 	sample.WriteCount, sample.WriteLatency, areWritesStalled = m.writes.takeSample()
+	sample.ReadBytes = m.readBytes.Swap(0)
 	_, sample.RoundTrip, _ = m.heartbeats.takeSample()
 	isStalled := areReadsStalled || areWritesStalled
 	isSlow := isStalled || max(sample.ReadLatency, sample.WriteLatency) >= slowLatency

@@ -152,5 +152,6 @@ func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
 func (n *node) recordRead(read readRequest, length int, err error) {
 	latency := time.Since(read.receivedAt)
 	n.health.reads.end(latency)
+	n.health.readBytes.Add(int64(length))
 	n.metrics.reads.record(latency, length, err)
 }

@@ -2,6 +2,7 @@
 package pacing
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -14,17 +15,24 @@ const (
 	minShare       = 1.0 / 16
 	maxShare       = 1.0 / 2
 	shareIncrement = 1.0 / 16
+	// bulkShare replaces maxShare for a step of backfill whose blobs average minBulkBlobBytes. Such a step
+	// mostly waits for connections that yield to the clients (rpc.Responder.LowerPriority).
+	bulkShare        = 15.0 / 16
+	minBulkBlobBytes = 256 << 10
 	// Reads count as slowed when their mean latency exceeds the baseline by this factor and this
 	// margin, and writes when theirs exceeds slowWriteLatency.
 	slowReadFactor   = 1.25
 	slowReadMargin   = time.Millisecond
 	slowWriteLatency = 60 * time.Millisecond
+	// The margin grows by the time that a mean read takes at this rate. The node's latency omits the transfers
+	// to the gateway and to the client, which are most of what the client of a large read waits for.
+	transferBytesPerSecond = 400e6
 	// baselineSmoothing is the reciprocal of a sample's weight in a baseline.
 	baselineSmoothing = 8
 	// maxThrottleDelay bounds the delay after one step, whose duration may have been a peer's timeout.
 	maxThrottleDelay = time.Second
 
-	// One backfill step copies at most this much at a share of 1, and under an operator's cap
+	// One backfill step copies at most this much, less at a low share, and under an operator's cap
 	// at most what the cap allows in cappedStepDuration.
 	maxStepBytes       = 64 << 20
 	maxStepBlobs       = 4096
@@ -35,6 +43,8 @@ const (
 type ForegroundSample struct {
 	ReadCount, WriteCount     int64
 	ReadLatency, WriteLatency time.Duration
+	// ReadBytes is the total of the ReadCount reads.
+	ReadBytes int64
 	// RoundTrip is the mean of the node's heartbeats, or zero if none was answered.
 	RoundTrip time.Duration
 }
@@ -99,7 +109,10 @@ func (b *Budget) ObserveForeground(sample ForegroundSample) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.window.observeSample(sample)
-	slowReadLatency := time.Duration(slowReadFactor*float64(b.baseline)) + slowReadMargin
+	// A node that joins has never served a read without background work.
+	b.baseline = cmp.Or(b.baseline, sample.ReadLatency)
+	transferTime := time.Duration(sample.ReadBytes/max(sample.ReadCount, 1)) * time.Second / transferBytesPerSecond
+	slowReadLatency := time.Duration(slowReadFactor*float64(b.baseline)) + slowReadMargin + transferTime
 	isSlowed := sample.ReadLatency > slowReadLatency || sample.WriteLatency > slowWriteLatency
 	switch {
 	case sample.ReadCount+sample.WriteCount == 0:
@@ -147,9 +160,25 @@ func (b *Budget) ChargeServing(start, end time.Time, bytes int64) {
 func (b *Budget) Charge(p *Pacer, start, end time.Time, bytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.chargeAtShare(p, start, end, bytes, b.share)
+}
+
+// ChargeBackfill is Charge for a step that has copied bytes, and has asked for blobCount blobs.
+func (b *Budget) ChargeBackfill(p *Pacer, start, end time.Time, bytes int64, blobCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	share := b.share
+	isBulk := bytes >= int64(blobCount)*minBulkBlobBytes
+	if isBulk && share == maxShare {
+		share = bulkShare
+	}
+	b.chargeAtShare(p, start, end, bytes, share)
+}
+
+func (b *Budget) chargeAtShare(p *Pacer, start, end time.Time, bytes int64, share float64) {
 	b.wasCharged = true
 	busy := end.Sub(start)
-	period := busy + min(time.Duration(float64(busy)*(1/b.share-1)), maxThrottleDelay)
+	period := busy + min(time.Duration(float64(busy)*(1/share-1)), maxThrottleDelay)
 	if b.bytesPerSecond > 0 {
 		period = max(period, time.Duration(float64(bytes)/float64(b.bytesPerSecond)*float64(time.Second)))
 	}
@@ -165,8 +194,10 @@ func (b *Budget) GetStepQuota() StepQuota {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.window.idleSampleCount = 0
-	fraction := min(b.share, b.window.fraction)
-	available := StepQuota{Bytes: int64(maxStepBytes * fraction), Blobs: int(maxStepBlobs * fraction)}
+	available := StepQuota{
+		Bytes: int64(maxStepBytes * min(b.share/maxShare, 1)),
+		Blobs: int(maxStepBlobs * min(b.share, b.window.fraction)),
+	}
 	available.Bytes = min(available.Bytes, b.stepLimitBytes)
 	if b.bytesPerSecond > 0 {
 		available.Bytes = min(available.Bytes, 1+int64(float64(b.bytesPerSecond)*cappedStepDuration.Seconds()))

@@ -52,3 +52,31 @@ func TestThrottleDelayUnderACapEndsWithThatCap(t *testing.T) {
 	budget.ChargeServing(now, now, 8<<20)
 	require.Equal(t, time.Second, budget.GetServingDelay(now))
 }
+
+func TestLargeReadsTolerateMoreDelayThanSmallOnes(t *testing.T) {
+	for meanBytes, expectedShare := range map[int64]float64{4 << 10: maxShare / 2, 2 << 20: maxShare} {
+		budget, now := NewBudget(), time.Unix(1e9, 0)
+		// The node copies from its first sample on, as one that joins does.
+		for _, latency := range []time.Duration{2 * time.Millisecond, 2 * time.Millisecond, 6 * time.Millisecond} {
+			budget.ChargeServing(now, now, 1)
+			budget.ObserveForeground(ForegroundSample{ReadCount: 100, ReadBytes: 100 * meanBytes, ReadLatency: latency})
+		}
+		require.Equal(t, expectedShare, budget.GetShare(), "reads of %d bytes", meanBytes)
+	}
+}
+
+func TestStepOfLargeBlobsRestsBrieflyUnlessClientsAreSlowed(t *testing.T) {
+	budget, start := NewBudget(), time.Unix(1e9, 0)
+	end := start.Add(150 * time.Millisecond)
+	measureRest := func(blobCount int) time.Duration {
+		var pacer Pacer
+		budget.ChargeBackfill(&pacer, start, end, 8<<20, blobCount)
+		return budget.GetReadyTime(&pacer).Sub(end).Round(time.Millisecond)
+	}
+	require.Equal(t, 150*time.Millisecond, measureRest(2048))
+	require.Equal(t, 10*time.Millisecond, measureRest(4))
+
+	budget.ObserveForeground(ForegroundSample{WriteCount: 100, WriteLatency: 2 * slowWriteLatency})
+	require.Equal(t, 450*time.Millisecond, measureRest(4))
+	require.EqualValues(t, maxStepBytes/2, budget.GetStepQuota().Bytes)
+}

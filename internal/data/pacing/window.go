@@ -3,7 +3,7 @@ package pacing
 import "time"
 
 const (
-	// The window is a fraction of the largest step. It starts small, because all the nodes of a
+	// The window is a fraction of maxStepBlobs. It starts small, because all the nodes of a
 	// cluster begin to copy at the same moment.
 	minWindow, initialWindow = 1.0 / 256, 1.0 / 64
 	windowGrowth             = 1.25
@@ -15,11 +15,12 @@ const (
 	idleSampleLimit = 5
 )
 
-// stepWindow bounds one step of backfill by the delay in the host's network and processors.
+// stepWindow bounds the blobs of one step of backfill by the delay in the host's network and processors.
 //
-// The share of time does not protect clients from that: a request that arrives behind a burst of
-// 32 MiB waits for it in the link's queue, where the node's own measurements do not see it. The
-// node's heartbeats wait in the same queues, so their round trip is the signal.
+// The share of time does not protect clients from that: a step of many small blobs connects to many
+// sources at once, and a request waits behind that work where the node's own measurements do not see
+// it. The node's heartbeats wait in the same queues, so their round trip is the signal. It does not
+// bound the bytes, whose connections yield to the clients by themselves.
 type stepWindow struct {
 	fraction float64
 	// baseline is the mean round trip in the samples without backfill.

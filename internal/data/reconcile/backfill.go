@@ -166,7 +166,7 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	}
 	if len(pulls) > 0 {
 		copiedBytes := r.copyBlobs(ctx, pulls)
-		r.Budget.Charge(&b.pacer, start, r.Clock(), copiedBytes)
+		r.Budget.ChargeBackfill(&b.pacer, start, r.Clock(), copiedBytes, len(pulls))
 	}
 	for _, p := range pulls {
 		r.recordPull(p)

@@ -1,0 +1,37 @@
+package rpc
+
+// Background responses can yield a shared link to the clients' traffic.
+//
+// TCP gives each busy connection an equal part of a link, and keeps a queue in front of it. A small send
+// buffer bounds the bytes that a connection has in flight. The connection then fills a free link
+// within a data centre, adds little to any queue, and gets a small part beside an ordinary connection.
+// That needs no support from the network (journal/background-bandwidth.md).
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// lowPrioritySendBytes is doubled by Linux, for its own bookkeeping.
+	lowPrioritySendBytes = 128 << 10
+	// maxLowPriorityRoundTrip is where that buffer carries 50 MB/s. Longer links keep the kernel's buffers.
+	maxLowPriorityRoundTrip = 5 * time.Millisecond
+)
+
+// LowerPriority makes this response and all later ones of its connection yield to other connections.
+// It is for methods of LaneBackground.
+func (r Responder[Response]) LowerPriority() {
+	connection := r.connection.transport.getRawConnection()
+	if connection == nil {
+		return
+	}
+	// After a failure the connection keeps its priority.
+	_ = connection.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && time.Duration(info.Min_rtt)*time.Microsecond <= maxLowPriorityRoundTrip {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, lowPrioritySendBytes)
+		}
+	})
+}
