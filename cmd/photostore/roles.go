@@ -18,6 +18,7 @@ import (
 	"photostore/internal/base/heapgrowth"
 	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
+	"photostore/internal/base/timerslack"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
@@ -47,6 +48,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	// A node outlives the reader of its log. By default, its next log line would end it with SIGPIPE.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	descriptors.ReserveTable()
+	timerslack.RaiseSlack()
 	var node nodeEnvironment
 	node.hostName, err = os.Hostname()
 	if err != nil {
