@@ -13,11 +13,19 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
 )
 
 // maxPartitionDraws finds a partition without suspect owners with probability 0.96 even if only
 // one in twenty qualifies, as with three suspect nodes of six.
 const maxPartitionDraws = 64
+
+const (
+	// A bulk write compares queueComparisonCount partitions if the owners of the first have on average
+	// minComparedQueueLength writes pending, which is one commit of photos.
+	queueComparisonCount   = 4
+	minComparedQueueLength = 4
+)
 
 // NodeSelector chooses the nodes for reads and writes, from the map and the gateway's own
 // observations. It performs no I/O, and is safe for concurrent use.
@@ -83,9 +91,43 @@ func (s *NodeSelector) listWritablePartitions(placementMap *ring.Map) []model.Pa
 	return s.writable.Load().partitions
 }
 
-// choosePartition draws a writable partition with as few suspect owners as it can find, and none
-// in excluded. It returns nil if there is none.
+// choosePartition is drawPartition, but prefers short queues for a bulk write on saturated disks. Random
+// choices alone let some queues run empty and others grow until their nodes count as late.
 func (s *NodeSelector) choosePartition(
+	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, blobSize int,
+) (chosen *ring.Partition, suspectCount int) {
+	chosen, suspectCount = s.drawPartition(now, placementMap, excluded)
+	if chosen == nil || blobSize < wire.BulkPayloadSize {
+		return chosen, suspectCount
+	}
+	load := s.measureWriteLoad(chosen)
+	if load < len(chosen.Owners)*minComparedQueueLength*minComparedQueueLength {
+		return chosen, suspectCount
+	}
+	for range queueComparisonCount - 1 {
+		candidate, count := s.drawPartition(now, placementMap, excluded)
+		if candidate == nil || count > suspectCount {
+			continue
+		}
+		if candidateLoad := s.measureWriteLoad(candidate); candidateLoad < load {
+			chosen, suspectCount, load = candidate, count, candidateLoad
+		}
+	}
+	return chosen, suspectCount
+}
+
+// measureWriteLoad sums the squares of the owners' pending writes, because a write waits for the longest queue.
+func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
+	for _, owner := range partition.Owners {
+		pendingCount := int(s.writes.getHealth(owner.Node).pendingCount.Load())
+		load += pendingCount * pendingCount
+	}
+	return load
+}
+
+// drawPartition draws a writable partition with as few suspect owners as it can find, and none
+// in excluded. It returns nil if there is none.
+func (s *NodeSelector) drawPartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
 ) (chosen *ring.Partition, suspectCount int) {
 	partitions := s.listWritablePartitions(placementMap)

@@ -155,7 +155,8 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 		p.failedNodes = nil // They may have restarted.
 	}
 	if !p.needsMap {
-		if partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes); partition != nil {
+		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes, int(p.blob.Size))
+		if partition != nil {
 			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
 		}
 		if p.hasRefreshed && isOutOfSpace(placementMap) {
@@ -189,7 +190,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if len(lateNodes) == 0 || len(p.active) >= attemptLimit {
 		return nil
 	}
-	partition, suspectCount := p.selector.choosePartition(now, placementMap, lateNodes)
+	partition, suspectCount := p.selector.choosePartition(now, placementMap, lateNodes, int(p.blob.Size))
 	isPromising := partition != nil && (suspectCount == 0 || isBlocked)
 	if !isPromising || !p.selector.writes.allowHedge(int(p.blob.Size), isBlocked) {
 		return nil
