@@ -21,10 +21,10 @@ import (
 const maxPartitionDraws = 64
 
 const (
-	// A bulk write compares queueComparisonCount partitions if the owners of the first have on average
-	// minComparedQueueLength writes pending, which is one commit of photos.
-	queueComparisonCount   = 4
-	minComparedQueueLength = 4
+	// saturatedQueueLength is the number of pending writes that fill one commit of photos.
+	saturatedQueueLength = 4
+	// queueComparisonCount is the number of partitions that a write compares if the first is saturated.
+	queueComparisonCount = 4
 )
 
 // NodeSelector chooses the nodes for reads and writes, from the map and the gateway's own
@@ -101,7 +101,7 @@ func (s *NodeSelector) choosePartition(
 		return chosen, suspectCount
 	}
 	load := s.measureWriteLoad(chosen)
-	if load < len(chosen.Owners)*minComparedQueueLength*minComparedQueueLength {
+	if load < len(chosen.Owners)*saturatedQueueLength*saturatedQueueLength {
 		return chosen, suspectCount
 	}
 	for range queueComparisonCount - 1 {

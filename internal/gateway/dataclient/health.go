@@ -109,6 +109,8 @@ func (t *healthTracker) markLate(call *nodeCall) bool {
 
 func (c *nodeCall) isLate() bool { return c.state.Load() == callLate }
 
+func (c *nodeCall) isFinished() bool { return c.state.Load() == callFinished }
+
 // getSilence returns for how much of the call its node has answered nothing.
 func (c *nodeCall) getSilence(now time.Duration) time.Duration {
 	return now - max(c.startedAt, time.Duration(c.health.answeredAt.Load()))

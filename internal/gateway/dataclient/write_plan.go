@@ -8,6 +8,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -48,6 +49,7 @@ const (
 //   - Active: some owners have not answered. It can win until an owner fails.
 //   - Late: active, and past its hedgeDeadline. Another attempt starts beside it if a partition
 //     without suspect owners exists and the hedge budget allows, so saturation is not multiplied.
+//     A bulk write whose owners are all saturated stays active until it is blocked.
 //   - Blocked: late, and an owner is down or unresponsive. Another attempt starts regardless of the
 //     budget, in any partition that avoids the late owners.
 //   - Failed: an owner has returned an error. When no attempt is active, the next one starts at once,
@@ -174,6 +176,10 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 		return nil
 	}
 	newest.hedgeDeadline = now + lateCheckInterval
+	isBlocked := newest.isBlocked(now, placementMap, p.selector.writes.getMeanLatency(int(p.blob.Size)))
+	if !isBlocked && newest.isQueuedEverywhere() {
+		return nil
+	}
 	var lateNodes []model.NodeID
 	for _, attempt := range p.active {
 		for index := range attempt.calls {
@@ -182,7 +188,6 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 			}
 		}
 	}
-	isBlocked := newest.isBlocked(now, placementMap)
 	attemptLimit := maxActiveAttempts
 	if isBlocked {
 		attemptLimit = maxBlockedAttempts
@@ -198,9 +203,10 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	return partition
 }
 
-// isBlocked reports whether a late call goes to a node that is down or unresponsive. Silence counts
-// sooner if another owner has answered, which shows that the gateway's own link works.
-func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool {
+// isBlocked reports whether an unfinished call goes to a node that is down or unresponsive. Silence counts
+// sooner if another owner has answered, which shows that the gateway's own link works. A node is not
+// unresponsive within meanLatency, because a saturated disk answers only once for each commit.
+func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map, meanLatency time.Duration) bool {
 	threshold := unansweredSilence
 	if len(a.stored.Placement.Acks) > 0 {
 		threshold = silenceThreshold
@@ -209,11 +215,22 @@ func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool
 		call := &a.calls[index]
 		current := placementMap.GetNode(call.node.ID)
 		isDown := current == nil || current.Health.IsDown
-		if call.isLate() && (isDown || call.getSilence(now) >= threshold) {
+		if !call.isFinished() && (isDown || call.getSilence(now) >= max(threshold, meanLatency)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isQueuedEverywhere reports whether the attempt is a bulk write whose owners all have a full commit pending.
+// Their latencies then differ by chance, and avoiding one of them would leave its disk idle.
+func (a *writeAttempt) isQueuedEverywhere() bool {
+	for index := range a.calls {
+		if a.calls[index].health.pendingCount.Load() < saturatedQueueLength {
+			return false
+		}
+	}
+	return a.stored.Ref.Size >= wire.BulkPayloadSize
 }
 
 func (p *WritePlan) addAttempt(

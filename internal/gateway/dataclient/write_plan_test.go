@@ -1,0 +1,127 @@
+package dataclient
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+const (
+	modelClientCount = 64
+	modelBatchCount  = 4
+)
+
+// modelDisk commits up to modelBatchCount writes at a time.
+type modelDisk struct {
+	queue, batch []func()
+	batchEndsAt  time.Duration
+	isFrozen     bool
+	writeCount   int
+}
+
+// saturationModel runs a closed loop of 2 MiB writes through two gateways to six disks, on a simulated clock.
+type saturationModel struct {
+	placementMap *ring.Map
+	random       *rand.Rand
+	now          time.Duration
+	// commitDuration is the mean duration of a full batch.
+	commitDuration time.Duration
+	disks          [6]modelDisk
+	selectors      [2]*NodeSelector
+	plans          [modelClientCount]*WritePlan
+	storedCount    int
+	maxLatency     time.Duration
+}
+
+func newSaturationModel(t *testing.T, commitDuration time.Duration) *saturationModel {
+	m := &saturationModel{random: rand.New(rand.NewPCG(1, 1)), commitDuration: commitDuration}
+	m.placementMap, _ = startFakeCluster(t, len(m.disks)).RefreshMap(t.Context())
+	for index := range m.selectors {
+		randomness := Randomness{DrawIndex: m.random.IntN, FillBytes: func([]byte) {}}
+		m.selectors[index] = NewNodeSelector(randomness, func(string) {}, nil)
+	}
+	return m
+}
+
+func (m *saturationModel) runFor(t *testing.T, duration time.Duration) {
+	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
+		for index := range m.plans {
+			m.advanceClient(t, index)
+		}
+		for index := range m.disks {
+			m.advanceDisk(&m.disks[index])
+		}
+	}
+}
+
+func (m *saturationModel) advanceClient(t *testing.T, index int) {
+	if m.plans[index] == nil {
+		m.plans[index] = new(m.selectors[index%len(m.selectors)].PlanWrite(m.now, model.BlobRef{Size: 2 << 20}))
+	}
+	plan := m.plans[index]
+	step := plan.Advance(m.now, m.placementMap, 1)
+	if step.Err != nil {
+		t.Fatal(step.Err)
+	}
+	m.maxLatency = max(m.maxLatency, m.now-plan.startedAt)
+	if step.Winner != nil {
+		m.plans[index] = nil
+		m.storedCount++
+	}
+	for _, call := range step.Calls {
+		disk := &m.disks[call.GetNode().ID-1]
+		disk.queue = append(disk.queue, func() { plan.RecordOutcome(m.now, call, model.Ack{}, nil) })
+	}
+}
+
+func (m *saturationModel) advanceDisk(disk *modelDisk) {
+	if disk.isFrozen || m.now < disk.batchEndsAt {
+		return
+	}
+	for _, acknowledge := range disk.batch {
+		acknowledge()
+	}
+	count := min(len(disk.queue), modelBatchCount)
+	disk.batch, disk.queue, disk.writeCount = disk.queue[:count], disk.queue[count:], disk.writeCount+count
+	share := (0.5 + m.random.Float64()) * float64(count) / modelBatchCount
+	disk.batchEndsAt = m.now + time.Duration(share*float64(m.commitDuration))
+}
+
+func TestSaturatedDisksStayBusyEvenlyAndWithoutHedges(t *testing.T) {
+	const commitCount = 200
+	for _, commitDuration := range []time.Duration{15 * time.Millisecond, 105 * time.Millisecond} {
+		m := newSaturationModel(t, commitDuration)
+		m.runFor(t, commitCount*commitDuration)
+		var writeCounts []int
+		for _, disk := range m.disks {
+			writeCounts = append(writeCounts, disk.writeCount)
+		}
+		var hedgeCount float64
+		for _, selector := range m.selectors {
+			hedgeCount += testutil.ToFloat64(selector.writes.hedges)
+		}
+		maxStoredCount := commitCount * modelBatchCount * len(m.disks) / m.placementMap.ReplicaCount()
+		t.Logf("commits of %s: %d of %d blobs, %.0f hedges, writes %v, longest %s",
+			commitDuration, m.storedCount, maxStoredCount, hedgeCount, writeCounts, m.maxLatency)
+		assert.Greater(t, m.storedCount, maxStoredCount*93/100)
+		assert.Less(t, int(hedgeCount), m.storedCount/100)
+		assert.Less(t, slices.Max(writeCounts), slices.Min(writeCounts)*110/100)
+	}
+}
+
+func TestWritesGetPastAFrozenDiskAmongSaturatedOnes(t *testing.T) {
+	for _, commitDuration := range []time.Duration{15 * time.Millisecond, 105 * time.Millisecond} {
+		m := newSaturationModel(t, commitDuration)
+		m.runFor(t, 20*commitDuration)
+		m.disks[0].isFrozen = true
+		m.runFor(t, 60*commitDuration)
+		assert.Less(t, m.maxLatency, 45*commitDuration)
+	}
+}
