@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// minRoundHedgeDelay is the least time for which a member's answers are awaited after a
-	// majority has responded. Beyond it, the round waits as long again as the majority took.
-	minRoundHedgeDelay = 3 * time.Millisecond
 	// A round is left to ReadIndex after roundTimeoutFactor times its usual latency, and at least
 	// minRoundTimeout. That is long, so that a saturated group does not get every lookup twice.
 	roundTimeoutFactor = 4
@@ -222,7 +219,7 @@ func (r *quorumReader) handleResponse(
 	if current.isInFlight && current.round.HasMajority() {
 		r.confirmedAt.Store(int64(now))
 		r.endFlight(current)
-		current.timer.Reset(max(now-current.sentAt, minRoundHedgeDelay))
+		current.timer.Reset(r.tracker.ScheduleHedge(now - current.sentAt))
 	}
 	r.deliverOutcomes(current, outcomes, work)
 	if current.round.NeedsHedge() {
@@ -235,6 +232,7 @@ func (r *quorumReader) handleTimeout(current *lookupRound, work *pendingWork) {
 	now := r.getTime()
 	if hedge := current.round.Hedge(); hedge != nil {
 		r.core.lookupHedges.Inc()
+		r.tracker.RecordHedge()
 		r.queueCall(now, current, hedge, work)
 		current.timer.Reset(max(roundTimeoutFactor*(now-current.sentAt), minLookupHedgeDelay))
 		return

@@ -19,6 +19,15 @@ const (
 	lagInterval = 50 * time.Millisecond
 	// maxPendingCalls bounds the requests that a frozen member finds when it resumes.
 	maxPendingCalls = 32
+
+	// minHedgeDelay is the least time for which a member's answers are awaited after a majority has responded.
+	minHedgeDelay = 3 * time.Millisecond
+	// One round in roundsPerHedge is hedged promptly, and maxHedgeBurst in a row. Any further one waits
+	// lateHedgeFactor times as long. A hedge reads keys that its member has not cached, so hedges without a
+	// limit keep a group overloaded whose index is on disk.
+	roundsPerHedge  = 16
+	maxHedgeBurst   = 16
+	lateHedgeFactor = 4
 )
 
 // Tracker decides which members keep up. A wrong decision costs time, never correctness. Its
@@ -30,6 +39,8 @@ type Tracker struct {
 	sampledAt       time.Duration
 	// majorityLatency is the mean latency within which a majority responds.
 	majorityLatency time.Duration
+	// hedgeDebt is the number of rounds that must pass to pay for the hedges so far.
+	hedgeDebt int
 }
 
 type memberRecord struct {
@@ -43,6 +54,22 @@ type memberRecord struct {
 
 // GetMajorityLatency returns the usual time of a round, as of the last ListMembers.
 func (t *Tracker) GetMajorityLatency() time.Duration { return t.majorityLatency }
+
+// ScheduleHedge is called once for each round, whose majority took majorityTime to respond. It returns
+// how much longer the other members are awaited.
+func (t *Tracker) ScheduleHedge(majorityTime time.Duration) time.Duration {
+	t.hedgeDebt = max(t.hedgeDebt-1, 0)
+	delay := max(majorityTime, minHedgeDelay)
+	if t.hedgeDebt >= maxHedgeBurst*roundsPerHedge {
+		delay *= lateHedgeFactor
+	}
+	return delay
+}
+
+// RecordHedge records that a round was hedged.
+func (t *Tracker) RecordHedge() {
+	t.hedgeDebt = min(t.hedgeDebt+roundsPerHedge, 2*maxHedgeBurst*roundsPerHedge)
+}
 
 func (t *Tracker) getRecord(address string) *memberRecord {
 	if t.members[address] == nil {
