@@ -29,7 +29,9 @@ const (
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 1024
 	maxInflightBytes    = 8 << 20
-	maxApplyingBytes    = 8 << 20
+	// maxApplyingBytes bounds one transaction, which takes about 25 times as much memory, and must end
+	// well within stallTicks on a cold disk.
+	maxApplyingBytes = 2 << 20
 	// maxPendingAppends bounds the tasks that wait for a stalled disk. Beyond it a follower drops
 	// its leader's entries.
 	maxPendingAppends = 4 * maxInflightMessages
