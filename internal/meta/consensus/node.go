@@ -60,8 +60,8 @@ type Config struct {
 	RetainedLogBytes uint64
 	// ReserveBytes is the free space below which the disk is nearly full. Zero derives it from the disk's size.
 	ReserveBytes uint64
-	// Prefetch, unless nil, gets committed proposals that wait for StateMachine.Apply, concurrently
-	// with every call of the state machine. It may miss some, and must not change the state.
+	// Prefetch, unless nil, gets proposals before StateMachine.Apply does, concurrently with every call
+	// of the state machine. It may miss some or get some that are never committed, and must not change the state.
 	Prefetch func([]model.Proposal)
 	// IsDisposable is replica.Config.IsDisposable.
 	IsDisposable func(proposal []byte) bool
@@ -97,8 +97,9 @@ type Node struct {
 	roleChanged chan struct{}
 	appends     *workQueue[replica.AppendTask]
 	applies     *workQueue[replica.ApplyTask]
-	// prefetches has those of applies that wait behind an earlier call of the state machine.
-	prefetches *workQueue[replica.ApplyTask]
+	prefetches  *workQueue[model.Proposal]
+	// prefetchedIndex belongs to the last proposal that was pushed to prefetches.
+	prefetchedIndex model.LogIndex
 	// stopChecksum cancels the checksum in progress and waits for it.
 	stopChecksum func()
 
@@ -138,7 +139,7 @@ func Open(config Config) (*Node, error) {
 		roleChanged:  make(chan struct{}),
 		appends:      newWorkQueue[replica.AppendTask](),
 		applies:      newWorkQueue[replica.ApplyTask](),
-		prefetches:   newWorkQueue[replica.ApplyTask](),
+		prefetches:   newWorkQueue[model.Proposal](),
 		stopChecksum: func() {},
 
 		verificationSlot: make(chan struct{}, 1),
@@ -176,7 +177,7 @@ func (n *Node) updateCore(update func(*replica.Core)) error {
 	n.publishStatus()
 	n.appends.push(output.Appends)
 	n.applies.push(output.Applies)
-	n.queuePrefetches(output.Applies)
+	n.queuePrefetches(&output)
 	for _, envelope := range output.Messages {
 		n.sendMessage(envelope)
 	}

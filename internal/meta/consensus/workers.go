@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,14 +15,16 @@ import (
 	"photostore/internal/meta/consensus/replica"
 )
 
-const probeTimeout = time.Second
+const (
+	probeTimeout = time.Second
+	// maxPrefetchLead is the number of entries by which a prefetch may precede the applied one.
+	maxPrefetchLead = 512
+)
 
 // workQueue holds the tasks of one worker, under Node.mutex. The core bounds their number.
 type workQueue[Task any] struct {
 	tasks   []Task
 	wakeups chan struct{}
-	// runningCount is the number of tasks that the worker is executing.
-	runningCount int
 }
 
 func newWorkQueue[Task any]() *workQueue[Task] {
@@ -42,7 +45,7 @@ func runQueue[Task any](n *Node, queue *workQueue[Task], execute func([]Task) er
 	for n.ctx.Err() == nil {
 		n.mutex.Lock()
 		tasks := queue.tasks
-		queue.tasks, queue.runningCount = nil, len(tasks)
+		queue.tasks = nil
 		n.mutex.Unlock()
 		if len(tasks) == 0 {
 			select {
@@ -82,20 +85,24 @@ func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
 	return n.updateCore(func(core *replica.Core) { core.CompleteApply(result) })
 }
 
-// queuePrefetches lets the reads of waiting tasks overlap the writes of the running ones. That
-// looks each key up twice, so it only happens under a backlog.
-func (n *Node) queuePrefetches(tasks []replica.ApplyTask) {
-	// Prefetches that outnumber the waiting applies have been overtaken.
-	if len(n.prefetches.tasks) > len(n.applies.tasks) {
-		n.prefetches.tasks = nil
+// queuePrefetches lets the reads of a proposal overlap its replication, or, on a member that is more than
+// maxPrefetchLead behind, the applies before it.
+func (n *Node) queuePrefetches(output *replica.Output) {
+	appliedIndex := n.status.Load().Witness.Index
+	lastIndex := appliedIndex + maxPrefetchLead
+	if n.prefetchedIndex > lastIndex {
+		n.prefetchedIndex = 0 // The member has discarded its state.
 	}
-	if n.config.Prefetch != nil && n.applies.runningCount > 1 {
-		n.prefetches.push(tasks)
+	proposals := output.ListProposals(uint64(n.prefetchedIndex)+1, uint64(lastIndex))
+	if n.config.Prefetch != nil && len(proposals) > 0 {
+		n.prefetchedIndex = proposals[len(proposals)-1].Index
+		n.prefetches.push(proposals)
 	}
 }
 
-func (n *Node) executePrefetches(tasks []replica.ApplyTask) error {
-	n.config.Prefetch(replica.ListProposals(tasks))
+func (n *Node) executePrefetches(proposals []model.Proposal) error {
+	appliedIndex := n.status.Load().Witness.Index
+	n.config.Prefetch(slices.DeleteFunc(proposals, func(p model.Proposal) bool { return p.Index <= appliedIndex }))
 	return nil
 }
 

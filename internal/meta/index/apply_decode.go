@@ -11,8 +11,12 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// bytesPerDecoder is the least input for which starting a goroutine pays.
-const bytesPerDecoder = 16 << 10
+const (
+	// bytesPerDecoder is the least input for which starting a goroutine pays.
+	bytesPerDecoder = 16 << 10
+	// maxCachedProposalBytes bounds the proposals of a batchCache.
+	maxCachedProposalBytes = 4 << 20
+)
 
 // decodedBatch is a proposal's batch, or the reason why it has none.
 type decodedBatch struct {
@@ -56,8 +60,15 @@ func (c *batchCache) addBatches(batches []*decodedBatch) {
 	if c.byIndex == nil {
 		c.byIndex = map[model.LogIndex]*decodedBatch{}
 	}
+	byteCount := 0
+	for _, batch := range c.byIndex {
+		byteCount += len(batch.proposal.Data)
+	}
 	for _, batch := range batches {
-		c.byIndex[batch.proposal.Index] = batch
+		byteCount += len(batch.proposal.Data)
+		if byteCount <= maxCachedProposalBytes {
+			c.byIndex[batch.proposal.Index] = batch
+		}
 	}
 }
 

@@ -229,15 +229,23 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 	return result, err
 }
 
-// ListProposals returns the proposals among the entries of tasks.
-func ListProposals(tasks []ApplyTask) (proposals []model.Proposal) {
-	for _, task := range tasks {
-		for _, entry := range task.message.GetEntries() {
-			if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal &&
-				len(data) > 0 && data[0] == entryKindProposal {
-				proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data[1:]})
+// ListProposals returns the proposals from log index first to last that are to be applied or appended.
+func (o *Output) ListProposals(first, last uint64) (proposals []model.Proposal) {
+	addEntries := func(entries []*raftpb.Entry) {
+		for _, entry := range entries {
+			index, data := entry.GetIndex(), entry.GetData()
+			isProposal := entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == entryKindProposal
+			if isProposal && index >= first && index <= last {
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
+				first = index + 1
 			}
 		}
+	}
+	for _, task := range o.Applies {
+		addEntries(task.message.GetEntries())
+	}
+	for _, task := range o.Appends {
+		addEntries(task.entries)
 	}
 	return proposals
 }
