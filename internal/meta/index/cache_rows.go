@@ -64,13 +64,13 @@ func (c *rowCache) get(key []byte, viewIndex model.LogIndex, buffer []byte) (val
 	return value, true
 }
 
-// fill stores a value that was read from the view at viewIndex.
+// fill stores a value that was read from the view at viewIndex. It enters in the middle of its set, so
+// that rows that are read once cannot evict those that were read twice.
 func (c *rowCache) fill(key, value []byte, viewIndex model.LogIndex) {
 	set := c.lockSet(key)
 	defer set.mutex.Unlock()
-	if viewIndex >= set.writtenIndex {
-		start, end := set.findEntry(key)
-		set.replaceEntry(start, end, 0, key, value)
+	if start, end := set.findEntry(key); start == end && viewIndex >= set.writtenIndex {
+		set.replaceEntry(start, end, set.findMiddle(), key, value)
 	}
 }
 

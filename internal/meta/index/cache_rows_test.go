@@ -52,3 +52,13 @@ func TestWrittenRowsAreCachedAndKeepTheHotRows(t *testing.T) {
 		require.True(t, isCached, "hot row %d", key)
 	}
 }
+
+func TestRowsThatAreReadOnceDoNotEvictAHotRow(t *testing.T) {
+	cache, value := newRowCache(cacheSetBytes), make([]byte, 100)
+	cache.fill([]byte("hot"), value, 1)
+	for number := range 100 {
+		cache.fill([]byte(formatKey(number)), value, 1)
+	}
+	_, isCached := cache.get([]byte("hot"), 1, nil)
+	require.True(t, isCached)
+}
