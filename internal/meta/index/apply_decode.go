@@ -33,7 +33,7 @@ func decodeBatches(proposals []model.Proposal, batches []*decodedBatch) {
 			byteCount += len(proposal.Data)
 		}
 	}
-	queue := workQueue{itemCount: len(proposals), pool: new(workerPool)}
+	queue := workQueue{itemCount: len(proposals), pool: newWorkerPool()}
 	queue.work = func() {
 		for i := range queue.claimItems {
 			if batches[i] == nil {
@@ -42,9 +42,7 @@ func decodeBatches(proposals []model.Proposal, batches []*decodedBatch) {
 			}
 		}
 	}
-	queue.addWorkers(min(runtime.GOMAXPROCS(0), byteCount/bytesPerDecoder) - 1)
-	queue.work()
-	queue.workers.Wait()
+	queue.run(min(runtime.GOMAXPROCS(0), byteCount/bytesPerDecoder)-1, queue.work)
 }
 
 // batchCache passes decoded batches from Prefetch to Apply, which modifies them.

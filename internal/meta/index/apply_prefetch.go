@@ -43,7 +43,7 @@ func listTargets(batches []*decodedBatch) (targets []commandTarget) {
 // version that is selected, which leaves its block in the cache.
 func (v *view) readTargets(targets []commandTarget) []*versionRow {
 	currentRows := make([]*versionRow, len(targets))
-	v.readInParallel(new(workerPool), len(targets), func(reader *view, i int) {
+	v.readInParallel(newWorkerPool(), len(targets), func(reader *view, i int) {
 		key, version := targets[i].key, targets[i].version
 		currentRows[i] = reader.readCachedCurrent(key)
 		if bucket := v.bucketsByID[key.Bucket]; bucket != nil && version != model.LatestVersion {
@@ -76,7 +76,7 @@ func (v *view) findAbsentBlobs(batches []*decodedBatch, filter *blobFilter) map[
 		}
 	}
 	isAbsent := make([]bool, len(blobs))
-	v.readInParallel(new(workerPool), len(blobs), func(reader *view, i int) {
+	v.readInParallel(newWorkerPool(), len(blobs), func(reader *view, i int) {
 		isAbsent[i] = reader.get(encodeBlobKey(reader.locateBlob(blobs[i]), blobs[i])) == nil
 	})
 	absentBlobs := make(map[model.BlobID]bool, len(blobs))

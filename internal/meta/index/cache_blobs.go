@@ -32,7 +32,7 @@ func (x *Index) loadBlobFilter() error {
 	firstID := model.FirstBlobID(filter.first)
 	var mutex sync.Mutex
 	opened := x.openView()
-	opened.readInParallel(new(workerPool), len(digests), func(reader *view, i int) {
+	opened.readInParallel(newWorkerPool(), len(digests), func(reader *view, i int) {
 		if digests[i].Count == 0 {
 			return
 		}

@@ -57,7 +57,7 @@ type Index struct {
 	// prefetchedBatches is bounded by the committed entries that wait for Apply.
 	prefetchedBatches batchCache
 	// lookupWorkers is shared by all reads. Apply has its own, so that they cannot starve it.
-	lookupWorkers workerPool
+	lookupWorkers *workerPool
 	keyFilters    keyFilters
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction              atomic.Pointer[context.CancelFunc]
@@ -80,7 +80,7 @@ func Open(config Config) (*Index, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	blockCacheBytes := config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor
-	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes)}
+	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes), lookupWorkers: newWorkerPool()}
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}

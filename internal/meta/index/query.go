@@ -18,7 +18,7 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 	var described indexquery.State
 	err := x.readView(func(v *view) {
 		described = v.buildWireState()
-		v.answerQueries(&x.lookupWorkers, results, func(i int) indexquery.Query { return queries[i] })
+		v.answerQueries(x.lookupWorkers, results, func(i int) indexquery.Query { return queries[i] })
 		x.metrics.skippedTombstones.Add(float64(v.tombstoneCount))
 	})
 	if err != nil {
