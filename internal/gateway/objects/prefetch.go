@@ -146,7 +146,8 @@ func (p *prefetcher) spoolChunks() {
 		}
 		chunk.Release()
 	}
-	p.chunks = nil
+	clear(p.chunks)
+	p.chunks = p.chunks[:0]
 }
 
 // Read returns the prefetched bytes, and then continues with source.

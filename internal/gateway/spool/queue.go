@@ -32,6 +32,9 @@ type Queue struct {
 	head, tail *buffer.Buffer
 	// A block's nonce is its position in the queue.
 	writtenCount, readCount uint64
+	// nonce saves an allocation for each block. While the garbage collector marks, each would make one
+	// of thousands of slow transfers assist it, and delay the fast requests.
+	nonce [nonceSize]byte
 }
 
 // storedBlock keeps the tag in memory, so that a block fills whole pages.
@@ -72,7 +75,7 @@ func (q *Queue) storeTail() error {
 	sealed := buffer.Get(BlockSize + tagSize)
 	defer sealed.Release()
 	size := q.tail.Len()
-	q.aead.Seal(sealed.Bytes[:0], formatNonce(q.writtenCount), q.tail.Bytes, nil)
+	q.aead.Seal(sealed.Bytes[:0], q.formatNonce(q.writtenCount), q.tail.Bytes, nil)
 	q.writtenCount++
 	q.tail.Release()
 	q.tail = nil
@@ -115,7 +118,7 @@ func (q *Queue) loadBlock() error {
 	if err == nil {
 		q.head = buffer.Get(BlockSize)
 		ciphertext := append(sealed.Bytes[:stored.size], stored.tag[:]...)
-		q.unread, err = q.aead.Open(q.head.Bytes[:0], formatNonce(q.readCount), ciphertext, nil)
+		q.unread, err = q.aead.Open(q.head.Bytes[:0], q.formatNonce(q.readCount), ciphertext, nil)
 	}
 	if err != nil {
 		q.file.recordFailure()
@@ -164,6 +167,6 @@ func (q *Queue) Close() {
 	*q = Queue{}
 }
 
-func formatNonce(position uint64) []byte {
-	return binary.BigEndian.AppendUint64(make([]byte, nonceSize-8, nonceSize), position)
+func (q *Queue) formatNonce(position uint64) []byte {
+	return binary.BigEndian.AppendUint64(q.nonce[:nonceSize-8], position)
 }
