@@ -64,12 +64,14 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	var err error
-	socket.slot, err = gate.Acquire(ctx, 1)
+	socket.slot, err = gate.Acquire(ctx)
 	if err != nil {
 		writeSlowDown(writer)
 		return
 	}
 	s.handler.ServeRequest(writer, request, client)
+	summary := httpserver.Summarize(writer)
+	gate.RecordSize(summary.ReceivedSize + summary.SentSize)
 	if socket.FlushSpool() != nil {
 		panic(http.ErrAbortHandler)
 	}

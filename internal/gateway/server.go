@@ -44,7 +44,7 @@ type server struct {
 
 	clock               clock
 	sockets             *socketTable
-	readGate, writeGate *admission.Gate
+	readGate, writeGate *admission.RequestGate
 	memory              *objects.Memory
 	saturation          saturationDetector
 	pauses              pauseDetector
@@ -67,8 +67,8 @@ func newServer(config Config, spoolFile *spool.File) *server {
 		sockets: map[*clientSocket]int{},
 	}
 	s.metrics = newServerMetrics(config.Metrics, s)
-	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
-		return admission.NewGate(admission.Config{
+	newRequestGate := func(kind string, targetDelay time.Duration) *admission.RequestGate {
+		return admission.NewRequestGate(admission.Config{
 			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay,
 			Process: s, RecordRefusals: s.metrics.newRefusalRecorder(kind),
 		})

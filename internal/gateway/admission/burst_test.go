@@ -49,22 +49,12 @@ func TestShortStallBehindAStandingQueueCausesNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{Capacity: 4, TargetDelay: testTargetDelay})
 		tested := &service{gate: gate, holdTime: testTargetDelay / 4, nextBatch: make(chan struct{})}
-		time.AfterFunc(2*burstTolerance, func() { tested.stallFor(3 * testTargetDelay) })
-		var clients sync.WaitGroup
-		deadline := time.Now().Add(3 * burstTolerance)
-		for range 10 {
-			clients.Go(func() {
-				for time.Now().Before(deadline) {
-					permit, err := gate.Acquire(t.Context(), 1)
-					if !assert.NoError(t, err) {
-						return
-					}
-					tested.serveRequest(1)
-					permit.Release()
-				}
-			})
-		}
-		clients.Wait()
-		time.Sleep(2 * overloadMemory)
+		time.AfterFunc(2*smallBacklogTolerance, func() { tested.stallFor(3 * testTargetDelay) })
+		runClosedLoop(t, 10, time.Now().Add(3*smallBacklogTolerance), func() error {
+			permit, err := gate.Acquire(t.Context(), 1)
+			defer permit.Release()
+			tested.serveRequest(1)
+			return err
+		})
 	})
 }

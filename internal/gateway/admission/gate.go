@@ -37,6 +37,9 @@ type Config struct {
 	Capacity int64
 	// TargetDelay is the longest wait in a queue during an overload.
 	TargetDelay time.Duration
+	// ShortQueueLength waiters of an access key may wait for shortDelayFactor times as long before
+	// they count as a backlog.
+	ShortQueueLength int
 	// Process may be nil.
 	Process Process
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
@@ -155,7 +158,10 @@ func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
 	now := time.Now()
 	joined := g.queues[queueName]
 	if joined == nil {
-		joined = &queue{targetDelay: g.config.TargetDelay, neverRefuses: queueName == resumedQueueName}
+		joined = &queue{
+			targetDelay: g.config.TargetDelay, shortLength: g.config.ShortQueueLength,
+			neverRefuses: queueName == resumedQueueName,
+		}
 		g.queues[queueName] = joined
 	}
 	if g.expiryTimer == nil {
@@ -164,7 +170,7 @@ func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
 	if g.waiterCount.Add(1) == 1 {
 		g.stalls.progressAt = now
 	}
-	if joined.isOnTime(now) {
+	if joined.isShort(now) {
 		joined.beginBacklog(now, g.stalls.getStallTime(now)-min(g.config.Process.GetRecentPause(), MaxWait))
 	}
 	joined.addWaiter(pending, now)

@@ -28,6 +28,9 @@ const (
 	// burstDelayFactor times the target delay is the wait after which a waiter of a burst is late.
 	// Until then, letting newer ones overtake it would make it late for no gain.
 	burstDelayFactor = 2
+	// shortDelayFactor times the target delay is acceptable in a queue of at most shortLength. A few
+	// hundred clients that each wait for their last photo are no overload.
+	shortDelayFactor = 10
 	// overloadTolerance replaces burstTolerance for overloadMemory after a refusal. It exceeds the
 	// round trip of a batch, within which a queue empties at any load below the capacity.
 	overloadTolerance = 100 * time.Millisecond
@@ -38,26 +41,30 @@ const (
 	stallDrainFactor = 20
 )
 
-// queue holds the waiters of one access key, and decides their order and their refusal from times
-// alone. It reads no clock. Gate.mutex guards all fields but heldWeight.
+// queue holds the waiters of one access key, and decides their order and their refusal. It reads no
+// clock. Gate.mutex guards all fields but heldWeight.
 //
-// A leader election must cause no refusal, which needs a long queue. An overload must not slow the
-// admitted requests, which needs a short one. A queue tells them apart by how long it has been
-// non-empty, as CoDel does:
+// A stall or a burst must cause no refusal, which needs a long queue. An overload must not slow the
+// admitted requests, which needs a short one. A queue tells them apart by the age of its backlog,
+// which is the time since it was last short, as CoDel does:
 //
-//	cause of the backlog   order          refused after
-//	a stall                oldest first   MaxWait, while the backlog may be draining
-//	a short burst          oldest first   never, since its waits are below 2 × targetDelay
-//	a long burst           newest first   MaxWait, for burstTolerance
-//	an overload            newest first   targetDelay, or later at the pace of admissionsPerRefusal
+//	backlog                order          refused after
+//	none                   oldest first   MaxWait
+//	of an observed stall   oldest first   MaxWait, while it may be draining
+//	small                  newest first   nothing, for smallBacklogTolerance
+//	large                  newest first   MaxWait, for burstTolerance
+//	older: an overload     newest first   targetDelay, or later at the pace of admissionsPerRefusal
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560
-// waiters. The queue may now stay non-empty for 17 s, and is empty after 1.9 s. At 3,000/s it never
-// empties. The newest waiters are admitted without delay, and after 1 s all that have waited for
-// targetDelay are refused. When the rate falls to 700/s, the queue is empty within targetDelay, and
-// the refusals end: no limit has to recover.
+// waiters. The backlog may now last 17 s, and is gone after 1.9 s. A client that pauses for 0.2 s at
+// 900/s leaves 180, which are gone after 1.8 s. At 3,000/s the queue only grows. The newest waiters
+// are admitted without delay, and after 1 s all that have waited for targetDelay are refused. When
+// the rate falls to 700/s, the queue is empty within targetDelay, and the refusals end: no limit has
+// to recover.
 type queue struct {
+	// targetDelay and shortLength are the TargetDelay and ShortQueueLength of the Config.
 	targetDelay  time.Duration
+	shortLength  int
 	neverRefuses bool
 	// heldWeight counts the units that this queue's former waiters hold.
 	heldWeight    atomic.Int64
@@ -65,13 +72,12 @@ type queue struct {
 
 	// waiters is in order of arrival.
 	waiters list.List
-	// busySince is when the queue was last on time, and initialStallTime the stallClock then.
+	// busySince is when an arrival last found the queue short, and initialStallTime the stallClock then.
 	busySince        time.Time
 	initialStallTime time.Duration
-	// arrivalCount counts the waiters since busySince.
-	arrivalCount   int
-	admissionCount int
-	refusedAt      time.Time
+	// arrivalCount counts the waiters since busySince, and admissionCount all that were admitted.
+	arrivalCount, admissionCount int
+	refusedAt                    time.Time
 	// refusalCredit counts the admissions that no refusal has used up.
 	refusalCredit int
 }
@@ -86,9 +92,25 @@ type waiter struct {
 	isAdmitted chan bool
 }
 
-// isOnTime reports whether the queue has no backlog: it is empty, or short without any refusal.
-func (q *queue) isOnTime(now time.Time) bool {
-	return q.waiters.Len() == 0 || (now.Sub(q.getOldest().queuedAt) < q.targetDelay && !q.hasRecentRefusal(now))
+// gateState is what a queue needs to know about its gate.
+type gateState struct {
+	stallTime   time.Duration
+	isSaturated bool
+	// refusedAt is the time of the last refusal in any queue.
+	refusedAt time.Time
+}
+
+// isShort reports whether the queue has no backlog. The oldest waiter's age alone would not show
+// that, because the newest-first order keeps even a few waiters waiting.
+func (q *queue) isShort(now time.Time) bool {
+	if q.waiters.Len() == 0 {
+		return true
+	}
+	limit := q.targetDelay
+	if q.waiters.Len() <= q.shortLength {
+		limit *= shortDelayFactor
+	}
+	return !q.hasRecentRefusal(now) && (now.Sub(q.getOldest().queuedAt) < limit || q.canDrainWithin(limit, now))
 }
 
 // canDrainWithin reports whether the waiters would be admitted within limit if no others arrived,
@@ -99,7 +121,7 @@ func (q *queue) canDrainWithin(limit time.Duration, now time.Time) bool {
 	return time.Duration(q.waiters.Len())*now.Sub(oldest.queuedAt) < time.Duration(admittedCount)*limit
 }
 
-// beginBacklog is called at each arrival that finds the queue on time.
+// beginBacklog precedes the addWaiter of a short queue.
 func (q *queue) beginBacklog(now time.Time, initialStallTime time.Duration) {
 	q.busySince, q.initialStallTime, q.arrivalCount = now, initialStallTime, 0
 }
@@ -120,37 +142,28 @@ func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	oldest := q.getOldest()
 	wait := now.Sub(oldest.queuedAt)
 	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait
-	isDrainingBurst := wait <= burstDelayFactor*q.targetDelay || q.canDrainWithin(q.targetDelay, now)
+	isDrainingBurst := wait <= burstDelayFactor*q.targetDelay
 	isDraining := (isDrainingStall || isDrainingBurst) && !q.hasRecentRefusal(now)
-	if q.neverRefuses || isDraining || wait <= q.targetDelay/2 {
+	if q.neverRefuses || isDraining || wait <= q.targetDelay/2 || q.isShort(now) {
 		return oldest
 	}
 	return q.waiters.Back().Value.(*waiter)
-}
-
-// gateState is what a queue needs to know about its gate.
-type gateState struct {
-	stallTime   time.Duration
-	isSaturated bool
-	// refusedAt is the time of the last refusal in any queue.
-	refusedAt time.Time
 }
 
 func (q *queue) shouldRefuseOldest(now time.Time, gate gateState) bool {
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
 	}
+	wait, age := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince)
+	followsOverload := q.busySince.Sub(gate.refusedAt) < smallBacklogTolerance
+	if age < smallBacklogTolerance && !followsOverload && q.canDrainWithin(smallBacklogTime, now) {
+		return false
+	}
 	tolerance := burstTolerance + stallDrainFactor*(gate.stallTime-q.initialStallTime)
 	if q.hasRecentRefusal(now) {
 		tolerance = overloadTolerance
 	}
-	wait, age := now.Sub(q.getOldest().queuedAt), now.Sub(q.busySince)
-	isNew := age < smallBacklogTolerance && q.busySince.Sub(gate.refusedAt) >= smallBacklogTolerance
-	if isNew && q.canDrainWithin(smallBacklogTime, now) {
-		return false
-	}
-	isOverloaded := age >= tolerance
-	isLate := wait >= MaxWait || (isOverloaded && wait >= q.targetDelay)
+	isLate := wait >= MaxWait || (age >= tolerance && wait >= q.targetDelay)
 	if !gate.isSaturated {
 		return isLate
 	}
