@@ -8,12 +8,14 @@
 #   gateway               the same with one gateway on one CPU
 #   cluster               the same with one gateway, and all other nodes on one CPU
 #   photos                overload with objects of 2 MB
+#   pause                 one of two gateways stops for 150 ms, near the capacity
 #
 # Environment, in addition to that of bench-functions.sh:
 #   PHONE_COUNT      slow uploads, half of them chunked, and as many downloads (default: 5000)
 #   SPOOL_DIRECTORY  the gateway's --spool-dir, which needs 4 MB free for each of PHONE_COUNT (default: /var/tmp)
-#   PERCENTAGES      offered loads, relative to the closed loop (default: 120 200)
-#   DURATION         measured seconds of a row (default: 6, and 20 for phones)
+#   PERCENTAGES      offered loads, relative to the closed loop (default: 120 200 500)
+#   PAUSE_PERCENTAGE the same for pause. An open loop forms larger batches, and sustains more (default: 110)
+#   DURATION         measured seconds of a row (default: 8, and 20 for phones)
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
 
@@ -31,6 +33,12 @@ print_report() {
     if .refused > 0 then "503 \(.refused) in \([.operations[].refusal_p99_ms] | max | round)ms" else empty end,
     if .failed > .refused + .dropped then "errors \(.failed - .refused - .dropped)" else empty end
   ] | join(" ")' "$directory/$1.json"
+}
+
+# print_series REPORT_NAME prints the timely successes and the GET p99 of each second. The last seconds include the requests that
+# were still queued when the overload ended, and were served then.
+print_series() {
+  jq -r '.summary.series | map("\([.[] | .succeeded - .slow] | add)/\(.get.p99_ms // 0 | round)") | "  " + join(" ")' "$directory/$1.json"
 }
 
 # sum_gateway_metric PATTERN adds the series of gateway-1 that match.
@@ -70,21 +78,39 @@ measure_phones() { measure_phones_at S3_ENDPOINTS; }
 
 measure_phones_https() { measure_phones_at S3_HTTPS_ENDPOINTS; }
 
-# measure_overload NAME CLIENT_COUNT finds the capacity with a closed loop, and offers multiples of it, without waiting for the generator's
-# own backlog. A flood is a closed loop of 4,096, whose latency counts from the actual start. Half of the capacity follows at once.
-measure_overload() {
-  local capacity percentage duration=${DURATION:-6}
+# measure_capacity NAME CLIENT_COUNT sets capacity to the rate of a closed loop.
+measure_capacity() {
   run_quietly "$1" --concurrency "$2" --duration 2s
   print_report "$1"
   capacity=$(jq '.summary.throughput | round' "$directory/$1.json")
-  for percentage in ${PERCENTAGES:-120 200}; do
-    interrupt_seconds=$duration run_quietly "$percentage%" --rate "$((capacity * percentage / 100))" --warmup 0s --duration 1m
-    print_report "$percentage%"
+}
+
+# measure_overload NAME CLIENT_COUNT offers multiples of the capacity, and then half of it at once. The generator drops a request
+# that finds no free connection, as a load balancer does; otherwise every request would be late before it is sent.
+measure_overload() {
+  local percentage
+  measure_capacity "$@"
+  for percentage in ${PERCENTAGES:-120 200 500}; do
+    run_quietly "$percentage%" --rate "$((capacity * percentage / 100))" --queue-timeout 5ms --warmup 0s --duration "${DURATION:-8}s"
   done
-  run_quietly flood --concurrency 4096 --warmup 2s --duration "$((duration - 2))s"
   run_quietly 50% --rate "$((capacity / 2))" --warmup 0s --duration 1s
-  print_report flood
+  for percentage in ${PERCENTAGES:-120 200 500}; do
+    print_report "$percentage%"
+    print_series "$percentage%"
+  done
   print_report 50%
+}
+
+measure_pause() {
+  start_cluster
+  preload_objects --seed 1 --photos 20000
+  measure_capacity pause 512
+  local pid
+  pid=$(list_pids name gateway-1)
+  (sleep 1.5 && kill -STOP "$pid" && sleep 0.15 && kill -CONT "$pid") &
+  run_quietly paused --rate "$((capacity * ${PAUSE_PERCENTAGE:-110} / 100))" --warmup 0s --duration 5s
+  wait
+  print_report paused
 }
 
 measure_shared() {
