@@ -2,6 +2,7 @@ package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,5 +57,28 @@ func TestShortStallBehindAStandingQueueCausesNoRefusal(t *testing.T) {
 			tested.serveRequest(1)
 			return err
 		})
+	})
+}
+
+// A flood of new connections can itself stall the gateway.
+func TestOverloadThatBeginsWithAPauseKeepsMostRequestsTimely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		process := &testProcess{pausedAt: start.Add(-time.Nanosecond), resumedAt: start.Add(150 * time.Millisecond)}
+		gate := NewGate(Config{Capacity: 10, TargetDelay: testTargetDelay, Process: process})
+		var timelyCount atomic.Int64
+		const duration, holdTime = 3 * time.Second, 5 * time.Millisecond
+		process.waitForPauseEnd()
+		runClosedLoop(t, 400, time.Now().Add(duration), func() error {
+			startedAt := time.Now()
+			permit, err := gate.Acquire(t.Context(), 1)
+			defer permit.Release()
+			if time.Since(startedAt) <= testTargetDelay {
+				timelyCount.Add(1)
+			}
+			time.Sleep(holdTime)
+			return err
+		})
+		assert.Greater(t, timelyCount.Load(), int64(10*duration/holdTime)/2)
 	})
 }

@@ -158,10 +158,7 @@ func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
 	now := time.Now()
 	joined := g.queues[queueName]
 	if joined == nil {
-		joined = &queue{
-			targetDelay: g.config.TargetDelay, shortLength: g.config.ShortQueueLength,
-			neverRefuses: queueName == resumedQueueName,
-		}
+		joined = &queue{config: &g.config, neverRefuses: queueName == resumedQueueName}
 		g.queues[queueName] = joined
 	}
 	if g.expiryTimer == nil {

@@ -9,12 +9,15 @@ import (
 const (
 	// MaxWait bounds a wait in a queue. It exceeds a metadata leader failover.
 	MaxWait = 2 * time.Second
-	// maxSaturatedWait replaces it while the CPU is saturated.
+	// overdueWait is the wait after which nobody overtakes a waiter of a stall.
+	overdueWait = MaxWait / 2
+	// maxSaturatedWait replaces MaxWait while the CPU is saturated.
 	maxSaturatedWait = 8 * time.Second
 	// admissionsPerRefusal paces the earlier refusals meanwhile. A refusal costs up to two thirds of
-	// an admitted request, so they take less than a tenth of the CPU.
-	admissionsPerRefusal = 8
-	maxRefusalCredit     = 2048 * admissionsPerRefusal
+	// an admitted request, so they take less than 5% of the CPU.
+	admissionsPerRefusal = 16
+	// maxRefusalCredit lets the admissions during smallBacklogTolerance pay for refusing that backlog.
+	maxRefusalCredit = 2048 * admissionsPerRefusal
 	// maxBurstCount waiters of a backlog are then a burst, however long they take to arrive. Reading
 	// them takes seconds if each has opened a connection, as a load balancer does on failover.
 	maxBurstCount = 8192
@@ -28,8 +31,8 @@ const (
 	// burstDelayFactor times the target delay is the wait after which a waiter of a burst is late.
 	// Until then, letting newer ones overtake it would make it late for no gain.
 	burstDelayFactor = 2
-	// shortDelayFactor times the target delay is acceptable in a queue of at most shortLength. A few
-	// hundred clients that each wait for their last photo are no overload.
+	// shortDelayFactor times the target delay is acceptable in a queue of at most ShortQueueLength.
+	// A few hundred clients that each wait for their last photo are no overload.
 	shortDelayFactor = 10
 	// overloadTolerance replaces burstTolerance for overloadMemory after a refusal. It exceeds the
 	// round trip of a batch, within which a queue empties at any load below the capacity.
@@ -50,21 +53,19 @@ const (
 //
 //	backlog                order          refused after
 //	none                   oldest first   MaxWait
-//	of an observed stall   oldest first   MaxWait, while it may be draining
+//	of an observed stall   newest first   MaxWait, while it may be draining; overdue waiters go first
 //	small                  newest first   nothing, for smallBacklogTolerance
 //	large                  newest first   MaxWait, for burstTolerance
-//	older: an overload     newest first   targetDelay, or later at the pace of admissionsPerRefusal
+//	older: an overload     newest first   TargetDelay, or later at the pace of admissionsPerRefusal
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560
 // waiters. The backlog may now last 17 s, and is gone after 1.9 s. A client that pauses for 0.2 s at
 // 900/s leaves 180, which are gone after 1.8 s. At 3,000/s the queue only grows. The newest waiters
-// are admitted without delay, and after 1 s all that have waited for targetDelay are refused. When
-// the rate falls to 700/s, the queue is empty within targetDelay, and the refusals end: no limit has
+// are admitted without delay, and after 1 s all that have waited for TargetDelay are refused. When
+// the rate falls to 700/s, the queue is empty within TargetDelay, and the refusals end: no limit has
 // to recover.
 type queue struct {
-	// targetDelay and shortLength are the TargetDelay and ShortQueueLength of the Config.
-	targetDelay  time.Duration
-	shortLength  int
+	config       *Config
 	neverRefuses bool
 	// heldWeight counts the units that this queue's former waiters hold.
 	heldWeight    atomic.Int64
@@ -106,8 +107,8 @@ func (q *queue) isShort(now time.Time) bool {
 	if q.waiters.Len() == 0 {
 		return true
 	}
-	limit := q.targetDelay
-	if q.waiters.Len() <= q.shortLength {
+	limit := q.config.TargetDelay
+	if q.waiters.Len() <= q.config.ShortQueueLength {
 		limit *= shortDelayFactor
 	}
 	return !q.hasRecentRefusal(now) && (now.Sub(q.getOldest().queuedAt) < limit || q.canDrainWithin(limit, now))
@@ -137,14 +138,16 @@ func (q *queue) getOldest() *waiter { return q.waiters.Front().Value.(*waiter) }
 func (q *queue) hasRecentRefusal(now time.Time) bool { return now.Sub(q.refusedAt) < overloadMemory }
 
 // chooseWaiter returns the next waiter to admit. Once the oldest is late anyway, taking the newest
-// keeps the others from being late too. After a stall that would make the oldest exceed MaxWait.
+// keeps the others from being late too. A stall's backlog may take longer than MaxWait to drain, so
+// its overdue waiters go first, as do its last ones, which wait for at most one hold time in order.
 func (q *queue) chooseWaiter(now time.Time, stallTime time.Duration) *waiter {
 	oldest := q.getOldest()
 	wait := now.Sub(oldest.queuedAt)
-	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait
-	isDrainingBurst := wait <= burstDelayFactor*q.targetDelay
+	fitsCapacity := int64(q.waiters.Len())*oldest.weight <= q.config.Capacity
+	isDrainingStall := stallTime > q.initialStallTime && wait < MaxWait && (fitsCapacity || wait >= overdueWait)
+	isDrainingBurst := wait <= burstDelayFactor*q.config.TargetDelay
 	isDraining := (isDrainingStall || isDrainingBurst) && !q.hasRecentRefusal(now)
-	if q.neverRefuses || isDraining || wait <= q.targetDelay/2 || q.isShort(now) {
+	if q.neverRefuses || isDraining || wait <= q.config.TargetDelay/2 || q.isShort(now) {
 		return oldest
 	}
 	return q.waiters.Back().Value.(*waiter)
@@ -163,7 +166,7 @@ func (q *queue) shouldRefuseOldest(now time.Time, gate gateState) bool {
 	if q.hasRecentRefusal(now) {
 		tolerance = overloadTolerance
 	}
-	isLate := wait >= MaxWait || (age >= tolerance && wait >= q.targetDelay)
+	isLate := wait >= MaxWait || (age >= tolerance && wait >= q.config.TargetDelay)
 	if !gate.isSaturated {
 		return isLate
 	}
