@@ -1,12 +1,16 @@
 package index
 
 import (
+	"slices"
 	"strings"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
+
+// A page that exceeds smallPageCount is likely to fill, so it is then allocated at its limit.
+const smallPageCount = 32
 
 // pageEnd describes the common prefixes of a page and where the page ended.
 type pageEnd struct {
@@ -77,6 +81,9 @@ func (v *view) listObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 	cursor.seekAfter(listRange.After, afterVersion)
 	page := new(indexquery.ObjectPage)
 	end := walkPage(cursor, listRange, func() uint64 {
+		if len(page.Objects) == smallPageCount {
+			page.Objects = slices.Grow(page.Objects, min(listRange.Limit, model.MaxListCount)-smallPageCount)
+		}
 		object := cursor.readSummary()
 		page.Objects = append(page.Objects, object)
 		return uint64(object.Version)
