@@ -148,7 +148,8 @@ type PartitionQuery struct {
 	Partition model.PartitionID `cbor:"1,keyasint,omitempty"`
 	From      model.BlobID      `cbor:"2,keyasint"`
 	Limit     int               `cbor:"3,keyasint,omitempty"`
-	// IncludeDigest asks for the digest of the blobs before From. It costs a scan of those after.
+	// IncludeDigest asks for the digest of the blobs before From. It costs at most a scan of those after,
+	// or of those in the generation of From.
 	IncludeDigest bool `cbor:"4,keyasint,omitempty"`
 	// IncludeOtherNodes asks for PartitionPage.OtherNodes.
 	IncludeOtherNodes bool `cbor:"5,keyasint,omitempty"`

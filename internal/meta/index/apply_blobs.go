@@ -48,12 +48,10 @@ func (t *transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Place
 }
 
 func (t *transaction) insertBlob(blob model.BlobRef) {
-	partition := t.locateBlob(blob.ID)
-	t.setRow(encodeBlobKey(partition, blob.ID), appendBlobContent(make([]byte, 0, 8), blob))
+	t.setRow(encodeBlobKey(t.locateBlob(blob.ID), blob.ID), appendBlobContent(make([]byte, 0, 8), blob))
 	delete(t.absentBlobs, blob.ID)
 	t.newBlobs.addBlob(blob.ID)
-	t.digests[partition].Add(blob.ID, blob.Size)
-	t.changedDigests = append(t.changedDigests, partition)
+	t.updateDigest(blob, (*model.Digest).Add)
 }
 
 // linkBlobs hands the blobs of an object or a part over to it. The last blob is new if placement
@@ -164,19 +162,10 @@ func (t *transaction) purgeBlobs() {
 			partition := t.locateBlob(blob.ID)
 			t.deleteRow(encodeBlobKey(partition, blob.ID))
 			t.setRow(encodeDeletionKey(t.Generation, partition, blob.ID), nil)
-			t.digests[partition].Remove(blob.ID, blob.Size)
-			t.changedDigests = append(t.changedDigests, partition)
+			t.updateDigest(blob, (*model.Digest).Remove)
 		}
 		t.deleteRow(tablePendingDeletion.encodeNumber(t.PendingDeletionHead))
 		t.PendingDeletionHead++
 		purgedCount += len(row.Blobs)
 	}
-}
-
-func (t *transaction) storeDigests() {
-	slices.Sort(t.changedDigests)
-	for _, partition := range slices.Compact(t.changedDigests) {
-		t.setRow(tableDigest.encodeNumber(uint64(partition)), encodeDigest(t.digests[partition]))
-	}
-	t.changedDigests = t.changedDigests[:0]
 }

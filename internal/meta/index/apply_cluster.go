@@ -30,7 +30,7 @@ func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexc
 	if command.Adoption != nil {
 		t.adoptDisks(command.Adoption)
 	}
-	t.digests = make([]model.Digest, command.PartitionCount)
+	t.digests = make([]partitionDigest, command.PartitionCount)
 	t.storeMap(placementMap)
 	return t.upgradeFormat(command.Format)
 }
@@ -80,7 +80,7 @@ func (t *transaction) changeMap(change *ring.Change) error {
 	next, err := t.placementMap.Apply(change, ring.Environment{
 		Format:           t.Format,
 		IsCollectionOff:  !t.Settings.CollectionEnabled,
-		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].Count == 0 },
+		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].total.Count == 0 },
 	})
 	if next != t.placementMap {
 		t.storeMap(next)

@@ -167,7 +167,7 @@ func (a *auditor) auditBlobs() {
 			delete(a.references, blob.ID)
 			digest.Add(blob.ID, blob.Size)
 		}
-		stored := a.decodeDigest(a.get(tableDigest.encodeNumber(uint64(partition))))
+		stored := a.readDigestBefore(partition, model.FirstBlobID(a.Generation+1))
 		a.check(digest == stored, "partition %d has digest %v, but stores %v", partition, digest, stored)
 	}
 	a.check(len(a.references) == 0, "%d blobs are named, but have no row", len(a.references))

@@ -25,22 +25,29 @@ func newBlobFilter(byteCount int64, newest model.Generation) *blobFilter {
 	}
 }
 
-// loadBlobFilter fills the filter from the newest view, before any transaction runs. In the background
-// it would compete for the disk with the reads that it saves.
-func (x *Index) loadBlobFilter() error {
+// loadRecentBlobs fills the filter and completes the digests from the newest view, before any transaction
+// runs. In the background it would compete for the disk with the reads that the filter saves.
+func (x *Index) loadRecentBlobs() error {
 	filter, digests := x.applyCaches.newBlobs, x.applyCaches.digests
-	firstID := model.FirstBlobID(filter.first)
+	firstFiltered := filter.first
 	var mutex sync.Mutex
 	opened := x.openView()
 	opened.readInParallel(newWorkerPool(), len(digests), func(reader *view, i int) {
-		if digests[i].Count == 0 {
+		partition, known, first := model.PartitionID(i), &digests[i], firstFiltered
+		if known.row == (digestRow{}) {
 			return
 		}
-		partition := model.PartitionID(i)
+		if known.row.isOpen {
+			first = min(first, known.row.openGeneration)
+		}
 		end := computePrefixEnd(encodeBlobPrefix(partition))
-		for key := range reader.scanRange(encodeBlobKey(partition, firstID), end) {
+		for key, value := range reader.scanRange(encodeBlobKey(partition, model.FirstBlobID(first)), end) {
+			blob := reader.decodeBlob(key, value)
+			if !known.row.includes(blob.ID) {
+				known.total.Add(blob.ID, blob.Size)
+			}
 			mutex.Lock()
-			filter.addBlob(decodeBlobID(key))
+			filter.addBlob(blob.ID)
 			mutex.Unlock()
 		}
 	})

@@ -138,7 +138,7 @@ func (x *Index) renewKeyFilter() {
 	// Most objects have one blob. The last scan corrects the estimate if many have none.
 	var keyCount int64
 	for _, digest := range x.applyCaches.digests {
-		keyCount += digest.Count
+		keyCount += digest.total.Count
 	}
 	if current != nil {
 		keyCount = max(keyCount, current.scannedCount.Load())

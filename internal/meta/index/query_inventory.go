@@ -29,22 +29,17 @@ func (v *view) readPartition(query *indexquery.PartitionQuery) (*indexquery.Part
 		page.OtherNodes = v.placementMap.ListOtherNodes(record)
 	}
 	if query.IncludeDigest {
-		page.DigestBefore = v.decodeDigest(v.get(tableDigest.encodeNumber(uint64(query.Partition))))
+		page.DigestBefore = v.readDigestBefore(query.Partition, query.From)
 	}
 	limit := min(query.Limit, maxInventoryCount)
 	end := computePrefixEnd(encodeBlobPrefix(query.Partition))
 	for key, value := range v.scanRange(encodeBlobKey(query.Partition, query.From), end) {
 		blob := v.decodeBlob(key, value)
-		if len(page.Blobs) < limit {
-			page.Blobs = append(page.Blobs, blob)
-		} else if page.Next == nil {
+		if len(page.Blobs) >= limit {
 			page.Next = new(blob.ID)
-		}
-		if query.IncludeDigest {
-			page.DigestBefore.Remove(blob.ID, blob.Size)
-		} else if page.Next != nil {
 			break
 		}
+		page.Blobs = append(page.Blobs, blob)
 	}
 	return page, nil
 }

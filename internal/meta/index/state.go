@@ -164,7 +164,7 @@ func loadRecords[Record any](rows *rowReader, source table) (records []*Record) 
 // applyCaches are what only Apply reads from memory, and modifies in place.
 type applyCaches struct {
 	// digests is indexed by partition.
-	digests []model.Digest
+	digests []partitionDigest
 	// changeIndexes is indexed by changeHash.getSlot.
 	changeIndexes []model.LogIndex
 	sessions      map[uint64]*session
@@ -176,7 +176,7 @@ type applyCaches struct {
 
 func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCaches {
 	loaded := &applyCaches{
-		digests:       make([]model.Digest, stored.MapHeader.PartitionCount),
+		digests:       make([]partitionDigest, stored.MapHeader.PartitionCount),
 		changeIndexes: make([]model.LogIndex, changeSlotCount),
 		sessions:      map[uint64]*session{},
 		storedUsage:   map[model.BucketID]indexquery.Usage{},
@@ -184,7 +184,9 @@ func loadApplyCaches(rows *rowReader, stored *header, cacheBytes int64) *applyCa
 		gaps:          historyGaps{},
 	}
 	for key, value := range rows.scanPrefix(tableDigest.encodePrefix()) {
-		loaded.digests[decodeNumber(key)] = rows.decodeDigest(value)
+		row := rows.decodeDigestRow(value)
+		// loadRecentBlobs completes the total.
+		loaded.digests[decodeNumber(key)] = partitionDigest{row: row, total: row.digest}
 	}
 	for key, value := range rows.scanPrefix(tableChange.encodePrefix()) {
 		index, _ := rows.decodeUvarint(value)

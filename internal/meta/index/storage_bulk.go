@@ -26,7 +26,7 @@ type BulkSource struct {
 	Count  int
 	// GetObject returns the objects in key order, with versions from 1 to Count.
 	GetObject func(position int) model.Object
-	// GetBlob returns their blobs by partition and ID. None is newer than Generation.
+	// GetBlob returns their blobs by partition and ID. All are older than Generation.
 	GetBlob    func(position int) model.BlobRef
 	Generation model.Generation
 }
@@ -129,7 +129,7 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 			// Each object is one blob that is not sealed.
 			usage.Objects += digest.Count
 			usage.Bytes += digest.Bytes
-			t.digests[partition] = digest
+			t.digests[partition] = partitionDigest{row: digestRow{digest, true, source.Generation}, total: digest}
 			t.changedDigests = append(t.changedDigests, model.PartitionID(partition))
 		}
 	})

@@ -76,7 +76,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	if err := x.publishView(loaded); err != nil {
 		return err
 	}
-	return errors.Join(x.loadBlobFilter(), x.removeOtherDatabases())
+	return errors.Join(x.loadRecentBlobs(), x.removeOtherDatabases())
 }
 
 func (x *Index) removeOtherDatabases() error {

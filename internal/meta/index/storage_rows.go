@@ -226,22 +226,3 @@ func (r *rowReader) decodeBlob(key, value []byte) model.BlobRef {
 	}
 	return blob
 }
-
-func encodeDigest(digest model.Digest) []byte {
-	data := binary.LittleEndian.AppendUint64(make([]byte, 0, 24), digest.Hash)
-	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(digest.Count)), uint64(digest.Bytes))
-}
-
-// decodeDigest returns the digest of the empty set if value is nil.
-func (r *rowReader) decodeDigest(value []byte) model.Digest {
-	const hashSize = 8
-	if value == nil {
-		return model.Digest{}
-	}
-	count, remainder := r.decodeUvarint(value[min(hashSize, len(value)):])
-	byteCount, _ := r.decodeUvarint(remainder)
-	if r.err != nil {
-		return model.Digest{}
-	}
-	return model.Digest{Hash: binary.LittleEndian.Uint64(value), Count: int64(count), Bytes: int64(byteCount)}
-}
