@@ -32,7 +32,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	// Memtables are charged against the cache, so they take a fixed share of a small one.
 	memTableBytes := min(maxMemTableBytes, config.CacheBytes/8)
 	options := &pebble.Options{
-		FS:                          config.FS,
+		FS:                          tableBufferingFS{config.FS},
 		Cache:                       cache,
 		Logger:                      pebblelog.Logger{Target: config.Logger, Database: "index"},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
