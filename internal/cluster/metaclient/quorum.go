@@ -169,6 +169,7 @@ func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pe
 		work.decided = append(work.decided, next.waiters...)
 		return
 	}
+	r.tracker.ExemptLeader(members, state.Leader)
 	var calls []*quorumread.Call
 	next.round, calls = quorumread.StartRound(next.queries, members, state.Witness, knownIndex)
 	next.byQuery, next.sentAt, next.isInFlight = nil, now, true

@@ -42,7 +42,7 @@ type Round struct {
 // Member is the destination of one request of a Round.
 type Member struct {
 	Address string
-	// IsPreferred is unset for a member that is slow or behind. It then gets no lookups.
+	// IsPreferred is unset for a member that is slow, behind or exempt. It then gets no lookups.
 	IsPreferred bool
 	// IsSkipped is set for a member that gets no request at all.
 	IsSkipped bool

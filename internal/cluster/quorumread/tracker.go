@@ -19,6 +19,9 @@ const (
 	lagInterval = 50 * time.Millisecond
 	// maxPendingCalls bounds the requests that a frozen member finds when it resumes.
 	maxPendingCalls = 32
+	// The leader gets no lookups while minMembersToExemptLeader members serve, and minPreferredFollowers keep up.
+	minMembersToExemptLeader = 5
+	minPreferredFollowers    = 2
 
 	// minHedgeDelay is the least time for which a member's answers are awaited after a majority has responded.
 	minHedgeDelay = 3 * time.Millisecond
@@ -106,6 +109,26 @@ func (t *Tracker) ListMembers(now time.Duration, addresses []string) (members []
 		members[index].IsPreferred = !members[index].IsSkipped
 	}
 	return members, 0
+}
+
+// ExemptLeader changes the result of ListMembers so that the leader of a large group only sends probes.
+// Every commit waits for the leader's apply, which lookups from a disk would slow down.
+func (t *Tracker) ExemptLeader(members []Member, leaderAddress string) {
+	var leader *Member
+	servingCount, preferredFollowerCount := 0, 0
+	for index, member := range members {
+		if t.getRecord(member.Address).isServing && !member.IsSkipped {
+			servingCount++
+		}
+		if member.Address == leaderAddress {
+			leader = &members[index]
+		} else if member.IsPreferred {
+			preferredFollowerCount++
+		}
+	}
+	if leader != nil && servingCount >= minMembersToExemptLeader && preferredFollowerCount >= minPreferredFollowers {
+		leader.IsPreferred = false
+	}
 }
 
 func (t *Tracker) sampleMajority(now time.Duration, addresses []string) {
