@@ -92,11 +92,12 @@ func (s *NodeSelector) listWritablePartitions(placementMap *ring.Map) []model.Pa
 }
 
 // choosePartition is drawPartition, but prefers short queues for a bulk write on saturated disks. Random
-// choices alone let some queues run empty and others grow until their nodes count as late.
+// choices alone let some queues run empty and others grow until their nodes count as late. A node that
+// was late a moment ago takes part in the comparison, because its queue is then the shortest.
 func (s *NodeSelector) choosePartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, blobSize int,
 ) (chosen *ring.Partition, suspectCount int) {
-	chosen, suspectCount = s.drawPartition(now, placementMap, excluded)
+	chosen, suspectCount = s.drawPartition(now, placementMap, excluded, (*nodeHealth).isSuspect)
 	if chosen == nil || blobSize < wire.BulkPayloadSize {
 		return chosen, suspectCount
 	}
@@ -105,7 +106,7 @@ func (s *NodeSelector) choosePartition(
 		return chosen, suspectCount
 	}
 	for range queueComparisonCount - 1 {
-		candidate, count := s.drawPartition(now, placementMap, excluded)
+		candidate, count := s.drawPartition(now, placementMap, excluded, (*nodeHealth).isFailing)
 		if candidate == nil || count > suspectCount {
 			continue
 		}
@@ -128,7 +129,7 @@ func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
 // drawPartition draws a writable partition with as few suspect owners as it can find, and none
 // in excluded. It returns nil if there is none.
 func (s *NodeSelector) drawPartition(
-	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
+	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, isSuspect func(*nodeHealth, time.Duration) bool,
 ) (chosen *ring.Partition, suspectCount int) {
 	partitions := s.listWritablePartitions(placementMap)
 	if len(partitions) == 0 {
@@ -139,7 +140,7 @@ func (s *NodeSelector) drawPartition(
 		count, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
 			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
-			if s.writes.getHealth(owner.Node).isSuspect(now) {
+			if isSuspect(s.writes.getHealth(owner.Node), now) {
 				count++
 			}
 		}

@@ -54,7 +54,8 @@ type nodeHealth struct {
 	pendingCount atomic.Int32
 	lateCount    atomic.Int32
 	answeredAt   atomic.Int64
-	avoidUntil   atomic.Int64
+	// The node is avoided until these times, after a failed call and after a late one.
+	failedUntil, lateUntil atomic.Int64
 }
 
 // The states of a nodeCall.
@@ -87,7 +88,12 @@ func (t *healthTracker) getHealth(node model.NodeID) *nodeHealth {
 }
 
 func (h *nodeHealth) isSuspect(now time.Duration) bool {
-	return h.lateCount.Load() > 0 || int64(now) < h.avoidUntil.Load()
+	return h.isFailing(now) || int64(now) < h.lateUntil.Load()
+}
+
+// isFailing is isSuspect without the penalty for a late call that has ended.
+func (h *nodeHealth) isFailing(now time.Duration) bool {
+	return h.lateCount.Load() > 0 || int64(now) < h.failedUntil.Load()
 }
 
 func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, now time.Duration) {
@@ -128,14 +134,14 @@ func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
 	}
 	health.answeredAt.Store(int64(now))
 	if wasLate {
-		health.avoidUntil.Store(int64(now + min(latePenaltyFactor*(now-call.startedAt), maxLatePenalty)))
+		health.lateUntil.Store(int64(now + min(latePenaltyFactor*(now-call.startedAt), maxLatePenalty)))
 	}
 	if err == nil {
 		return
 	}
 	t.failures.Inc()
 	if !isBlobLevelError(err) {
-		health.avoidUntil.Store(int64(now + failurePenalty))
+		health.failedUntil.Store(int64(now + failurePenalty))
 		t.checkRoute(call.node.Address)
 	}
 }

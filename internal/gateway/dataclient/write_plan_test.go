@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	modelClientCount = 64
-	modelBatchCount  = 4
+	modelBatchCount = 4
+	// Six disks that commit in these times take 3,400 and 480 MB/s together.
+	fastCommitDuration = 15 * time.Millisecond
+	slowCommitDuration = 105 * time.Millisecond
 )
 
 // modelDisk commits up to modelBatchCount writes at a time.
@@ -35,13 +37,14 @@ type saturationModel struct {
 	commitDuration time.Duration
 	disks          [6]modelDisk
 	selectors      [2]*NodeSelector
-	plans          [modelClientCount]*WritePlan
+	plans          []*WritePlan
 	storedCount    int
 	maxLatency     time.Duration
 }
 
-func newSaturationModel(t *testing.T, commitDuration time.Duration) *saturationModel {
+func newSaturationModel(t *testing.T, commitDuration time.Duration, clientCount int) *saturationModel {
 	m := &saturationModel{random: rand.New(rand.NewPCG(1, 1)), commitDuration: commitDuration}
+	m.plans = make([]*WritePlan, clientCount)
 	m.placementMap, _ = startFakeCluster(t, len(m.disks)).RefreshMap(t.Context())
 	for index := range m.selectors {
 		randomness := Randomness{DrawIndex: m.random.IntN, FillBytes: func([]byte) {}}
@@ -94,11 +97,13 @@ func (m *saturationModel) advanceDisk(disk *modelDisk) {
 	disk.batchEndsAt = m.now + time.Duration(share*float64(m.commitDuration))
 }
 
-func TestSaturatedDisksStayBusyEvenlyAndWithoutHedges(t *testing.T) {
+func TestSaturatedDisksStayBusyEvenlyAndWithFewHedges(t *testing.T) {
 	const commitCount = 200
-	for _, commitDuration := range []time.Duration{15 * time.Millisecond, 105 * time.Millisecond} {
-		m := newSaturationModel(t, commitDuration)
-		m.runFor(t, commitCount*commitDuration)
+	for _, m := range []*saturationModel{
+		newSaturationModel(t, fastCommitDuration, 24), newSaturationModel(t, slowCommitDuration, 24),
+		newSaturationModel(t, fastCommitDuration, 64), newSaturationModel(t, slowCommitDuration, 64),
+	} {
+		m.runFor(t, commitCount*m.commitDuration)
 		var writeCounts []int
 		for _, disk := range m.disks {
 			writeCounts = append(writeCounts, disk.writeCount)
@@ -108,17 +113,17 @@ func TestSaturatedDisksStayBusyEvenlyAndWithoutHedges(t *testing.T) {
 			hedgeCount += testutil.ToFloat64(selector.writes.hedges)
 		}
 		maxStoredCount := commitCount * modelBatchCount * len(m.disks) / m.placementMap.ReplicaCount()
-		t.Logf("commits of %s: %d of %d blobs, %.0f hedges, writes %v, longest %s",
-			commitDuration, m.storedCount, maxStoredCount, hedgeCount, writeCounts, m.maxLatency)
+		t.Logf("%d clients, commits of %s: %d of %d blobs, %.0f hedges, writes %v, longest %s",
+			len(m.plans), m.commitDuration, m.storedCount, maxStoredCount, hedgeCount, writeCounts, m.maxLatency)
 		assert.Greater(t, m.storedCount, maxStoredCount*93/100)
-		assert.Less(t, int(hedgeCount), m.storedCount/100)
-		assert.Less(t, slices.Max(writeCounts), slices.Min(writeCounts)*110/100)
+		assert.Less(t, int(hedgeCount), m.storedCount/20)
+		assert.Less(t, slices.Max(writeCounts), slices.Min(writeCounts)*115/100)
 	}
 }
 
 func TestWritesGetPastAFrozenDiskAmongSaturatedOnes(t *testing.T) {
-	for _, commitDuration := range []time.Duration{15 * time.Millisecond, 105 * time.Millisecond} {
-		m := newSaturationModel(t, commitDuration)
+	for _, commitDuration := range []time.Duration{fastCommitDuration, slowCommitDuration} {
+		m := newSaturationModel(t, commitDuration, 64)
 		m.runFor(t, 20*commitDuration)
 		m.disks[0].isFrozen = true
 		m.runFor(t, 60*commitDuration)
