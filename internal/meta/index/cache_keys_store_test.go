@@ -99,3 +99,11 @@ func TestFormat1StoresNoKeyFilter(t *testing.T) {
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
 	require.Zero(t, f.countRows(tableFilterLog)+f.countRows(tableFilterCopy)+f.countRows(tableFilterChunk))
 }
+
+func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {
+	f := newFixture(t, 1)
+	filterBytes := int64(f.getMaxFilterWordCount() * wordBytes)
+	// Pebble keeps one flushed memtable for reuse.
+	memTableBytes := int64(buildOptions(&f.config, f.cache).MemTableSize)
+	require.Greater(t, f.cache.MaxSize()-2*filterBytes-2*memTableBytes, f.config.CacheBytes/10)
+}

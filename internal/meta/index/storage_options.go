@@ -18,8 +18,11 @@ const (
 	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
 	blobFilterDivisor = 128
 	rowCacheDivisor   = 5
-	// keyFilterDivisor gives the largest share that a key filter takes from the block cache.
-	keyFilterDivisor = 3
+	// keyFilterDivisor gives the largest share that a key filter takes from the block cache, and
+	// memTableDivisor that of a memtable. Two of each must leave it room for the Bloom filters of the upper
+	// levels. Without those, each lookup reads and allocates hundreds of KiB.
+	keyFilterDivisor = 4
+	memTableDivisor  = 12
 	bloomBitsPerKey  = 10
 	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
 	minTableBytes   = 4 << 20
@@ -29,8 +32,7 @@ const (
 
 // buildOptions returns the Pebble options of the index.
 func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
-	// Memtables are charged against the cache, so they take a fixed share of a small one.
-	memTableBytes := min(maxMemTableBytes, config.CacheBytes/8)
+	memTableBytes := min(maxMemTableBytes, config.CacheBytes/memTableDivisor)
 	options := &pebble.Options{
 		FS:                          tableBufferingFS{config.FS},
 		Cache:                       cache,
