@@ -3,10 +3,13 @@ package httpserver
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -29,6 +32,11 @@ const (
 	stateClosed
 )
 
+var (
+	readerPool    = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferSize) }}
+	tlsReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, tlsReadBufferSize) }}
+)
+
 // RecordBatcher may be implemented by the connection under TLS. It joins the records that are written
 // between the two calls, which hold about size bytes, into few system calls.
 type RecordBatcher interface {
@@ -44,35 +52,48 @@ type connection struct {
 	state    atomic.Int32
 	recorder headerRecorder
 	reader   *bufio.Reader
-	parser   parser
-	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
+	// readerPool takes reader back when the connection is parked.
+	readerPool *sync.Pool
+	parser     parser
+	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout or the park delay.
 	idleDeadlineSetAt time.Time
 	response          response
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
-	bufferSize := readBufferSize
+	c.readerPool = &readerPool
 	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
 		c.batcher, _ = encrypted.NetConn().(RecordBatcher)
-		bufferSize = tlsReadBufferSize
+		c.readerPool = &tlsReaderPool
 	}
-	c.reader = bufio.NewReaderSize(&c.recorder, bufferSize)
 	c.response.connection, c.response.header = c, http.Header{}
 	return c
 }
 
 func (c *connection) serveRequests() {
-	defer c.socket.Close()
+	isParked := false
+	defer func() {
+		if !isParked {
+			_ = c.socket.Close()
+		}
+	}()
 	defer func() {
 		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
 			c.server.Logger.Error("request handler panicked", "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
+	c.reader = c.readerPool.Get().(*bufio.Reader)
+	c.reader.Reset(&c.recorder)
 	ctx, remoteAddress := c.server.NewContext(c.socket), c.socket.RemoteAddr().String()
 	var tlsState *tls.ConnectionState
 	c.setReadTimeout(c.server.HeaderTimeout)
-	for c.awaitRequest() {
+	for {
+		err := c.awaitRequest()
+		if err != nil {
+			isParked = c.tryPark(err)
+			return
+		}
 		request, status, err := c.readRequest()
 		if err != nil {
 			c.refuseRequest(status, err)
@@ -95,12 +116,35 @@ func (c *connection) serveRequests() {
 			c.lingerBeforeClose()
 			return
 		}
-		if now := time.Now(); now.Sub(c.idleDeadlineSetAt) > idleDeadlineSlack {
-			c.setReadTimeout(c.server.IdleTimeout)
-			c.idleDeadlineSetAt = now
-		}
-		c.state.Store(stateIdle)
+		c.beginIdleTime()
 	}
+}
+
+func (c *connection) beginIdleTime() {
+	timeout := c.server.IdleTimeout
+	if c.server.parked != nil {
+		timeout = min(timeout, c.server.ParkDelay)
+	}
+	if now := time.Now(); now.Sub(c.idleDeadlineSetAt) > min(idleDeadlineSlack, timeout/2) {
+		c.setReadTimeout(timeout)
+		c.idleDeadlineSetAt = now
+	}
+	c.state.Store(stateIdle)
+}
+
+// tryPark takes the error of awaitRequest. If it returns true, the socket no longer belongs to c.
+func (c *connection) tryPark(cause error) bool {
+	hasBeenIdle := errors.Is(cause, os.ErrDeadlineExceeded) && !c.idleDeadlineSetAt.IsZero()
+	if !hasBeenIdle || c.server.parked == nil || !c.state.CompareAndSwap(stateIdle, stateClosed) {
+		return false
+	}
+	c.reader.Reset(nil)
+	c.readerPool.Put(c.reader)
+	err := c.server.parked.addSocket(c.socket, c.idleDeadlineSetAt.Add(c.server.IdleTimeout))
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		c.server.Logger.Warn("closing an idle connection that cannot be parked", "error", err)
+	}
+	return err == nil
 }
 
 func (c *connection) setReadTimeout(timeout time.Duration) {
@@ -109,17 +153,21 @@ func (c *connection) setReadTimeout(timeout time.Duration) {
 }
 
 // awaitRequest skips the empty lines that may precede a request.
-func (c *connection) awaitRequest() bool {
+func (c *connection) awaitRequest() error {
 	for {
 		first, err := c.reader.Peek(1)
 		if err != nil {
-			return false
+			return err
 		}
 		if first[0] != '\r' && first[0] != '\n' {
-			return c.state.CompareAndSwap(stateIdle, stateBusy)
+			break
 		}
 		_, _ = c.reader.Discard(1)
 	}
+	if !c.state.CompareAndSwap(stateIdle, stateBusy) {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 func (c *connection) refuseRequest(status int, cause error) {
@@ -138,10 +186,12 @@ func (c *connection) lingerBeforeClose() {
 
 // abort closes the socket of a request in progress. It bypasses TLS, whose closing message would be
 // a write beside those of the request.
-func (c *connection) abort() {
-	socket := c.socket
+func (c *connection) abort() { _ = getTransport(c.socket).Close() }
+
+// getTransport returns the connection under TLS, or socket itself without TLS.
+func getTransport(socket net.Conn) net.Conn {
 	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
-		socket = encrypted.NetConn()
+		return encrypted.NetConn()
 	}
-	_ = socket.Close()
+	return socket
 }
