@@ -159,7 +159,6 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	if cached := h.resolveOptimistically(r); cached != nil {
 		return h.serveOptimisticPut(r, cached)
 	}
-	h.verifyWithCachedKey(r)
 	err = h.resolveRequest(r)
 	if err != nil {
 		return err
@@ -231,33 +230,13 @@ func (h *Handler) applyResolution(r *request, resolution metaclient.Resolution) 
 	return nil
 }
 
-// verifyWithCachedKey verifies a request without a body while its header is still in this core's cache:
-// after the lookup, it usually continues on another core. The result counts only if the lookup returns
-// the same immutable record.
-func (h *Handler) verifyWithCachedKey(r *request) {
-	if r.signature == nil || r.ContentLength != 0 {
-		return
-	}
-	cached := h.index.GetCachedAccessKey(r.signature.AccessKeyID)
-	if cached != nil && h.verifyWithKey(r, cached) == nil {
-		r.verifiedKey = cached
-	}
-}
-
-func (h *Handler) verifyWithKey(r *request, accessKey *model.AccessKey) error {
+func (h *Handler) verifySignature(r *request) error {
 	var hostBucket string
 	if r.isVirtualHost {
 		hostBucket = r.bucketName
 	}
-	return h.verifier.Verify(r.Request, r.signature, accessKey.Secret, hostBucket, time.Now())
-}
-
-func (h *Handler) verifySignature(r *request) error {
-	if r.verifiedKey != r.accessKey {
-		err := h.verifyWithKey(r, r.accessKey)
-		if err != nil {
-			return err
-		}
+	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
+		return err
 	}
 	admission.RecordAccessKey(r.Context(), r.accessKey.ID)
 	r.isAuthenticated = true

@@ -46,8 +46,6 @@ type request struct {
 	// signature and accessKey are nil for an anonymous request.
 	signature *sigv4.Signature
 	accessKey *model.AccessKey
-	// verifiedKey, unless nil, is the cached record whose secret matched signature before the lookup.
-	verifiedKey *model.AccessKey
 	// isAuthenticated means that signature has been verified.
 	isAuthenticated bool
 	// bucket is not nil once an operation runs, except in ListBuckets and CreateBucket.
