@@ -13,26 +13,18 @@ import (
 )
 
 // readCachedPages fails unless the page cache can fill destination.
-//
-// It bypasses the Go scheduler. An ordinary call wakes the runtime's monitor thread, whose polling then
-// costs more than the read (journal/cpu-behind-the-gateway.md). The price is that a garbage collection
-// waits for a miss in which the kernel blocks to start its readahead.
 func readCachedPages(file vfs.File, destination []byte, offset int64) (int, error) {
 	if file.Fd() == vfs.InvalidFd {
 		return 0, errors.ErrUnsupported
 	}
-	vector := unix.Iovec{Base: unsafe.SliceData(destination)}
-	vector.SetLen(len(destination))
-	// A 64-bit kernel takes the whole offset from the first of its two arguments.
-	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2,
-		file.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-	if errno != 0 {
-		return 0, errno
+	count, err := unix.Preadv2(int(file.Fd()), [][]byte{destination}, offset, unix.RWF_NOWAIT)
+	if err != nil {
+		return 0, err
 	}
-	if int(count) < len(destination) {
-		return int(count), unix.EAGAIN
+	if count < len(destination) {
+		return count, unix.EAGAIN
 	}
-	return int(count), nil
+	return count, nil
 }
 
 // isResident reports whether the page cache holds every page of an extent. It uses mincore, because
