@@ -59,4 +59,5 @@ A precondition in the commit would cover all sizes, but needs a new stored comma
 | Least intervals on 16 cores at 50,000 requests/s: 1 ms between rounds, 4 ms between commits, 0.5 to 1 ms between socket writes | At most 4% less CPU |
 | A hand-written binary encoding of rounds | 16 µs instead of 25 for ten lookups, under 1% of a request |
 
-With dozens of gateways the intervals do matter: see [the fleet](fleet.md#with-quorum-reads).
+With dozens of gateways the intervals do matter: see [the fleet](fleet.md#with-quorum-reads). They also do
+[when the cores are saturated](cpu-behind-the-gateway.md#pacing-by-the-scheduling-delay), which 50,000 requests/s did not achieve.
