@@ -34,11 +34,8 @@ One cluster left the slow state by itself after some seconds. **Compare with a p
 
 Queue depth, extent allocation and the fsync do not matter. A request to the device lists at most 254 physically contiguous segments, and
 Go's heap has no huge pages where the kernel's setting is `madvise`. Chosen: each store copies a large batch into one buffer of huge pages.
-That copy costs about 0.3 ms a replica. Writing from the received buffers would save it and lose the huge pages, so it was not built.
+That copy costs about 0.3 ms a replica. It was [removed later](#where-the-cpu-time-goes), once the heap had huge pages.
 A batch also holds four photos now; the sealed size had reduced it to three.
-
-Not built: copying the next batch during a write. Six nodes on one disk hide that gap. By estimate, a node that has a disk of several GB/s
-to itself loses a third to it.
 
 ## Sealed payloads outside TLS
 
@@ -80,7 +77,7 @@ GMAC 2.3, sealing 0.9, CRCs 0.9, copies in user space 1, and the kernel's TCP, d
 
 A copy hashed its source again. The MD5 of an object that is not multipart is in its manifest, and the reader verifies every byte, so a copy now takes it from there.
 
-## Result
+## Result of these changes
 
 Three alternating runs of 2.5 s on a guest whose host was busy. The probe uses huge pages.
 
@@ -96,3 +93,97 @@ On a quieter host the same design, without the single system call, made 477, 497
 
 One minute of PUTs and DELETEs in equal numbers, after a preload and the 60:8 mix, with a grace period of 3 s, the scrub, and a node that joined: the disks of 6 GB were
 74% to 85% full when sampled. They took 1,271 MB/s and discarded 1,146. The probe, deleting its own old files, took 2,241 before and 2,091 after. Of 13,331 PUTs, 2,137 were refused.
+[Erasure had fallen behind](space-reclamation.md#erasure-fell-behind-the-deletions).
+
+## Where the CPU time goes
+
+The 23 ms above came from a busy host. On an idle guest with VAES and without AVX-512, that version takes 18 to 20 ms. Each variant below had a new cluster and 2 s of load,
+in three alternating rounds. The disk fell to its slow state in many runs, so only the CPU time compares.
+
+| Variant | ms a PUT | Verdict |
+|---|---|---|
+| Before | 19.4; 19.8; 19.0 | |
+| Direct writes from the receive buffers, which have huge pages | 19.0; 17.1; 17.1 | Chosen. The next five rows include it |
+| A timer slack of 300 µs | 17.5; 16.1; 15.8 | Chosen. The data nodes' context switches fall from 54 to 33 |
+| `vmsplice` and `splice` instead of three copies into sockets | 17.7; 16.0; 15.7 | Rejected, see below |
+| A low-water mark of 2 MiB, and MD5 in slices of 512 KiB | 18.5; 17.4; 16.7 | Within the noise |
+| The shortest of four queues | 17.7; 17.4; 17.1 | Chosen for [its fewer hedges](#hedges-and-uneven-queues) |
+| No hedge before three times the mean latency | 18.3; 18.2; 17.5 | No gain |
+
+A second guest, with binaries built without cgo:
+
+| Variant | ms a PUT |
+|---|---|
+| Before | 18.8; 18.3; 17.8 |
+| **The chosen changes** | **15.8; 15.8; 15.8** |
+| With AES-GCM and GMAC in VAES assembly | 15.1; 14.8; 15.1 |
+| With that and `splice` | 13.9; 13.7; 13.5 |
+
+So 14 ms can be reached, with two changes that were rejected:
+
+- **Assembly.** e585ac8 has an AES-GCM for AVX-512, four times as fast as `crypto/cipher` in a microbenchmark. It gained nothing on the first guest, which
+  lacks AVX-512. 23be598 uses 256 bits, and was measured above. Both matched the standard library in differential tests. A cipher of our own beside the
+  standard one is not worth 0.8 ms.
+- **`splice`.** The kernel then refers to the gateway's buffer until the peer has acknowledged it, and a queued retransmission even longer. A reused buffer
+  holds the next upload's plaintext, which could reach the network. `MSG_ZEROCOPY` reports when the pages are free, but copies on loopback, so it cannot be measured
+  on one machine. Sealing into new pages for each blob would be safe, and pays for zeroing them; it was not built.
+
+Multi-buffer MD5 [was measured earlier](gateway-transfers.md#md5), and loses at this concurrency.
+
+`perf record -e cpu-clock -g` of the chosen changes, kernel included, at 495 PUTs/s. It samples 16.0 ms a PUT:
+
+| ms a PUT | Gateways | Data nodes | Metadata nodes |
+|---|--:|--:|--:|
+| MD5 | 3.29 | | |
+| TCP send, with the receiver's softirq | 2.59 | 0.05 | 0.11 |
+| TCP receive | 0.56 | 1.51 | |
+| GMAC | 0.45 | 1.41 | |
+| Sealing, and copies in user space | 0.95 | | |
+| CRC-32C | 0.21 | 0.59 | |
+| Scheduler | 0.73 | 0.26 | 0.32 |
+| The runtime's monitor | 0.06 | 0.47 | 0.22 |
+| Disk writes and fsync | | 0.23 | 0.06 |
+| Page faults | | 0.05 | |
+| The rest: HTTP, signatures, TLS, CBOR, Raft, the index, files | 0.83 | 0.48 | 0.59 |
+| Total | 9.67 | 5.05 | 1.30 |
+
+The generator does not sign its payloads; SHA-256 would add 1.7 ms. Fast clients never reach the spool. Hashes and ciphers take 6.7 ms, and TCP 4.8.
+
+The timer slack also applies to small objects. At 60:8 with 512 clients, a request cost 137, 135 and 141 µs without it, and 124, 132 and 136 with it.
+Eight clients made 6,394, 6,882 and 6,569 requests/s without it, and 6,700, 6,503 and 6,726 with it.
+
+## Hedges and uneven queues
+
+For one minute after other load, with the disk in its slow state, the cluster wrote 451 to 494 MB/s in 11 of 15 intervals, and more in the others. The probe wrote 444 to 545
+before and 452 to 511 after. So the disk was saturated, but 7% of its writes were hedges, although no node was faulty. Three rules caused them, and also the uneven
+writes after a start:
+
+1. Random partitions give queues of random length. A node whose queue was three times another's counted as late.
+2. A commit of the slow disk takes 100 ms, in which its node answers nothing. That counted as unresponsive, and such hedges have no budget.
+3. A late node was avoided for up to 2 s. Three of six nodes then took every write, became late, and changed roles with the others.
+
+`write_plan_test.go` models six disks and two gateways on a simulated clock. Blobs stored of a possible 1,600, and hedges:
+
+| Rules for bulk writes | Clients | Commits of 15 ms | Commits of 105 ms |
+|---|--:|---|---|
+| Before | 64 | 1,442; 26 | 1,201; 373 |
+| The shortest of four queues | 64 | 1,416; 60 | 1,557; 4 |
+| And silence only beyond the mean latency | 64 | 1,416; 60 | 1,571; 4 |
+| And no hedge into a saturated partition (dropped: no gain beside the next row) | 64 | 1,432; 3 | 1,582; 2 |
+| And no lateness while every owner has a full commit queued | 64 | 1,545; 0 | 1,602; 0 |
+| The same without the shortest queue | 64 | 1,348; 35 | 1,313; 174 |
+| The same without the longer silence | 64 | 1,545; 0 | 1,225; 321 |
+| The three rules | 24 | 1,351; 33 | 1,274; 243 |
+| And no penalty for past lateness while saturated (chosen) | 24 | 1,507; 38 | 1,541; 67 |
+
+With a frozen disk among saturated ones, the longest write took 604 ms before and 549 after, at commits of 15 ms.
+
+Real processes on a shared machine, with a cgroup that caps the data nodes at 450 MB/s, or 71.5 PUTs/s. One run of 12 to 14 s each:
+
+| | Clients | PUTs/s | Hedges | Fewest and most blobs on a node |
+|---|--:|--:|--:|---|
+| Before | 64 | 60 | 149 | 439; 514 |
+| The three rules | 64; 64; 43; 40 | 67; 71; 69; 68 | 71; 5; 49; 55 | 372; 564 in the first, 194; 659 in the last |
+| All four | 40; 36 | 71; 72 | 4; 3 | 519; 533 and 522; 538 |
+
+In the run with 194 blobs, the node's long queue had also made it `slow`, which lasts 10 s. That state still follows the absolute latency of 500 ms, so an overload near that value can single out a healthy node.

@@ -68,3 +68,4 @@ a client that sends faster than MD5 runs. The alternative, not built, seals into
   stop and name the cause. Raising the format in the restore was rejected: a backup does not say whether older processes still run.
 - Read, with no fault found: a blob is sealed once for all its hedges and retries, a PUT that is served again draws a new salt, each spool queue has its own key,
   the admin log names no field of `AddDataKey`, and a disk of another cluster cannot import its keys, because its client is bound to the disk's cluster ID.
+- A second reading covered the key files, their synchronization with the index, the gateways' keyring, `AddDataKey`, the wrapping and the nonces of blocks and descriptors. It found no fault.
