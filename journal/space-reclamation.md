@@ -92,3 +92,15 @@ The steps share their pacer with the scrub, and slow writes cut that pacer's sha
 |---|--:|--:|--:|
 | Before | 3,209 | 12,971 | 852 |
 | After | 3,614 | 0 | 216 |
+
+That was not enough with only a second's writes free. A saturated disk needs about a second for a burst of erasures, because each hole costs several I/Os in a row,
+and a disk that has become full stays so until the next check and heartbeat. So below 128 MiB, and while more space than is available waits for its erasure, each commit of large
+writes waits for up to 200 ms. One run each, with a node that joins after two thirds:
+
+| Mean fill of the sampled disk | Seconds | The commit waits | PUTs stored | Refused |
+|---|--:|---|--:|--:|
+| 73% | 60 | No | 11,311 | 0 |
+| 85% | 60; 50 | No | 11,315; 9,758 | 996; 1,091 |
+| 85% | 50 | Yes | 8,906 | 0 |
+
+The disk took 1,211 to 1,315 MB/s in these runs. The probe, deleting its own old files, took 1,132 to 1,837 after two of them.

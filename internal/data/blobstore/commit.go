@@ -14,6 +14,10 @@ const (
 	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync.
 	maxBatchBytes = maxRecordSize
+	// Below lowSpaceBytes, each commit of large writes waits up to maxErasureDelay for the erasure.
+	lowSpaceBytes       = 16 * maxBatchBytes
+	maxErasureDelay     = 200 * time.Millisecond
+	erasurePollInterval = 10 * time.Millisecond
 )
 
 // writeRequest is a queued record.
@@ -155,6 +159,7 @@ func (s *Store) runCommitLoop() {
 	var pacer commitPacer
 	for range s.queue.wakeup {
 		for {
+			s.waitForErasure()
 			startTime := time.Now()
 			batch, backlog := s.commitNextBatch()
 			if batch.count == 0 {
@@ -163,6 +168,23 @@ func (s *Store) runCommitLoop() {
 			time.Sleep(pacer.computeInterval(startTime, batch, backlog) - time.Since(startTime))
 		}
 	}
+}
+
+// waitForErasure leaves the disk to the erasure, which a saturated disk serves more slowly than the writes.
+// A short delay is better than a full disk, which takes no writes for a second or more.
+func (s *Store) waitForErasure() {
+	for delay := time.Duration(0); delay < maxErasureDelay && s.isErasureBehind(); delay += erasurePollInterval {
+		time.Sleep(erasurePollInterval)
+	}
+}
+
+// isErasureBehind reports whether large writes are about to fill a disk whose space is mostly in pending erasures.
+func (s *Store) isErasureBehind() bool {
+	if s.queue.getSize().bytes < minDirectBytes {
+		return false
+	}
+	usage := s.GetUsage()
+	return !usage.Full && usage.AvailableBytes < lowSpaceBytes && usage.AvailableBytes < s.CountUnerasedBytes()
 }
 
 // CommitQueuedWrites commits batches until the queue is empty. With Options.ManualCommit it takes

@@ -167,3 +167,20 @@ func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
 	require.Len(t, store.catalog.segments, 2)
 }
+
+func TestLargeWritesWaitForErasureOnlyOnANearlyFullDisk(t *testing.T) {
+	for capacityBytes, isWaitExpected := range map[int64]bool{10 << 20: true, 1 << 30: false} {
+		store := openStore(t, Options{FS: vfs.NewMem(), ManualCommit: true, CapacityBytes: capacityBytes})
+		generator := newBlobGenerator(0)
+		deleteAllButEvery(t, store, putBlobs(t, store, generator, 8, 1<<20), 8)
+		require.NoError(t, store.Sync())
+		store.PutAsync(generator.generateBlob(1000), func(error) {})
+		require.False(t, store.isErasureBehind())
+		store.PutAsync(generator.generateBlob(minDirectBytes), func(error) {})
+		require.Equal(t, isWaitExpected, store.isErasureBehind())
+		// The wait ends although nothing erases.
+		store.waitForErasure()
+		runUntilDone(t, store.EraseStep)
+		require.False(t, store.isErasureBehind())
+	}
+}
