@@ -14,8 +14,8 @@ import (
 // A start loads the filter (cache_keys_store.go). It is built if none is stored, and again when it is
 // full, which also drops the deleted keys:
 //
-//  1. Between two transactions, Apply creates the pending filter. From then on it adds each key that
-//     it creates to that filter, and to the current one.
+//  1. A goroutine allocates the pending filter, which takes a second or more under load. From the next
+//     transaction on, Apply adds each key that it creates to that filter, and to the current one.
 //  2. A goroutine adds the keys of tableCurrent, reading each step from the newest view.
 //  3. The first view that is published after the scan has ended gets the new filter.
 //
@@ -40,10 +40,10 @@ type keyFilter struct {
 	// The filter is full once it has more than capacity keys.
 	capacity int64
 	// keyCount counts the calls of addKey, and scannedCount those of them that step 2 made.
-	keyCount, scannedCount  atomic.Int64
-	isComplete, isDiscarded atomic.Bool
+	keyCount, scannedCount               atomic.Int64
+	isAllocated, isComplete, isDiscarded atomic.Bool
 	// releaseCache returns the filter's bytes to the block cache.
-	releaseCache func()
+	releaseCache atomic.Pointer[func()]
 }
 
 func (x *Index) getMaxFilterWordCount() int {
@@ -59,9 +59,18 @@ func computeFilterCapacity(keyCount int64) int64 {
 }
 
 func (x *Index) newKeyFilter(capacity int64, wordCount int) *keyFilter {
-	return &keyFilter{
-		words: make([]atomic.Uint64, wordCount), capacity: capacity,
-		releaseCache: x.cache.Reserve(wordCount * wordBytes),
+	filter := &keyFilter{capacity: capacity}
+	x.allocateFilter(filter, wordCount)
+	return filter
+}
+
+// allocateFilter may run concurrently with discard.
+func (x *Index) allocateFilter(filter *keyFilter, wordCount int) {
+	filter.releaseCache.Store(new(x.cache.Reserve(wordCount * wordBytes)))
+	filter.words = make([]atomic.Uint64, wordCount)
+	filter.isAllocated.Store(true)
+	if filter.isDiscarded.Load() {
+		filter.discard()
 	}
 }
 
@@ -90,15 +99,21 @@ func (f *keyFilter) mayContain(rowKey []byte) bool {
 }
 
 func (f *keyFilter) discard() {
-	if f != nil && !f.isDiscarded.Swap(true) {
-		f.releaseCache()
+	if f == nil {
+		return
+	}
+	f.isDiscarded.Store(true)
+	if release := f.releaseCache.Swap(nil); release != nil {
+		(*release)()
 	}
 }
 
-// keyFilters belongs to Apply. Either filter may be nil.
+// keyFilters belongs to Apply. Any filter may be nil.
 type keyFilters struct {
 	current, pending *keyFilter
-	store            filterStore
+	// allocating becomes pending once it has its words.
+	allocating *keyFilter
+	store      filterStore
 }
 
 func (f *keyFilters) addCreatedKey(rowKey []byte) {
@@ -123,16 +138,22 @@ func (f *keyFilters) selectFilter() *keyFilter {
 func (f *keyFilters) discard() {
 	f.current.discard()
 	f.pending.discard()
-	f.current, f.pending = nil, nil
+	f.allocating.discard()
+	f.current, f.pending, f.allocating = nil, nil, nil
 }
 
 // renewKeyFilter starts a pending filter if one is needed (step 1). Every write has been published.
 func (x *Index) renewKeyFilter() {
-	current := x.keyFilters.current
+	filters := &x.keyFilters
+	current := filters.current
+	if filters.allocating != nil && filters.allocating.isAllocated.Load() {
+		filters.pending, filters.allocating = filters.allocating, nil
+		go x.scanKeys(filters.pending, current != nil)
+	}
 	// A stored filter may come from a member with a smaller cache.
 	hasRoom := current != nil && current.keyCount.Load() <= current.capacity &&
 		len(current.words) >= x.computeFilterWordCount(current.capacity)
-	if hasRoom || x.keyFilters.pending != nil {
+	if hasRoom || filters.pending != nil || filters.allocating != nil {
 		return
 	}
 	// Most objects have one blob. The last scan corrects the estimate if many have none.
@@ -143,9 +164,15 @@ func (x *Index) renewKeyFilter() {
 	if current != nil {
 		keyCount = max(keyCount, current.scannedCount.Load())
 	}
-	capacity := computeFilterCapacity(keyCount)
-	x.keyFilters.pending = x.newKeyFilter(capacity, x.computeFilterWordCount(capacity))
-	go x.scanKeys(x.keyFilters.pending, current != nil)
+	filter := &keyFilter{capacity: computeFilterCapacity(keyCount)}
+	filters.allocating = filter
+	go func() {
+		// It fails only if the index is closed.
+		_ = x.useDatabase(func() error {
+			x.allocateFilter(filter, x.computeFilterWordCount(filter.capacity))
+			return nil
+		})
+	}()
 }
 
 // scanKeys is step 2. After a storage error the filter stays pending, and reads go on without it.

@@ -18,7 +18,8 @@ import (
 
 // waitForKeyFilter publishes views until one has the newest filter.
 func (f *fixture) waitForKeyFilter() *keyFilter {
-	for deadline := time.Now().Add(time.Minute); f.keyFilters.pending != nil; time.Sleep(time.Millisecond) {
+	isBuilding := func() bool { return f.keyFilters.allocating != nil || f.keyFilters.pending != nil }
+	for deadline := time.Now().Add(time.Minute); isBuilding(); time.Sleep(time.Millisecond) {
 		require.True(f, time.Now().Before(deadline), "the scan of the keys did not end")
 		f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
 	}
