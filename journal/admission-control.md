@@ -162,7 +162,7 @@ A gate saw a stall only as a gap between admissions while it had waiters. During
 With pauses of 100 to 300 ms at 90% of the capacity, 5 of 16 seeds of `gate_test.go` had refusals. The pause detector now reports the pause to the gate, and none has.
 
 That did not suffice on real processes. With one of two gateways stopped for 150 ms at 99,000 requests a second, 6,054 were refused by a queue that had been non-empty for exactly 1 s and knew of no stall.
-The likely cause is the client's own backlog, which also reaches the gateway that was not stopped. This is not fixed. With a burst tolerance of 2 s, the p99 wait at 1.1 times the capacity rose to 663 ms in one seed of `gate_test.go`,
+The likely cause is the client's own backlog, which also reaches the gateway that was not stopped. [Small backlogs](#small-backlogs) has the fix. With a burst tolerance of 2 s, the p99 wait at 1.1 times the capacity rose to 663 ms in one seed of `gate_test.go`,
 whose bound is 500 ms.
 
 ### What fixed limits cost
@@ -184,5 +184,98 @@ returns as a retry. A lower limit during an overload shrinks the batches, and co
 | 512 | 14,695 | 7,791 | 41 ms |
 | 128 | 8,694 | 6,026 | 30 ms |
 | 64 | 5,580 | 4,407 | 35 ms |
+
+## Small backlogs, weights and open loops
+
+Unless stated, the figures of this section are from an idle guest with 32 AMD EPYC cores. "Timely" means within the latency limits, from the intended start.
+
+### Small backlogs
+
+A client with a pool of connections turns any pause, its own or another gateway's, into a queue of constant length at the gate. That looks like an overload for as long as
+the client's backlog lasts. Only time tells them apart, so the question was where a longer tolerance is harmless.
+
+| Option | Outcome in `gate_test.go` |
+|---|---|
+| A tolerance of 3 s for every backlog, and waiters of 1 s go first | The p99 wait in an overload rose to 1 to 1.5 s in 5 of 16 seeds. Ten clients on four slots were still refused after a stall of 60 ms |
+| 4 s, only for a backlog of less than 0.5 s of work | One seed with holds of 2 s had a p99 wait of 590 to 700 ms against a bound of 500. Backlogs of 0.3 s and 0.25 s changed little |
+| The same, unless the gate refused in the 4 s before the backlog began (chosen) | All bounds hold |
+
+The ten clients showed two more faults. A standing queue of a few milliseconds was never empty, so it counted as overloaded, and any delay caused refusals. And once the newest went
+first, the oldest stayed old however short the queue was. A backlog is now measured by its length divided by the admission rate, and its age starts when it was last short.
+
+After an observed stall the queue was served in order. A storm of new connections stalls a gateway on one core by itself, and the first 3 to 5 s of an overload then had a GET p50 of 500 ms.
+Now the newest go first there too, except waiters of 1 s and a queue that fits the capacity. Without the last exception, three seeds with holds of 2 s exceeded their bound.
+
+| One of two gateways stops for 150 ms, at 110% of a closed loop of 512 (110,000 to 124,000/s) | Refused | Late in 5 s, thousands |
+|---|--:|--:|
+| Before | 0, 0, 0 | 286, 197, 259 |
+| After, with the descriptor table below | 0, 0, 0 | 136, 81, 65 |
+
+These runs did not repeat the 6,054 refusals. Stopping the generator for 300 ms did, with `--max-requests=8` and 512 connections, at 85% of a closed loop. Both versions ran at once on a machine
+whose load average rose to 127, so the later runs were real overloads:
+
+| Refusals in each run | |
+|---|---|
+| Before | 1,544, 1,615, 1,577, 3,163, 20,658 |
+| After | 0, 0, 898, 1,351, 10,353 |
+
+### The p99 after a flood
+
+Half of the capacity had a p99 of 430 ms right after a flood. The flood was a wrong guess: without one it was 375, 319 and 522 ms. That row starts a new generator without a warmup. Linux doubles
+a process's descriptor table on demand, and with several threads each doubling waits for an RCU grace period: a loop of `dup` stalls for 14 to 36 ms at 256, 512 and so on. Requests pile up meanwhile,
+need more connections, and cause the next doubling. A gateway's `accept` stalls in the same way. Every node and the generator now grow the table at their start. The p99 is then 9, 9 and 8 ms,
+and 7, 7 and 8 ms right after five times the capacity.
+
+### Where an open loop queues
+
+In the generator. Its 4,096 connections were all held, and it sent the oldest due request first, so every request was late before it left. In an overload with `--queue-timeout 5ms` and 14,000 connections,
+a gateway had 9,100 to 13,300 requests at its gate, 45 to 210 unread sockets, and an accept queue of 173 in the first sample and 0 afterwards. So the gate has the rest of the queue, not the kernel or Go's run queue.
+
+The generator now reports requests that are late only through its own queue, and can drop them as a load balancer does. Its default is unchanged, since dropping would hide a stall from the percentiles.
+A client that neither drops nor reorders still gets almost no timely answer from a gateway whose cores are the limit. That needs a refusal for less than 2.5% of an answer. In a profile on one core, the write to the socket
+was 23% of the CPU and the read 6%, and a refusal needs both.
+
+### Goodput
+
+Timely answers a second in thousands, without the first second, in three runs. The closed loops are within the limits. The one-core groups ran side by side, so the host's load differed between their rows.
+
+| Bottleneck | Closed loop | Offered | Before | After |
+|---|--:|--:|--:|--:|
+| A gateway on one core | 18.6, 15.3, 16.7 | 120% | | 13.4, 13.9, 14.9 |
+| | the same, and before: 17.8, 14.9, 17.1 | 500% | 14.7, 14.6, 13.8 | 17.2, 17.5, 16.6 |
+| All servers on 16 cores, 9,000 connections | 108, 112, 100 | 500% | | 115, 115, 119 |
+| All other nodes on one core | 26.9, 23.6, 22.1 | 200% | | 42.1, 38.7, 36.5 |
+| | | 500% | | 38.9, 37.7, 39.4 |
+| Objects of 2 MB | 2.8, 2.4, 2.5 | 200% | 0.4, 0.3, 0.3 | 4.0, 3.5, 4.0 |
+
+The last two closed loops have 256 and 32 clients, and are below the highest rate within the limits, which was not searched. The first second reaches 55 to 90% on one core and on 16, because it opens the connections.
+
+On one core, one refusal for 8 admissions gave 76% at 120% and 500%, and one for 24 gave 82%, in one run each. The pace is now 16, which still refuses an excess of 6% quickly. At one for 8, a profile attributed 3.8% to
+verifying the signature before a request queues, and 2.5% to the gate; the refusals add about 4%. The rest, up to 14%, is in no function of its own. Skipping that verification showed no gain above the noise of a busy machine.
+
+**The p99 of admitted requests still misses.** The median GET takes 4 to 31 ms, but an admitted request's p99 is 36 to 100 ms on one core, 70 to 110 ms with the slow cluster, and 60 to 340 ms with photos.
+In the first 4 s, and in any second whose waiters are still queued when the overload ends, it is up to seconds: those waiters are served late instead of refused. On 16 cores that happens to about 8% all the time. A pool's connections
+gather at one gateway and then at the other, so each queue drains now and then.
+
+### Large objects
+
+One run each, at twice the closed loop:
+
+| Variant | Timely a second | GET p50 | GET p99 |
+|---|--:|--:|--:|
+| A limit of the rate times 12 ms, set while the gateway refuses | 0 to 200 | 770 to 1,081 ms | over 860 ms |
+| `--max-requests=12` | 3,300 to 3,600 | 10 to 15 ms | seconds, from late waiters |
+| `--transfer-memory=64MiB`, with a target delay of 15 ms | 2,500 to 3,100 | 10 to 14 ms | 62 to 73 ms |
+| A weight for each 64 KiB of the mean size (chosen) | 2,800 to 4,700 | 4 to 23 ms | 60 to 338 ms |
+
+Why the first did not take effect was not examined, since it also failed below. A smaller transfer memory would limit clients of a few MB/s, which hold it while they transfer. The weight bounds only the work in the cluster, and
+depends on no latency. A weight for each 32 KiB was no better, on a disturbed host. The median PUT of the chosen row takes 0.3 to 1.3 s, against 1.5 s before, and misses its limit.
+
+With weights, 256 clients that each wait for their last photo would have been an overload. A queue of at most half of the limit may therefore be ten times as long as the target delay.
+
+### A slow cluster
+
+The limit of the rate times 12 ms lowered the timely answers from 13,000 to 8,500 a second, and the GET p99 was still 72 to 151 ms, against 108 to 148. With all other nodes on one core, a closed loop of 128 has a p99 of 22 to 25 ms at 8,500 a second, and
+one of 512 has 55 to 61 ms at 14,900. That is the time in the cluster alone, to which the gate adds up to 15 ms and the generator 5. Meeting 50 ms costs 40% of the throughput, and refuses work that the cluster can serve. The limit stays fixed.
 
 [Slow clients](slow-clients.md) have their own entry.

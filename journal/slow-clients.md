@@ -70,6 +70,22 @@ uploading, 16,384 of them would have needed 1.5 GiB where the budget has 768 MiB
 
 Nothing had to change for this, which suggests that the earlier refusals came from the other work on the machine. GETs over HTTPS are at 1.6 times, just over the goal.
 
+## The fast client's p99 over HTTPS
+
+A second gateway on the same cores, with a fast client and no phones, shows what the machine adds. The slowest GETs of the loaded gateway follow its collections: with 10,000 stacks, marking takes 45 to 83 ms, every 3 to 10 s.
+On a busy machine, 405 of its 658 ms of CPU were assists by allocating goroutines, and the most frequent allocations were the spool's nonce, a record reader in `crypto/tls`, and the list of an upload's chunks. The first and the last are gone.
+
+One run each on 32 idle cores, with the data nodes on the disk and the spool on a `tmpfs`. GET p99 in ms:
+
+| Variant | At rest | Beside the phones | Second gateway |
+|---|--:|--:|--:|
+| Before | 9.8 | 30.5 | 12.4 |
+| Without those allocations | 9.9 | 48.6 | 25.2 |
+| The same, with `GODEBUG=gcshrinkstackoff=1` | 10.4 | 14.1 | 13.0 |
+
+In the second run PUTs stalled for up to 1.3 s on both gateways, so it shows no effect of the change. The third is within the goal for GET but not for PUT, at 2.4 times against 1.6 on the second gateway. Its window held only one collection, so the setting
+is not proven and is not a default. The goal is not reached.
+
 ## Steady readers
 
 A reader of 16 KB/s was reset after 60 s, because a write to a large socket buffer stays blocked until a third of it has drained. The gateway now asks the kernel when it last sent
