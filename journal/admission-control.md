@@ -212,12 +212,12 @@ Now the newest go first there too, except waiters of 1 s and a queue that fits t
 | After, with the descriptor table below | 0, 0, 0 | 136, 81, 65 |
 
 These runs did not repeat the 6,054 refusals. Stopping the generator for 300 ms did, with `--max-requests=8` and 512 connections, at 85% of a closed loop. Both versions ran at once on a machine
-whose load average rose to 127, so the later runs were real overloads:
+with a load average of 100 to 127. In the last three runs of the first series most requests were late, probably because the capacity had fallen below the offered rate.
 
-| Refusals in each run | |
-|---|---|
-| Before | 1,544, 1,615, 1,577, 3,163, 20,658 |
-| After | 0, 0, 898, 1,351, 10,353 |
+| Refusals in each run | First series, 6,800/s | Second series, 5,800/s |
+|---|---|---|
+| Before | 1,544, 1,615, 1,577, 3,163, 20,658 | 90, 0, 0, 0, 0 |
+| After | 0, 0, 898, 1,351, 10,353 | 0, 0, 0, 0, 0 |
 
 ### The p99 after a flood
 
@@ -248,14 +248,14 @@ Timely answers a second in thousands, without the first second, in three runs. T
 | | | 500% | | 38.9, 37.7, 39.4 |
 | Objects of 2 MB | 2.8, 2.4, 2.5 | 200% | 0.4, 0.3, 0.3 | 4.0, 3.5, 4.0 |
 
-The last two closed loops have 256 and 32 clients, and are below the highest rate within the limits, which was not searched. The first second reaches 55 to 90% on one core and on 16, because it opens the connections.
+The last two closed loops have 256 and 32 clients, and are below the highest rate within the limits, which was not searched. The first second reaches 50 to 90% on one core and on 16, because it opens the connections.
 
 On one core, one refusal for 8 admissions gave 76% at 120% and 500%, and one for 24 gave 82%, in one run each. The pace is now 16, which still refuses an excess of 6% quickly. At one for 8, a profile attributed 3.8% to
 verifying the signature before a request queues, and 2.5% to the gate; the refusals add about 4%. The rest, up to 14%, is in no function of its own. Skipping that verification showed no gain above the noise of a busy machine.
 
 **The p99 of admitted requests still misses.** The median GET takes 4 to 31 ms, but an admitted request's p99 is 36 to 100 ms on one core, 70 to 110 ms with the slow cluster, and 60 to 340 ms with photos.
-In the first 4 s, and in any second whose waiters are still queued when the overload ends, it is up to seconds: those waiters are served late instead of refused. On 16 cores that happens to about 8% all the time. A pool's connections
-gather at one gateway and then at the other, so each queue drains now and then.
+In the first 4 s, and in any second whose waiters are still queued when the overload ends, it is up to seconds: those waiters are served late instead of refused. On 16 cores that happens to about a tenth all the time. The likely cause is that a pool's connections
+gather at one gateway and then at the other, so that each queue drains now and then.
 
 ### Large objects
 
