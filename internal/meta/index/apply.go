@@ -98,7 +98,7 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		run(t)
 		t.storeSummaries(position)
 		x.metrics.skippedTombstones.Add(float64(t.tombstoneCount))
-		writtenKeys, deletedKeys := writes.listKeys(listedTables)
+		changes := writes.listKeys(listedTables)
 		err := t.close()
 		if err == nil {
 			err = writes.commit()
@@ -107,8 +107,8 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
 		}
 		next := t.state
-		next.gapSet = next.gapSet.deriveNext(writtenKeys)
-		defer x.sampleDeletions(deletedKeys)
+		next.gapSet = next.gapSet.deriveNext(changes)
+		defer x.sampleDeletions(changes.deletedKeys)
 		return x.publishView(&next)
 	})
 }

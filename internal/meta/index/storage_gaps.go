@@ -16,8 +16,9 @@ import (
 //  1. After each transaction, a sample of its deletions is queued.
 //  2. A goroutine walks the rows around each sample in the newest view, and finds the gaps between them.
 //     It skips the known gaps, so it steps over each tombstone of a long run only once.
-//  3. It splits those gaps at each key that was written since its view, and adds them to the newest one.
-//  4. Each transaction passes the gaps on to its view, split at the keys that it has written.
+//  3. It repeats step 4 on those gaps for the transactions since its view, and adds them to the newest one.
+//  4. Each transaction passes the gaps on to its view, joined at the keys that it has deleted and split
+//     at those that it has set.
 //
 // Invariant: a view has no row within one of its own gaps.
 //
@@ -73,17 +74,51 @@ func (g rowGaps) splitAt(rowKeys [][]byte) rowGaps {
 	return g
 }
 
-// merge returns the gaps with found in place of those in its range. It drops the smallest if they are too many.
-func (g rowGaps) merge(found rowGaps) rowGaps {
-	if len(found) == 0 {
+// joinAt returns the gaps in which every two that only one of the deleted rowKeys separated are one.
+func (g rowGaps) joinAt(rowKeys [][]byte) rowGaps {
+	var isJoined []bool
+	for _, rowKey := range rowKeys {
+		index, _ := g.findGap(rowKey)
+		if index == 0 || index == len(g) || !bytes.Equal(g[index-1].end, rowKey) ||
+			!bytes.Equal(g[index].start, computeSuccessor(rowKey)) {
+			continue
+		}
+		if isJoined == nil {
+			isJoined = make([]bool, len(g))
+		}
+		isJoined[index] = true
+	}
+	if isJoined == nil {
 		return g
 	}
-	first, _ := g.findGap(found[0].start)
-	end := first
-	for end < len(g) && bytes.Compare(g[end].start, found[len(found)-1].end) < 0 {
-		end++
+	joined := make(rowGaps, 0, len(g))
+	for index, gap := range g {
+		if !isJoined[index] {
+			joined = append(joined, gap)
+			continue
+		}
+		last := &joined[len(joined)-1]
+		last.end, last.tombstoneCount = gap.end, last.tombstoneCount+gap.tombstoneCount
 	}
-	merged := slices.Concat(g[:first], found, g[end:])
+	return joined
+}
+
+// merge returns the union of two sets of gaps of one view. It drops the smallest if they are too many.
+func (g rowGaps) merge(found rowGaps) rowGaps {
+	merged := make(rowGaps, 0, len(g)+len(found))
+	for len(g) > 0 || len(found) > 0 {
+		if len(g) == 0 || (len(found) > 0 && bytes.Compare(found[0].start, g[0].start) < 0) {
+			g, found = found, g
+		}
+		gap, last := g[0], len(merged)-1
+		g = g[1:]
+		if last < 0 || bytes.Compare(merged[last].end, gap.start) < 0 {
+			merged = append(merged, gap)
+			continue
+		}
+		merged[last].end = slices.MaxFunc([][]byte{merged[last].end, gap.end}, bytes.Compare)
+		merged[last].tombstoneCount = max(merged[last].tombstoneCount, gap.tombstoneCount)
+	}
 	for minCount := 2 * minRowGapTombstones; len(merged) > maxRowGapCount; minCount *= 2 {
 		merged = slices.DeleteFunc(merged, func(gap rowGap) bool { return gap.tombstoneCount < minCount })
 	}
@@ -97,9 +132,17 @@ type gapSet struct {
 	gaps  atomic.Pointer[rowGaps]
 	// foundAt is the time at which a gap was last added.
 	foundAt time.Time
-	// next is nil for the newest view. writtenKeys are the listed rows that next's transaction wrote.
-	next        *gapSet
-	writtenKeys [][]byte
+	// next is nil for the newest view. changes are those of its transaction.
+	next    *gapSet
+	changes rowChanges
+}
+
+// rowChanges has the keys that a transaction set and deleted in listedTables. A key may be in both.
+type rowChanges struct{ setKeys, deletedKeys [][]byte }
+
+// applyChanges returns the gaps as of the end of a transaction.
+func (g rowGaps) applyChanges(changes rowChanges) rowGaps {
+	return g.joinAt(changes.deletedKeys).splitAt(changes.setKeys)
 }
 
 func newGapSet() *gapSet { return &gapSet{mutex: new(sync.Mutex)} }
@@ -117,19 +160,19 @@ func (s *gapSet) addGaps(found rowGaps) {
 	defer s.mutex.Unlock()
 	newest := s
 	for ; newest.next != nil; newest = newest.next {
-		found = found.splitAt(newest.writtenKeys)
+		found = found.applyChanges(newest.changes)
 	}
 	newest.gaps.Store(new(newest.getGaps().merge(found)))
 	newest.foundAt = time.Now()
 }
 
 // deriveNext is step 4. It returns the set of the view that differs from that of s by one transaction.
-func (s *gapSet) deriveNext(writtenKeys [][]byte) *gapSet {
+func (s *gapSet) deriveNext(changes rowChanges) *gapSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.next, s.writtenKeys = &gapSet{mutex: s.mutex, foundAt: s.foundAt}, writtenKeys
+	s.next, s.changes = &gapSet{mutex: s.mutex, foundAt: s.foundAt}, changes
 	if gaps := s.getGaps(); len(gaps) > 0 && time.Since(s.foundAt) < rowGapRetention {
-		s.next.gaps.Store(new(gaps.splitAt(writtenKeys)))
+		s.next.gaps.Store(new(gaps.applyChanges(changes)))
 	}
 	return s.next
 }

@@ -107,6 +107,19 @@ func TestGapsHideNoRow(t *testing.T) {
 	}
 }
 
+func TestDeletionJoinsOnlyTheGapsThatItSeparated(t *testing.T) {
+	buildGap := func(start, end string, count int) rowGap { return rowGap{[]byte(start), []byte(end), count} }
+	gaps := rowGaps{
+		buildGap("a", "b", 1), buildGap("b\x00", "c", 2), buildGap("d\x00", "e", 4), buildGap("e\x00", "f", 8),
+	}
+	changes := rowChanges{deletedKeys: [][]byte{[]byte("b"), []byte("c"), []byte("d"), []byte("f")}}
+	require.Equal(t, rowGaps{buildGap("a", "c", 3), gaps[2], gaps[3]}, gaps.applyChanges(changes))
+	changes.setKeys = [][]byte{[]byte("b")}
+	require.Equal(t, gaps[2:], gaps.applyChanges(changes))
+	merged := gaps.merge(rowGaps{buildGap("bb", "dd", 1)})
+	require.Equal(t, rowGaps{gaps[0], buildGap("b\x00", "e", 4), gaps[3]}, merged)
+}
+
 func TestGapsAreBoundedAndExpire(t *testing.T) {
 	var found rowGaps
 	for number := range uint64(maxRowGapCount + 1) {
@@ -115,8 +128,8 @@ func TestGapsAreBoundedAndExpire(t *testing.T) {
 	}
 	set := newGapSet()
 	set.addGaps(found)
-	set = set.deriveNext(nil)
+	set = set.deriveNext(rowChanges{})
 	require.Len(t, set.getGaps(), maxRowGapCount/2)
 	set.foundAt = set.foundAt.Add(-rowGapRetention)
-	require.Empty(t, set.deriveNext(nil).getGaps())
+	require.Empty(t, set.deriveNext(rowChanges{}).getGaps())
 }

@@ -98,7 +98,7 @@ func (w *writeSet) createIterator(options *pebble.IterOptions) (*pebble.Iterator
 }
 
 // listKeys returns copies of the keys that were set in tables, and of those that were deleted singly.
-func (w *writeSet) listKeys(tables []table) (setKeys, deletedKeys [][]byte) {
+func (w *writeSet) listKeys(tables []table) (changes rowChanges) {
 	byteCount := 0
 	for _, source := range tables {
 		for _, write := range w.lists[source].writes {
@@ -112,13 +112,13 @@ func (w *writeSet) listKeys(tables []table) (setKeys, deletedKeys [][]byte) {
 			copies = append(copies, w.data[write.keyStart:write.keyEnd]...)
 			switch write.kind {
 			case pebble.InternalKeyKindSet:
-				setKeys = append(setKeys, copies[start:])
+				changes.setKeys = append(changes.setKeys, copies[start:])
 			case pebble.InternalKeyKindDelete:
-				deletedKeys = append(deletedKeys, copies[start:])
+				changes.deletedKeys = append(changes.deletedKeys, copies[start:])
 			}
 		}
 	}
-	return setKeys, deletedKeys
+	return changes
 }
 
 // takeSegment returns a function that commits the writes since the last call, without a sync. The
