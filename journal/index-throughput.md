@@ -46,6 +46,7 @@ run on a loaded machine, and were not pursued.
 
 - **100,000 commits/s.** The ceiling is about 60,000. Apply is serial, and inserting three rows for each object into the memtable (manifest, blob,
   digest) takes about 8 µs of it. Keeping the digests in a journal would remove one row. Inserting in parallel would lose the atomic applied index.
+  [Both were tried later](apply-path.md).
 - **Twice etcd's writes** holds only against single puts. Against transactions of 128 the ratio is 1.0 to 1.5, and etcd loaded its first
   200,000 keys, in order, at 63,000 and 77,000 a second. etcd does no read before a write and keeps every key in memory.
 - **500,000 lookups/s** holds up to 10 million objects. At 100 million a lookup that misses the row cache costs tens of microseconds in Pebble,
