@@ -118,3 +118,5 @@ goroutine stacks, whose number follows the connections. `GODEBUG=gcshrinkstackof
 
 The other processes were left alone. In the runs at 85,000/s the generator did not collect after its preload. In their last cycles, a metadata node marked
 for 4 to 29 ms and a data node for 1 to 9 ms, mostly in background workers.
+
+[A later entry](gateway-roofline.md) continues with the stacks, and measures the options that were not built here.

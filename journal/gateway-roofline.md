@@ -1,0 +1,82 @@
+# What is left of a gateway's CPU, and what makes its tail
+
+**Problem.** 136,000 requests/s on 16 cores allow about 105 µs for each request in all processes, and [a gateway alone took 85](gateway-cpu.md).
+The highest rate within the latency limits, 85,000/s, was also well below the closed loop's.
+
+**Method.** A 32-core AMD EPYC guest, servers on 16 cores, the default workload. "Shared" marks a machine that had other load. The rate of one binary
+moves by 10% within seconds, so small effects were measured in one of two ways. In a *pair*, the two gateways of a cluster run different variants.
+With *windows*, one running cluster switches between the variants every second or less, and the figure is the median of a variant's windows.
+
+## The machine
+
+| Operation (shared) | Time |
+|---|--:|
+| A dependent load within 512 KiB | 12 to 16 ns |
+| The same within 2 MiB, and within 128 MiB | 150 to 170, and 200 to 220 ns |
+| A cache line from another core | 190 to 510 ns |
+
+So the guest has no usable third-level cache. A thousand connections never stay in the second, and a hundred misses are 20 µs. Parsing and verifying a
+signature takes 1.9 µs in a loop and 5.7 µs in a gateway. A system call between two iterations of a similar loop alone makes it 30% slower.
+
+## Roofline
+
+A server that answers wrk's 512 connections with 4.6 KB of constant bytes, on four cores (shared, two runs), in µs for each request:
+
+| Design | User | System |
+|---|--:|--:|
+| A goroutine for each connection | 2.3; 2.0 | 15.5; 15.0 |
+| The same without the read that fails with `EAGAIN` | 2.3; 2.2 | 15.8; 14.1 |
+| An epoll loop for each core | 0.4; 0.3 | 12.9; 10.6 |
+
+A gateway also pays 7.5 µs for the sockets to other nodes, 3.5 µs for MD5, AES and SHA instructions, and 3 µs for copies. Its roofline on this machine is thus
+about 31 µs with goroutines and 26 µs with an epoll loop, before any parsing, lookup or encoding.
+
+## Options for CPU time
+
+| Option | Result | Verdict |
+|---|---|---|
+| Pooling a request's state, its signature and its reader, and encoding the response's fields at once | 900 bytes less garbage for each GET. Pair (shared), together with the next row: 0.984, 0.976 and 1.001. Windows (shared): 78.4 µs against 78.3 | Kept, because collections become rarer |
+| Verifying the signature before the lookup, while the header is in the core's cache | Windows (shared): 78.4 µs against 79.3 without it, and 77.8 with neither change | Removed again |
+| Prefetching the stack, the connection and the header after each wake-up, in assembly | Pairs: 0.986, 0.979 and 0.988, and 0.964 for HEAD | Rejected: 2% for unsafe code in three packages |
+| Filling the blob cache on a PUT | Windows: 104,100/s against 104,200/s, and 79.7 µs against 79.1 | Rejected. It would also hide a lost blob from a test that reads it back |
+| Huge pages for the program's code | Pair, whose other gateway had `gcshrinkstackoff=1`: 80.1 µs against 79.1 | Rejected |
+| One core for a gateway, so that no line comes from another | Cache hits (shared): 29 and 33 µs, against 38 and 43 µs on five cores | Rejected: ten gateways have ten caches, and smaller batches |
+| An epoll loop for each core | 5 µs in the table above, and at most the 9 µs of the previous row, which includes them | Not built. It needs a second, asynchronous path for lookups, blob reads and writes, and does not fit `crypto/tls` |
+
+I expected the first three to gain 15 µs, because the profile shows their samples on first touches of memory. They gained about 2.
+
+## Sharing 16 cores among 11 processes
+
+Five windows each, in a closed loop of 2,000 clients with `--max-requests 4096`. With fewer clients, whatever adds latency lowers the rate, however much CPU it saves.
+
+| Layout, with `GOMAXPROCS` for gateway, meta and data | 1,000 requests/s | Median | Gateway, meta, data µs |
+|---|---|--:|---|
+| All on 16 cores; 8, 5, 2 (the default) | 106, 104, 98, 99, 108 | 104 | 79, 32, 25 |
+| The same with 5, 2, 1 | 101, 114, 103, 94, 100 | 102 | 77, 32, 23 |
+| The default with `SCHED_BATCH` | 102, 112, 111, 106, 102 | 107 | 81, 28, 20 |
+| The default with 1 ms between writes to a peer, 2 ms between lookups and 6 ms between commits | 116, 109, 88, 113, 118 | 114 | 75, 27, 22 |
+| Five cores for each gateway and six for the rest; 5, 5, 2 | 128, 113, 122, 112, 118 | 119 | 77, 25, 22 |
+| The same with 5, 2, 1 | 130, 102, 121, 119, 121 | 122 | 75, 25, 20 |
+| Six cores for each gateway and four for the rest; 6, 2, 1 | 103, 83, 83, 85, 89 | 86 | 92, 22, 22 |
+| Eleven cores for both gateways and five for the rest; 8, 5, 2 | 115, 97, 89, 104, 100 | 101 | 89, 21, 24 |
+
+Separate cores gain 15%, but only with the split that suits the workload. So `photostore dev` does not pin, and the benchmark scripts take `GATEWAY_CPUS`.
+[Pacing](cpu-behind-the-gateway.md) gains 9% without that knowledge, and now follows the load.
+
+## The tail
+
+At 112,000/s on separate cores, the median GET took 3 to 10 ms in every second. The p99 was 13 to 53 ms in most, and 65 to 1,122 ms in seven of twenty,
+nearly all within two seconds after a gateway's collection. Each gateway collected every 6.4 s:
+
+1. Marking took 20 to 26 ms, in which the heap grew by 1 MB: every goroutine that allocates first scans 64 KiB, so no request proceeds.
+2. Sweeping then took 7% of the CPU for 0.4 s, and growing the shrunken stacks 1% (shared). That is half of what was spare.
+3. The backlog's wait passed 30 ms, the [admission queue](admission-control.md) turned to the newest first, and the oldest waited until it had drained.
+
+Marking takes about 40 µs of CPU for each connection: 40% in its stack of 17 frames, and most of the rest in its two dozen objects. Most connections are idle,
+because a client keeps those that it opened in the last backlog.
+
+| Option | Result | Verdict |
+|---|---|---|
+| `GODEBUG=gcshrinkstackoff=1` | Pair: marking took 8 to 13 ms against 12 to 18 ms. Shrinking is 7% of marking in a profile | Rejected: a program cannot set it for itself, and a stack would never shrink |
+| Less garbage, here and in the lookups | 4.5 KB for each request before, and 3.1 KB after | Kept |
+| Parking: a connection that is idle for 2 s gives up its goroutine and its buffer, and waits in an epoll set | Pair (shared) with 8,000 idle connections each: marking took 39 to 96 ms of CPU against 132 to 214 ms, and the live heap was 140 MB smaller | Kept |
