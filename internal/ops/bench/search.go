@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// searchPrecision is the ratio of a failed rate to a passed rate at which the search ends.
+	// searchPrecision is the ratio of a failed rate to a passed rate at which the search ends. It is also
+	// the first stride by which a rate falls that passed a short step and failed the full duration.
 	searchPrecision = 1.04
-	// searchBackoff lowers a rate that passed a short step and failed the full duration.
-	searchBackoff = 0.93
 	// searchQueueDelayFactor times the write limit bounds the backlog of an overloaded step.
 	searchQueueDelayFactor = 4
 	// searchPause lets the servers drain their queues after an overloaded step.
@@ -106,7 +105,7 @@ func (s *rateSearch) recordOutcome(passed bool, goodput float64) bool {
 		s.rate = math.Ceil(s.rate * s.stride)
 		s.stride = min(s.stride*s.stride, 2)
 	case s.failedRate <= max(s.passedRate*searchPrecision, s.passedRate+2):
-		s.rate, s.stride, s.isConfirming = s.passedRate, 1/searchBackoff, true
+		s.rate, s.stride, s.isConfirming = s.passedRate, searchPrecision, true
 	default:
 		s.rate = math.Round(math.Sqrt(s.passedRate * s.failedRate))
 	}
