@@ -24,6 +24,32 @@ memory, where it changes no result. A read that still meets 16,384 tombstones ha
 Only the listing itself used to start their compaction. Now one deletion in 4,096 is checked in the background. A listing directly
 after the last delete still meets the newest tombstones, since compacting at once would flush the memtable continuously.
 
+So a member now also remembers the key ranges that hold only tombstones, and a listing seeks past them (`storage_gaps.go`). Range tombstones were
+rejected before, because they skip nothing in their own level. Counting the rows of small ranges would be exact, but needs a structure for each view.
+Returning a short page is allowed by S3, but a client of ListObjects continues from the last key, and an empty page has none.
+
+| First page, directly after the last of a million deletes | Before | Gaps from sampled deletes | Also joined by each delete |
+|---|--:|--:|--:|
+| In order | 47 ms | 0.9; 1.2 ms | 1.0 ms |
+| Behind delete markers | | 1.2; 1.2 ms | 0.8 ms |
+| At random | 65 ms | 6; 10; 35 ms | 1.2; 1.6; 2.1 ms |
+| At random, with the page's keys spread among the deleted ones | | 15; 18; 14 ms | 9 ms |
+
+An ordinary first page took 0.5 to 0.6 ms. The machine was loaded, and the 35 and 14 ms had a delay of 20 ms before the page. The guess that sampling would suffice was wrong for random order: the searches
+fell behind the deletes and left thousands of gaps. The last row needs a seek for each key, through the memtable. After 5 s it was compacted and took 2.8 ms.
+
+## LIST against the peers
+
+`bench --mix list --concurrency 64 --photos 3000`, which checks each page, in alternating runs of 3 s with the servers on 16 cores of a loaded machine:
+
+| Store | Pages a second |
+|---|--:|
+| photostore | 2,681; 2,579; 2,456 |
+| SeaweedFS 4.18 with its default filer store | 343; 328; 320 |
+| Garage 2.2 | 267; 266; 228 |
+
+On an idle guest photostore reached 2,791, 2,638 and 2,739. SeaweedFS answered 500 during its preload there, which had no retries.
+
 ## The other commands
 
 | Command | Cost that did not follow its size | Change |
@@ -36,11 +62,40 @@ after the last delete still meets the newest tombstones, since compacting at onc
 Purges, session drops and the count of an upgraded index were or are bounded by constants. `IncludeDigest` still scans the rest of
 a partition, and a LIST page reads whole manifests, but neither runs on the apply loop.
 
+`BenchmarkHistory` times 25 commands and 17 queries on a history of 50,000 objects, 10,000 versions of one key and 5,000 uploads, each behind as many
+deleted ones, with 950 buckets and access keys, and on ten times that. It leaves out the one-time commands and the expiry of uploads and sessions. Medians of 15:
+
+| Operation | History | Ten times |
+|---|--:|--:|
+| Each command on an object, a version or an upload of 10 parts; clock, map, settings, data key | 12 to 118 µs | 11 to 82 µs |
+| Creating or deleting a bucket or an access key, which copies their maps | 51 to 145 µs | 179 to 410 µs, near the cap of 10,000 |
+| Completing or aborting an upload of 1,000 parts, and of 10,000 | 2.8 to 3.9 ms | 23 to 26 ms |
+| 1,000 lifecycle rules in 200 KB, and in 2 MB | 0.7 ms | 5.7 ms |
+| A purge of 512 blobs | 5.5 ms | 5.6 ms |
+| A page of objects, versions, uploads or parts | 0.3 to 1.6 ms | 0.3 to 1.4 ms |
+| All buckets, access keys or usage rows | 0.3 to 0.8 ms | 3.5 to 12 ms |
+| A page of manifests, which does not use gaps, or of unlinked blobs | 8 to 10 ms | 0.4 to 15 ms |
+
+On a cluster, deleting the versions of one key newest first took 7.5 s for 100,000 and 74 s for a million. GETs of another bucket had a p99 of 10 and 5 ms, and the leader stayed.
+
 ## Lifecycle scan
 
 `BenchmarkLifecycleScan` gives 0.65 µs a version with one rule, and 6.2 µs with 1,000, from a warm cache. A step was 2,000 versions
 every 100 ms, so waiting set the rate. A step of 20,000 takes 13 ms of the leader, off the apply loop, which is 2.8 hours for two
-billion versions by calculation. It has not been run on an index that is larger than memory.
+billion versions by calculation.
+
+Three runs of the main job at 40,000 requests/s on an idle guest, in phases of 2.5 s, beside a bucket of empty objects:
+
+| That bucket's rule | Versions a second | GET p99, ms | PUT p99, ms |
+|---|--:|--:|--:|
+| None | | 6.6; 6.2; 7.4 | 13.2; 14.3; 13.2 |
+| Selects nothing | 158,897; 157,978; 157,304 | 6.9; 6.3; 6.9 | 12.8; 12.8; 12.8 |
+| Selects everything | 32,458; 32,035; 34,648 | 7.3; 8.2; 7.6 | 17.9; 19.7; 17.8 |
+
+Two billion versions therefore take 3.5 hours to scan, and each tenth of them that expires adds up to 1.7 hours. With 10 million photos that were evicted from the page cache
+and a cache of 128 MiB (`metabench run --expiry-days`), the scan read 176,000 a second. In a second run, while the machine was overloaded, it read 116,000.
+
+Expiries and deletes of old versions read their rows on the apply loop, one after another. From a cold disk, a step of 200 took 48 to 62 ms. With those reads in the parallel prefetch it takes 15 to 26 ms.
 
 The check for tombstones used to count live rows too. With the larger step it would have compacted every span, so it no longer does.
 

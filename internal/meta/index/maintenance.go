@@ -10,8 +10,8 @@ import (
 const (
 	// rowsPerScanStep bounds the rows that one Plan reads from each table.
 	rowsPerScanStep = 2000
-	// versionsPerScanStep is that bound for lifecycle rules. A scan that finds nothing takes ten steps
-	// a second, and so three hours for two billion versions.
+	// versionsPerScanStep is that bound for lifecycle rules. A scan that finds nothing takes eight steps
+	// a second, and so 3.5 hours for two billion versions.
 	versionsPerScanStep = 20_000
 	// usageStepInterval leaves most of the apply loop to clients while an upgraded index is counted.
 	usageStepInterval = 50 * time.Millisecond
