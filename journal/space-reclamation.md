@@ -101,6 +101,6 @@ writes waits for up to 200 ms. One run each, with a node that joins after two th
 |---|--:|---|--:|--:|
 | 73% | 60 | No | 11,311 | 0 |
 | 85% | 60; 50 | No | 11,315; 9,758 | 996; 1,091 |
-| 85% | 50 | Yes | 8,906 | 0 |
+| 84% | 50 | Yes | 8,906 | 0 |
 
 The disk took 1,211 to 1,315 MB/s in these runs. The probe, deleting its own old files, took 1,132 to 1,837 after two of them.
