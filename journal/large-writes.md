@@ -187,3 +187,23 @@ Real processes on a shared machine, with a cgroup that caps the data nodes at 45
 | All four | 40; 36 | 71; 72 | 4; 3 | 519; 533 and 522; 538 |
 
 In the run with 194 blobs, the node's long queue had also made it `slow`, which lasts 10 s. That state still follows the absolute latency of 500 ms, so an overload near that value can single out a healthy node.
+
+## Mixed originals beside MinIO
+
+Originals of 512 KiB to 40 MiB, 45 GETs and 15 ranges to 8 PUTs, 64 clients, no gateway cache, an idle guest. Three alternating runs of 1.5 s on new clusters, and of 2 s in the slow state:
+
+| Disk | | MB/s to clients | MB/s to the disk | CPU ms a request |
+|---|---|---|---|---|
+| Fast | photostore | 3,894; 4,262; 3,429 | 1,816; 1,875; 1,685 | 7.0; 6.5; 6.9 |
+| Fast | MinIO | 2,749; 2,737; 2,301 | 648; 723; 537 | 12.9; 13.1; 14.2 |
+| Slow (probe: 486) | photostore | 2,179; 1,016; 810 | 918; 450; 420 | 8.5; 7.5; 8.6 |
+| Slow | MinIO | 1,552; 1,914; 1,299 | 356; 333; 322 | 15.6; 14.7; 16.2 |
+
+PUTs are 15% of the bytes, so three copies write 0.46 bytes for each byte served, and MinIO's 4+2 about half of that.
+
+- A slow disk allows 486 / 0.46, or 1,050 MB/s. The last two runs are at 96% and 77% of that, and no design with three copies can match MinIO there.
+- A disk of 3,400 MB/s allows 7,400. The 16 cores then bind first: at 6.9 ms for a request of 2.1 MB they allow 4,900 MB/s, or 1.8 times MinIO.
+  The runs reach 1.4 times with 12 to 13 cores busy. Why the others stay idle was not measured; PUTs, with a p99 of 340 to 498 ms, hold part of the 64 clients.
+
+On the fast disk, PUTs alone wrote 2,250 to 3,065 MB/s in runs of 2 s, against 3,340 to 3,890 for the probe on another guest. The lower runs had reached the slow state.
+Churn for 15 s on disks that were 84% full, with a scrub and a join, wrote 1,701 MB/s and refused nothing; the probe with deletions then took 2,400.
