@@ -15,6 +15,8 @@ The roofline is CPU, not the disk. A read takes 0.1 to 0.4 ms, but a lookup that
 
 Before this work, two of three members exceeded the cap of a fifth and were killed within 45 s.
 
+The sections up to "Ceilings" describe the first version. "Cold starts, the collapse and the tail" replaces several of its decisions.
+
 ## What was tried
 
 | Change | Without | With | Kept |
@@ -76,3 +78,60 @@ The commit ceiling did not move: on 10 million objects, alternating, it was 53,7
 The reads that the filter saves were already parallel. The serial part takes 16 µs: 7 to insert three rows into the memtable, 2.3 to index them in the
 batch, and 4.5 for the commands. Reaching 100,000 needs both an unindexed batch and no digest row, which could be derived from a stored digest of the
 old generations and the blob rows of the new ones. Neither was built. Decoding a batch for the change table takes 3.6% of the CPU, outside the apply loop.
+
+## Cold starts, the collapse and the tail
+
+These runs had five members, and a tenth is `--memory 1200MiB` under the same cap. Hosts took 0 to 3.3 of a machine's 8 vCPUs, and that changed from minute to minute. Variants
+ran one after the other on the same machines, once each, for 45 s from a restart. Only large differences count.
+
+### Cold starts
+
+Three scans or reads made a restarted group fall behind.
+
+- **The key filter** is now stored, as chunks and a log of created keys in the index's own tables. Pebble's batch then makes it atomic with the keys, and a snapshot carries it.
+  Rejected on paper: a side file, which a power loss leaves behind the index; the hashes alone, 16 GB at full size; and rescanning only new tables, since compactions renew them all.
+  The filters of the last level went again. The scan that this saves took 105 to 130 s for 112 million keys on a nearly idle member.
+- **The blob filter** covered nothing until the next generation. A serial scan in the background was the first fix, and was still running in a profile 12 s after a start: the group made
+  9,000 to 13,000 commits/s for the whole run. Loading it in parallel before serving adds 2 to 6 s to a start, and gave 16,000 from the first interval.
+- **Hedges.** A cold group hedged 49,000 rounds in 42 s, and its members answered 147,000 lookups a second for 125,000 sent. With one prompt hedge in 16 rounds it hedged 14,000.
+
+### The collapse
+
+The kill of the first version was not repeated as such. Three feedback loops were reproduced, and each would explain it, since that build had no heap limit.
+
+| Loop | Reproduced as | Fix |
+|---|---|---|
+| Memtables and key filters reserve their memory from the block cache, down to nothing. Each lookup then reads whole Bloom filters | Reserving a second filter's 178 MB: 3.3 GB/s of allocations instead of 0.3, 17 collections a second, apply 99% busy. With 39 MB left, 1 GB/s | A filter takes at most a quarter and a memtable a twelfth, which leaves 12% during a rebuild |
+| The live heap reaches the heap limit. Fragmentation takes a third as much as the cache | 40 collections a second and 4,000 commits/s at `--memory 512MiB`; 5 to 23 a second at 1 GiB | The default cache leaves 336 MiB and that third. 1.5 a second at 1200 MiB |
+| A member that is behind applies 8 MiB in one transaction | Transactions of over a second and 200 MB more memory. A leader counts 1.5 s as a stall | 2 MiB |
+
+A ten-minute run also met the first rebuild of a full filter. Every member evicted and allocated 195 MB in Apply at the same log index, and clients waited 1.5 s. A goroutine now does that.
+
+### The tail
+
+At 2,000 lookups/s and 500 commits/s the p99 is already 12 and 19 ms, from the tunnels between the machines. One member alone, without that network, serves 8,000 commits/s at a p99 of 8 ms.
+
+| Variant, each added to those kept | Lookup p99 | Commit p50 | Commit p99 | Kept |
+|---|--:|--:|--:|---|
+| Start | 28; 26 | 36; 43 | 103; 121 | |
+| Huge pages for the heap | 24; 23 | 35; 40 | 97; 114 | No: within the noise, and an idle member grows. The next three rows had them |
+| Prefetch when an entry is appended | 24; 23 | 22; 20 | 92; 73 | Yes |
+| 24 readers in all, in order, with two reads each at least | 22; 17 | 28; 21 | 88; 91 | Yes. The first 15 s had a lookup p99 of 88, not 171 |
+| No lookups for the leader | 18; 18 | 16; 16 | 43; 41 | Yes. The next minute, without it: 44; 27 and 128; 113 |
+| 8 readers, on a group with two slow hosts | 93,000 lookups/s | 24 | 175 | No |
+| Memtables of 16 MiB, on single members | | | | No: twice the disk writes, and no less CPU |
+
+A row that was read once now enters the middle of its set. In a simulation of the cache, that lowers the misses from 37.7% to 33.8% in the tenth minute. It was not measured alone, nor
+was cloning the iterator without a lock, for which readers had waited 4.7 s in a trace of 4 s.
+
+The first guess was the rotation of the write-ahead log. A log of slow transactions showed instead that they recur with the collector, every 0.7 s: marking takes 30 to 60 ms, during which a
+transaction takes 35 to 90 ms instead of 5. Half of the garbage is blocks, which Pebble allocates on the Go heap without cgo. A follower uses 4.6 of 8 vCPUs: 42% in
+point reads (19% in `pread`), 15% in compactions, 9% in Apply and 7% in CBOR. The generator matters too: on one machine that lost a core to its host, the lookup p99 was 61 to 96 ms, and
+20 to 50 from two machines. Not built: point reads that bypass the block cache, for which Pebble has no option.
+
+| Ten minutes, two generators | Lookup p99 | Commit p99 | Failures |
+|---|--:|--:|--:|
+| A tenth, from 30 s after a cold start of the group | 20 to 50 ms, median 27 | 43 to 95 ms, median 52 | 0 |
+| A fifth, without the interval of the rebuild | 21 to 43 ms | 27 to 92 ms, and below 50 after four minutes | 0 |
+
+Spreading by key, at 45,000 lookups/s: 0.38 reads for each lookup and a p99 of 12 ms, against 0.44 and 21 ms through ReadIndex on one member.
