@@ -105,7 +105,9 @@ The kill of the first version was not repeated as such. Three feedback loops wer
 | The live heap reaches the heap limit. Fragmentation takes a third as much as the cache | 40 collections a second and 4,000 commits/s at `--memory 512MiB`; 5 to 23 a second at 1 GiB | The default cache leaves 336 MiB and that third. 1.5 a second at 1200 MiB |
 | A member that is behind applies 8 MiB in one transaction | Transactions of over a second and 200 MB more memory. A leader counts 1.5 s as a stall | 2 MiB |
 
-A ten-minute run also met the first rebuild of a full filter. Every member evicted and allocated 195 MB in Apply at the same log index, and clients waited 1.5 s. A goroutine now does that.
+A ten-minute run also met the first rebuild of a full filter. Every member evicted and allocated 195 MB in Apply at the same log index, and clients waited 1.5 s. A goroutine now does that,
+and the worst second of a forced rebuild had a commit p99 of 121 ms. In the last four minutes of that run the members also grew by 130 MB, to 1.97 GB of 2.15, at a constant live heap.
+That is not explained. Five minutes of another rebuild did not show it.
 
 ### The tail
 
@@ -135,3 +137,26 @@ point reads (19% in `pread`), 15% in compactions, 9% in Apply and 7% in CBOR. Th
 | A fifth, without the interval of the rebuild | 21 to 43 ms | 27 to 92 ms, and below 50 after four minutes | 0 |
 
 Spreading by key, at 45,000 lookups/s: 0.38 reads for each lookup and a p99 of 12 ms, against 0.44 and 21 ms through ReadIndex on one member.
+
+Five members with the index in the page cache reached 742,000, 763,000 and 847,000 lookups/s, a tenth of them uniform, from five generators.
+
+### Restarts and snapshots under the full load
+
+No request failed in any of these. None stayed within 20 and 50 ms.
+
+| Event, at a tenth | Lookup p99 | Commit p99 | Duration |
+|---|--:|--:|---|
+| The whole group starts cold, first 30 s | 91 to 108 ms | 55 to 66 ms | Ready after 6 s |
+| The same, the next minute | 23 to 25 ms, worst second 53 | 45 to 52 ms, worst second 91 | |
+| A follower is killed and starts cold | 28 to 49 ms, worst second 236 | 63 to 99 ms, worst second 147 | Ready 17 s after its start |
+| The same while another follower is behind | Up to 2.3 s | Up to 250 ms | Three members cannot serve the load |
+| A wiped follower copies 18 GB | 32 to 113 ms | 133 to 406 ms | Installed after 330 s |
+| The minute of its install | 0.9 to 1.0 s | 0.7 to 0.9 s | Ready after 458 s, once the load had ended |
+| A replaced follower of another group, before the leader was exempt | 25 to 266 ms | 59 to 231 ms | Installed after 352 s, and voting 80 s later |
+
+With four members serving, the leader gets its share of the lookups back, and it also sends the snapshot. It then used 5 of 8 vCPUs and lost up to 0.8 to its host.
+That explains the copy. The minute of the install was not profiled. The next things to try are a follower as the source, and a rate limit on the log that the new member receives.
+A transfer asks for one chunk at a time, which held it to 54 MB/s.
+
+One cold start at a fifth, seconds after a run at the commit ceiling and with a lifecycle scan, served only 70,000 lookups/s for 30 s and needed a minute to clear its backlog.
+It sent 947,000 lookups through ReadIndex. Three followers had been behind when they were killed, which is the suspected cause.
