@@ -75,3 +75,13 @@ So the gains on a small index did not carry over. The leader's profile in the la
 | Raft, RPC and the scheduler | 6 |
 
 Apply took 16 µs of wall time for each commit, of which its goroutine ran for 9. In the rest it waited for the insertion, for reads that had not been prefetched yet, or for a core.
+
+With the digest and the table writes changed, on the same group grown to about 130 million objects, without huge pages and during a rebuild of the key filter, in intervals of 6 s:
+
+| In flight | Commits/s | p99, ms |
+|--:|--:|--:|
+| 4,096 | 66,861; 72,477; 70,336 | 110 to 125 |
+| 16,384 | 83,952; 78,885; 83,548 | 279 to 348 |
+
+The leader used 5.2 cores, and its apply loop was busy for 92% of the time. Three followers applied only 50,000 to 65,000 a second and fell behind, so the whole group
+does not sustain these rates. The goal of 100,000 is missed. No profile was taken of this build.

@@ -94,6 +94,7 @@ Three runs of the main job at 40,000 requests/s on an idle guest, in phases of 2
 
 Two billion versions therefore take 3.5 hours to scan, and each tenth of them that expires adds up to 1.7 hours. With 10 million photos that were evicted from the page cache
 and a cache of 128 MiB (`metabench run --expiry-days`), the scan read 176,000 a second. In a second run, while the machine was overloaded, it read 116,000.
+With over 100 million objects and memory for a fifth of them it read 229,000, at a commit p99 of 36 to 50 ms at 16,000 commits/s. That run followed a cold start whose backlog spoiled the lookup latencies.
 
 Expiries and deletes of old versions read their rows on the apply loop, one after another. From a cold disk, a step of 200 took 48 to 62 ms. With those reads in the parallel prefetch it takes 15 to 26 ms.
 
