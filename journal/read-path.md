@@ -14,6 +14,7 @@ Unless noted, the figures are three alternating runs of 2 s on an idle 32-core A
 | The payload between two TLS records of the same connection | Chosen. Writes use that framing too, and budgets, relays and hedging stay as they are |
 | A GMAC over the payload, as writes have | Not needed: the gateway verifies the blob's tags, and the data node would have to read the bytes |
 
+The next two paragraphs describe a design that [direct reads](cold-reads.md) have replaced.
 `sendfile` from a cold file would block a connection's other responses and its keepalives. So a worker first loads the pages, with `POSIX_FADV_WILLNEED`
 and a read of one byte in each 128 KiB, which waits for them. A bad sector between two such bytes delays that connection, and the verified read after the bad tag reports it.
 
@@ -76,14 +77,75 @@ warm page caches, three alternating runs. SeaweedFS is made durable, and MinIO w
 | Renditions of 14 KiB to 2 MiB at 60:8, a second | 7,669; 6,870; 6,493 | 2,029; 2,706; 2,510 | 2,716; 2,857; 2,773 | 2.5 |
 | Their GET / PUT p99, ms | 14/72; 15/108; 16/93 | 28/514; 34/246; 32/240 | 35/137; 35/137; 32/136 | |
 
-## More data than memory: not solved
+## More data than memory
 
-The six data nodes share a cgroup of 1,000 MiB, with 2,000 MiB of objects, on the idle machine:
+With 2,000 MiB of objects and the data nodes in a cgroup of 1,000 MiB, loading the pages for `sendfile` had a p99 of 436 to 647 ms, against 143 to 162 over TLS.
+[Large reads from the disk](cold-reads.md) has the cause and the design that replaced the load.
 
-| Path | GETs/s | Server CPU, ms | p99, ms |
+## What remains of a read from memory
+
+Twice SeaweedFS's rate is about 5,400 GETs/s of 2 MiB, or 2.95 ms of the 16 cores for each. The roofline is about 1.4 ms: 0.7 to 0.8 ms for `crypto/cipher` at 2.6 to 3 GB/s,
+and 0.6 ms for the gateway's two kernel copies. A GET takes 3.2 to 3.9 ms. A profile on a busy machine divides the time so:
+
+| Process | Share of a GET | Parts |
+|---|--:|---|
+| Gateway | 73% | AES-GCM 26%; the two copies 19%; zeroing socket pages 3%; BBR's pacing timers and wake-ups 17%; the rest of TCP and its system calls 22% |
+| Data node | 25% | Pacing timers 23%; finding and releasing pages of 4 KiB 25%; the runtime's monitor and scheduler 11%; most of the rest TCP |
+
+Three alternating runs of 2.5 s with every segment in the page cache. The host's speed drifted by a fifth between rounds, so compare within a column.
+
+| Variant | GETs/s | Server CPU, ms | Verdict |
 |---|---|---|---|
-| TLS | 1,321; 1,382; 1,406 | 9.3; 9.8; 9.3 | 162; 143; 150 |
-| `sendfile` | 1,351; 1,278; 1,310 | 6.5; 7.4; 6.7 | 647; 610; 436 |
+| As shipped | 3,987; 4,888; 4,524 | 3.85; 3.15; 3.38 | 1.7 times SeaweedFS's 2,712 on the same host |
+| One write for the whole response, and `sendfile` as a raw system call | 4,058; 4,777; 4,105 | 3.64; 3.09; 3.60 | No gain. `MSG_MORE` and a low-water mark of 1 MiB had none on a busy machine either |
+| No pacing: CUBIC between nodes, Reno to clients | 4,350; 5,525; 4,710 | 3.57; 2.81; 3.29 | 4 to 13% more. It is the operator's choice, and would help the peers too |
+| Large folios in the page cache, from a sequential read beforehand | 4,243; 4,681; 4,747 | 3.64; 3.30; 3.25 | -4 to 6%, though 20% on a busy machine. The only way found to ask for them reads aligned 2 MiB, which doubles a photo's size in the cache |
 
-`sendfile` saves CPU, but its tail is three to four times as long. The guess, untested, is that some loaded pages are still evicted before their turn, so that a connection waits
-for the disk. Pinning them in a pipe with `splice` would prevent that.
+AES-GCM in AVX-512 assembly opened a block at 8.6 GB/s against 2.6. It gained nothing on the benchmark's host, which lacks AVX-512, and the project keeps no cryptographic assembly of its own.
+It would save about 0.5 ms, which is the whole gap, so the goal follows once `crypto/cipher` uses VAES.
+
+The peers again, with the [new admission to the page cache](cold-reads.md), after 4.5 s of warm-up and in runs of 2 s:
+
+| Workload | photostore | MinIO | SeaweedFS | Median to the best peer's |
+|---|---|---|---|--:|
+| Uniform GET of 2 MiB, a second | 4,211; 3,241; 3,709 | 1,603; 1,732; 1,678 | 2,639; 2,712; 2,715 | 1.4 |
+| Originals, GETs and ranges, MB/s | 7,783; 8,242; 8,849 | 3,854; 4,213; 4,157 | 5,371; 5,216; 5,865 | 1.5 |
+| The same with 8 PUTs in 68, MB/s | 488; 4,857; 4,855 | 1,229; 2,290; 2,274 | 1,284; 1,706; 748 | 2.1 |
+
+The first row is below the one with a full cache. Its later runs had a p99 of 72 and 59 ms against 32, which suggests that second replicas were still being read from a disk that the preceding
+PUTs kept busy. In the last row's first run PUT p99 was 2.5 s, and that was not examined.
+
+## The highest rate on renditions
+
+600 photos in four sizes from 14 KiB to 2 MiB, 60 GETs to 8 PUTs, default flags, steps of 1.5 s and a confirming run of 4 s. The three stores took turns on one disk.
+
+| Round | photostore | MinIO | SeaweedFS |
+|---|--:|--:|--:|
+| 1 | 1,584 | 1,721 | 2,209 |
+| 2, on the processes and data that round 1 had left | 6,449 | 1,828 | The search exceeded 45 s |
+| 3 | 1,420 | 1,561 | 1,051 |
+
+The median is no better than the peers'. The steps that failed last did so on PUT latency, with stalls of 0.3 to 3 s, and a tenth lower GET and PUT p99 were 7 and 19 ms or less, on under 4 of the 16 cores.
+So write stalls decide this figure, and not the read path. Their cause was not traced. A search of ours writes tens of gigabytes, which may exhaust the virtual disk: on a busy machine with 100 photos it gave 5,222.
+
+## Uploads, copies and downloads through real clients
+
+An object of 208 MiB, in ms, three runs of each store in sequence on a shared machine with a load of 10 to 20.
+
+| Operation | photostore | MinIO | SeaweedFS |
+|---|---|---|---|
+| boto3, multipart upload | 4,381; 3,196; 4,013 | 3,519; 4,075; 3,963 | 17,572; 4,888; 5,379 |
+| The same over HTTPS | 846; 789; 750 | | |
+| boto3, download in ranges | 1,014; 1,090; 1,363 | 1,035; 983; 968 | 1,539; 1,389; 1,582 |
+| boto3, copy in parts | 635; 573; 578 | 503; 586; 580 | 1,399; 1,020; 1,118 |
+| boto3, `CopyObject` | 508; 583; 596 | 596; 616; 624 | 1,354; 1,382; 1,417 |
+| boto3, 10 copies of 2 MiB | 401; 246; 252 | 439; 393; 402 | 685; 709; 731 |
+| boto3, 100 ranges of 64 KiB | 700; 661; 665 | 1,298; 1,365; 1,230 | 1,197; 1,135; 1,130 |
+| rclone, multipart upload | 1,660; 1,393; 1,332 | 1,598; 1,651; 1,621 | 3,133; 3,605; 3,353 |
+| rclone, download | 766; 791; 841 | 832; 825; 830 | 744; 800; 785 |
+| curl, presigned PUT | 519; 526; 475 | 553; 512; 514 | 2,070; 2,132; 1,195 |
+| curl, presigned GET | 172; 265; 143 | 539; 322; 362 | 311; 306; 309 |
+| The same over HTTPS | 293; 279; 283 | | |
+
+No median is more than 11% behind the best peer's. The downloads of boto3 and rclone take several times as long as curl's of the same size, and boto3 uploads five times as fast over HTTPS,
+so those rows measure the clients. One PUT, and the copy of a multipart object, are near the 350 ms that MD5 needs for their ETag.
