@@ -4,7 +4,7 @@
 
 Eight data nodes and one that joins and is later killed, each on a machine of 2 cores whose link is capped at 1 Gbit/s. Three gateways without a cache, each with a generator, send 150 uniform GETs
 and 20 PUTs of 2 MiB a second. That leaves about 110 MB/s into the joining node, and 685 MB/s out of the eight. The network is tunnelled, and p99 at rest varied from 92 to 160 ms, and more on nearly full disks.
-No request failed, and the 5,000 preloaded photos were read back after seven joins and repairs. The disks were never the limit, so this says nothing about slow disks.
+No request failed, and the 5,000 preloaded photos were read back after eight joins and repairs. The disks were never the limit, so this says nothing about slow disks.
 
 ## The problem
 
