@@ -70,6 +70,10 @@ It was rejected because a data node would apply it by its rate of writes, also w
 In an open loop of 70,000 requests/s the cores suffice, and pacing stays off: 2,812 rounds a second against 2,790, and a mean latency in the gateway of
 3.0 ms against 3.3. Forcing it on there saves 33 of 190 µs, for a mean latency of 4.4 ms.
 
+On a shared machine, closed loops of 64 clients, and of 64 and 256 clients that only PUT, had the same rates with and without pacing, within 5%. With 256 clients
+of the main job the windows were too noisy to tell. `test/roundtrips` gave 3.28 round trips for a GET and 4.48 for a PUT, in one run at a load of 15.
+The effect of pacing alone on the highest open-loop rate was not measured.
+
 ## Roofline, and what is left
 
 A profile at 131,000 requests/s, before the larger timer slack. The figures are µs for each request, over all nodes of a role. The floor is the part
