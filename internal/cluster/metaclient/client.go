@@ -64,6 +64,9 @@ type Client struct {
 	minHedgeInterval time.Duration
 	operator         string
 
+	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
+	lastReadError atomic.Pointer[error]
+
 	currentMap atomic.Pointer[cachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
 	mapOutdated chan struct{}

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -196,6 +197,21 @@ func TestReadRefusesIndexOlderThanOneSeen(t *testing.T) {
 	_, err = client.RefreshState(t.Context())
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 	require.ErrorContains(t, err, "index 10 was committed")
+}
+
+func TestAbandonedLookupNamesTheLastRefusal(t *testing.T) {
+	group := &fakeGroup{}
+	client := startFakeGroup(t, group)
+	group.updateState(func(s *indexquery.State) { s.Cluster = 1 })
+	client.ObserveState(indexquery.State{Cluster: 2})
+	// The lookup's timeout is far shorter than that of its batch.
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := client.RefreshState(ctx)
+		return model.CodeOf(err) == model.CodeUnavailable && strings.Contains(err.Error(), "abandoned") &&
+			strings.Contains(err.Error(), "belongs to cluster")
+	}, 20*time.Second, time.Millisecond)
 }
 
 func TestRegressedGroupOfOldReleaseStaysDistrusted(t *testing.T) {

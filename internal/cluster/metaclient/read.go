@@ -124,9 +124,11 @@ func (c *Client) startMemberRead(
 			}
 			switch {
 			case err == nil:
+				c.lastReadError.Store(nil)
 				c.router.recordLatency(address, latency)
 				c.ObserveState(response.State)
 			case ctx.Err() == nil:
+				c.lastReadError.Store(new(err))
 				c.router.recordLatency(address, failurePenalty)
 			case latency >= minLookupHedgeDelay:
 				// Another member answered first. This one would have taken longer still.

@@ -157,6 +157,10 @@ func (c *Client) lookUpWithReadIndex(
 ) (*indexquery.QueryResult, *indexquery.State, error) {
 	response, index, err := c.lookups.submit(ctx, query)
 	if err != nil {
+		// A caller that gives up before its batch does would not learn why the members refuse it.
+		if lastErr := c.lastReadError.Load(); lastErr != nil && ctx.Err() != nil {
+			err = model.Errorf(model.CodeUnavailable, "%w; the last read failed: %v", err, *lastErr)
+		}
 		return nil, nil, err
 	}
 	result := &response.Results[index]
