@@ -31,6 +31,30 @@ A server that answers wrk's 512 connections with 4.6 KB of constant bytes, on fo
 A gateway also pays 7.5 µs for the sockets to other nodes, 3.5 µs for MD5, AES and SHA instructions, and 3 µs for copies. Its roofline on this machine is thus
 about 31 µs with goroutines and 26 µs with an epoll loop, before any parsing, lookup or encoding.
 
+### What is left
+
+µs in the gateways, from `perf` with the kernel, in a closed loop of 2,000 clients with five cores for each gateway. Each column is one run, and each sample counts once.
+The miss comes from one gateway on a shared machine, where a hit took 63 µs and a PUT 206. Only its second had a collection, which otherwise adds about 2 µs.
+
+| Work | Main job | GET hit | GET miss | PUT |
+|---|--:|--:|--:|--:|
+| Kernel: sending the response | 15.1 | 14.1 | 17.3 | 14.8 |
+| Kernel: reading the request | 3.4 | 2.6 | 2.9 | 6.6 |
+| Kernel: sockets to other nodes | 3.1 | 1.1 | 8.8 | 14.6 |
+| Kernel: epoll, futexes, interrupts and other calls | 3.3 | 2.1 | 3.5 | 14.5 |
+| Hash, cipher and checksum instructions | 3.3 | 0.7 | 5.0 | 16.5 |
+| Go scheduler, channels and stack growth | 7.7 | 4.4 | 14.7 | 11.6 |
+| Allocation | 2.8 | 1.4 | 5.7 | 9.0 |
+| HTTP, and the layers above its socket | 8.6 | 6.9 | 9.7 | 7.3 |
+| Signature | 6.3 | 5.5 | 7.8 | 10.2 |
+| S3 handler, transfers and request log | 9.6 | 5.9 | 9.4 | 23.0 |
+| Blob cache | 3.0 | 1.2 | 5.7 | 0.0 |
+| Clients of other nodes, TLS records and CBOR | 10.4 | 3.1 | 17.8 | 36.1 |
+| Admission, metrics and the rest | 3.3 | 2.4 | 4.6 | 5.8 |
+| Total | 80 | 52 | 113 | 170 |
+
+In the main job the metadata nodes took 20 µs and the data nodes 18, at 115,800 requests/s. The gateways used 9.2 of their 10 cores, so they are the limit.
+
 ## Options for CPU time
 
 | Option | Result | Verdict |
@@ -80,3 +104,20 @@ because a client keeps those that it opened in the last backlog.
 | `GODEBUG=gcshrinkstackoff=1` | Pair: marking took 8 to 13 ms against 12 to 18 ms. Shrinking is 7% of marking in a profile | Rejected: a program cannot set it for itself, and a stack would never shrink |
 | Less garbage, here and in the lookups | 4.5 KB for each request before, and 3.1 KB after | Kept |
 | Parking: a connection that is idle for 2 s gives up its goroutine and its buffer, and waits in an epoll set | Pair (shared) with 8,000 idle connections each: marking took 39 to 96 ms of CPU against 132 to 214 ms, and the live heap was 140 MB smaller | Kept |
+
+Parking by itself, at 118,000/s for 13 s on separate cores, in three alternating runs:
+
+| | Without | With |
+|---|---|---|
+| Marking, median and range of 18 collections, ms | 25.5 (15 to 30) | 17 (12 to 27) |
+| GET p99, ms | 205; 191; 77 | 268; 186; 53 |
+| Time that the guest's CPUs waited for the host, s | 4.3; 2.8; 0.5 | 13.3 (with three profiles); 0.9; 0.3 |
+
+Marking is shorter, but the p99 shows no gain at this rate: a backlog every few seconds keeps most connections from being idle for 2 s.
+
+## Result
+
+One search each, before parking, with steps of 2 s and a confirmation of 8 s: 95,200/s on shared cores, where 114,200/s missed its confirmation with 1.1% of slow
+GETs, and 115,200/s on separate cores. The guest waited for 16 and 1.5 s. 136,000/s would need a gateway below about 65 µs, to keep a tenth of ten cores spare for collections.
+
+Not measured: serving the admission queue in order for longer than 30 ms, and sparing a queued request its second signature check.
