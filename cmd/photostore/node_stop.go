@@ -55,7 +55,7 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
 		err = printJSON(assessment)
 	} else if assessment.IsSafe {
 		fmt.Printf("%s: may be stopped now. Every object keeps at least %d of %d copies. Repair starts after %s.\n",
-			strings.Join(names, ", "), assessment.RemainingCopies, placementMap.ReplicaCount(),
+			strings.Join(names, ", "), assessment.RemainingCopies, placementMap.GetReplicaCount(),
 			time.Duration(assessment.RepairDelaySeconds*float64(time.Second)))
 	}
 	if !assessment.IsSafe {

@@ -20,7 +20,7 @@ const minBlobBytes, maxBlobBytes = 16, 200
 func (g *gateway) refreshMap() error {
 	base, baseLineage, epoch := g.placementMap, g.placementLineage, model.Epoch(0)
 	if base != nil && baseLineage == g.GetState().Lineage {
-		epoch = base.Epoch()
+		epoch = base.GetEpoch()
 	}
 	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{MapSince: &epoch}})
 	switch {
@@ -92,7 +92,7 @@ func (w *blobWrite) awaitOutcome(timeout time.Duration) {
 func (w *blobWrite) sendCall(call dataclient.WriteCall) {
 	blob := blobstore.Blob{Ref: call.GetBlob(), Bucket: bucketName, Key: w.key, Data: w.data}
 	if w.first.Ref.Size == 0 {
-		w.first = dataclient.StoredBlob{Ref: blob.Ref, Placement: indexcmd.Placement{Epoch: w.placementMap.Epoch()}}
+		w.first = dataclient.StoredBlob{Ref: blob.Ref, Placement: indexcmd.Placement{Epoch: w.placementMap.GetEpoch()}}
 	}
 	w.oracle.contents[blob.Ref.ID] = w.data
 	target := w.findDataNode(call.GetNode().Address)

@@ -24,7 +24,7 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 	}
 	state := g.GetState()
 	isUnusable := g.placementMap == nil || g.placementLineage != state.Lineage
-	if isUnusable || (state.Epoch > g.placementMap.Epoch() && !g.drawChance(g.oldMapRate)) {
+	if isUnusable || (state.Epoch > g.placementMap.GetEpoch() && !g.drawChance(g.oldMapRate)) {
 		err = g.refreshMap()
 	}
 	return object, err

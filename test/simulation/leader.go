@@ -58,7 +58,7 @@ func (m *metaProcess) runController(current *leadership) {
 		view := m.getView()
 		if change := current.controller.Step(m.readMonotonicClock().Add(current.clockOffset), view); change != nil {
 			_, err := current.client.Commit(context.Background(), indexcmd.Command{MapChange: change})
-			if err == nil && m.index.GetMap().Epoch() > view.Map.Epoch() {
+			if err == nil && m.index.GetMap().GetEpoch() > view.Map.GetEpoch() {
 				continue
 			}
 		}

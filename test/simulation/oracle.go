@@ -183,7 +183,7 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	if limit := o.now * model.GenerationsPerGrace / o.settings.GCGrace; time.Duration(state.Generation) > limit {
 		reportViolation("I4: the generation is %d after %v; expected at most %d", state.Generation, o.now, int64(limit))
 	}
-	if previousMap != nil && previousMap.Epoch() != state.Epoch {
+	if previousMap != nil && previousMap.GetEpoch() != state.Epoch {
 		o.countMapPaths(previousMap, o.reference.GetMap())
 		o.checkCopies()
 	}

@@ -35,7 +35,7 @@ func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexc
 	if o.blobs[id] != nil {
 		reportViolation("I2: blob %s entered the index twice", id)
 	}
-	if id.Generation()+model.GenerationsPerGrace < state.Generation {
+	if id.GetGeneration()+model.GenerationsPerGrace < state.Generation {
 		reportViolation("I4: blob %s entered the index in generation %d", id, state.Generation)
 	}
 	for _, owner := range placementMap.LocateBlob(id).Owners {
@@ -196,7 +196,7 @@ func (o *oracle) observeStore(d *dataProcess) {
 		}
 		view, record := o.log[max(1, o.countEntriesUpTo(d.viewIndex))-1], o.blobs[id]
 		switch node := view.placementMap.FindNodeByDisk(d.registration.Disk); {
-		case id.Generation() >= view.floor:
+		case id.GetGeneration() >= view.floor:
 			reportViolation("I5: %s deleted blob %s, which is not below the floor %d", d.host.name, id, view.floor)
 		case record == nil:
 			o.countPath(pathOrphanDeleted)

@@ -140,12 +140,12 @@ func (s *simulation) countRefusal(failure *model.Error) {
 }
 
 func (o *oracle) countMapPaths(previous, next *ring.Map) {
-	for partition := range next.PartitionsChangedSince(previous.Epoch()) {
+	for partition := range next.PartitionsChangedSince(previous.GetEpoch()) {
 		if len(partition.FormerOwners) == 0 && len(previous.GetPartition(partition.ID).FormerOwners) > 0 {
 			o.countPath(pathFormerOwnerReleased)
 		}
 		for _, owner := range partition.Owners {
-			if owner.SubstituteFor != 0 && owner.Since == next.Epoch() {
+			if owner.SubstituteFor != 0 && owner.Since == next.GetEpoch() {
 				o.countPath(pathSubstitute)
 			}
 		}

@@ -15,7 +15,7 @@ type cachedMap struct {
 }
 
 func (m *cachedMap) isCurrent(state *indexquery.State) bool {
-	return m.placementMap != nil && m.lineage == state.Lineage && m.placementMap.Epoch() >= state.Epoch
+	return m.placementMap != nil && m.lineage == state.Lineage && m.placementMap.GetEpoch() >= state.Epoch
 }
 
 // GetMap returns the cached placement map, which is nil until the first one has arrived.
@@ -36,7 +36,7 @@ func (c *Client) fetchMap(ctx context.Context, _ []struct{}) (*cachedMap, error)
 	for {
 		var since model.Epoch
 		if cached.placementMap != nil {
-			since = cached.placementMap.Epoch()
+			since = cached.placementMap.GetEpoch()
 		}
 		result, state, err := c.Query(ctx, indexquery.Query{MapSince: &since})
 		if err != nil {

@@ -69,8 +69,8 @@ func FirstBlobID(generation Generation) BlobID {
 	return id
 }
 
-// Generation returns the write generation in which the ID was drawn.
-func (id BlobID) Generation() Generation { return Generation(binary.BigEndian.Uint32(id[:])) }
+// GetGeneration returns the write generation in which the ID was drawn.
+func (id BlobID) GetGeneration() Generation { return Generation(binary.BigEndian.Uint32(id[:])) }
 
 // Partition returns the partition that contains the ID's ring position.
 func (id BlobID) Partition(partitionCount int) PartitionID {

@@ -74,7 +74,7 @@ func (m *Map) GetAssignedPartition(partition *Partition, node model.NodeID) Assi
 		assigned.Duty = DutyDeferred
 	default:
 		assigned.Duty = DutyBackfill
-		assigned.IsRepair = m.MeasureRedundancy(partition).CopyCount < m.ReplicaCount()
+		assigned.IsRepair = m.MeasureRedundancy(partition).CopyCount < m.GetReplicaCount()
 	}
 	return assigned
 }

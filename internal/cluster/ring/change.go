@@ -97,7 +97,7 @@ type Environment struct {
 // Apply returns the map after the change, at the next epoch. It returns m itself if the change has
 // no effect or fails; an error is a *model.Error.
 func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
-	next := newMapBuilder(m, m.Epoch()+1)
+	next := newMapBuilder(m, m.GetEpoch()+1)
 	next.environment = environment
 	var err error
 	switch {

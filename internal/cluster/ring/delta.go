@@ -51,24 +51,25 @@ func LoadMap(delta *Delta) (*Map, error) {
 // ApplyDelta returns the map at the delta's epoch, or m itself if m is at least as new.
 // The delta must belong to the same cluster and lineage as m.
 func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
-	hasSameShape := delta.Header.PartitionCount == m.PartitionCount() && delta.Header.ReplicaCount == m.ReplicaCount()
-	if delta.Since > m.Epoch() || !hasSameShape {
+	hasSameShape := delta.Header.PartitionCount == m.GetPartitionCount() &&
+		delta.Header.ReplicaCount == m.GetReplicaCount()
+	if delta.Since > m.GetEpoch() || !hasSameShape {
 		return nil, fmt.Errorf("delta %+v since epoch %d does not follow placement map %+v",
 			delta.Header, delta.Since, m.header)
 	}
-	if delta.Header.Epoch <= m.Epoch() {
+	if delta.Header.Epoch <= m.GetEpoch() {
 		return m, nil
 	}
 	next := newMapBuilder(m, delta.Header.Epoch)
 	for _, node := range delta.Nodes {
-		if node == nil || node.ID == 0 || node.ID > next.MaxNodeID()+1 {
-			return nil, fmt.Errorf("delta to epoch %d lacks node %d", next.Epoch(), next.MaxNodeID()+1)
+		if node == nil || node.ID == 0 || node.ID > next.GetMaxNodeID()+1 {
+			return nil, fmt.Errorf("delta to epoch %d lacks node %d", next.GetEpoch(), next.GetMaxNodeID()+1)
 		}
 		next.putNode(node)
 	}
 	for _, partition := range delta.Partitions {
 		if partition == nil || !next.isPartitionValid(partition) {
-			return nil, fmt.Errorf("delta to epoch %d has the invalid partition record %+v", next.Epoch(), partition)
+			return nil, fmt.Errorf("delta to epoch %d has the invalid partition record %+v", next.GetEpoch(), partition)
 		}
 		next.putPartition(partition)
 	}

@@ -54,7 +54,7 @@ type Redundancy struct {
 
 // MeasureRedundancy returns the partition's verified redundancy. The nodes in excluded count as down.
 func (m *Map) MeasureRedundancy(partition *Partition, excluded ...model.NodeID) Redundancy {
-	lowest := Redundancy{CopyCount: m.ReplicaCount(), RackCount: m.ReplicaCount(), HostCount: m.ReplicaCount()}
+	lowest := Redundancy{CopyCount: m.GetReplicaCount(), RackCount: m.GetReplicaCount(), HostCount: m.GetReplicaCount()}
 	if len(partition.Owners) == 0 {
 		return lowest // The partition has never taken a write, so no blob lacks a copy.
 	}
@@ -121,7 +121,7 @@ func (m *Map) listRetainedRanges(previous, next *Partition) []CopyRange {
 	for _, owner := range previous.Owners {
 		if next.FindOwner(owner.Node) == nil && len(ranges) < maxRetainedRangeCount {
 			retained := m.getOwnerRange(owner)
-			retained.Until = m.Epoch()
+			retained.Until = m.GetEpoch()
 			ranges = append(ranges, retained)
 		}
 	}
@@ -142,14 +142,14 @@ func (m *Map) CountPartitionsBelow(copyCount int) int {
 // CheckCollectionSafety returns the reason why collection must not be turned on, or nil. While it
 // was off, as after a restore, blobs may have been stored on nodes that the map does not list as holders.
 func (m *Map) CheckCollectionSafety() error {
-	partitionCount := m.CountPartitionsBelow(m.ReplicaCount())
+	partitionCount := m.CountPartitionsBelow(m.GetReplicaCount())
 	if partitionCount == 0 {
 		return nil
 	}
 	return model.Errorf(model.CodeInvalidRequest,
 		"%d partitions have fewer than %d verified copies, and after a restore collection could delete their only "+
 			"copies; wait until `photostore status` shows that every object has its copies, or give --force",
-		partitionCount, m.ReplicaCount())
+		partitionCount, m.GetReplicaCount())
 }
 
 // checkRemovalSafety returns the reason why a node that holds no partition must be kept, or nil.

@@ -75,7 +75,7 @@ func TestRedundancyNeverExceedsTheRealCopies(t *testing.T) {
 			default:
 				node = partition.Owners[random.IntN(3)].Node
 				setCopies(node, true)
-				placementMap = confirmPartition(t, placementMap, node, placementMap.Epoch())
+				placementMap = confirmPartition(t, placementMap, node, placementMap.GetEpoch())
 			}
 			partition = placementMap.GetPartition(0)
 			written := map[model.NodeID]bool{}
@@ -108,7 +108,7 @@ func TestNodeIsKeptWhileItMayHoldTheOnlyCopiesAfterARestore(t *testing.T) {
 	for _, change := range []ring.Change{{FinishRetirement: []model.NodeID{4}}, {Forget: []model.NodeID{5}}} {
 		_, err := restored.Apply(&change, environment)
 		require.ErrorContains(t, err, "no verified copy")
-		_, err = confirmPartition(t, restored, 1, restored.Epoch()).Apply(&change, environment)
+		_, err = confirmPartition(t, restored, 1, restored.GetEpoch()).Apply(&change, environment)
 		require.NoError(t, err)
 	}
 }

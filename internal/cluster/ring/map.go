@@ -54,21 +54,21 @@ func NewMap(partitionCount, replicaCount int) (*Map, error) {
 	return created, nil
 }
 
-// Epoch returns the version of the map.
-func (m *Map) Epoch() model.Epoch { return m.header.Epoch }
+// GetEpoch returns the version of the map.
+func (m *Map) GetEpoch() model.Epoch { return m.header.Epoch }
 
-// PartitionCount returns the number of partitions.
-func (m *Map) PartitionCount() int { return m.header.PartitionCount }
+// GetPartitionCount returns the number of partitions.
+func (m *Map) GetPartitionCount() int { return m.header.PartitionCount }
 
-// ReplicaCount returns N.
-func (m *Map) ReplicaCount() int { return m.header.ReplicaCount }
+// GetReplicaCount returns N.
+func (m *Map) GetReplicaCount() int { return m.header.ReplicaCount }
 
-// MaxNodeID returns the highest ID that has been assigned, for sizing a slice indexed by node ID.
-func (m *Map) MaxNodeID() model.NodeID { return model.NodeID(len(m.nodes)) }
+// GetMaxNodeID returns the highest ID that has been assigned, for sizing a slice indexed by node ID.
+func (m *Map) GetMaxNodeID() model.NodeID { return model.NodeID(len(m.nodes)) }
 
 // GetNode returns the node with the given ID, or nil. It is never nil for a partition's holder.
 func (m *Map) GetNode(id model.NodeID) *Node {
-	if id == 0 || id > m.MaxNodeID() || m.nodes[id-1].State == nodeForgotten {
+	if id == 0 || id > m.GetMaxNodeID() || m.nodes[id-1].State == nodeForgotten {
 		return nil
 	}
 	return m.nodes[id-1]
@@ -174,7 +174,7 @@ func (b *mapBuilder) putNode(node *Node) {
 	if !b.hasCopiedNodes {
 		b.nodes, b.hasCopiedNodes = slices.Clone(b.nodes), true
 	}
-	if node.ID > b.MaxNodeID() {
+	if node.ID > b.GetMaxNodeID() {
 		b.nodes = append(b.nodes, nil)
 	}
 	b.nodes[node.ID-1], b.isChanged = node, true
@@ -194,7 +194,7 @@ func (b *mapBuilder) putPartition(partition *Partition) {
 // editNode stores and returns a mutable copy of the record.
 func (b *mapBuilder) editNode(node *Node) *Node {
 	edited := *node
-	edited.Version = b.Epoch()
+	edited.Version = b.GetEpoch()
 	b.putNode(&edited)
 	return &edited
 }
@@ -204,7 +204,7 @@ func (b *mapBuilder) editPartition(partition *Partition) *Partition {
 	edited := *partition
 	edited.Owners, edited.FormerOwners = slices.Clone(partition.Owners), slices.Clone(partition.FormerOwners)
 	edited.RetainedRanges = slices.Clone(partition.RetainedRanges)
-	edited.Version = b.Epoch()
+	edited.Version = b.GetEpoch()
 	b.putPartition(&edited)
 	return &edited
 }
@@ -213,6 +213,6 @@ func (b *mapBuilder) editPartition(partition *Partition) *Partition {
 func (b *mapBuilder) startIncarnation(node *Node) {
 	node.Incarnation++
 	if b.environment.Format >= model.Format2 {
-		node.IncarnationSince = b.Epoch()
+		node.IncarnationSince = b.GetEpoch()
 	}
 }

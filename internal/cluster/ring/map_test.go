@@ -60,18 +60,19 @@ func requireRefusal(t *testing.T, placementMap *ring.Map, change ring.Change, ex
 func TestFormerOwnerStaysUntilAllOwnersAreLiveAndConfirmed(t *testing.T) {
 	moved := moveOwners(t, newOwnedMap(t), 1, 2, 4)
 	require.Equal(t, []model.NodeID{3}, moved.GetPartition(0).FormerOwners)
-	require.Empty(t, confirmPartition(t, moved, 4, moved.Epoch()).GetPartition(0).FormerOwners)
-	require.Same(t, moved, confirmPartition(t, moved, 4, moved.Epoch()-1), "the view precedes the move")
+	require.Empty(t, confirmPartition(t, moved, 4, moved.GetEpoch()).GetPartition(0).FormerOwners)
+	require.Same(t, moved, confirmPartition(t, moved, 4, moved.GetEpoch()-1), "the view precedes the move")
 
 	for name, testCase := range map[string]struct{ disturbed *ring.Map }{
 		"down":    {setHealth(t, moved, 1, ring.Health{IsDown: true})},
 		"restart": {restartNode(t, moved, 1)},
 		"loss":    {reportLoss(t, moved, 1)},
 	} {
-		placementMap := confirmPartition(t, testCase.disturbed, 4, moved.Epoch())
+		placementMap := confirmPartition(t, testCase.disturbed, 4, moved.GetEpoch())
 		require.Equal(t, []model.NodeID{3}, placementMap.GetPartition(0).FormerOwners, name)
 		placementMap = setHealth(t, placementMap, 1, ring.Health{})
-		require.Empty(t, confirmPartition(t, placementMap, 1, placementMap.Epoch()).GetPartition(0).FormerOwners, name)
+		confirmed := confirmPartition(t, placementMap, 1, placementMap.GetEpoch())
+		require.Empty(t, confirmed.GetPartition(0).FormerOwners, name)
 	}
 }
 
@@ -80,17 +81,17 @@ func TestConfirmationDoesNotSurviveLeavingOrLoss(t *testing.T) {
 	returned := moveOwners(t, moveOwners(t, original, 1, 2, 4), 1, 2, 3)
 	require.Equal(t, []model.NodeID{4}, returned.GetPartition(0).FormerOwners, "node 4 may have acknowledged blobs")
 	require.Equal(t, 2, returned.CountConfirmedOwners(returned.GetPartition(0)))
-	require.Same(t, returned, confirmPartition(t, returned, 3, original.Epoch()))
+	require.Same(t, returned, confirmPartition(t, returned, 3, original.GetEpoch()))
 
 	damaged := reportLoss(t, original, 3)
-	require.Same(t, damaged, confirmPartition(t, damaged, 3, original.Epoch()))
+	require.Same(t, damaged, confirmPartition(t, damaged, 3, original.GetEpoch()))
 	requireRefusal(t, restartNode(t, original, 3),
 		ring.Change{Confirm: &ring.Confirm{Node: 3, Incarnation: 1}}, model.CodeStalePlacement)
 }
 
 func TestCheckAcksRequiresTheCurrentOwners(t *testing.T) {
 	placementMap := newOwnedMap(t)
-	epoch := placementMap.Epoch()
+	epoch := placementMap.GetEpoch()
 	listAcks := func(nodes ...model.NodeID) (acks []model.Ack) {
 		for _, node := range nodes {
 			acks = append(acks, model.Ack{Node: node, Incarnation: 1})
@@ -159,7 +160,7 @@ func TestRetirementEndsOnlyWhenNothingIsHeld(t *testing.T) {
 	requireRefusal(t, setHealth(t, placementMap, 3, ring.Health{IsDown: true}),
 		ring.Change{Forget: []model.NodeID{3}}, model.CodeInvalidRequest)
 
-	placementMap = ringtest.ApplyChange(t, confirmPartition(t, placementMap, 4, placementMap.Epoch()), ring.Change{
+	placementMap = ringtest.ApplyChange(t, confirmPartition(t, placementMap, 4, placementMap.GetEpoch()), ring.Change{
 		FinishRetirement: []model.NodeID{3},
 	})
 	require.Same(t, placementMap, moveOwners(t, placementMap, 1, 2, 3), "a retired node never becomes an owner")
@@ -203,11 +204,12 @@ func TestDeltasReproduceEveryLaterMap(t *testing.T) {
 		random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		node, partition := nodes[0], model.PartitionID(random.IntN(8)*64)
 		changes := []ring.Change{
-			{Register: ringtest.NewRegistrations(int(placementMap.MaxNodeID())+1, int(placementMap.MaxNodeID())+1)},
+			{Register: ringtest.NewRegistrations(
+				int(placementMap.GetMaxNodeID())+1, int(placementMap.GetMaxNodeID())+1)},
 			{Moves: []ring.Move{ringtest.NewMove(placementMap, partition, node.ID, nodes[1].ID, nodes[2].ID)}},
 			{
 				Confirm: &ring.Confirm{Node: node.ID, Incarnation: 1, Partitions: []ring.Confirmation{
-					{Partition: partition, Epoch: placementMap.Epoch()},
+					{Partition: partition, Epoch: placementMap.GetEpoch()},
 				}},
 			},
 			{Health: []ring.HealthChange{
@@ -224,16 +226,16 @@ func TestDeltasReproduceEveryLaterMap(t *testing.T) {
 	latest := history[len(history)-1]
 	for index, old := range history {
 		require.Equal(t, encodings[index], codec.Marshal(old.DeltaSince(0)),
-			"a later change altered epoch %d", old.Epoch())
+			"a later change altered epoch %d", old.GetEpoch())
 		var whole, delta ring.Delta
 		require.NoError(t, codec.Unmarshal(encodings[index], &whole))
-		require.NoError(t, codec.Unmarshal(codec.Marshal(latest.DeltaSince(old.Epoch())), &delta))
+		require.NoError(t, codec.Unmarshal(codec.Marshal(latest.DeltaSince(old.GetEpoch())), &delta))
 		loaded, err := ring.LoadMap(&whole)
 		require.NoError(t, err)
 		updated, err := loaded.ApplyDelta(&delta)
 		require.NoError(t, err)
 		require.Equal(t, encodings[len(history)-1], codec.Marshal(updated.DeltaSince(0)))
 	}
-	_, err := history[0].ApplyDelta(latest.DeltaSince(latest.Epoch() - 1))
+	_, err := history[0].ApplyDelta(latest.DeltaSince(latest.GetEpoch() - 1))
 	require.ErrorContains(t, err, "does not follow")
 }

@@ -59,7 +59,7 @@ func (b *mapBuilder) registerNodes(registrations []Registration, fullDisks []mod
 func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	node := b.FindNodeByDisk(registration.Disk)
 	if node == nil {
-		node = &Node{Registration: registration, ID: b.MaxNodeID() + 1}
+		node = &Node{Registration: registration, ID: b.GetMaxNodeID() + 1}
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
 		return
 	}
@@ -116,10 +116,10 @@ func (b *mapBuilder) retireNode(node *Node) error {
 		return nil
 	}
 	b.editNode(node).State = NodeRetiring
-	if remaining := b.countNodes((*Node).IsMember); remaining < b.ReplicaCount() {
+	if remaining := b.countNodes((*Node).IsMember); remaining < b.GetReplicaCount() {
 		return model.Errorf(model.CodeInvalidRequest,
 			"retiring %s would leave %d data nodes for %d replicas: add a node first",
-			node.Name, remaining, b.ReplicaCount())
+			node.Name, remaining, b.GetReplicaCount())
 	}
 	return nil
 }
@@ -151,7 +151,7 @@ func (b *mapBuilder) forgetNode(node *Node) error {
 		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first",
 			node.Name)
 	}
-	b.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: b.Epoch(), CopiedBytes: node.CopiedBytes})
+	b.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: b.GetEpoch(), CopiedBytes: node.CopiedBytes})
 	return b.checkHoldsNothing(node)
 }
 

@@ -25,7 +25,7 @@ func (m *Map) CountConfirmedOwners(partition *Partition) int {
 
 // releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
 func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
-	if len(partition.FormerOwners) == 0 || b.CountConfirmedOwners(partition) < b.ReplicaCount() {
+	if len(partition.FormerOwners) == 0 || b.CountConfirmedOwners(partition) < b.GetReplicaCount() {
 		return
 	}
 	partition = b.editPartition(partition)
@@ -36,7 +36,7 @@ func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
 }
 
 func (b *mapBuilder) isMoveValid(move Move) bool {
-	if !b.HasPartition(move.Partition) || len(move.Owners) != b.ReplicaCount() {
+	if !b.HasPartition(move.Partition) || len(move.Owners) != b.GetReplicaCount() {
 		return false
 	}
 	partition := b.GetPartition(move.Partition)
@@ -64,11 +64,11 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 		partition := b.editPartition(previous)
 		partition.Owners = make([]Owner, len(move.Owners))
 		for index, claim := range move.Owners {
-			owner := Owner{Node: claim.Node, Since: b.Epoch()}
+			owner := Owner{Node: claim.Node, Since: b.GetEpoch()}
 			if kept := previous.FindOwner(claim.Node); kept != nil {
 				owner = *kept
 			} else {
-				partition.ChangedEpoch = b.Epoch()
+				partition.ChangedEpoch = b.GetEpoch()
 			}
 			partition.Owners[index] = owner
 		}
@@ -128,9 +128,9 @@ func (b *mapBuilder) revokeConfirmations(loss *Loss) {
 			continue
 		}
 		partition = b.editPartition(partition)
-		partition.ChangedEpoch = b.Epoch()
+		partition.ChangedEpoch = b.GetEpoch()
 		owner = partition.FindOwner(loss.Node)
-		owner.Confirmed, owner.Since = 0, b.Epoch()
+		owner.Confirmed, owner.Since = 0, b.GetEpoch()
 	}
 }
 

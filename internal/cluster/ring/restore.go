@@ -9,7 +9,7 @@ import (
 // RevokeAllConfirmations returns the map with a new incarnation for every node. A restored map
 // needs it: the disks have changed since the backup, even under processes that never restarted.
 func (m *Map) RevokeAllConfirmations(format model.Format) *Map {
-	next := newMapBuilder(m, m.Epoch()+1)
+	next := newMapBuilder(m, m.GetEpoch()+1)
 	next.environment.Format = format
 	for node := range m.Nodes() {
 		next.startIncarnation(next.editNode(node))

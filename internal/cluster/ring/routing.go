@@ -49,7 +49,7 @@ func (m *Map) ListWritablePartitions() []model.PartitionID {
 		rank := m.GetWritability(partition)
 		byRank[rank] = append(byRank[rank], partition.ID)
 	}
-	if len(byRank[Writable])*minPreferredDivisor >= m.PartitionCount() {
+	if len(byRank[Writable])*minPreferredDivisor >= m.GetPartitionCount() {
 		return byRank[Writable]
 	}
 	return append(byRank[Writable], byRank[Degraded]...)
@@ -85,10 +85,10 @@ func (m *Map) AppendReadOrder(nodes []*Node, partition *Partition) (order []*Nod
 // An error has model.CodeStalePlacement.
 func (m *Map) CheckAcks(blob model.BlobID, acks []model.Ack, epoch model.Epoch) error {
 	partition := m.LocateBlob(blob)
-	if epoch < partition.ChangedEpoch || epoch > m.Epoch() {
+	if epoch < partition.ChangedEpoch || epoch > m.GetEpoch() {
 		return model.Errorf(model.CodeStalePlacement,
 			"blob %s was placed at epoch %d; partition %d accepts epochs %d to %d",
-			blob, epoch, partition.ID, partition.ChangedEpoch, m.Epoch())
+			blob, epoch, partition.ID, partition.ChangedEpoch, m.GetEpoch())
 	}
 	if len(partition.Owners) == 0 || len(acks) != len(partition.Owners) {
 		return model.Errorf(model.CodeStalePlacement, "blob %s has %d acknowledgements; partition %d has %d owners",

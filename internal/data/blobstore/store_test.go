@@ -107,7 +107,7 @@ func TestListAndDigestsFollowGenerations(t *testing.T) {
 				continue
 			}
 			expectedDigest.Add(blob.Ref.ID, blob.Ref.Size)
-			if blob.Ref.ID.Generation() < 2 {
+			if blob.Ref.ID.GetGeneration() < 2 {
 				expectedOldDigest.Add(blob.Ref.ID, blob.Ref.Size)
 			} else {
 				expectedNew = append(expectedNew, Entry{Ref: blob.Ref})

@@ -158,9 +158,9 @@ func (m *Membership) CheckGeneration(id model.BlobID) error {
 	if err := m.CheckRegistered(); err != nil {
 		return err
 	}
-	if floor := m.writeState.Load().floor; id.Generation() < floor {
+	if floor := m.writeState.Load().floor; id.GetGeneration() < floor {
 		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, below the floor %d",
-			id, id.Generation(), floor)
+			id, id.GetGeneration(), floor)
 	}
 	return nil
 }

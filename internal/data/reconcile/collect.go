@@ -100,7 +100,7 @@ func (r *Reconciler) getSpreadWindow() time.Duration {
 
 func (r *Reconciler) hasBlobs(partition model.PartitionID, from, until model.Generation) bool {
 	first := r.Store.List(partition, model.FirstBlobID(from), 1)
-	return len(first) > 0 && first[0].Ref.ID.Generation() < until
+	return len(first) > 0 && first[0].Ref.ID.GetGeneration() < until
 }
 
 func (r *Reconciler) isAssigned(partition model.PartitionID) bool {

@@ -18,7 +18,7 @@ func TestOrphanIsDeletedOnlyBelowTheFloor(t *testing.T) {
 	orphan := f.writeOrphan(100)
 	f.passGenerations(model.GenerationsPerGrace)
 	f.runFor(2 * auditInterval)
-	require.Equal(t, orphan.ID.Generation(), f.state.Floor)
+	require.Equal(t, orphan.ID.GetGeneration(), f.state.Floor)
 	require.True(t, f.hasBlob(1, orphan), "age alone never proves an orphan")
 	f.passGenerations(1)
 	f.requireConverged()

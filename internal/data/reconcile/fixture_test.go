@@ -165,7 +165,7 @@ func (f *fixture) writeBlobs(count, size int) []model.BlobRef {
 
 func (f *fixture) purgeBlobs(refs ...model.BlobRef) {
 	for _, ref := range refs {
-		require.Less(f.t, ref.ID.Generation(), f.state.Floor)
+		require.Less(f.t, ref.ID.GetGeneration(), f.state.Floor)
 		delete(f.blobs, ref.ID)
 		f.deletionLog[f.state.Generation] = append(f.deletionLog[f.state.Generation], ref.ID)
 		f.state.Index++
@@ -208,8 +208,8 @@ func (f *fixture) passGrace() { f.passGenerations(model.GenerationsPerGrace + 2)
 
 func (f *fixture) sendHeartbeat(node *testNode) {
 	reply := &wire.HeartbeatReply{State: f.state, Settings: f.settings}
-	if node.epoch != f.placementMap.Epoch() {
-		node.epoch = f.placementMap.Epoch()
+	if node.epoch != f.placementMap.GetEpoch() {
+		node.epoch = f.placementMap.GetEpoch()
 		reply.Assignment = f.placementMap.BuildAssignment(f.placementMap.GetNode(node.id), f.placementMap.Partitions())
 	}
 	node.reconciler.ObserveHeartbeat(reply)
@@ -283,7 +283,7 @@ func (f *fixture) Commit(_ context.Context, command indexcmd.Command) (indexcmd.
 		Format:           model.NewestFormat,
 		IsPartitionEmpty: func(id model.PartitionID) bool { return len(f.listIndexed(id)) == 0 },
 	})
-	f.state.Epoch, f.state.Index = f.placementMap.Epoch(), f.state.Index+1
+	f.state.Epoch, f.state.Index = f.placementMap.GetEpoch(), f.state.Index+1
 	return indexcmd.CommandResult{}, err
 }
 

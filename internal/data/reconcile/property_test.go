@@ -45,7 +45,7 @@ func TestRandomHistoriesKeepEveryReplicaAndConverge(t *testing.T) {
 			"orphan": func(*rapid.T) { f.writeOrphan(100) },
 			"purge": func(t *rapid.T) {
 				if refs := f.listIndexed(partitions.Draw(t, "partition")); len(refs) > 0 &&
-					refs[0].ID.Generation() < f.state.Floor {
+					refs[0].ID.GetGeneration() < f.state.Floor {
 					f.purgeBlobs(refs[0])
 				}
 			},

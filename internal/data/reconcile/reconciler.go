@@ -154,8 +154,8 @@ func (r *Reconciler) ReportLateWrite(id model.BlobID) {
 	partition := id.Partition(r.Store.GetIdentity().PartitionCount)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if oldest, isKnown := r.events.lateWrites[partition]; !isKnown || id.Generation() < oldest {
-		r.events.lateWrites[partition] = id.Generation()
+	if oldest, isKnown := r.events.lateWrites[partition]; !isKnown || id.GetGeneration() < oldest {
+		r.events.lateWrites[partition] = id.GetGeneration()
 	}
 	wait.Notify(r.wakeup)
 }

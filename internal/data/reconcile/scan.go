@@ -127,7 +127,7 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 	}
 	if s.isProbing {
 		s.isProbing = false
-		if page.DigestBefore != r.Store.ComputeDigestBelow(s.partition, s.from.Generation()) {
+		if page.DigestBefore != r.Store.ComputeDigestBelow(s.partition, s.from.GetGeneration()) {
 			r.metrics.digestMismatches.Inc()
 			result.next = &model.BlobID{}
 			return result, nil

@@ -84,7 +84,7 @@ func (r *Reconciler) deleteBlobs(v *view, ids []model.BlobID, reason string) err
 	}
 	var stored []model.BlobID
 	for _, id := range ids {
-		if _, err := r.Store.Stat(id); err == nil && id.Generation() < v.state.Floor {
+		if _, err := r.Store.Stat(id); err == nil && id.GetGeneration() < v.state.Floor {
 			stored = append(stored, id)
 		}
 	}

@@ -53,7 +53,7 @@ func (c *Client) readFromHolders(
 	plan := &hedgedRead{client: c, read: read, deadline: deadline}
 	plan.unasked = c.appendReplicas(plan.unaskedStorage[:0], placementMap, read.blob.ID, c.getTime())
 	if len(plan.unasked) == 0 {
-		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.Epoch())
+		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.GetEpoch())
 	}
 	winner, err := c.readRunner.Run(ctx, plan)
 	if err != nil {

@@ -243,13 +243,13 @@ func (p *WritePlan) addAttempt(
 		stored: StoredBlob{
 			Ref: p.blob,
 			Placement: indexcmd.Placement{
-				Epoch: placementMap.Epoch(), Acks: make([]model.Ack, 0, len(partition.Owners)),
+				Epoch: placementMap.GetEpoch(), Acks: make([]model.Ack, 0, len(partition.Owners)),
 			},
 		},
 		calls:         make([]nodeCall, len(partition.Owners)),
 		hedgeDeadline: now + max(stragglerFactor*tracker.getMeanLatency(int(p.blob.Size)), minUnansweredDelay),
 	}
-	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.PartitionCount(), entropy)
+	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
 		calls[index] = WriteCall{attempt, &attempt.calls[index]}
@@ -308,14 +308,14 @@ func isOutOfSpace(placementMap *ring.Map) bool {
 			otherCount++
 		}
 	}
-	return fullCount > 0 && otherCount < placementMap.ReplicaCount()
+	return fullCount > 0 && otherCount < placementMap.GetReplicaCount()
 }
 
 // describeUnwritable explains why no attempt could be planned. lastErr may be nil.
 func describeUnwritable(placementMap *ring.Map, lastErr error) error {
 	if lastErr != nil && !isOutOfSpace(placementMap) {
 		return model.Errorf(model.CodeUnavailable, "no %d data nodes could store the blob: %v",
-			placementMap.ReplicaCount(), lastErr)
+			placementMap.GetReplicaCount(), lastErr)
 	}
 	var liveCount, fullCount int
 	for node := range placementMap.Nodes() {
@@ -330,5 +330,5 @@ func describeUnwritable(placementMap *ring.Map, lastErr error) error {
 	}
 	return model.Errorf(model.CodeUnavailable,
 		"no partition is writable: a write needs %d data nodes, %d can store data and %d have a full disk",
-		placementMap.ReplicaCount(), liveCount, fullCount)
+		placementMap.GetReplicaCount(), liveCount, fullCount)
 }

@@ -112,7 +112,7 @@ func TestSaturatedDisksStayBusyEvenlyAndWithFewHedges(t *testing.T) {
 		for _, selector := range m.selectors {
 			hedgeCount += testutil.ToFloat64(selector.writes.hedges)
 		}
-		maxStoredCount := commitCount * modelBatchCount * len(m.disks) / m.placementMap.ReplicaCount()
+		maxStoredCount := commitCount * modelBatchCount * len(m.disks) / m.placementMap.GetReplicaCount()
 		t.Logf("%d clients, commits of %s: %d of %d blobs, %.0f hedges, writes %v, longest %s",
 			len(m.plans), m.commitDuration, m.storedCount, maxStoredCount, hedgeCount, writeCounts, m.maxLatency)
 		assert.Greater(t, m.storedCount, maxStoredCount*93/100)

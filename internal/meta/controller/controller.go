@@ -122,7 +122,7 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 	if c.summary == nil {
 		// Whatever is no longer outstanding of the previous leader's total counts as finished.
 		c.movement.outstandingCount = view.Settings.MovementVnodes
-	} else if placementMap.Epoch() <= c.summary.placementMap.Epoch() {
+	} else if placementMap.GetEpoch() <= c.summary.placementMap.GetEpoch() {
 		return
 	}
 	members := planner.ListMembers(placementMap)
@@ -141,7 +141,7 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 // postponeRebalancing sets rebalanceAt for a map whose members differ from those of c.summary.
 func (c *Controller) postponeRebalancing(now time.Time, placementMap *ring.Map) {
 	delay := minMembershipDelay
-	isJoin := c.summary != nil && placementMap.MaxNodeID() > c.summary.placementMap.MaxNodeID()
+	isJoin := c.summary != nil && placementMap.GetMaxNodeID() > c.summary.placementMap.GetMaxNodeID()
 	if isJoin && c.detector.buildFleetReport(placementMap).blobCount > 0 {
 		if gap := now.Sub(c.joinedAt); gap < maxMembershipDelay {
 			delay = min(max(2*gap, minMembershipDelay), maxMembershipDelay)

@@ -45,7 +45,7 @@ func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bo
 			backfillCount < state.backfillCount || copiedBytes != state.copiedBytes:
 			state.advancedAt, state.isStalled = now, false
 		case now.Sub(state.advancedAt) >= stallTimeout:
-			state.advancedAt, state.isStalled, state.stalledThrough = now, true, c.summary.placementMap.Epoch()
+			state.advancedAt, state.isStalled, state.stalledThrough = now, true, c.summary.placementMap.GetEpoch()
 		}
 		state.copiedBytes, state.backfillCount = copiedBytes, backfillCount
 	}
@@ -70,12 +70,12 @@ type dispatcher struct {
 func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress) *dispatcher {
 	d := &dispatcher{
 		placementSummary: s,
-		window:           s.placementMap.PartitionCount(),
+		window:           s.placementMap.GetPartitionCount(),
 		inFlight:         make([]inFlight, len(s.nodes)),
 		selector:         newOwnerSelector(s),
 	}
 	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
-		vnodeCount := int64(s.placementMap.PartitionCount() * s.placementMap.ReplicaCount())
+		vnodeCount := int64(s.placementMap.GetPartitionCount() * s.placementMap.GetReplicaCount())
 		d.window = max(minWindow, int(windowBytes*vnodeCount/cost))
 	}
 	for node := range s.placementMap.Nodes() {

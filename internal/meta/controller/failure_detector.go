@@ -86,7 +86,7 @@ func newFailureDetector() *failureDetector {
 // followMap adopts a newer map and notes whose assignments it changes. The caller holds the mutex.
 func (d *failureDetector) followMap(next *ring.Map) {
 	previous := d.placementMap
-	if previous != nil && next.Epoch() <= previous.Epoch() {
+	if previous != nil && next.GetEpoch() <= previous.GetEpoch() {
 		return
 	}
 	d.placementMap = next
@@ -101,7 +101,7 @@ func (d *failureDetector) followMap(next *ring.Map) {
 		return true
 	})
 	for node := range next.Nodes() {
-		if previous == nil || node.Version > previous.Epoch() {
+		if previous == nil || node.Version > previous.GetEpoch() {
 			d.followNode(node)
 		}
 	}
@@ -115,7 +115,7 @@ func (d *failureDetector) followMap(next *ring.Map) {
 		}
 		return
 	}
-	for partition := range next.PartitionsChangedSince(previous.Epoch()) {
+	for partition := range next.PartitionsChangedSince(previous.GetEpoch()) {
 		before := previous.GetPartition(partition.ID)
 		for _, id := range append(before.ListHolders(), partition.ListHolders()...) {
 			if next.GetNode(id) == nil {
@@ -124,7 +124,7 @@ func (d *failureDetector) followMap(next *ring.Map) {
 			if previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) {
 				continue
 			}
-			d.assignmentEpochs[id] = next.Epoch()
+			d.assignmentEpochs[id] = next.GetEpoch()
 			if partition.IsHolder(id) {
 				d.heldPartitions[id][partition.ID] = true
 			} else {
@@ -148,7 +148,7 @@ func (d *failureDetector) followNode(node *ring.Node) {
 	if known == nil || known.Incarnation != node.Incarnation || known.Health.IsDown {
 		d.upSince[node.ID] = d.clock
 	}
-	d.nodesByDisk[node.Disk], d.assignmentEpochs[node.ID] = node, d.placementMap.Epoch()
+	d.nodesByDisk[node.Disk], d.assignmentEpochs[node.ID] = node, d.placementMap.GetEpoch()
 }
 
 func (d *failureDetector) buildAssignment(node *ring.Node) *ring.Assignment {

@@ -146,7 +146,7 @@ func (f *fakeFleet) runStep() {
 		require.Less(f.t, changeCount, 100, "the controller proposes without end")
 		f.applyChange(*change)
 	}
-	copyCounts := make([]int, f.view.Map.PartitionCount())
+	copyCounts := make([]int, f.view.Map.GetPartitionCount())
 	for _, node := range f.nodes {
 		for partition := range node.copies {
 			copyCounts[partition]++
@@ -192,7 +192,7 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 		}
 		if node.copies[assigned.Partition] || !f.hasData {
 			confirm.Partitions = append(confirm.Partitions,
-				ring.Confirmation{Partition: assigned.Partition, Epoch: f.view.Map.Epoch()})
+				ring.Confirmation{Partition: assigned.Partition, Epoch: f.view.Map.GetEpoch()})
 		}
 	}
 	if len(confirm.Partitions) > 0 {

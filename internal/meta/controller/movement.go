@@ -32,7 +32,7 @@ func (c *Controller) GetMovementVnodes(now time.Time, view View) int {
 
 // estimateBytes returns the size of vnodeCount vnodes of mean size.
 func estimateBytes(placementMap *ring.Map, fleet fleetReport, vnodeCount int) int64 {
-	totalCount := placementMap.PartitionCount() * placementMap.ReplicaCount()
+	totalCount := placementMap.GetPartitionCount() * placementMap.GetReplicaCount()
 	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(totalCount))
 }
 

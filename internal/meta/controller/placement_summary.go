@@ -55,7 +55,7 @@ func isFullReceiver(partition *ring.Partition, node *ring.Node) bool {
 
 // isRepairBlocked reports whether the partition lacks a copy, has a source, and has a full receiver.
 func (s *placementSummary) isRepairBlocked(partition *ring.Partition, copyCount int) bool {
-	isRepairable := copyCount > 0 && copyCount < s.placementMap.ReplicaCount()
+	isRepairable := copyCount > 0 && copyCount < s.placementMap.GetReplicaCount()
 	return isRepairable && slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {
 		return isFullReceiver(partition, s.placementMap.GetNode(owner.Node))
 	})
@@ -95,10 +95,10 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 	s := &placementSummary{
 		placementMap: placementMap,
 		plan:         plan,
-		nodes:        make([]nodeCounts, placementMap.MaxNodeID()+1),
-		byCopyCount:  make([]int, placementMap.ReplicaCount()+1),
+		nodes:        make([]nodeCounts, placementMap.GetMaxNodeID()+1),
+		byCopyCount:  make([]int, placementMap.GetReplicaCount()+1),
 	}
-	replicaCount := placementMap.ReplicaCount()
+	replicaCount := placementMap.GetReplicaCount()
 	s.lowest = ring.Redundancy{CopyCount: replicaCount, RackCount: replicaCount, HostCount: replicaCount}
 	for partition := range placementMap.Partitions() {
 		redundancy := placementMap.MeasureRedundancy(partition)
@@ -129,7 +129,7 @@ func (s *placementSummary) recordRedundancy(partition *ring.Partition, redundanc
 			s.nodes[id].unavailable++
 		}
 	}
-	if s.plan == nil || redundancy.CopyCount < s.placementMap.ReplicaCount() {
+	if s.plan == nil || redundancy.CopyCount < s.placementMap.GetReplicaCount() {
 		return
 	}
 	if redundancy.RackCount < s.plan.MinRackCount || redundancy.HostCount < s.plan.MinHostCount {
@@ -220,5 +220,5 @@ func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID
 // isSettled reports whether every partition has exactly its planned owners, live and confirmed.
 func (s *placementSummary) isSettled() bool {
 	hasWork := len(s.pending) > 0 || s.runningVnodes > 0 || len(s.listDrainedNodes(ring.NodeRetiring)) > 0
-	return s.plan != nil && !hasWork && s.lowest.CopyCount == s.placementMap.ReplicaCount()
+	return s.plan != nil && !hasWork && s.lowest.CopyCount == s.placementMap.GetReplicaCount()
 }

@@ -67,9 +67,9 @@ func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ri
 		}
 	}
 	if len(change.Moves) > 0 {
-		r.logger.Debug("owners changed", "partitions", len(change.Moves), "epoch", after.Epoch())
+		r.logger.Debug("owners changed", "partitions", len(change.Moves), "epoch", after.GetEpoch())
 	}
-	return after.Epoch() > before.Epoch()
+	return after.GetEpoch() > before.GetEpoch()
 }
 
 // HandleHeartbeat serves wire.MethodHeartbeat.

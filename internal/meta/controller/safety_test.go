@@ -16,15 +16,15 @@ import (
 // countPartitionsByLiveCopies returns, for each number of copies on running nodes, the number of
 // partitions that have it.
 func (f *fakeFleet) countPartitionsByLiveCopies() []int {
-	partitionCounts := make([]int, f.view.Map.ReplicaCount()+1)
-	for partition := range model.PartitionID(f.view.Map.PartitionCount()) {
+	partitionCounts := make([]int, f.view.Map.GetReplicaCount()+1)
+	for partition := range model.PartitionID(f.view.Map.GetPartitionCount()) {
 		copyCount := 0
 		for _, node := range f.nodes {
 			if !node.isStopped && node.copies[partition] {
 				copyCount++
 			}
 		}
-		partitionCounts[min(copyCount, f.view.Map.ReplicaCount())]++
+		partitionCounts[min(copyCount, f.view.Map.GetReplicaCount())]++
 	}
 	return partitionCounts
 }
@@ -67,7 +67,7 @@ func newFleetWithFullRack(t *testing.T) (f *fakeFleet, substituteNumber int) {
 }
 
 func (f *fakeFleet) hasAllVerifiedCopies() bool {
-	return f.getStatus().Partitions.ByCopyCount[3] == f.view.Map.PartitionCount()
+	return f.getStatus().Partitions.ByCopyCount[3] == f.view.Map.GetPartitionCount()
 }
 
 func TestDeadSubstituteIsRepairedWhileARackIsFull(t *testing.T) {

@@ -27,13 +27,13 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	fleet := c.detector.buildFleetReport(s.placementMap)
 	listedPartitions := s.unavailable[:min(len(s.unavailable), maxListedPartitions)]
 	status := &statusapi.Status{
-		Epoch:        s.placementMap.Epoch(),
+		Epoch:        s.placementMap.GetEpoch(),
 		IsSettled:    s.isSettled() && fleet.isCurrent,
 		CopiedBytes:  fleet.copiedBytes,
 		IsLeaderNew:  fleet.leadershipTime < gatewayDiscoveryTime,
-		ReplicaCount: s.placementMap.ReplicaCount(),
+		ReplicaCount: s.placementMap.GetReplicaCount(),
 		Partitions: statusapi.PartitionCounts{
-			Total: s.placementMap.PartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
+			Total: s.placementMap.GetPartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
 			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, listedPartitions...),
 		},
 		Movement: c.describeMovement(fleet, settings),
@@ -104,7 +104,7 @@ func (s *placementSummary) countDomainsPerPartition() (verifiedCount, expectedCo
 	case "host":
 		return s.lowest.HostCount, s.plan.MinHostCount
 	}
-	return s.lowest.CopyCount, s.placementMap.ReplicaCount()
+	return s.lowest.CopyCount, s.placementMap.GetReplicaCount()
 }
 
 func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusapi.Spread {
@@ -144,7 +144,7 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 	if plan == nil {
 		return nil, model.Errorf(model.CodeInvalidRequest,
 			"the cluster would have fewer than %d data nodes: add a node first",
-			placementMap.ReplicaCount())
+			placementMap.GetReplicaCount())
 	}
 	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
 	vnodesAfter := make([]int, len(s.nodes))
@@ -154,7 +154,7 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 		}
 	}
 	preview := &statusapi.Preview{
-		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.PartitionCount() * placementMap.ReplicaCount(),
+		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount() * placementMap.GetReplicaCount(),
 		MovedBytes: estimateBytes(placementMap, fleet, s.plannedVnodes), Nodes: []statusapi.NodePreview{},
 	}
 	for node := range placementMap.Nodes() {

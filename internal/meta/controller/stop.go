@@ -42,7 +42,7 @@ func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi
 // assessStop allows the stop if every partition that the nodes hold has N verified copies now, and
 // keeps one without them, and if N other nodes can take writes. The nodes in silentIDs count as down.
 func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessment {
-	placementMap, replicaCount := view.Map, view.Map.ReplicaCount()
+	placementMap, replicaCount := view.Map, view.Map.GetReplicaCount()
 	absentIDs := slices.Concat(ids, silentIDs)
 	assessment := &statusapi.StopAssessment{
 		RemainingCopies: replicaCount, RepairDelaySeconds: view.Settings.RepairDelay.Seconds(),

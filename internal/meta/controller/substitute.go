@@ -87,7 +87,7 @@ func isBackfillDeferrable(placementMap *ring.Map, partition *ring.Partition) boo
 		isReturning := owner.SubstituteFor != 0 && placementMap.GetNode(owner.SubstituteFor).CanStore()
 		isRecoveryExpected = isRecoveryExpected || isVerifying || isReturning
 	}
-	return isRecoveryExpected || placementMap.MeasureRedundancy(partition).CopyCount == placementMap.ReplicaCount()
+	return isRecoveryExpected || placementMap.MeasureRedundancy(partition).CopyCount == placementMap.GetReplicaCount()
 }
 
 // listCurrentClaims returns the partition's owners. A substitute that may no longer defer its
@@ -129,15 +129,15 @@ func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace fun
 // the partitions that need the fewest substitutes.
 func listSubstitutions(s *placementSummary) []ring.Move {
 	placementMap := s.placementMap
-	if s.writableCount*minWritableDivisor >= placementMap.PartitionCount() {
+	if s.writableCount*minWritableDivisor >= placementMap.GetPartitionCount() {
 		return nil
 	}
 	selector := newOwnerSelector(s)
-	if len(selector.candidates) < placementMap.ReplicaCount() {
+	if len(selector.candidates) < placementMap.GetReplicaCount() {
 		return nil
 	}
 	cannotStore := func(node *ring.Node) bool { return !node.CanStore() }
-	byUnavailableCount := make([][]model.PartitionID, placementMap.ReplicaCount()+1)
+	byUnavailableCount := make([][]model.PartitionID, placementMap.GetReplicaCount()+1)
 	for partition := range placementMap.Partitions() {
 		count := 0
 		for _, owner := range partition.Owners {
@@ -148,7 +148,7 @@ func listSubstitutions(s *placementSummary) []ring.Move {
 		byUnavailableCount[count] = append(byUnavailableCount[count], partition.ID)
 	}
 	unwritable := slices.Concat(byUnavailableCount[1:]...)
-	moveCount := max(1, placementMap.PartitionCount()/restoredWritableDivisor-s.writableCount)
+	moveCount := max(1, placementMap.GetPartitionCount()/restoredWritableDivisor-s.writableCount)
 	var moves []ring.Move
 	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
 		partition := placementMap.GetPartition(id)

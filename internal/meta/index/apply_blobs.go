@@ -36,7 +36,7 @@ func (t *transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Place
 		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d",
 			blob.ID, blob.Size, model.MaxBlobSize)
 	}
-	if generation := blob.ID.Generation(); generation < t.getFloor() || generation > t.Generation {
+	if generation := blob.ID.GetGeneration(); generation < t.getFloor() || generation > t.Generation {
 		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d",
 			blob.ID, generation, t.getFloor(), t.Generation)
 	}

@@ -155,7 +155,7 @@ func (a *auditor) auditBlobs() {
 	for key := range a.scanPrefix(tableDeletion.encodePrefix()) {
 		id := decodeBlobID(key)
 		_, isNamed := a.references[id]
-		a.check(!isNamed && id.Generation() < a.getFloor(),
+		a.check(!isNamed && id.GetGeneration() < a.getFloor(),
 			"blob %s is in the deletion log, but is in use or above the floor", id)
 	}
 	for partition := range model.PartitionID(a.MapHeader.PartitionCount) {

@@ -56,13 +56,13 @@ func (x *Index) loadRecentBlobs() error {
 
 // locateBits uses the ID's random bytes as its hash.
 func (f *blobFilter) locateBits(id model.BlobID) (word *uint64, mask uint64) {
-	words := f.words[id.Generation()%2]
+	words := f.words[id.GetGeneration()%2]
 	return &words[uint64(binary.BigEndian.Uint32(id[8:]))%uint64(len(words))],
 		1<<(id[12]%64) | 1<<(id[13]%64) | 1<<(id[14]%64) | 1<<(id[15]%64)
 }
 
 func (f *blobFilter) addBlob(id model.BlobID) {
-	generation := id.Generation()
+	generation := id.GetGeneration()
 	if generation > f.newest {
 		if generation > f.newest+1 {
 			clear(f.words[(generation-1)%2])
@@ -78,5 +78,5 @@ func (f *blobFilter) addBlob(id model.BlobID) {
 
 func (f *blobFilter) mayContain(id model.BlobID) bool {
 	word, mask := f.locateBits(id)
-	return id.Generation() < f.first || (id.Generation() <= f.newest && *word&mask == mask)
+	return id.GetGeneration() < f.first || (id.GetGeneration() <= f.newest && *word&mask == mask)
 }

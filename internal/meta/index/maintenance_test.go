@@ -76,7 +76,7 @@ func TestDigestCoversTheBlobsBeforeAGeneration(t *testing.T) {
 	}
 	var expected model.Digest
 	for _, blob := range f.listBlobs() {
-		if blob.ID.Partition(testPartitionCount) == 3 && blob.ID.Generation() < 2 {
+		if blob.ID.Partition(testPartitionCount) == 3 && blob.ID.GetGeneration() < 2 {
 			expected.Add(blob.ID, blob.Size)
 		}
 	}

@@ -13,7 +13,7 @@ const maxInventoryCount = 1 << 14
 func (v *view) checkPartition(partition model.PartitionID) error {
 	if !v.placementMap.HasPartition(partition) {
 		return model.Errorf(model.CodeInvalidArgument, "the partition is %d, expected less than %d",
-			partition, v.placementMap.PartitionCount())
+			partition, v.placementMap.GetPartitionCount())
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func BulkLoad(members []*Index, source BulkSource) error {
 			first.config.Directory)
 	}
 	bucket := model.BucketID(source.Count + 1)
-	digests := make([]model.Digest, first.GetMap().PartitionCount())
+	digests := make([]model.Digest, first.GetMap().GetPartitionCount())
 	capacity := computeFilterCapacity(int64(source.Count))
 	filter := first.newKeyFilter(capacity, first.computeFilterWordCount(capacity))
 	defer filter.discard()

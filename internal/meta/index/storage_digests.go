@@ -26,7 +26,7 @@ type digestRow struct {
 }
 
 func (r *digestRow) includes(id model.BlobID) bool {
-	return !r.isOpen || id.Generation() < r.openGeneration
+	return !r.isOpen || id.GetGeneration() < r.openGeneration
 }
 
 // partitionDigest is what Apply knows of a partition.
@@ -41,7 +41,7 @@ func (t *transaction) updateDigest(blob model.BlobRef, update func(*model.Digest
 	partition := t.locateBlob(blob.ID)
 	known := &t.digests[partition]
 	previous := known.row
-	switch generation := blob.ID.Generation(); {
+	switch generation := blob.ID.GetGeneration(); {
 	case t.Format < model.Format2:
 	case !previous.isOpen && known.total.Count > 0:
 		// A row of model.Format1 may include blobs of the current generation.

@@ -30,16 +30,16 @@ type layout struct {
 
 // newLayout keeps the current owners that are members and respect the failure domains.
 func newLayout(placementMap *ring.Map, domains *topology) *layout {
-	slotCount := placementMap.PartitionCount() * placementMap.ReplicaCount()
+	slotCount := placementMap.GetPartitionCount() * placementMap.GetReplicaCount()
 	l := &layout{
 		topology:     domains,
-		replicaCount: placementMap.ReplicaCount(),
+		replicaCount: placementMap.GetReplicaCount(),
 		slots:        slices.Repeat([]int32{vacant}, slotCount),
 		isCopied:     make([]bool, slotCount),
 		vnodeCounts:  make([]int, len(domains.members)),
-		random:       rand.New(rand.NewPCG(uint64(placementMap.Epoch()), uint64(len(domains.members)))),
+		random:       rand.New(rand.NewPCG(uint64(placementMap.GetEpoch()), uint64(len(domains.members)))),
 	}
-	memberIndexes := slices.Repeat([]int32{vacant}, int(placementMap.MaxNodeID())+1)
+	memberIndexes := slices.Repeat([]int32{vacant}, int(placementMap.GetMaxNodeID())+1)
 	for index, candidate := range domains.members {
 		memberIndexes[candidate.node.ID] = int32(index)
 	}

@@ -57,23 +57,24 @@ func ListMembers(placementMap *ring.Map) []*ring.Node {
 			retiring = append(retiring, node)
 		}
 	}
-	shortage := max(0, placementMap.ReplicaCount()-len(members))
+	shortage := max(0, placementMap.GetReplicaCount()-len(members))
 	return append(members, retiring[:min(shortage, len(retiring))]...)
 }
 
 // ComputePlan returns the plan for the map, or nil if it has fewer than N members.
 func ComputePlan(placementMap *ring.Map) *Plan {
 	nodes := ListMembers(placementMap)
-	if len(nodes) < placementMap.ReplicaCount() {
+	if len(nodes) < placementMap.GetReplicaCount() {
 		return nil
 	}
-	builder := newLayout(placementMap, newTopology(nodes, placementMap.PartitionCount(), placementMap.ReplicaCount()))
+	builder := newLayout(placementMap,
+		newTopology(nodes, placementMap.GetPartitionCount(), placementMap.GetReplicaCount()))
 	builder.balance()
 
 	plan := &Plan{
-		replicaCount: placementMap.ReplicaCount(),
+		replicaCount: placementMap.GetReplicaCount(),
 		owners:       make([]model.NodeID, len(builder.slots)),
-		targets:      make([]float64, placementMap.MaxNodeID()+1),
+		targets:      make([]float64, placementMap.GetMaxNodeID()+1),
 	}
 	for slot, index := range builder.slots {
 		plan.owners[slot] = nodes[index].ID

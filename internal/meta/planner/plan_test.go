@@ -71,8 +71,8 @@ func requireBalanced(t testing.TB, placementMap *ring.Map) {
 				}
 			}
 			// With 2 domains and more than 3 replicas, a limit per domain does not imply the use of all.
-			if expected := min(len(labels), placementMap.ReplicaCount()); len(used) < expected &&
-				(expected == placementMap.ReplicaCount() || placementMap.ReplicaCount() <= 3) && !labels[""] {
+			if expected := min(len(labels), placementMap.GetReplicaCount()); len(used) < expected &&
+				(expected == placementMap.GetReplicaCount() || placementMap.GetReplicaCount() <= 3) && !labels[""] {
 				t.Fatalf("partition %d is in domains %v; expected %d domains", partition.ID, used, expected)
 			}
 		}

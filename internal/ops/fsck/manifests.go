@@ -96,7 +96,7 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 	}
 	suspects := slices.DeleteFunc(objects, func(object checkedObject) bool {
 		return !slices.ContainsFunc(object.blobs, func(blob blobCopies) bool {
-			return blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() ||
+			return blob.countState(wire.CopyPresent) < placementMap.GetReplicaCount() ||
 				blob.countState(wire.CopyCorrupt) > 0
 		})
 	})
@@ -122,7 +122,7 @@ func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Ma
 		var moved []*blobCopies
 		for _, blob := range blobs {
 			before, after := previous.LocateBlob(blob.ref.ID), placementMap.LocateBlob(blob.ref.ID)
-			if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() &&
+			if blob.countState(wire.CopyPresent) < placementMap.GetReplicaCount() &&
 				!slices.Equal(before.ListHolders(), after.ListHolders()) {
 				moved = append(moved, blob)
 			}
@@ -171,7 +171,7 @@ func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 			a.report.Corrupt += int64(len(nodes))
 			addFinding(KindCorrupt, blob, nodes)
 		}
-		if blob.countState(wire.CopyPresent) < placementMap.ReplicaCount() {
+		if blob.countState(wire.CopyPresent) < placementMap.GetReplicaCount() {
 			addFinding(classifyShortage(placementMap, blob), blob,
 				blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
 		}

@@ -43,7 +43,7 @@ func (a *audit) findOrphans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	partitionCount := int64(placementMap.PartitionCount())
+	partitionCount := int64(placementMap.GetPartitionCount())
 	rangeSize := max(1, min(partitionCount/minRangeCount, rowsPerRange*partitionCount/max(1, a.blobCount)))
 	suspects := suspectSet{}
 	for start := int64(0); start < partitionCount; start += rangeSize {
@@ -111,7 +111,7 @@ func (a *audit) isDue(id model.BlobID, isIndexed, isHolder bool, floor model.Gen
 	if !a.report.CollectionEnabled {
 		return !isIndexed
 	}
-	return (!isIndexed || !isHolder) && uint64(id.Generation())+collectionGenerations < uint64(floor)
+	return (!isIndexed || !isHolder) && uint64(id.GetGeneration())+collectionGenerations < uint64(floor)
 }
 
 // readRows returns the blobs of a range of partitions that are staged, live or pending deletion.
@@ -198,7 +198,7 @@ func (a *audit) dropRecentlyPurged(ctx context.Context, placementMap *ring.Map, 
 	}
 	var partitions []model.PartitionID
 	for id := range suspects {
-		partitions = append(partitions, id.Partition(placementMap.PartitionCount()))
+		partitions = append(partitions, id.Partition(placementMap.GetPartitionCount()))
 	}
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
@@ -233,7 +233,7 @@ func (a *audit) recheckSuspects(ctx context.Context, placementMap *ring.Map, sus
 	queries := make([]indexquery.Query, len(blobs))
 	for index, blob := range blobs {
 		queries[index].Partition = &indexquery.PartitionQuery{
-			Partition: blob.ref.ID.Partition(placementMap.PartitionCount()), From: blob.ref.ID, Limit: 1,
+			Partition: blob.ref.ID.Partition(placementMap.GetPartitionCount()), From: blob.ref.ID, Limit: 1,
 		}
 	}
 	return a.runQueries(ctx, queries, lookupGroupSize, func(index int, result *indexquery.QueryResult) error {

@@ -224,7 +224,7 @@ func assembleUnsealed(pieces []*piece, hasSealedFragments bool) (uploads []*uplo
 		id := sha256.Sum256(fmt.Appendf(nil, "%d %d", ref.Size, ref.CRC))
 		assembled := &upload{id: fmt.Sprintf("%x", id[:8]), pieces: []*piece{found}}
 		if mayBeSplit {
-			assembled.position = fmt.Sprintf("generation-%010d-%s", ref.ID.Generation(), assembled.id)
+			assembled.position = fmt.Sprintf("generation-%010d-%s", ref.ID.GetGeneration(), assembled.id)
 		}
 		uploads = append(uploads, assembled)
 	}

@@ -128,7 +128,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	if err := errors.Join(visitErr, ctx.Err()); err != nil {
 		return nil, err
 	}
-	s.report.MayMissUploads = len(s.report.UnreachableNodes) >= s.placementMap.ReplicaCount()
+	s.report.MayMissUploads = len(s.report.UnreachableNodes) >= s.placementMap.GetReplicaCount()
 	return &s.report, nil
 }
 

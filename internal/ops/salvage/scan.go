@@ -68,7 +68,7 @@ func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 	if err != nil {
 		return err
 	}
-	partitionCount := s.placementMap.PartitionCount()
+	partitionCount := s.placementMap.GetPartitionCount()
 	step := max(1, partitionCount/rangeCount)
 	for start := 0; start < partitionCount; start += step {
 		found, err := s.scanRange(ctx, model.PartitionID(start), model.PartitionID(start+step), unlinked)
@@ -136,7 +136,7 @@ func (s *salvager) listCopies(
 		for _, ref := range page.Blobs {
 			if isSelected(ref.ID) {
 				positions = append(positions, wire.CopyPosition{
-					Partition: ref.ID.Partition(s.placementMap.PartitionCount()), ID: ref.ID,
+					Partition: ref.ID.Partition(s.placementMap.GetPartitionCount()), ID: ref.ID,
 				})
 			}
 		}
