@@ -46,8 +46,9 @@ type batchScope struct {
 	knownIndex model.LogIndex
 	// clientTime is Batch.Time, and time the timestamp of the batch's records.
 	clientTime, time int64
-	writtenKeys      map[indexcmd.ObjectKey]struct{}
-	changes          []changeHash
+	// replacedIndexes has keyState.writtenIndex for each key whose current version the batch has changed.
+	replacedIndexes map[indexcmd.ObjectKey]model.LogIndex
+	changes         []changeHash
 	// work is what the commands so far have spent of maxWorkPerBatch.
 	work          int
 	releasedBlobs []model.BlobRef
@@ -92,7 +93,7 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			metrics:     x.metrics,
 			rowCache:    x.rowCache,
 			keyFilters:  &x.keyFilters,
-			batch:       batchScope{writtenKeys: map[indexcmd.ObjectKey]struct{}{}},
+			batch:       batchScope{replacedIndexes: map[indexcmd.ObjectKey]model.LogIndex{}},
 		}
 		t.Position = position
 		run(t)

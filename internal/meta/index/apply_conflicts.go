@@ -54,6 +54,8 @@ type keyState struct {
 	bucket *model.Bucket
 	// current is the key's row in tableCurrent, or nil.
 	current *versionRow
+	// writtenIndex is that of the key's current version before this batch, or zero.
+	writtenIndex model.LogIndex
 }
 
 // openKey reads a key and checks that neither it nor its bucket changed after knownIndex.
@@ -73,15 +75,20 @@ func (t *transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 		current = t.readCurrent(target)
 	}
 	t.chargeVersion(current)
-	changed := t.findChangeAfter(hashChange(target.Bucket, target.Key), knownIndex)
-	if _, isOwnWrite := t.batch.writtenKeys[target]; current != nil && !isOwnWrite {
-		changed = max(changed, current.writtenIndex)
+	// The commands of a batch do not conflict with each other, but each has its own known index.
+	writtenIndex, isReplaced := t.batch.replacedIndexes[target]
+	switch {
+	case !isReplaced && current != nil:
+		writtenIndex = current.writtenIndex
+	case t.Format < model.Format2:
+		writtenIndex = 0 // Release 0.1.0 ignores a version that the batch has replaced.
 	}
+	changed := max(writtenIndex, t.findChangeAfter(hashChange(target.Bucket, target.Key), knownIndex))
 	if changed > knownIndex {
 		return keyState{}, model.Errorf(model.CodeConflict, "the key changed at log index %d, after the known index %d",
 			changed, knownIndex)
 	}
-	return keyState{ObjectKey: target, bucket: bucket, current: current}, nil
+	return keyState{ObjectKey: target, bucket: bucket, current: current, writtenIndex: writtenIndex}, nil
 }
 
 func validateKey(key string) error {

@@ -47,6 +47,29 @@ func TestDelayedCommandHasItsOwnKnownIndex(t *testing.T) {
 	require.Nil(t, result.Results[2].Error)
 }
 
+func TestEarlierCommandOfABatchHidesNoConflict(t *testing.T) {
+	for _, versioning := range []model.Versioning{model.VersioningOff, model.VersioningEnabled} {
+		f := newFixture(t, 1)
+		bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: versioning})
+		for _, key := range []string{"overwritten", "deleted", "version deleted"} {
+			f.requireCommit(f.buildPut(bucket, key))
+			knownIndex := f.GetState().Index
+			version := f.requireCommit(f.buildPut(bucket, key)).Version
+			first := map[string]indexcmd.Command{
+				"overwritten":     f.buildPut(bucket, key),
+				"deleted":         buildDelete(bucket, key, model.LatestVersion),
+				"version deleted": buildDelete(bucket, key, version),
+			}[key]
+			batch := f.buildBatch(first, f.buildPut(bucket, key), f.buildPut(bucket, key))
+			batch.DelayedKnownIndexes = map[int]model.LogIndex{1: knownIndex}
+			results := f.applyBatch(batch).Results
+			require.Nil(t, results[0].Error, key)
+			require.Equal(t, model.CodeConflict, getCode(results[1].Error), key)
+			require.Nil(t, results[2].Error, key)
+		}
+	}
+}
+
 func TestLateDeleteBucketConflictsWithRepeatedCreateBucket(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})

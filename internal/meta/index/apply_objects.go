@@ -98,12 +98,12 @@ func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		t.insertHistoryRow(key.ObjectKey, key.current)
 	}
 	row := &versionRow{Object: *object, writtenIndex: t.batch.index}
+	t.batch.replacedIndexes[key.ObjectKey] = key.writtenIndex
 	if object.IsDeleteMarker {
 		t.insertHistoryRow(key.ObjectKey, row)
 		t.replaceCurrentRow(key, nil)
 	} else {
 		t.replaceCurrentRow(key, row)
-		t.batch.writtenKeys[key.ObjectKey] = struct{}{}
 		t.GatewayTime = t.batch.clientTime
 	}
 	return describeVersion(object)
@@ -202,6 +202,7 @@ func (t *transaction) removeVersion(key keyState, row *versionRow) {
 			return
 		}
 	}
+	t.batch.replacedIndexes[key.ObjectKey] = key.writtenIndex
 	next := t.findVersion(key.bucket, key.Key, nil, model.LatestVersion)
 	t.chargeVersion(next)
 	if next == nil || next.IsDeleteMarker {
@@ -210,7 +211,6 @@ func (t *transaction) removeVersion(key keyState, row *versionRow) {
 	}
 	t.deleteHistoryRow(key.ObjectKey, next)
 	t.replaceCurrentRow(key, next)
-	t.batch.writtenKeys[key.ObjectKey] = struct{}{}
 }
 
 func (t *transaction) updateObject(command *indexcmd.UpdateObject) (result indexcmd.CommandResult, err error) {

@@ -46,7 +46,7 @@ func (t *transaction) storeChanges() {
 		}
 	}
 	t.batch.changes = t.batch.changes[:0]
-	clear(t.batch.writtenKeys)
+	clear(t.batch.replacedIndexes)
 }
 
 // findChangeAfter returns the log index of a change to hash after knownIndex, or zero. If knownIndex
