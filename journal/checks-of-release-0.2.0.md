@@ -1,7 +1,8 @@
 # Checking release 0.2.0
 
 The problem: the speed work changed the transport, the HTTP parser, the segment writer and the index's caches after the fault
-tests had last run at length. [guarantees.md](../docs/guarantees.md#results) has the totals. No run failed.
+tests had last run at length. A second round of speed work followed, and then [the final check](#the-final-check), whose totals
+[guarantees.md](../docs/guarantees.md#results) has.
 
 ## Review
 
@@ -58,3 +59,58 @@ pass, as do `test/metagroup` and `test/disasters`. The virtual machines' power l
 
 A review then noted that the raised commit index outdates the member's comparisons of histories, which matters if the log has already forked. They are now
 repeated. That schedule was found by reading and not reproduced. The 102,400 seeds pass with this change too.
+
+## The final check
+
+The commits from 56121a6 to aab6a13 changed the index's apply path, listings and filters, the hedging loops, the layout of large writes
+and the gateway's connections.
+
+### Second review
+
+Reading them found no wrong answer, loss or leak, and each changed fault test as strict as before. Three experiments tested what the histories seldom reach:
+
+| Experiment | Result |
+|---|---|
+| A temporary test of the index, 150 seeds, 10 of them under the race detector. Mass deletions were replayed in segments, with prefetches, a format upgrade and crashes during Apply. Concurrent readers compared listings with and without gaps, and lookups with and without caches | No difference in 72,000 listings with gaps and 15 million lookups. About 1,000 restarts loaded a stored filter, each with every key. Only 43 restarts fell inside an Apply |
+| The race detector, objects of up to 12 MiB, 256 partitions, 5 processes killed in turn and then all | No race, a right history of 24,846 operations, a clean `fsck --deep` |
+| Three planted bugs against the bounds of `write_plan_test.go` | Each fails. Behind a frozen disk the longest write takes 32 to 37 commit times, the bound is 45, and without the hedge it takes 67 to 69 |
+
+One run failed. With the race detector, 65,536 partitions and 6 cores of a machine at a load average of up to 70, the cluster served almost no request
+for five minutes after all its processes were killed. The history's read-back timed out, and `bench` then read every key back. In a repetition, a metadata
+node's profile was mostly the race detector, the encoding of partition records and the reading of partitions. The likely cause is that a fetch of the
+placement map then outlasts its timeout, and is repeated while the member still encodes the abandoned answer. Without the race detector, the same faults
+ended in service 2 s after the restart. Nothing was changed.
+
+### One fault in 102,400 seeds
+
+On aab6a13, seed 5013773 of the seeds from 5000000 violated I6. A PUT was abandoned, a later PUT of its key committed, and all nodes lost power.
+Then an expiry of the later version and the abandoned PUT shared a batch. A write's log index is recorded only in the key's current row, and a deletion's
+only at the end of its batch. So the expiry removed the only evidence, and the abandoned PUT took effect.
+
+The fault is older than the speed work. By reading, no release could build that batch: the leader sends expiries through its own client, and a gateway sorts
+its commands by deadline. The simulation sends both through one client.
+
+| Option | Outcome |
+|---|---|
+| Give the simulation's expiries their own client | Rejected: the index would still depend on an order that it does not check |
+| Sort the commands without a deadline last | Rejected on paper: a PUT would then hide a conflict from the expiry |
+| Remember, until the batch ends, the log index of each version that it replaces | Chosen, from format 2 on. `TestEarlierCommandOfABatchHidesNoConflict` fails without it |
+
+### Runs
+
+| Commit | Runs |
+|---|---|
+| 91f1f97 | 3,000 simulation seeds from 4000000, and fault seed 601 |
+| aab6a13 | The simulation. Fault seeds 701 to 707, of which 703 and 707 had 5 metadata nodes. The upgrade, `test/disasters`, `test/metagroup`, all 38 planted bugs, the first power losses |
+| 3ef67f4, with the fix | The same simulation seeds, which all pass. Fault seeds 801, and 802 with 5 metadata nodes. The upgrade, the second power losses |
+
+The virtual machines had the roles and settings described above, and each server had 2 cores. Beside the recorder, `bench` sent 100 requests/s for objects of 4 KiB
+to 12 MiB, 45% of them of 2 MiB. Each run included a power loss of all servers 4 s after a restart, and one while the data disks were limited to 100 IOPS.
+
+| Commit | Load | `bench` succeeded | Failed | Wrong | Keys read back | Copies in `fsck --deep` |
+|---|--:|--:|--:|--:|--:|--:|
+| aab6a13 | 275 s | 23,383 | 4,183 | 0 | 3,137 | 74,049 |
+| 3ef67f4 | 170 s | 13,638 | 3,338 | 0 | 2,047 | 16,821 |
+
+Both times `fsck --deep` found no fault, and the members' indexes were equal. Neither run checks that each failure fell in an outage. The second ran on new
+machines and was slower from its start, at a quarter of the recorder's rate overall. The cause was not examined.
