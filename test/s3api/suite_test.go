@@ -46,6 +46,8 @@ func startEnvironment(t testing.TB, gcGrace time.Duration, gatewayFlags ...strin
 		Timeout: harness.Timeout,
 		Transport: &http.Transport{
 			TLSClientConfig: &tls.Config{RootCAs: e.certificates, ServerName: "127.0.0.1"}, MaxIdleConnsPerHost: 32,
+			// Without a timeout, the body of a request with "Expect: 100-continue" would be sent at once.
+			ExpectContinueTimeout: harness.Timeout,
 		},
 	}
 	t.Cleanup(e.httpClient.CloseIdleConnections)
