@@ -3,6 +3,7 @@ package operations
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -17,15 +18,15 @@ import (
 const drainDelay = time.Second
 
 // balancingTransport sends each request to a gateway whose /readyz has just succeeded. It never
-// sends a request twice.
+// repeats a request that it has sent in time.
 type balancingTransport struct {
 	transport    *http.Transport
 	gateways     []devcluster.Node
 	requestCount atomic.Int64
 }
 
-// RoundTrip reports every error but one. A gateway accepts connections for drainDelay after a
-// successful /readyz. If this process is so slow that it connects later and is refused, it checks again.
+// RoundTrip reports every error but one. A gateway serves for drainDelay after a successful /readyz.
+// If this process is so slow that it first writes the request later, and is refused, it checks again.
 func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body []byte
 	if request.Body != nil {
@@ -40,18 +41,22 @@ func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, e
 		if err != nil {
 			return nil, err
 		}
-		var isSent atomic.Bool
+		var isSentInTime atomic.Bool
+		hasCheckExpired := func() bool { return time.Since(checkedAt) > drainDelay }
 		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
-			WroteHeaders: func() { isSent.Store(true) },
+			WroteHeaders: func() { isSentInTime.CompareAndSwap(false, !hasCheckExpired()) },
 		}))
 		attempt.URL.Scheme, attempt.URL.Host = "http", address
 		if request.Body != nil {
 			attempt.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		response, err := b.transport.RoundTrip(attempt)
-		hasCheckExpired := time.Since(checkedAt) > drainDelay
-		if !errors.Is(err, syscall.ECONNREFUSED) || isSent.Load() || !hasCheckExpired {
-			return response, err
+		if err == nil {
+			return response, nil
+		}
+		if isSentInTime.Load() || !hasCheckExpired() || !errors.Is(err, syscall.ECONNREFUSED) {
+			return nil, fmt.Errorf("%v after the readiness check, sent in time: %t: %w",
+				time.Since(checkedAt), isSentInTime.Load(), err)
 		}
 	}
 }
