@@ -14,8 +14,12 @@ import (
 	"photostore/internal/ops/devcluster"
 )
 
-// drainDelay is the gateways' --drain-delay.
-const drainDelay = time.Second
+const (
+	// drainDelay is the gateways' --drain-delay.
+	drainDelay = time.Second
+	// idleDrainDelay is how much longer a gateway serves its open connections.
+	idleDrainDelay = 500 * time.Millisecond
+)
 
 // balancingTransport sends each request to a gateway whose /readyz has just succeeded. It never
 // repeats a request that it has sent in time.
@@ -25,8 +29,8 @@ type balancingTransport struct {
 	requestCount atomic.Int64
 }
 
-// RoundTrip reports every error but one. A gateway serves for drainDelay after a successful /readyz.
-// If this process is so slow that it first writes the request later, and is refused, it checks again.
+// RoundTrip reports every error but one. If this process is so slow that it connects or first writes
+// the request after the gateway's delays, and is refused, it checks /readyz again.
 func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body []byte
 	if request.Body != nil {
@@ -42,9 +46,10 @@ func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, e
 			return nil, err
 		}
 		var isSentInTime atomic.Bool
-		hasCheckExpired := func() bool { return time.Since(checkedAt) > drainDelay }
 		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
-			WroteHeaders: func() { isSentInTime.CompareAndSwap(false, !hasCheckExpired()) },
+			WroteHeaders: func() {
+				isSentInTime.CompareAndSwap(false, time.Since(checkedAt) <= drainDelay+idleDrainDelay)
+			},
 		}))
 		attempt.URL.Scheme, attempt.URL.Host = "http", address
 		if request.Body != nil {
@@ -54,7 +59,8 @@ func (b *balancingTransport) RoundTrip(request *http.Request) (*http.Response, e
 		if err == nil {
 			return response, nil
 		}
-		if isSentInTime.Load() || !hasCheckExpired() || !errors.Is(err, syscall.ECONNREFUSED) {
+		hasCheckExpired := time.Since(checkedAt) > drainDelay
+		if isSentInTime.Load() || !hasCheckExpired || !errors.Is(err, syscall.ECONNREFUSED) {
 			return nil, fmt.Errorf("%v after the readiness check, sent in time: %t: %w",
 				time.Since(checkedAt), isSentInTime.Load(), err)
 		}
