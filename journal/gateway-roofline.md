@@ -121,3 +121,15 @@ One search each, before parking, with steps of 2 s and a confirmation of 8 s: 95
 GETs, and 115,200/s on separate cores. The guest waited for 16 and 1.5 s. 136,000/s would need a gateway below about 65 µs, to keep a tenth of ten cores spare for collections.
 
 Not measured: serving the admission queue in order for longer than 30 ms, and sparing a queued request its second signature check.
+
+## Serving a burst in order for longer
+
+The first of those was then measured: 45 ms instead of 30. Highest rates with steps of 2 s and a confirmation of 10 s, at aab6a13:
+
+| Guest | 30 ms | 45 ms | Separate cores, 30 ms |
+|---|---|---|---|
+| First, always in this order | 113,782; 119,610; 120,218 | 90,919; 133,039; 138,450 | 109,726; 93,803; 93,112 |
+| Second, alternating | 94,045; 121,671; 142,607 | 109,906; 127,076; 123,075 | |
+
+The first guest suggested a gain, and the second showed none, so 30 ms stays. Separate cores were no better than shared ones. In the first round on each guest its CPUs waited
+for the host for 94 to 118 s, and otherwise for at most 2.5 s. On a third guest, where they waited for 91 to 219 s, one search gave 86,713 and two were stopped below 96,000.

@@ -128,6 +128,10 @@ PUTs kept busy. In the last row's first run PUT p99 was 2.5 s, and that was not 
 The median is no better than the peers'. The steps that failed last did so on PUT latency, with stalls of 0.3 to 3 s, and a tenth lower GET and PUT p99 were 7 and 19 ms or less, on under 4 of the 16 cores.
 So write stalls decide this figure, and not the read path. Their cause was not traced. A search of ours writes tens of gigabytes, which may exhaust the virtual disk: on a busy machine with 100 photos it gave 5,222.
 
+**The stalls are the virtual disk's.** A PUT averages 640 KB here, so 1,500 requests/s write 440 MB/s and 5,000 write 1,400. Six runs of 9 s at each rate, three each of 56121a6 and 4060010,
+had a separate process that overwrote and synced one block every 10 ms. At 1,500/s every second's PUT p99 was 15 to 22 ms. At 5,000/s four runs stayed at 21 to 35 ms. In the other two, one of each version,
+the disk fell to about 440 MB/s, the probe's write rose from 4 ms to 78 to 103, and the PUT p99 to 0.9 to 3.5 s in the same seconds. GET p99 then rose from 8 ms to 61 to 86.
+
 ## Uploads, copies and downloads through real clients
 
 An object of 208 MiB, in ms, three runs of each store in sequence on a shared machine with a load of 10 to 20.
