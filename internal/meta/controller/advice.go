@@ -149,6 +149,7 @@ func adviseOnDataNodes(status *statusapi.Status) (all []statusapi.Advice) {
 		if !exists {
 			continue
 		}
+		slices.Sort(names[condition])
 		advice := diagnosis.advice
 		advice.Problem = formatNames(names[condition]) + ": " + advice.Problem
 		if diagnosis.nodeCommand == retireCommand && !canRetire(status, names[condition]) {
