@@ -122,3 +122,5 @@ machines and was slower from its start, at a quarter of the recorder's rate over
 | Locating an object; salvage without a backup | A hedged write leaves the copies of its abandoned attempt. With a frozen node, 15 of 18 uploads had 4 or 5 holders | Upload until no hedge was sent (0 of 18), or wait for the collection |
 | Rolling restart | Inferred from timestamps: the starved test wrote a request after the gateway had drained. An injected delay reproduced the error, and not after the change | The balancer checks readiness again only after such a late first write |
 | Settings during a request | The client did not wait for `100 Continue`, which probably let the test end during a callback. Later the store's own delay gave the documented 503 of I6 | Wait for it, and repeat after that 503 |
+| The console's advice | Nodes were named in the order of their registration | They are sorted |
+| A disk wiped under a running node | The node created a file during the removal of its directory | Repeat the removal |

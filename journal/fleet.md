@@ -127,3 +127,6 @@ The data nodes' machines had 4 cores here, and there were 48 gateways. [Performa
 The generators' machines had 8 cores in place of 4, so that stolen time would leave them enough. The servers' machines had the same sizes, and none was chosen or omitted (56121a6).
 All 40,805,146 requests succeeded, with a GET p99 of 30 ms and a PUT p99 of 120 ms. No second of the merged result was over a limit; the worst had 47 and 222 ms.
 The generators' steal was 10 to 221 s, and their own GET p99 27 to 43 ms. All 6,814,146 objects were read back. One run does not prove that the earlier miss was the generator's.
+
+A repetition at 0dae420, which has the pacing and sends no lookups to the leader, was void. Each generator began its load right after its own part of the preload, so 14 of 16 looked for
+an object that the last one had probably not written yet, and exited. The other two, which had finished last, ran for five minutes without a failure, at 17,000/s together.
