@@ -9,8 +9,22 @@ import (
 	"photostore/internal/cluster/ring"
 )
 
-// BatchVersion is the format version of a Batch.
+// BatchVersion is the version of a Batch that does not set the cluster's format.
 const BatchVersion = 1
+
+// SelectBatchVersion returns the version of a Batch of commands: the format that they set, or else
+// BatchVersion. Every release stops applying the log at a version above those that it knows. An older
+// release therefore cannot skip a format upgrade and then apply the later entries by its own rules.
+func SelectBatchVersion(commands []Command) int {
+	version := BatchVersion
+	for index := range commands {
+		version = max(version, int(commands[index].UpgradeFormat))
+		if initialize := commands[index].Initialize; initialize != nil {
+			version = max(version, int(initialize.Format))
+		}
+	}
+	return version
+}
 
 // Batch is one Raft proposal: the commands that one client had waiting. The commands are applied
 // in order, and each succeeds or fails by itself.

@@ -123,7 +123,7 @@ func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest logPosition)
 
 func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *indexquery.State) *indexcmd.Batch {
 	built := &indexcmd.Batch{
-		Version: indexcmd.BatchVersion, Cluster: known.Cluster, Lineage: known.Lineage,
+		Cluster: known.Cluster, Lineage: known.Lineage,
 		Session: c.session, Sequence: batch.sequence, AckedSequence: batch.ackedSequence,
 		Generation: known.Generation, KnownIndex: known.Index, Time: c.environment.ReadWallClock().UnixMilli(),
 		Commands: make([]indexcmd.Command, 0, len(proposals)), DelayedKnownIndexes: map[int]model.LogIndex{},
@@ -138,6 +138,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}
 	}
+	built.Version = indexcmd.SelectBatchVersion(built.Commands)
 	return built
 }
 

@@ -12,6 +12,8 @@ const (
 	Format1 Format = 1
 	// Format2 is the format of release 0.2.0.
 	Format2 Format = 2
+	// Format3 is the format of release 0.3.0.
+	Format3 Format = 3
 	// NewestFormat is the format of a new cluster.
-	NewestFormat = Format2
+	NewestFormat = Format3
 )

@@ -85,7 +85,7 @@ func NewCredentials(secrets string) (*Credentials, error) {
 	}
 	return &Credentials{secrets: trustedSecrets, commentCertificates: commentCertificates, config: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{protocolName2, protocolName1},
+		NextProtos:                  protocolNames[:],
 		Certificates:                certificates[:1],
 		ServerName:                  certificateName,
 		RootCAs:                     trusted,

@@ -1,13 +1,15 @@
 package rpc
 
+import "photostore/internal/cluster/model"
+
 // LaneRouteCheck lets a test open the connection that pings use.
 const LaneRouteCheck = laneRouteCheck
 
-// LimitToFormat1 makes credentials negotiate as release 0.1.0 does.
-func (c *Credentials) LimitToFormat1() *Credentials {
+// LimitToFormat makes credentials negotiate as the release of format does.
+func (c *Credentials) LimitToFormat(format model.Format) *Credentials {
 	limited := *c
 	limited.config = c.config.Clone()
-	limited.config.NextProtos = []string{protocolName1}
+	limited.config.NextProtos = protocolNames[model.NewestFormat-format:]
 	return &limited
 }
 

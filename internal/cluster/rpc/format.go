@@ -2,16 +2,15 @@ package rpc
 
 import (
 	"net"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/model"
 )
 
-// The ALPN names. Each says which model.Format its sender implements; the frames are the same.
-const (
-	protocolName1 = "photostore/1"
-	protocolName2 = "photostore/2"
-)
+// protocolNames has the ALPN name of each model.Format, newest first. A connection negotiates the
+// newest format that both ends implement. The frames are the same.
+var protocolNames = [model.NewestFormat]string{"photostore/3", "photostore/2", "photostore/1"}
 
 // OutdatedCall describes a call from a process that does not implement model.NewestFormat.
 type OutdatedCall struct {
@@ -32,8 +31,8 @@ func (s *Server) GetLastOutdatedCall() OutdatedCall {
 }
 
 func parsePeerFormat(protocolName string) model.Format {
-	if protocolName == protocolName2 {
-		return model.Format2
+	if index := slices.Index(protocolNames[:], protocolName); index >= 0 {
+		return model.NewestFormat - model.Format(index)
 	}
 	return model.Format1
 }

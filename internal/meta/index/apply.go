@@ -169,14 +169,14 @@ func (t *transaction) applyProposal(index model.LogIndex, decoded *decodedBatch)
 	switch {
 	case decoded.err != nil:
 		return encodeRefusal(model.CodeInvalidRequest, "cannot decode the proposal as a batch: %v", decoded.err)
-	case batch.Version > indexcmd.BatchVersion:
+	case batch.Version > int(model.NewestFormat):
 		// Refusing it would make this member diverge from those that understand it.
 		t.recordError(fmt.Errorf("log index %d has batch version %d, expected at most %d: upgrade this member",
-			index, batch.Version, indexcmd.BatchVersion))
+			index, batch.Version, model.NewestFormat))
 		return nil
-	case batch.Version != indexcmd.BatchVersion:
+	case batch.Version < indexcmd.BatchVersion:
 		return encodeRefusal(model.CodeInvalidRequest,
-			"batch version is %d, expected %d", batch.Version, indexcmd.BatchVersion)
+			"batch version is %d, expected at least %d", batch.Version, indexcmd.BatchVersion)
 	case t.Cluster == 0:
 		return t.applyFirstBatch(index, batch)
 	case batch.Cluster != t.Cluster || batch.Lineage != t.Lineage:

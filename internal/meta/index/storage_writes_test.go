@@ -17,7 +17,7 @@ func TestInterruptedApplyLeavesTheStateOfItsLastSegment(t *testing.T) {
 	for range 5 {
 		f.commitMany(20, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
 	}
-	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion + 1})}
+	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: int(model.NewestFormat) + 1})}
 	for segmentEnd := range len(f.log) - 1 {
 		fs := vfs.NewMem()
 		replica := openTestIndex(t, fs)

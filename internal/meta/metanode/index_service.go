@@ -104,9 +104,10 @@ func (n *node) handleInitialize(
 	}
 	ctx, cancel := context.WithTimeout(ctx, initializeTimeout)
 	defer cancel()
+	commands := []indexcmd.Command{{Initialize: &request.Command}}
 	encoded, err := n.group.Bootstrap(ctx, request.Addresses, codec.Marshal(indexcmd.Batch{
-		Version: indexcmd.BatchVersion, Cluster: cluster, Time: time.Now().UnixMilli(),
-		Commands: []indexcmd.Command{{Initialize: &request.Command}},
+		Version: indexcmd.SelectBatchVersion(commands), Cluster: cluster, Time: time.Now().UnixMilli(),
+		Commands: commands,
 	}))
 	if err != nil {
 		return nil, err
