@@ -69,7 +69,7 @@ var bugs = []bug{
 	{"cached configuration is used at any version", "cluster/metaclient/resolve.go",
 		"err != nil || !cache.isCurrent(state)", "err != nil", checkSeeds(staleConfig)},
 	{"cached authorization is confirmed at any version", "cluster/metaclient/optimistic.go",
-		"r.cache.isCurrent(state), err", "state != nil, err", checkSeeds(staleConfig)},
+		"r.cache.isCurrent(state) && ", "", checkSeeds(staleConfig)},
 
 	// The change table.
 	{"probe has a gap below the known index", tablePath, "\treturn baseIndex, changes",

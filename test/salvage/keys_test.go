@@ -13,7 +13,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/test/harness"
 )
@@ -35,6 +37,21 @@ func (c *testCluster) putUnderTwoKeys() map[string][]byte {
 	c.Run("data-key", "rotate")
 	maps.Copy(objects, c.photos.PutRandomObjects("second", 5, 70_000))
 	return objects
+}
+
+func TestSmallPutJustAfterRotationUsesTheNewKey(t *testing.T) {
+	c := startCluster(t, 3)
+	client := c.ConnectMetadata()
+	c.photos.PutRandomObject("photo", 100)
+	for range 10 {
+		_, err := client.Commit(t.Context(),
+			indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: model.GenerateDataKey()}})
+		require.NoError(t, err)
+		c.photos.PutRandomObject("photo", 100)
+		stored, err := client.Resolve(t.Context(), "", c.photos.Name, "photo", model.LatestVersion)
+		require.NoError(t, err)
+		require.Equal(t, stored.State.SealingKey, stored.Object.Seals.GetSeal(0).Key)
+	}
 }
 
 func TestDataDisksHoldNoContentAttributesOrKeysInTheClear(t *testing.T) {

@@ -40,8 +40,9 @@ func (c *Core) ResolveFromCache(accessKeyID, bucket string) *CachedResolution {
 	return &CachedResolution{Resolution{AccessKey: cachedKey, Bucket: cachedBucket, State: known}, c, cache, waiter}
 }
 
-// Confirm reports whether the records were current at some time since ResolveFromCache began.
+// Confirm reports whether the records and the sealing key were current at some time since
+// ResolveFromCache began.
 func (r *CachedResolution) Confirm(ctx context.Context) (isCurrent bool, err error) {
 	_, state, err := r.core.awaitLookup(ctx, indexquery.ResolveQuery{}, r.waiter)
-	return err == nil && r.cache.isCurrent(state), err
+	return err == nil && r.cache.isCurrent(state) && state.SealingKey == r.State.SealingKey, err
 }
