@@ -11,8 +11,8 @@ const maxRelayCandidates = 4
 // listRelays returns nodes through which address may be reachable: other members for a member, and
 // live data nodes for a data node, so that blobs never load the metadata group.
 func (c *Client) listRelays(address string) []string {
-	candidates := slices.Clone(c.router.getAddresses())
-	if !slices.Contains(candidates, address) {
+	candidates := c.router.listMembers()
+	if !slices.Contains(c.router.getAddresses(), address) {
 		candidates = c.listLiveDataNodes()
 	}
 	candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == address })

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -78,6 +79,13 @@ func (r *router) getAddresses() []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.addresses
+}
+
+// listMembers returns a copy of the members' addresses, or of the seeds while no member is known.
+func (r *router) listMembers() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.addresses[:cmp.Or(r.memberCount, len(r.addresses))])
 }
 
 // chooseReader returns the address with the lowest latency, apart from those in excluded, and that

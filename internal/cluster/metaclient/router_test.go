@@ -33,3 +33,10 @@ func TestOnlyALargeGroupPrefersItsLeaderForReads(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovedMemberIsNoRelay(t *testing.T) {
+	client := &Client{router: newRouter([]string{"leader", "removed"})}
+	require.Equal(t, []string{"removed"}, client.listRelays("leader"), "no member list is known yet")
+	client.router.updateGroup("leader", []string{"leader", "second", "third"})
+	require.ElementsMatch(t, []string{"second", "third"}, client.listRelays("leader"))
+}

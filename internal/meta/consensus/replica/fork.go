@@ -56,6 +56,8 @@ type forkState struct {
 	disposableBranch model.History
 	// lastWrite is the result of the last search, which began at scannedEntry.
 	lastWrite, scannedEntry model.EntryID
+	// removalIndex is the highest membership index of a peer whose member list lacked this node's name.
+	removalIndex uint64
 	// isDiscarding is set from the decision of rule 2 until the task is issued.
 	isDiscarding bool
 }
@@ -86,6 +88,9 @@ func (c *Core) compareHistory(report wire.MemberReport) (isConsistent bool) {
 		delete(c.fork.conflicts, report.ID)
 		c.fork.comparedTerms[report.ID] = report.Term
 		c.compareFences(report, other)
+		if findMemberByName(report.Members, c.config.Name) < 0 {
+			c.fork.removalIndex = max(c.fork.removalIndex, report.MembershipIndex)
+		}
 		return true
 	}
 	current, isKnown := c.fork.conflicts[report.ID]
@@ -170,7 +175,7 @@ func (c *Core) fenceIfContradicted(committed model.EntryID) {
 // it reported its log, because a delayed report may predate the entry.
 func (c *Core) fenceIfRegressed() {
 	committed := c.recovery.knownCommittedEntry
-	if !c.lastEntry.IsBefore(committed) || c.leader != raft.None {
+	if !c.lastEntry.IsBefore(committed) || c.leader != raft.None || c.isRemoved() {
 		return
 	}
 	mayHoldEntry := func(member model.Member) bool {
@@ -183,6 +188,12 @@ func (c *Core) fenceIfRegressed() {
 	if !c.state.Fence.IsSet() && !slices.ContainsFunc(c.record.Members, mayHoldEntry) {
 		c.setFence(model.Fence{MissingEntry: committed})
 	}
+}
+
+// isRemoved reports whether the newest member list that this node knows of lacks its name. The group
+// may then have no member in common with this node's own list.
+func (c *Core) isRemoved() bool {
+	return findMemberByName(c.record.Members, c.config.Name) < 0 || c.fork.removalIndex > c.record.MembershipIndex
 }
 
 // setFence restarts the Raft node, which ends any leadership. The new node exchanges no messages,

@@ -98,3 +98,23 @@ func TestRemovedNodeIsAddedAgainAfterRestart(t *testing.T) {
 	c.requireConverged()
 	require.Len(t, leader.core.GetMembers(), 3)
 }
+
+func TestRemovedMemberDoesNotFenceItself(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	removed, formerPeers := c.listFollowers()[0], []*member{c.waitForLeader(), c.listFollowers()[1]}
+	require.NoError(t, c.removeMember(removed.name))
+	for range 3 {
+		require.NoError(t, c.addMember(c.addEmptyNode().core.GetReport()))
+		c.requireConverged()
+	}
+	c.crash(formerPeers...)
+	for _, peer := range formerPeers {
+		require.NoError(t, c.removeMember(peer.name))
+	}
+	c.commit(2)
+	// The logs of all nodes in the removed member's list now end before the clients' witness.
+	c.crash(c.members[3:]...)
+	c.start(formerPeers...)
+	c.runTicks(5 * ticksPerSecond)
+	require.False(t, removed.core.GetStatus().IsFenced)
+}
