@@ -69,7 +69,7 @@ func requestMembers(ctx context.Context, client *metaclient.Client) ([]wire.Memb
 func formatMemberState(member wire.MemberStatus) string {
 	return selectText(member.IsReachable, "up", "down") + selectText(member.IsStalled, ", disk stalled", "") +
 		selectText(member.IsDiskLow, ", disk nearly full", "") + selectText(member.IsCorrupt, ", index CORRUPT", "") +
-		selectText(member.HasDiverged, ", DIFFERS from the leader", "")
+		selectText(member.HasDiverged, ", index DIFFERS", "")
 }
 
 // waitForMembers polls, across elections, until listPending returns no names. It reports progress
@@ -187,7 +187,7 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 		if member.IsCorrupt {
 			err = errors.Join(err, fmt.Errorf("the index of %s is corrupt; its log names the file", member.Name))
 		} else if member.HasDiverged {
-			err = errors.Join(err, fmt.Errorf("the index of %s differs from the leader's", member.Name))
+			err = errors.Join(err, fmt.Errorf("the index of %s differs from the other members'", member.Name))
 		} else if member.Checksum.Index != uint64(*index) {
 			err = errors.Join(err,
 				fmt.Errorf("%s was not compared: it is down, catching up or was restarted", member.Name))

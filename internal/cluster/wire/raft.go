@@ -116,6 +116,10 @@ type MemberReport struct {
 	IsCorrupt bool `cbor:"21,keyasint,omitempty"`
 	// DiscardedID names a member with a corrupt index that the leader can spare while it is replaced.
 	DiscardedID uint64 `cbor:"22,keyasint,omitempty"`
+	// MajorityChecksum is the newest checksum that the node knows a majority of the voters to have computed.
+	MajorityChecksum StateChecksum `cbor:"45,keyasint,omitzero"`
+	// DiffersFromMajority is set if the node knows that its index differs from the majority's.
+	DiffersFromMajority bool `cbor:"46,keyasint,omitempty"`
 }
 
 // StateChecksum is the checksum of a member's state after the log entry at Index.
@@ -133,7 +137,7 @@ type MemberStatus struct {
 	IsReachable bool `cbor:"11,keyasint,omitempty" json:"reachable"`
 	IsStalled   bool `cbor:"12,keyasint,omitempty" json:"disk_stalled"`
 	IsDiskLow   bool `cbor:"13,keyasint,omitempty" json:"disk_low"`
-	// HasDiverged is set if the member's checksum differs from the leader's at the same index.
+	// HasDiverged is set if the member's checksum differs from the majority's, or without one from the leader's.
 	HasDiverged bool `cbor:"14,keyasint,omitempty" json:"diverged"`
 	// LagEntries is the number of committed entries that the member has not stored.
 	LagEntries          uint64        `cbor:"15,keyasint,omitempty" json:"lag_entries"`
@@ -161,7 +165,7 @@ func (s MemberStatus) DescribeProblem() string {
 	case s.IsCorrupt:
 		return "its index is corrupt"
 	case s.HasDiverged:
-		return "its index differs from the leader's"
+		return "its index differs from the other members'"
 	case s.IsStalled:
 		return "its disk has stalled"
 	}

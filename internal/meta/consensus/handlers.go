@@ -69,6 +69,10 @@ func (n *Node) handleProbe(_ context.Context, report *wire.MemberReport) (*wire.
 func (n *Node) handleOpenCheckpoint(
 	ctx context.Context, operator string, request *wire.OpenCheckpointRequest,
 ) (*wire.Checkpoint, error) {
+	if operator == "" && n.GetStatus().DiffersFromMajority {
+		return nil, model.Errorf(model.CodeUnavailable,
+			"the index of metadata node %s differs from the majority's", n.config.Name)
+	}
 	opened, err := n.openCheckpoint(ctx, request)
 	if operator != "" || request.MustBeCurrent {
 		n.logAdminAction("Backup", fmt.Sprint("allow_stale=", !request.MustBeCurrent), operator, err)

@@ -40,6 +40,8 @@ type State struct {
 	Fence        model.Fence              `cbor:"6,keyasint,omitzero"`
 	// TicksSinceChecksum is the member's running time since it last verified its state.
 	TicksSinceChecksum int `cbor:"7,keyasint,omitempty"`
+	// DiffersFromMajority is set while the last compared checksum of the member's state is not the majority's.
+	DiffersFromMajority bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Log is the stored log. It is safe for concurrent use.

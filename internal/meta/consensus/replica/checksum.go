@@ -14,6 +14,8 @@ const (
 
 type checksumState struct {
 	last wire.StateChecksum
+	// majority is the newest checksum that a majority of the voters is known to have computed.
+	majority wire.StateChecksum
 	// startedIndex is the index of the last ChecksumTask.
 	startedIndex uint64
 	// divergedIndex is the index of the last checksum that a peer contradicted.
@@ -39,20 +41,80 @@ func (c *Core) scheduleChecksum() {
 func (c *Core) CompleteChecksum(checksum wire.StateChecksum) {
 	if checksum.Index > c.health.checksums.last.Index {
 		c.health.checksums.last, c.state.TicksSinceChecksum = checksum, 0
+		c.compareWithMajority()
 	}
 }
 
-func (c *Core) hasDiverged(other wire.StateChecksum) bool {
-	own := c.health.checksums.last
-	return other.Index == own.Index && other.Value != own.Value && !other.IsUnreadable && !own.IsUnreadable
+// hasDiverged reports whether the sender of report differs from the majority or, if no majority
+// agrees at the index of its checksum, from this member.
+func (c *Core) hasDiverged(report wire.MemberReport) bool {
+	checksums := &c.health.checksums
+	hasMajority := checksums.majority.Index == report.Checksum.Index
+	return c.differsFromMajority(report) || (!hasMajority && areDifferent(report.Checksum, checksums.last))
+}
+
+func (c *Core) differsFromMajority(report wire.MemberReport) bool {
+	majority := c.health.checksums.majority
+	hasMatched := majority.Index != 0 && report.Checksum == majority
+	return areDifferent(report.Checksum, majority) || (report.DiffersFromMajority && !hasMatched)
+}
+
+func areDifferent(first, second wire.StateChecksum) bool {
+	return first.Index == second.Index && first.Value != second.Value && !first.IsUnreadable && !second.IsUnreadable
 }
 
 func (c *Core) compareChecksum(report wire.MemberReport) {
 	checksums := &c.health.checksums
-	if c.hasDiverged(report.Checksum) && checksums.divergedIndex != report.Checksum.Index {
+	if areDifferent(report.Checksum, checksums.last) && checksums.divergedIndex != report.Checksum.Index {
 		checksums.divergedIndex = report.Checksum.Index
 		c.config.Logger.Error("the index differs between two members; see 'photostore member list'",
 			"member", report.Name, "index", report.Checksum.Index,
 			"checksum", checksums.last.Value, "member_checksum", report.Checksum.Value)
+	}
+	if report.MajorityChecksum.Index > checksums.majority.Index {
+		checksums.majority = report.MajorityChecksum
+	}
+	if report.Checksum.Index > checksums.majority.Index && c.isMajorityChecksum(report.Checksum) {
+		checksums.majority = report.Checksum
+	}
+	c.compareWithMajority()
+}
+
+func (c *Core) isMajorityChecksum(checksum wire.StateChecksum) bool {
+	matchCount := 0
+	for _, member := range c.record.Members {
+		reported := c.health.checksums.last
+		if member.ID != c.state.ID {
+			reported = c.getPeer(member.ID).report.Checksum
+		}
+		if reported == checksum && !member.IsLearner {
+			matchCount++
+		}
+	}
+	return !checksum.IsUnreadable && matchCount > countVoters(c.record.Members)/2
+}
+
+// compareWithMajority durably records whether this member's state differs from the majority's.
+//
+// Such a member answers no read, takes no proposal and provides no snapshot. Its log is still right,
+// so it stores entries and votes, and may win an election in order to pass its log to a successor.
+// It keeps its state for the operator, because several members can diverge in the same way.
+func (c *Core) compareWithMajority() {
+	own, majority := c.health.checksums.last, c.health.checksums.majority
+	isComparable := own.Index != 0 && own.Index == majority.Index && !own.IsUnreadable
+	if !isComparable || c.snapshot.isInstalling || c.state.DiffersFromMajority == (own != majority) {
+		return
+	}
+	if own != majority {
+		c.config.Logger.Error("this member's index differs from the majority's; it stops answering",
+			"index", own.Index, "checksum", own.Value, "majority_checksum", majority.Value)
+	}
+	c.storeDivergence(own != majority)
+}
+
+func (c *Core) storeDivergence(differsFromMajority bool) {
+	if c.state.DiffersFromMajority != differsFromMajority {
+		c.state.DiffersFromMajority = differsFromMajority
+		c.issueTask(AppendTask{mustSync: true})
 	}
 }

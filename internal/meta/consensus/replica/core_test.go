@@ -173,29 +173,6 @@ func TestLogIsRetainedForLaggingMemberUpToLimit(t *testing.T) {
 	require.Same(t, leader, c.waitForLeader())
 }
 
-func TestDivergenceIsReported(t *testing.T) {
-	c := newCluster(t, 1, 3)
-	leader, damaged := c.waitForLeader(), c.listFollowers()[0]
-	listDiverged := func() (names []string) {
-		require.NoError(t, c.waitForOutcome(c.submit(leader, leader.core.RequestChecksum)))
-		c.runTicks(2 * ticksPerSecond)
-		statuses, err := leader.core.ListMembers()
-		require.NoError(t, err)
-		for _, status := range statuses {
-			require.NotZero(t, status.Checksum.Index)
-			if status.HasDiverged {
-				names = append(names, status.Name)
-			}
-		}
-		return names
-	}
-	require.Empty(t, listDiverged())
-	_, err := damaged.machine.Apply([]model.Proposal{{Data: []byte("damage")}}, damaged.machine.GetPosition())
-	require.NoError(t, err)
-	require.Equal(t, []string{damaged.name}, listDiverged())
-	require.True(t, leader.core.GetStatus().HasDiverged)
-}
-
 func TestLeaderLearnsOfLowDisk(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	leader, follower := c.waitForLeader(), c.listFollowers()[0]

@@ -78,6 +78,9 @@ func (c *Core) awaitCandidacy() {
 
 // getCampaignDelay returns the ticks that are reserved for the voters before this one.
 func (c *Core) getCampaignDelay() int {
+	if c.state.DiffersFromMajority {
+		return len(c.record.Members) * staggerTicks
+	}
 	delay := 0
 	for _, member := range c.record.Members {
 		if member.ID == c.state.ID {
@@ -214,7 +217,7 @@ func (c *Core) TransferLeadership(name string) error {
 	target, _ := c.chooseSuccessor(name)
 	if target == raft.None && name != "" {
 		return model.Errorf(model.CodeInvalidRequest,
-			"member %q cannot lead: it is unreachable, stalled, corrupt or still a learner", name)
+			"member %q cannot lead: it is unreachable, stalled, corrupt, divergent or still a learner", name)
 	} else if target == raft.None {
 		return model.Errorf(model.CodeInvalidRequest, "no other voter is reachable and healthy")
 	}
@@ -230,7 +233,7 @@ func (c *Core) chooseSuccessor(name string) (id, matchIndex uint64) {
 	for _, member := range c.record.Members {
 		isCandidate := member.ID != c.state.ID && !member.IsLearner && (name == "" || member.Name == name)
 		report := c.getPeer(member.ID).report
-		isHealthy := !report.IsStalled && !report.IsCorrupt
+		isHealthy := !report.IsStalled && !report.IsCorrupt && !c.differsFromMajority(report)
 		if !isCandidate || !c.isReachable(member.ID) || !isHealthy {
 			continue
 		}

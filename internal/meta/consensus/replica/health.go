@@ -68,8 +68,8 @@ type Status struct {
 	InstallCount int
 	LearnerCount int
 	// LeaderChangeCount is the number of times that this process has learned of a leader.
-	LeaderChangeCount   int
-	IsFenced, IsCorrupt bool
+	LeaderChangeCount                        int
+	IsFenced, IsCorrupt, DiffersFromMajority bool
 	// QuorumReadID is the Raft ID while this member answers quorum reads, and otherwise zero.
 	QuorumReadID uint64
 }
@@ -77,24 +77,26 @@ type Status struct {
 // GetStatus returns the current summary.
 func (c *Core) GetStatus() Status {
 	checksums, applied := &c.health.checksums, c.record.Applied
+	isContradicted := checksums.divergedIndex != 0 && checksums.divergedIndex == checksums.last.Index
 	return Status{
 		IsInitialized: c.record.Group != 0,
-		IsLeader:      c.isEstablishedLeader(),
+		IsLeader:      c.isEstablishedLeader() && !c.state.DiffersFromMajority,
 		Leader:        c.getAddress(c.leader),
 		LeaderName:    c.getMemberName(c.leader),
 		Term:          c.state.Term,
 		Witness: model.Witness{
 			Group: c.record.Group, Term: applied.Term, Index: model.LogIndex(applied.Index),
 		},
-		MembershipIndex:   c.record.MembershipIndex,
-		LowDiskMember:     c.findLowDiskMember(),
-		HasDiverged:       checksums.divergedIndex != 0 && checksums.divergedIndex == checksums.last.Index,
-		LeaderChangeCount: c.election.leaderChangeCount,
-		QuorumReadID:      c.getQuorumReadID(),
-		IsFenced:          c.state.Fence.IsSet(),
-		IsCorrupt:         c.health.isCorrupt,
-		InstallCount:      c.snapshot.installCount,
-		LearnerCount:      len(c.record.Members) - countVoters(c.record.Members),
+		MembershipIndex:     c.record.MembershipIndex,
+		LowDiskMember:       c.findLowDiskMember(),
+		HasDiverged:         isContradicted || c.state.DiffersFromMajority,
+		LeaderChangeCount:   c.election.leaderChangeCount,
+		QuorumReadID:        c.getQuorumReadID(),
+		IsFenced:            c.state.Fence.IsSet(),
+		IsCorrupt:           c.health.isCorrupt,
+		DiffersFromMajority: c.state.DiffersFromMajority,
+		InstallCount:        c.snapshot.installCount,
+		LearnerCount:        len(c.record.Members) - countVoters(c.record.Members),
 	}
 }
 
@@ -109,6 +111,8 @@ func (c *Core) checkServing() error {
 		return c.newFencedError()
 	case c.leader == raft.None && c.isWritePossiblyMissing():
 		reason = "has a log that has forked from another member's"
+	case c.state.DiffersFromMajority:
+		reason = "has an index that differs from the majority's"
 	case c.health.isCorrupt && c.leader != c.state.ID:
 		reason = "has a corrupt index"
 	case c.record.Group == 0:
@@ -130,7 +134,8 @@ func (c *Core) isStalled() bool {
 // transferIfUnhealthy replaces a leader that Raft would keep, because heartbeats need no disk.
 func (c *Core) transferIfUnhealthy() {
 	isWaiting := max(c.appends.idleTicks, c.applies.idleTicks) > 1
-	if (!isWaiting && !c.health.isCorrupt) || c.node.BasicStatus().LeadTransferee != raft.None {
+	isIndexInvalid := c.health.isCorrupt || c.state.DiffersFromMajority
+	if (!isWaiting && !isIndexInvalid) || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	successor, matchIndex := c.chooseSuccessor("")
@@ -139,12 +144,12 @@ func (c *Core) transferIfUnhealthy() {
 	}
 	isAppendOvertaken := c.appends.isOvertaken(matchIndex)
 	isApplyOvertaken := c.applies.isOvertaken(c.getPeer(successor).report.Applied.Index)
-	isUnhealthy := isAppendOvertaken || isApplyOvertaken || c.health.isCorrupt
+	isUnhealthy := isAppendOvertaken || isApplyOvertaken || isIndexInvalid
 	if !isUnhealthy || matchIndex < c.state.Commit {
 		return
 	}
-	c.config.Logger.Warn("the disk has stalled or is corrupt; transferring leadership",
-		"successor", c.getMemberName(successor), "is_corrupt", c.health.isCorrupt)
+	c.config.Logger.Warn("the disk has stalled or the index is invalid; transferring leadership",
+		"successor", c.getMemberName(successor), "is_index_invalid", isIndexInvalid)
 	c.node.TransferLeader(successor)
 	c.collectReady()
 }

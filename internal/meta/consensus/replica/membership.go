@@ -269,7 +269,7 @@ func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
 			IsStalled:           report.IsStalled,
 			IsDiskLow:           report.IsDiskLow,
 			IsCorrupt:           report.IsCorrupt,
-			HasDiverged:         c.hasDiverged(report.Checksum),
+			HasDiverged:         c.hasDiverged(report),
 			LagEntries:          c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
 			AppliedIndex:        report.Applied.Index,
 			Checksum:            report.Checksum,

@@ -97,6 +97,8 @@ func (c *Core) GetReport() wire.MemberReport {
 		IsComputingChecksum: c.health.checksums.isComputing(),
 		History:             c.getCommittedHistory().SliceNewestTerms(reportedTermCount),
 		Fence:               c.state.Fence,
+		MajorityChecksum:    c.health.checksums.majority,
+		DiffersFromMajority: c.state.DiffersFromMajority,
 		IsCorrupt:           c.health.isCorrupt,
 		DiscardedID:         c.chooseDiscardedMember(),
 	}

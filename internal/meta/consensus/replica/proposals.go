@@ -53,7 +53,7 @@ func (c *Core) queueEntry(data []byte, done ProposalCallback) {
 			len(data)-1, MaxProposalBytes)
 	case c.state.Fence.IsSet():
 		err = c.newFencedError()
-	case c.role != raft.StateLeader:
+	case c.role != raft.StateLeader || c.state.DiffersFromMajority:
 		err = c.newNotLeaderError()
 	case c.record.IsForming:
 		err = model.Errorf(model.CodeUnavailable,

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -115,8 +116,10 @@ func (c *Core) completeInstall(record Record) {
 	c.snapshot.isInstalling = false
 	c.snapshot.installCount++
 	c.health.checksums.startedIndex, c.health.isCorrupt = 0, false
+	c.health.checksums.last = wire.StateChecksum{}
 	c.history = c.log.GetHistory()
 	c.setRecord(record)
+	c.storeDivergence(false)
 }
 
 // GetRetainedIndex returns the index after which other members may still need this member's log.

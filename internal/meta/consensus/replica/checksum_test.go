@@ -1,0 +1,82 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+// compareChecksums returns the names of the members that differ.
+func (c *cluster) compareChecksums() (names []string) {
+	leader := c.waitForLeader()
+	require.NoError(c.t, c.waitForOutcome(c.submit(leader, leader.core.RequestChecksum)))
+	c.runTicks(3 * ticksPerSecond)
+	statuses, err := c.waitForLeader().core.ListMembers()
+	require.NoError(c.t, err)
+	for _, status := range statuses {
+		require.NotZero(c.t, status.Checksum.Index)
+		if status.HasDiverged {
+			names = append(names, status.Name)
+		}
+	}
+	return names
+}
+
+func (c *cluster) damageState(m *member) {
+	_, err := m.machine.Apply([]model.Proposal{{Data: []byte(m.name)}}, m.machine.GetPosition())
+	require.NoError(c.t, err)
+	require.NoError(c.t, m.machine.Sync())
+}
+
+func TestMemberThatDiffersFromMajorityStopsAnsweringAndLeading(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		c := newCluster(t, 1, 3)
+		require.Empty(t, c.compareChecksums())
+		damaged := c.listFollowers()[0]
+		if isLeader {
+			damaged = c.waitForLeader()
+		}
+		c.damageState(damaged)
+		require.Equal(t, []string{damaged.name}, c.compareChecksums())
+		require.True(t, c.waitForLeader().core.GetStatus().HasDiverged)
+		for range 2 {
+			c.commit(1)
+			c.runTicks(2 * ticksPerSecond)
+			require.NotSame(t, damaged, c.waitForLeader())
+			require.ErrorContains(t, c.waitForLeader().core.TransferLeadership(damaged.name), "cannot lead")
+			require.ErrorContains(t, c.waitForOutcome(c.startRead(damaged)), "differs")
+			require.Zero(t, damaged.core.GetStatus().QuorumReadID)
+			c.crash(c.members...)
+			c.start(c.members...)
+		}
+		c.restartOnDisk(damaged, vfs.NewCrashableMem())
+		c.requireConverged()
+		require.Empty(t, c.compareChecksums())
+		require.NoError(t, c.waitForOutcome(c.startRead(damaged)))
+	}
+}
+
+func TestMemberThatDiffersPassesItsLogToASuccessor(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, damaged, intact := c.waitForLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	c.damageState(damaged)
+	c.compareChecksums()
+	intact.isIsolated = true
+	c.commit(3)
+	c.crash(leader)
+	intact.isIsolated = false
+	require.Same(t, intact, c.waitForLeader())
+	c.commit(1)
+}
+
+func TestMembersKeepAnsweringIfNoMajorityAgrees(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for _, m := range c.listFollowers() {
+		c.damageState(m)
+	}
+	require.Len(t, c.compareChecksums(), 2)
+	require.NoError(t, c.waitForOutcome(c.startRead(c.waitForLeader())))
+}
