@@ -4,9 +4,6 @@ package model
 type Proposal struct {
 	Index LogIndex
 	Data  []byte
-	// Position, unless nil, is the position directly after this proposal. A state machine that applies
-	// several proposals in one call may store an intermediate state with it.
-	Position *AppliedPosition
 }
 
 // AppliedPosition is the part of the Raft log that a state machine has applied.

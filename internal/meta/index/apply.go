@@ -17,7 +17,7 @@ import (
 //
 // Every command makes all its checks before its first write, so one that fails changes nothing.
 // A command's error is a *model.Error for its client. A storage error is kept by rowReader, and
-// discards the writes since the last segment (see commitSegment).
+// discards all writes.
 type transaction struct {
 	state
 	*applyCaches
@@ -60,14 +60,10 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 	start := time.Now()
 	results := make([][]byte, len(proposals))
 	err := x.runTransaction(position, func(t *transaction) {
-		batches := x.prefetchedBatches.takeBatches(proposals, position.Index)
-		decodeBatches(proposals, batches)
+		batches := decodeBatches(proposals)
 		x.prefetchRows(t, batches)
 		for i, batch := range batches {
 			results[i] = t.applyProposal(proposals[i].Index, batch)
-			if segmentEnd := proposals[i].Position; segmentEnd != nil && i < len(batches)-1 {
-				t.commitSegment(*segmentEnd)
-			}
 		}
 	})
 	if err != nil {
@@ -97,9 +93,9 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 		}
 		t.Position = position
 		run(t)
-		t.storeSummaries(position)
+		t.storeSummaries()
 		x.metrics.skippedTombstones.Add(float64(t.tombstoneCount))
-		changes := writes.listKeys(listedTables)
+		deletedKeys := writes.listDeletedKeys(listedTables)
 		err := t.close()
 		if err == nil {
 			err = writes.commit()
@@ -108,36 +104,18 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*transac
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
 		}
 		next := t.state
-		next.gapSet = next.gapSet.deriveNext(changes)
-		defer x.sampleDeletions(changes.deletedKeys)
+		defer x.sampleDeletions(deletedKeys)
 		return x.publishView(&next)
 	})
 }
 
-// storeSummaries writes the rows that many commands share, so that the writes so far are the whole
-// state at position.
-func (t *transaction) storeSummaries(position model.AppliedPosition) {
+// storeSummaries writes the rows that many commands share.
+func (t *transaction) storeSummaries() {
 	t.storeDigests()
 	t.storeUsage()
 	t.storeBuckets()
 	t.storeKeyFilter()
-	stored := t.header
-	stored.Position = position
-	t.setRecord(tableHeader.encodePrefix(), &stored)
-}
-
-// commitSegment lets Pebble insert the rows up to position while the next commands run. No view shows
-// that position, but a checkpoint or a restart may find it.
-//
-// While Pebble is busy the segment grows instead, because a row of a large segment is cheaper to insert.
-func (t *transaction) commitSegment(position model.AppliedPosition) {
-	if t.writes.isCommitting() {
-		return
-	}
-	t.storeSummaries(position)
-	if t.err == nil {
-		t.writes.startCommit()
-	}
+	t.setRecord(tableHeader.encodePrefix(), &t.header)
 }
 
 func (t *transaction) setRow(key, value []byte) {

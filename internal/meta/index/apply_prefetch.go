@@ -5,13 +5,10 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// Prefetch decodes proposals for Apply, and loads the rows that they will replace into the row cache.
-// It may run concurrently with Apply. A storage error is left for Apply to meet and report.
+// Prefetch loads the rows that proposals will replace into the row cache. It may run concurrently
+// with Apply. A storage error is left for Apply to meet and report.
 func (x *Index) Prefetch(proposals []model.Proposal) {
-	batches := make([]*decodedBatch, len(proposals))
-	decodeBatches(proposals, batches)
-	targets := listTargets(batches)
-	x.prefetchedBatches.addBatches(batches)
+	targets := listTargets(decodeBatches(proposals))
 	_ = x.readView(func(v *view) { v.readTargets(targets) })
 }
 
@@ -43,7 +40,16 @@ func listTargets(batches []*decodedBatch) (targets []commandTarget) {
 // version that is selected, which leaves its block in the cache.
 func (v *view) readTargets(targets []commandTarget) []*versionRow {
 	currentRows := make([]*versionRow, len(targets))
-	v.readInParallel(newWorkerPool(), len(targets), func(reader *view, i int) {
+	var misses []int
+	for i, target := range targets {
+		row, isCached := v.findCachedCurrent(target.key)
+		currentRows[i] = row
+		if !isCached || target.version != model.LatestVersion {
+			misses = append(misses, i)
+		}
+	}
+	v.readInParallel(newWorkerSlots(), len(misses), func(reader *view, missIndex int) {
+		i := misses[missIndex]
 		key, version := targets[i].key, targets[i].version
 		currentRows[i] = reader.readCachedCurrent(key)
 		if bucket := v.bucketsByID[key.Bucket]; bucket != nil && version != model.LatestVersion {
@@ -76,7 +82,7 @@ func (v *view) findAbsentBlobs(batches []*decodedBatch, filter *blobFilter) map[
 		}
 	}
 	isAbsent := make([]bool, len(blobs))
-	v.readInParallel(newWorkerPool(), len(blobs), func(reader *view, i int) {
+	v.readInParallel(newWorkerSlots(), len(blobs), func(reader *view, i int) {
 		isAbsent[i] = reader.get(encodeBlobKey(reader.locateBlob(blobs[i]), blobs[i])) == nil
 	})
 	absentBlobs := make(map[model.BlobID]bool, len(blobs))

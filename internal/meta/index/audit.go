@@ -27,7 +27,6 @@ func (x *Index) Audit() error {
 		a.auditPendingDeletions()
 		a.auditBlobs()
 		a.auditSessions()
-		a.auditGaps()
 		findings = a.findings
 	})
 	return errors.Join(append(findings, err)...)
@@ -171,14 +170,6 @@ func (a *auditor) auditBlobs() {
 		a.check(digest == stored, "partition %d has digest %v, but stores %v", partition, digest, stored)
 	}
 	a.check(len(a.references) == 0, "%d blobs are named, but have no row", len(a.references))
-}
-
-func (a *auditor) auditGaps() {
-	for _, gap := range a.gapSet.getGaps() {
-		for key := range a.scanRange(gap.start, gap.end) {
-			a.check(false, "row %q is within the gap from %q to %q", key, gap.start, gap.end)
-		}
-	}
 }
 
 func (a *auditor) auditSessions() {

@@ -32,7 +32,7 @@ func (x *Index) loadRecentBlobs() error {
 	firstFiltered := filter.first
 	var mutex sync.Mutex
 	opened := x.openView()
-	opened.readInParallel(newWorkerPool(), len(digests), func(reader *view, i int) {
+	opened.readInParallel(newWorkerSlots(), len(digests), func(reader *view, i int) {
 		partition, known, first := model.PartitionID(i), &digests[i], firstFiltered
 		if known.row == (digestRow{}) {
 			return

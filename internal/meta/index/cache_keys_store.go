@@ -80,7 +80,7 @@ func (s *filterStore) isCopyDue(filter *keyFilter) bool {
 	return !s.isCopying() && loggedCount >= max(filter.capacity/filterLogDivisor, s.minKeyCount)
 }
 
-// storeKeyFilter does the three steps. It follows the last command of each segment of a transaction.
+// storeKeyFilter does the three steps. It follows the last command of each transaction.
 func (t *transaction) storeKeyFilter() {
 	store, filter := &t.keyFilters.store, t.keyFilters.current
 	if len(store.createdHashes) > 0 {

@@ -162,7 +162,7 @@ func TestColdLookupsOfOneBatchOverlap(t *testing.T) {
 }
 
 func TestConcurrentBatchesShareTheirWorkers(t *testing.T) {
-	const batchCount, lookupCount = 16, 2 * minPoolSize
+	const batchCount, lookupCount = 16, 2 * minWorkerSlotCount
 	f, _, reads := newColdFixture(t)
 	reads.delay.Store(int64(20 * time.Millisecond))
 	reads.maxRunningCount.Store(0)
@@ -181,5 +181,5 @@ func TestConcurrentBatchesShareTheirWorkers(t *testing.T) {
 	require.NoError(t, batches.Wait())
 	// Pebble's background work may read too.
 	const backgroundReadCount = 4
-	require.LessOrEqual(t, reads.maxRunningCount.Load(), int64(getPoolSize()+backgroundReadCount))
+	require.LessOrEqual(t, reads.maxRunningCount.Load(), int64(getWorkerSlotCount()+backgroundReadCount))
 }

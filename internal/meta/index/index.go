@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/erasure"
 	"photostore/internal/cluster/indexquery"
@@ -54,16 +55,14 @@ type Index struct {
 	databaseName string
 	applyCaches  *applyCaches
 	rowCache     *rowCache
-	// prefetchedBatches is bounded by the committed entries that wait for Apply.
-	prefetchedBatches batchCache
-	// lookupWorkers is shared by all reads. Apply has its own, so that they cannot starve it.
-	lookupWorkers *workerPool
-	keyFilters    keyFilters
+	// lookupSlots is shared by all reads. Apply has its own, so that they cannot starve it.
+	lookupSlots *semaphore.Weighted
+	keyFilters  keyFilters
 	// cancelCompaction is set while compactSpan has a compaction in progress.
-	cancelCompaction              atomic.Pointer[context.CancelFunc]
-	compactionSampler, gapSampler deletionSampler
-	eraser                        *erasure.Eraser
-	cancelErasure                 atomic.Pointer[context.CancelFunc]
+	cancelCompaction  atomic.Pointer[context.CancelFunc]
+	compactionSampler deletionSampler
+	eraser            *erasure.Eraser
+	cancelErasure     atomic.Pointer[context.CancelFunc]
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex
@@ -80,7 +79,7 @@ func Open(config Config) (*Index, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	blockCacheBytes := config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor
-	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes), lookupWorkers: newWorkerPool()}
+	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes), lookupSlots: newWorkerSlots()}
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}

@@ -215,7 +215,7 @@ func (f *fixture) listManifestBlobs() (blobs []model.BlobRef) {
 	}
 }
 
-// replayWithFaults applies the fixture's log to a second index in random groups and segments, with crashes,
+// replayWithFaults applies the fixture's log to a second index in random groups, with crashes,
 // flushes and installs between them. Neither a result nor the final state may differ.
 func (f *fixture) replayWithFaults() {
 	fs := vfs.NewCrashableMem()
@@ -225,13 +225,7 @@ func (f *fixture) replayWithFaults() {
 		end := min(len(f.log), start+1+f.random.IntN(12))
 		var prefetcher sync.WaitGroup
 		prefetcher.Go(func() { replica.Prefetch(f.log[start:min(len(f.log), end+3)]) })
-		proposals := slices.Clone(f.log[start:end])
-		for i := range proposals {
-			if f.random.IntN(3) == 0 {
-				proposals[i].Position = &model.AppliedPosition{Index: proposals[i].Index}
-			}
-		}
-		results, err := replica.Apply(proposals, model.AppliedPosition{Index: model.LogIndex(end)})
+		results, err := replica.Apply(f.log[start:end], model.AppliedPosition{Index: model.LogIndex(end)})
 		prefetcher.Wait()
 		require.NoError(f, err)
 		require.Equal(f, f.results[start:end], results)

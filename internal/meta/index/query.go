@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -18,7 +20,7 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 	var described indexquery.State
 	err := x.readView(func(v *view) {
 		described = v.buildWireState()
-		v.answerQueries(x.lookupWorkers, results, func(i int) indexquery.Query { return queries[i] })
+		v.answerQueries(x.lookupSlots, results, func(i int) indexquery.Query { return queries[i] })
 		x.metrics.skippedTombstones.Add(float64(v.tombstoneCount))
 	})
 	if err != nil {
@@ -30,7 +32,7 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 
 // answerQueries fills each result with the answer to the query of the same index. The lookups that
 // miss the row cache are read last, in parallel.
-func (v *view) answerQueries(pool *workerPool, results []indexquery.QueryResult, getQuery func(int) indexquery.Query) {
+func (v *view) answerQueries(slots *semaphore.Weighted, results []indexquery.QueryResult, getQuery func(int) indexquery.Query) {
 	var misses []int
 	for i := range results {
 		query := getQuery(i)
@@ -40,7 +42,7 @@ func (v *view) answerQueries(pool *workerPool, results []indexquery.QueryResult,
 			misses = append(misses, i)
 		}
 	}
-	v.readInParallel(pool, len(misses), func(reader *view, i int) {
+	v.readInParallel(slots, len(misses), func(reader *view, i int) {
 		results[misses[i]].Object = reader.loadObject(getQuery(misses[i]).Resolve)
 	})
 }

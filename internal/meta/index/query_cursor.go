@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -19,7 +21,7 @@ type keyCursor interface {
 	seekKey(key string)
 }
 
-// listedTables are those that a tableCursor walks. Only they have gaps (see storage_gaps.go).
+// listedTables are those that a tableCursor walks.
 var listedTables = []table{tableCurrent, tableHistory, tableUpload}
 
 // tableCursor walks the rows of one table whose object keys are in one bucket and have one prefix.
@@ -28,7 +30,7 @@ type tableCursor struct {
 	table  table
 	bucket model.BucketID
 	// iterator is nil for a cursor without entries.
-	iterator *gapIterator
+	iterator *pebble.Iterator
 	// key is empty at the end.
 	key string
 
@@ -42,9 +44,7 @@ func (v *view) openTableCursor(source table, bucket model.BucketID, prefix strin
 	cursor := tableCursor{rows: &v.rowReader, table: source, bucket: bucket}
 	lower := cursor.encodeKeyPrefix(prefix)
 	cursor.lowerBound, cursor.upperBound = lower, computePrefixEnd(lower)
-	if iterator := v.openIterator(lower, cursor.upperBound); iterator != nil {
-		cursor.iterator = &gapIterator{Iterator: iterator, gaps: v.gapSet.getGaps()}
-	}
+	cursor.iterator = v.openIterator(lower, cursor.upperBound)
 	return cursor
 }
 
@@ -60,17 +60,17 @@ func (c *tableCursor) encodeKeyPrefix(prefix string) []byte {
 func (c *tableCursor) close() {
 	if c.iterator != nil {
 		c.endSpan()
-		c.rows.closeIterator(c.iterator.Iterator)
+		c.rows.closeIterator(c.iterator)
 	}
 }
 
 func (c *tableCursor) isValid() bool    { return c.key != "" }
 func (c *tableCursor) getKey() string   { return c.key }
-func (c *tableCursor) getValue() []byte { return c.rows.getValue(c.iterator.Iterator) }
+func (c *tableCursor) getValue() []byte { return c.rows.getValue(c.iterator) }
 
 func (c *tableCursor) advance() {
 	c.spanRowCount++
-	c.loadKey(c.iterator.advanceRow())
+	c.loadKey(c.iterator.Next())
 }
 
 func (c *tableCursor) seekKey(key string) { c.seekRow(c.encodeKeyPrefix(key)) }
@@ -79,7 +79,7 @@ func (c *tableCursor) seekRow(rowKey []byte) {
 	if c.iterator != nil {
 		c.endSpan()
 		c.spanStart = slices.MaxFunc([][]byte{rowKey, c.lowerBound}, bytes.Compare)
-		c.loadKey(c.iterator.seekRow(c.spanStart))
+		c.loadKey(c.iterator.SeekGE(c.spanStart))
 	}
 }
 

@@ -16,7 +16,7 @@ func (x *Index) LookUp(
 	lookups []indexquery.ResolveQuery,
 ) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
 	return x.answerLookups(lookups, x.useDatabase, func(v *view, results []indexquery.QueryResult) error {
-		v.answerQueries(x.lookupWorkers, results, func(i int) indexquery.Query {
+		v.answerQueries(x.lookupSlots, results, func(i int) indexquery.Query {
 			return indexquery.Query{Resolve: &lookups[i]}
 		})
 		return nil

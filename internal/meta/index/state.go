@@ -62,8 +62,6 @@ type state struct {
 	placementMap *ring.Map
 	*configRecords
 	dataKeys dataKeySet
-	// gapSet belongs to this member, and is the only part that changes after it is published.
-	gapSet *gapSet
 }
 
 func (s *state) getFloor() model.Generation {
@@ -121,7 +119,6 @@ func (c *configRecords) findBucket(id model.BucketID) (*model.Bucket, error) {
 func loadState(rows *rowReader) *state {
 	loaded := &state{
 		header: header{Format: model.Format1},
-		gapSet: newGapSet(),
 		configRecords: &configRecords{
 			bucketsByName: map[string]*model.Bucket{},
 			bucketsByID:   map[model.BucketID]*model.Bucket{},

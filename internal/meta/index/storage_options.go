@@ -34,7 +34,7 @@ const (
 func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	memTableBytes := min(maxMemTableBytes, config.CacheBytes/memTableDivisor)
 	options := &pebble.Options{
-		FS:                          tableBufferingFS{config.FS},
+		FS:                          config.FS,
 		Cache:                       cache,
 		Logger:                      pebblelog.Logger{Target: config.Logger, Database: "index"},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -41,7 +41,7 @@ func (r *rowReader) checkTombstones(iterator *pebble.Iterator, start, upper []by
 
 // endSpan checks the rows that the cursor has stepped over since its last seek.
 func (c *tableCursor) endSpan() {
-	c.rows.checkTombstones(c.iterator.Iterator, c.spanStart, c.upperBound, c.spanRowCount)
+	c.rows.checkTombstones(c.iterator, c.spanStart, c.upperBound, c.spanRowCount)
 	c.spanRowCount = 0
 }
 
@@ -87,20 +87,17 @@ type deletionSampler struct {
 
 // sampleDeletions finds runs of tombstones before a listing meets them. The newest view lacks rowKeys.
 func (x *Index) sampleDeletions(rowKeys [][]byte) {
-	x.compactionSampler.addDeletions(rowKeys, deletionsPerSample, x.compactAroundDeletion)
-	x.gapSampler.addDeletions(rowKeys, deletionsPerGapSample, func(rowKey []byte) {
-		// After an error, listings only lack some gaps.
-		_ = x.readView(func(v *view) { v.searchAroundDeletion(rowKey) })
-	})
+	x.compactionSampler.addDeletions(rowKeys, x.compactAroundDeletion)
 }
 
-// addDeletions calls check in the background for one key in interval. If that falls behind, it skips the oldest.
-func (s *deletionSampler) addDeletions(rowKeys [][]byte, interval int, check func(rowKey []byte)) {
+// addDeletions calls check in the background for one key in deletionsPerSample. If that falls behind,
+// it skips the oldest.
+func (s *deletionSampler) addDeletions(rowKeys [][]byte, check func(rowKey []byte)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, rowKey := range rowKeys {
 		s.deletionCount++
-		if s.deletionCount%interval == 0 {
+		if s.deletionCount%deletionsPerSample == 0 {
 			s.rowKeys = append(s.rowKeys[max(0, len(s.rowKeys)-maxSampleCount+1):], slices.Clone(rowKey))
 		}
 	}

@@ -41,7 +41,7 @@ func (f *fixture) countTombstones(bucket model.BucketID, isListing bool) (tombst
 func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
 	const deletedCount = maxStepsPerSpan + 1
 	f, bucket := newTombstoneFixture(t, deletedCount)
-	f.compactionSampler.isRunning, f.gapSampler.isRunning = true, true // No sample is checked.
+	f.compactionSampler.isRunning = true // No sample is checked.
 	f.commitMany(deletedCount, func(i int) indexcmd.Command {
 		return buildDelete(bucket, formatKey(i), model.LatestVersion)
 	})
@@ -53,7 +53,6 @@ func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
 func TestMassDeletionIsCompactedWithoutAListing(t *testing.T) {
 	const deletedCount = 4 * maxStepsPerSpan
 	f, bucket := newTombstoneFixture(t, deletedCount)
-	f.gapSampler.isRunning = true // No gap hides the tombstones.
 	order := f.random.Perm(deletedCount)
 	f.commitMany(deletedCount, func(i int) indexcmd.Command {
 		return buildDelete(bucket, formatKey(order[i]), model.LatestVersion)

@@ -13,16 +13,12 @@ import (
 // writeSet holds the writes of one transaction.
 //
 // Pebble's indexed batch would do that too, but it inserts each write into a skiplist that a PUT
-// never reads, and the next command cannot run while it is being inserted into the memtable. So a
-// write is only appended to the list of its table, which has two independent consumers:
+// never reads. So a write is only appended to the list of its table, which has two consumers:
 //
 //   - A read of the table first copies the list's new writes into the overlay, an indexed batch that
 //     is never committed, and reads the database through it.
-//   - A commit takes the new writes of all lists as one segment, which it stores atomically. It sorts
-//     them, so that they share most of their path through the memtable.
-//
-// Segments are committed in order, all but the last in the background. A read need not wait for
-// them: whichever of them it sees in the database, the overlay has the same writes or newer ones.
+//   - The commit stores all lists atomically. It sorts them, so that the writes share most of their
+//     path through the memtable.
 type writeSet struct {
 	database *pebble.DB
 	// overlay is nil until the first read.
@@ -32,14 +28,12 @@ type writeSet struct {
 	// lists is indexed by table. writtenTables names those that are not empty.
 	lists         [256]writeList
 	writtenTables []table
-	// lastCommit yields the first error of the background commits so far. It is nil if there is none to wait for.
-	lastCommit chan error
 }
 
 type writeList struct {
 	writes []rowWrite
-	// The overlay has the first indexedCount writes, and the segments the first committedCount.
-	indexedCount, committedCount int
+	// The overlay has the first indexedCount writes.
+	indexedCount int
 }
 
 // rowWrite locates a write in writeSet.data. Its value, or the end of its range, follows its key.
@@ -57,16 +51,15 @@ func openWriteSet(database *pebble.DB) *writeSet {
 	return writes
 }
 
-// close waits for the commits that have started, and discards the later writes.
-func (w *writeSet) close() error {
-	err := waitForCommit(w.lastCommit)
+// close discards the writes, unless they were committed.
+func (w *writeSet) close() (err error) {
 	if w.overlay != nil {
-		err = errors.Join(err, w.overlay.Close())
+		err = w.overlay.Close()
 	}
 	for _, source := range w.writtenTables {
 		w.lists[source] = writeList{writes: w.lists[source].writes[:0]}
 	}
-	w.database, w.overlay, w.lastCommit, w.data, w.writtenTables = nil, nil, nil, w.data[:0], w.writtenTables[:0]
+	w.database, w.overlay, w.data, w.writtenTables = nil, nil, w.data[:0], w.writtenTables[:0]
 	writeSets.Put(w)
 	return err
 }
@@ -97,71 +90,28 @@ func (w *writeSet) createIterator(options *pebble.IterOptions) (*pebble.Iterator
 	return w.overlay.NewIter(options)
 }
 
-// listKeys returns copies of the keys that were set in tables, and of those that were deleted singly.
-func (w *writeSet) listKeys(tables []table) (changes rowChanges) {
-	byteCount := 0
+// listDeletedKeys returns copies of the keys that were deleted singly from tables.
+func (w *writeSet) listDeletedKeys(tables []table) (keys [][]byte) {
 	for _, source := range tables {
 		for _, write := range w.lists[source].writes {
-			byteCount += write.keyEnd - write.keyStart
-		}
-	}
-	copies := make([]byte, 0, byteCount)
-	for _, source := range tables {
-		for _, write := range w.lists[source].writes {
-			start := len(copies)
-			copies = append(copies, w.data[write.keyStart:write.keyEnd]...)
-			switch write.kind {
-			case pebble.InternalKeyKindSet:
-				changes.setKeys = append(changes.setKeys, copies[start:])
-			case pebble.InternalKeyKindDelete:
-				changes.deletedKeys = append(changes.deletedKeys, copies[start:])
+			if write.kind == pebble.InternalKeyKindDelete {
+				keys = append(keys, slices.Clone(w.data[write.keyStart:write.keyEnd]))
 			}
 		}
 	}
-	return changes
+	return keys
 }
 
-// takeSegment returns a function that commits the writes since the last call, without a sync. The
-// function may run concurrently with later writes and reads.
-func (w *writeSet) takeSegment() (commit func() error) {
-	lists := make([][]rowWrite, len(w.writtenTables))
-	for i, source := range w.writtenTables {
-		list := &w.lists[source]
-		lists[i], list.committedCount = slices.Clone(list.writes[list.committedCount:]), len(list.writes)
+// commit stores the writes without a sync. New iterators of the database then see them.
+func (w *writeSet) commit() (err error) {
+	batch := w.database.NewBatch()
+	for _, source := range w.writtenTables {
+		err = cmp.Or(err, appendWrites(batch, w.data, sortWrites(w.data, w.lists[source].writes)))
 	}
-	database, data, previous := w.database, w.data, w.lastCommit
-	w.lastCommit = nil
-	return func() (err error) {
-		batch := database.NewBatch()
-		for _, writes := range lists {
-			err = cmp.Or(err, appendWrites(batch, data, sortWrites(data, writes)))
-		}
-		err = cmp.Or(waitForCommit(previous), err)
-		if err == nil {
-			err = batch.Commit(pebble.NoSync)
-		}
-		return errors.Join(err, batch.Close())
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
 	}
-}
-
-// isCommitting reports whether a background commit is in progress.
-func (w *writeSet) isCommitting() bool { return w.lastCommit != nil && len(w.lastCommit) == 0 }
-
-// startCommit commits the writes since the last segment in the background.
-func (w *writeSet) startCommit() {
-	commit, result := w.takeSegment(), make(chan error, 1)
-	w.lastCommit = result
-	go func() { result <- commit() }()
-}
-
-// commit returns once new iterators of the database see all writes.
-func (w *writeSet) commit() error { return w.takeSegment()() }
-
-func waitForCommit(result chan error) error {
-	if result == nil {
-		return nil
-	}
-	return <-result
+	return errors.Join(err, batch.Close())
 }
 
 // sortWrites sorts writes by key, and keeps the last one of each key. The order matters if one of them

@@ -11,33 +11,22 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-func TestInterruptedApplyLeavesTheStateOfItsLastSegment(t *testing.T) {
+func TestFailedApplyStoresNothing(t *testing.T) {
 	f := newFixture(t, 1)
-	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
-	for range 5 {
-		f.commitMany(20, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
-	}
-	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: int(model.NewestFormat) + 1})}
-	for segmentEnd := range len(f.log) - 1 {
-		fs := vfs.NewMem()
-		replica := openTestIndex(t, fs)
-		proposals := append(f.log[:segmentEnd+2:segmentEnd+2], unsupported, unsupported)
-		position := model.AppliedPosition{Index: proposals[segmentEnd].Index}
-		proposals[segmentEnd].Position = &position
-		proposals[segmentEnd+2].Position = &model.AppliedPosition{Index: position.Index + 2}
-		_, err := replica.Apply(proposals, model.AppliedPosition{Index: position.Index + 3})
-		require.ErrorContains(t, err, "upgrade this member")
-		require.Zero(t, replica.GetPosition())
-		require.NoError(t, replica.Close())
+	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
+	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion + 1})}
+	fs := vfs.NewMem()
+	replica := openTestIndex(t, fs)
+	_, err := replica.Apply(append(f.log, unsupported), model.AppliedPosition{Index: f.GetPosition().Index + 1})
+	require.ErrorContains(t, err, "upgrade this member")
+	require.NoError(t, replica.Close())
 
-		replica = openTestIndex(t, fs)
-		require.Equal(t, position, replica.GetPosition())
-		require.NoError(t, replica.Audit())
-		results, err := replica.Apply(f.log[segmentEnd+1:], f.GetPosition())
-		require.NoError(t, err)
-		require.Equal(t, f.results[segmentEnd+1:], results)
-		require.Equal(t, computeTestChecksum(t, f.Index), computeTestChecksum(t, replica))
-	}
+	replica = openTestIndex(t, fs)
+	require.Zero(t, replica.GetPosition())
+	results, err := replica.Apply(f.log, f.GetPosition())
+	require.NoError(t, err)
+	require.Equal(t, f.results, results)
+	require.Equal(t, computeTestChecksum(t, f.Index), computeTestChecksum(t, replica))
 }
 
 func TestRangeDeletionKeepsItsOrderAmongWrites(t *testing.T) {
@@ -68,5 +57,4 @@ func TestApplyIgnoresAPrefetchedBatchOfAnotherLog(t *testing.T) {
 	f.requireCommit(f.buildPut(bucket, "committed"))
 	require.Nil(t, f.resolveObject("photos", "forked", model.LatestVersion))
 	require.NotNil(t, f.resolveObject("photos", "committed", model.LatestVersion))
-	require.Empty(t, f.prefetchedBatches.byIndex)
 }

@@ -16,7 +16,6 @@ type StateMachine interface {
 	// Apply applies proposals, which may be empty, in order and returns one result for each. It
 	// stores position atomically with their effects. They are visible to readers on return, but
 	// need not be durable. The outcome must not depend on how the log is divided into calls.
-	// A crash or a concurrent Checkpoint may also find the state at any model.Proposal.Position.
 	Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error)
 
 	// Sync makes every Apply that has returned durable. The log is truncated only after it.

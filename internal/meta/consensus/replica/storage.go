@@ -17,9 +17,6 @@ import (
 	"photostore/internal/meta/consensus/raftlog"
 )
 
-// minSegmentBytes is the least size of the proposals between two that have a model.Proposal.Position.
-const minSegmentBytes = 32 << 10
-
 // AppendTask is a write to the log. Tasks are executed and completed in the order of their issue.
 type AppendTask struct {
 	// Install is set if the staged checkpoint replaces the state and the log.
@@ -184,7 +181,6 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 	}
 	result := ApplyResult{tasks: tasks, record: record, results: map[uint64][]byte{}}
 	var proposals []model.Proposal
-	segmentBytes := 0
 	for _, task := range tasks {
 		for _, entry := range task.message.GetEntries() {
 			index, data := entry.GetIndex(), entry.GetData()
@@ -201,12 +197,7 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 					countVoters(result.record.Members) < len(result.record.Members)
 			case len(data) == 0:
 			case data[0] == entryKindProposal:
-				proposal := model.Proposal{Index: model.LogIndex(index), Data: data[1:]}
-				segmentBytes += len(data)
-				if segmentBytes >= minSegmentBytes {
-					proposal.Position, segmentBytes = new(result.record.encodePosition()), 0
-				}
-				proposals = append(proposals, proposal)
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
 			case data[0] == entryKindChecksum:
 				err = s.applyProposals(proposals, &result)
 				if err == nil {
