@@ -14,7 +14,7 @@ import (
 func TestFailedApplyStoresNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
-	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion + 1})}
+	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: int(model.NewestFormat) + 1})}
 	fs := vfs.NewMem()
 	replica := openTestIndex(t, fs)
 	_, err := replica.Apply(append(f.log, unsupported), model.AppliedPosition{Index: f.GetPosition().Index + 1})
