@@ -10,15 +10,9 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/rpc"
-	"photostore/internal/cluster/wire"
-	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/index"
 )
-
-// nodeStartTimeout allows for a node that was started just before the command.
-const nodeStartTimeout = 5 * time.Second
 
 type backupCommand struct {
 	adminFlags
@@ -82,31 +76,5 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Wrote the index at log entry %d (%s) to %s.\n",
 		summary.LogIndex, formatBytes(summary.Bytes), summary.Directory)
-	return nil
-}
-
-type restoreCommand struct {
-	adminFlags
-	Directory string `arg:"" type:"path" help:"The backup, on the host of the first --meta node. All --meta nodes must be running and empty."`
-}
-
-func (c *restoreCommand) Run(ctx context.Context) error {
-	credentials, err := c.loadCredentials()
-	if err != nil {
-		return err
-	}
-	transport := rpc.NewClient(credentials)
-	defer transport.Close()
-	request := &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}
-	method := wire.MethodRestore.WithOperator(getOperator())
-	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
-		return err
-	}
-	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
-		return err
-	}
-	fmt.Println("\nThe index is restored, and garbage collection is off. Keep every data node running until")
-	fmt.Println("`photostore status` shows that every object has its copies. Then `photostore salvage` rebuilds the")
-	fmt.Println("uploads that are newer than the backup, and `photostore collection on` ends the restore.")
 	return nil
 }

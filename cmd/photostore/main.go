@@ -44,6 +44,7 @@ type commandLine struct {
 	Member  memberCommand  `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
 	Backup  backupCommand  `cmd:"" help:"Write a consistent copy of the index to a directory."`
 	Restore restoreCommand `cmd:"" help:"Create the metadata group from a backup."`
+	Open    openCommand    `cmd:"" help:"Let clients into a restored cluster."`
 	Salvage salvageCommand `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
 }
 

@@ -129,7 +129,7 @@ func (c *memberHistoryCommand) Run(ctx context.Context) error {
 }
 
 type memberResolveCommand struct {
-	adminFlags
+	lineageFlags
 	Name string `arg:"" help:"Name of the member whose index is kept. The other members discard theirs."`
 }
 
@@ -155,14 +155,7 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
-		return err
-	}
-	fmt.Printf(
-		"\nThe group continues from the index of %s, and garbage collection is off. The writes that this index\n",
-		c.Name)
-	fmt.Println("lacks are still on the data disks. Continue as after a restore; see docs/recovery.md.")
-	return nil
+	return c.reportNewLineage(ctx)
 }
 
 // planResolution returns the addresses of the named member and of the others, if it is safe to

@@ -61,9 +61,9 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		Addresses: c.Meta, Credentials: credentials, Operator: getOperator(), FollowMap: true,
 	})
 	defer client.Close()
-	if isNeeded, err := salvage.NeedsSalvage(ctx, client); err != nil {
+	if status, err := requestStatus(ctx, client); err != nil {
 		return err
-	} else if !isNeeded {
+	} else if !salvage.IsNeeded(status) {
 		return errors.New("salvage works only between `photostore restore` or `photostore init --adopt` and " +
 			"`photostore collection on`")
 	}
@@ -120,43 +120,15 @@ func printSalvageReport(report *salvage.Report) {
 	}
 }
 
-// checkUnsalvagedUploads returns the lineage in which collection may start, or zero without a restore.
-func (c *collectionCommand) checkUnsalvagedUploads(ctx context.Context) (model.Lineage, error) {
-	client, err := c.connect()
-	if err != nil {
-		return 0, err
-	}
-	defer client.Close()
-	if isNeeded, err := salvage.NeedsSalvage(ctx, client); !isNeeded {
-		return 0, err
-	}
-	report, err := c.runSalvage(ctx, client, nil)
-	switch {
-	case err != nil:
-		return 0, fmt.Errorf("search for uploads that are newer than the backup: %w", err)
-	case report.MayMissUploads && !c.Force:
-		return 0, fmt.Errorf(
-			"the data nodes %s do not answer, and may hold every copy of uploads that are newer than the backup; "+
-				"start them, or give --force", strings.Join(slices.Sorted(maps.Keys(report.UnreachableNodes)), ", "))
-	case report.UnsalvagedCount > 0 && report.UnsalvagedCount != c.DiscardUploads:
-		return 0, fmt.Errorf("collection would delete %d uploads that the restored index lacks; "+
-			"keep them with `photostore salvage`, or give --discard-uploads %[1]d", report.UnsalvagedCount)
-	}
-	return report.Lineage, nil
-}
-
 // checkNothingToSalvage refuses to call retired nodes safe to switch off while they may hold uploads
 // that a restored index lacks. Retirement copies only the blobs that the index has.
 func checkNothingToSalvage(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
-	if isNeeded, err := salvage.NeedsSalvage(ctx, client); !isNeeded {
-		return err
-	}
 	status, err := requestStatus(ctx, client)
 	if err != nil {
 		return err
 	}
 	for _, node := range selectNodes(status, ids) {
-		if node.BlobCount > 0 {
+		if node.BlobCount > 0 && (status.Settings.NeedsSalvage || node.NeedsSalvage) {
 			return fmt.Errorf("%s is retired, but may hold uploads that the restored index lacks; "+
 				"keep it running until `photostore salvage` and `photostore collection on` have succeeded", node.Name)
 		}

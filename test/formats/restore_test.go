@@ -20,7 +20,7 @@ func TestBackupFromBeforeTheUpgradeLosesNoSealedUpload(t *testing.T) {
 		cluster.Wipe(name)
 	}
 	cluster.Start(members...)
-	cluster.Run("restore", filepath.Join(cluster.Dev.Directory, backupDirectory))
+	cluster.Run("restore", "--open", filepath.Join(cluster.Dev.Directory, backupDirectory))
 	cluster.Kill(members[2]) // The cluster keeps its format while a member is down.
 	cluster.WaitForStatus(checkPartitionsHaveAllCopies)
 

@@ -161,7 +161,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
 
 	cluster.Start(dataNames...)
-	cluster.Run("member", "resolve", "meta-2")
+	cluster.Run("member", "resolve", "--open", "meta-2")
 	require.False(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
 	bucket.RequireObjects(oldObjects)
 	bucket.RequireObjects(bucket.PutRandomObjects("new-", 5, 1000))

@@ -71,7 +71,7 @@ func (c *movedCluster) restoreBackup(t *testing.T) {
 func (c *movedCluster) restorePausedBackup(t *testing.T) {
 	c.Wipe("meta-1")
 	c.Start("meta-1")
-	c.Run("restore", c.backup)
+	c.Run("restore", "--open", c.backup)
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "only copies")
 	require.Equal(t, statusapi.SafetyUnavailable, c.GetStatus().Safety)
 }

@@ -64,7 +64,7 @@ func (c *testCluster) wipeMembers() {
 
 func (c *testCluster) restoreBackup(directory string) {
 	c.wipeMembers()
-	c.Run("restore", directory)
+	c.Run("restore", "--open", directory)
 	c.WaitUntilSettled()
 	c.WaitForReadiness("gateway-1")
 }

@@ -154,7 +154,7 @@ func TestWritesOfADiscardedHistoryAreSalvaged(t *testing.T) {
 		}
 		return nil
 	})
-	c.Run("member", "resolve", "meta-1")
+	c.Run("member", "resolve", "--open", "meta-1")
 	c.WaitUntilSettled()
 	c.WaitForReadiness("gateway-1")
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "would delete 3 uploads")

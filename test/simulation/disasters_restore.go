@@ -117,12 +117,28 @@ func (s *simulation) restoreBackup(backup snapshot) {
 	requireSuccess(first.storage.RestoreGroup(record), "restore the group")
 	first.core.CompleteBootstrap(record)
 	s.waitUntil(s.checkMembers)
+	s.openCluster()
+}
+
+// openCluster lets the clients into a new lineage.
+func (s *simulation) openCluster() {
+	s.waitUntil(func() error {
+		return s.commitAsOperator(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{Open: true}})
+	})
 }
 
 // enableCollection tries to turn collection on, without force. It discards the uploads after the backup.
 func (s *simulation) enableCollection() {
 	leader := s.findLeader()
-	if leader == nil || leader.index.GetSettings().CollectionEnabled {
+	if leader == nil {
+		return
+	}
+	for _, node := range s.dataNodes {
+		if d := node.running; d != nil {
+			d.reconciler.ReportSalvage(leader.index.GetState().Lineage)
+		}
+	}
+	if leader.index.GetSettings().CollectionEnabled {
 		return
 	}
 	update := &indexcmd.UpdateSettings{CollectionEnabled: new(true), SalvagedLineage: leader.index.GetState().Lineage}

@@ -93,6 +93,9 @@ type Command struct {
 	// UpgradeFormat raises the cluster's format. Only the leader proposes it.
 	UpgradeFormat model.Format `cbor:"19,keyasint,omitempty"`
 	AddDataKey    *AddDataKey  `cbor:"30,keyasint,omitempty"`
+
+	LinkVersion  *LinkVersion  `cbor:"55,keyasint,omitempty"`
+	ReplaceBlobs *ReplaceBlobs `cbor:"56,keyasint,omitempty"`
 }
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing that a query reads.
@@ -129,6 +132,10 @@ func (c *Command) GetObjectKey() (ObjectKey, bool) {
 		return c.UpdateObject.Target, true
 	case c.RewriteObject != nil:
 		return c.RewriteObject.Target, true
+	case c.LinkVersion != nil:
+		return c.LinkVersion.Target, true
+	case c.ReplaceBlobs != nil:
+		return c.ReplaceBlobs.Target, true
 	case c.CompleteUpload != nil:
 		return c.CompleteUpload.Upload.Target, true
 	}
@@ -293,6 +300,9 @@ type UpdateSettings struct {
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
 	// MovementVnodes needs model.Format2. Only the leader sets it.
 	MovementVnodes *int `cbor:"22,keyasint,omitempty"`
+	// Open clears model.Settings.IsClosed. AdmittedAccessKey needs model.Format3 and a closed cluster.
+	Open              bool    `cbor:"55,keyasint,omitempty"`
+	AdmittedAccessKey *string `cbor:"56,keyasint,omitempty"`
 }
 
 // Validate returns the reason why the cluster cannot be created, or nil.

@@ -7,7 +7,7 @@ import (
 	"photostore/internal/cluster/ring"
 )
 
-// Query is one linearizable read of the index. Exactly one field is set.
+// Query is one linearizable read of the index. Exactly one operation is set.
 type Query struct {
 	Resolve        *ResolveQuery     `cbor:"1,keyasint,omitempty"`
 	ListObjects    *ListObjectsQuery `cbor:"2,keyasint,omitempty"`
@@ -25,6 +25,10 @@ type Query struct {
 	BucketUsage   bool                `cbor:"40,keyasint,omitempty"`
 	DataKeys      bool                `cbor:"20,keyasint,omitempty"`
 	UnlinkedBlobs *UnlinkedBlobsQuery `cbor:"21,keyasint,omitempty"`
+	Restores      bool                `cbor:"55,keyasint,omitempty"`
+	GenerationLog bool                `cbor:"57,keyasint,omitempty"`
+	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
+	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
 
 // QueryResult answers a Query with an error or with the fields that belong to it.
@@ -52,6 +56,9 @@ type QueryResult struct {
 	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
 	DataKeys      []model.DataKey   `cbor:"20,keyasint,omitempty"`
 	UnlinkedBlobs *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
+	Restores      *RestoreHistory   `cbor:"55,keyasint,omitempty"`
+	// GenerationLog has the most recent generations that are over, oldest first.
+	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }
 
 // ResolveQuery is the lookup with which every S3 request begins. Empty names are not looked up.

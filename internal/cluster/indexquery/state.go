@@ -22,6 +22,8 @@ type State struct {
 	// DataKeyCount never decreases within a lineage.
 	DataKeyCount int         `cbor:"21,keyasint,omitempty"`
 	IDKey        model.IDKey `cbor:"40,keyasint,omitzero"`
+	// IsClosed is model.Settings.IsClosed.
+	IsClosed bool `cbor:"55,keyasint,omitempty"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

@@ -14,4 +14,7 @@ type UnlinkedBlobsQuery struct {
 type UnlinkedBlobPage struct {
 	Blobs []model.BlobRef `cbor:"1,keyasint,omitempty"`
 	Next  []byte          `cbor:"2,keyasint,omitempty"`
+	// Uploads has the upload of each blob, or zero for one that is pending deletion. A member of
+	// release 0.2.0 omits it.
+	Uploads []model.UploadID `cbor:"55,keyasint,omitempty"`
 }

@@ -28,6 +28,10 @@ type Settings struct {
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
 	// MovementVnodes is statusapi.Movement.TotalVnodes, which the leader stores for its successor.
 	MovementVnodes int `cbor:"22,keyasint,omitempty"`
+	// IsClosed is set by a restore, whose index may have revoked access keys and outdated ACLs. S3
+	// requests are refused until an operator clears it, except those of AdmittedAccessKey.
+	IsClosed          bool   `cbor:"55,keyasint,omitempty"`
+	AdmittedAccessKey string `cbor:"56,keyasint,omitempty"`
 }
 
 // NeedsSalvage reports whether the data disks may hold uploads that a restore took from the index.

@@ -148,6 +148,10 @@ type SettingsStatus struct {
 	BackgroundPaused         bool    `json:"background_paused"`
 	CollectionEnabled        bool    `json:"collection_enabled"`
 	IndexFull                bool    `json:"index_full"`
+	// NeedsSalvage means that the index was restored and collection has not been on since.
+	NeedsSalvage bool `json:"needs_salvage"`
+	// IsClosed means that S3 requests are refused until an operator opens the restored cluster.
+	IsClosed bool `json:"closed"`
 }
 
 // DataNodeStatus describes a data node. Usage is as of its last heartbeat to this leader.
@@ -184,6 +188,8 @@ type DataNodeStatus struct {
 	IsCrashLooping bool `json:"crash_looping"`
 	// IsStalled means that the node's backfill has stopped making progress.
 	IsStalled bool `json:"stalled"`
+	// NeedsSalvage means that the node deletes nothing, because no salvage has searched it since a restore.
+	NeedsSalvage bool `json:"needs_salvage"`
 	// RepairInSeconds is the rest of the repair delay of a node that is down.
 	RepairInSeconds int64     `json:"repair_in_seconds,omitempty"`
 	DiskError       string    `json:"disk_error,omitempty"`

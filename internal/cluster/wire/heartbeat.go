@@ -53,6 +53,8 @@ type NodeReport struct {
 	Blockers     []statusapi.Blocker `cbor:"10,keyasint,omitempty"`
 	// BlockedCount is the number of partitions that have a blocker, listed or not.
 	BlockedCount int `cbor:"20,keyasint,omitempty"`
+	// NeedsSalvage means that the node deletes nothing until MethodReportSalvage is called.
+	NeedsSalvage bool `cbor:"55,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest. Its view is the leader's and is not linearizable.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 )
 
@@ -14,4 +15,16 @@ var MethodDescribeCluster = rpc.Method[rpc.Empty, DescribeClusterResponse]{
 type DescribeClusterResponse struct {
 	Adoption       indexcmd.Adoption `cbor:"1,keyasint"`
 	PartitionCount int               `cbor:"2,keyasint"`
+}
+
+// MethodReportSalvage lets a data node delete blobs again after a restore (invariant I10).
+var MethodReportSalvage = rpc.Method[ReportSalvageRequest, rpc.Empty]{
+	Name: "audit.salvaged", Lane: rpc.LaneBackground,
+}
+
+// ReportSalvageRequest states that every upload on a disk that the index of Lineage lacks has been
+// salvaged, or discarded by the operator.
+type ReportSalvageRequest struct {
+	DiskID  model.DiskID  `cbor:"1,keyasint"`
+	Lineage model.Lineage `cbor:"2,keyasint"`
 }

@@ -20,3 +20,11 @@ func (n *node) handleDescribeCluster(context.Context, *rpc.Empty) (*wire.Describ
 		Generation: max(saved.DeletionCursor, state.Generation),
 	}}, nil
 }
+
+func (n *node) handleReportSalvage(_ context.Context, request *wire.ReportSalvageRequest) (*rpc.Empty, error) {
+	if err := (auditServer{store: n.store}).checkDiskID(request.DiskID); err != nil {
+		return nil, err
+	}
+	n.reconciler.ReportSalvage(request.Lineage)
+	return &rpc.Empty{}, nil
+}

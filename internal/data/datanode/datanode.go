@@ -176,6 +176,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
 	server.ServeRelay(n.meta.GetTransport(), n.memory.getRelayBytes())
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
+	wire.MethodReportSalvage.Handle(server, n.handleReportSalvage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())

@@ -74,6 +74,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
+		NeedsSalvage: m.config.Reconciler.GetSavedCheckpoint().NeedsSalvage,
 	}
 	if progress.Epoch != m.assignmentEpoch {
 		// The reconciler has not looked at the newest assignment yet.

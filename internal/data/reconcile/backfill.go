@@ -230,8 +230,11 @@ func (r *Reconciler) recordMissingBlob(task *backfillTask, id model.BlobID) {
 	}
 	task.missingCounts[id]++
 	if task.missingCounts[id] == 2 {
-		r.Logger.Error("blob is lost: every holder reports it missing; fsck names its object",
-			"blob", id, "partition", task.partition)
+		// A restored index names the blobs of every object that was deleted after the backup.
+		if !r.settings.NeedsSalvage(r.state.Lineage) {
+			r.Logger.Error("blob is lost: every holder reports it missing; fsck names its object",
+				"blob", id, "partition", task.partition)
+		}
 		r.metrics.lostBlobs.Inc()
 	}
 }

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/blobstore"
@@ -26,6 +27,9 @@ type Checkpoint struct {
 	DeletionCursor model.Generation `cbor:"8,keyasint,omitempty"`
 	// CopiedBytes is what backfill has copied to this disk in total.
 	CopiedBytes int64 `cbor:"9,keyasint,omitempty"`
+	// NeedsSalvage is set from the start of a new lineage until salvage has searched this disk, which
+	// may hold the only copies of uploads that the index lacks. The node deletes nothing meanwhile.
+	NeedsSalvage bool `cbor:"55,keyasint,omitempty"`
 }
 
 // GetSavedCheckpoint returns the checkpoint that the disk holds.
@@ -45,6 +49,14 @@ func (r *Reconciler) JoinCluster(state indexquery.State, partitionCount int) err
 	joined.ClusterID, joined.PartitionCount = state.Cluster, partitionCount
 	joined.Lineage, joined.HighestIndex, joined.Witness = state.Lineage, state.Index, state.Witness
 	return r.storeCheckpoint(joined)
+}
+
+// ReportSalvage records that this disk holds no unsalvaged upload that the index of lineage lacks.
+func (r *Reconciler) ReportSalvage(lineage model.Lineage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.events.salvagedLineage = max(r.events.salvagedLineage, lineage)
+	wait.Notify(r.wakeup)
 }
 
 func (r *Reconciler) getCheckpointDueTime() time.Time {

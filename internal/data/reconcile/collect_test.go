@@ -111,7 +111,7 @@ func TestUntrustworthyViewDeletesNothing(t *testing.T) {
 	}
 }
 
-func TestRestoredIndexDeletesNothingUntilCollectionIsEnabled(t *testing.T) {
+func TestRestoredIndexDeletesNothingUntilCollectionIsEnabledAndTheDiskIsSalvaged(t *testing.T) {
 	f := newFixture(t, 2)
 	f.writeBlobs(20, 100)
 	f.passGrace()
@@ -126,12 +126,20 @@ func TestRestoredIndexDeletesNothingUntilCollectionIsEnabled(t *testing.T) {
 		delete(f.blobs, ref.ID)
 	}
 	f.restartNode(1, f.copyDisk(1))
+	f.getNode(2).reconciler.ReportSalvage(f.state.Lineage)
 	f.passGrace()
 	for _, node := range f.nodes {
 		require.EqualValues(t, 40, node.store.GetUsage().Blobs)
 	}
 
 	f.settings.CollectionEnabled = true
+	f.restartNode(1, f.copyDisk(1))
+	f.getNode(1).reconciler.ReportSalvage(backupState.Lineage)
+	f.passGrace()
+	require.EqualValues(t, 40, f.getNode(1).store.GetUsage().Blobs, "the disk that salvage has not searched")
+	require.EqualValues(t, 20, f.getNode(2).store.GetUsage().Blobs)
+
+	f.getNode(1).reconciler.ReportSalvage(f.state.Lineage)
 	f.passGenerations(1)
 	f.requireConverged()
 }

@@ -67,6 +67,8 @@ type pendingEvents struct {
 	state      indexquery.State
 	settings   model.Settings
 	assignment *ring.Assignment
+	// salvagedLineage is the newest argument of ReportSalvage.
+	salvagedLineage model.Lineage
 	// corruptPartitions and lateWrites are bounded by the partition count. lateWrites holds the
 	// oldest generation in each partition.
 	corruptPartitions map[model.PartitionID]struct{}
@@ -229,7 +231,12 @@ func (r *Reconciler) adoptEvents() {
 		r.checkpoint.Lineage, r.checkpoint.HighestIndex = r.state.Lineage, 0
 		r.checkpoint.SweptFloor, r.checkpoint.DeletionCursor = 0, r.state.Generation
 		r.collection = collectionState{}
+		r.checkpoint.NeedsSalvage = r.Store.GetUsage().Blobs > 0
 	}
+	if received.salvagedLineage == r.checkpoint.Lineage {
+		r.checkpoint.NeedsSalvage = false
+	}
+	r.settings.CollectionEnabled = r.isDeletionAllowed(r.settings)
 	r.recordState(r.state)
 	if r.assignment != previous {
 		node := &r.assignment.Node

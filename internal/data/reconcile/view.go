@@ -72,8 +72,12 @@ func (r *Reconciler) readView(ctx context.Context, queries []indexquery.Query) (
 	r.recordState(state)
 	last := len(results) - 1
 	return &view{
-		state: state, isDeletionAllowed: results[last].Settings.CollectionEnabled, results: results[:last],
+		state: state, isDeletionAllowed: r.isDeletionAllowed(*results[last].Settings), results: results[:last],
 	}, nil
+}
+
+func (r *Reconciler) isDeletionAllowed(settings model.Settings) bool {
+	return settings.CollectionEnabled && !r.checkpoint.NeedsSalvage
 }
 
 // deleteBlobs is the only place that deletes. The caller has shown from v that each blob is

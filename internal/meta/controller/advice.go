@@ -23,8 +23,8 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 
 // listAdvice returns first what stops clients, then what is at risk, and then everything else.
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
-	all := slices.Concat(adviseOnClients(status), adviseOnRedundancy(status), adviseOnDataNodes(status),
-		adviseOnSettings(status))
+	all := slices.Concat(adviseOnRestore(status), adviseOnClients(status), adviseOnRedundancy(status),
+		adviseOnDataNodes(status), adviseOnSettings(status))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
 }
 
@@ -88,7 +88,10 @@ func adviseOnRedundancy(status *statusapi.Status) (all []statusapi.Advice) {
 			Problem: fmt.Sprintf("%d of %d partitions have no verified copy", count, partitions.Total),
 			Remedy:  "if that lasts, list the affected objects", Command: "photostore fsck", DelaysMoves: true,
 		}
-		if len(holderNames) > 0 {
+		if status.Settings.NeedsSalvage {
+			advice.Problem += ", as expected if objects were deleted after the backup"
+			advice.Remedy, advice.Command = "start every data node, then drop those objects", finishRestoreCommand
+		} else if len(holderNames) > 0 {
 			advice.Problem += "; they were held by " + strings.Join(holderNames, ", ")
 			advice.Remedy = "start those nodes on their old disks; if you cannot, list the affected objects"
 		}
@@ -111,10 +114,10 @@ func adviseOnSettings(status *statusapi.Status) (all []statusapi.Advice) {
 			Remedy:  "resume it", Command: "photostore background resume", DelaysMoves: true,
 		})
 	}
-	if !status.Settings.CollectionEnabled {
+	if !status.Settings.CollectionEnabled && !status.Settings.NeedsSalvage {
 		all = append(all, statusapi.Advice{
 			Problem: "garbage collection is off, so no space is reclaimed",
-			Remedy:  "after a restore, wait for every copy and run photostore salvage; then turn it on",
+			Remedy:  "turn it on",
 			Command: "photostore collection on",
 		})
 	}

@@ -41,6 +41,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),
 			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
 			CollectionEnabled: settings.CollectionEnabled, IndexFull: settings.IndexFull,
+			NeedsSalvage: settings.NeedsSalvage(view.State.Lineage), IsClosed: settings.IsClosed,
 		},
 		DataNodes: []statusapi.DataNodeStatus{},
 		MetaNodes: []statusapi.MetaNodeStatus{},
@@ -86,6 +87,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		IsUsageKnown:      seen.incarnation != 0,
 		UnavailableVnodes: counts.unavailable,
 		IsCrashLooping:    node.Health.IsCrashLooping(),
+		NeedsSalvage:      report.NeedsSalvage,
 		DiskError:         report.DiskError,
 		Blockers:          report.Blockers,
 	}

@@ -218,6 +218,10 @@ func (t *transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		return t.updateObject(command.UpdateObject)
 	case command.RewriteObject != nil:
 		return t.rewriteObject(command.RewriteObject)
+	case command.LinkVersion != nil && t.Format >= model.Format3:
+		return t.linkVersion(command.LinkVersion)
+	case command.ReplaceBlobs != nil && t.Format >= model.Format3:
+		return t.replaceBlobs(command.ReplaceBlobs)
 	case command.CreateUpload != nil:
 		return t.createUpload(command.CreateUpload)
 	case command.PutPart != nil:

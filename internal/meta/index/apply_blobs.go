@@ -128,7 +128,15 @@ func (t *transaction) scheduleBlobDeletion(blobs ...model.BlobRef) {
 }
 
 func (t *transaction) storePendingDeletions() {
-	for blobs := range slices.Chunk(t.batch.releasedBlobs, blobsPerPurge) {
+	pending := t.batch.releasedBlobs[:0]
+	for _, blob := range t.batch.releasedBlobs {
+		if t.isFromBackup(blob.ID.GetGeneration()) {
+			t.purgeBlob(blob)
+		} else {
+			pending = append(pending, blob)
+		}
+	}
+	for blobs := range slices.Chunk(pending, blobsPerPurge) {
 		row := pendingDeletionRow{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs}
 		t.setRecord(tablePendingDeletion.encodeNumber(t.PendingDeletionTail), row)
 		t.PendingDeletionTail++
@@ -141,15 +149,21 @@ func (t *transaction) storePendingDeletions() {
 // The floor alone guarantees the grace period, and that a purged blob never returns. The uptime
 // spreads the purge of one generation's blobs over a generation, at the rate of their deletion.
 func (s *state) readPurgeableRow(rows *rowReader) *pendingDeletionRow {
-	if s.PendingDeletionHead == s.PendingDeletionTail {
-		return nil
+	row := s.readOldestPendingRow(rows)
+	if row == nil || s.isFromBackup(row.Generation) {
+		return row
 	}
-	row := decodeRecord[pendingDeletionRow](rows, rows.get(tablePendingDeletion.encodeNumber(s.PendingDeletionHead)))
-	if row == nil || row.Generation >= s.getFloor() ||
-		s.Uptime-row.Uptime < s.Settings.GCGrace+s.getGenerationInterval() {
+	if row.Generation >= s.getFloor() || s.Uptime-row.Uptime < s.Settings.GCGrace+s.getGenerationInterval() {
 		return nil
 	}
 	return row
+}
+
+func (s *state) readOldestPendingRow(rows *rowReader) *pendingDeletionRow {
+	if s.PendingDeletionHead == s.PendingDeletionTail {
+		return nil
+	}
+	return decodeRecord[pendingDeletionRow](rows, rows.get(tablePendingDeletion.encodeNumber(s.PendingDeletionHead)))
 }
 
 func (t *transaction) purgeBlobs() {
@@ -159,13 +173,17 @@ func (t *transaction) purgeBlobs() {
 			return
 		}
 		for _, blob := range row.Blobs {
-			partition := t.locateBlob(blob.ID)
-			t.deleteRow(encodeBlobKey(partition, blob.ID))
-			t.setRow(encodeDeletionKey(t.Generation, partition, blob.ID), nil)
-			t.updateDigest(blob, (*model.Digest).Remove)
+			t.purgeBlob(blob)
 		}
 		t.deleteRow(tablePendingDeletion.encodeNumber(t.PendingDeletionHead))
 		t.PendingDeletionHead++
 		purgedCount += len(row.Blobs)
 	}
+}
+
+func (t *transaction) purgeBlob(blob model.BlobRef) {
+	partition := t.locateBlob(blob.ID)
+	t.deleteRow(encodeBlobKey(partition, blob.ID))
+	t.setRow(encodeDeletionKey(t.Generation, partition, blob.ID), nil)
+	t.updateDigest(blob, (*model.Digest).Remove)
 }

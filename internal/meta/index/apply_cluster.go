@@ -28,7 +28,7 @@ func (t *transaction) initializeCluster(cluster model.ClusterID, command *indexc
 	}
 	t.Cluster, t.Settings, t.WallTime = cluster, settings, t.batch.time
 	if command.Adoption != nil {
-		t.adoptDisks(command.Adoption)
+		t.adoptDisks(command.Adoption, command.Format)
 	}
 	t.digests = make([]partitionDigest, command.PartitionCount)
 	t.storeMap(placementMap)
@@ -67,6 +67,7 @@ func (t *transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 		return err
 	}
 	t.Settings = settings
+	t.updateClosure(command)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -65,10 +66,28 @@ func (t *transaction) advanceClock(command *indexcmd.AdvanceClock) {
 		t.LeaderTime = command.WallTime
 	}
 	if t.Uptime-t.GenerationStart >= t.getGenerationInterval() {
-		t.Generation++
-		t.GenerationStart = t.Uptime
-		t.trimDeletionLog()
-		t.trimRecentChanges()
+		t.startGeneration()
+	}
+}
+
+func (t *transaction) startGeneration() {
+	if t.Format >= model.Format3 {
+		t.recordGenerationEnd()
+	}
+	t.Generation++
+	t.GenerationStart = t.Uptime
+	t.trimDeletionLog()
+	t.trimRecentChanges()
+}
+
+func (t *transaction) recordGenerationEnd() {
+	end := indexquery.GenerationEnd{Generation: t.Generation, Time: t.LeaderTime, PurgedBelow: t.Generation + 1}
+	if oldest := t.readOldestPendingRow(&t.rowReader); oldest != nil {
+		end.PurgedBelow = oldest.Generation
+	}
+	t.setRecord(tableGenerationLog.encodeNumber(uint64(t.Generation)), end)
+	if t.Generation >= deletionLogGenerations {
+		t.deleteRow(tableGenerationLog.encodeNumber(uint64(t.Generation - deletionLogGenerations)))
 	}
 }
 
@@ -83,8 +102,9 @@ func (s *state) selectTimestamp(clientTime int64) int64 {
 }
 
 // trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.
+// After a restore, salvage needs the whole log to tell a deleted blob from one that the index has lost.
 func (t *transaction) trimDeletionLog() {
-	if t.Generation-t.DeletionFloor < deletionLogGenerations+model.GenerationsPerGrace {
+	if t.Generation-t.DeletionFloor < deletionLogGenerations+model.GenerationsPerGrace || t.isRestoreUnfinished() {
 		return
 	}
 	lower := tableDeletion.encodeNumber(uint64(t.DeletionFloor))

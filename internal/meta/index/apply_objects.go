@@ -25,23 +25,33 @@ func (t *transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 	if err := t.applySelfCopy(key, command.Source, &object.Attributes); err != nil {
 		return result, err
 	}
+	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
+		return result, err
+	}
+	return t.addVersion(key, object), nil
+}
+
+// linkUploadedBlobs hands its blobs over to object, and ends their internal upload unless uploadID is zero.
+func (t *transaction) linkUploadedBlobs(
+	target indexcmd.ObjectKey, uploadID model.UploadID, object *model.Object, placement *indexcmd.Placement,
+) (err error) {
 	var upload *uploadRow
-	if command.Upload != 0 {
-		upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload})
+	if uploadID != 0 {
+		upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: target, ID: uploadID})
 		if err != nil {
-			return result, err
+			return err
 		}
 		if !upload.Upload.IsInternal {
-			return result, errNoSuchUpload
+			return errNoSuchUpload
 		}
 	}
-	if err := t.linkBlobs(command.Upload, object.Blobs, object.Seals, object.Size, command.Placement); err != nil {
-		return result, err
+	if err := t.linkBlobs(uploadID, object.Blobs, object.Seals, object.Size, placement); err != nil {
+		return err
 	}
 	if upload != nil {
 		t.removeUpload(upload)
 	}
-	return t.addVersion(key, object), nil
+	return nil
 }
 
 // checkCondition evaluates a condition against a version, which is nil if there is no object.
@@ -89,7 +99,7 @@ func (t *transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		replaced = t.findKeyVersion(key, model.NullVersion)
 	}
 	if replaced != nil {
-		t.scheduleBlobDeletion(replaced.Blobs...)
+		t.releaseVersionBlobs(replaced.Blobs)
 		if !replaced.isCurrent {
 			t.deleteHistoryRow(key.ObjectKey, replaced)
 		}
@@ -195,7 +205,7 @@ func (t *transaction) deleteObject(
 
 // removeVersion removes one version for good. If it was the newest, the next one takes over.
 func (t *transaction) removeVersion(key keyState, row *versionRow) {
-	t.scheduleBlobDeletion(row.Blobs...)
+	t.releaseVersionBlobs(row.Blobs)
 	if !row.isCurrent {
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {
@@ -236,13 +246,17 @@ func (t *transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	if command.IsPublic != nil {
 		row.Attributes.IsPublic = *command.IsPublic
 	}
+	t.storeEditedVersion(key, row)
+	t.recordKeyChange(key.ObjectKey)
+	return describeVersion(&row.Object), nil
+}
+
+func (t *transaction) storeEditedVersion(key keyState, row *versionRow) {
 	if row.isCurrent {
 		t.replaceCurrentRow(key, row)
 	} else {
 		t.setRow(encodeHistoryKey(key.ObjectKey, row.Version), row.encode())
 	}
-	t.recordKeyChange(key.ObjectKey)
-	return describeVersion(&row.Object), nil
 }
 
 func (t *transaction) rewriteObject(command *indexcmd.RewriteObject) (result indexcmd.CommandResult, err error) {

@@ -20,8 +20,9 @@ func (x *Index) Audit() error {
 		if v.Cluster == 0 {
 			return
 		}
-		a := &auditor{view: v, references: map[model.BlobID]model.BlobRef{}}
+		a := &auditor{view: v, references: map[model.BlobID]model.BlobRef{}, versionCounts: map[model.BlobID]uint64{}}
 		a.auditVersions()
+		a.auditSharedBlobs()
 		a.auditUsage()
 		a.auditUploads()
 		a.auditPendingDeletions()
@@ -36,7 +37,9 @@ type auditor struct {
 	*view
 	// references has every blob that a version, an upload or the queue of pending deletions names.
 	references map[model.BlobID]model.BlobRef
-	findings   []error
+	// versionCounts counts the versions by their first blob.
+	versionCounts map[model.BlobID]uint64
+	findings      []error
 }
 
 func (a *auditor) check(holds bool, format string, arguments ...any) {
@@ -51,6 +54,29 @@ func (a *auditor) addReferences(blobs ...model.BlobRef) {
 		a.check(!isShared, "blob %s is named twice", blob.ID)
 		a.references[blob.ID] = blob
 	}
+}
+
+func (a *auditor) addVersionReferences(blobs []model.BlobRef) {
+	if len(blobs) == 0 {
+		return
+	}
+	a.versionCounts[blobs[0].ID]++
+	if a.versionCounts[blobs[0].ID] == 1 {
+		a.addReferences(blobs...)
+	}
+}
+
+func (a *auditor) auditSharedBlobs() {
+	sharedCount := 0
+	for first, count := range a.versionCounts {
+		stored := 1 + a.countFurtherVersions(&a.rowReader, first)
+		a.check(count == stored, "%d versions begin with blob %s, but %d are counted", count, first, stored)
+		if count > 1 {
+			sharedCount++
+		}
+	}
+	a.check(sharedCount == a.countRows(tableSharedBlobs) && int64(sharedCount) == a.SharedListCount,
+		"%d lists of blobs are shared, which differs from their rows or the header", sharedCount)
 }
 
 func (a *auditor) countRows(source table) (rowCount int) {
@@ -88,7 +114,7 @@ func (a *auditor) auditVersions() {
 					"the null version of key %q cannot be found", row.Key)
 				oldNullCount++
 			}
-			a.addReferences(row.Blobs...)
+			a.addVersionReferences(row.Blobs)
 			newer, hasNull = row, hasNull || row.IsNullVersion
 			rowCount++
 		}

@@ -69,8 +69,11 @@ func (h *MaintenancePlanner) Plan(elapsed time.Duration, now time.Time) []indexc
 		}
 		h.sessions.runStep(v, elapsed, func() bool { return h.planSessions(v, &steps) })
 		h.uploads.runStep(v, elapsed, func() bool { return h.planUploads(v, &steps) })
-		steps = append(steps, h.lifecycle.planStep(v, elapsed)...)
-		h.index.metrics.scannedVersions.Add(float64(h.lifecycle.scannedCount))
+		// A restored index may have a lifecycle rule that was removed after the backup.
+		if !v.Settings.IsClosed {
+			steps = append(steps, h.lifecycle.planStep(v, elapsed)...)
+			h.index.metrics.scannedVersions.Add(float64(h.lifecycle.scannedCount))
+		}
 	})
 	if err != nil {
 		h.index.config.Logger.Error("plan maintenance", "error", err)

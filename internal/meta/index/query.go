@@ -52,7 +52,9 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 	case v.Cluster == 0:
 		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
 	case query.Resolve != nil:
-		err = v.resolveConfig(query.Resolve, result)
+		if err = v.checkOpen(query); err == nil {
+			err = v.resolveConfig(query.Resolve, result)
+		}
 	case query.ListObjects != nil:
 		result.Objects, err = v.listObjects(query.ListObjects)
 	case query.ListUploads != nil:
@@ -73,6 +75,12 @@ func (v *view) answerQuery(query *indexquery.Query, result *indexquery.QueryResu
 		}
 	case query.UnlinkedBlobs != nil:
 		result.UnlinkedBlobs, err = v.readUnlinkedBlobs(query.UnlinkedBlobs)
+	case query.Restores:
+		result.Restores = &indexquery.RestoreHistory{Points: v.RestorePoints, DeletionFloor: v.DeletionFloor}
+	case query.GenerationLog:
+		for _, end := range loadRecords[indexquery.GenerationEnd](&v.rowReader, tableGenerationLog) {
+			result.GenerationLog = append(result.GenerationLog, *end)
+		}
 	case query.DataKeys:
 		result.DataKeys = v.dataKeys.keys
 	case query.Settings:

@@ -26,6 +26,7 @@ func (v *view) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 				page.Next = slices.Clone(key)
 				return page, nil
 			}
+			upload := model.UploadID(decodeNumber(key))
 			switch source {
 			case tableStaged:
 				page.Blobs = append(page.Blobs, v.decodeBlob(key, value))
@@ -33,6 +34,10 @@ func (v *view) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 				page.Blobs = append(page.Blobs, decodeRecord[model.Part](&v.rowReader, value).Blobs...)
 			default:
 				page.Blobs = append(page.Blobs, decodeRecord[pendingDeletionRow](&v.rowReader, value).Blobs...)
+				upload = 0
+			}
+			for len(page.Uploads) < len(page.Blobs) {
+				page.Uploads = append(page.Uploads, upload)
 			}
 		}
 	}

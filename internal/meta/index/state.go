@@ -52,6 +52,11 @@ type header struct {
 	// UsageCursor and IsUsageComplete say which versions tableUsage counts. See apply_usage.go.
 	UsageCursor     string `cbor:"44,keyasint,omitempty"`
 	IsUsageComplete bool   `cbor:"45,keyasint,omitempty"`
+
+	// RestorePoints has at most maxRestorePointCount elements, oldest first.
+	RestorePoints []indexquery.RestorePoint `cbor:"55,keyasint,omitempty"`
+	// SharedListCount is the number of rows in tableSharedBlobs.
+	SharedListCount int64 `cbor:"56,keyasint,omitempty"`
 }
 
 // state is the part of the index that is also held in memory. Its size does not depend on the
@@ -88,6 +93,7 @@ func (s *state) buildWireState() indexquery.State {
 		IDKey:         s.IDKey,
 		Format:        s.Format,
 		SealingKey:    s.dataKeys.getSealingKey(),
+		IsClosed:      s.Settings.IsClosed,
 		DataKeyCount:  len(s.dataKeys.keys),
 	}
 }

@@ -20,8 +20,6 @@ import (
 const (
 	markerName     = "database"
 	databasePrefix = "database-"
-	// restoreIDGap is skipped by a restore, so that it reuses no ID that was assigned after the backup.
-	restoreIDGap = 1 << 40
 )
 
 // openDirectory opens the database that the marker names, or creates the first one.
@@ -158,15 +156,7 @@ func (x *Index) StartLineage(position model.AppliedPosition) error {
 	if applied := x.GetPosition().Index; position.Index < applied {
 		return fmt.Errorf("start a lineage at log index %d: the backup has applied index %d", position.Index, applied)
 	}
-	err := x.runTransaction(position, func(t *transaction) {
-		t.Lineage = max(t.Lineage+1, model.Lineage(time.Now().UnixMilli()))
-		t.Settings.CollectionEnabled = false
-		if t.placementMap != nil {
-			t.storeMap(t.placementMap.RevokeAllConfirmations(t.Format))
-		}
-		t.LastID += restoreIDGap
-		t.ConfigVersion++
-	})
+	err := x.runTransaction(position, func(t *transaction) { t.startLineage(time.Now().UnixMilli()) })
 	if err != nil {
 		return err
 	}

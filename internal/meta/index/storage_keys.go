@@ -29,6 +29,9 @@ const (
 	tableBlob            table = 'b'
 	tablePendingDeletion table = 'd'
 	tableDeletion        table = 'e'
+	tableGenerationLog   table = 'g'
+	// tableSharedBlobs counts the further versions that have the same blobs, by the ID of the first blob.
+	tableSharedBlobs table = 'l'
 
 	// tableCurrent has the newest version of each key, unless that is a delete marker. A lookup
 	// and a listing of objects therefore never step over old versions or markers.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
@@ -12,6 +13,8 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 )
+
+const objectCommandLogInterval = 10 * time.Second
 
 // logAdminBatch logs each command of an operator's batch with its outcome. before is the map from before
 // the proposal. proposalError means that the batch may or may not have been applied.
@@ -24,7 +27,12 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 	if proposalError == nil {
 		proposalError = codec.Unmarshal(encodedResult, &result)
 	}
+	objectCommandCounts := map[string]int{}
 	for position := range batch.Commands {
+		if command := &batch.Commands[position]; isObjectCommand(command) {
+			objectCommandCounts[getOperationName(command)]++
+			continue
+		}
 		var outcome string
 		switch {
 		case proposalError != nil:
@@ -40,6 +48,18 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 		n.logger.Info("admin action", "action", action, "details", details, "operator", request.Operator, "outcome",
 			outcome)
 	}
+	if len(objectCommandCounts) > 0 {
+		n.objectCommandLog.Do(func() {
+			n.logger.Info("admin action", "action", "ChangeObjects", "details", fmt.Sprint(objectCommandCounts),
+				"operator", request.Operator)
+		})
+	}
+}
+
+// isObjectCommand reports whether command belongs to one object. A salvage or an undo commits millions
+// of those, and their keys must not outlive the objects, so only a sample of the batches is logged.
+func isObjectCommand(command *indexcmd.Command) bool {
+	return !command.GetEffect().IsGlobal && command.MapChange == nil
 }
 
 // describeCommand returns the name of the command's operation and its arguments. Commands can hold
@@ -63,10 +83,7 @@ func describeCommand(command *indexcmd.Command, placementMap *ring.Map) (action,
 	case command.RevokeAccessKey != nil:
 		return action, "id=" + *command.RevokeAccessKey
 	}
-	if target, hasTarget := command.GetObjectKey(); hasTarget {
-		details = fmt.Sprintf("bucket_id=%d key=%q", target.Bucket, target.Key)
-	}
-	return action, details
+	return action, ""
 }
 
 // getOperationName returns the name of the first field that is set in the struct that union points to.

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -57,6 +58,8 @@ type node struct {
 	logger *slog.Logger
 	// listings has a unit for each listing that is being read.
 	listings *semaphore.Weighted
+	// objectCommandLog samples the batches in which an operator changes objects.
+	objectCommandLog rate.Sometimes
 	// clientConfig configures leaderTerm.client.
 	clientConfig metaclient.Config
 	// controller is nil unless this node leads the group.
@@ -82,6 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	indexDirectory, raftDirectory := filepath.Join(config.Directory, "index"), filepath.Join(config.Directory, "raft")
 	n := &node{logger: config.Logger, listings: semaphore.NewWeighted(memory.getListingCount())}
+	n.objectCommandLog.Interval = objectCommandLogInterval
 	n.index, err = index.Open(index.Config{
 		Directory: indexDirectory, FS: vfs.Default,
 		CacheBytes: memory.cacheBytes, Logger: config.Logger, Metrics: config.Metrics,

@@ -76,6 +76,9 @@ type Report struct {
 	UnreachableNodes map[string]string `json:"unreachable_nodes"`
 	// MayMissUploads is set if enough nodes are unreachable to hold every copy of a blob.
 	MayMissUploads bool `json:"may_miss_uploads"`
+
+	// searchedNodes have answered every call of the search.
+	searchedNodes map[model.NodeID]*ring.Node
 }
 
 // errFormatLacksDataKeys ends a run whose sealed uploads would all look unreadable, and be offered for discarding.
@@ -92,14 +95,10 @@ type salvager struct {
 
 	mutex          sync.Mutex
 	reachableNodes map[model.NodeID]*ring.Node
-	report         Report
-	progress       Progress
-}
-
-// NeedsSalvage reports whether the index was restored and collection has not been on since.
-func NeedsSalvage(ctx context.Context, index *metaclient.Client) (bool, error) {
-	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
-	return err == nil && result.Settings.NeedsSalvage(state.Lineage), err
+	// replacedDiskCount counts the replaced nodes that were not searched.
+	replacedDiskCount int
+	report            Report
+	progress          Progress
 }
 
 // Run finds the uploads that the index lacks, and salvages them if options.WriteVersion is set.
@@ -128,7 +127,11 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	if err := errors.Join(visitErr, ctx.Err()); err != nil {
 		return nil, err
 	}
-	s.report.MayMissUploads = len(s.report.UnreachableNodes) >= s.placementMap.GetReplicaCount()
+	// A replaced disk may have held the other copies of a blob whose last copy is on an unreachable node.
+	unreachableCount := len(s.report.UnreachableNodes)
+	s.report.MayMissUploads = unreachableCount > 0 &&
+		unreachableCount+s.replacedDiskCount >= s.placementMap.GetReplicaCount()
+	s.report.searchedNodes = s.reachableNodes
 	return &s.report, nil
 }
 

@@ -53,7 +53,9 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			delete(s.reachableNodes, node.ID)
-			if node.State != ring.NodeRetired && node.State != ring.NodeReplaced {
+			if node.State == ring.NodeReplaced {
+				s.replacedDiskCount++
+			} else if node.State != ring.NodeRetired {
 				s.report.UnreachableNodes[node.Name] = err.Error()
 			}
 		})

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+)
+
+type openCommand struct {
+	adminFlags
+	Key string `placeholder:"ID" help:"Admit only this access key, so that you can repeat changes to ACLs and buckets before other clients return."`
+}
+
+func (c *openCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	result, state, err := client.Query(ctx, indexquery.Query{ListAccessKeys: true})
+	if err != nil {
+		return err
+	}
+	update, message := &indexcmd.UpdateSettings{Open: true}, "The cluster is open to clients."
+	if c.Key != "" && state.IsClosed {
+		if !slices.ContainsFunc(result.AccessKeys, func(key model.AccessKey) bool { return key.ID == c.Key }) {
+			return fmt.Errorf("--key is %q, expected an ID from `photostore key list`", c.Key)
+		}
+		if err := waitForFormat3(ctx, client); err != nil {
+			return err
+		}
+		update = &indexcmd.UpdateSettings{AdmittedAccessKey: &c.Key}
+		message = "Only the access key " + c.Key + " is admitted. Next, make your changes, and run `photostore open`."
+	}
+	if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(map[string]bool{"open": update.Open})
+	}
+	fmt.Println(message)
+	return nil
+}
+
+// waitForFormat3 waits until the leader has upgraded an index that comes from an older backup.
+func waitForFormat3(ctx context.Context, client *metaclient.Client) error {
+	return waitWithProgress(ctx, func() (indexquery.State, error) { return client.RefreshState(ctx) },
+		func(state indexquery.State) (string, bool, error) {
+			return fmt.Sprintf("the index has format %d; the leader raises it 10 s after every process runs this "+
+				"release and every node that is down has started, retired or become dead", state.Format,
+			), state.Format >= model.Format3, nil
+		})
+}

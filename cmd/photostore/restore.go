@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
+)
+
+// nodeStartTimeout allows for a node that was started just before the command.
+const nodeStartTimeout = 5 * time.Second
+
+// lineageFlags belong to the commands that continue the cluster from an earlier index.
+type lineageFlags struct {
+	adminFlags
+	Open bool `help:"Let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
+}
+
+// reportNewLineage opens the cluster if the flags say so, and prints the members and the next step.
+func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
+	client, err := f.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if f.Open {
+		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{Open: true}}
+		if _, err := client.Commit(ctx, command); err != nil {
+			return fmt.Errorf("the index is restored, but may still be closed; run `photostore open`: %w", err)
+		}
+	}
+	if _, err := f.runMemberAction(ctx, nil); err != nil || f.JSON {
+		return err
+	}
+	result, _, err := client.Query(ctx, indexquery.Query{Restores: true})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
+		formatTime(time.UnixMilli(result.Restores.GetLastPoint().Time)), selectText(f.Open, "open", "closed"))
+	fmt.Println("Next, make sure that every data node is running, and run `photostore salvage`.")
+	return nil
+}
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
+
+type restoreCommand struct {
+	lineageFlags
+	Directory string `arg:"" type:"path" help:"The backup, on the host of the first --meta node. All --meta nodes must be running and empty."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	credentials, err := c.loadCredentials()
+	if err != nil {
+		return err
+	}
+	transport := rpc.NewClient(credentials)
+	defer transport.Close()
+	request := &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}
+	method := wire.MethodRestore.WithOperator(getOperator())
+	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
+		return err
+	}
+	return c.reportNewLineage(ctx)
+}

@@ -1,0 +1,32 @@
+package indexcmd
+
+import "photostore/internal/cluster/model"
+
+// LinkVersion adds a newest version that shares the blobs of an existing version, so it moves no
+// bytes. The source has the same key, in the same or another bucket. It needs model.Format3.
+type LinkVersion struct {
+	Target        ObjectKey       `cbor:"1,keyasint"`
+	SourceBucket  model.BucketID  `cbor:"2,keyasint"`
+	SourceVersion model.VersionID `cbor:"3,keyasint"`
+	// IfNewest is the version or delete marker that Target must have as its newest, or zero for none.
+	// Otherwise the command fails with model.CodePreconditionFailed.
+	IfNewest model.VersionID `cbor:"4,keyasint,omitempty"`
+	// Attributes, unless nil, replace those that the source has at commit.
+	Attributes *model.Attributes `cbor:"5,keyasint,omitempty"`
+	// KeepsKeyPrivate makes the new version private unless Target's current version is public.
+	KeepsKeyPrivate bool `cbor:"6,keyasint,omitempty"`
+}
+
+// ReplaceBlobs gives a version other blobs with the same content, and changes nothing else. It fails
+// with model.CodePreconditionFailed unless Version exists and begins with IfFirstBlob. It needs
+// model.Format3.
+type ReplaceBlobs struct {
+	Target      ObjectKey       `cbor:"1,keyasint"`
+	Version     model.VersionID `cbor:"2,keyasint"`
+	IfFirstBlob model.BlobID    `cbor:"3,keyasint"`
+	Blobs       []model.BlobRef `cbor:"4,keyasint"`
+	Seals       model.Seals     `cbor:"5,keyasint"`
+	// Placement and Upload are as in PutObject.
+	Placement *Placement     `cbor:"6,keyasint,omitempty"`
+	Upload    model.UploadID `cbor:"7,keyasint,omitempty"`
+}

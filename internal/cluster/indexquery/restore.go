@@ -1,0 +1,32 @@
+package indexquery
+
+import "photostore/internal/cluster/model"
+
+// RestorePoint is the last state of an earlier lineage that the index continues.
+type RestorePoint struct {
+	Lineage model.Lineage `cbor:"1,keyasint,omitempty"`
+	// No blob of Lineage below Floor can have been committed after this point (invariant I4).
+	Floor model.Generation `cbor:"2,keyasint,omitempty"`
+	// Generation is the newest one of Lineage in the index. The next lineage's floor starts above it.
+	Generation model.Generation `cbor:"3,keyasint,omitempty"`
+	// LastID is the last ID that was assigned before the restore.
+	LastID uint64 `cbor:"4,keyasint,omitempty"`
+	// Time is the cluster's clock in milliseconds since the Unix epoch.
+	Time int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// RestoreHistory tells salvage which of the blobs that the index lacks it has deleted on purpose.
+type RestoreHistory struct {
+	// Points are the most recent restores, oldest first.
+	Points []RestorePoint `cbor:"1,keyasint,omitempty"`
+	// DeletionFloor is the oldest generation that the deletion log covers.
+	DeletionFloor model.Generation `cbor:"2,keyasint,omitempty"`
+}
+
+// GetLastPoint returns the zero value if the index has no record of a restore.
+func (h *RestoreHistory) GetLastPoint() RestorePoint {
+	if len(h.Points) == 0 {
+		return RestorePoint{}
+	}
+	return h.Points[len(h.Points)-1]
+}

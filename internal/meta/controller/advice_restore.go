@@ -1,0 +1,34 @@
+package controller
+
+import "photostore/internal/cluster/statusapi"
+
+const finishRestoreCommand = "photostore salvage"
+
+// adviseOnRestore returns the remaining steps of a restore, in order.
+func adviseOnRestore(status *statusapi.Status) (all []statusapi.Advice) {
+	var unsearchedNames []string
+	for _, node := range status.DataNodes {
+		if node.NeedsSalvage && !hasFailed(node) {
+			unsearchedNames = append(unsearchedNames, node.Name)
+		}
+	}
+	if status.Settings.NeedsSalvage {
+		all = append(all, statusapi.Advice{
+			Problem: "the index was restored and may lack uploads, so garbage collection is off",
+			Remedy:  "start every data node, then finish the restore", Command: finishRestoreCommand,
+		})
+	} else if len(unsearchedNames) > 0 {
+		all = append(all, statusapi.Advice{
+			Problem: formatNames(unsearchedNames) + ": missed the salvage after a restore, and deletes nothing",
+			Remedy:  "salvage its uploads", Command: finishRestoreCommand,
+		})
+	}
+	if status.Settings.IsClosed {
+		all = append(all, statusapi.Advice{
+			Problem: "the restored cluster is closed to clients",
+			Remedy:  "repeat the security changes that are newer than the backup, then open it",
+			Command: "photostore open",
+		})
+	}
+	return all
+}
