@@ -183,3 +183,10 @@ func (c *testCluster) checkCopyCount(expected int64) error {
 	}
 	return nil
 }
+
+// rotateDataKey returns once the gateway knows the new key. A small PUT before that would be stored twice.
+func (c *testCluster) rotateDataKey() {
+	c.Run("data-key", "rotate")
+	_, err := c.photos.Client.HeadBucket(c.t.Context(), &s3.HeadBucketInput{Bucket: &c.photos.Name})
+	require.NoError(c.t, err)
+}

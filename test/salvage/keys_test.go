@@ -34,7 +34,7 @@ func (c *testCluster) listDataKeys() (keys []map[string]any) {
 // putUnderTwoKeys writes objects before and after a rotation.
 func (c *testCluster) putUnderTwoKeys() map[string][]byte {
 	objects := c.photos.PutRandomObjects("first", 5, 70_000)
-	c.Run("data-key", "rotate")
+	c.rotateDataKey()
 	maps.Copy(objects, c.photos.PutRandomObjects("second", 5, 70_000))
 	return objects
 }

@@ -20,8 +20,7 @@ import (
 
 // putUnderNewKey returns objects that only the newest data key opens.
 func (c *testCluster) putUnderNewKey(keyPrefix string) map[string][]byte {
-	c.Run("data-key", "rotate")
-	harness.WaitUntil(c.t, func() error { return c.photos.PutObject(c.t.Context(), "probe", nil) })
+	c.rotateDataKey()
 	return c.photos.PutRandomObjects(keyPrefix, 3, 70_000)
 }
 

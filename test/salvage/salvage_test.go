@@ -27,7 +27,7 @@ func TestSalvageRebuildsTheUploadsAfterABackup(t *testing.T) {
 	c.Run("collection", "off")
 	backup := c.takeBackup()
 
-	c.Run("data-key", "rotate")
+	c.rotateDataKey()
 	c.photos.PutRandomObject("replaced", 10)
 	expected := map[string][]byte{
 		"replaced": c.photos.PutRandomObject("replaced", 2000),
@@ -134,7 +134,7 @@ func TestCollectionDiscardsUploadsOnlyByTheirCount(t *testing.T) {
 func TestSalvageRebuildsEverythingWithoutABackup(t *testing.T) {
 	c := startCluster(t, 5)
 	expected := c.photos.PutRandomObjects("photo", 30, 20_000)
-	c.Run("data-key", "rotate")
+	c.rotateDataKey()
 	expected["large"] = c.photos.PutRandomObject("large", model.MaxContentSize+1)
 	upload := c.createUpload("video")
 	upload.uploadPart(1, minPartSize)

@@ -31,9 +31,13 @@ type piece struct {
 func (p *piece) getSize() int64 { return int64(p.seal.GetContentSize(p.records[0].Ref)) }
 
 // isLost reports whether this piece was written before the restore, and the index has none of its IDs.
+// Unsealed records with equal content can be separate uploads, so one ID that the index lacks is enough.
 func (p *piece) isLost(lineage model.Lineage) bool {
-	isOlder := p.descriptor == nil || p.descriptor.Lineage != lineage
-	return isOlder && !slices.ContainsFunc(p.records, func(r record) bool { return r.IsIndexed })
+	if p.descriptor == nil {
+		return slices.ContainsFunc(p.records, func(r record) bool { return !r.IsIndexed })
+	}
+	return p.descriptor.Lineage != lineage &&
+		!slices.ContainsFunc(p.records, func(r record) bool { return r.IsIndexed })
 }
 
 // upload is what salvage writes as one version: a whole object, or a fragment of one blob.

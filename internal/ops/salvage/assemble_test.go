@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/cluster/wire"
@@ -20,7 +21,10 @@ const restoredLineage = 5
 var testKey = model.GenerateDataKey()
 
 // disk holds the records of one key. A record's CRC is its index, by which tests name it.
-type disk struct{ records []record }
+type disk struct {
+	records []record
+	points  []indexquery.RestorePoint
+}
 
 func (d *disk) addRecord(size int, descriptor *seal.Descriptor) model.Seal {
 	stored := wire.StoredRecord{Bucket: "photos", Key: "key", Ref: model.BlobRef{
@@ -59,7 +63,8 @@ func (d *disk) addCompletion(partBits byte, contents ...string) {
 func (d *disk) assemble(t *testing.T, indexed ...*model.Object) (objects [][]int, fragments []int) {
 	records := slices.Clone(d.records)
 	slices.Reverse(records)
-	pieces, failures := collectPieces(records, indexed, map[model.DataKeyID]*model.DataKey{testKey.ID: &testKey})
+	keys := map[model.DataKeyID]*model.DataKey{testKey.ID: &testKey}
+	pieces, failures := collectPieces(records, indexed, keys, d.points)
 	require.Empty(t, failures)
 	for _, found := range assembleUploads(pieces, restoredLineage) {
 		var indexes []int
@@ -141,4 +146,28 @@ func TestDestinationsOfLongNamesAreValidAndDistinct(t *testing.T) {
 	require.NotEqual(t, bucket, otherBucket)
 	require.Len(t, bucket, maxBucketNameSize)
 	require.True(t, utf8.ValidString(key) && len(key) <= model.MaxKeySize)
+}
+
+func TestUnsealedUploadIsNotMergedWithADeletedVersionOfEqualContent(t *testing.T) {
+	var d disk
+	d.addRecord(1000, nil)
+	d.addRecord(1000, nil)
+	deleted, lost := &d.records[0], &d.records[1]
+	deleted.IsIndexed, lost.Ref.CRC = true, deleted.Ref.CRC
+	objects, _ := d.assemble(t)
+	require.Len(t, objects, 1, "beside a pending deletion")
+	objects, _ = d.assemble(t, &model.Object{IsDeleteMarker: true}, &model.Object{Blobs: []model.BlobRef{deleted.Ref}})
+	require.Len(t, objects, 1, "beside a version behind a delete marker")
+}
+
+func TestUploadThatWasDeletedBeforeTheBackupIsNotSalvaged(t *testing.T) {
+	d := disk{points: []indexquery.RestorePoint{{Lineage: 3, Floor: 2}}}
+	for index, lineage := range []model.Lineage{3, 4, 3} {
+		d.addRecord(10, &seal.Descriptor{Lineage: lineage, Transfer: uint64(index), Summary: &model.Object{}})
+	}
+	objects, _ := d.assemble(t)
+	require.Equal(t, [][]int{{1}, {2}}, objects)
+	d.records[0].isDropped = true
+	objects, _ = d.assemble(t)
+	require.Equal(t, [][]int{{0}, {1}, {2}}, objects, "a dropped blob was never deleted by a client")
 }

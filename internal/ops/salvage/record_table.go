@@ -18,9 +18,22 @@ import (
 type record struct {
 	wire.StoredRecord `cbor:"1,keyasint"`
 	Nodes             []model.NodeID `cbor:"2,keyasint"`
-	// IsIndexed is set for a blob that is staged, in a part or pending deletion.
+	// IsIndexed is set for a blob that is in the index, or that the index has deleted on purpose.
 	IsIndexed bool `cbor:"3,keyasint,omitempty"`
+	// isDropped is set if the blob's object was removed from the index because no disk had shown the blob.
+	isDropped bool
 }
+
+// blobMark says how a blob has left the index. A later mark replaces an earlier one.
+type blobMark byte
+
+const (
+	markDeleted blobMark = iota
+	markDropped
+)
+
+// markPrefix begins the keys of the marks. It sorts after the quotation mark that begins a record's key.
+const markPrefix = "m"
 
 // recordTable sorts records by bucket and key in a temporary database. Without a backup they are all the
 // blobs of the cluster, which do not fit in memory.
@@ -51,9 +64,25 @@ func (c *recordTable) addRecord(added *record) error {
 	return c.database.Set(key, codec.Marshal(added), pebble.NoSync)
 }
 
+func (c *recordTable) markBlob(id model.BlobID, mark blobMark) error {
+	return c.database.Set(append([]byte(markPrefix), id[:]...), []byte{byte(mark)}, pebble.NoSync)
+}
+
+func (c *recordTable) applyMark(stored *record) error {
+	value, closer, err := c.database.Get(append([]byte(markPrefix), stored.Ref.ID[:]...))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stored.isDropped = blobMark(value[0]) == markDropped
+	stored.IsIndexed = !stored.isDropped
+	return closer.Close()
+}
+
 // visitKeys calls visit with the records of each bucket and key.
 func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
-	iterator, err := c.database.NewIter(nil)
+	iterator, err := c.database.NewIter(&pebble.IterOptions{UpperBound: []byte(markPrefix)})
 	if err != nil {
 		return err
 	}
@@ -62,6 +91,9 @@ func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		var next record
 		if err := codec.Unmarshal(iterator.Value(), &next); err != nil {
+			return err
+		}
+		if err := c.applyMark(&next); err != nil {
 			return err
 		}
 		if len(group) > 0 && (next.Bucket != group[0].Bucket || next.Key != group[0].Key) {

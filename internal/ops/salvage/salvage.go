@@ -91,6 +91,7 @@ type salvager struct {
 	Options
 	index        *metaclient.Client
 	placementMap *ring.Map
+	history      *indexquery.RestoreHistory
 	keys         map[model.DataKeyID]*model.DataKey
 
 	mutex          sync.Mutex
@@ -113,6 +114,9 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	}
 	defer func() { err = errors.Join(err, records.remove()) }()
 	if err := s.scanDisks(ctx, records); err != nil {
+		return nil, err
+	}
+	if err := s.markDeletedBlobs(ctx, records); err != nil {
 		return nil, err
 	}
 	workers, workerCtx := errgroup.WithContext(ctx)
@@ -161,6 +165,11 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 	if isImportRefused.Load() {
 		return errFormatLacksDataKeys
 	}
+	result, _, err := s.index.Query(ctx, indexquery.Query{Restores: true})
+	if err != nil {
+		return err
+	}
+	s.history = result.Restores
 	result, state, err := s.index.Query(ctx, indexquery.Query{DataKeys: true})
 	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
 	for _, key := range result.DataKeys {
@@ -179,7 +188,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
-	pieces, failures := collectPieces(records, indexedVersions, s.keys)
+	pieces, failures := collectPieces(records, indexedVersions, s.keys, s.history.Points)
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
@@ -219,6 +228,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 // the index lacks and that cannot be identified.
 func collectPieces(
 	records []record, indexed []*model.Object, keys map[model.DataKeyID]*model.DataKey,
+	points []indexquery.RestorePoint,
 ) (pieces []*piece, failures []error) {
 	// content identifies a sealed blob by its salt, and another by its size and CRC.
 	type content struct {
@@ -226,9 +236,12 @@ func collectPieces(
 		size, crc uint32
 	}
 	piecesByContent, isLinked := map[content]*piece{}, map[content]bool{}
-	for _, version := range indexed {
+	for versionIndex, version := range indexed {
 		for index, blob := range version.Blobs {
-			isLinked[content{version.Seals.GetSeal(index), blob.Size, blob.CRC}] = true
+			// An unsealed blob that equals an older version may be a later upload of the same content.
+			if blobSeal := version.Seals.GetSeal(index); versionIndex == 0 || !blobSeal.IsZero() {
+				isLinked[content{blobSeal, blob.Size, blob.CRC}] = true
+			}
 		}
 	}
 	for _, stored := range records {
@@ -238,6 +251,10 @@ func collectPieces(
 				failures = append(failures, fmt.Errorf("blob %s: %w", stored.Ref.ID, err))
 			}
 			continue
+		}
+		if opened.descriptor != nil && !stored.isDropped &&
+			hasSeenGeneration(points, opened.descriptor.Lineage, stored.Ref.ID.GetGeneration()) {
+			stored.IsIndexed, opened.records[0].IsIndexed = true, true
 		}
 		identity := content{opened.seal, stored.Ref.Size, stored.Ref.CRC}
 		if known := piecesByContent[identity]; known != nil {

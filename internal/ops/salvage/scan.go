@@ -109,7 +109,9 @@ func (s *salvager) scanRange(
 		}
 		found[id].Nodes = append(found[id].Nodes, node)
 	}
-	isSelected := func(id model.BlobID) bool { return !indexed.contains(id) || unlinked.contains(id) }
+	isSelected := func(id model.BlobID) bool {
+		return !indexed.contains(id) || unlinked.contains(id) || s.mayHaveLostDuplicate(id)
+	}
 	s.visitNodes(func(node *ring.Node) error {
 		ids, err := s.listCopies(ctx, node, start, end, isSelected)
 		if err != nil {

@@ -1,0 +1,59 @@
+package salvage
+
+import (
+	"context"
+	"slices"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// A blob that the index lacks was either lost by a restore or deleted on purpose, and only the first
+// kind is salvaged. The index gives two proofs of a deletion: its deletion log names the blob, or it
+// has seen every commit of the blob's lineage and generation.
+
+// hasSeenGeneration reports whether the index contains every commit of a blob with this lineage and generation.
+func hasSeenGeneration(points []indexquery.RestorePoint, lineage model.Lineage, generation model.Generation) bool {
+	return slices.ContainsFunc(points, func(point indexquery.RestorePoint) bool {
+		return point.Lineage == lineage && generation < point.Floor
+	})
+}
+
+// mayHaveLostDuplicate reports whether a hedged write of an indexed blob may have left a duplicate that
+// hasSeenGeneration does not cover. The indexed blob's record identifies that duplicate, even if a
+// client deletes the object during the search.
+func (s *salvager) mayHaveLostDuplicate(id model.BlobID) bool {
+	point, generation := s.history.GetLastPoint(), id.GetGeneration()
+	return len(s.history.Points) > 0 && generation+1 >= point.Floor && generation <= point.Generation
+}
+
+// markDeletedBlobs reads the whole deletion log. It runs after the scan, so it includes every blob
+// that the scan missed in the index because a client had just deleted it.
+func (s *salvager) markDeletedBlobs(ctx context.Context, records *recordTable) error {
+	state, err := s.index.RefreshState(ctx)
+	if err != nil {
+		return err
+	}
+	query := &indexquery.DeletionsQuery{Generation: s.history.DeletionFloor, Limit: rowsPerPage * pagesPerQuery}
+	for partition := range s.placementMap.Partitions() {
+		query.Partitions = append(query.Partitions, partition.ID)
+	}
+	for query.Generation <= state.Generation {
+		result, _, err := s.index.Query(ctx, indexquery.Query{Deletions: new(*query)})
+		if err != nil {
+			return err
+		}
+		page := result.Deletions
+		for _, id := range page.Blobs {
+			if err := records.markBlob(id, markDeleted); err != nil {
+				return err
+			}
+		}
+		if page.IsTruncated {
+			query.After = &page.Blobs[len(page.Blobs)-1]
+		} else {
+			query.Generation, query.After = query.Generation+1, nil
+		}
+	}
+	return nil
+}
