@@ -16,9 +16,7 @@ import (
 
 	"photostore/internal/base/descriptors"
 	"photostore/internal/base/heapgrowth"
-	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
-	"photostore/internal/base/timerslack"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
@@ -48,7 +46,6 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	// A node outlives the reader of its log. By default, its next log line would end it with SIGPIPE.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	descriptors.ReserveTable()
-	timerslack.RaiseSlack()
 	var node nodeEnvironment
 	node.hostName, err = os.Hostname()
 	if err != nil {
@@ -103,7 +100,6 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			"address, and a fixed port", advertiseAddress)
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
-		hugepages.AdviseHeap(int64(c.Memory))
 		go heapgrowth.Limit(ctx)
 		metanode.ReserveProcessorsForDiskReads()
 		return metanode.Run(ctx, metanode.Config{
@@ -139,7 +135,6 @@ func (c *dataCommand) Run(ctx context.Context) error {
 		defer socket.Close()
 		c.Listen = net.JoinHostPort(socket.LocalAddr().(*net.UDPAddr).IP.String(), "0")
 	}
-	hugepages.AdviseHeap(int64(c.Memory))
 	return c.runNode(c.secretFlags, datanode.FormatDefaultNameSuffix(c.Dir), func(node nodeEnvironment) error {
 		return datanode.Run(ctx, datanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
@@ -183,7 +178,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	budget.TransferBytes = cmp.Or(int64(c.TransferMemory), budget.TransferBytes)
 	budget.MaxConnections = cmp.Or(c.MaxConnections, budget.MaxConnections)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		hugepages.AdviseHeap(budget.GetRuntimeLimit())
 		debug.SetMemoryLimit(budget.GetRuntimeLimit())
 	}
 	if os.Getenv("GOGC") == "" {

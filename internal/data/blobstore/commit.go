@@ -14,6 +14,9 @@ const (
 	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync.
 	maxBatchBytes = maxRecordSize
+	// An fsync costs far more CPU than a small record, so overlapping small writes share one in each
+	// commitInterval. journal/segment-writes.md has the measurements.
+	commitInterval = time.Millisecond
 	// Below lowSpaceBytes, each commit of large writes waits up to maxErasureDelay for the erasure.
 	lowSpaceBytes       = 16 * maxBatchBytes
 	maxErasureDelay     = 200 * time.Millisecond
@@ -154,9 +157,8 @@ func (s *Store) queueWrite(request writeRequest) error {
 	return s.queue.push(request)
 }
 
-// runCommitLoop commits a write to an idle store at once, and otherwise as commitPacer allows.
+// runCommitLoop commits a write to an idle store at once, and overlapping small writes once in commitInterval.
 func (s *Store) runCommitLoop() {
-	var pacer commitPacer
 	for range s.queue.wakeup {
 		for {
 			s.waitForErasure()
@@ -165,7 +167,9 @@ func (s *Store) runCommitLoop() {
 			if batch.count == 0 {
 				break
 			}
-			time.Sleep(pacer.computeInterval(startTime, batch, backlog) - time.Since(startTime))
+			if batch.count+backlog.count > 1 && batch.bytes+backlog.bytes < minDirectBytes {
+				time.Sleep(commitInterval - time.Since(startTime))
+			}
 		}
 	}
 }
