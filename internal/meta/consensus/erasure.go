@@ -3,12 +3,14 @@ package consensus
 import (
 	"context"
 
-	"photostore/internal/base/erasure"
+	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
 )
 
 // EraseLog does one step of a pass that removes the applied entries up to index from the disk.
 // It must return before Close is called.
-func (n *Node) EraseLog(ctx context.Context, index model.LogIndex, cursor erasure.Cursor) (erasure.Cursor, error) {
+func (n *Node) EraseLog(
+	ctx context.Context, index model.LogIndex, cursor pebblewipe.Cursor,
+) (pebblewipe.Cursor, error) {
 	return n.storage.EraseLog(ctx, uint64(index), cursor)
 }

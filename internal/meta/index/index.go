@@ -20,7 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"photostore/internal/base/erasure"
+	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -61,7 +61,7 @@ type Index struct {
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction  atomic.Pointer[context.CancelFunc]
 	compactionSampler deletionSampler
-	eraser            *erasure.Eraser
+	eraser            *pebblewipe.Eraser
 	cancelErasure     atomic.Pointer[context.CancelFunc]
 
 	// viewLock makes the replacement of pinnedRows and state one step.

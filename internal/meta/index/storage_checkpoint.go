@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/minio/crc64nvme"
 
-	"photostore/internal/base/erasure"
 	"photostore/internal/base/fsync"
+	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
 )
 
@@ -51,7 +51,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	options := buildOptions(&x.config, x.cache)
 	options.ErrorIfNotExists = mustExist
 	directory := x.config.FS.PathJoin(x.config.Directory, name)
-	x.eraser = erasure.Configure(options, directory)
+	x.eraser = pebblewipe.Configure(options, directory)
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return err

@@ -3,12 +3,12 @@ package index
 import (
 	"context"
 
-	"photostore/internal/base/erasure"
+	"photostore/internal/base/pebblewipe"
 )
 
 // EraseDeletedRows does one step of a pass that removes deleted keys and metadata from the files.
 // It changes no row, and fails if Install or Close interrupts it.
-func (x *Index) EraseDeletedRows(ctx context.Context, cursor erasure.Cursor) (erasure.Cursor, error) {
+func (x *Index) EraseDeletedRows(ctx context.Context, cursor pebblewipe.Cursor) (pebblewipe.Cursor, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	x.cancelErasure.Store(&cancel)

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"photostore/internal/base/erasure"
+	"photostore/internal/base/pebblewipe"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 )
@@ -44,10 +44,10 @@ type erasureMark struct {
 type erasureProgress struct {
 	Version int `json:"version"`
 	// Start is the start of the current or last pass, and PreviousStart that of the one before.
-	Start         erasureMark    `json:"start"`
-	PreviousStart erasureMark    `json:"previous_start"`
-	Log           erasure.Cursor `json:"log"`
-	Index         erasure.Cursor `json:"index"`
+	Start         erasureMark       `json:"start"`
+	PreviousStart erasureMark       `json:"previous_start"`
+	Log           pebblewipe.Cursor `json:"log"`
+	Index         pebblewipe.Cursor `json:"index"`
 	// ErasedUntil is the PreviousStart of the last complete pass.
 	ErasedUntil time.Time `json:"erased_until"`
 }
@@ -57,7 +57,7 @@ func (p *erasureProgress) startPassIfDue(now erasureMark, interval time.Duration
 	// The absolute value keeps a clock that was wrong from postponing the pass.
 	if p.Index.IsDone && now.Time.Sub(p.Start.Time).Abs() >= interval {
 		p.PreviousStart, p.Start = p.Start, now
-		p.Log, p.Index = erasure.Cursor{}, erasure.Cursor{}
+		p.Log, p.Index = pebblewipe.Cursor{}, pebblewipe.Cursor{}
 	}
 	return !p.Index.IsDone
 }
@@ -87,7 +87,7 @@ func (n *node) loadErasureProgress(path string) (progress erasureProgress) {
 		n.logger.Warn("ignoring the progress of erasure", "file", path, "version", progress.Version, "error", err)
 	}
 	progress = erasureProgress{
-		Version: erasureProgressVersion, Start: n.markErasure(), Index: erasure.Cursor{IsDone: true},
+		Version: erasureProgressVersion, Start: n.markErasure(), Index: pebblewipe.Cursor{IsDone: true},
 	}
 	if err := progress.storeProgress(path); err != nil {
 		n.logger.Warn("cannot store the progress of erasure", "error", err)

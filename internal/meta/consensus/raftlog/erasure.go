@@ -3,10 +3,10 @@ package raftlog
 import (
 	"context"
 
-	"photostore/internal/base/erasure"
+	"photostore/internal/base/pebblewipe"
 )
 
 // EraseTruncatedEntries does one step of a pass that removes truncated entries from the files.
-func (l *Log) EraseTruncatedEntries(ctx context.Context, cursor erasure.Cursor) (erasure.Cursor, error) {
+func (l *Log) EraseTruncatedEntries(ctx context.Context, cursor pebblewipe.Cursor) (pebblewipe.Cursor, error) {
 	return l.eraser.RunStep(ctx, l.database, cursor)
 }

@@ -14,8 +14,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/base/codec"
-	"photostore/internal/base/erasure"
 	"photostore/internal/base/pebblelog"
+	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
 )
 
@@ -47,7 +47,7 @@ type State struct {
 // Log is the stored log. It is safe for concurrent use.
 type Log struct {
 	database *pebble.DB
-	eraser   *erasure.Eraser
+	eraser   *pebblewipe.Eraser
 	// writeMutex serializes Append, Truncate and Reset. Readers never wait for a write to the disk.
 	writeMutex sync.Mutex
 
@@ -75,7 +75,7 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State
 	}
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	eraser := erasure.Configure(options, directory)
+	eraser := pebblewipe.Configure(options, directory)
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, State{}, fmt.Errorf("open the Raft log in %s: %w", directory, err)

@@ -3,12 +3,12 @@ package replica
 import (
 	"context"
 
-	"photostore/internal/base/erasure"
+	"photostore/internal/base/pebblewipe"
 )
 
 // EraseLog truncates the applied entries up to index, whatever the log's size, and does one step of
 // a pass that removes them from the files. A member that still needs them gets a snapshot.
-func (s *Storage) EraseLog(ctx context.Context, index uint64, cursor erasure.Cursor) (erasure.Cursor, error) {
+func (s *Storage) EraseLog(ctx context.Context, index uint64, cursor pebblewipe.Cursor) (pebblewipe.Cursor, error) {
 	if err := s.truncateAppliedEntries(index); err != nil {
 		return cursor, err
 	}

@@ -1,4 +1,4 @@
-// Package erasure removes the bytes of deleted rows from the files of a Pebble database.
+// Package pebblewipe removes the bytes of deleted rows from the files of a Pebble database.
 //
 // Pebble keeps such bytes for as long as nothing else makes it rewrite them, in three kinds of file.
 // After one pass, none holds a row that was deleted or overwritten before the pass began:
@@ -12,7 +12,7 @@
 //     been replaced.
 //
 // The file system may still hold the freed blocks.
-package erasure
+package pebblewipe
 
 import (
 	"bytes"
