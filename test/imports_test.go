@@ -1,6 +1,12 @@
 package test
 
 import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +46,33 @@ func TestRolesDoNotImportEachOther(t *testing.T) {
 			imported, isInternal := getLayer(path)
 			if isInternal && imported != importer {
 				assert.True(t, slices.Contains(allowedImports[importer], imported), "%s imports %s", paths[0], path)
+			}
+		}
+	}
+}
+
+// Every member must compute the same rows from the same log.
+func TestReplicatedRulesHaveNoStorageEngineClockOrGoroutine(t *testing.T) {
+	allowedImport := regexp.MustCompile(`^"(bytes|cmp|encoding/binary|errors|fmt|iter|maps|math|slices|strings|time|` +
+		`photostore/internal/(base/codec|cluster/(indexcmd|indexquery|model|ring)|meta/index/(rows|query)))"$`)
+	clockOrRandomness := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After.*|Tick|New.*)|model\.Draw.*)$`)
+	for _, name := range []string{"apply", "rows", "query", "maintenance"} {
+		paths, err := filepath.Glob(filepath.Join(harness.GetRepositoryRoot(), "internal/meta/index", name, "*.go"))
+		require.NoError(t, err)
+		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") })
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+			require.NoError(t, err)
+			for node := range ast.Preorder(file) {
+				switch node := node.(type) {
+				case *ast.ImportSpec:
+					assert.Regexp(t, allowedImport, node.Path.Value, path)
+				case *ast.SelectorExpr:
+					assert.NotRegexp(t, clockOrRandomness, types.ExprString(node), path)
+				case *ast.GoStmt:
+					t.Errorf("%s starts a goroutine", path)
+				}
 			}
 		}
 	}

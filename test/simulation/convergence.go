@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/index/indextest"
 )
 
 var errNoLeader = errors.New("the metadata group has no leader")
@@ -35,7 +36,7 @@ func (s *simulation) requireConvergence() {
 		}
 		return errors.New("not every member has computed a state checksum")
 	})
-	requireSuccess(s.metaNodes[0].running.index.Audit(), "audit the index")
+	requireSuccess(indextest.Audit(s.metaNodes[0].running.index), "audit the index")
 }
 
 func (s *simulation) addMissingMembers() {

@@ -8,11 +8,13 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
 func findSlotCollision(bucket model.BucketID, key string) string {
 	for number := 0; ; number++ {
-		if other := formatKey(number); hashChange(bucket, other).getSlot() == hashChange(bucket, key).getSlot() {
+		other := formatKey(number)
+		if rows.HashChange(bucket, other).GetSlot() == rows.HashChange(bucket, key).GetSlot() {
 			return other
 		}
 	}
@@ -29,7 +31,9 @@ func TestOldKnownIndexConflictsOnlyWithChangesToItsOwnKey(t *testing.T) {
 
 	f.advanceTime(2*testGrace, time.Second)
 	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, f.buildPut(bucket, deleted)).Error))
-	require.NoError(t, f.readView(func(v *view) { require.False(t, v.hasPrefix(tableRecentChange.encodePrefix())) }))
+	require.NoError(t, f.readView(func(v *view) {
+		require.False(t, v.HasPrefix(rows.TableRecentChange.EncodePrefix()))
+	}))
 }
 
 func TestDelayedCommandHasItsOwnKnownIndex(t *testing.T) {

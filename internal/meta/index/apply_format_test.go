@@ -10,6 +10,7 @@ import (
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
 // Members of two releases compare checksums of all rows, so even an empty new field is a difference.
@@ -28,8 +29,8 @@ func TestFormat1StoresNoNewTableOrField(t *testing.T) {
 	f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{CountUsage: true}})
 
 	require.NoError(t, f.readView(func(v *view) {
-		require.LessOrEqual(t, findLastField(v.get(tableHeader.encodePrefix())), lastHeaderField)
-		for key := range v.scanRange(nil, nil) {
+		require.LessOrEqual(t, findLastField(v.Get(rows.TableHeader.EncodePrefix())), lastHeaderField)
+		for key := range v.ScanRange(nil, nil) {
 			require.Contains(t, format1Tables, string(key[:1]))
 		}
 	}))

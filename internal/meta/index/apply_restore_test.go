@@ -9,6 +9,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/indextest"
 )
 
 func TestTwoRestoresOfOneBackupAssignDistinctIDs(t *testing.T) {
@@ -74,12 +76,12 @@ func TestBlobsOfTheBackupSkipTheGracePeriodAndStayInTheDeletionLog(t *testing.T)
 	f.requireCommit(buildDelete(bucket, "new", model.LatestVersion))
 	f.advanceTime(time.Millisecond, time.Millisecond)
 	require.Equal(t, newPut.PutObject.Object.Blobs, f.listBlobs())
-	require.NoError(t, f.Audit())
+	require.NoError(t, indextest.Audit(f))
 
-	f.advanceTime(3*deletionLogGenerations*time.Second, time.Second)
+	f.advanceTime(3*apply.DeletionLogGenerations*time.Second, time.Second)
 	deletions := f.query(indexquery.Query{Deletions: &indexquery.DeletionsQuery{
 		Generation: firstGeneration, Partitions: []model.PartitionID{0, 1, 2, 3, 4, 5, 6, 7}, Limit: 10,
 	}}).Deletions
 	require.Len(t, deletions.Blobs, 2)
-	require.Len(t, f.query(indexquery.Query{GenerationLog: true}).GenerationLog, deletionLogGenerations)
+	require.Len(t, f.query(indexquery.Query{GenerationLog: true}).GenerationLog, apply.DeletionLogGenerations)
 }

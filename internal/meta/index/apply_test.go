@@ -12,6 +12,9 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/indextest"
+	"photostore/internal/meta/index/rows"
 )
 
 // restart replaces the fixture's index with one that was opened after a crash.
@@ -122,12 +125,12 @@ func TestBatchIsAppliedOnce(t *testing.T) {
 	f.restart()
 	require.Equal(t, first, f.applyBatch(put))
 	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(delayed).Error), "an acknowledged sequence")
-	overrun := buildSessionBatch(2+resultSlotCount, 1, f.buildPut(bucket, "c"))
+	overrun := buildSessionBatch(2+apply.ResultSlotCount, 1, f.buildPut(bucket, "c"))
 	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(overrun).Error),
 		"it would replace the result of sequence 2")
 
 	f.passGracePeriod()
-	require.NoError(t, f.readView(func(v *view) { require.False(t, v.hasPrefix(tableResult.encodePrefix())) }))
+	require.NoError(t, f.readView(func(v *view) { require.False(t, v.HasPrefix(rows.TableResult.EncodePrefix())) }))
 	require.Equal(t, model.CodeOutcomeUnknown, getCode(f.applyBatch(put).Error), "a batch of a dropped session")
 	require.Empty(t,
 		f.listAllObjects(indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: 10}}))
@@ -246,6 +249,6 @@ func FuzzApply(fuzzer *testing.F) {
 		require.Len(t, f.applyBatch(f.buildBatch(commands...)).Results, len(commands))
 		_, _, err := f.Read(queries)
 		require.NoError(t, err)
-		require.NoError(t, f.Audit())
+		require.NoError(t, indextest.Audit(f))
 	})
 }

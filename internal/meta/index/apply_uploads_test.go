@@ -9,6 +9,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/indextest"
+	"photostore/internal/meta/index/rows"
 )
 
 func (f *fixture) createUpload(bucket model.BucketID, upload model.Upload) indexcmd.UploadRef {
@@ -45,7 +47,7 @@ func TestRepeatedCompleteHasNoEffect(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	ref := f.createUpload(bucket, model.Upload{Key: "a"})
-	for _, number := range []int{9, 1, maxPartNumber} {
+	for _, number := range []int{9, 1, rows.MaxPartNumber} {
 		f.requireCommit(f.buildPart(ref, number))
 	}
 	outdated := f.buildComplete(ref)
@@ -63,7 +65,7 @@ func TestRepeatedCompleteHasNoEffect(t *testing.T) {
 	f.requireCommit(buildDelete(bucket, "a", model.LatestVersion))
 	require.Equal(t, first, f.requireCommit(complete))
 	require.Nil(t, f.resolveObject("photos", "a", model.LatestVersion))
-	f.advanceTime(2*completedUploadRetention, completedUploadRetention)
+	f.advanceTime(2*rows.CompletedUploadRetention, rows.CompletedUploadRetention)
 	f.requireRejection(model.CodeNoSuchUpload, complete)
 }
 
@@ -91,5 +93,5 @@ func TestOnlyBlobsOfTheSameUploadAreLinked(t *testing.T) {
 	}
 	f.requireRejection(model.CodeNoSuchUpload, indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: other}})
 	f.requireCommit(buildLink(own, blob))
-	require.NoError(t, f.Audit())
+	require.NoError(t, indextest.Audit(f))
 }

@@ -9,6 +9,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/indextest"
 )
 
 func (f *fixture) computeUsageByListing(bucket model.BucketID) (usage indexquery.Usage) {
@@ -35,7 +37,7 @@ func (f *fixture) computeUsageByListing(bucket model.BucketID) (usage indexquery
 }
 
 func TestUpgradeCountsEachVersionOnceWhileClientsWrite(t *testing.T) {
-	const keyCount = rowsPerUsageStep
+	const keyCount = apply.RowsPerUsageStep
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	plain := f.createBucket(model.Bucket{Name: "plain"})
 	versioned := f.createBucket(model.Bucket{Name: "versioned", Versioning: model.VersioningEnabled})
@@ -60,7 +62,7 @@ func TestUpgradeCountsEachVersionOnceWhileClientsWrite(t *testing.T) {
 		f.commitMany(500, drawCommand)
 		f.requireRejection(model.CodeBucketNotEmpty, indexcmd.Command{DeleteBucket: &versioned})
 		f.advanceTime(100*time.Millisecond, 100*time.Millisecond)
-		require.NoError(t, f.Audit())
+		require.NoError(t, indextest.Audit(f))
 	}
 	require.Greater(t, stepCount, 2)
 	require.Equal(t, []indexquery.BucketUsage{

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/indextest"
 )
 
 func buildLink(target, source model.BucketID, version, newest model.VersionID) indexcmd.Command {
@@ -54,7 +55,7 @@ func TestSharedBlobsAreReleasedWithTheirLastVersion(t *testing.T) {
 			linkCount++
 		}
 		versions = append(versions, f.requireCommit(command).Version)
-		require.NoError(t, f.Audit())
+		require.NoError(t, indextest.Audit(f))
 	}
 	require.Greater(t, linkCount, 50)
 	for _, version := range versions {
@@ -63,7 +64,7 @@ func TestSharedBlobsAreReleasedWithTheirLastVersion(t *testing.T) {
 	}
 	f.passGracePeriod()
 	require.Empty(t, f.listBlobs())
-	require.NoError(t, f.Audit())
+	require.NoError(t, indextest.Audit(f))
 }
 
 func TestLinkVersionKeepsAPrivateKeyPrivate(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/maintenance"
 )
 
 // newDiskFixture returns a fixture on the real file system, with the default cache.
@@ -130,8 +132,8 @@ var listDelay = flag.Duration("list-delay", 0, "time between the last delete and
 
 // BenchmarkLifecycleScan measures the leader's scan of versions that no rule selects.
 func BenchmarkLifecycleScan(b *testing.B) {
-	const versionCount = 20 * versionsPerScanStep
-	for _, ruleCount := range []int{1, maxLifecycleRules} {
+	const versionCount = 400_000
+	for _, ruleCount := range []int{1, apply.MaxLifecycleRules} {
 		b.Run(fmt.Sprint(ruleCount, " rules"), func(b *testing.B) {
 			f := newDiskFixture(b)
 			var rules []model.LifecycleRule
@@ -142,11 +144,13 @@ func BenchmarkLifecycleScan(b *testing.B) {
 			}
 			bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: rules})
 			f.commitMany(versionCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
+			scannedCount := 0
 			for b.Loop() {
-				var scan lifecycleScan
-				require.NoError(b, f.readView(func(v *view) { require.Empty(b, scan.planStep(v, 0)) }))
+				planner := maintenance.Planner{SampleRowKeys: func() ([][]byte, error) { return nil, nil }}
+				require.NoError(b, f.readView(func(v *view) { planner.PlanStep(&v.View, 0, f.now) }))
+				scannedCount += planner.GetScannedCount()
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*versionsPerScanStep), "ns/version")
+			b.ReportMetric(float64(b.Elapsed())/float64(scannedCount), "ns/version")
 		})
 	}
 }

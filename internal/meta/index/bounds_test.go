@@ -1,32 +1,29 @@
 package index
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/indextest"
+	"photostore/internal/meta/index/query"
+	"photostore/internal/meta/index/rows"
 )
 
 // countApplySteps applies commands, and returns the number of rows that Pebble stepped over for them.
 func (f *fixture) countApplySteps(commands []indexcmd.Command) (stepCount int) {
-	batch := f.buildBatch(commands...)
-	index := f.GetPosition().Index + 1
-	require.NoError(f, f.runTransaction(model.AppliedPosition{Index: index}, func(t *transaction) {
-		t.currentRows = map[indexcmd.ObjectKey]*versionRow{}
-		var result indexcmd.BatchResult
-		require.NoError(f, codec.Unmarshal(t.applyCommands(index, &batch), &result))
-		require.False(f, slices.ContainsFunc(result.Results, func(result indexcmd.CommandResult) bool {
-			return result.Error != nil
-		}))
-		stepCount = t.tombstoneCount
-	}))
-	return stepCount
+	countBefore := testutil.ToFloat64(f.metrics.skippedTombstones)
+	for _, result := range f.applyBatch(f.buildBatch(commands...)).Results {
+		require.Nil(f, result.Error)
+	}
+	return int(testutil.ToFloat64(f.metrics.skippedTombstones) - countBefore)
 }
 
 func TestDeletingVersionsNewestFirstTakesLinearWork(t *testing.T) {
@@ -51,16 +48,16 @@ func TestDeletingVersionsNewestFirstTakesLinearWork(t *testing.T) {
 				commands = append(commands, buildDelete(bucket, "a", model.LatestVersion),
 					buildDelete(bucket, "a", oldest+versionCount+version+1))
 			}
-			require.Less(t, f.countApplySteps(commands), minGapTombstones*len(commands))
+			require.Less(t, f.countApplySteps(commands), rows.MinGapTombstones*len(commands))
 			require.Equal(t, oldest, f.resolveObject("photos", "a", model.LatestVersion).Version)
-			require.NoError(t, f.Audit())
+			require.NoError(t, indextest.Audit(f))
 		})
 	}
 }
 
 func buildLifecycleUpdate(bucket model.BucketID, size int) indexcmd.Command {
 	return indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{
-		Bucket: bucket, SetLifecycle: true, Lifecycle: make([]model.LifecycleRule, maxLifecycleRules),
+		Bucket: bucket, SetLifecycle: true, Lifecycle: make([]model.LifecycleRule, apply.MaxLifecycleRules),
 		DocumentKind: model.DocumentLifecycle, Document: make([]byte, size),
 	}}
 }
@@ -68,10 +65,10 @@ func buildLifecycleUpdate(bucket model.BucketID, size int) indexcmd.Command {
 func TestLargeLifecycleDocumentsAreStoredButNotListed(t *testing.T) {
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	f.requireRejection(model.CodeInvalidArgument, buildLifecycleUpdate(bucket, maxDocumentSize+1))
+	f.requireRejection(model.CodeInvalidArgument, buildLifecycleUpdate(bucket, apply.MaxDocumentSize+1))
 	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format2})
-	f.requireRejection(model.CodeInvalidArgument, buildLifecycleUpdate(bucket, maxLifecycleDocumentSize+1))
-	f.requireCommit(buildLifecycleUpdate(bucket, maxLifecycleDocumentSize))
+	f.requireRejection(model.CodeInvalidArgument, buildLifecycleUpdate(bucket, apply.MaxLifecycleDocumentSize+1))
+	f.requireCommit(buildLifecycleUpdate(bucket, apply.MaxLifecycleDocumentSize))
 	require.Equal(t, []model.Bucket{{ID: bucket, Name: "photos", CreatedAt: f.now.UnixMilli()}},
 		f.query(indexquery.Query{ListBuckets: true}).Buckets)
 
@@ -79,25 +76,11 @@ func TestLargeLifecycleDocumentsAreStoredButNotListed(t *testing.T) {
 	results, _, err := f.Read(slices.Repeat([]indexquery.Query{lookup}, 512))
 	require.NoError(t, err)
 	require.NotNil(t, results[0].Bucket)
-	require.Less(t, len(codec.Marshal(results)), 2*maxDocumentBytesPerRead)
-}
-
-func TestLargeLifecycleDocumentsHaveACommonLimit(t *testing.T) {
-	documents := map[model.DocumentKind][]byte{model.DocumentLifecycle: make([]byte, maxLifecycleDocumentSize)}
-	loaded := state{header: header{Format: model.Format2}, configRecords: &configRecords{
-		bucketsByName: map[string]*model.Bucket{}, bucketsByID: map[model.BucketID]*model.Bucket{},
-	}}
-	for id := range model.BucketID(maxLargeDocumentBytes / maxLifecycleDocumentSize) {
-		bucket := &model.Bucket{ID: id + 1, Name: fmt.Sprint(id), Documents: documents}
-		require.NoError(t, loaded.validateBucket(bucket))
-		loaded.addBucket(bucket)
-	}
-	require.NoError(t, loaded.validateBucket(&model.Bucket{ID: 1, Documents: documents}))
-	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(loaded.validateBucket(&model.Bucket{Documents: documents})))
+	require.Less(t, len(codec.Marshal(results)), 2*query.MaxDocumentBytesPerRead)
 }
 
 func TestBatchStopsWhenLargeManifestsHaveSpentItsBudget(t *testing.T) {
-	const blobCount = maxWorkPerBatch / 16
+	const blobCount = apply.MaxWorkPerBatch / 16
 	for format, expectedCount := range map[model.Format]int{model.Format1: 100, model.Format2: 17} {
 		f := newFixtureWithFormat(t, 1, format)
 		target := indexcmd.ObjectKey{Bucket: f.createBucket(model.Bucket{Name: "photos"}), Key: "video"}

@@ -26,13 +26,12 @@ func TestBlobFilterCoversTheCurrentGenerationAfterAStart(t *testing.T) {
 	f.Index = openTestIndex(t, f.fs)
 	f.requireRejection(model.CodeInvalidRequest, commands[len(commands)-1])
 
-	filter := f.applyCaches.newBlobs
 	for _, result := range f.applyBatch(f.buildBatch(commands...)).Results {
 		require.Equal(t, model.CodeInvalidRequest, getCode(result.Error))
 	}
 	falsePositiveCount := 0
 	for range blobCount {
-		if filter.mayContain(f.drawBlob().ID) {
+		if f.applyCaches.MayContainBlob(f.drawBlob().ID) {
 			falsePositiveCount++
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"photostore/internal/meta/index/rows"
+
 	"github.com/cespare/xxhash/v2"
 )
 
-// A keyFilter shows with one memory access that a key has no row in tableCurrent. Pebble needs a
+// A keyFilter shows with one memory access that a key has no row in rows.TableCurrent. Pebble needs a
 // seek in every level and a disk read to show that, and most PUTs create a key.
 //
 // A start loads the filter (cache_keys_store.go). It is built if none is stored, and again when it is
@@ -16,7 +18,7 @@ import (
 //
 //  1. A goroutine allocates the pending filter, which takes a second or more under load. From the next
 //     transaction on, Apply adds each key that it creates to that filter, and to the current one.
-//  2. A goroutine adds the keys of tableCurrent, reading each step from the newest view.
+//  2. A goroutine adds the keys of rows.TableCurrent, reading each step from the newest view.
 //  3. The first view that is published after the scan has ended gets the new filter.
 //
 // Invariant: a view's filter has every key of that view. Such a key was either created after step 1,
@@ -89,7 +91,7 @@ func (f *keyFilter) addKey(hash uint64) {
 	f.keyCount.Add(1)
 }
 
-// mayContain is true for every key if f is nil.
+// MayContain is true for every key if f is nil.
 func (f *keyFilter) mayContain(rowKey []byte) bool {
 	if f == nil {
 		return true
@@ -158,8 +160,8 @@ func (x *Index) renewKeyFilter() {
 	}
 	// Most objects have one blob. The last scan corrects the estimate if many have none.
 	var keyCount int64
-	for _, digest := range x.applyCaches.digests {
-		keyCount += digest.total.Count
+	for _, digest := range x.applyCaches.ListDigests() {
+		keyCount += digest.Count
 	}
 	if current != nil {
 		keyCount = max(keyCount, current.scannedCount.Load())
@@ -177,17 +179,17 @@ func (x *Index) renewKeyFilter() {
 
 // scanKeys is step 2. After a storage error the filter stays pending, and reads go on without it.
 func (x *Index) scanKeys(filter *keyFilter, isPaced bool) {
-	end := computePrefixEnd(tableCurrent.encodePrefix())
-	for next := tableCurrent.encodePrefix(); !filter.isDiscarded.Load(); {
+	end := rows.ComputePrefixEnd(rows.TableCurrent.EncodePrefix())
+	for next := rows.TableCurrent.EncodePrefix(); !filter.isDiscarded.Load(); {
 		start := time.Now()
 		err := x.readView(func(v *view) {
-			rows, keyCount := v.scanRange(next, end), int64(0)
+			storedRows, keyCount := v.ScanRange(next, end), int64(0)
 			next = nil
-			for rowKey := range rows {
+			for rowKey := range storedRows {
 				filter.addKey(hashKey(rowKey))
 				keyCount++
 				if keyCount == keysPerScanStep {
-					next = computeSuccessor(rowKey)
+					next = rows.ComputeSuccessor(rowKey)
 					break
 				}
 			}

@@ -8,7 +8,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/rows"
 )
 
 // The key filter is stored, so that a member need not scan all keys after a start or an install.
@@ -22,7 +25,7 @@ import (
 //  3. The transaction that writes the last chunk makes S the stored copy, and deletes the older
 //     copies and the log before S.
 //
-// Invariant: each key of tableCurrent is in the stored copy or in the log from its S on. The filter had
+// Invariant: each key of rows.TableCurrent is in the stored copy or in the log from its S on. The filter had
 // every key that existed at step 2, and never clears a bit. The log has every later key, because its
 // row is written atomically with the key. A crash before step 3 leaves the previous copy and its log.
 
@@ -39,7 +42,7 @@ const (
 	chunksPerTransaction = 32
 )
 
-// filterCopy describes the rows of tableFilterChunk that have its Sequence.
+// filterCopy describes the rows of rows.TableFilterChunk that have its Sequence.
 type filterCopy struct {
 	Sequence  uint64 `cbor:"1,keyasint"`
 	WordCount int    `cbor:"2,keyasint"`
@@ -80,16 +83,16 @@ func (s *filterStore) isCopyDue(filter *keyFilter) bool {
 	return !s.isCopying() && loggedCount >= max(filter.capacity/filterLogDivisor, s.minKeyCount)
 }
 
-// storeKeyFilter does the three steps. It follows the last command of each transaction.
-func (t *transaction) storeKeyFilter() {
-	store, filter := &t.keyFilters.store, t.keyFilters.current
+// storeFilter does the three steps. It follows the last command of each transaction.
+func (f *keyFilters) storeFilter(writer apply.Writer, format model.Format) {
+	store, filter := &f.store, f.current
 	if len(store.createdHashes) > 0 {
-		t.setRow(tableFilterLog.encodeNumber(store.nextSequence), store.createdHashes)
+		writer.SetRow(rows.TableFilterLog.EncodeNumber(store.nextSequence), store.createdHashes)
 		store.nextSequence++
 		store.createdHashes = nil
 	}
 	// Release 0.1.0 would create keys without logging them.
-	if filter == nil || t.Format < model.Format2 {
+	if filter == nil || format < model.Format2 {
 		return
 	}
 	if store.isCopyDue(filter) {
@@ -101,64 +104,64 @@ func (t *transaction) storeKeyFilter() {
 		}
 	}
 	for store.isCopying() && store.limiter.AllowN(time.Now(), 1) {
-		t.copyFilterChunk(store)
+		copyFilterChunk(store, writer)
 	}
 }
 
-func (t *transaction) copyFilterChunk(store *filterStore) {
+func copyFilterChunk(store *filterStore, writer apply.Writer) {
 	sequence, words := store.newestCopy.Sequence, store.source.words[store.copiedWordCount:]
 	chunk := make([]byte, 0, wordsPerChunk*wordBytes)
 	for i := range min(len(words), wordsPerChunk) {
 		chunk = binary.LittleEndian.AppendUint64(chunk, words[i].Load())
 	}
-	t.setRow(tableFilterChunk.encodeNumbers(sequence, uint64(store.copiedWordCount)), chunk)
+	writer.SetRow(rows.TableFilterChunk.EncodeNumbers(sequence, uint64(store.copiedWordCount)), chunk)
 	store.copiedWordCount += len(chunk) / wordBytes
 	if !store.isCopying() {
-		t.setRecord(tableFilterCopy.encodePrefix(), &store.newestCopy)
-		t.deleteRange(tableFilterChunk.encodePrefix(), tableFilterChunk.encodeNumber(sequence))
-		t.deleteRange(tableFilterLog.encodePrefix(), tableFilterLog.encodeNumber(sequence))
+		writer.SetRow(rows.TableFilterCopy.EncodePrefix(), codec.Marshal(&store.newestCopy))
+		writer.DeleteRange(rows.TableFilterChunk.EncodePrefix(), rows.TableFilterChunk.EncodeNumber(sequence))
+		writer.DeleteRange(rows.TableFilterLog.EncodePrefix(), rows.TableFilterLog.EncodeNumber(sequence))
 	}
 }
 
 // loadKeyFilter sets x.keyFilters from the rows. It leaves the filter to a scan if none is stored, or
 // the stored one exceeds this member's cache.
-func (x *Index) loadKeyFilter(rows *rowReader) {
+func (x *Index) loadKeyFilter(reader *rows.Reader) {
 	store := &x.keyFilters.store
 	*store = filterStore{
 		minKeyCount: cmp.Or(x.config.minStoredKeyCount, defaultMinStoredKeyCount),
 		limiter:     rate.NewLimiter(chunksPerSecond, chunksPerTransaction),
 	}
 	var filter *keyFilter
-	stored := decodeRecord[filterCopy](rows, rows.get(tableFilterCopy.encodePrefix()))
+	stored := rows.DecodeRecord[filterCopy](reader, reader.Get(rows.TableFilterCopy.EncodePrefix()))
 	if stored != nil {
 		store.isLogging, store.nextSequence = true, stored.Sequence
 	}
 	if stored != nil && stored.WordCount <= x.getMaxFilterWordCount() {
 		filter = x.newKeyFilter(stored.Capacity, stored.WordCount)
 		filter.keyCount.Store(stored.KeyCount)
-		loadFilterChunks(rows, stored, filter)
+		loadFilterChunks(reader, stored, filter)
 		x.keyFilters.current = filter
 		store.source, store.newestCopy, store.copiedWordCount = filter, *stored, stored.WordCount
 	}
-	for key, hashes := range rows.scanPrefix(tableFilterLog.encodePrefix()) {
-		store.nextSequence = decodeNumber(key) + 1
+	for key, hashes := range reader.ScanPrefix(rows.TableFilterLog.EncodePrefix()) {
+		store.nextSequence = rows.DecodeNumber(key) + 1
 		for ; filter != nil && len(hashes) >= wordBytes; hashes = hashes[wordBytes:] {
 			filter.addKey(binary.LittleEndian.Uint64(hashes))
 		}
 	}
 }
 
-func loadFilterChunks(rows *rowReader, stored *filterCopy, filter *keyFilter) {
+func loadFilterChunks(reader *rows.Reader, stored *filterCopy, filter *keyFilter) {
 	// An interrupted copy of a larger filter may have had the same sequence number.
-	end := tableFilterChunk.encodeNumbers(stored.Sequence, uint64(stored.WordCount))
+	end := rows.TableFilterChunk.EncodeNumbers(stored.Sequence, uint64(stored.WordCount))
 	wordCount := 0
-	for _, chunk := range rows.scanRange(tableFilterChunk.encodeNumber(stored.Sequence), end) {
+	for _, chunk := range reader.ScanRange(rows.TableFilterChunk.EncodeNumber(stored.Sequence), end) {
 		for ; len(chunk) >= wordBytes && wordCount < stored.WordCount; chunk = chunk[wordBytes:] {
 			filter.words[wordCount].Store(binary.LittleEndian.Uint64(chunk))
 			wordCount++
 		}
 	}
 	if wordCount != stored.WordCount {
-		rows.recordError(fmt.Errorf("the stored key filter has %d words, expected %d", wordCount, stored.WordCount))
+		reader.RecordError(fmt.Errorf("the stored key filter has %d words, expected %d", wordCount, stored.WordCount))
 	}
 }

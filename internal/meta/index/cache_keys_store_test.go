@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
 // restartWithCache opens a synced copy of the fixture's files in place of its index.
@@ -34,16 +35,16 @@ func (f *fixture) waitForStoredKeyFilter() {
 func (f *fixture) requireKeysInFilter(bucket model.BucketID, keyCount int) {
 	require.NotNil(f, f.keyFilters.current, "the index has no key filter")
 	for number := range keyCount {
-		rowKey := tableCurrent.encodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)})
+		rowKey := rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)})
 		if !f.keyFilters.current.mayContain(rowKey) {
 			f.Fatalf("the filter lacks key %d of %d", number, keyCount)
 		}
 	}
 }
 
-func (f *fixture) countRows(source table) (rowCount int) {
+func (f *fixture) countRows(source rows.Table) (rowCount int) {
 	require.NoError(f, f.readView(func(v *view) {
-		for range v.scanPrefix(source.encodePrefix()) {
+		for range v.ScanPrefix(source.EncodePrefix()) {
 			rowCount++
 		}
 	}))
@@ -70,8 +71,8 @@ func TestRestartLoadsAKeyFilterWithEveryKey(t *testing.T) {
 	f.waitForStoredKeyFilter()
 	filter := f.keyFilters.current
 	require.Greater(t, filter.capacity, firstCapacity)
-	require.Zero(t, f.countRows(tableFilterLog))
-	require.Equal(t, len(filter.words)/wordsPerChunk+1, f.countRows(tableFilterChunk))
+	require.Zero(t, f.countRows(rows.TableFilterLog))
+	require.Equal(t, len(filter.words)/wordsPerChunk+1, f.countRows(rows.TableFilterChunk))
 }
 
 func TestStoredKeyFilterFollowsTheCacheSize(t *testing.T) {
@@ -97,7 +98,8 @@ func TestFormat1StoresNoKeyFilter(t *testing.T) {
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	f.waitForStoredKeyFilter()
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
-	require.Zero(t, f.countRows(tableFilterLog)+f.countRows(tableFilterCopy)+f.countRows(tableFilterChunk))
+	require.Zero(t,
+		f.countRows(rows.TableFilterLog)+f.countRows(rows.TableFilterCopy)+f.countRows(rows.TableFilterChunk))
 }
 
 func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/rows"
 )
 
 // waitForKeyFilter publishes views until one has the newest filter.
@@ -46,13 +48,13 @@ func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
 	filter := f.waitForKeyFilter()
 	require.NotSame(t, firstFilter, filter)
 	for number := range keyCount {
-		require.True(t, filter.mayContain(tableCurrent.encodeObjectKey(getTarget(number))), "key %d", number)
+		require.True(t, filter.mayContain(rows.TableCurrent.EncodeObjectKey(getTarget(number))), "key %d", number)
 	}
 	falsePositiveCount := 0
 	for number := keyCount; number < keyCount+deletedCount; number++ {
 		require.NotNil(t, oldView.readCachedCurrent(getTarget(number)),
 			"key %d in the view before its deletion", number)
-		if filter.mayContain(tableCurrent.encodeObjectKey(getTarget(number))) {
+		if filter.mayContain(rows.TableCurrent.EncodeObjectKey(getTarget(number))) {
 			falsePositiveCount++
 		}
 	}
@@ -134,13 +136,13 @@ func newColdFixture(t *testing.T) (*fixture, model.BucketID, *tableReads) {
 func TestNewKeysNeedNoTableRead(t *testing.T) {
 	const newKeyCount = 100
 	f, bucket, reads := newColdFixture(t)
-	var batch decodedBatch
+	var batch apply.DecodedBatch
 	for i := range newKeyCount {
 		batch.Commands = append(batch.Commands, f.buildPut(bucket, formatKey(i*2*coldKeyCount/newKeyCount+1)))
 	}
 	countBefore := reads.totalCount.Load()
 	require.NoError(t,
-		f.readView(func(v *view) { require.Len(t, v.readReplacedRows([]*decodedBatch{&batch}), newKeyCount) }))
+		f.readView(func(v *view) { require.Len(t, v.readReplacedRows([]*apply.DecodedBatch{&batch}), newKeyCount) }))
 	require.Less(t, reads.totalCount.Load()-countBefore, int64(newKeyCount/2))
 }
 

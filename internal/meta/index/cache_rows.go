@@ -19,7 +19,7 @@ const (
 	cacheEntryHeaderBytes = 4
 )
 
-// rowCache keeps recently read and written rows of tableCurrent, and the absence of such rows. A
+// rowCache keeps recently read and written rows of rows.TableCurrent, and the absence of such rows. A
 // hot row costs its own size here, against a whole block in Pebble's cache, and a hit saves a seek
 // in every level. The cache holds no pointers, so the garbage collector does not scan it.
 //

@@ -1,6 +1,10 @@
 // Package index is the deterministic state machine of the metadata group: buckets, manifests,
 // uploads, the blob index and the placement map, stored in Pebble.
 //
+// The replicated rules are in package apply, the stored format in rows, and what reads it in query and
+// maintenance. This package adds what is local to a member: Pebble, views, caches, checkpoints, clocks
+// and goroutines.
+//
 // Apply is the only writer. It runs the proposals of one call in one transaction, and then
 // publishes a view, from which any number of readers answer queries without waiting for it.
 package index
@@ -24,6 +28,8 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/rows"
 )
 
 // Config configures an Index. Only Directory is required.
@@ -53,7 +59,7 @@ type Index struct {
 	// database is nil after Close.
 	database     *pebble.DB
 	databaseName string
-	applyCaches  *applyCaches
+	applyCaches  *apply.Caches
 	rowCache     *rowCache
 	// lookupSlots is shared by all reads. Apply has its own, so that they cannot starve it.
 	lookupSlots *semaphore.Weighted
@@ -68,7 +74,7 @@ type Index struct {
 	viewLock sync.Mutex
 	// pinnedRows sees the rows that belong to state.
 	pinnedRows *pinnedRows
-	state      atomic.Pointer[state]
+	state      atomic.Pointer[rows.State]
 }
 
 var errClosed = model.Errorf(model.CodeUnavailable, "the index is closed")
@@ -104,16 +110,21 @@ func (x *Index) Close() error {
 }
 
 // GetState describes the newest view.
-func (x *Index) GetState() indexquery.State { return x.state.Load().buildWireState() }
+func (x *Index) GetState() indexquery.State { return x.state.Load().BuildWireState() }
 
 // GetMap returns the placement map of the newest view, or nil before the cluster is initialized.
-func (x *Index) GetMap() *ring.Map { return x.state.Load().placementMap }
+func (x *Index) GetMap() *ring.Map { return x.state.Load().PlacementMap }
 
 // GetSettings returns the settings of the newest view.
 func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }
 
 // GetPosition implements consensus.StateMachine.
 func (x *Index) GetPosition() model.AppliedPosition { return x.state.Load().Position }
+
+// ListUnfilteredRules returns, by bucket name, the IDs of the rules that the upgrade to model.Format2 disables.
+func (x *Index) ListUnfilteredRules() map[string][]string {
+	return apply.ListUnfilteredRules(x.state.Load())
+}
 
 // useDatabase runs operation while the database can be neither replaced nor closed.
 func (x *Index) useDatabase(operation func() error) error {

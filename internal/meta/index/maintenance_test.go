@@ -10,6 +10,10 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/indextest"
+	"photostore/internal/meta/index/maintenance"
+	"photostore/internal/meta/index/rows"
 )
 
 const day = 24 * time.Hour
@@ -33,14 +37,14 @@ func TestGenerationsFollowMonotonicTime(t *testing.T) {
 func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	f.commitMany(3*blobsPerPurge, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })
+	f.commitMany(3*rows.BlobsPerPurge, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })
 	f.requireCommit(buildDelete(bucket, "a", model.LatestVersion))
 	f.advanceTime(testGrace, time.Second)
 	blobs := f.listBlobs()
-	require.Len(t, blobs, 3*blobsPerPurge)
+	require.Len(t, blobs, 3*rows.BlobsPerPurge)
 	f.advanceTime(3*time.Second, time.Second)
 	require.Empty(t, f.listBlobs())
-	require.NoError(t, f.Audit())
+	require.NoError(t, indextest.Audit(f))
 
 	partitions := []model.PartitionID{1, 2, 6}
 	var expected, actual []model.BlobID
@@ -61,10 +65,10 @@ func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 
-	f.advanceTime((deletionLogGenerations+2*model.GenerationsPerGrace)*time.Second, time.Second)
+	f.advanceTime((apply.DeletionLogGenerations+2*model.GenerationsPerGrace)*time.Second, time.Second)
 	require.True(t,
 		f.query(indexquery.Query{Deletions: &indexquery.DeletionsQuery{Generation: 9, Limit: 1}}).Deletions.IsExpired)
-	require.NoError(t, f.readView(func(v *view) { require.False(t, v.hasPrefix(tableDeletion.encodePrefix())) }))
+	require.NoError(t, f.readView(func(v *view) { require.False(t, v.HasPrefix(rows.TableDeletion.EncodePrefix())) }))
 }
 
 func TestDigestCoversTheBlobsBeforeAGeneration(t *testing.T) {
@@ -99,7 +103,7 @@ func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
 			{IsEnabled: true, Prefix: "p/", Tags: []model.Pair{{Name: "expire", Value: "yes"}}, ExpirationDays: 1},
 			{ExpirationDays: 1},
 		}})
-	const manyCount = rowsPerScanStep + 10
+	const manyCount = maintenance.RowsPerScanStep + 10
 	f.commitMany(manyCount, func(int) indexcmd.Command { return f.buildPut(bucket, "p/history") })
 	f.commitMany(manyCount, func(i int) indexcmd.Command { return f.buildPut(bucket, "p/kept/"+formatKey(i)) })
 	f.requireCommit(f.buildPut(bucket, "p/temporary"))
@@ -117,7 +121,7 @@ func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
 	require.Equal(t, 3, f.countVersions(bucket, "p/history"))
 	require.Equal(t, manyCount, f.countVersions(bucket, "p/kept"))
 	require.Zero(t, f.countVersions(bucket, "p/temporary"))
-	require.NoError(t, f.Audit())
+	require.NoError(t, indextest.Audit(f))
 }
 
 func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
@@ -159,10 +163,10 @@ func TestOneScanExpiresEveryVersionOfAKey(t *testing.T) {
 		Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
 			{IsEnabled: true, NoncurrentDays: 1, NewerNoncurrentVersions: 2},
 		}})
-	f.commitMany(5*expiriesPerStep, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })
+	f.commitMany(5*maintenance.ExpiriesPerStep, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })
 	f.commitMany(5, func(int) indexcmd.Command { return f.buildPut(bucket, "b") })
 	f.advanceTime(3*day, day)
-	require.Equal(t, 5*expiriesPerStep+5, f.countVersions(bucket, ""))
+	require.Equal(t, 5*maintenance.ExpiriesPerStep+5, f.countVersions(bucket, ""))
 
 	// The last step has advanced the index's clock past the expiry time, and the next one scans once.
 	f.advanceTime(day, day)
@@ -176,7 +180,7 @@ func TestLifecycleScanOutlastsLeadershipTerms(t *testing.T) {
 		{IsEnabled: true, Prefix: "a", ExpirationDate: 1},
 		{IsEnabled: true, Prefix: "z", ExpirationDate: 1},
 	}})
-	const keptCount = 4 * versionsPerScanStep
+	const keptCount = 4 * maintenance.VersionsPerScanStep
 	f.commitMany(keptCount, func(i int) indexcmd.Command { return f.buildPut(bucket, "m"+formatKey(i)) })
 	f.advanceTime(2*time.Second, time.Second)
 	for _, key := range []string{"a", "y", "z"} {
@@ -184,8 +188,8 @@ func TestLifecycleScanOutlastsLeadershipTerms(t *testing.T) {
 	}
 	// A large index has many table files that begin inside a bucket. Rewriting one row gives one.
 	require.NoError(t, f.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	rowKey := tableCurrent.encodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: "y"})
-	require.NoError(t, f.readView(func(v *view) { require.NoError(t, f.database.Set(rowKey, v.get(rowKey), nil)) }))
+	rowKey := rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: "y"})
+	require.NoError(t, f.readView(func(v *view) { require.NoError(t, f.database.Set(rowKey, v.Get(rowKey), nil)) }))
 	require.NoError(t, f.database.Flush())
 
 	// Each term has two steps, and a whole scan needs five.

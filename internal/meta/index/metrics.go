@@ -89,7 +89,7 @@ func (usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (c usageCollector) Collect(samples chan<- prometheus.Metric) {
 	var buckets []indexquery.BucketUsage
-	if c.index.readView(func(v *view) { buckets, _ = v.listUsage() }) != nil {
+	if c.index.readView(func(v *view) { buckets, _ = v.ListUsage() }) != nil {
 		return
 	}
 	for _, bucket := range buckets {

@@ -13,6 +13,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/indextest"
 )
 
 // workload draws commands for one bucket and applies them to an index and to the reference.
@@ -262,7 +263,7 @@ func TestIndexMatchesTheReference(t *testing.T) {
 				w.applyRandomBatch(i > batchCount/4)
 				w.compareReads()
 				if i%25 == 0 {
-					require.NoError(t, w.Audit())
+					require.NoError(t, indextest.Audit(w))
 					require.NoError(t, w.database.Flush())
 					w.advanceTime(testGrace/8, testGrace/8)
 				}
@@ -272,7 +273,7 @@ func TestIndexMatchesTheReference(t *testing.T) {
 			w.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{UploadExpiry: new(testGrace)}})
 			w.passGracePeriod()
 			w.passGracePeriod()
-			require.NoError(t, w.Audit())
+			require.NoError(t, indextest.Audit(w))
 			require.ElementsMatch(t, w.listLiveBlobs(), w.listBlobs())
 			w.replayWithFaults()
 		})

@@ -14,6 +14,8 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/rows"
 )
 
 // rowsPerBulkFile gives files of about the size that compactions write into the last level.
@@ -58,14 +60,14 @@ func BulkLoad(members []*Index, source BulkSource) error {
 	for start := 0; start < source.Count; start += rowsPerBulkFile {
 		for _, encodeRow := range []func(int) (key, value []byte){
 			func(position int) (key, value []byte) {
-				row := versionRow{Object: source.GetObject(position), writtenIndex: 1}
-				key = tableCurrent.encodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: row.Key})
+				row := rows.Version{Object: source.GetObject(position), WrittenIndex: 1}
+				key = rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: row.Key})
 				filter.addKey(hashKey(key))
-				return key, row.encode()
+				return key, row.Encode()
 			},
 			func(position int) (key, value []byte) {
 				blob := source.GetBlob(position)
-				return encodeBlobKey(blob.ID.Partition(len(digests)), blob.ID), appendBlobContent(nil, blob)
+				return rows.EncodeBlobKey(blob.ID.Partition(len(digests)), blob.ID), rows.AppendBlobContent(nil, blob)
 			},
 		} {
 			path := first.config.FS.PathJoin(first.config.Directory, fmt.Sprintf("bulk-%d.sst", len(paths)))
@@ -121,17 +123,8 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 	x.keyFilters.discard()
 	x.keyFilters.current = filter
 	x.keyFilters.store.limiter.SetLimit(rate.Inf)
-	err := x.runTransaction(x.GetPosition(), func(t *transaction) {
-		t.LastID, t.Generation, t.DeletionFloor = uint64(source.Count), source.Generation, source.Generation
-		t.recordError(t.createBucket(model.Bucket{Name: source.Bucket}))
-		usage := t.openUsage(model.BucketID(t.LastID))
-		for partition, digest := range digests {
-			// Each object is one blob that is not sealed.
-			usage.Objects += digest.Count
-			usage.Bytes += digest.Bytes
-			t.digests[partition] = partitionDigest{row: digestRow{digest, true, source.Generation}, total: digest}
-			t.changedDigests = append(t.changedDigests, model.PartitionID(partition))
-		}
+	err := x.runTransaction(x.GetPosition(), func(t *apply.Transaction) {
+		t.RecordBulkLoad(source.Bucket, source.Count, source.Generation, digests)
 	})
 	return errors.Join(err, x.Sync())
 }

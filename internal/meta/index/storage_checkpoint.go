@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,8 @@ import (
 	"photostore/internal/base/fsync"
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/apply"
+	"photostore/internal/meta/index/rows"
 )
 
 const (
@@ -57,13 +60,13 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 		return err
 	}
 	x.database, x.databaseName, x.rowCache = database, name, newRowCache(x.config.CacheBytes/rowCacheDivisor)
-	rows := rowReader{createIterator: database.NewIter}
-	loaded := loadState(&rows)
-	if rows.err == nil {
-		x.applyCaches = loadApplyCaches(&rows, &loaded.header, x.config.CacheBytes)
-		x.loadKeyFilter(&rows)
+	reader := newRowReader(database)
+	loaded := rows.LoadState(reader)
+	if reader.Err() == nil {
+		x.applyCaches = apply.LoadCaches(reader, &loaded.Header, x.config.CacheBytes/blobFilterDivisor)
+		x.loadKeyFilter(reader)
 	}
-	if err := rows.close(); err != nil {
+	if err := reader.Close(); err != nil {
 		return err
 	}
 	if name == x.getNextDatabaseName() {
@@ -75,6 +78,20 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 		return err
 	}
 	return errors.Join(x.loadRecentBlobs(), x.removeOtherDatabases())
+}
+
+// loadRecentBlobs fills the blob filter and completes the digests from the newest view, before any
+// transaction runs. In the background it would compete for the disk with the reads that the filter saves.
+func (x *Index) loadRecentBlobs() error {
+	var mutex sync.Mutex
+	opened := x.openView()
+	opened.readInParallel(newWorkerSlots(), opened.MapHeader.PartitionCount, func(reader *view, partition int) {
+		blobs := x.applyCaches.LoadRecentBlobs(&reader.Reader, model.PartitionID(partition))
+		mutex.Lock()
+		defer mutex.Unlock()
+		x.applyCaches.AddRecentBlobs(blobs)
+	})
+	return opened.close()
 }
 
 func (x *Index) removeOtherDatabases() error {
@@ -120,12 +137,12 @@ func readCheckpointPosition(options *pebble.Options, directory string) (model.Ap
 	if err != nil {
 		return model.AppliedPosition{}, fmt.Errorf("open the checkpoint in %s: %w", directory, err)
 	}
-	rows := rowReader{createIterator: checkpoint.NewIter}
+	reader := newRowReader(checkpoint)
 	var position model.AppliedPosition
-	if stored := decodeRecord[header](&rows, rows.get(tableHeader.encodePrefix())); stored != nil {
+	if stored := rows.DecodeRecord[rows.Header](reader, reader.Get(rows.TableHeader.EncodePrefix())); stored != nil {
 		position = stored.Position
 	}
-	return position, errors.Join(rows.close(), checkpoint.Close())
+	return position, errors.Join(reader.Close(), checkpoint.Close())
 }
 
 // Install implements consensus.StateMachine. Reads wait for it.
@@ -156,7 +173,7 @@ func (x *Index) StartLineage(position model.AppliedPosition) error {
 	if applied := x.GetPosition().Index; position.Index < applied {
 		return fmt.Errorf("start a lineage at log index %d: the backup has applied index %d", position.Index, applied)
 	}
-	err := x.runTransaction(position, func(t *transaction) { t.startLineage(time.Now().UnixMilli()) })
+	err := x.runTransaction(position, func(t *apply.Transaction) { t.StartLineage(time.Now().UnixMilli()) })
 	if err != nil {
 		return err
 	}
@@ -175,28 +192,28 @@ func (x *Index) PrepareChecksum() func(ctx context.Context) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		checksum, err := computeChecksum(ctx, &rowReader{createIterator: snapshot.NewIter})
+		checksum, err := computeChecksum(ctx, newRowReader(snapshot))
 		return checksum, errors.Join(err, snapshot.Close())
 	}
 }
 
-func computeChecksum(ctx context.Context, rows *rowReader) (uint64, error) {
+func computeChecksum(ctx context.Context, reader *rows.Reader) (uint64, error) {
 	const bytesPerIterator = 1 << 20
 	var checksum uint64
 	var chunk []byte
-	for next := []byte{0}; next != nil && rows.err == nil; {
-		rows.recordError(ctx.Err())
+	for next := []byte{0}; next != nil && reader.Err() == nil; {
+		reader.RecordError(ctx.Err())
 		lower := next
 		next, chunk = nil, chunk[:0]
-		for key, value := range rows.scanRange(lower, firstLocalTable.encodePrefix()) {
+		for key, value := range reader.ScanRange(lower, rows.FirstLocalTable.EncodePrefix()) {
 			chunk = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
 			chunk = append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
 			if len(chunk) >= bytesPerIterator {
-				next = computeSuccessor(key)
+				next = rows.ComputeSuccessor(key)
 				break
 			}
 		}
 		checksum = crc64nvme.Update(checksum, chunk)
 	}
-	return checksum, rows.close()
+	return checksum, reader.Close()
 }

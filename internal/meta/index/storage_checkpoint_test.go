@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/consensus"
+	"photostore/internal/meta/index/apply"
 )
 
 var _ consensus.StateMachine = (*Index)(nil)
@@ -61,7 +62,7 @@ func TestStartLineageDisablesCollectionAndRefusesOldBatches(t *testing.T) {
 
 	require.False(t, f.GetSettings().CollectionEnabled)
 	require.Equal(t, model.CodeWrongCluster, getCode(f.applyBatch(oldBatch).Error))
-	require.Greater(t, f.requireCommit(f.buildPut(bucket, "a")).Version, lastVersion+restoreIDGap)
+	require.Greater(t, f.requireCommit(f.buildPut(bucket, "a")).Version, lastVersion+apply.RestoreIDGap)
 }
 
 // Each log entry writes one version, so a view's version must follow from its log index.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +9,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/indextest"
+	"photostore/internal/meta/index/rows"
 )
 
 // The log has an upgrade, late blobs, purges, and partitions that skip generations.
@@ -36,15 +37,15 @@ func TestDigestsMatchTheBlobs(t *testing.T) {
 					f.advanceTime(testGrace/model.GenerationsPerGrace, testGrace/model.GenerationsPerGrace)
 				}
 				if round%5 == 4 {
-					expected := slices.Clone(f.applyCaches.digests)
+					expected := f.applyCaches.ListDigests()
 					_, err := f.Checkpoint("/checkpoint")
 					require.NoError(t, err)
 					require.NoError(t, f.Install("/checkpoint"))
-					require.Equal(t, expected, f.applyCaches.digests)
+					require.Equal(t, expected, f.applyCaches.ListDigests())
 				}
 				f.compareDigests()
 			}
-			require.NoError(t, f.Audit())
+			require.NoError(t, indextest.Audit(f))
 			f.replayWithFaults()
 		})
 	}
@@ -71,16 +72,16 @@ func (f *fixture) compareDigests() {
 func TestDigestRowIsWrittenOnceInAGeneration(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	putObjects := func() (rows []digestRow) {
+	putObjects := func() (storedRows []rows.DigestRow) {
 		f.commitMany(20*testPartitionCount, func(int) indexcmd.Command {
 			return f.buildPut(bucket, fmt.Sprint(f.random.Uint64()))
 		})
 		require.NoError(t, f.readView(func(v *view) {
-			for _, value := range v.scanPrefix(tableDigest.encodePrefix()) {
-				rows = append(rows, v.decodeDigestRow(value))
+			for _, value := range v.ScanPrefix(rows.TableDigest.EncodePrefix()) {
+				storedRows = append(storedRows, v.DecodeDigestRow(value))
 			}
 		}))
-		return rows
+		return storedRows
 	}
 	require.Equal(t, putObjects(), putObjects())
 	f.passGracePeriod()

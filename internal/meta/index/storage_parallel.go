@@ -52,7 +52,7 @@ func (v *view) readInParallel(slots *semaphore.Weighted, readCount int, read fun
 		return
 	}
 	workerCount := (readCount + readsPerWorker - 1) / readsPerWorker
-	v.recordError(runWorkers(slots, workerCount, readCount, func(indexes iter.Seq[int]) error {
+	v.RecordError(runWorkers(slots, workerCount, readCount, func(indexes iter.Seq[int]) error {
 		clone := v.clone()
 		for i := range indexes {
 			read(clone, i)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
 // maxStepsPerSpan is the number of deleted rows that a read may step over between two
@@ -18,31 +19,29 @@ const maxStepsPerSpan = 16 << 10
 const (
 	deletionsPerSample = maxStepsPerSpan / 4
 	maxSampleCount     = 64
+	// compactionPauseFactor is the pause after each sample, as a multiple of the time that it took.
+	compactionPauseFactor = 4
 )
+
+// listedTables are those that listings walk.
+var listedTables = []rows.Table{rows.TableCurrent, rows.TableHistory, rows.TableUpload}
 
 // Pebble keeps a tombstone for a deleted row until a compaction takes it to the last level, and an
 // iterator steps over each one. A listing that meets many therefore has its span compacted in the
 // background. The span holds more dead rows than live ones, so the work is bounded by the garbage.
 
-// checkTombstones returns how many dead rows iterator has stepped over since start, among rowCount
-// live ones, and has them compacted if they are many. upper is the iterator's bound.
-func (r *rowReader) checkTombstones(iterator *pebble.Iterator, start, upper []byte, rowCount int) int {
-	tombstoneCount := iterator.Stats().ForwardStepCount[pebble.InternalIterCall] - rowCount
-	if tombstoneCount > max(maxStepsPerSpan, rowCount) && r.compactSpan != nil {
-		if iterator.Valid() {
-			upper = slices.Clone(iterator.Key())
+func (i *pebbleIterator) CheckTombstones(start []byte, rowCount int) int {
+	tombstoneCount := i.Stats().ForwardStepCount[pebble.InternalIterCall] - rowCount
+	if tombstoneCount > max(maxStepsPerSpan, rowCount) && i.source.compactSpan != nil {
+		end := i.upperBound
+		if i.Valid() {
+			end = slices.Clone(i.Key())
 		}
-		r.compactSpan(start, upper)
+		i.source.compactSpan(start, end)
 	}
-	iterator.ResetStats()
-	r.tombstoneCount += max(0, tombstoneCount)
+	i.ResetStats()
+	i.source.tombstoneCount += max(0, tombstoneCount)
 	return tombstoneCount
-}
-
-// endSpan checks the rows that the cursor has stepped over since its last seek.
-func (c *tableCursor) endSpan() {
-	c.rows.checkTombstones(c.iterator, c.spanStart, c.upperBound, c.spanRowCount)
-	c.spanRowCount = 0
 }
 
 // compactSpan starts to compact the rows from start to end, unless another span is in progress.
@@ -130,18 +129,19 @@ func (x *Index) compactAroundDeletion(rowKey []byte) {
 	if x.readView(func(v *view) { lower, upper = v.findTombstoneRun(rowKey) }) == nil && lower != nil {
 		x.runCompaction(lower, upper)
 	}
-	time.Sleep(scanPauseFactor * time.Since(start))
+	time.Sleep(compactionPauseFactor * time.Since(start))
 }
 
 // findTombstoneRun returns the span of a page to each side of rowKey, or nil if it has few tombstones.
-func (r *rowReader) findTombstoneRun(rowKey []byte) (lower, upper []byte) {
-	lower = rowKey[:numberKeySize]
-	upper = computePrefixEnd(lower)
-	iterator := r.openIterator(lower, upper)
-	if iterator == nil {
+func (v *view) findTombstoneRun(rowKey []byte) (lower, upper []byte) {
+	lower = rowKey[:rows.NumberKeySize]
+	upper = rows.ComputePrefixEnd(lower)
+	iterator, err := v.pinned.createIterator(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		v.RecordError(err)
 		return nil, nil
 	}
-	defer r.closeIterator(iterator)
+	defer func() { v.RecordError(iterator.Close()) }()
 	skipPage := func(isValid bool, step func() bool, bound []byte) []byte {
 		for rowCount := 0; isValid && rowCount < model.MaxListCount; rowCount++ {
 			isValid = step()

@@ -29,11 +29,11 @@ func (f *fixture) countTombstones(bucket model.BucketID, isListing bool) (tombst
 	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}}) // A new view sees the new files.
 	require.NoError(f, f.readView(func(v *view) {
 		if !isListing {
-			v.compactSpan = nil
+			v.source.compactSpan = nil
 		}
-		_, err := v.listObjects(&indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: 1}})
+		_, err := v.ListObjects(&indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: bucket, Limit: 1}})
 		require.NoError(f, err)
-		tombstoneCount = v.tombstoneCount
+		tombstoneCount = v.source.tombstoneCount
 	}))
 	return tombstoneCount
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"photostore/internal/meta/index/rows"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -27,7 +29,7 @@ type writeSet struct {
 	data []byte
 	// lists is indexed by table. writtenTables names those that are not empty.
 	lists         [256]writeList
-	writtenTables []table
+	writtenTables []rows.Table
 }
 
 type writeList struct {
@@ -68,14 +70,14 @@ func (w *writeSet) close() (err error) {
 func (w *writeSet) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	keyStart, list := len(w.data), &w.lists[key[0]]
 	if len(list.writes) == 0 {
-		w.writtenTables = append(w.writtenTables, table(key[0]))
+		w.writtenTables = append(w.writtenTables, rows.Table(key[0]))
 	}
 	w.data = append(append(w.data, key...), value...)
 	list.writes = append(list.writes, rowWrite{keyStart, keyStart + len(key), len(w.data), kind})
 }
 
 // indexTable shows the writes to source to the iterators that are created or refreshed later.
-func (w *writeSet) indexTable(source table) error {
+func (w *writeSet) indexTable(source rows.Table) error {
 	if w.overlay == nil {
 		w.overlay = w.database.NewIndexedBatch()
 	}
@@ -91,7 +93,7 @@ func (w *writeSet) createIterator(options *pebble.IterOptions) (*pebble.Iterator
 }
 
 // listDeletedKeys returns copies of the keys that were deleted singly from tables.
-func (w *writeSet) listDeletedKeys(tables []table) (keys [][]byte) {
+func (w *writeSet) listDeletedKeys(tables []rows.Table) (keys [][]byte) {
 	for _, source := range tables {
 		for _, write := range w.lists[source].writes {
 			if write.kind == pebble.InternalKeyKindDelete {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,7 @@ import (
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
 func TestFailedApplyStoresNothing(t *testing.T) {
@@ -31,22 +33,24 @@ func TestFailedApplyStoresNothing(t *testing.T) {
 
 func TestRangeDeletionKeepsItsOrderAmongWrites(t *testing.T) {
 	f := newFixture(t, 1)
-	listNumbers := func(rows *rowReader) (numbers []uint64) {
-		for key := range rows.scanPrefix(tableDeletion.encodePrefix()) {
-			numbers = append(numbers, decodeNumber(key))
+	listNumbers := func(reader *rows.Reader) (numbers []uint64) {
+		for key := range reader.ScanPrefix(rows.TableDeletion.EncodePrefix()) {
+			numbers = append(numbers, rows.DecodeNumber(key))
 		}
 		return numbers
 	}
 	expected := []uint64{1, 3, 4}
-	require.NoError(t, f.runTransaction(f.GetPosition(), func(transaction *transaction) {
-		for _, number := range []uint64{4, 3, 2, 1} {
-			transaction.setRow(tableDeletion.encodeNumber(number), nil)
-		}
-		transaction.deleteRange(tableDeletion.encodeNumber(2), tableDeletion.encodeNumber(4))
-		transaction.setRow(tableDeletion.encodeNumber(3), nil)
-		require.Equal(t, expected, listNumbers(&transaction.rowReader))
-	}))
-	require.NoError(t, f.readView(func(v *view) { require.Equal(t, expected, listNumbers(&v.rowReader)) }))
+	writes := openWriteSet(f.database)
+	writer := transactionWriter{index: f.Index, writes: writes}
+	for _, number := range []uint64{4, 3, 2, 1} {
+		writer.SetRow(rows.TableDeletion.EncodeNumber(number), nil)
+	}
+	writer.DeleteRange(rows.TableDeletion.EncodeNumber(2), rows.TableDeletion.EncodeNumber(4))
+	writer.SetRow(rows.TableDeletion.EncodeNumber(3), nil)
+	reader := rows.Reader{Source: &pebbleSource{createIterator: writes.createIterator, indexTable: writes.indexTable}}
+	require.Equal(t, expected, listNumbers(&reader))
+	require.NoError(t, errors.Join(reader.Close(), writes.commit(), writes.close(), f.publishView(f.state.Load())))
+	require.NoError(t, f.readView(func(v *view) { require.Equal(t, expected, listNumbers(&v.Reader)) }))
 }
 
 func TestApplyIgnoresAPrefetchedBatchOfAnotherLog(t *testing.T) {

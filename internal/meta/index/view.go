@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/meta/index/query"
+	"photostore/internal/meta/index/rows"
 )
 
 // pinnedRows holds the rows of one applied position for as long as it has references.
@@ -32,16 +34,16 @@ func (p *pinnedRows) release() error {
 }
 
 // publishView makes next and the rows that the database has now the newest view.
-func (x *Index) publishView(next *state) error {
+func (x *Index) publishView(next *rows.State) error {
 	iterator, err := x.database.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	rows := &pinnedRows{iterator: iterator, keyFilter: x.keyFilters.selectFilter()}
-	rows.referenceCount.Store(1)
+	pinned := &pinnedRows{iterator: iterator, keyFilter: x.keyFilters.selectFilter()}
+	pinned.referenceCount.Store(1)
 	x.viewLock.Lock()
 	previous := x.pinnedRows
-	x.pinnedRows = rows
+	x.pinnedRows = pinned
 	x.state.Store(next)
 	x.viewLock.Unlock()
 	x.renewKeyFilter()
@@ -50,37 +52,35 @@ func (x *Index) publishView(next *state) error {
 
 // view is the index as of one applied position. Only clone is safe for concurrent use.
 type view struct {
-	*state
-	rowReader
-	rows     *pinnedRows
+	query.View
+	source   pebbleSource
+	pinned   *pinnedRows
 	rowCache *rowCache
 	// buffer is reused by findCachedCurrent.
 	buffer []byte
-	// documentBytes sums the documents of the buckets that lookups have returned.
-	documentBytes int
 }
 
 // openView pins the newest view. The caller holds databaseLock and closes the view.
 func (x *Index) openView() *view {
 	x.viewLock.Lock()
 	defer x.viewLock.Unlock()
-	newest := view{
-		state: x.state.Load(), rows: x.pinnedRows, rowCache: x.rowCache,
-		rowReader: rowReader{compactSpan: x.compactSpan},
-	}
-	return newest.clone()
+	return newView(x.state.Load(), x.pinnedRows, x.rowCache, x.compactSpan)
 }
 
 // clone returns a view of the same position, which the caller closes.
-func (v *view) clone() *view {
-	v.rows.referenceCount.Add(1)
-	return &view{
-		state: v.state, rows: v.rows, rowCache: v.rowCache,
-		rowReader: rowReader{createIterator: v.rows.createIterator, compactSpan: v.compactSpan},
+func (v *view) clone() *view { return newView(v.State, v.pinned, v.rowCache, v.source.compactSpan) }
+
+func newView(viewed *rows.State, pinned *pinnedRows, cache *rowCache, compactSpan func(start, end []byte)) *view {
+	pinned.referenceCount.Add(1)
+	v := &view{
+		pinned: pinned, rowCache: cache,
+		source: pebbleSource{createIterator: pinned.createIterator, compactSpan: compactSpan},
 	}
+	v.State, v.Source = viewed, &v.source
+	return v
 }
 
-func (v *view) close() error { return errors.Join(v.rowReader.close(), v.rows.release()) }
+func (v *view) close() error { return errors.Join(v.Close(), v.pinned.release()) }
 
 // readView runs read on the newest view. If it returns an error, the results of read are invalid.
 func (x *Index) readView(read func(*view)) error {
@@ -94,29 +94,34 @@ func (x *Index) readView(read func(*view)) error {
 	})
 }
 
-// findCachedCurrent is readCurrent from the key filter and the row cache alone.
-func (v *view) findCachedCurrent(target indexcmd.ObjectKey) (row *versionRow, isCached bool) {
-	key := tableCurrent.appendObjectKey(v.buffer[:0], target)
-	if !v.rows.keyFilter.mayContain(key) {
+// ReadView runs read on the newest view, past the caches. If it returns an error, the results of read are invalid.
+func (x *Index) ReadView(read func(*query.View)) error {
+	return x.readView(func(v *view) { read(&v.View) })
+}
+
+// findCachedCurrent is ReadCurrent from the key filter and the row cache alone.
+func (v *view) findCachedCurrent(target indexcmd.ObjectKey) (row *rows.Version, isCached bool) {
+	key := rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
+	if !v.pinned.keyFilter.mayContain(key) {
 		v.buffer = key
 		return nil, true
 	}
 	v.buffer, isCached = v.rowCache.get(key, v.Position.Index, key)
 	if value := v.buffer[len(key):]; len(value) > 0 {
-		row = v.decodeVersion(target.Key, value, tableCurrent)
+		row = v.DecodeVersion(target.Key, value, rows.TableCurrent)
 	}
 	return row, isCached
 }
 
-// readCachedCurrent is readCurrent through the key filter and the row cache.
-func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *versionRow {
+// readCachedCurrent is ReadCurrent through the key filter and the row cache.
+func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *rows.Version {
 	if row, isCached := v.findCachedCurrent(target); isCached {
 		return row
 	}
-	v.buffer = tableCurrent.appendObjectKey(v.buffer[:0], target)
-	value := v.get(v.buffer)
-	if v.err == nil {
+	v.buffer = rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
+	value := v.Get(v.buffer)
+	if v.Err() == nil {
 		v.rowCache.fill(v.buffer, value, v.Position.Index)
 	}
-	return v.decodeVersion(target.Key, value, tableCurrent)
+	return v.DecodeVersion(target.Key, value, rows.TableCurrent)
 }

@@ -1,0 +1,158 @@
+package apply
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// A blob has one row in rows.TableBlob from its first commit until it is purged, and that row never
+// changes. Its state is where else it is named: it is staged while in rows.TableStaged or in a part,
+// live while in a manifest, and pending deletion while in rows.TablePendingDeletion. It is always in
+// exactly one of them.
+
+func (t *Transaction) checkIndexSpace() error {
+	if t.Settings.IndexFull {
+		return model.Errorf(model.CodeDiskFull, "a metadata disk is nearly full: the index takes only deletes")
+	}
+	return nil
+}
+
+// checkNewBlob enforces invariants I1, I2 and I4 for a blob that is to enter the index.
+func (t *Transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Placement) error {
+	if blob.Size == 0 || blob.Size > model.MaxBlobSize {
+		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d",
+			blob.ID, blob.Size, model.MaxBlobSize)
+	}
+	if generation := blob.ID.GetGeneration(); generation < t.GetFloor() || generation > t.Generation {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d",
+			blob.ID, generation, t.GetFloor(), t.Generation)
+	}
+	if t.newBlobs.mayContain(blob.ID) && !t.AbsentBlobs[blob.ID] &&
+		t.Get(rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID)) != nil {
+		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
+	}
+	return t.PlacementMap.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
+}
+
+func (t *Transaction) insertBlob(blob model.BlobRef) {
+	t.setRow(rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID), rows.AppendBlobContent(make([]byte, 0, 8), blob))
+	delete(t.AbsentBlobs, blob.ID)
+	t.newBlobs.addBlob(blob.ID)
+	t.updateDigest(blob, (*model.Digest).Add)
+}
+
+// linkBlobs hands the blobs of an object or a part over to it. The last blob is new if placement
+// is set, and all others must be staged under upload. It changes nothing if it fails.
+func (t *Transaction) linkBlobs(
+	upload model.UploadID, blobs []model.BlobRef, seals model.Seals, size int64, placement *indexcmd.Placement,
+) error {
+	if err := t.checkIndexSpace(); err != nil {
+		return err
+	}
+	if err := t.CheckSeals(seals); err != nil {
+		return err
+	}
+	if err := ValidateBlobList(blobs, seals, size); err != nil {
+		return err
+	}
+	staged := blobs
+	if placement != nil {
+		if len(blobs) == 0 {
+			return model.Errorf(model.CodeInvalidArgument, "the command has a placement but no blob")
+		}
+		staged = blobs[:len(blobs)-1]
+		if err := t.checkNewBlob(blobs[len(staged)], placement); err != nil {
+			return err
+		}
+	}
+	if err := t.checkStagedBlobs(upload, staged); err != nil {
+		return err
+	}
+	for _, blob := range staged {
+		t.deleteRow(rows.EncodeStagedKey(upload, blob.ID))
+	}
+	if placement != nil {
+		t.insertBlob(blobs[len(staged)])
+	}
+	return nil
+}
+
+// ValidateBlobList checks that blobs and seals describe an object of size bytes.
+func ValidateBlobList(blobs []model.BlobRef, seals model.Seals, size int64) error {
+	if len(blobs) > model.MaxBlobsPerObject {
+		return model.Errorf(model.CodeEntityTooLarge, "the object has %d blobs, expected at most %d",
+			len(blobs), model.MaxBlobsPerObject)
+	}
+	if len(seals) > 0 && len(seals) != len(blobs) {
+		return model.Errorf(model.CodeInvalidArgument, "%d blobs have %d seals, expected as many or none",
+			len(blobs), len(seals))
+	}
+	var totalSize int64
+	for index, blob := range blobs {
+		totalSize += int64(seals.GetSeal(index).GetContentSize(blob))
+	}
+	if totalSize != size {
+		return model.Errorf(model.CodeInvalidArgument, "the blobs have %d bytes, expected %d", totalSize, size)
+	}
+	return nil
+}
+
+func (t *Transaction) checkStagedBlobs(upload model.UploadID, blobs []model.BlobRef) error {
+	seen := make(map[model.BlobID]bool, len(blobs))
+	for _, blob := range blobs {
+		key := rows.EncodeStagedKey(upload, blob.ID)
+		if value := t.Get(key); value == nil || t.DecodeBlob(key, value) != blob || seen[blob.ID] {
+			return model.Errorf(model.CodeInvalidRequest, "blob %s is not staged under upload %d, or is named twice",
+				blob.ID, upload)
+		}
+		seen[blob.ID] = true
+	}
+	return nil
+}
+
+func (t *Transaction) scheduleBlobDeletion(blobs ...model.BlobRef) {
+	t.batch.work += len(blobs)
+	t.batch.releasedBlobs = append(t.batch.releasedBlobs, blobs...)
+}
+
+func (t *Transaction) storePendingDeletions() {
+	pending := t.batch.releasedBlobs[:0]
+	for _, blob := range t.batch.releasedBlobs {
+		if t.IsFromBackup(blob.ID.GetGeneration()) {
+			t.purgeBlob(blob)
+		} else {
+			pending = append(pending, blob)
+		}
+	}
+	for blobs := range slices.Chunk(pending, rows.BlobsPerPurge) {
+		row := rows.PendingDeletion{Generation: t.Generation, Uptime: t.Uptime, Blobs: blobs}
+		t.setRecord(rows.TablePendingDeletion.EncodeNumber(t.PendingDeletionTail), row)
+		t.PendingDeletionTail++
+	}
+	t.batch.releasedBlobs = t.batch.releasedBlobs[:0]
+}
+
+func (t *Transaction) purgeBlobs() {
+	for purgedCount := 0; purgedCount < rows.BlobsPerPurge; {
+		row := t.ReadPurgeableRow(&t.Reader)
+		if row == nil {
+			return
+		}
+		for _, blob := range row.Blobs {
+			t.purgeBlob(blob)
+		}
+		t.deleteRow(rows.TablePendingDeletion.EncodeNumber(t.PendingDeletionHead))
+		t.PendingDeletionHead++
+		purgedCount += len(row.Blobs)
+	}
+}
+
+func (t *Transaction) purgeBlob(blob model.BlobRef) {
+	partition := t.LocateBlob(blob.ID)
+	t.deleteRow(rows.EncodeBlobKey(partition, blob.ID))
+	t.setRow(rows.EncodeDeletionKey(t.Generation, partition, blob.ID), nil)
+	t.updateDigest(blob, (*model.Digest).Remove)
+}

@@ -1,0 +1,82 @@
+package apply
+
+import (
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// Caches are what only a transaction reads from memory, and modifies in place.
+type Caches struct {
+	// digests is indexed by partition.
+	digests []partitionDigest
+	// changeIndexes is indexed by rows.ChangeHash.GetSlot.
+	changeIndexes []model.LogIndex
+	sessions      map[uint64]*session
+	// storedUsage has the rows of rows.TableUsage that were written since the start.
+	storedUsage map[model.BucketID]indexquery.Usage
+	newBlobs    *blobFilter
+	gaps        rows.HistoryGaps
+}
+
+// LoadCaches reads the caches from the rows. LoadRecentBlobs must follow for each partition.
+func LoadCaches(reader *rows.Reader, stored *rows.Header, blobFilterBytes int64) *Caches {
+	loaded := &Caches{
+		digests:       make([]partitionDigest, stored.MapHeader.PartitionCount),
+		changeIndexes: make([]model.LogIndex, rows.ChangeSlotCount),
+		sessions:      map[uint64]*session{},
+		storedUsage:   map[model.BucketID]indexquery.Usage{},
+		newBlobs:      newBlobFilter(blobFilterBytes, stored.Generation),
+		gaps:          rows.HistoryGaps{},
+	}
+	for key, value := range reader.ScanPrefix(rows.TableDigest.EncodePrefix()) {
+		row := reader.DecodeDigestRow(value)
+		// LoadRecentBlobs completes the total.
+		loaded.digests[rows.DecodeNumber(key)] = partitionDigest{row: row, total: row.Digest}
+	}
+	for key, value := range reader.ScanPrefix(rows.TableChange.EncodePrefix()) {
+		index, _ := reader.DecodeUvarint(value)
+		loaded.changeIndexes[rows.DecodeNumber(key)] = model.LogIndex(index)
+	}
+	return loaded
+}
+
+// LoadRecentBlobs completes the digest of partition, and returns its newest blobs for AddRecentBlobs.
+// Calls for different partitions may run concurrently.
+func (c *Caches) LoadRecentBlobs(reader *rows.Reader, partition model.PartitionID) (blobs []model.BlobID) {
+	known, first := &c.digests[partition], c.newBlobs.first
+	if known.row == (rows.DigestRow{}) {
+		return nil
+	}
+	if known.row.IsOpen {
+		first = min(first, known.row.OpenGeneration)
+	}
+	end := rows.ComputePrefixEnd(rows.EncodeBlobPrefix(partition))
+	for key, value := range reader.ScanRange(rows.EncodeBlobKey(partition, model.FirstBlobID(first)), end) {
+		blob := reader.DecodeBlob(key, value)
+		if !known.row.Includes(blob.ID) {
+			known.total.Add(blob.ID, blob.Size)
+		}
+		blobs = append(blobs, blob.ID)
+	}
+	return blobs
+}
+
+// AddRecentBlobs adds the result of LoadRecentBlobs to the blob filter.
+func (c *Caches) AddRecentBlobs(blobs []model.BlobID) {
+	for _, id := range blobs {
+		c.newBlobs.addBlob(id)
+	}
+}
+
+// MayContainBlob is false only for a blob that is not in the index.
+func (c *Caches) MayContainBlob(id model.BlobID) bool { return c.newBlobs.mayContain(id) }
+
+// ListDigests returns the digest of all blobs of each partition.
+func (c *Caches) ListDigests() []model.Digest {
+	digests := make([]model.Digest, len(c.digests))
+	for partition := range digests {
+		digests[partition] = c.digests[partition].total
+	}
+	return digests
+}

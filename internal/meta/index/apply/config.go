@@ -1,0 +1,216 @@
+package apply
+
+import (
+	"maps"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// Buckets and access keys are held in memory, so their number and size are bounded.
+const (
+	maxBucketCount    = 10_000
+	maxAccessKeyCount = 10_000
+	maxNameSize       = 255
+	MaxDocumentSize   = 64 << 10
+	MaxLifecycleRules = 1000
+	// From model.Format2 on, a lifecycle document may exceed MaxDocumentSize. maxLargeDocumentBytes
+	// bounds the sum of those that do.
+	MaxLifecycleDocumentSize = 2 << 20
+	maxLargeDocumentBytes    = 256 << 20
+)
+
+// editConfig lets the caller modify the buckets and access keys. A transaction copies them once.
+func (t *Transaction) editConfig() {
+	if t.changedBuckets == nil {
+		t.ConfigRecords, t.changedBuckets = t.Clone(), map[string]struct{}{}
+	}
+	t.ConfigVersion++
+}
+
+// storeBuckets writes each changed bucket once, however many commands changed it.
+func (t *Transaction) storeBuckets() {
+	for name := range t.changedBuckets {
+		if bucket := t.BucketsByName[name]; bucket != nil {
+			t.setRecord(rows.TableBucket.EncodeName(name), bucket)
+		} else {
+			t.deleteRow(rows.TableBucket.EncodeName(name))
+		}
+	}
+	clear(t.changedBuckets)
+}
+
+func validateName(kind, name string) error {
+	if name == "" || len(name) > maxNameSize {
+		return model.Errorf(model.CodeInvalidArgument,
+			"the %s has %d bytes, expected 1 to %d", kind, len(name), maxNameSize)
+	}
+	return nil
+}
+
+func (t *Transaction) createBucket(bucket model.Bucket) error {
+	if err := validateName("bucket name", bucket.Name); err != nil {
+		return err
+	}
+	if existing := t.BucketsByName[bucket.Name]; existing != nil {
+		// The client may be told that it succeeded, so a late DeleteBucket must conflict (invariant I6).
+		if t.Format >= model.Format2 {
+			t.recordUploadChange(uploadScope{bucket: existing.ID})
+		}
+		return model.Errorf(model.CodeBucketExists, "bucket %q already exists", bucket.Name)
+	}
+	if err := t.checkBucketUnchanged(bucket.Name, t.batch.knownIndex); err != nil {
+		return err
+	}
+	if len(t.BucketsByName) >= maxBucketCount {
+		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
+	}
+	if err := t.validateBucket(&bucket); err != nil {
+		return err
+	}
+	bucket.ID, bucket.CreatedAt = model.BucketID(t.assignID()), t.batch.time
+	t.storeBucket(&bucket)
+	return nil
+}
+
+func (t *Transaction) validateBucket(bucket *model.Bucket) error {
+	if bucket.Versioning > model.VersioningSuspended {
+		return model.Errorf(model.CodeInvalidArgument, "versioning state %d is unknown", bucket.Versioning)
+	}
+	if len(bucket.Lifecycle) > MaxLifecycleRules {
+		return model.Errorf(model.CodeInvalidArgument, "the bucket has %d lifecycle rules, expected at most %d",
+			len(bucket.Lifecycle), MaxLifecycleRules)
+	}
+	for kind, document := range bucket.Documents {
+		mayBeLarge := kind == model.DocumentLifecycle && t.Format >= model.Format2
+		if len(document) > MaxDocumentSize && !mayBeLarge {
+			return model.Errorf(model.CodeInvalidArgument, "a bucket setting exceeds %d bytes", MaxDocumentSize)
+		}
+	}
+	return t.checkLifecycleSize(bucket)
+}
+
+func (t *Transaction) checkLifecycleSize(bucket *model.Bucket) error {
+	size, previous := len(bucket.Documents[model.DocumentLifecycle]), t.BucketsByID[bucket.ID]
+	if size <= MaxDocumentSize || (previous != nil && size <= len(previous.Documents[model.DocumentLifecycle])) {
+		return nil
+	}
+	if size > MaxLifecycleDocumentSize {
+		return model.Errorf(model.CodeInvalidArgument, "the lifecycle configuration has %d bytes, expected at most %d",
+			size, MaxLifecycleDocumentSize)
+	}
+	totalSize := size
+	for _, other := range t.BucketsByID {
+		if otherSize := len(other.Documents[model.DocumentLifecycle]); otherSize > MaxDocumentSize &&
+			other != previous {
+			totalSize += otherSize
+		}
+	}
+	if totalSize > maxLargeDocumentBytes {
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster's lifecycle configurations of over %d bytes would have %d bytes, expected at most %d",
+			MaxDocumentSize, totalSize, maxLargeDocumentBytes)
+	}
+	return nil
+}
+
+func (t *Transaction) storeBucket(bucket *model.Bucket) {
+	t.editConfig()
+	t.chargeBucket(bucket)
+	t.AddBucket(bucket)
+	t.changedBuckets[bucket.Name] = struct{}{}
+	t.recordBucketChange(bucket.Name)
+}
+
+// openBucket returns a bucket that did not change after the batch's known index.
+func (t *Transaction) openBucket(id model.BucketID) (*model.Bucket, error) {
+	bucket, err := t.FindBucket(id)
+	if err != nil {
+		return nil, err
+	}
+	return bucket, t.checkBucketUnchanged(bucket.Name, t.batch.knownIndex)
+}
+
+func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
+	previous, err := t.openBucket(command.Bucket)
+	if err != nil {
+		return err
+	}
+	if err := previous.CheckNewDocument(command.DocumentKind, command.Document); err != nil {
+		return err
+	}
+	bucket := *previous
+	if command.Versioning != model.VersioningOff {
+		bucket.Versioning = command.Versioning
+	}
+	if command.SetLifecycle {
+		bucket.Lifecycle = command.Lifecycle
+	}
+	if command.DocumentKind != "" {
+		bucket.Documents = map[model.DocumentKind][]byte{}
+		maps.Copy(bucket.Documents, previous.Documents)
+		delete(bucket.Documents, command.DocumentKind)
+		if len(command.Document) > 0 {
+			bucket.Documents[command.DocumentKind] = command.Document
+		}
+	}
+	if err := t.validateBucket(&bucket); err != nil {
+		return err
+	}
+	t.storeBucket(&bucket)
+	return nil
+}
+
+// deleteBucket removes an empty bucket. That makes its uploads unreachable at once, because a
+// bucket ID is never reused. The MaintenancePlanner releases their blobs.
+func (t *Transaction) deleteBucket(id model.BucketID) error {
+	bucket, err := t.openBucket(id)
+	if err != nil {
+		return err
+	}
+	if t.hasVersions(id) {
+		return model.Errorf(model.CodeBucketNotEmpty,
+			"bucket %q still has objects, versions or delete markers", bucket.Name)
+	}
+	if err := t.checkUploadsUnchanged(uploadScope{bucket: id}); err != nil {
+		return err
+	}
+	t.editConfig()
+	delete(t.BucketsByID, id)
+	delete(t.BucketsByName, bucket.Name)
+	t.changedBuckets[bucket.Name] = struct{}{}
+	t.recordBucketChange(bucket.Name)
+	return nil
+}
+
+func (t *Transaction) createAccessKey(key model.AccessKey) error {
+	if err := validateName("access key ID", key.ID); err != nil {
+		return err
+	}
+	if err := validateName("secret", key.Secret); err != nil {
+		return err
+	}
+	if t.AccessKeys[key.ID] != nil {
+		return model.Errorf(model.CodeInvalidArgument, "access key %q already exists", key.ID)
+	}
+	if len(t.AccessKeys) >= maxAccessKeyCount {
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster has %d access keys, which is the limit", maxAccessKeyCount)
+	}
+	key.CreatedAt = t.batch.time
+	t.editConfig()
+	t.AccessKeys[key.ID] = &key
+	t.setRecord(rows.TableAccessKey.EncodeName(key.ID), &key)
+	return nil
+}
+
+func (t *Transaction) revokeAccessKey(id string) error {
+	if t.AccessKeys[id] == nil {
+		return model.Errorf(model.CodeNotFound, "access key %q does not exist", id)
+	}
+	t.editConfig()
+	delete(t.AccessKeys, id)
+	t.deleteRow(rows.TableAccessKey.EncodeName(id))
+	return nil
+}

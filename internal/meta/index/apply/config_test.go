@@ -1,0 +1,27 @@
+package apply
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+func TestLargeLifecycleDocumentsHaveACommonLimit(t *testing.T) {
+	documents := map[model.DocumentKind][]byte{model.DocumentLifecycle: make([]byte, MaxLifecycleDocumentSize)}
+	loaded := new(Transaction)
+	loaded.Format = model.Format2
+	loaded.ConfigRecords = &rows.ConfigRecords{
+		BucketsByName: map[string]*model.Bucket{}, BucketsByID: map[model.BucketID]*model.Bucket{},
+	}
+	for id := range model.BucketID(maxLargeDocumentBytes / MaxLifecycleDocumentSize) {
+		bucket := &model.Bucket{ID: id + 1, Name: fmt.Sprint(id), Documents: documents}
+		require.NoError(t, loaded.validateBucket(bucket))
+		loaded.AddBucket(bucket)
+	}
+	require.NoError(t, loaded.validateBucket(&model.Bucket{ID: 1, Documents: documents}))
+	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(loaded.validateBucket(&model.Bucket{Documents: documents})))
+}

@@ -1,0 +1,59 @@
+package apply
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// maxDataKeyCount bounds rotation, because every process holds all keys. An import is never refused.
+const maxDataKeyCount = 10_000
+
+func (t *Transaction) addDataKey(command *indexcmd.AddDataKey) error {
+	key, known := command.Key, t.DataKeys
+	existing, isImport := known.KeysByID[key.ID], key.Sequence != 0
+	switch {
+	case t.Format < model.Format2:
+		return model.Errorf(model.CodeInvalidRequest, "data keys need format %d, and the cluster has format %d",
+			model.Format2, t.Format)
+	case key.ID != key.ComputeID():
+		return model.Errorf(model.CodeInvalidArgument, "data key %s has the secret of key %s", key.ID, key.ComputeID())
+	case existing != nil && existing.Secret != key.Secret:
+		return model.Errorf(model.CodeInvalidArgument, "another data key has the ID %s", key.ID)
+	case existing != nil, command.IfFirst && len(known.Keys) > 0:
+		return nil
+	case !isImport && len(known.Keys) >= maxDataKeyCount:
+		return model.Errorf(model.CodeInvalidRequest,
+			"the cluster has %d data keys, which is the limit", len(known.Keys))
+	}
+	if !isImport {
+		key.Sequence, key.CreatedAt = 1, t.batch.time
+		if newest := known.KeysByID[known.GetSealingKey()]; newest != nil {
+			key.Sequence = newest.Sequence + 1
+		}
+	}
+	t.DataKeys = rows.NewDataKeySet(append(slices.Clone(known.Keys), key))
+	t.setRecord(rows.TableDataKey.EncodeNumber(uint64(key.ID)), &key)
+	return nil
+}
+
+// linkCompletionBlob appends the blob that records a completion, if command has one, to the blobs
+// of object. It changes nothing if it fails.
+func (t *Transaction) linkCompletionBlob(command *indexcmd.CompleteUpload, object *model.Object) error {
+	if command.Placement == nil || t.Format < model.Format2 {
+		return nil
+	}
+	added := &command.Object
+	if len(added.Blobs) != 1 {
+		return model.Errorf(model.CodeInvalidArgument, "the completion has a placement and %d blobs, expected 1",
+			len(added.Blobs))
+	}
+	if err := t.linkBlobs(command.Upload.ID, added.Blobs, added.Seals, 0, command.Placement); err != nil {
+		return err
+	}
+	object.Seals = object.Seals.AppendSeal(len(object.Blobs), added.Seals.GetSeal(0))
+	object.Blobs = append(object.Blobs, added.Blobs[0])
+	return nil
+}

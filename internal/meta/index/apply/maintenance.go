@@ -1,0 +1,109 @@
+package apply
+
+import (
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+const (
+	// maxClientClockLag is how far Batch.Time may trail the wall time and still be stored.
+	maxClientClockLag = time.Minute
+	// DeletionLogGenerations is how long a data node may be away and still catch up from the
+	// deletion log: two hours at the default grace period.
+	DeletionLogGenerations = 8 * model.GenerationsPerGrace
+)
+
+func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
+	switch {
+	case command.AdvanceClock != nil:
+		t.advanceClock(command.AdvanceClock)
+	case command.PurgeBlobs:
+		t.purgeBlobs()
+	case command.DropSession != 0:
+		t.dropSession(command.DropSession)
+	case command.CountUsage:
+		t.countUsage()
+	case command.SetIDSecret != nil:
+		if t.Format >= model.Format2 && t.IDKey.IsZero() {
+			t.IDKey = model.IDKey{Secret: *command.SetIDSecret, LastPlainID: t.LastID}
+			t.ConfigVersion++
+		}
+	case command.ExpireUpload != nil:
+		if upload := t.ReadUpload(*command.ExpireUpload); upload != nil && t.IsUploadExpired(upload) {
+			t.removeUpload(upload)
+		}
+	case command.ExpireVersion != nil:
+		expiry := command.ExpireVersion
+		// A conflict means that the rule has to be evaluated again, which the next scan does.
+		_, _ = t.deleteObject(&indexcmd.DeleteObject{Target: expiry.Target, Version: expiry.Version}, expiry.KnownIndex)
+	default:
+		return model.Errorf(model.CodeInvalidRequest, "the maintenance command has no operation")
+	}
+	return nil
+}
+
+// advanceClock moves the uptime forward, and starts at most one new generation: however far the
+// uptime jumps, the floor passes a generation only after several further commits.
+//
+// The wall time never exceeds the leader's clock, and gains on the uptime only as far as a gateway's
+// clock agrees. One wrong clock therefore expires nothing early.
+func (t *Transaction) advanceClock(command *indexcmd.AdvanceClock) {
+	if command.Uptime <= t.Uptime {
+		return
+	}
+	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
+	t.WallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime))
+	t.Uptime = command.Uptime
+	if t.Format >= model.Format2 {
+		t.LeaderTime = command.WallTime
+	}
+	if t.Uptime-t.GenerationStart >= t.GetGenerationInterval() {
+		t.startGeneration()
+	}
+}
+
+func (t *Transaction) startGeneration() {
+	if t.Format >= model.Format3 {
+		t.recordGenerationEnd()
+	}
+	t.Generation++
+	t.GenerationStart = t.Uptime
+	t.trimDeletionLog()
+	t.trimRecentChanges()
+}
+
+func (t *Transaction) recordGenerationEnd() {
+	end := indexquery.GenerationEnd{Generation: t.Generation, Time: t.LeaderTime, PurgedBelow: t.Generation + 1}
+	if oldest := t.ReadOldestPendingRow(&t.Reader); oldest != nil {
+		end.PurgedBelow = oldest.Generation
+	}
+	t.setRecord(rows.TableGenerationLog.EncodeNumber(uint64(t.Generation)), end)
+	if t.Generation >= DeletionLogGenerations {
+		t.deleteRow(rows.TableGenerationLog.EncodeNumber(uint64(t.Generation - DeletionLogGenerations)))
+	}
+}
+
+// selectTimestamp returns the timestamp for the records of a batch whose client's clock read
+// clientTime. A slow clock would make them older than they are, and lifecycle rules would expire them
+// early, so the leader's clock replaces it.
+func (t *Transaction) selectTimestamp(clientTime int64) int64 {
+	if t.Format >= model.Format2 && clientTime < t.WallTime-maxClientClockLag.Milliseconds() {
+		return max(t.WallTime, t.LeaderTime)
+	}
+	return clientTime
+}
+
+// trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.
+// After a restore, salvage needs the whole log to tell a deleted blob from one that the index has lost.
+func (t *Transaction) trimDeletionLog() {
+	if t.Generation-t.DeletionFloor < DeletionLogGenerations+model.GenerationsPerGrace || t.IsRestoreUnfinished() {
+		return
+	}
+	lower := rows.TableDeletion.EncodeNumber(uint64(t.DeletionFloor))
+	t.DeletionFloor += model.GenerationsPerGrace
+	t.deleteRange(lower, rows.TableDeletion.EncodeNumber(uint64(t.DeletionFloor)))
+}

@@ -1,0 +1,288 @@
+package apply
+
+import (
+	"encoding/binary"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+func (t *Transaction) putObject(command *indexcmd.PutObject) (result indexcmd.CommandResult, err error) {
+	object := &command.Object
+	key, err := t.openKey(indexcmd.ObjectKey{Bucket: command.Bucket, Key: object.Key}, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if object.IsDeleteMarker {
+		return result, model.Errorf(model.CodeInvalidArgument, "PutObject cannot write a delete marker")
+	}
+	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
+		return result, err
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	if err := t.applySelfCopy(key, command.Source, &object.Attributes); err != nil {
+		return result, err
+	}
+	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
+		return result, err
+	}
+	return t.addVersion(key, object), nil
+}
+
+// linkUploadedBlobs hands its blobs over to object, and ends their internal upload unless uploadID is zero.
+func (t *Transaction) linkUploadedBlobs(
+	target indexcmd.ObjectKey, uploadID model.UploadID, object *model.Object, placement *indexcmd.Placement,
+) (err error) {
+	var upload *rows.Upload
+	if uploadID != 0 {
+		upload, err = t.findActiveUpload(indexcmd.UploadRef{Target: target, ID: uploadID})
+		if err != nil {
+			return err
+		}
+		if !upload.Upload.IsInternal {
+			return rows.ErrNoSuchUpload
+		}
+	}
+	if err := t.linkBlobs(uploadID, object.Blobs, object.Seals, object.Size, placement); err != nil {
+		return err
+	}
+	if upload != nil {
+		t.removeUpload(upload)
+	}
+	return nil
+}
+
+// checkCondition evaluates a condition against a version, which is nil if there is no object.
+func checkCondition(condition indexcmd.Condition, row *rows.Version) error {
+	switch {
+	case row == nil && (condition.IfMatch != "" || condition.IfVersion != 0):
+		return errNoSuchKey
+	case row == nil:
+		return nil
+	case condition.IfAbsent:
+		return model.Errorf(model.CodePreconditionFailed, "the key already exists")
+	case condition.IfMatch != "" && condition.IfMatch != "*" && condition.IfMatch != row.FormatETag():
+		return model.Errorf(model.CodePreconditionFailed, "the object's entity tag does not match If-Match")
+	case condition.IfVersion != 0 && condition.IfVersion != row.Version:
+		return model.Errorf(model.CodePreconditionFailed, "the object was replaced during the request")
+	}
+	return nil
+}
+
+// applySelfCopy checks that the source of a copy within key still exists, and updates attributes from it.
+func (t *Transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, attributes *model.Attributes) error {
+	if source.Version == 0 || t.Format < model.Format2 {
+		return nil
+	}
+	row := t.findKeyVersion(key, source.Version)
+	if row == nil {
+		return model.Errorf(model.CodePreconditionFailed,
+			"the source version of key %q was replaced or deleted during the copy", key.Key)
+	}
+	if source.KeepsTags {
+		attributes.Tags = row.Attributes.Tags
+	}
+	return nil
+}
+
+var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
+
+// addVersion makes object, which may be a delete marker, the newest version of the key. It assigns
+// the object's version and timestamp.
+func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
+	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.batch.time
+	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
+	var replaced *rows.Version
+	if object.IsNullVersion {
+		replaced = t.findKeyVersion(key, model.NullVersion)
+	}
+	if replaced != nil {
+		t.releaseVersionBlobs(replaced.Blobs)
+		if !replaced.IsCurrent {
+			t.deleteHistoryRow(key.ObjectKey, replaced)
+		}
+	}
+	if key.current != nil && key.current != replaced {
+		t.insertHistoryRow(key.ObjectKey, key.current)
+	}
+	row := &rows.Version{Object: *object, WrittenIndex: t.batch.index}
+	t.batch.replacedIndexes[key.ObjectKey] = key.writtenIndex
+	if object.IsDeleteMarker {
+		t.insertHistoryRow(key.ObjectKey, row)
+		t.replaceCurrentRow(key, nil)
+	} else {
+		t.replaceCurrentRow(key, row)
+		t.GatewayTime = t.batch.clientTime
+	}
+	return describeVersion(object)
+}
+
+func describeVersion(object *model.Object) indexcmd.CommandResult {
+	return indexcmd.CommandResult{
+		Version:        object.Version,
+		IsNullVersion:  object.IsNullVersion,
+		IsDeleteMarker: object.IsDeleteMarker,
+		ModifiedAt:     object.ModifiedAt,
+	}
+}
+
+// replaceCurrentRow writes the key's row in rows.TableCurrent, or removes it if row is nil.
+func (t *Transaction) replaceCurrentRow(key keyState, row *rows.Version) {
+	t.CurrentRows[key.ObjectKey] = row
+	rowKey := rows.TableCurrent.EncodeObjectKey(key.ObjectKey)
+	if key.current != nil {
+		t.adjustUsage(rowKey, &key.current.Object, -1)
+	}
+	if row != nil {
+		t.adjustUsage(rowKey, &row.Object, 1)
+		row.IsCurrent = true
+		t.setRow(rowKey, row.Encode())
+		if key.current == nil {
+			t.writer.RecordCreatedKey(rowKey)
+		}
+	} else if key.current != nil {
+		t.deleteRow(rowKey)
+	}
+}
+
+func (t *Transaction) insertHistoryRow(target indexcmd.ObjectKey, row *rows.Version) {
+	rowKey := rows.EncodeHistoryKey(target, row.Version)
+	t.setRow(rowKey, row.Encode())
+	t.adjustUsage(rowKey, &row.Object, 1)
+	t.HistoryGaps.RecordInsertion(target, row.Version)
+	if row.IsNullVersion {
+		t.setRow(rows.TableNullVersion.EncodeObjectKey(target), binary.AppendUvarint(nil, uint64(row.Version)))
+	}
+}
+
+func (t *Transaction) deleteHistoryRow(target indexcmd.ObjectKey, row *rows.Version) {
+	rowKey := rows.EncodeHistoryKey(target, row.Version)
+	t.deleteRow(rowKey)
+	t.adjustUsage(rowKey, &row.Object, -1)
+	if row.IsNullVersion {
+		t.deleteRow(rows.TableNullVersion.EncodeObjectKey(target))
+	}
+}
+
+func (t *Transaction) deleteObject(
+	command *indexcmd.DeleteObject, knownIndex model.LogIndex,
+) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, knownIndex)
+	if err != nil {
+		return result, err
+	}
+	addsMarker := command.Version == model.LatestVersion && key.bucket.Versioning != model.VersioningOff
+	isConditional := command.Condition != indexcmd.Condition{}
+	var row *rows.Version
+	if !addsMarker || isConditional {
+		row = t.findKeyVersion(key, command.Version)
+	}
+	if row != nil && isConditional {
+		if row.IsDeleteMarker && addsMarker {
+			return result, model.Errorf(model.CodePreconditionFailed, "the newest version is a delete marker")
+		}
+		if err := checkCondition(command.Condition, row); err != nil {
+			return result, err
+		}
+	}
+	// A delete that finds nothing is a change too: a late write must not land after it.
+	t.recordKeyChange(key.ObjectKey)
+	switch {
+	case addsMarker && (row != nil || !isConditional):
+		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil
+	case row == nil:
+		return result, nil
+	}
+	t.removeVersion(key, row)
+	result = describeVersion(&row.Object)
+	result.ModifiedAt = 0
+	return result, nil
+}
+
+// removeVersion removes one version for good. If it was the newest, the next one takes over.
+func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
+	t.releaseVersionBlobs(row.Blobs)
+	if !row.IsCurrent {
+		t.deleteHistoryRow(key.ObjectKey, row)
+		if key.current != nil {
+			return
+		}
+	}
+	t.batch.replacedIndexes[key.ObjectKey] = key.writtenIndex
+	next := t.FindVersion(key.bucket, key.Key, nil, model.LatestVersion)
+	t.chargeVersion(next)
+	if next == nil || next.IsDeleteMarker {
+		t.replaceCurrentRow(key, nil)
+		return
+	}
+	t.deleteHistoryRow(key.ObjectKey, next)
+	t.replaceCurrentRow(key, next)
+}
+
+func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	row := t.findKeyVersion(key, command.Version)
+	switch {
+	case command.Version == model.LatestVersion && key.current == nil:
+		return result, errNoSuchKey
+	case row == nil:
+		return result, model.Errorf(model.CodeNoSuchVersion, "the version does not exist")
+	case row.IsDeleteMarker:
+		return result, model.Errorf(model.CodeMethodNotAllowed, "the version is a delete marker")
+	}
+	if err := key.bucket.CheckNewACL(command.IsPublic != nil && *command.IsPublic); err != nil {
+		return result, err
+	}
+	if command.SetTags {
+		row.Attributes.Tags = command.Tags
+	}
+	if command.IsPublic != nil {
+		row.Attributes.IsPublic = *command.IsPublic
+	}
+	t.storeEditedVersion(key, row)
+	t.recordKeyChange(key.ObjectKey)
+	return describeVersion(&row.Object), nil
+}
+
+func (t *Transaction) storeEditedVersion(key keyState, row *rows.Version) {
+	if row.IsCurrent {
+		t.replaceCurrentRow(key, row)
+	} else {
+		t.setRow(rows.EncodeHistoryKey(key.ObjectKey, row.Version), row.Encode())
+	}
+}
+
+func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if key.current == nil {
+		return result, errNoSuchKey
+	}
+	if err := key.bucket.CheckNewACL(command.Attributes.IsPublic); err != nil {
+		return result, err
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
+		return result, model.Errorf(model.CodeUnavailable, "the bucket's versioning state changed during the request")
+	}
+	if err := t.applySelfCopy(key, command.Source, &command.Attributes); err != nil {
+		return result, err
+	}
+	object := key.current.Object
+	object.Attributes = command.Attributes
+	// The blobs pass to the new version, so the replaced one releases none.
+	replaced := *key.current
+	replaced.Blobs = nil
+	key.current = &replaced
+	return t.addVersion(key, &object), nil
+}

@@ -1,0 +1,90 @@
+package apply
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// RestoreIDGap is skipped by a restore, so that it reuses no ID that was assigned after the backup.
+	RestoreIDGap = 1 << 40
+	// idsPerMillisecond exceeds the rate at which a cluster assigns IDs. A lineage is a time, so its
+	// IDs start above those of every earlier lineage, even one that the backup does not know.
+	idsPerMillisecond = 1 << 12
+	// maxRestorePointCount bounds the header. Without an old point, salvage only copies more.
+	maxRestorePointCount = 8
+)
+
+// StartLineage turns a backup into the first state of a new lineage. now is in milliseconds since the
+// Unix epoch.
+func (t *Transaction) StartLineage(now int64) {
+	kept := t.RestorePoints[max(0, len(t.RestorePoints)+1-maxRestorePointCount):]
+	t.RestorePoints = append(slices.Clone(kept), indexquery.RestorePoint{
+		Lineage: t.Lineage, Floor: t.GetFloor(), Generation: t.Generation, LastID: t.LastID,
+		Time: max(t.WallTime, t.LeaderTime),
+	})
+	t.Lineage = max(t.Lineage+1, model.Lineage(now))
+	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
+	if t.PlacementMap != nil {
+		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
+	}
+	// The floor passes every blob of the backup, which IsFromBackup relies on.
+	for range model.GenerationsPerGrace + 1 {
+		t.startGeneration()
+	}
+	t.skipIDsOfEarlierLineages()
+	t.ConfigVersion++
+}
+
+func (t *Transaction) skipIDsOfEarlierLineages() {
+	t.LastID = max(t.LastID+RestoreIDGap, uint64(t.Lineage)*idsPerMillisecond)
+}
+
+// updateClosure applies the fields of command that open a restored cluster.
+func (t *Transaction) updateClosure(command *indexcmd.UpdateSettings) {
+	if !t.Settings.IsClosed {
+		return
+	}
+	// A gateway of an older release would cache the admitted key's buckets, and serve them to anyone.
+	if t.Format >= model.Format3 {
+		assignIfSet(&t.Settings.AdmittedAccessKey, command.AdmittedAccessKey)
+	}
+	if command.Open {
+		t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, ""
+	}
+	t.ConfigVersion++
+}
+
+// adoptDisks makes a new, empty index continue the cluster that wrote the data disks, as if it had
+// been restored from a backup without objects.
+func (t *Transaction) adoptDisks(adoption *indexcmd.Adoption, format model.Format) {
+	t.Lineage = max(adoption.Lineage+1, model.Lineage(t.batch.time))
+	// Collection passes only over generations below the floor, so the old ones must be in the past.
+	t.Generation, t.DeletionFloor = adoption.Generation, adoption.Generation
+	t.Settings.CollectionEnabled = false
+	if format >= model.Format3 {
+		t.skipIDsOfEarlierLineages()
+	}
+}
+
+// updateRecoverySettings applies the fields of command that need model.Format2 to settings. It
+// refuses to start collection after a restore unless the command's sender has looked for the
+// uploads that the restore took from the index.
+func (t *Transaction) updateRecoverySettings(command *indexcmd.UpdateSettings, settings *model.Settings) error {
+	if t.Format < model.Format2 {
+		return nil
+	}
+	if settings.CollectionEnabled && t.Settings.NeedsSalvage(t.Lineage) && command.SalvagedLineage != t.Lineage {
+		return model.Errorf(model.CodeInvalidRequest,
+			"the index was restored, and collection would delete the uploads that are newer "+
+				"than the backup; run `photostore salvage`, and then `photostore collection on` of this release")
+	}
+	if settings.CollectionEnabled || t.Settings.CollectionEnabled {
+		settings.SalvagedLineage = t.Lineage
+	}
+	settings.LastBackupAt = max(settings.LastBackupAt, command.LastBackupAt)
+	return nil
+}

@@ -1,0 +1,199 @@
+package apply
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+func (t *Transaction) findActiveUpload(ref indexcmd.UploadRef) (*rows.Upload, error) {
+	upload, err := t.FindUpload(&t.Reader, ref)
+	if err == nil && upload.Upload.Completed != nil {
+		return nil, rows.ErrNoSuchUpload
+	}
+	return upload, err
+}
+
+func (t *Transaction) storeUpload(upload *rows.Upload) {
+	upload.LastActive = t.Uptime
+	t.setRecord(upload.EncodeKey(), upload)
+}
+
+func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result indexcmd.CommandResult, err error) {
+	if _, err := t.FindBucket(command.Bucket); err != nil {
+		return result, err
+	}
+	if err := validateKey(command.Upload.Key); err != nil {
+		return result, err
+	}
+	if err := t.checkIndexSpace(); err != nil {
+		return result, err
+	}
+	upload := command.Upload
+	upload.ID, upload.CreatedAt, upload.Completed = model.UploadID(t.assignID()), t.batch.time, nil
+	t.storeUpload(&rows.Upload{Bucket: command.Bucket, Upload: upload})
+	if !upload.IsInternal {
+		t.recordUploadChange(uploadScope{bucket: command.Bucket})
+	}
+	return indexcmd.CommandResult{Upload: upload.ID}, nil
+}
+
+func (t *Transaction) stageBlob(command *indexcmd.StageBlob) error {
+	upload, err := t.findActiveUpload(command.Upload)
+	if err != nil {
+		return err
+	}
+	if command.Placement != nil {
+		if err := upload.CheckCapacity(); err != nil {
+			return err
+		}
+		blobs := []model.BlobRef{command.Blob}
+		if err := t.linkBlobs(command.Upload.ID, blobs, nil, int64(command.Blob.Size), command.Placement); err != nil {
+			return err
+		}
+		t.setRow(rows.EncodeStagedKey(command.Upload.ID, command.Blob.ID), rows.AppendBlobContent(nil, command.Blob))
+		upload.BlobCount++
+	}
+	t.storeUpload(upload)
+	return nil
+}
+
+func (t *Transaction) putPart(command *indexcmd.PutPart) (result indexcmd.CommandResult, err error) {
+	upload, err := t.findActiveUpload(command.Upload)
+	if err != nil {
+		return result, err
+	}
+	part := command.Part
+	if upload.Upload.IsInternal {
+		return result, rows.ErrNoSuchUpload
+	}
+	if part.Number < 1 || part.Number > rows.MaxPartNumber {
+		return result, model.Errorf(model.CodeInvalidArgument, "the part number is %d, expected 1 to %d",
+			part.Number, rows.MaxPartNumber)
+	}
+	scope := uploadScope{bucket: upload.Bucket, upload: upload.Upload.ID, partNumber: part.Number}
+	if err := t.checkUploadsUnchanged(scope); err != nil {
+		return result, err
+	}
+	if err := upload.CheckCapacity(); err != nil {
+		return result, err
+	}
+	if err := t.linkBlobs(command.Upload.ID, part.Blobs, part.Seals, part.Size, command.Placement); err != nil {
+		return result, err
+	}
+	if command.Placement != nil {
+		upload.BlobCount++
+	}
+	key := rows.EncodePartKey(command.Upload.ID, part.Number)
+	if replaced := rows.DecodeRecord[model.Part](&t.Reader, t.Get(key)); replaced != nil {
+		t.scheduleBlobDeletion(replaced.Blobs...)
+		upload.BlobCount -= len(replaced.Blobs)
+	}
+	part.Revision, part.ModifiedAt = t.assignID(), t.batch.time
+	t.setRecord(key, part)
+	t.recordUploadChange(scope, uploadScope{bucket: scope.bucket, upload: scope.upload},
+		uploadScope{bucket: scope.bucket})
+	t.storeUpload(upload)
+	return indexcmd.CommandResult{ModifiedAt: part.ModifiedAt}, nil
+}
+
+func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result indexcmd.CommandResult, err error) {
+	upload, err := t.FindUpload(&t.Reader, command.Upload)
+	if err != nil {
+		return result, err
+	}
+	object := command.Object
+	if completed := upload.Upload.Completed; completed != nil && completed.MD5 == object.MD5 {
+		return describeVersion(completed), nil
+	} else if completed != nil || upload.Upload.IsInternal {
+		return result, rows.ErrNoSuchUpload
+	}
+	key, err := t.openKey(command.Upload.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	// The completion discards the parts that it does not name, which a later request may have added.
+	if t.Format >= model.Format2 {
+		if err := t.checkUploadsUnchanged(uploadScope{bucket: upload.Bucket, upload: upload.Upload.ID}); err != nil {
+			return result, err
+		}
+	}
+	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
+		return result, err
+	}
+	if err := checkCondition(command.Condition, key.current); err != nil {
+		return result, err
+	}
+	object.Blobs, object.Seals, err = t.collectPartBlobs(command)
+	if err != nil {
+		return result, err
+	}
+	if err := t.linkCompletionBlob(command, &object); err != nil {
+		return result, err
+	}
+	for _, part := range object.Parts {
+		t.deleteRow(rows.EncodePartKey(command.Upload.ID, part.Number))
+	}
+	t.removeUpload(upload)
+	object.Key, object.PartCount, object.IsDeleteMarker = key.Key, len(object.Parts), false
+	result = t.addVersion(key, &object)
+	result.IsSealed = len(object.Seals) > 0 && object.IsSealed()
+	object.Blobs, object.Seals = nil, nil
+	upload.Upload.Completed, upload.BlobCount = &object, 0
+	t.storeUpload(upload)
+	return result, nil
+}
+
+// collectPartBlobs returns the blobs of the parts that a CompleteUpload names, in order.
+func (t *Transaction) collectPartBlobs(
+	command *indexcmd.CompleteUpload,
+) (blobs []model.BlobRef, seals model.Seals, err error) {
+	parts := command.Object.Parts
+	if len(parts) == 0 || len(parts) != len(command.Revisions) {
+		return nil, nil, model.Errorf(model.CodeInvalidArgument,
+			"the command has %d parts and %d revisions, expected the same positive count",
+			len(parts), len(command.Revisions))
+	}
+	for i, summary := range parts {
+		if i > 0 && summary.Number <= parts[i-1].Number {
+			return nil, nil, model.Errorf(model.CodeInvalidArgument,
+				"part %d follows part %d, expected ascending order",
+				summary.Number, parts[i-1].Number)
+		}
+		part := rows.DecodeRecord[model.Part](&t.Reader, t.Get(rows.EncodePartKey(command.Upload.ID, summary.Number)))
+		if part == nil || part.Revision != command.Revisions[i] || part.Size != summary.Size {
+			return nil, nil, model.Errorf(model.CodeInvalidPart,
+				"part %d does not exist or was replaced", summary.Number)
+		}
+		t.batch.work += len(part.Blobs)
+		for index, blob := range part.Blobs {
+			seals, blobs = seals.AppendSeal(len(blobs), part.Seals.GetSeal(index)), append(blobs, blob)
+		}
+	}
+	return blobs, seals, ValidateBlobList(blobs, seals, command.Object.Size)
+}
+
+func (t *Transaction) abortUpload(ref indexcmd.UploadRef) error {
+	upload, err := t.findActiveUpload(ref)
+	if err == nil {
+		err = t.checkUploadsUnchanged(uploadScope{bucket: upload.Bucket, upload: ref.ID})
+	}
+	if err == nil {
+		t.removeUpload(upload)
+	}
+	return err
+}
+
+// removeUpload removes an upload with its remaining parts and staged blobs, and releases their blobs.
+func (t *Transaction) removeUpload(upload *rows.Upload) {
+	id := uint64(upload.Upload.ID)
+	for key, value := range t.ScanPrefix(rows.TablePart.EncodeNumber(id)) {
+		t.scheduleBlobDeletion(rows.DecodeRecord[model.Part](&t.Reader, value).Blobs...)
+		t.deleteRow(key)
+	}
+	for key, value := range t.ScanPrefix(rows.TableStaged.EncodeNumber(id)) {
+		t.scheduleBlobDeletion(t.DecodeBlob(key, value))
+		t.deleteRow(key)
+	}
+	t.deleteRow(upload.EncodeKey())
+}

@@ -1,0 +1,97 @@
+package apply
+
+import (
+	"encoding/binary"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	if err := t.checkIndexSpace(); err != nil {
+		return result, err
+	}
+	var newestVersion model.VersionID
+	if newest := t.findKeyVersion(key, model.LatestVersion); newest != nil {
+		newestVersion = newest.Version
+	}
+	if newestVersion != command.IfNewest {
+		return result, model.Errorf(model.CodePreconditionFailed, "the newest version is %d, expected %d",
+			newestVersion, command.IfNewest)
+	}
+	sourceKey := key
+	if command.SourceBucket != key.Bucket {
+		sourceKey, err = t.openKey(indexcmd.ObjectKey{Bucket: command.SourceBucket, Key: key.Key}, t.batch.knownIndex)
+		if err != nil {
+			return result, err
+		}
+	}
+	source := t.findKeyVersion(sourceKey, command.SourceVersion)
+	if source == nil || source.IsDeleteMarker {
+		return result, model.Errorf(model.CodeNoSuchVersion,
+			"the source version %d does not exist or is a delete marker", command.SourceVersion)
+	}
+	object := source.Object
+	assignIfSet(&object.Attributes, command.Attributes)
+	isKeyPrivate := key.current == nil || !key.current.Attributes.IsPublic
+	if (command.KeepsKeyPrivate && isKeyPrivate) || key.bucket.CheckNewACL(object.Attributes.IsPublic) != nil {
+		object.Attributes.IsPublic = false
+	}
+	if len(object.Blobs) > 0 {
+		t.shareBlobs(object.Blobs[0].ID)
+	}
+	return t.addVersion(key, &object), nil
+}
+
+// replaceBlobs records no change of the key, because no client can observe one (invariant I6).
+func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result indexcmd.CommandResult, err error) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return result, err
+	}
+	row := t.findKeyVersion(key, command.Version)
+	if row == nil || len(row.Blobs) == 0 || row.Blobs[0].ID != command.IfFirstBlob {
+		return result, model.Errorf(model.CodePreconditionFailed,
+			"version %d does not exist or does not begin with blob %s", command.Version, command.IfFirstBlob)
+	}
+	replaced := *row
+	replaced.Blobs, replaced.Seals = command.Blobs, command.Seals
+	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, &replaced.Object, command.Placement); err != nil {
+		return result, err
+	}
+	t.releaseVersionBlobs(row.Blobs)
+	t.storeEditedVersion(key, &replaced)
+	return describeVersion(&replaced.Object), nil
+}
+
+// Versions share whole lists of blobs, so the first blob identifies the list. Most indexes have no
+// shared list, and then a release reads nothing.
+
+func (t *Transaction) shareBlobs(first model.BlobID) {
+	count := t.CountFurtherVersions(&t.Reader, first)
+	if count == 0 {
+		t.SharedListCount++
+	}
+	t.setRow(rows.EncodeSharedBlobsKey(first), binary.AppendUvarint(nil, count+1))
+}
+
+// releaseVersionBlobs schedules the deletion of a version's blobs, unless another version has them too.
+func (t *Transaction) releaseVersionBlobs(blobs []model.BlobRef) {
+	if len(blobs) == 0 {
+		return
+	}
+	switch count := t.CountFurtherVersions(&t.Reader, blobs[0].ID); count {
+	case 0:
+		t.scheduleBlobDeletion(blobs...)
+	case 1:
+		t.SharedListCount--
+		t.deleteRow(rows.EncodeSharedBlobsKey(blobs[0].ID))
+	default:
+		t.setRow(rows.EncodeSharedBlobsKey(blobs[0].ID), binary.AppendUvarint(nil, count-1))
+	}
+}

@@ -1,0 +1,46 @@
+package query
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexquery.UnlinkedBlobPage, error) {
+	sources, cursor := []rows.Table{rows.TableStaged, rows.TablePart, rows.TablePendingDeletion}, query.Cursor
+	if len(cursor) == 0 {
+		cursor = sources[0].EncodePrefix()
+	}
+	firstSource := slices.Index(sources, rows.Table(cursor[0]))
+	if firstSource < 0 {
+		return nil, model.Errorf(model.CodeInvalidArgument, "the cursor %x is not from an earlier page", cursor)
+	}
+	page := new(indexquery.UnlinkedBlobPage)
+	for _, source := range sources[firstSource:] {
+		if rows.Table(cursor[0]) != source {
+			cursor = source.EncodePrefix()
+		}
+		for key, value := range v.ScanRange(cursor, rows.ComputePrefixEnd(source.EncodePrefix())) {
+			if len(page.Blobs) >= maxInventoryCount {
+				page.Next = slices.Clone(key)
+				return page, nil
+			}
+			upload := model.UploadID(rows.DecodeNumber(key))
+			switch source {
+			case rows.TableStaged:
+				page.Blobs = append(page.Blobs, v.DecodeBlob(key, value))
+			case rows.TablePart:
+				page.Blobs = append(page.Blobs, rows.DecodeRecord[model.Part](&v.Reader, value).Blobs...)
+			default:
+				page.Blobs = append(page.Blobs, rows.DecodeRecord[rows.PendingDeletion](&v.Reader, value).Blobs...)
+				upload = 0
+			}
+			for len(page.Uploads) < len(page.Blobs) {
+				page.Uploads = append(page.Uploads, upload)
+			}
+		}
+	}
+	return page, nil
+}

@@ -1,0 +1,115 @@
+// Package query answers the queries of package indexquery from one view of the index.
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// MaxDocumentBytesPerRead keeps the buckets in a response far below the largest message.
+const MaxDocumentBytesPerRead = 16 << 20
+
+// View is the index as of one applied position. It is not safe for concurrent use.
+type View struct {
+	*rows.State
+	rows.Reader
+	// documentBytes sums the documents of the buckets that lookups have returned.
+	documentBytes int
+}
+
+// Answer fills result, except for the object of a lookup, which the caller reads through its caches.
+func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (err error) {
+	switch {
+	case v.Cluster == 0:
+		err = model.Errorf(model.CodeUnavailable, "the cluster is not initialized")
+	case query.Resolve != nil:
+		if err = v.checkOpen(query); err == nil {
+			err = v.resolveConfig(query.Resolve, result)
+		}
+	case query.ListObjects != nil:
+		result.Objects, err = v.ListObjects(query.ListObjects)
+	case query.ListUploads != nil:
+		result.Uploads, err = v.listUploads(query.ListUploads)
+	case query.ListParts != nil:
+		result.Parts, err = v.listParts(query.ListParts)
+	case query.ListBuckets:
+		result.Buckets = copySortedValues(v.BucketsByName)
+		for i := range result.Buckets {
+			result.Buckets[i].Lifecycle, result.Buckets[i].Documents = nil, nil
+		}
+	case query.BucketUsage:
+		result.BucketUsage, err = v.ListUsage()
+	case query.ListAccessKeys:
+		result.AccessKeys = copySortedValues(v.AccessKeys)
+		for i := range result.AccessKeys {
+			result.AccessKeys[i].Secret = ""
+		}
+	case query.UnlinkedBlobs != nil:
+		result.UnlinkedBlobs, err = v.readUnlinkedBlobs(query.UnlinkedBlobs)
+	case query.Restores:
+		result.Restores = &indexquery.RestoreHistory{Points: v.RestorePoints, DeletionFloor: v.DeletionFloor}
+	case query.GenerationLog:
+		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
+			result.GenerationLog = append(result.GenerationLog, *end)
+		}
+	case query.DataKeys:
+		result.DataKeys = v.DataKeys.Keys
+	case query.Settings:
+		result.Settings = &v.Settings
+	case query.MapSince != nil:
+		result.Map = v.PlacementMap.DeltaSince(*query.MapSince)
+	case query.Partition != nil:
+		result.Partition, err = v.readPartition(query.Partition)
+	case query.Deletions != nil:
+		result.Deletions, err = v.readDeletions(query.Deletions)
+	case query.Manifests != nil:
+		result.Manifests, err = v.readManifests(query.Manifests)
+	default:
+		err = model.Errorf(model.CodeInvalidRequest, "the query has no operation")
+	}
+	return err
+}
+
+// resolveConfig answers a lookup except for its object.
+func (v *View) resolveConfig(query *indexquery.ResolveQuery, result *indexquery.QueryResult) error {
+	bucket := v.BucketsByName[query.Bucket]
+	if query.IncludeConfig {
+		result.Bucket, result.AccessKey = bucket, v.AccessKeys[query.AccessKeyID]
+	}
+	if result.Bucket != nil {
+		for _, document := range bucket.Documents {
+			v.documentBytes += len(document)
+		}
+		if v.documentBytes > MaxDocumentBytesPerRead {
+			return model.Errorf(model.CodeOverloaded, "the bucket settings of one batch of lookups exceed %d bytes",
+				MaxDocumentBytesPerRead)
+		}
+	}
+	return nil
+}
+
+// copySortedValues returns copies of the records in the order of their names.
+func copySortedValues[Record any](records map[string]*Record) (sorted []Record) {
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		sorted = append(sorted, *records[name])
+	}
+	return sorted
+}
+
+var errClosedToClients = model.Errorf(model.CodeUnavailable,
+	"the index was restored, and the cluster is closed to clients until an operator runs `photostore open`")
+
+// checkOpen refuses a gateway's lookup in a closed cluster. A gateway caches no access key or bucket
+// of a closed cluster, so it asks for them in every request.
+func (v *View) checkOpen(query *indexquery.Query) error {
+	settings := &v.Settings
+	if !settings.IsClosed || query.IgnoresClosure || !query.Resolve.IncludeConfig ||
+		(settings.AdmittedAccessKey != "" && query.Resolve.AccessKeyID == settings.AdmittedAccessKey) {
+		return nil
+	}
+	return errClosedToClients
+}

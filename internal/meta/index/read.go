@@ -1,0 +1,141 @@
+package index
+
+import (
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// Read answers the queries from one view, which the returned State describes. It runs concurrently
+// with Apply and other reads. The results may share immutable values with the index.
+func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+	results := make([]indexquery.QueryResult, len(queries))
+	var described indexquery.State
+	err := x.readView(func(v *view) {
+		described = v.BuildWireState()
+		v.answerQueries(x.lookupSlots, results, func(i int) indexquery.Query { return queries[i] })
+		x.metrics.skippedTombstones.Add(float64(v.source.tombstoneCount))
+	})
+	if err != nil {
+		return nil, indexquery.State{}, err
+	}
+	x.metrics.queries.Add(float64(len(queries)))
+	return results, described, nil
+}
+
+// answerQueries fills each result with the answer to the query of the same index. The lookups that
+// miss the row cache are read last, in parallel.
+func (v *view) answerQueries(
+	slots *semaphore.Weighted, results []indexquery.QueryResult, getQuery func(int) indexquery.Query,
+) {
+	var misses []int
+	for i := range results {
+		query := getQuery(i)
+		if err := v.Answer(&query, &results[i]); err != nil {
+			results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
+		} else if query.Resolve != nil && !v.resolveCachedObject(query.Resolve, &results[i]) {
+			misses = append(misses, i)
+		}
+	}
+	v.readInParallel(slots, len(misses), func(reader *view, i int) {
+		results[misses[i]].Object = reader.loadObject(getQuery(misses[i]).Resolve)
+	})
+}
+
+// ErrNotCached means that LookUpCached would have had to wait.
+var ErrNotCached = errors.New("the lookups cannot be answered from the caches")
+
+// LookUp is Read for lookups. It also returns the position of the view.
+func (x *Index) LookUp(
+	lookups []indexquery.ResolveQuery,
+) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+	return x.answerLookups(lookups, x.useDatabase, func(v *view, results []indexquery.QueryResult) error {
+		v.answerQueries(x.lookupSlots, results, func(i int) indexquery.Query {
+			return indexquery.Query{Resolve: &lookups[i]}
+		})
+		return nil
+	})
+}
+
+// LookUpCached is LookUp for a goroutine that must not block. It fails with ErrNotCached at the first
+// lookup that the key filter and the row cache cannot answer.
+func (x *Index) LookUpCached(
+	lookups []indexquery.ResolveQuery,
+) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+	return x.answerLookups(lookups, x.tryUseDatabase, func(v *view, results []indexquery.QueryResult) error {
+		for i := range lookups {
+			err := v.Answer(&indexquery.Query{Resolve: &lookups[i]}, &results[i])
+			if err != nil || !v.resolveCachedObject(&lookups[i], &results[i]) {
+				return ErrNotCached
+			}
+		}
+		return nil
+	})
+}
+
+// tryUseDatabase is useDatabase, except that it does not wait for an installation.
+func (x *Index) tryUseDatabase(operation func() error) error {
+	if !x.databaseLock.TryRLock() {
+		return ErrNotCached
+	}
+	defer x.databaseLock.RUnlock()
+	if x.database == nil {
+		return errClosed
+	}
+	return operation()
+}
+
+func (x *Index) answerLookups(
+	lookups []indexquery.ResolveQuery, useDatabase func(func() error) error,
+	answer func(*view, []indexquery.QueryResult) error,
+) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+	if len(lookups) == 0 {
+		newest := x.state.Load()
+		return nil, newest.BuildWireState(), newest.Position, nil
+	}
+	results := make([]indexquery.QueryResult, len(lookups))
+	var viewed *rows.State
+	err := useDatabase(func() error {
+		opened := x.openView()
+		viewed = opened.State
+		return errors.Join(answer(opened, results), opened.close())
+	})
+	if err != nil {
+		return nil, indexquery.State{}, model.AppliedPosition{}, err
+	}
+	x.metrics.queries.Add(float64(len(lookups)))
+	return results, viewed.BuildWireState(), viewed.Position, nil
+}
+
+// resolveCachedObject sets the object of result and returns true, unless that needs loadObject.
+func (v *view) resolveCachedObject(query *indexquery.ResolveQuery, result *indexquery.QueryResult) bool {
+	bucket := v.BucketsByName[query.Bucket]
+	if bucket == nil || query.Key == "" {
+		return true
+	}
+	current, isCached := v.findCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
+	isSelected := current != nil && query.Version == model.LatestVersion
+	if !isCached || (!isSelected && bucket.Versioning != model.VersioningOff) {
+		return false
+	}
+	result.Object = v.selectObject(bucket, query, current)
+	return true
+}
+
+// loadObject returns the object of a lookup in an existing bucket, or nil. It may wait for the disk.
+func (v *view) loadObject(query *indexquery.ResolveQuery) *model.Object {
+	bucket := v.BucketsByName[query.Bucket]
+	return v.selectObject(bucket, query, v.readCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key}))
+}
+
+func (v *view) selectObject(bucket *model.Bucket, query *indexquery.ResolveQuery, current *rows.Version) *model.Object {
+	if row := v.FindVersion(bucket, query.Key, current, query.Version); row != nil {
+		return &row.Object
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package rows
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+)
+
+// Header is the one row of TableHeader. Every Apply rewrites it.
+type Header struct {
+	Format   model.Format          `cbor:"1,keyasint"`
+	Position model.AppliedPosition `cbor:"2,keyasint"`
+	// Cluster is zero until Initialize has been applied.
+	Cluster   model.ClusterID `cbor:"3,keyasint,omitempty"`
+	Lineage   model.Lineage   `cbor:"4,keyasint,omitempty"`
+	Settings  model.Settings  `cbor:"5,keyasint"`
+	MapHeader ring.Header     `cbor:"6,keyasint"`
+	// LastID is the last number that was assigned to a bucket, version, upload or part revision.
+	LastID        uint64 `cbor:"7,keyasint,omitempty"`
+	ConfigVersion uint64 `cbor:"8,keyasint,omitempty"`
+
+	// Uptime never advances faster than real time. GenerationStart is its value at the last
+	// increment of Generation.
+	Uptime          time.Duration    `cbor:"9,keyasint,omitempty"`
+	GenerationStart time.Duration    `cbor:"10,keyasint,omitempty"`
+	Generation      model.Generation `cbor:"11,keyasint,omitempty"`
+	// WallTime is the time by which lifecycle rules are evaluated, and GatewayTime the timestamp
+	// of the last object, both in milliseconds since the Unix epoch. See advanceClock.
+	WallTime    int64 `cbor:"12,keyasint,omitempty"`
+	GatewayTime int64 `cbor:"13,keyasint,omitempty"`
+
+	// The rows of TablePendingDeletion are numbered from PendingDeletionHead to before PendingDeletionTail,
+	// so finding the head of the queue never steps over removed rows.
+	PendingDeletionHead uint64 `cbor:"14,keyasint,omitempty"`
+	PendingDeletionTail uint64 `cbor:"15,keyasint,omitempty"`
+	// DeletionFloor is the oldest generation that the deletion log still covers.
+	DeletionFloor model.Generation `cbor:"16,keyasint,omitempty"`
+
+	// The remaining fields are zero in model.Format1.
+
+	// TableRecentChange has every change after RecentChangesStart. Its current period began at
+	// ChangePeriodStart.
+	RecentChangesStart model.LogIndex `cbor:"40,keyasint,omitempty"`
+	ChangePeriodStart  model.LogIndex `cbor:"41,keyasint,omitempty"`
+	// LeaderTime is the leader's clock at the last advance of WallTime.
+	LeaderTime int64       `cbor:"42,keyasint,omitempty"`
+	IDKey      model.IDKey `cbor:"43,keyasint,omitzero"`
+	// UsageCursor and IsUsageComplete say which versions TableUsage counts. See apply/usage.go.
+	UsageCursor     string `cbor:"44,keyasint,omitempty"`
+	IsUsageComplete bool   `cbor:"45,keyasint,omitempty"`
+
+	// RestorePoints has at most maxRestorePointCount elements, oldest first.
+	RestorePoints []indexquery.RestorePoint `cbor:"55,keyasint,omitempty"`
+	// SharedListCount is the number of rows in TableSharedBlobs.
+	SharedListCount int64 `cbor:"56,keyasint,omitempty"`
+}
+
+// State is the part of the index that is also held in memory. Its size does not depend on the
+// number of objects. A copy shares only immutable values with the original.
+type State struct {
+	Header
+	// PlacementMap is nil until Initialize has been applied.
+	PlacementMap *ring.Map
+	*ConfigRecords
+	DataKeys DataKeySet
+}
+
+// GetFloor returns the oldest generation that a new blob may have (invariant I4).
+func (s *State) GetFloor() model.Generation {
+	return max(s.Generation, model.GenerationsPerGrace) - model.GenerationsPerGrace
+}
+
+// GetGenerationInterval returns the least uptime between two generations.
+func (s *State) GetGenerationInterval() time.Duration {
+	return s.Settings.GCGrace / model.GenerationsPerGrace
+}
+
+// maxClockStep bounds the uptime that a leader change loses.
+const maxClockStep = time.Second
+
+// GetClockStep returns how often the leader advances the clocks.
+func (s *State) GetClockStep() time.Duration { return min(maxClockStep, s.GetGenerationInterval()) }
+
+// LocateBlob returns the partition of id.
+func (s *State) LocateBlob(id model.BlobID) model.PartitionID {
+	return id.Partition(s.MapHeader.PartitionCount)
+}
+
+// BuildWireState returns what an answer tells its client about the state.
+func (s *State) BuildWireState() indexquery.State {
+	return indexquery.State{
+		Cluster:       s.Cluster,
+		Lineage:       s.Lineage,
+		Index:         s.Position.Index,
+		Epoch:         s.MapHeader.Epoch,
+		Generation:    s.Generation,
+		Floor:         s.GetFloor(),
+		ConfigVersion: s.ConfigVersion,
+		IDKey:         s.IDKey,
+		Format:        s.Format,
+		SealingKey:    s.DataKeys.GetSealingKey(),
+		IsClosed:      s.Settings.IsClosed,
+		DataKeyCount:  len(s.DataKeys.Keys),
+	}
+}
+
+// ConfigRecords holds the buckets and the access keys. It is replaced, never modified, once published.
+type ConfigRecords struct {
+	BucketsByName map[string]*model.Bucket
+	BucketsByID   map[model.BucketID]*model.Bucket
+	AccessKeys    map[string]*model.AccessKey
+}
+
+// Clone returns a copy whose maps may be modified.
+func (c *ConfigRecords) Clone() *ConfigRecords {
+	return &ConfigRecords{maps.Clone(c.BucketsByName), maps.Clone(c.BucketsByID), maps.Clone(c.AccessKeys)}
+}
+
+// AddBucket adds or replaces bucket.
+func (c *ConfigRecords) AddBucket(bucket *model.Bucket) {
+	c.BucketsByName[bucket.Name] = bucket
+	c.BucketsByID[bucket.ID] = bucket
+}
+
+// FindBucket fails with model.CodeNoSuchBucket if no bucket has id.
+func (c *ConfigRecords) FindBucket(id model.BucketID) (*model.Bucket, error) {
+	if bucket := c.BucketsByID[id]; bucket != nil {
+		return bucket, nil
+	}
+	return nil, model.Errorf(model.CodeNoSuchBucket, "the bucket does not exist")
+}
+
+// LoadState reads the state from its rows. An empty database gives an uninitialized state.
+func LoadState(reader *Reader) *State {
+	loaded := &State{
+		Header: Header{Format: model.Format1},
+		ConfigRecords: &ConfigRecords{
+			BucketsByName: map[string]*model.Bucket{},
+			BucketsByID:   map[model.BucketID]*model.Bucket{},
+			AccessKeys:    map[string]*model.AccessKey{},
+		},
+	}
+	if stored := DecodeRecord[Header](reader, reader.Get(TableHeader.EncodePrefix())); stored != nil {
+		loaded.Header = *stored
+	}
+	if loaded.Format < model.Format1 || loaded.Format > model.NewestFormat {
+		reader.RecordError(fmt.Errorf("the index has format %d, expected at most %d",
+			loaded.Format, model.NewestFormat))
+	}
+	if loaded.Cluster == 0 || reader.err != nil {
+		return loaded
+	}
+	for _, bucket := range LoadRecords[model.Bucket](reader, TableBucket) {
+		loaded.AddBucket(bucket)
+	}
+	for _, key := range LoadRecords[model.AccessKey](reader, TableAccessKey) {
+		loaded.AccessKeys[key.ID] = key
+	}
+	loaded.DataKeys = loadDataKeys(reader)
+	placementMap, err := ring.LoadMap(&ring.Delta{
+		Header:     loaded.MapHeader,
+		Nodes:      LoadRecords[ring.Node](reader, TableNode),
+		Partitions: LoadRecords[ring.Partition](reader, TablePartition),
+	})
+	reader.RecordError(err)
+	loaded.PlacementMap = placementMap
+	return loaded
+}
