@@ -38,6 +38,19 @@ func (m *Map) CheckRegistration(registration *Registration) error {
 	return nil
 }
 
+// GetSupersededEpoch returns the epoch of the newest start or removal that the registration could undo.
+// A process that has not been running since then may be a predecessor whose heartbeat was delayed.
+func (m *Map) GetSupersededEpoch(registration *Registration) (epoch model.Epoch) {
+	for _, node := range m.nodes {
+		if node.State == nodeForgotten { // A tombstone does not name its disk.
+			epoch = max(epoch, node.Version)
+		} else if node.Disk == registration.Disk || node.Name == registration.Name {
+			epoch = max(epoch, node.IncarnationSince)
+		}
+	}
+	return epoch
+}
+
 func (m *Map) countNodes(matches func(*Node) bool) int {
 	count := 0
 	for node := range m.Nodes() {

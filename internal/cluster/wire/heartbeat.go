@@ -30,6 +30,9 @@ type HeartbeatRequest struct {
 	// Witness is the newest one that the node has seen. A leader whose log lacks it refuses the
 	// heartbeat (invariant I10).
 	Witness model.Witness `cbor:"20,keyasint,omitzero"`
+	// KnownEpoch is the epoch in the last reply to this process, and so proves that it was running then.
+	// Releases before 0.3.0 do not send it.
+	KnownEpoch *model.Epoch `cbor:"75,keyasint,omitempty"`
 }
 
 // NodeReport is a data node's usage, health and background work.

@@ -42,6 +42,8 @@ type Membership struct {
 	// assignment of a lineage.
 	lineage         model.Lineage
 	assignmentEpoch model.Epoch
+	// knownEpoch is the epoch in the last reply.
+	knownEpoch model.Epoch
 	// registration is config.Registration, under another name after ApplyRefusal has chosen one.
 	registration ring.Registration
 	// conflictCount is the number of heartbeats since the last reply that were refused as a conflict.
@@ -86,6 +88,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 	return &wire.HeartbeatRequest{
 		Cluster: m.config.Store.GetIdentity().ClusterID, Registration: m.registration, Report: report,
 		Lineage: m.lineage, AssignmentEpoch: m.assignmentEpoch, Witness: m.config.States.GetState().Witness,
+		KnownEpoch: new(m.knownEpoch),
 	}
 }
 
@@ -105,6 +108,7 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 			"the metadata nodes have lineage %d, but the index was restored as lineage %d", state.Lineage, known)
 	}
 	m.config.States.ObserveState(state)
+	m.knownEpoch = state.Epoch
 	next := writeState{floor: state.Floor}
 	if previous := m.writeState.Load(); previous != nil && state.Lineage == m.lineage {
 		next = writeState{ack: previous.ack, floor: max(previous.floor, state.Floor)}

@@ -262,6 +262,11 @@ func (p *WritePlan) addAttempt(
 // RecordOutcome takes the end of a call, and reports whether the plan must advance.
 func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.Ack, err error) bool {
 	attempt, call := ended.attempt, ended.call
+	if err == nil && ack.Node == call.node.ID && ack.Incarnation < call.node.Incarnation {
+		// The index would reject this acknowledgement (invariant I1), and the node's next ones too.
+		err = model.Errorf(model.CodeUnavailable, "the acknowledgement has incarnation %d, expected %d",
+			ack.Incarnation, call.node.Incarnation)
+	}
 	p.selector.writes.endCall(call, now, err)
 	if err != nil {
 		return p.recordFailure(now, attempt, call.node, err)

@@ -5,8 +5,10 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -15,6 +17,12 @@ import (
 
 // maxPlacementAttempts bounds the writes of one blob whose partition changes owners before each commit.
 const maxPlacementAttempts = 8
+
+// The delay between those writes doubles, so that together they outlast a data node's heartbeat interval.
+const (
+	minPlacementDelay = 5 * time.Millisecond
+	maxPlacementDelay = 320 * time.Millisecond
+)
 
 // transfer is one upload of a payload. Every blob but the last is staged under an upload as soon
 // as it is durable, which protects it from collection however long the client takes (invariant
@@ -275,6 +283,7 @@ func (t *transfer) writeAndCommit(
 	ctx context.Context, blob outgoingBlob, buildCommand func(dataclient.StoredBlob) (indexcmd.Command, error),
 ) (indexcmd.CommandResult, error) {
 	blob.sealInPlace()
+	var backoff wait.Backoff
 	for attempt := 1; ; attempt++ {
 		stored, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data)
 		if err != nil {
@@ -292,6 +301,7 @@ func (t *transfer) writeAndCommit(
 			return result, model.Errorf(model.CodeUnavailable,
 				"the index rejected %d placements of a blob: %v", attempt, err)
 		}
+		_ = wait.Sleep(ctx, backoff.Advance(minPlacementDelay, maxPlacementDelay)) // RefreshMap reports the end of ctx.
 		if _, err := t.store.index.RefreshMap(ctx); err != nil {
 			return result, err
 		}

@@ -47,6 +47,12 @@ func (o observation) getCopiedBytes(node *ring.Node) int64 {
 	return max(o.report.CopiedBytes, node.CopiedBytes)
 }
 
+// pendingRegistration is a heartbeat and the reading of failureDetector.clock at its arrival.
+type pendingRegistration struct {
+	wire.HeartbeatRequest
+	receivedAt time.Duration
+}
+
 // failureDetector records heartbeats and detects failures. It has its own lock, so that planning never
 // delays a heartbeat.
 type failureDetector struct {
@@ -64,11 +70,10 @@ type failureDetector struct {
 	// heldPartitions saves a scan of the whole map for each assignment.
 	heldPartitions map[model.NodeID]map[model.PartitionID]bool
 	// upSince holds the reading of clock at which the map last showed a node's return.
-	upSince       map[model.NodeID]time.Duration
-	observations  map[model.NodeID]observation
-	registrations map[model.DiskID]ring.Registration
-	// fullDisks holds the keys of registrations whose disk is full.
-	fullDisks map[model.DiskID]bool
+	upSince      map[model.NodeID]time.Duration
+	observations map[model.NodeID]observation
+	// registrations holds the heartbeats of the processes that the map lacks.
+	registrations map[model.DiskID]pendingRegistration
 }
 
 func newFailureDetector() *failureDetector {
@@ -78,8 +83,7 @@ func newFailureDetector() *failureDetector {
 		heldPartitions:   map[model.NodeID]map[model.PartitionID]bool{},
 		upSince:          map[model.NodeID]time.Duration{},
 		observations:     map[model.NodeID]observation{},
-		registrations:    map[model.DiskID]ring.Registration{},
-		fullDisks:        map[model.DiskID]bool{},
+		registrations:    map[model.DiskID]pendingRegistration{},
 	}
 }
 
@@ -171,10 +175,7 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 			return nil, err
 		}
 		if request.Report.DiskError == "" && len(d.registrations) < maxRegistrationCount {
-			d.registrations[registration.Disk] = registration
-			if request.Report.IsFull && view.State.Format >= model.Format2 {
-				d.fullDisks[registration.Disk] = true
-			}
+			d.registrations[registration.Disk] = pendingRegistration{*request, d.clock}
 		}
 		return reply, nil
 	}
@@ -196,6 +197,35 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 	return reply, nil
 }
 
+// takeRegistrations returns the change that registers the waiting processes, or nil.
+//
+// The kernel may deliver a killed process's heartbeat after its successor has registered. A process
+// therefore supersedes only what happened before its last reply. A running one qualifies with its next heartbeat.
+func (d *failureDetector) takeRegistrations(format model.Format) *ring.Change {
+	requests := slices.SortedFunc(maps.Values(d.registrations), func(a, b pendingRegistration) int {
+		return cmp.Or(cmp.Compare(a.Registration.Name, b.Registration.Name),
+			cmp.Compare(a.Registration.Disk, b.Registration.Disk))
+	})
+	maps.DeleteFunc(d.registrations, func(_ model.DiskID, request pendingRegistration) bool {
+		return d.clock-request.receivedAt > d.interval
+	})
+	var change ring.Change
+	for _, request := range requests {
+		if request.KnownEpoch != nil && *request.KnownEpoch < d.placementMap.GetSupersededEpoch(&request.Registration) {
+			continue
+		}
+		delete(d.registrations, request.Registration.Disk)
+		change.Register = append(change.Register, request.Registration)
+		if request.Report.IsFull && format >= model.Format2 {
+			change.FullDisks = append(change.FullDisks, request.Registration.Disk)
+		}
+	}
+	if len(change.Register) == 0 {
+		return nil
+	}
+	return &change
+}
+
 // detectChange advances the clock, and returns the registrations or else the health changes that
 // the map lacks, or nil.
 func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
@@ -207,13 +237,7 @@ func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
 	}
 	d.lastStep = now
 
-	if len(d.registrations) > 0 {
-		registrations := slices.SortedFunc(maps.Values(d.registrations), func(a, b ring.Registration) int {
-			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Disk, b.Disk))
-		})
-		change := &ring.Change{Register: registrations, FullDisks: slices.Sorted(maps.Keys(d.fullDisks))}
-		clear(d.registrations)
-		clear(d.fullDisks)
+	if change := d.takeRegistrations(view.State.Format); change != nil {
 		return change
 	}
 	var changes []ring.HealthChange

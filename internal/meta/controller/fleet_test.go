@@ -28,6 +28,7 @@ type fakeNode struct {
 	registration       ring.Registration
 	report             wire.NodeReport
 	assignment         *ring.Assignment
+	knownEpoch         model.Epoch
 	copies             map[model.PartitionID]bool
 	isStopped, isStuck bool
 }
@@ -86,7 +87,7 @@ func (f *fakeFleet) stopNodes(numbers ...int) {
 func (f *fakeFleet) restartNodes(numbers ...int) {
 	for _, number := range numbers {
 		node := f.getNode(number)
-		node.isStopped, node.assignment = false, nil
+		node.isStopped, node.assignment, node.knownEpoch = false, nil, 0
 		node.registration.StartID++
 	}
 }
@@ -157,12 +158,15 @@ func (f *fakeFleet) runStep() {
 
 func (f *fakeFleet) sendHeartbeat(node *fakeNode) {
 	node.report.BlobCount, node.report.BlobBytes = int64(len(node.copies)), int64(len(node.copies))*bytesPerVnode
-	request := &wire.HeartbeatRequest{Registration: node.registration, Report: node.report}
+	request := &wire.HeartbeatRequest{
+		Registration: node.registration, Report: node.report, KnownEpoch: new(node.knownEpoch),
+	}
 	if node.assignment != nil {
 		request.AssignmentEpoch = node.assignment.Header.Epoch
 	}
 	reply, err := f.controller.HandleHeartbeat(f.view, request)
 	require.NoError(f.t, err)
+	node.knownEpoch = f.view.Map.GetEpoch()
 	if reply.Assignment != nil {
 		node.assignment = reply.Assignment
 	}

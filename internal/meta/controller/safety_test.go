@@ -93,7 +93,7 @@ func TestRepairLeavesAReceiverThatBecomesFull(t *testing.T) {
 func TestRestartedSubstituteIsVerifiedWhileARackIsFull(t *testing.T) {
 	f, substituteNumber := newFleetWithFullRack(t)
 	f.restartNodes(substituteNumber)
-	f.runStep()
+	f.runFor(2 * controller.StepInterval) // A registration takes two heartbeats.
 	require.False(t, f.hasAllVerifiedCopies())
 	f.runUntil(5*time.Minute, f.hasAllVerifiedCopies)
 }
