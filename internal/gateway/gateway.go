@@ -75,8 +75,11 @@ func Run(ctx context.Context, config Config) error {
 		var window trafficWindow
 		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
 			status.Traffic = window.addSample(s3Server.metrics.takeSample(time.Now()))
-			// The heartbeat only informs status, which shows a failure as a gateway that is down.
-			_, _ = metaclient.CallLeader(heartbeatCtx, metadata, wire.MethodGatewayHeartbeat, &status)
+			// After a failure the previous weights stay, and the status shows the gateway as down.
+			reply, err := metaclient.CallLeader(heartbeatCtx, metadata, wire.MethodGatewayHeartbeat, &status)
+			if err == nil {
+				blobs.SetWriteWeights(reply.WriteWeights)
+			}
 		})
 	})
 	s3Server.serveUntilDrained(ctx)

@@ -23,14 +23,14 @@ type serverMetrics struct {
 	receivedBytes, sentBytes prometheus.Counter
 	evictions                prometheus.Counter
 	droppedMutations         prometheus.Counter
-	// serverErrorCount counts the responses with a status of 500 or above except 501, for takeSample.
-	serverErrorCount atomic.Uint64
 }
 
 type methodMetrics struct {
 	label     string
 	durations prometheus.Histogram
 	successes prometheus.Counter
+	// serverErrorCount counts the responses with a status of 500 or above except 501, for takeSample.
+	serverErrorCount atomic.Uint64
 }
 
 func newServerMetrics(registerer prometheus.Registerer, observed *server) *serverMetrics {
@@ -63,8 +63,8 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 		http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete, otherMethod,
 	} {
 		metrics.methods[method] = &methodMetrics{
-			method, durations.WithLabelValues(method).(prometheus.Histogram),
-			metrics.requests.WithLabelValues(method, "200"),
+			label: method, durations: durations.WithLabelValues(method).(prometheus.Histogram),
+			successes: metrics.requests.WithLabelValues(method, "200"),
 		}
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "photostore_gateway_connections", Help: "Open client connections."},
@@ -103,7 +103,7 @@ func (m *serverMetrics) recordExchange(method string, finished httpserver.Summar
 		m.requests.WithLabelValues(byMethod.label, strconv.Itoa(finished.Status)).Inc()
 	}
 	if finished.Status >= http.StatusInternalServerError && finished.Status != http.StatusNotImplemented {
-		m.serverErrorCount.Add(1)
+		byMethod.serverErrorCount.Add(1)
 	}
 	m.sentBytes.Add(float64(finished.SentSize))
 	if finished.ReceivedSize > 0 {

@@ -20,9 +20,10 @@ func listDurationBounds() []float64 {
 
 // trafficSample holds the request counters at one time.
 type trafficSample struct {
-	takenAt                              time.Time
-	reads, writes                        durationCounts
-	errorCount, receivedBytes, sentBytes float64
+	takenAt                         time.Time
+	reads, writes                   durationCounts
+	readErrorCount, writeErrorCount uint64
+	receivedBytes, sentBytes        float64
 }
 
 // durationCounts holds a cumulative count for each of listDurationBounds, and then the total.
@@ -33,15 +34,15 @@ func (m *serverMetrics) takeSample(now time.Time) trafficSample {
 	boundCount := len(listDurationBounds())
 	sample := trafficSample{
 		takenAt: now, reads: make(durationCounts, boundCount+1), writes: make(durationCounts, boundCount+1),
-		errorCount:    float64(m.serverErrorCount.Load()),
 		receivedBytes: readMetric(m.receivedBytes).GetCounter().GetValue(),
 		sentBytes:     readMetric(m.sentBytes).GetCounter().GetValue(),
 	}
 	for method, byMethod := range m.methods {
-		counts := sample.writes
+		counts, errorCount := sample.writes, &sample.writeErrorCount
 		if method == http.MethodGet || method == http.MethodHead {
-			counts = sample.reads
+			counts, errorCount = sample.reads, &sample.readErrorCount
 		}
+		*errorCount += byMethod.serverErrorCount.Load()
 		histogram := readMetric(byMethod.durations).GetHistogram()
 		for index, bucket := range histogram.GetBucket() {
 			counts[index] += bucket.GetCumulativeCount()
@@ -68,16 +69,18 @@ func (w *trafficWindow) addSample(newest trafficSample) statusapi.Traffic {
 	if seconds <= 0 {
 		return statusapi.Traffic{}
 	}
+	readErrorCount := newest.readErrorCount - oldest.readErrorCount
+	writeErrorCount := newest.writeErrorCount - oldest.writeErrorCount
 	return statusapi.Traffic{
-		Reads:                  computeRates(oldest.reads, newest.reads, seconds),
-		Writes:                 computeRates(oldest.writes, newest.writes, seconds),
-		ErrorsPerSecond:        (newest.errorCount - oldest.errorCount) / seconds,
+		Reads:                  computeRates(oldest.reads, newest.reads, readErrorCount, seconds),
+		Writes:                 computeRates(oldest.writes, newest.writes, writeErrorCount, seconds),
+		ErrorsPerSecond:        float64(readErrorCount+writeErrorCount) / seconds,
 		ReceivedBytesPerSecond: (newest.receivedBytes - oldest.receivedBytes) / seconds,
 		SentBytesPerSecond:     (newest.sentBytes - oldest.sentBytes) / seconds,
 	}
 }
 
-func computeRates(oldest, newest durationCounts, seconds float64) statusapi.RequestRates {
+func computeRates(oldest, newest durationCounts, errorCount uint64, seconds float64) statusapi.RequestRates {
 	counts := make(durationCounts, len(newest))
 	for index := range counts {
 		counts[index] = newest[index] - oldest[index]
@@ -88,6 +91,7 @@ func computeRates(oldest, newest durationCounts, seconds float64) statusapi.Requ
 	}
 	return statusapi.RequestRates{
 		PerSecond:       float64(total) / seconds,
+		ErrorsPerSecond: float64(errorCount) / seconds,
 		P50Milliseconds: 1000 * counts.estimateSeconds(0.5*float64(total)),
 		P99Milliseconds: 1000 * counts.estimateSeconds(0.99*float64(total)),
 	}

@@ -28,6 +28,8 @@ func TestTrafficCoversOnlyTheWindow(t *testing.T) {
 	require.InDelta(t, 95, traffic.Reads.P99Milliseconds, 1e-9)
 	require.InDelta(t, 30000, traffic.Writes.P99Milliseconds, 1e-9)
 	require.InDelta(t, 0.5, traffic.ErrorsPerSecond, 1e-9)
+	require.InDelta(t, 0.5, traffic.Writes.ErrorsPerSecond, 1e-9)
+	require.Zero(t, traffic.Reads.ErrorsPerSecond)
 	require.InDelta(t, 45000, traffic.SentBytesPerSecond, 1e-9)
 
 	for index := range trafficSampleCount {

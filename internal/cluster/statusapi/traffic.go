@@ -14,6 +14,7 @@ type Traffic struct {
 // RequestRates describes one class of requests. The percentiles are estimates from histogram buckets.
 type RequestRates struct {
 	PerSecond       float64 `json:"per_second"`
+	ErrorsPerSecond float64 `json:"errors_per_second"`
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 }
@@ -29,6 +30,7 @@ func (t *Traffic) AddGateway(gateway Traffic) {
 
 func (r *RequestRates) addGateway(gateway RequestRates) {
 	r.PerSecond += gateway.PerSecond
+	r.ErrorsPerSecond += gateway.ErrorsPerSecond
 	r.P50Milliseconds = max(r.P50Milliseconds, gateway.P50Milliseconds)
 	r.P99Milliseconds = max(r.P99Milliseconds, gateway.P99Milliseconds)
 }

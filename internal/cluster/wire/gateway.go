@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"encoding/binary"
 	"time"
 
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 )
@@ -10,5 +12,20 @@ import (
 // GatewayHeartbeatInterval is how often a gateway calls MethodGatewayHeartbeat.
 const GatewayHeartbeatInterval = time.Second
 
-// MethodGatewayHeartbeat reports a gateway to the leader, only so that status can show it.
-var MethodGatewayHeartbeat = rpc.Method[statusapi.GatewayStatus, rpc.Empty]{Name: "gateway.heartbeat"}
+// MethodGatewayHeartbeat reports a gateway to the leader, so that the status can show it.
+var MethodGatewayHeartbeat = rpc.Method[statusapi.GatewayStatus, GatewayHeartbeatReply]{Name: "gateway.heartbeat"}
+
+// GatewayHeartbeatReply is encoded as big-endian float32 values. It has none before release 0.3.0.
+type GatewayHeartbeatReply struct{ WriteWeights ring.WriteWeights }
+
+// AppendBinary implements encoding.BinaryAppender.
+func (r *GatewayHeartbeatReply) AppendBinary(data []byte) ([]byte, error) {
+	return binary.Append(data, binary.BigEndian, []float32(r.WriteWeights))
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *GatewayHeartbeatReply) UnmarshalBinary(data []byte) error {
+	r.WriteWeights = make(ring.WriteWeights, len(data)/binary.Size(float32(0)))
+	_, err := binary.Decode(data, binary.BigEndian, []float32(r.WriteWeights))
+	return err
+}

@@ -4,8 +4,6 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,9 +32,7 @@ type NodeSelector struct {
 	// A node can be healthy for reads and not for writes, so each has its own tracker.
 	reads, writes *healthTracker
 
-	// writable is replaced under writableMutex.
-	writable      atomic.Pointer[writableSet]
-	writableMutex sync.Mutex
+	steering
 }
 
 // Randomness is the source of a NodeSelector's draws. The simulation supplies a seeded one.
@@ -69,26 +65,7 @@ func NewNodeSelector(
 		reads:  newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read"), checkRoute),
 		writes: newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write"), checkRoute),
 	}
-	selector.writable.Store(&writableSet{})
 	return selector
-}
-
-// writableSet caches the result of ring.Map.ListWritablePartitions for one map.
-type writableSet struct {
-	placementMap *ring.Map
-	partitions   []model.PartitionID
-}
-
-func (s *NodeSelector) listWritablePartitions(placementMap *ring.Map) []model.PartitionID {
-	if cached := s.writable.Load(); cached.placementMap == placementMap {
-		return cached.partitions
-	}
-	s.writableMutex.Lock()
-	defer s.writableMutex.Unlock()
-	if s.writable.Load().placementMap != placementMap {
-		s.writable.Store(&writableSet{placementMap, placementMap.ListWritablePartitions()})
-	}
-	return s.writable.Load().partitions
 }
 
 // choosePartition is drawPartition, but prefers short queues for a bulk write on saturated disks. Random
@@ -131,12 +108,12 @@ func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
 func (s *NodeSelector) drawPartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, isSuspect func(*nodeHealth, time.Duration) bool,
 ) (chosen *ring.Partition, suspectCount int) {
-	partitions := s.listWritablePartitions(placementMap)
-	if len(partitions) == 0 {
-		return nil, 0
-	}
+	sampler := s.getSampler(placementMap)
 	for range maxPartitionDraws {
-		candidate := placementMap.GetPartition(partitions[s.random.DrawIndex(len(partitions))])
+		candidate := sampler.Draw(s.random.DrawIndex)
+		if candidate == nil {
+			break
+		}
 		count, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
 			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)

@@ -46,9 +46,9 @@ func (n *node) handleHeartbeat(
 
 func (n *node) handleGatewayHeartbeat(
 	_ context.Context, _ *controller.Runner, report *statusapi.GatewayStatus,
-) (*rpc.Empty, error) {
+) (*wire.GatewayHeartbeatReply, error) {
 	n.gateways.recordReport(*report, time.Now())
-	return nil, nil
+	return &wire.GatewayHeartbeatReply{}, nil
 }
 
 func previewChange(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {

@@ -1,0 +1,66 @@
+package ring
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// MaxWriteWeight and its inverse bound the weight of a node.
+const MaxWriteWeight = 2.0
+
+// weightScale is the integer weight of a partition whose owners all have the weight 1.
+const weightScale = 1 << 12
+
+// WriteWeights is indexed by node ID. A new blob goes to a partition with a probability in proportion
+// to the product of its owners' weights. The leader computes them, and only the spread depends on them.
+type WriteWeights []float32
+
+// GetWeight returns a value from 1/MaxWriteWeight to MaxWriteWeight, and 1 for a node without a weight.
+func (w WriteWeights) GetWeight(node model.NodeID) float64 {
+	if int(node) < len(w) && w[node] > 0 {
+		return min(max(float64(w[node]), 1/MaxWriteWeight), MaxWriteWeight)
+	}
+	return 1
+}
+
+// PartitionSampler draws the partitions of new blobs from ListWritablePartitions. It is immutable.
+type PartitionSampler struct {
+	placementMap *Map
+	partitions   []model.PartitionID
+	// cumulativeWeights[i] is the weight of partitions[:i+1]. It is nil for a uniform draw.
+	cumulativeWeights []int
+}
+
+// NewPartitionSampler scans the whole map. Without weights, the sampler draws uniformly.
+func (m *Map) NewPartitionSampler(weights WriteWeights) *PartitionSampler {
+	partitions := m.ListWritablePartitions()
+	if len(weights) == 0 {
+		return &PartitionSampler{placementMap: m, partitions: partitions}
+	}
+	cumulativeWeights, total := make([]int, len(partitions)), 0
+	for index, id := range partitions {
+		weight := float64(weightScale)
+		for _, owner := range m.GetPartition(id).Owners {
+			weight *= weights.GetWeight(owner.Node)
+		}
+		total += int(weight)
+		cumulativeWeights[index] = total
+	}
+	return &PartitionSampler{placementMap: m, partitions: partitions, cumulativeWeights: cumulativeWeights}
+}
+
+// GetMap returns the map from which the sampler draws.
+func (s *PartitionSampler) GetMap() *Map { return s.placementMap }
+
+// Draw returns nil if no partition is writable. drawIndex returns a uniform number from 0 to count - 1.
+func (s *PartitionSampler) Draw(drawIndex func(count int) int) *Partition {
+	if len(s.partitions) == 0 {
+		return nil
+	}
+	if s.cumulativeWeights == nil {
+		return s.placementMap.GetPartition(s.partitions[drawIndex(len(s.partitions))])
+	}
+	index, _ := slices.BinarySearch(s.cumulativeWeights, drawIndex(s.cumulativeWeights[len(s.partitions)-1])+1)
+	return s.placementMap.GetPartition(s.partitions[index])
+}

@@ -1,0 +1,28 @@
+package ring_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/ring/ringtest"
+)
+
+func TestSamplerFollowsTheBoundedWeightsOfTheOwners(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	empty := ringtest.NewMap(t, 4, 2, ringtest.NewRegistrations(1, 5))
+	require.Nil(t, empty.NewPartitionSampler(nil).Draw(random.IntN))
+
+	placementMap := ringtest.ApplyMovesToEmpty(t, empty,
+		ringtest.NewMove(empty, 0, 1, 2), ringtest.NewMove(empty, 1, 3, 4), ringtest.NewMove(empty, 2, 4, 5))
+	sampler := placementMap.NewPartitionSampler(ring.WriteWeights{0, 1.25, 1000, 0.001, float32(math.NaN())})
+	const drawCount = 40_000
+	shares := make([]float64, 4)
+	for range drawCount {
+		shares[sampler.Draw(random.IntN).ID] += 1.0 / drawCount
+	}
+	require.InDeltaSlice(t, []float64{2.5 / 4, 0.5 / 4, 1.0 / 4, 0}, shares, 0.01)
+}
