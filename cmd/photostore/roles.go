@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -28,7 +27,7 @@ import (
 type nodeFlags struct {
 	Name          string     `env:"PHOTOSTORE_NAME" help:"Name in status and logs. The default is the host name, followed by the name of the directory or the role. A data node adds a hash of its path."`
 	MonitorListen string     `default:"127.0.0.1:0" env:"PHOTOSTORE_MONITOR_LISTEN" help:"Address of /metrics, /livez and /readyz. Port 0 selects a free port, which the log names."`
-	Pprof         bool       `help:"Serve /debug/pprof/ even if --monitor-listen is not a loopback address."`
+	Pprof         bool       `help:"Serve /debug/pprof/ even if --monitor-listen is not a loopback address. Profiles are expensive and unauthenticated, so use it only to profile on a trusted network."`
 	LogLevel      slog.Level `default:"info" help:"One of debug, info, warn and error."`
 	JSON          bool       `name:"json" help:"Write logs as JSON lines instead of key=value text."`
 }
@@ -52,12 +51,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 		return err
 	}
 	node.name = cmp.Or(f.Name, node.hostName+"-"+nameSuffix)
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if f.JSON {
-		handler = slog.NewJSONHandler(os.Stderr, options)
-	}
-	node.logger = slog.New(handler).With("node", node.name)
+	node.logger = f.newLogger(node.name)
 	node.credentials, err = secret.loadCredentials()
 	if err != nil {
 		return err
@@ -94,10 +88,8 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--erasure-interval is %v, expected a positive duration", c.ErasureInterval)
 	}
 	advertiseAddress := cmp.Or(c.Advertise, c.Listen)
-	if host, port, err := net.SplitHostPort(advertiseAddress); err != nil ||
-		host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
-		return fmt.Errorf("other nodes cannot connect to %q; give --listen or --advertise this host's own name or "+
-			"address, and a fixed port", advertiseAddress)
+	if err := checkAdvertisedAddress(advertiseAddress); err != nil {
+		return err
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
 		go heapgrowth.Limit(ctx)
@@ -114,7 +106,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 type dataCommand struct {
 	Dir           string        `required:"" type:"path" help:"Directory of the blobs. Run one node for each disk."`
 	Listen        string        `env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes. The default is a free port on the interface that reaches --meta."`
-	Advertise     string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address."`
+	Advertise     string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address, or for a wildcard address the interface that reaches --meta."`
 	Host          string        `env:"PHOTOSTORE_HOST" help:"Failure domain of nodes without a rack. The default is the host name."`
 	Rack          string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
 	Weight        uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
@@ -126,14 +118,8 @@ type dataCommand struct {
 }
 
 func (c *dataCommand) Run(ctx context.Context) error {
-	if c.Listen == "" {
-		// Connecting a UDP socket selects a route and sends nothing.
-		socket, err := net.Dial("udp", c.Meta[0])
-		if err != nil {
-			return fmt.Errorf("find the interface that reaches --meta: %w", err)
-		}
-		defer socket.Close()
-		c.Listen = net.JoinHostPort(socket.LocalAddr().(*net.UDPAddr).IP.String(), "0")
+	if err := c.completeAddresses(); err != nil {
+		return err
 	}
 	return c.runNode(c.secretFlags, datanode.FormatDefaultNameSuffix(c.Dir), func(node nodeEnvironment) error {
 		return datanode.Run(ctx, datanode.Config{
@@ -161,7 +147,7 @@ type gatewayCommand struct {
 	SpoolDir       string        `placeholder:"DIR" help:"Directory on a disk for the encrypted bytes of slow clients. The default is $$TMPDIR or /var/tmp."`
 	SpoolSize      byteSize      `default:"${default_spool_size}" help:"Most bytes in --spool-dir, and at most half of its free space. 0 turns spooling off."`
 	RequestLog     string        `type:"path" env:"PHOTOSTORE_REQUEST_LOG" placeholder:"FILE" help:"File for the JSON log of every mutation and its access key. The default is standard output."`
-	LogReads       bool          `help:"Also write reads to the request log. That costs about 250 bytes for each."`
+	LogReads       bool          `help:"Also write reads to the request log. That costs about 250 bytes for each. Use it to know what a key has downloaded."`
 	DrainDelay     time.Duration `default:"5s" help:"How long /readyz fails before the listeners close, so that a load balancer notices first."`
 	clusterFlags
 	nodeFlags

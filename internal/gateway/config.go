@@ -24,7 +24,8 @@ const (
 )
 
 const (
-	minMemoryBytes = 512 << 20
+	// MinMemoryBytes is the smallest budget that DivideMemory accepts.
+	MinMemoryBytes = 512 << 20
 	// connectionBytes is the memory of a connection with a slow transfer: its read buffer, its
 	// goroutine's stack and one spool block.
 	connectionBytes = 48 << 10
@@ -108,9 +109,9 @@ type MemoryBudget struct {
 
 // DivideMemory returns the default budget for totalBytes.
 func DivideMemory(totalBytes int64) (MemoryBudget, error) {
-	if totalBytes < minMemoryBytes {
+	if totalBytes < MinMemoryBytes {
 		return MemoryBudget{}, fmt.Errorf("the memory of %d bytes is below the minimum of %d",
-			totalBytes, minMemoryBytes)
+			totalBytes, MinMemoryBytes)
 	}
 	eighth := totalBytes / 8
 	return MemoryBudget{

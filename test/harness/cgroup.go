@@ -2,13 +2,12 @@ package harness
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 
-	"github.com/stretchr/testify/assert"
+	"al.essio.dev/pkg/shellescape"
 )
 
 // LimitMemory moves a node into a child of the test's own cgroup, where the kernel kills it if it
@@ -18,16 +17,34 @@ func (c *Cluster) LimitMemory(name string, limitBytes int64) {
 	if hasRaceDetector() {
 		return
 	}
-	err := c.moveToCgroup(name, limitBytes)
+	processesPath, err := c.createCgroup(name, limitBytes)
+	if err == nil {
+		err = os.WriteFile(processesPath, []byte(strconv.Itoa(c.GetNode(name).PID)), 0)
+	}
 	if err != nil {
 		c.t.Logf("%s runs without a cgroup: %v", name, err)
 	}
 }
 
-func (c *Cluster) moveToCgroup(name string, limitBytes int64) error {
+// StartInCgroup starts a stopped node in a cgroup like that of LimitMemory. It skips the test where
+// LimitMemory would set no limit.
+func (c *Cluster) StartInCgroup(name string, limitBytes int64) {
+	c.t.Helper()
+	if hasRaceDetector() {
+		c.t.Skip("the race detector multiplies the memory")
+	}
+	processesPath, err := c.createCgroup(name, limitBytes)
+	if err != nil {
+		c.t.Skipf("cannot create a memory cgroup: %v", err)
+	}
+	c.StartAfterShellCommand("echo $$ >"+shellescape.Quote(processesPath), name)
+}
+
+// createCgroup returns the path of the new cgroup's list of processes.
+func (c *Cluster) createCgroup(name string, limitBytes int64) (processesPath string, err error) {
 	membership, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
-		return err
+		return "", err
 	}
 	var parent, limitFile string
 	version1 := regexp.MustCompile(`(?m)^\d+:memory:(.*)$`).FindSubmatch(membership)
@@ -38,21 +55,17 @@ func (c *Cluster) moveToCgroup(name string, limitBytes int64) error {
 	case version2 != nil:
 		parent, limitFile = "/sys/fs/cgroup"+string(version2[1]), "memory.max"
 	default:
-		return errors.New("the test is in no memory cgroup")
+		return "", errors.New("the test is in no memory cgroup")
 	}
-	pid := []byte(strconv.Itoa(c.GetNode(name).PID))
-	directory := filepath.Join(parent, fmt.Sprintf("photostore-test-%s", pid))
-	err = os.Mkdir(directory, 0o755)
+	directory, err := os.MkdirTemp(parent, "photostore-test-")
 	if err != nil {
-		return err
+		return "", err
 	}
 	c.t.Cleanup(func() {
-		_ = os.WriteFile(filepath.Join(parent, "cgroup.procs"), pid, 0) // The node may have exited.
-		assert.NoError(c.t, os.Remove(directory))
+		c.Kill(name)
+		// A process leaves its cgroup shortly after it has closed its files.
+		WaitUntil(c.t, func() error { return os.Remove(directory) })
 	})
 	err = os.WriteFile(filepath.Join(directory, limitFile), []byte(strconv.FormatInt(limitBytes, 10)), 0)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(directory, "cgroup.procs"), pid, 0)
+	return filepath.Join(directory, "cgroup.procs"), err
 }

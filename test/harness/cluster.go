@@ -20,11 +20,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/ops/devcluster"
@@ -183,12 +183,12 @@ func (c *Cluster) Pause(names ...string) {
 	}
 }
 
-// hasRunnableThread reports whether a thread of the process is running or in an interruptible sleep.
+// hasRunnableThread reports whether a thread of the process is running, or sleeping in a system call.
 func hasRunnableThread(pid int) bool {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
 	return slices.ContainsFunc(paths, func(path string) bool {
 		status, _ := os.ReadFile(path) // A thread that has ended has no status.
-		return strings.Contains(string(status), "State:\tR") || strings.Contains(string(status), "State:\tS")
+		return regexp.MustCompile(`State:\t[RSD]`).Match(status)
 	})
 }
 
@@ -202,6 +202,21 @@ func (c *Cluster) Resume(names ...string) {
 func (c *Cluster) Start(names ...string) {
 	c.t.Helper()
 	require.NoError(c.t, c.Dev.StartNodes(c.t.Context(), names...))
+}
+
+// StartAfterShellCommand is Start, but each process first runs command in a shell, which can change
+// its limits or its standard streams.
+func (c *Cluster) StartAfterShellCommand(command string, names ...string) {
+	c.t.Helper()
+	wrapped := *c.Dev
+	wrapped.Executable = filepath.Join(c.t.TempDir(), "start.sh")
+	script := fmt.Sprintf("#!/bin/sh -e\n%s\nexec %s \"$@\"\n", command, shellescape.Quote(c.Dev.Executable))
+	// A process that another test forked now would hold the script open, and its execution would get ETXTBSY.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(wrapped.Executable, []byte(script), 0o700)
+	syscall.ForkLock.RUnlock()
+	require.NoError(c.t, err)
+	require.NoError(c.t, wrapped.StartNodes(c.t.Context(), names...))
 }
 
 // StartAll starts every stopped node, and waits until the gateways are ready.
