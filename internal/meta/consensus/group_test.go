@@ -68,7 +68,7 @@ func (g *testGroup) bootstrap() {
 
 // addNode starts an empty node. The unset fields of config get the values for tests.
 func (g *testGroup) addNode(config Config) *testMember {
-	config.Name, config.Address = fmt.Sprint("meta-", len(g.members)+1), "127.0.0.1:0"
+	config.Name, config.Address = fmt.Sprint("meta-", len(g.members)+1), rpctest.ReserveAddress(g.t)
 	config.Credentials, config.VerifyCheckpoint = g.credentials, replicatest.VerifyCheckpoint
 	config.Logger = slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
 		With("node", config.Name)
@@ -85,7 +85,6 @@ func (g *testGroup) addNode(config Config) *testMember {
 func (g *testGroup) start(m *testMember) {
 	listener, err := net.Listen("tcp", m.config.Address)
 	require.NoError(g.t, err)
-	m.config.Address = listener.Addr().String()
 	m.config.Server = rpc.NewServer(g.credentials, m.config.Logger)
 	config := m.config
 	if config.StateMachine == nil {

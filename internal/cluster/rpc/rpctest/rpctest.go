@@ -31,7 +31,7 @@ func StartServer(
 	t testing.TB, credentials *rpc.Credentials, register func(*rpc.Server),
 ) (server *rpc.Server, address string) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", ReserveAddress(t))
 	require.NoError(t, err)
 	return ServeListener(t, credentials, listener, register), listener.Addr().String()
 }
