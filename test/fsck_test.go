@@ -93,7 +93,7 @@ func TestFsckReportsOrphansUntilTheyAreCollected(t *testing.T) {
 	t.Parallel()
 	cluster, bucket := startThreeDiskCluster(t, 2*time.Second)
 	content := bucket.PutRandomObject("kept", 5000)
-	time.Sleep(4 * time.Second) // In two grace periods the sweep passes the orphan's generation.
+	cluster.WaitForCollection("data-2") // The sweep passes the orphan's generation.
 	cluster.Run("collection", "off")
 	cluster.Terminate("data-2")
 	store, err := blobstore.Open(blobstore.Options{Directory: cluster.Dev.GetNodeDirectory("data-2")})

@@ -16,8 +16,9 @@ func TestDiskWipedUnderARunningNodeIsRepaired(t *testing.T) {
 	cluster := startCluster(t, 4)
 	bucket := cluster.CreateBucket("photos")
 	objects := bucket.PutRandomObjects("photo", 60, 5000)
-	// The node may create a file while its directory is being removed.
-	harness.WaitUntil(t, func() error { return os.RemoveAll(cluster.Dev.GetNodeDirectory("data-1")) })
+	cluster.Pause("data-1") // Otherwise it could create a file during the removal.
+	require.NoError(t, os.RemoveAll(cluster.Dev.GetNodeDirectory("data-1")))
+	cluster.Resume("data-1")
 	maps.Copy(objects, bucket.PutRandomObjects("later", 20, 5000))
 
 	waitForCopyCount(t, cluster, len(objects)*replicaCount, "data-2", "data-3", "data-4")

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +27,7 @@ func TestDisplacedDisksAreSourcesWhenTheyReturn(t *testing.T) {
 	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("probe")) })
 	maps.Copy(objects, bucket.PutRandomObjects("interim", 30, 5000))
 	// The new nodes get the time to give up on the old blobs.
-	time.Sleep(3 * shortGrace)
+	cluster.WaitForCollection(names...)
 
 	cluster.Kill(names...)
 	interim := t.TempDir()
@@ -40,7 +39,7 @@ func TestDisplacedDisksAreSourcesWhenTheyReturn(t *testing.T) {
 	cluster.Start(names...)
 	cluster.WaitForReadiness(names...)
 	// The returned disks get the time to delete what they would take for moved.
-	time.Sleep(3 * shortGrace)
+	cluster.WaitForCollection(names...)
 	for _, name := range names {
 		command := cluster.NewCommand(harness.GetBinary(t), "data",
 			"--name", name, "--dir", filepath.Join(interim, name))

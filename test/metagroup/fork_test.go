@@ -27,7 +27,6 @@ func startForkCluster(t *testing.T, metaNodeCount int) *harness.Cluster {
 func copyRunningDisk(cluster *harness.Cluster, name string) string {
 	cluster.Pause(name)
 	defer cluster.Resume(name)
-	time.Sleep(50 * time.Millisecond) // SIGSTOP is asynchronous.
 	return cluster.SnapshotDisk(name)
 }
 

@@ -18,7 +18,7 @@ type metrics struct {
 	confirmedPartitions, failedSteps    prometheus.Counter
 	unlabeledBlobs                      prometheus.Counter
 	deletedBlobs                        *prometheus.CounterVec
-	backlog                             prometheus.Gauge
+	backlog, sweptFloor                 prometheus.Gauge
 }
 
 func newCounter(factory promauto.Factory, name, help string) prometheus.Counter {
@@ -45,6 +45,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		deletedBlobs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_collected_blobs_total", Help: "Blobs deleted from this node, by reason.",
 		}, []string{"reason"}),
+		sweptFloor: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "photostore_collection_swept_generation",
+			Help: "The write generation below which this node has collected its garbage.",
+		}),
 		backlog: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "photostore_reconcile_backlog_partitions",
 			Help: "Partitions that wait for backfill, confirmation or deletion.",

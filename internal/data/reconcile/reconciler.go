@@ -262,6 +262,7 @@ func (r *Reconciler) publishProgress() {
 		CopiedBytes: r.checkpoint.CopiedBytes,
 	}
 	progress.Blockers, progress.BlockedCount = r.listBlockers()
+	r.metrics.sweptFloor.Set(float64(r.checkpoint.SweptFloor))
 	r.metrics.backlog.Set(float64(progress.BacklogCount))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
