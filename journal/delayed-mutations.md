@@ -35,7 +35,8 @@ The gateway sends one batch at a time for a key. After a slow commit, every comm
 | Sort each batch by deadline, and move a command's index past this gateway's own writes that arrived before its deadline | Chosen. It needs only the gateway's monotonic clock. 16 PUTs to one key through a commit of 0.5 s all succeed |
 
 Across gateways there is no common clock, so the delayed writes of one gateway win and the others' get 503. So do those that
-arrived more than 250 ms before a write that overtook them.
+arrived more than 250 ms before a write that overtook them. The first half is superseded: see
+[arrival times](arrival-times.md).
 
 ## Exact changes
 

@@ -9,38 +9,64 @@ import (
 	"photostore/internal/cluster/metaclient"
 )
 
-// maxUnblockedBodySize, with the largest header, fits the initial receive window of 64 KiB.
-const maxUnblockedBodySize = 16 << 10
+const (
+	// maxUnblockedBodySize, with the largest header, fits the initial receive window of 64 KiB.
+	maxUnblockedBodySize = 16 << 10
+	// maxBufferedBytes bounds the bytes between a client and the gateway's reads, with one proxy between them.
+	// Linux grows a send buffer to 4 MiB and a receive buffer to 32 MiB.
+	maxBufferedBytes = 80 << 20
+	readMarkBytes    = 4 << 20
+	// maxKernelTick is the resolution of the ages in TCP_INFO, which can exceed the true age by that much.
+	maxKernelTick = 10 * time.Millisecond
+)
 
 // requester is the client of one mutation. It implements metaclient.Requester.
 //
 // Sockets and proxies buffer megabytes, so the client may have finished sending long before the
 // gateway reads the last byte. The delay therefore starts at the request's arrival in the kernel,
-// and only the time for which the running gateway waited for the body moves that start forward.
+// and only two things move that start forward: the time for which the running gateway waited for the
+// body, and a read that was followed by more than maxBufferedBytes, which the client had yet to send.
 type requester struct {
 	server *server
 	socket *clientSocket
-	// arrivedAt and earliestArrival differ only if a stall may have kept the receive window full.
+	// The request arrived between earliestArrival and arrivedAt. They differ by more than maxKernelTick
+	// only if a stall may have kept the receive window full.
 	arrivedAt, earliestArrival uptime
 	// earlierPauses are those that the request did not wait for.
 	earlierPauses pauseHistory
 	clientWait    atomic.Int64
+	// readMarks has the start of the read that passed each multiple of readMarkBytes.
+	readBytes int64
+	readMarks []uptime
+	// sendingAt is an uptime at which the client had not finished sending, or zero.
+	sendingAt atomic.Int64
 }
 
 // newRequester is called when the header of request has been read, at startedAt.
 func (s *server) newRequester(client *clientSocket, request *http.Request, startedAt uptime) *requester {
 	age, maxAge := client.measureRequestAge(request.ContentLength)
 	pauses := s.pauses.beginRequest(startedAt, maxAge)
-	created := &requester{server: s, socket: client, earlierPauses: pauses, arrivedAt: startedAt - age}
-	created.earliestArrival = created.arrivedAt
+	created := &requester{
+		server: s, socket: client, earlierPauses: pauses,
+		earliestArrival: startedAt - age, arrivedAt: startedAt - max(0, age-maxKernelTick),
+	}
 	if pauses.hasStallBacklog(startedAt) {
-		created.earliestArrival = min(created.arrivedAt, max(pauses.stallStart, startedAt-maxAge))
+		created.earliestArrival = min(created.earliestArrival, max(pauses.stallStart, startedAt-maxAge))
 	}
 	return created
 }
 
-// recordClientWait adds the time that one read of the body was blocked on the client's socket.
-func (r *requester) recordClientWait(duration time.Duration) { r.clientWait.Add(int64(duration)) }
+// recordRead takes one read of the body from the client's socket.
+func (r *requester) recordRead(byteCount int, startedAt, endedAt uptime) {
+	r.clientWait.Add(int64(endedAt - startedAt))
+	r.readBytes += int64(byteCount)
+	for int64(len(r.readMarks)) < r.readBytes/readMarkBytes {
+		r.readMarks = append(r.readMarks, startedAt)
+		if index := len(r.readMarks) - 1 - maxBufferedBytes/readMarkBytes; index >= 0 {
+			r.sendingAt.Store(int64(r.readMarks[index]))
+		}
+	}
+}
 
 func (r *requester) CheckConnected() error {
 	err := r.socket.checkConnected()
@@ -59,7 +85,7 @@ func (r *requester) GetTiming() metaclient.RequestTiming {
 	origin := r.server.clock.origin
 	return metaclient.RequestTiming{
 		ArrivedAt:  origin.Add(r.arrivedAt),
-		DelayStart: origin.Add(r.earliestArrival + max(0, clientWait-stallTime)),
+		DelayStart: origin.Add(max(r.earliestArrival+max(0, clientWait-stallTime), uptime(r.sendingAt.Load()))),
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	endedAt := s.table.clock.getUptime()
 	s.readWait.endWait(endedAt, count)
 	if s.requester != nil {
-		s.requester.recordClientWait(endedAt - startedAt)
+		s.requester.recordRead(count, startedAt, endedAt)
 	}
 	return count, err
 }

@@ -121,9 +121,13 @@ var bugs = []bug{
 
 	// Commits and blob writes.
 	{"departed client's command is sent", batchPath, "err := pending.checkClient()", "var err error", checkSeeds(undoneWrite)},
-	{"delayed command carries the newest index", delayPath, "min(known.index, newest.index)", "newest.index", checkSeeds(undoneWrite)},
+	{"delayed command carries the newest index", delayPath, "min(known.index, newest.Index)", "newest.Index", checkSeeds(undoneWrite)},
 	{"delayed command skips later writes of its gateway", delayPath, " && !span.lastArrival.After(delayed.getDeadline())", "",
 		checkSchedule("overtaken-delete")},
+	{"delayed command claims the present", delayPath, "newest.Index), pending.getDeadline()", "newest.Index), now",
+		checkSeeds(undoneWrite)},
+	{"leader records no arrival", "cluster/arrivals/table.go", "range timing.Arrivals", "range timing.Arrivals[:0]",
+		checkSeeds(undoneWrite)},
 	{"refusal of a repeated batch is final", batchPath, "case attempts.isRepeated:", "case false:",
 		checkSchedule("forgotten-result")},
 	{"timeout of a sent batch is a refusal", "cluster/metaclient/leader.go", "if a.isRepeated {", "if false {", checkSeeds(wrongRefusal)},

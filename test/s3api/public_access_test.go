@@ -1,14 +1,11 @@
 package s3api
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"sync"
 	"testing"
-
-	"photostore/test/harness"
 )
 
 const (
@@ -115,24 +112,17 @@ func (c client) TestSettingAppliesToRequestsInProgress(_ *testing.T) {
 			"<Permission>READ</Permission></Grant></AccessControlList></AccessControlPolicy>"
 	)
 	// sendSlowly stores a setting after the gateway has checked a PUT, and before it has the body.
-	// If the store itself was slow, I6 refuses the PUT before the setting can, and both are repeated.
-	sendSlowly := func(settingTarget, setting, target, body string, headers ...string) (result reply) {
-		harness.WaitUntil(c.t, func() error {
-			request := c.newRequest("PUT", target, body, headers...)
-			request.Header.Set("Expect", "100-continue")
-			storeSetting := sync.OnceFunc(func() { c.withOtherGateway().send("PUT", settingTarget, setting) })
-			request.Body = io.NopCloser(delayedBody{strings.NewReader(body), storeSetting})
-			result = c.sendRequest(request)
-			if settingTarget == "?acl" {
-				c.send("PUT", "?acl", "", "X-Amz-Acl: private").expectStatus(200)
-			} else {
-				c.send("DELETE", settingTarget, "").expectStatus(204)
-			}
-			if result.status == 503 && strings.Contains(result.body, "would undo a newer one") {
-				return errors.New(result.body)
-			}
-			return nil
-		})
+	sendSlowly := func(settingTarget, setting, target, body string, headers ...string) reply {
+		request := c.newRequest("PUT", target, body, headers...)
+		request.Header.Set("Expect", "100-continue")
+		storeSetting := sync.OnceFunc(func() { c.withOtherGateway().send("PUT", settingTarget, setting) })
+		request.Body = io.NopCloser(delayedBody{strings.NewReader(body), storeSetting})
+		result := c.sendRequest(request)
+		if settingTarget == "?acl" {
+			c.send("PUT", "?acl", "", "X-Amz-Acl: private").expectStatus(200)
+		} else {
+			c.send("DELETE", settingTarget, "").expectStatus(204)
+		}
 		return result
 	}
 	c.putKeys("existing")

@@ -101,7 +101,7 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 		requests[position] = c.requests[command]
 	}
 	c.oracle.mutations[batchID{built.Session, built.Sequence}] = requests
-	encoded := &wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built)}
+	encoded := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built)}
 	if slices.ContainsFunc(requests, func(request *mutation) bool { return request != nil }) {
 		if len(requests) > 1 {
 			c.countPath(pathBatchShared)
@@ -112,7 +112,8 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 	}
 	var attempts metaclient.LeaderAttempts
 	for deadline := c.now + requestTimeout; ; c.sleep(retryDelay) {
-		response, err := c.attemptCommit(encoded)
+		encoded.Timing = c.DescribeTiming(batch)
+		response, err := c.attemptCommit(new(encoded))
 		if attempts.RecordAttempt(err) {
 			c.FinishBatch(batch, attempts, response, err)
 			return

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
@@ -45,6 +46,7 @@ type metaProcess struct {
 	storage    *replica.Storage
 	core       *replica.Core
 	leadership *leadership
+	arrivals   arrivals.Table
 
 	appends          []replica.AppendTask
 	applies          []replica.ApplyTask
@@ -279,10 +281,14 @@ func (m *metaProcess) handleRead(request *wire.ReadRequest, respond func(*wire.R
 
 func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
 	m.core.ObserveWitness(request.Witness)
-	m.core.Propose(request.Batch, func(result []byte, _ model.LogIndex, err error) {
+	batch, clock := m.arrivals.AdmitBatch(m.core.GetStatus().Term, m.readMonotonicClock(), request.Batch,
+		request.Timing)
+	m.core.Propose(batch, func(result []byte, _ model.LogIndex, err error) {
 		if err == nil {
 			err = m.core.CheckWitness(request.Witness)
 		}
-		respond(&wire.CommitResponse{State: m.addGroupStatus(m.index.GetState()), Result: result}, err)
+		respond(&wire.CommitResponse{
+			State: m.addGroupStatus(m.index.GetState()), Result: result, LeaderTime: clock.Read(m.readMonotonicClock()),
+		}, err)
 	})
 }

@@ -81,6 +81,8 @@ type Command struct {
 	CreateBucket *model.Bucket   `cbor:"9,keyasint,omitempty"`
 	UpdateBucket *UpdateBucket   `cbor:"10,keyasint,omitempty"`
 	DeleteBucket *model.BucketID `cbor:"11,keyasint,omitempty"`
+	// DeletedBucketName may accompany DeleteBucket, for package arrivals. It is not sent.
+	DeletedBucketName string `cbor:"-"`
 
 	Initialize      *Initialize      `cbor:"12,keyasint,omitempty"`
 	CreateAccessKey *model.AccessKey `cbor:"13,keyasint,omitempty"`

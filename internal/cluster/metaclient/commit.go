@@ -90,6 +90,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built), Operator: c.operator}
 	var response *wire.CommitResponse
 	attempts, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
+		request.Timing = c.DescribeTiming(batch)
 		response, err = wire.MethodCommit.Call(ctx, c.transport, address, &request)
 		return err
 	})

@@ -13,10 +13,13 @@ import (
 func (c *Core) QueueCommands(
 	commands []indexcmd.Command, timing RequestTiming, checkClient func() error,
 ) ([]*Proposal, error) {
-	proposals := make([]*Proposal, len(commands))
+	proposals, arrivedAt := make([]*Proposal, len(commands)), timing.ArrivedAt
+	if arrivedAt.IsZero() {
+		arrivedAt = c.environment.ReadMonotonicClock()
+	}
 	for index, command := range commands {
 		proposals[index] = &Proposal{
-			command: command, weight: computeWeight(&commands[index]), timing: timing,
+			command: command, weight: computeWeight(&commands[index]), timing: timing, arrivedAt: arrivedAt,
 			checkClient: checkClient, done: make(chan struct{}),
 		}
 	}
@@ -36,7 +39,7 @@ func (c *Core) TakeBatch() (batch *CommitBatch, hasMore bool) { return c.commits
 func (c *Core) PrepareBatch(batch *CommitBatch) *indexcmd.Batch {
 	batch.preparedAt = c.environment.ReadMonotonicClock()
 	known := c.GetState() // Invariant I6: before the clients are checked.
-	remaining := c.dropAbandonedProposals(batch.proposals, logPosition{known.Lineage, known.Index})
+	remaining := c.dropAbandonedProposals(batch.proposals, &known)
 	batch.sent, batch.postponed = orderByDeadline(remaining)
 	if len(batch.sent) == 0 {
 		c.releaseBatch(batch, nil)
@@ -51,7 +54,11 @@ func (c *Core) PrepareBatch(batch *CommitBatch) *indexcmd.Batch {
 // the batch's proposals, or queues them again.
 func (c *Core) FinishBatch(batch *CommitBatch, attempts LeaderAttempts, response *wire.CommitResponse, err error) {
 	result, err := c.decodeResult(batch.built, attempts, response, err)
-	c.releaseBatch(batch, c.completeProposals(batch, result, err))
+	var reading *clockReading
+	if err == nil && response.LeaderTime.Term != 0 {
+		reading = &clockReading{response.LeaderTime, c.environment.ReadMonotonicClock()}
+	}
+	c.releaseBatch(batch, c.completeProposals(batch, result, reading, err))
 }
 
 func (c *Core) releaseBatch(batch *CommitBatch, retries []*Proposal) {
@@ -68,7 +75,9 @@ func (c *Core) releaseBatch(batch *CommitBatch, retries []*Proposal) {
 }
 
 // completeProposals completes the batch's proposals, except those that it returns to be sent again.
-func (c *Core) completeProposals(batch *CommitBatch, result *indexcmd.BatchResult, err error) []*Proposal {
+func (c *Core) completeProposals(
+	batch *CommitBatch, result *indexcmd.BatchResult, reading *clockReading, err error,
+) []*Proposal {
 	built, sent, retries := batch.built, batch.sent, batch.postponed
 	if model.CodeOf(err) == model.CodeConflict {
 		return append(retries, sent...)
@@ -89,14 +98,14 @@ func (c *Core) completeProposals(batch *CommitBatch, result *indexcmd.BatchResul
 			retries = append(retries, pending)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
 			pending.complete(outcome)
-		case pending.isDelayed && pending.knownIndex <= built.KnownIndex:
+		case pending.recordConflict(reading):
+			c.conflicts.Inc()
+			retries = append(retries, pending)
+		default:
 			c.delayedConflicts.Inc()
 			pending.complete(indexcmd.CommandResult{Error: model.Errorf(model.CodeUnavailable,
 				"the request was delayed by more than %v and would undo a newer one; send it again: %v",
 				MaxUndetectedDelay, outcome.Error)})
-		default:
-			c.conflicts.Inc()
-			retries = append(retries, pending)
 		}
 	}
 	return retries
@@ -104,7 +113,7 @@ func (c *Core) completeProposals(batch *CommitBatch, result *indexcmd.BatchResul
 
 // dropAbandonedProposals completes the proposals whose clients may have left, and returns the others
 // with their known indexes. newest was known before the call.
-func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest logPosition) (remaining []*Proposal) {
+func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest *indexquery.State) (remaining []*Proposal) {
 	now := c.environment.ReadMonotonicClock()
 	for _, pending := range proposals {
 		err := pending.checkClient()
@@ -130,11 +139,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 	}
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)
-		switch {
-		case known.Format < model.Format2:
-			// The batch has one known index. Commands that conflict only because of that are sent again.
-			built.KnownIndex = min(built.KnownIndex, pending.knownIndex)
-		case pending.isDelayed:
+		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}
 	}

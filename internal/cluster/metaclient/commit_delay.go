@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -17,11 +18,13 @@ import (
 //
 //  1. Until its deadline, a command is sent with the newest known log index, and again after a conflict.
 //  2. After it, the command is sent with the log index that was known at the deadline. Every later
-//     request commits above that index, so the index reports a conflict, which is final.
+//     request commits above that index, so the index reports a conflict. That is final unless the
+//     leader finds that no later request caused it. See package arrivals.
 //  3. Commands of one batch do not conflict with each other, so they are sent in the order of their
 //     deadlines. One that arrived after the deadline of a command behind it waits for the next batch.
 //  4. A request that reached this client before the deadline is not a later one. If only such requests
-//     have changed the key, the command's log index moves past them. See ownWrites.
+//     have changed the key, the command's log index moves past them. See ownWrites. Unlike the
+//     leader's records, that knowledge outlasts an election.
 //
 // Example: PUT A arrives at 0 ms and its replicas stall. The client gives up at 500 ms, and its DELETE
 // commits at log index 90. A is ready at 1,000 ms. At 250 ms the gateway knew index 80, so A carries
@@ -134,8 +137,12 @@ func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.Comman
 		if !hasKey || results[i].Error != nil || !sent.hasDeadline() {
 			continue
 		}
-		// The command's success shows that nothing else changed the key after its known index.
+		// The command's success shows that nothing else changed the key after its known index, or with a
+		// claim, no request that arrived after its cutoff.
 		lastArrival := selectLater(arrivals[key], arrivals[indexcmd.ObjectKey{}])
+		if sent.conflictReading != nil {
+			lastArrival = selectLater(lastArrival, sent.cutoff)
+		}
 		span := writeSpan{
 			lineage: position.lineage, from: sent.knownIndex, to: position.index, lastArrival: lastArrival,
 		}
@@ -200,17 +207,18 @@ func orderByDeadline(proposals []*Proposal) (ordered, postponed []*Proposal) {
 	return ordered, postponed
 }
 
-// assignKnownIndex sets the log index with which pending is sent. newest was known before now.
-func (c *Core) assignKnownIndex(pending *Proposal, newest logPosition, now time.Time) error {
-	pending.knownIndex = newest.index
-	pending.isDelayed = pending.hasDeadline() && now.After(pending.getDeadline())
+// assignKnownIndex sets the log index and the cutoff with which pending is sent. newest was known before now.
+func (c *Core) assignKnownIndex(pending *Proposal, newest *indexquery.State, now time.Time) error {
+	pending.knownIndex, pending.cutoff = newest.Index, now
+	// An index of model.Format1 reports conflicts between distinct keys, so none can be final.
+	pending.isDelayed = newest.Format >= model.Format2 && pending.hasDeadline() && now.After(pending.getDeadline())
 	if !pending.isDelayed {
 		return nil
 	}
 	known := c.ownWrites.skipEarlierRequests(pending, c.history.findPosition(pending.getDeadline()))
-	if known.lineage != newest.lineage {
+	if known.lineage != newest.Lineage {
 		return model.Errorf(model.CodeUnavailable, "the index was restored while the request was waiting")
 	}
-	pending.knownIndex = min(known.index, newest.index)
+	pending.knownIndex, pending.cutoff = min(known.index, newest.Index), pending.getDeadline()
 	return nil
 }

@@ -74,34 +74,41 @@ func TestDelayedCommandSkipsOnlyWritesThatArrivedBeforeItsDeadline(t *testing.T)
 }
 
 func TestDelayedCommandCarriesOldIndexAndItsConflictIsFinal(t *testing.T) {
-	for _, format := range []model.Format{model.Format1, model.Format2} {
-		group := &fakeGroup{}
-		batches := make(chan indexcmd.Batch, 8)
-		group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
-			batches <- decodeBatch(t, encoded)
+	group := &fakeGroup{}
+	batches := make(chan indexcmd.Batch, 8)
+	group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+		batches <- decodeBatch(t, encoded)
+		return newBatchResult(indexcmd.CommandResult{Error: model.Errorf(model.CodeConflict, "changed")}), nil
+	}
+	client := startFakeGroup(t, group)
+	_, err := client.RefreshState(t.Context())
+	require.NoError(t, err)
+	start := time.Now().Add(-MaxUndetectedDelay)
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+	client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, model.Format2 }))
+
+	_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+	require.Len(t, batches, 1)
+	require.Equal(t, map[int]model.LogIndex{0: 10}, (<-batches).DelayedKnownIndexes)
+
+	client.ObserveState(group.updateState(func(s *indexquery.State) { s.Lineage++ }))
+	_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+	require.ErrorContains(t, err, "restored")
+}
+
+func TestConflictIsNeverFinalInFormat1(t *testing.T) {
+	group := &fakeGroup{}
+	group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+		if decodeBatch(t, encoded).KnownIndex < 15 {
 			return newBatchResult(indexcmd.CommandResult{Error: model.Errorf(model.CodeConflict, "changed")}), nil
 		}
-		client := startFakeGroup(t, group)
-		_, err := client.RefreshState(t.Context())
-		require.NoError(t, err)
-		start := time.Now().Add(-MaxUndetectedDelay)
-		requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
-		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, format }))
-
-		_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
-		require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
-		require.Len(t, batches, 1)
-		if sent := <-batches; format == model.Format1 {
-			require.EqualValues(t, 10, sent.KnownIndex)
-			require.Empty(t, sent.DelayedKnownIndexes)
-		} else {
-			require.Equal(t, map[int]model.LogIndex{0: 10}, sent.DelayedKnownIndexes)
-		}
-
-		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Lineage++ }))
-		_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
-		require.ErrorContains(t, err, "restored")
+		return newBatchResult(indexcmd.CommandResult{}), nil
 	}
+	start := time.Now().Add(-time.Second)
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+	_, err := startFakeGroup(t, group).CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+	require.NoError(t, err)
 }
 
 func TestBatchOfLargeAttributesStaysSmall(t *testing.T) {

@@ -23,9 +23,16 @@ type Proposal struct {
 	command indexcmd.Command
 	weight  int
 	timing  RequestTiming
-	// knownIndex and isDelayed describe the last attempt to send the command.
+	// arrivedAt is timing.ArrivedAt or, without a requester, the time at which the command was queued.
+	arrivedAt time.Time
+	// knownIndex, isDelayed and cutoff describe the last attempt to send the command. The client had
+	// not given up before cutoff.
 	knownIndex model.LogIndex
 	isDelayed  bool
+	cutoff     time.Time
+	// conflictReading, unless nil, came with the last conflict, and lets the next attempt carry a claim.
+	conflictReading      *clockReading
+	delayedConflictCount int
 	// checkClient reports an error once nobody waits for the command.
 	checkClient func() error
 	// result is set before done is closed.
@@ -149,12 +156,13 @@ func (q *commitQueue) finishBatch(batch *CommitBatch, retries []*Proposal) (held
 		return sequence == batch.sequence
 	})
 	q.waitingCount += len(retries)
-	q.ready = append(q.ready, retries...)
+	released := slices.Clip(retries)
 	for _, retry := range retries {
 		if key, hasKey := retry.command.GetObjectKey(); hasKey {
-			q.unblockKey(key)
+			released = q.unblockKey(released, key)
 		}
 	}
+	q.ready = slices.Insert(q.ready, 0, released...)
 	for _, key := range batch.keys {
 		if len(q.blocked[key]) > 0 {
 			heldKeys = append(heldKeys, key)
@@ -169,12 +177,17 @@ func (q *commitQueue) finishBatch(batch *CommitBatch, retries []*Proposal) (held
 func (q *commitQueue) releaseKeys(keys []indexcmd.ObjectKey) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	var released []*Proposal
 	for _, key := range keys {
-		q.unblockKey(key)
+		released = q.unblockKey(released, key)
 	}
+	q.ready = slices.Insert(q.ready, 0, released...)
 }
 
-func (q *commitQueue) unblockKey(key indexcmd.ObjectKey) {
-	q.ready = append(q.ready, q.blocked[key]...)
+// unblockKey appends the proposals that wait for key to released. They have already had their turn,
+// so the caller puts them at the front of the queue.
+func (q *commitQueue) unblockKey(released []*Proposal, key indexcmd.ObjectKey) []*Proposal {
+	released = append(released, q.blocked[key]...)
 	delete(q.blocked, key)
+	return released
 }

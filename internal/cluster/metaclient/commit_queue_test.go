@@ -79,3 +79,13 @@ func TestFullCommitQueueRefusesProposals(t *testing.T) {
 	require.True(t, queue.add(slices.Repeat([]*Proposal{newDeleteProposal("a")}, maxQueuedProposals)))
 	require.False(t, queue.add([]*Proposal{newDeleteProposal("a")}))
 }
+
+func TestCommandThatWaitedForItsKeyDoesNotWaitForTheQueueAgain(t *testing.T) {
+	queue, waiting := newCommitQueue(), newDeleteProposal("a")
+	queue.add([]*Proposal{newDeleteProposal("a")})
+	first, _ := queue.takeBatch()
+	queue.add([]*Proposal{waiting, newDeleteProposal("b")})
+	queue.releaseKeys(queue.finishBatch(first, nil))
+	second, _ := queue.takeBatch()
+	require.Same(t, waiting, second.proposals[0])
+}

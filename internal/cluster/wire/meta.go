@@ -2,6 +2,7 @@
 package wire
 
 import (
+	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -40,12 +41,16 @@ type CommitRequest struct {
 	Batch   []byte        `cbor:"2,keyasint"`
 	// Operator names the user and host of an admin command. The leader logs the batch if it is set.
 	Operator string `cbor:"20,keyasint,omitempty"`
+	// Timing is nil in a request of a release before 0.3.0.
+	Timing *arrivals.Timing `cbor:"45,keyasint"`
 }
 
 // CommitResponse carries an encoded BatchResult, and a state that includes the batch.
 type CommitResponse struct {
 	State  indexquery.State `cbor:"1,keyasint"`
 	Result []byte           `cbor:"2,keyasint"`
+	// LeaderTime is zero in a response of a release before 0.3.0.
+	LeaderTime arrivals.Instant `cbor:"45,keyasint"`
 }
 
 // InitializeRequest names the first members of a new cluster and its first command.

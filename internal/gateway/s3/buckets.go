@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -128,9 +129,12 @@ func (h *Handler) createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
-	if model.CodeOf(err) == model.CodeBucketExists {
-		err = h.checkRepeatedCreation(r, bucket, configuration.LocationConstraint)
+	// Each repetition follows another request's DeleteBucket.
+	for err = errBucketDeleted; errors.Is(err, errBucketDeleted); {
+		err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
+		if model.CodeOf(err) == model.CodeBucketExists {
+			err = h.checkRepeatedCreation(r, bucket, configuration.LocationConstraint)
+		}
 	}
 	if err != nil {
 		return err
@@ -138,6 +142,8 @@ func (h *Handler) createBucket(r *request) error {
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeStatus(http.StatusOK)
 }
+
+var errBucketDeleted = errors.New("the bucket was deleted during the request")
 
 // checkRepeatedCreation decides the answer to CreateBucket for a bucket that exists.
 //
@@ -150,7 +156,7 @@ func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, loc
 		return err
 	}
 	if resolution.Bucket == nil {
-		return model.Errorf(model.CodeUnavailable, "the bucket %q was deleted during the request", r.bucketName)
+		return errBucketDeleted
 	}
 	existing := resolution.Bucket.Documents
 	hasSameSettings := bytes.Equal(requested.Documents[model.DocumentACL], existing[model.DocumentACL])
@@ -165,7 +171,8 @@ func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, loc
 }
 
 func (h *Handler) deleteBucket(r *request) error {
-	if err := h.commitCommand(r, indexcmd.Command{DeleteBucket: new(r.bucket.ID)}); err != nil {
+	command := indexcmd.Command{DeleteBucket: new(r.bucket.ID), DeletedBucketName: r.bucketName}
+	if err := h.commitCommand(r, command); err != nil {
 		return err
 	}
 	return r.writeStatus(http.StatusNoContent)

@@ -276,6 +276,14 @@ func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, model.LogIndex
 	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) { core.Propose(data, done) })
 }
 
+// ProposeInOrder is Propose for data that depends on the proposals before it. The calls of buildData get
+// the current term, never overlap, and are in the order of the log. They must not block.
+func (n *Node) ProposeInOrder(ctx context.Context, buildData func(term uint64) []byte) ([]byte, model.LogIndex, error) {
+	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) {
+		core.Propose(buildData(n.status.Load().Term), done)
+	})
+}
+
 func (n *Node) awaitProposal(
 	ctx context.Context, submit func(*replica.Core, replica.ProposalCallback),
 ) ([]byte, model.LogIndex, error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -76,7 +77,11 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	placementMap := n.index.GetMap()
-	result, _, err := n.group.Propose(ctx, request.Batch)
+	var clock arrivals.Clock
+	result, _, err := n.group.ProposeInOrder(ctx, func(term uint64) (batch []byte) {
+		batch, clock = n.arrivals.AdmitBatch(term, time.Now(), request.Batch, request.Timing)
+		return batch
+	})
 	if request.Operator != "" {
 		n.logAdminBatch(request, placementMap, result, err)
 	}
@@ -87,7 +92,9 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	if err := n.group.CheckWitness(request.Witness); err != nil {
 		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err)
 	}
-	return &wire.CommitResponse{State: n.addGroupStatus(n.index.GetState()), Result: result}, nil
+	return &wire.CommitResponse{
+		State: n.addGroupStatus(n.index.GetState()), Result: result, LeaderTime: clock.Read(time.Now()),
+	}, nil
 }
 
 func (n *node) handleInitialize(

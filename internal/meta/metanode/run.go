@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -56,6 +57,8 @@ type node struct {
 	group  *consensus.Node
 	server *rpc.Server
 	logger *slog.Logger
+	// arrivals is used only inside group.ProposeInOrder.
+	arrivals arrivals.Table
 	// listings has a unit for each listing that is being read.
 	listings *semaphore.Weighted
 	// objectCommandLog samples the batches in which an operator changes objects.

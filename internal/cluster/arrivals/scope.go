@@ -1,0 +1,95 @@
+package arrivals
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// Scope is the hash of something that one request can change and another can undo. All clients of a
+// cluster must compute the same hashes.
+type Scope uint64
+
+type scopeKind byte
+
+const (
+	kindKey scopeKind = iota + 1
+	// kindPart is one part of an upload, and kindParts all of them.
+	kindPart
+	kindParts
+	kindVersioning
+	kindDocument
+	// kindBucketContents is what DeleteBucket removes from a bucket without objects: settings and uploads.
+	kindBucketContents
+	kindBucketName
+)
+
+func computeScope(kind scopeKind, id, number uint64, name string) Scope {
+	input := append(make([]byte, 0, 128), byte(kind))
+	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, id), number)
+	return Scope(xxhash.Sum64(append(input, name...)))
+}
+
+// AppendOverwrittenScopes appends the scopes in which command can undo a change. It appends none if it
+// cannot name them all, and no claim is then granted.
+func AppendOverwrittenScopes(scopes []Scope, command *indexcmd.Command) []Scope {
+	if key, hasKey := command.GetObjectKey(); hasKey {
+		scopes = append(scopes, computeScope(kindKey, uint64(key.Bucket), 0, key.Key))
+	}
+	switch {
+	case command.PutPart != nil:
+		part := command.PutPart
+		scopes = append(scopes, computeScope(kindPart, uint64(part.Upload.ID), uint64(part.Part.Number), ""))
+	case command.CompleteUpload != nil:
+		scopes = append(scopes, computePartsScope(command.CompleteUpload.Upload))
+	case command.AbortUpload != nil:
+		scopes = append(scopes, computePartsScope(*command.AbortUpload))
+	case command.UpdateBucket != nil:
+		scopes = appendSettingScopes(scopes, command.UpdateBucket)
+	case command.CreateBucket != nil:
+		scopes = append(scopes, computeScope(kindBucketName, 0, 0, command.CreateBucket.Name))
+	case command.DeleteBucket != nil && command.DeletedBucketName != "":
+		scopes = append(scopes, computeScope(kindBucketName, 0, 0, command.DeletedBucketName),
+			computeContentsScope(*command.DeleteBucket))
+	}
+	return scopes
+}
+
+// AppendChangedScopes appends the scopes in which another command can undo command.
+func AppendChangedScopes(scopes []Scope, command *indexcmd.Command) []Scope {
+	switch {
+	case command.PutPart != nil:
+		upload := command.PutPart.Upload
+		scopes = append(scopes, computePartsScope(upload), computeContentsScope(upload.Target.Bucket))
+	case command.CreateUpload != nil && !command.CreateUpload.Upload.IsInternal:
+		scopes = append(scopes, computeContentsScope(command.CreateUpload.Bucket))
+	case command.UpdateBucket != nil:
+		scopes = append(scopes, computeContentsScope(command.UpdateBucket.Bucket))
+	}
+	return AppendOverwrittenScopes(scopes, command)
+}
+
+func appendSettingScopes(scopes []Scope, update *indexcmd.UpdateBucket) []Scope {
+	bucket := uint64(update.Bucket)
+	if update.Versioning != model.VersioningOff {
+		scopes = append(scopes, computeScope(kindVersioning, bucket, 0, ""))
+	}
+	if update.SetLifecycle {
+		scopes = append(scopes, computeScope(kindDocument, bucket, 0, string(model.DocumentLifecycle)))
+	}
+	if update.DocumentKind != "" {
+		scopes = append(scopes, computeScope(kindDocument, bucket, 0, string(update.DocumentKind)))
+	}
+	return scopes
+}
+
+func computePartsScope(upload indexcmd.UploadRef) Scope {
+	return computeScope(kindParts, uint64(upload.ID), 0, "")
+}
+
+func computeContentsScope(bucket model.BucketID) Scope {
+	return computeScope(kindBucketContents, uint64(bucket), 0, "")
+}

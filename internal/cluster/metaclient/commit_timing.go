@@ -1,0 +1,46 @@
+package metaclient
+
+import (
+	"time"
+
+	"photostore/internal/cluster/arrivals"
+)
+
+// maxDelayedClaims is how often a delayed command is sent again with a claim. A claim can fail without a
+// later request if a message took long, or if the leader has changed.
+const maxDelayedClaims = 3
+
+// clockReading pairs a reading of the leader's clock with a later one of this client's.
+type clockReading struct {
+	leaderTime arrivals.Instant
+	receivedAt time.Time
+}
+
+// DescribeTiming returns the timing for an attempt to send batch now. See package arrivals.
+func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
+	now := c.environment.ReadMonotonicClock()
+	timing := &arrivals.Timing{Arrivals: make([]arrivals.Arrival, 0, len(batch.sent))}
+	var scopes []arrivals.Scope
+	for position, pending := range batch.sent {
+		scopes = arrivals.AppendChangedScopes(scopes[:0], &pending.command)
+		for _, scope := range scopes {
+			timing.Arrivals = append(timing.Arrivals, arrivals.Arrival{Scope: scope, Age: now.Sub(pending.arrivedAt)})
+		}
+		if reading := pending.conflictReading; reading != nil {
+			timing.Claims = append(timing.Claims, arrivals.Claim{
+				Position: position, Scopes: arrivals.AppendOverwrittenScopes(nil, &pending.command),
+				Cutoff: reading.leaderTime.AddLowerBound(pending.cutoff.Sub(reading.receivedAt)),
+			})
+		}
+	}
+	return timing
+}
+
+// recordConflict reports whether the command is sent again. reading is nil if the leader grants no claims.
+func (p *Proposal) recordConflict(reading *clockReading) (isRepeated bool) {
+	p.conflictReading = reading
+	if p.isDelayed {
+		p.delayedConflictCount++
+	}
+	return !p.isDelayed || (reading != nil && p.delayedConflictCount <= maxDelayedClaims)
+}

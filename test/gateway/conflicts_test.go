@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/test/harness"
+)
+
+// Invariant I6 protects only the requests that were sent after a client can have given up.
+func TestMutationThatCanUndoNothingIsNotRefused(t *testing.T) {
+	t.Parallel()
+	const delay = metaclient.MaxUndetectedDelay + 50*time.Millisecond
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 2})
+	bucket := cluster.CreateBucket("photos")
+	otherBucket := cluster.OpenBucket(bucket.Name, "gateway-2")
+	resolution, err := cluster.ConnectMetadata().Resolve(t.Context(), "", bucket.Name, "", model.LatestVersion)
+	require.NoError(t, err)
+	commitPut := func(client *metaclient.Client, key string, requester waitingRequester) error {
+		_, err := client.CommitFor(t.Context(), requester, indexcmd.Command{
+			PutObject: &indexcmd.PutObject{Bucket: resolution.Bucket.ID, Object: model.Object{Key: key}},
+		})
+		return err
+	}
+
+	t.Run("after the client's own write through another gateway", func(t *testing.T) {
+		request := presignRequest(t, bucket, http.MethodDelete, "sequential")
+		otherBucket.PutRandomObject("warm-up", 100)
+		cluster.Pause("gateway-1")
+		otherBucket.PutRandomObject("sequential", 100)
+		connection := sendWithoutReading(t, request, "")
+		time.Sleep(delay)
+		cluster.Resume("gateway-1")
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, statusLine, "204")
+	})
+	t.Run("after an older request that was committed late", func(t *testing.T) {
+		older, newer := waitingRequester{time.Now()}, waitingRequester{time.Now()}
+		time.Sleep(delay)
+		require.NoError(t, commitPut(cluster.ConnectMetadata(), "copy", older))
+		require.NoError(t, commitPut(cluster.ConnectMetadata(), "copy", newer))
+
+		otherBucket.PutRandomObject("copy", 100)
+		require.ErrorContains(t, commitPut(cluster.ConnectMetadata(), "copy", newer), "would undo a newer one")
+	})
+	t.Run("after a change of the bucket's settings", func(t *testing.T) {
+		requester := waitingRequester{time.Now()}
+		time.Sleep(delay)
+		_, err := bucket.Client.DeleteBucketTagging(t.Context(), &s3.DeleteBucketTaggingInput{Bucket: &bucket.Name})
+		require.NoError(t, err)
+		require.NoError(t, commitPut(cluster.ConnectMetadata(), "video", requester))
+	})
+	t.Run("CreateBucket beside DeleteBucket", func(t *testing.T) {
+		for index := range 100 {
+			name := new(fmt.Sprint("bucket-", index))
+			require.NoError(t, createBucket(t.Context(), bucket.Client, name))
+			var requests errgroup.Group
+			requests.Go(func() error { return createBucket(t.Context(), bucket.Client, name) })
+			requests.Go(func() error { return deleteBucket(t.Context(), otherBucket.Client, name) })
+			require.NoError(t, requests.Wait())
+		}
+	})
+}
