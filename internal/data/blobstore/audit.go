@@ -1,18 +1,21 @@
 package blobstore
 
-import "photostore/internal/cluster/model"
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
+)
 
 // Auditor checks blobs against the files on the disk, and so does not rely on the catalog
 // alone. It caches the files' sizes, so it serves one batch of checks on one goroutine.
 type Auditor struct {
 	store *Store
 	// fileSizes holds the size of each segment file that was looked up, or zero for a missing one.
-	fileSizes map[segmentNumber]int64
+	fileSizes map[segment.Number]int64
 }
 
 // NewAuditor returns an Auditor for one batch of checks.
 func (s *Store) NewAuditor() *Auditor {
-	return &Auditor{store: s, fileSizes: map[segmentNumber]int64{}}
+	return &Auditor{store: s, fileSizes: map[segment.Number]int64{}}
 }
 
 // CheckBlob returns nil if the disk holds the blob that ref describes, and otherwise
@@ -23,23 +26,23 @@ func (a *Auditor) CheckBlob(ref model.BlobRef, deep bool) error {
 	if err != nil {
 		return err
 	}
-	isInFile := e.getEndOffset() <= a.getFileSize(e.segment)
-	if deep || !isInFile || e.isCorrupt() {
+	isInFile := e.GetEndOffset() <= a.getFileSize(e.Segment)
+	if deep || !isInFile || e.IsCorrupt() {
 		// Verify also follows a record that compaction has moved meanwhile.
 		err = a.store.Verify(ref.ID)
 	}
 	switch {
 	case !isInFile && model.CodeOf(err) == model.CodeBlobCorrupt:
 		return model.Errorf(model.CodeBlobMissing, "the file of blob %s is missing or truncated", ref.ID)
-	case err == nil && e.getRef() != ref:
+	case err == nil && e.GetRef() != ref:
 		return model.Errorf(model.CodeBlobCorrupt,
 			"blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
-			ref.ID, e.getSize(), e.crc, ref.Size, ref.CRC)
+			ref.ID, e.GetSize(), e.CRC, ref.Size, ref.CRC)
 	}
 	return err
 }
 
-func (a *Auditor) getFileSize(number segmentNumber) int64 {
+func (a *Auditor) getFileSize(number segment.Number) int64 {
 	size, found := a.fileSizes[number]
 	if !found {
 		if info, err := a.store.directory.statSegment(number); err == nil {
@@ -57,17 +60,17 @@ func (a *Auditor) getFileSize(number segmentNumber) int64 {
 // through its open descriptor would still succeed, so it seals the segment and flags its blobs.
 func (s *Store) checkActiveSegment() {
 	s.mutex.RLock()
-	active := s.catalog.activeSegment
+	active := s.catalog.ActiveSegment
 	s.mutex.RUnlock()
 	if active == nil {
 		return
 	}
-	if _, err := s.directory.statSegment(active.number); !isNotExist(err) {
+	if _, err := s.directory.statSegment(active.Number); !isNotExist(err) {
 		return
 	}
 	s.sealSegment(active)
 	auditor := s.NewAuditor()
-	for _, e := range s.collectEntries(active.number) {
-		_ = auditor.CheckBlob(e.getRef(), false) // The check reports through OnCorrupt.
+	for _, e := range s.collectEntries(active.Number) {
+		_ = auditor.CheckBlob(e.GetRef(), false) // The check reports through OnCorrupt.
 	}
 }

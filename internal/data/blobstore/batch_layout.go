@@ -10,7 +10,10 @@ package blobstore
 // 4,056. The write has three parts: [0, 4,096) with zeros and the header, 299,008 borrowed bytes, and one
 // block with the last 992 bytes of the data, the trailer and zeros.
 
-import "photostore/internal/base/uncached"
+import (
+	"photostore/internal/base/uncached"
+	"photostore/internal/data/segment"
+)
 
 // batchLayout positions a batch in its segment. It performs no I/O.
 type batchLayout struct {
@@ -35,7 +38,7 @@ func computeMaxDirectWriteBytes(fileSystem uncached.Geometry) int64 {
 func (w *segmentWriter) planWrite(batch []writeRequest, fileSystem uncached.Geometry, zeroFill bool) batchLayout {
 	layout := batchLayout{start: w.offset, records: make([]recordLayout, len(batch))}
 	for index := range batch {
-		if batch[index].blob.getRecordSize() >= minDirectBytes && w.directFile != nil {
+		if batch[index].blob.GetRecordSize() >= minDirectBytes && w.directFile != nil {
 			layout.isDirect, layout.start = true, fileSystem.AlignUp(w.offset)
 		}
 	}
@@ -43,17 +46,17 @@ func (w *segmentWriter) planWrite(batch []writeRequest, fileSystem uncached.Geom
 	for index := range batch {
 		blob, record := &batch[index].blob, recordLayout{offset: end}
 		if layout.isDirect && len(blob.Data) >= minDirectBytes && fileSystem.IsAligned(blob.Data) {
-			record.offset = fileSystem.AlignUp(end+headerSize) - headerSize
+			record.offset = fileSystem.AlignUp(end+segment.HeaderSize) - segment.HeaderSize
 			record.borrowedBytes = int(fileSystem.AlignDown(int64(len(blob.Data))))
 		}
-		layout.records[index], end = record, record.offset+int64(blob.getRecordSize())
+		layout.records[index], end = record, record.offset+int64(blob.GetRecordSize())
 	}
 	layout.recordsEnd, layout.writeEnd = end, end
 	if layout.isDirect {
 		layout.recordsEnd, layout.writeEnd = fileSystem.AlignUp(end), fileSystem.AlignUp(end)
 	} else if zeroFill && end > w.fileSize && end-layout.start < minDirectBytes {
 		// The zeros never exceed the records, so a nearly empty store stays small.
-		layout.writeEnd = roundUp(end+min(w.offset, maxZeroFillBytes), pageSize)
+		layout.writeEnd = segment.RoundUp(end+min(w.offset, maxZeroFillBytes), pageSize)
 	}
 	return layout
 }
@@ -61,17 +64,17 @@ func (w *segmentWriter) planWrite(batch []writeRequest, fileSystem uncached.Geom
 // encodeBatch returns the consecutive parts of the write, and the records' entries. content stands for
 // [start, writeEnd), and stays untouched where a part is borrowed. address lacks only the offset.
 func (l *batchLayout) encodeBatch(
-	batch []writeRequest, content []byte, address recordAddress, entries []entry,
-) (parts [][]byte, _ []entry) {
+	batch []writeRequest, content []byte, address segment.Address, entries []segment.Entry,
+) (parts [][]byte, _ []segment.Entry) {
 	position, partStart := 0, 0
 	for index, layout := range l.records {
 		blob, recordStart := &batch[index].blob, int(layout.offset-l.start)
 		clear(content[position:recordStart])
-		position, address.offset = recordStart+blob.getRecordSize(), uint32(layout.offset)
-		encodeRecord(content[recordStart:position], blob, batch[index].table, address, layout.borrowedBytes)
-		entries = append(entries, newEntry(blob.Ref, blob.getLabelSize(), address))
+		position, address.Offset = recordStart+blob.GetRecordSize(), uint32(layout.offset)
+		segment.EncodeRecord(content[recordStart:position], blob, batch[index].table, address, layout.borrowedBytes)
+		entries = append(entries, segment.NewEntry(blob.Ref, blob.GetLabelSize(), address))
 		if layout.borrowedBytes > 0 {
-			dataStart := recordStart + headerSize
+			dataStart := recordStart + segment.HeaderSize
 			parts = append(parts, content[partStart:dataStart], blob.Data[:layout.borrowedBytes])
 			partStart = dataStart + layout.borrowedBytes
 		}

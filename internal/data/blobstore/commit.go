@@ -7,13 +7,14 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 const (
 	// maxQueuedWrites bounds the writes that wait for a commit. Their callers own and bound their bytes.
 	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync.
-	maxBatchBytes = maxRecordSize
+	maxBatchBytes = segment.MaxRecordSize
 	// An fsync costs far more CPU than a small record, so overlapping small writes share one in each
 	// commitInterval. journal/segment-writes.md has the measurements.
 	commitInterval = time.Millisecond
@@ -28,7 +29,7 @@ type writeRequest struct {
 	blob  Blob
 	table []byte
 	// source is set by compaction: the copy takes effect only if the catalog still refers to source.
-	source *entry
+	source *segment.Entry
 	done   func(error)
 }
 
@@ -54,7 +55,7 @@ func (q *commitQueue) push(request writeRequest) error {
 			len(q.requests), q.queuedBytes)
 	}
 	q.requests = append(q.requests, request)
-	q.queuedBytes += request.blob.getRecordSize()
+	q.queuedBytes += request.blob.GetRecordSize()
 	wait.Notify(q.wakeup)
 	return nil
 }
@@ -65,7 +66,7 @@ func (q *commitQueue) popBatch() (batch []writeRequest, batchBytes int) {
 	defer q.mutex.Unlock()
 	count := 0
 	for ; count < len(q.requests); count++ {
-		size := q.requests[count].blob.getRecordSize()
+		size := q.requests[count].blob.GetRecordSize()
 		if batchBytes+size > maxBatchBytes {
 			break
 		}
@@ -123,9 +124,9 @@ func (s *Store) checkWrite(request *writeRequest) error {
 		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes; the limit is %d",
 			ref.ID, size, model.MaxBlobSize)
 	}
-	if size := len(request.blob.Bucket) + len(request.blob.Key); size > maxNameSize {
+	if size := len(request.blob.Bucket) + len(request.blob.Key); size > segment.MaxNameSize {
 		return model.Errorf(model.CodeInvalidArgument, "bucket and key of blob %s have %d bytes; the limit is %d",
-			ref.ID, size, maxNameSize)
+			ref.ID, size, segment.MaxNameSize)
 	}
 	if size := len(request.blob.Descriptor); size > model.MaxDescriptorSize {
 		return model.Errorf(model.CodeInvalidArgument, "the descriptor of blob %s has %d bytes; the limit is %d",
@@ -133,14 +134,14 @@ func (s *Store) checkWrite(request *writeRequest) error {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	switch existing, found := s.catalog.findEntry(ref.ID); {
+	switch existing, found := s.catalog.FindEntry(ref.ID); {
 	case s.failure != nil:
 		return s.failure
-	case s.catalog.partitionCount == 0:
+	case s.catalog.PartitionCount == 0:
 		return model.Errorf(model.CodeUnavailable, "the data directory has not joined a cluster")
 	case s.space.full:
 		return s.newFullError()
-	case found && existing.getRef() != ref:
+	case found && existing.GetRef() != ref:
 		return model.Errorf(model.CodeInvalidArgument, "blob %s is already stored with other content", ref.ID)
 	}
 	return nil
@@ -148,7 +149,7 @@ func (s *Store) checkWrite(request *writeRequest) error {
 
 func (s *Store) queueWrite(request writeRequest) error {
 	var crc uint32
-	crc, request.table = computeBlockChecksums(request.blob.Data)
+	crc, request.table = segment.ComputeBlockChecksums(request.blob.Data)
 	if ref, size := request.blob.Ref, len(request.blob.Data); crc != ref.CRC || size != int(ref.Size) {
 		return model.Errorf(model.CodeBlobCorrupt,
 			"blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
@@ -222,7 +223,8 @@ func (s *Store) commitBatch(batch []writeRequest) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(batch, func(r writeRequest) bool { return r.blob.getRecordVersion() == recordVersion2 }) {
+	if slices.ContainsFunc(batch,
+		func(r writeRequest) bool { return r.blob.GetRecordVersion() == segment.RecordVersion2 }) {
 		if err := s.raiseDirectoryVersion(directoryVersion2); err != nil {
 			return s.classifyWriteError(err)
 		}
@@ -233,12 +235,12 @@ func (s *Store) commitBatch(batch []writeRequest) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.catalog.addAllocatedBytes(s.writer.segment, writtenBytes)
+	s.catalog.AddAllocatedBytes(s.writer.segment, writtenBytes)
 	for index, e := range entries {
-		if source := batch[index].source; source == nil || s.catalog.containsRecord(*source) {
-			s.catalog.putEntry(e)
+		if source := batch[index].source; source == nil || s.catalog.ContainsRecord(*source) {
+			s.catalog.PutEntry(e)
 		} else {
-			s.catalog.discardRecord(e)
+			s.catalog.DiscardRecord(e)
 		}
 	}
 	s.space.freeBytes -= writtenBytes

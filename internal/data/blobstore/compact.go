@@ -11,6 +11,8 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/catalog"
+	"photostore/internal/data/segment"
 )
 
 const (
@@ -34,9 +36,9 @@ type Progress struct {
 
 // compaction is the copying of one segment's live records to the active segment.
 type compaction struct {
-	segment *segment
+	segment *catalog.Segment
 	// remaining holds the records to copy, in ascending order of offset.
-	remaining []entry
+	remaining []segment.Entry
 	// freedOffset is the end of the prefix that has been deallocated.
 	freedOffset int64
 	// skippedRecord is set once a corrupt record was left in the copied prefix.
@@ -59,7 +61,7 @@ func (s *Store) CompactStep() (Progress, error) {
 }
 
 func (s *Store) runCompactionStep() (Progress, error) {
-	if s.compaction != nil && s.findChangedSegment((*segment).isRemovable) == nil {
+	if s.compaction != nil && s.findChangedSegment((*catalog.Segment).IsRemovable) == nil {
 		return s.copyRecords()
 	}
 	// A copy-on-write file system needs free space for an overwrite, which only copying can provide.
@@ -71,7 +73,7 @@ func (s *Store) runCompactionStep() (Progress, error) {
 	}
 	if seg := s.selectSegmentToCopy(); seg != nil {
 		s.sealSegment(seg)
-		s.compaction = &compaction{segment: seg, remaining: s.collectEntries(seg.number)}
+		s.compaction = &compaction{segment: seg, remaining: s.collectEntries(seg.Number)}
 		return Progress{}, nil
 	}
 	if erasureErr != nil {
@@ -81,12 +83,12 @@ func (s *Store) runCompactionStep() (Progress, error) {
 }
 
 // findChangedSegment returns the oldest changed segment that satisfies the predicate, or nil.
-func (s *Store) findChangedSegment(predicate func(*segment) bool) *segment {
+func (s *Store) findChangedSegment(predicate func(*catalog.Segment) bool) *catalog.Segment {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	var oldest *segment
-	for _, seg := range s.catalog.changedSegments {
-		if predicate(seg) && (oldest == nil || seg.number < oldest.number) {
+	var oldest *catalog.Segment
+	for _, seg := range s.catalog.ChangedSegments {
+		if predicate(seg) && (oldest == nil || seg.Number < oldest.Number) {
 			oldest = seg
 		}
 	}
@@ -94,32 +96,32 @@ func (s *Store) findChangedSegment(predicate func(*segment) bool) *segment {
 }
 
 // selectSegmentToCopy returns the segment with the highest share of garbage if copying it is worth
-// the I/O, and takes the segments without work out of changedSegments. A segment with a corrupt
+// the I/O, and takes the segments without work out of ChangedSegments. A segment with a corrupt
 // record stays as it is until that record is replaced or deleted.
-func (s *Store) selectSegmentToCopy() *segment {
+func (s *Store) selectSegmentToCopy() *catalog.Segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	minPercent := int64(garbagePercent)
 	if s.space.full {
 		minPercent = fullDiskGarbagePercent
 	}
-	var best *segment
-	for _, seg := range s.catalog.listChangedSegments() {
-		garbageBytes := seg.getGarbageBytes()
-		isCopyable := seg.corruptCount == 0 && !seg.hasUnreadablePages
-		hasEnoughGarbage := garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.allocatedBytes*minPercent
+	var best *catalog.Segment
+	for _, seg := range s.catalog.ListChangedSegments() {
+		garbageBytes := seg.GetGarbageBytes()
+		isCopyable := seg.CorruptCount == 0 && !seg.HasUnreadablePages
+		hasEnoughGarbage := garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.AllocatedBytes*minPercent
 		if isCopyable && hasEnoughGarbage {
-			if best == nil || garbageBytes*best.allocatedBytes > best.getGarbageBytes()*seg.allocatedBytes {
+			if best == nil || garbageBytes*best.AllocatedBytes > best.GetGarbageBytes()*seg.AllocatedBytes {
 				best = seg
 			}
-		} else if len(seg.unsyncedDeletions) == 0 && !seg.needsErasure() && !seg.hasUnsavedFlags {
-			delete(s.catalog.changedSegments, seg.number)
+		} else if len(seg.UnsyncedDeletions) == 0 && !seg.NeedsErasure() && !seg.HasUnsavedFlags {
+			delete(s.catalog.ChangedSegments, seg.Number)
 		}
 	}
 	return best
 }
 
-func (s *Store) sealSegment(seg *segment) {
+func (s *Store) sealSegment(seg *catalog.Segment) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if s.writer.segment == seg {
@@ -129,34 +131,34 @@ func (s *Store) sealSegment(seg *segment) {
 
 // collectEntries returns the live records of a sealed segment in ascending order of offset. It
 // reads the catalog, so the result does not depend on the segment's files being intact.
-func (s *Store) collectEntries(number segmentNumber) []entry {
-	var entries []entry
+func (s *Store) collectEntries(number segment.Number) []segment.Entry {
+	var entries []segment.Entry
 	for _, id := range s.ListPartitions() {
 		s.mutex.RLock()
-		for _, e := range s.catalog.getEntries(id) {
-			if e.segment == number {
+		for _, e := range s.catalog.GetEntries(id) {
+			if e.Segment == number {
 				entries = append(entries, e)
 			}
 		}
 		s.mutex.RUnlock()
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(entries, func(a, b segment.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
 	return entries
 }
 
 // removeSegment removes a segment, unless it is active and receives a record before it is sealed.
-func (s *Store) removeSegment(seg *segment) error {
+func (s *Store) removeSegment(seg *catalog.Segment) error {
 	s.sealSegment(seg)
 	s.mutex.RLock()
-	liveCount := seg.liveCount
+	liveCount := seg.LiveCount
 	s.mutex.RUnlock()
 	if liveCount > 0 {
 		return nil
 	}
-	if err := s.directory.removeFile(seg.number.formatFileName(segmentSuffix)); err != nil {
+	if err := s.directory.removeFile(seg.Number.FormatFileName(segment.RecordSuffix)); err != nil {
 		return err
 	}
-	s.readers.evict(seg.number)
+	s.readers.evict(seg.Number)
 	if err := s.directory.sync(); err != nil {
 		return err
 	}
@@ -164,13 +166,13 @@ func (s *Store) removeSegment(seg *segment) error {
 		s.compaction = nil
 	}
 	s.mutex.Lock()
-	s.catalog.addAllocatedBytes(seg, -seg.allocatedBytes)
-	delete(s.catalog.segments, seg.number)
-	delete(s.catalog.changedSegments, seg.number)
+	s.catalog.AddAllocatedBytes(seg, -seg.AllocatedBytes)
+	delete(s.catalog.Segments, seg.Number)
+	delete(s.catalog.ChangedSegments, seg.Number)
 	s.mutex.Unlock()
 	return errors.Join(
-		s.directory.removeFile(seg.number.formatFileName(indexSuffix)),
-		s.directory.removeFile(seg.number.formatFileName(deletionSuffix)),
+		s.directory.removeFile(seg.Number.FormatFileName(segment.IndexSuffix)),
+		s.directory.removeFile(seg.Number.FormatFileName(segment.DeletionSuffix)),
 	)
 }
 
@@ -186,7 +188,7 @@ func (s *Store) copyRecords() (Progress, error) {
 	}
 	count, copiedBytes := 0, 0
 	for ; count < len(c.remaining) && copiedBytes < limitBytes; count++ {
-		copiedBytes += c.remaining[count].getRecordSize()
+		copiedBytes += c.remaining[count].GetRecordSize()
 	}
 	records := buffer.Get(copiedBytes)
 	defer records.Release()
@@ -213,8 +215,8 @@ func (s *Store) freeCopiedPrefix(c *compaction) error {
 	if err := s.syncDeletions(); err != nil {
 		return err
 	}
-	prefix := extent{start: c.freedOffset, end: s.directory.geometry.AlignDown(int64(c.remaining[0].offset))}
-	c.freedOffset = prefix.end
+	prefix := segment.Extent{Start: c.freedOffset, End: s.directory.geometry.AlignDown(int64(c.remaining[0].Offset))}
+	c.freedOffset = prefix.End
 	return s.editSegment(c.segment, func(file vfs.File) error {
 		_, err := s.deallocateBlocks(c.segment, file, prefix)
 		return err
@@ -222,14 +224,14 @@ func (s *Store) freeCopiedPrefix(c *compaction) error {
 }
 
 // readLiveRecords reads into records the sources that the catalog still refers to and that verify.
-func (s *Store) readLiveRecords(sources []entry, records []byte) ([]writeRequest, error) {
+func (s *Store) readLiveRecords(sources []segment.Entry, records []byte) ([]writeRequest, error) {
 	var requests []writeRequest
 	for index := range sources {
 		source := &sources[index]
-		record := records[:source.getRecordSize()]
+		record := records[:source.GetRecordSize()]
 		records = records[len(record):]
-		err := s.readBlob(source.id, fromCache, func(file io.ReaderAt, current entry) error {
-			if !current.isSameRecord(*source) {
+		err := s.readBlob(source.ID, fromCache, func(file io.ReaderAt, current segment.Entry) error {
+			if !current.IsSameRecord(*source) {
 				return nil
 			}
 			blob, err := s.readRecord(file, current, record)

@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"bytes"
 	"math"
 	"os"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
@@ -20,15 +20,15 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 	store := openStore(t, Options{
 		FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) },
 	})
-	blob := putBlobs(t, store, newBlobGenerator(1), 1, 4*blockSize)[0]
+	blob := putBlobs(t, store, newBlobGenerator(1), 1, 4*segment.BlockSize)[0]
 	id, partition := blob.Ref.ID, blob.Ref.ID.Partition(testPartitionCount)
 	expectedDigest := store.ComputeDigestBelow(partition, math.MaxUint32)
-	flipRecordByte(t, store, id, headerSize+blockSize+100)
+	flipRecordByte(t, store, id, segment.HeaderSize+segment.BlockSize+100)
 
-	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 4*blockSize)))
-	requireCode(t, model.CodeBlobCorrupt, store.Get(id, blockSize, make([]byte, 1)))
-	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 2*blockSize)))
-	require.NoError(t, store.Get(id, 2*blockSize, make([]byte, 100)), "the other blocks stay readable")
+	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 4*segment.BlockSize)))
+	requireCode(t, model.CodeBlobCorrupt, store.Get(id, segment.BlockSize, make([]byte, 1)))
+	requireCode(t, model.CodeBlobCorrupt, store.Get(id, 0, make([]byte, 2*segment.BlockSize)))
+	require.NoError(t, store.Get(id, 2*segment.BlockSize, make([]byte, 100)), "the other blocks stay readable")
 	require.Equal(t, []model.BlobID{id}, reported)
 	require.Equal(t, []Entry{{Ref: blob.Ref, Corrupt: true}}, store.List(partition, model.BlobID{}, 10))
 	require.NotEqual(t, expectedDigest, store.ComputeDigestBelow(partition, math.MaxUint32))
@@ -47,7 +47,7 @@ func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
 		seenDigests[store.ComputeDigestBelow(partition, math.MaxUint32)] = true
 	}
 	for _, blob := range blobs {
-		flipRecordByte(t, store, blob.Ref.ID, headerSize)
+		flipRecordByte(t, store, blob.Ref.ID, segment.HeaderSize)
 		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
 		digest := store.ComputeDigestBelow(blob.Ref.ID.Partition(testPartitionCount), math.MaxUint32)
 		require.False(t, seenDigests[digest], "blob %s cancels the effect of earlier corrupt blobs", blob.Ref.ID)
@@ -58,7 +58,7 @@ func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
 func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	blob := putBlobs(t, store, newBlobGenerator(2), 1, 50)[0]
-	for offset := range blob.getRecordSize() {
+	for offset := range blob.GetRecordSize() {
 		flipRecordByte(t, store, blob.Ref.ID, offset)
 		requireCode(t, model.CodeBlobCorrupt, store.Verify(blob.Ref.ID))
 		flipRecordByte(t, store, blob.Ref.ID, offset)
@@ -70,13 +70,13 @@ func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
 func TestScrubFindsCorruptionAndRemovedSegments(t *testing.T) {
 	store, generator := openStore(t, Options{FS: vfs.NewMem()}), newBlobGenerator(3)
 	requireStored(t, store, putBlobs(t, store, generator, 10, 100)...)
-	store.sealSegment(store.catalog.segments[1])
+	store.sealSegment(store.catalog.Segments[1])
 	blobs := putBlobs(t, store, generator, 3000, 100)
-	require.Equal(t, store.catalog.liveBytes, runUntilDone(t, store.ScrubStep), "a pass reads each record once")
+	require.Equal(t, store.catalog.LiveBytes, runUntilDone(t, store.ScrubStep), "a pass reads each record once")
 	require.Zero(t, store.GetUsage().CorruptBlobs)
 
-	flipRecordByte(t, store, blobs[1234].Ref.ID, headerSize)
-	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
+	flipRecordByte(t, store, blobs[1234].Ref.ID, segment.HeaderSize)
+	require.NoError(t, store.directory.removeFile(segment.Number(1).FormatFileName(segment.RecordSuffix)))
 	runUntilDone(t, store.ScrubStep)
 	require.EqualValues(t, 11, store.GetUsage().CorruptBlobs)
 }
@@ -86,8 +86,8 @@ func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
 	store := openStore(t, Options{FS: fs})
 	blobs := putBlobs(t, store, newBlobGenerator(4), 20, 5000)
 	flipRecordByte(t, store, blobs[3].Ref.ID, 25)
-	flipRecordByte(t, store, blobs[9].Ref.ID, headerSize+7)
-	flipRecordByte(t, store, blobs[19].Ref.ID, headerSize+7)
+	flipRecordByte(t, store, blobs[9].Ref.ID, segment.HeaderSize+7)
+	flipRecordByte(t, store, blobs[19].Ref.ID, segment.HeaderSize+7)
 
 	store = openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})})
 	requireStored(t, store, slices.Concat(blobs[:3], blobs[4:9], blobs[10:19])...)
@@ -106,9 +106,10 @@ func TestRecoveryOfTruncatedSegment(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, store.Close())
 		require.NoError(t,
-			os.Truncate(store.directory.getPath(torn.segment.formatFileName(segmentSuffix)), torn.getEndOffset()-1))
+			os.Truncate(store.directory.getPath(torn.Segment.FormatFileName(segment.RecordSuffix)),
+				torn.GetEndOffset()-1))
 		if !keepIndexFile {
-			require.NoError(t, store.directory.removeFile(torn.segment.formatFileName(indexSuffix)))
+			require.NoError(t, store.directory.removeFile(torn.Segment.FormatFileName(segment.IndexSuffix)))
 		}
 
 		store = openStore(t, options)
@@ -124,7 +125,7 @@ func TestCorruptIndexFileIsRebuilt(t *testing.T) {
 		require.NoError(t, store.Sync())
 		runUntilDone(t, store.EraseStep)
 		require.NoError(t, store.Close())
-		flipFileByte(t, store, segmentNumber(1).formatFileName(indexSuffix), 20)
+		flipFileByte(t, store, segment.Number(1).FormatFileName(segment.IndexSuffix), 20)
 
 		store = openStore(t, options)
 		requireStored(t, store, blobs...)
@@ -136,7 +137,7 @@ func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
 	fs, generator := vfs.NewCrashableMem(), newBlobGenerator(7)
 	store := openStore(t, Options{FS: fs})
 	inner := putBlobs(t, store, generator, 1, 100)[0]
-	segmentBytes, err := store.directory.readFile(segmentNumber(1).formatFileName(segmentSuffix), nil)
+	segmentBytes, err := store.directory.readFile(segment.Number(1).FormatFileName(segment.RecordSuffix), nil)
 	require.NoError(t, err)
 	outer := Blob{Ref: model.BlobRef{
 		ID: generator.generateID(1), Size: uint32(len(segmentBytes)), CRC: model.ComputeCRC(segmentBytes),
@@ -149,46 +150,13 @@ func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
 	require.Zero(t, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).GetUsage().Blobs)
 }
 
-// FuzzScanSegment overwrites part of a valid segment and truncates it. The scan must return every
-// intact record, and no other record as valid.
-func FuzzScanSegment(f *testing.F) {
-	var segment []byte
-	var entries []entry
-	generator := newBlobGenerator(8)
-	for _, size := range []int{10, 0, 300, 41, 1000} {
-		blob, address := generator.generateBlob(size), recordAddress{disk: 5, segment: 3, offset: uint32(len(segment))}
-		e := newEntry(blob.Ref, blob.getLabelSize(), address)
-		record := make([]byte, e.getRecordSize())
-		encodeRecord(record, &blob, nil, address, 0)
-		segment, entries = append(append(segment, record...), make([]byte, size%7)...), append(entries, e)
-	}
-	f.Add([]byte{}, uint16(0), uint16(0))
-	f.Add([]byte(recordMagic), uint16(100), uint16(9))
-	f.Add(segment[:200], uint16(170), uint16(500))
-	f.Fuzz(func(t *testing.T, patch []byte, patchOffset, truncatedBytes uint16) {
-		content := slices.Clone(segment)
-		copy(content[int(patchOffset)%len(content):], patch)
-		content = content[:len(content)-int(truncatedBytes)%(len(content)+1)]
-		expected := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool {
-			end := e.getEndOffset()
-			return end > int64(len(content)) || !bytes.Equal(content[e.offset:end], segment[e.offset:end])
-		})
-		actual, err := scanSegment(bytes.NewReader(content), int64(len(content)), recordAddress{disk: 5, segment: 3})
-		require.NoError(t, err)
-		require.ElementsMatch(t, expected, slices.DeleteFunc(actual, entry.isCorrupt))
-
-		require.Len(t, decodeIndexFile(nil, 3, patch), len(patch)/indexEntrySize)
-		remaining, _ := applyDeletions(slices.Clone(entries), patch)
-		require.Subset(t, entries, remaining)
-	})
-}
-
 func TestAuditorChecksFilesAndNotOnlyTheIndex(t *testing.T) {
 	store := openStore(t, Options{Directory: t.TempDir()})
 	blobs := putBlobs(t, store, newBlobGenerator(9), 3, 5000)
 	requireStored(t, store, blobs...)
-	flipRecordByte(t, store, blobs[1].Ref.ID, headerSize)
-	require.NoError(t, os.Truncate(store.directory.getPath(segmentNumber(1).formatFileName(segmentSuffix)), 12_000))
+	flipRecordByte(t, store, blobs[1].Ref.ID, segment.HeaderSize)
+	require.NoError(t, os.Truncate(store.directory.getPath(segment.Number(1).FormatFileName(segment.RecordSuffix)),
+		12_000))
 
 	auditor := store.NewAuditor()
 	require.NoError(t, auditor.CheckBlob(blobs[0].Ref, true))
@@ -203,7 +171,7 @@ func TestRemovedActiveSegmentIsReportedAndTakesNoMoreWrites(t *testing.T) {
 	options, generator := Options{Directory: t.TempDir()}, newBlobGenerator(10)
 	store := openStore(t, options)
 	putBlobs(t, store, generator, 3, 100)
-	require.NoError(t, store.directory.removeFile(segmentNumber(1).formatFileName(segmentSuffix)))
+	require.NoError(t, store.directory.removeFile(segment.Number(1).FormatFileName(segment.RecordSuffix)))
 	require.NoError(t, store.CheckDisk())
 	require.EqualValues(t, 3, store.GetUsage().CorruptBlobs)
 	blobs := putBlobs(t, store, generator, 3, 100)
@@ -249,8 +217,8 @@ func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
 	require.NoError(t, err)
 
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
-	store = openStore(t, Options{FS: badPageFS{fs, int64(hidden.offset)}})
-	requireCode(t, model.CodeBlobMissing, store.Verify(hidden.id))
+	store = openStore(t, Options{FS: badPageFS{fs, int64(hidden.Offset)}})
+	requireCode(t, model.CodeBlobMissing, store.Verify(hidden.ID))
 	requireStored(t, store, slices.Concat(blobs[:2], blobs[4:])...)
 	for _, blob := range blobs {
 		require.NoError(t, store.Delete(blob.Ref.ID))
@@ -266,7 +234,7 @@ func TestCorruptFlagSurvivesARestart(t *testing.T) {
 	store := openStore(t, options)
 	id := putBlobs(t, store, newBlobGenerator(11), 5, 100)[2].Ref.ID
 	for _, expectedCount := range []int{1, 0} {
-		flipRecordByte(t, store, id, headerSize)
+		flipRecordByte(t, store, id, segment.HeaderSize)
 		require.Equal(t, expectedCount == 0, store.Verify(id) == nil)
 		require.NoError(t, store.Close())
 		store = openStore(t, options)

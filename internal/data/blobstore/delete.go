@@ -1,23 +1,10 @@
 package blobstore
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"errors"
-	"slices"
 
 	"photostore/internal/cluster/model"
-)
-
-const (
-	// deletionSize is the size of an element of a deletion file: a record's offset and a checksum.
-	deletionSize = 8
-	// erasedMarker is the element that follows the deletions whose records are erased. Like
-	// strayBytesMarker, it has an offset that no segment reaches.
-	erasedMarker = "\xff\xff\xff\xffDONE"
-	// strayBytesMarker says that the segment may hold bytes outside its records, such as a torn write.
-	strayBytesMarker = "\xff\xff\xff\xffGAPS"
+	"photostore/internal/data/segment"
 )
 
 // Delete removes blobs from the catalog and ignores the missing ones. It performs no I/O, so it works
@@ -29,7 +16,7 @@ func (s *Store) Delete(ids ...model.BlobID) error {
 		s.mutex.Lock()
 		failure := s.failure
 		if failure == nil {
-			recordBytes += s.catalog.deleteEntry(id)
+			recordBytes += s.catalog.DeleteEntry(id)
 		}
 		s.mutex.Unlock()
 		if failure != nil {
@@ -56,47 +43,40 @@ func (s *Store) Sync() error {
 // holds maintenanceMutex.
 func (s *Store) syncDeletions() error {
 	s.mutex.RLock()
-	segments := s.catalog.listChangedSegments()
+	segments := s.catalog.ListChangedSegments()
 	s.mutex.RUnlock()
 	for _, seg := range segments {
 		s.mutex.RLock()
-		deletions := seg.unsyncedDeletions
+		deletions := seg.UnsyncedDeletions
 		s.mutex.RUnlock()
 		if len(deletions) == 0 {
 			continue
 		}
-		if err := s.directory.appendDeletions(seg.number, deletions); err != nil {
+		if err := s.directory.appendDeletions(seg.Number, deletions); err != nil {
 			return err
 		}
 		s.mutex.Lock()
-		seg.unsyncedDeletions = append([]entry(nil), seg.unsyncedDeletions[len(deletions):]...)
+		seg.UnsyncedDeletions = append([]segment.Entry(nil), seg.UnsyncedDeletions[len(deletions):]...)
 		for _, e := range deletions {
-			seg.scheduleErasure(e.getExtent())
+			seg.ScheduleErasure(e.GetExtent())
 		}
 		s.mutex.Unlock()
 	}
 	return nil
 }
 
-// computeDeletionCRC binds a deletion to one record, so that a torn element deletes nothing.
-func computeDeletionCRC(e *entry) uint32 { return updateCRC(e.offset, e.id[:]) }
-
-func (d *directory) appendDeletions(number segmentNumber, deletions []entry) error {
-	content := make([]byte, 0, len(deletions)*deletionSize)
-	for index := range deletions {
-		content = binary.LittleEndian.AppendUint32(content, deletions[index].offset)
-		content = binary.LittleEndian.AppendUint32(content, computeDeletionCRC(&deletions[index]))
-	}
+func (d *directory) appendDeletions(number segment.Number, deletions []segment.Entry) error {
+	content := segment.EncodeDeletions(deletions)
 	return d.appendElements(number, content, true)
 }
 
-// appendMarker does not sync the deletion file: the loss of erasedMarker only repeats an erasure.
-func (d *directory) appendMarker(number segmentNumber, marker string) error {
-	return d.appendElements(number, []byte(marker), marker != erasedMarker)
+// appendMarker does not sync the deletion file: the loss of ErasedMarker only repeats an erasure.
+func (d *directory) appendMarker(number segment.Number, marker string) error {
+	return d.appendElements(number, []byte(marker), marker != segment.ErasedMarker)
 }
 
-func (d *directory) appendElements(number segmentNumber, content []byte, durable bool) (err error) {
-	file, err := d.openForWriting(number.formatFileName(deletionSuffix))
+func (d *directory) appendElements(number segment.Number, content []byte, durable bool) (err error) {
+	file, err := d.openForWriting(number.FormatFileName(segment.DeletionSuffix))
 	if err != nil {
 		return err
 	}
@@ -111,7 +91,7 @@ func (d *directory) appendElements(number segmentNumber, content []byte, durable
 			return err
 		}
 	}
-	if _, err := file.WriteAt(content, roundUp(size, deletionSize)); err != nil || !durable {
+	if _, err := file.WriteAt(content, segment.RoundUp(size, segment.DeletionSize)); err != nil || !durable {
 		return err
 	}
 	return syncFile(file)
@@ -119,8 +99,8 @@ func (d *directory) appendElements(number segmentNumber, content []byte, durable
 
 // rewriteDeletions makes the deletions of an earlier process durable. An fsync alone would not do,
 // because the pages of a failed write-back count as clean.
-func (d *directory) rewriteDeletions(number segmentNumber) error {
-	name := number.formatFileName(deletionSuffix)
+func (d *directory) rewriteDeletions(number segment.Number) error {
+	name := number.FormatFileName(segment.DeletionSuffix)
 	content, err := d.readFile(name, nil)
 	if isNotExist(err) {
 		return nil
@@ -136,37 +116,4 @@ func (d *directory) rewriteDeletions(number segmentNumber) error {
 		err = syncFile(file)
 	}
 	return errors.Join(err, file.Close())
-}
-
-// unerased describes the deletions that follow the last erasedMarker of a deletion file.
-type unerased struct {
-	records []extent
-	// hasStrayBytes is set if an element matches no record, so that its extent is unknown.
-	hasStrayBytes bool
-}
-
-// applyDeletions removes the records that a deletion file names from entries, which are in
-// ascending order of offset.
-func applyDeletions(entries []entry, content []byte) (remaining []entry, pending unerased) {
-	deleted := make([]bool, len(entries))
-	for ; len(content) >= deletionSize; content = content[deletionSize:] {
-		index, found := slices.BinarySearchFunc(entries, binary.LittleEndian.Uint32(content),
-			func(e entry, offset uint32) int { return cmp.Compare(e.offset, offset) })
-		switch {
-		case bytes.HasPrefix(content, []byte(erasedMarker)):
-			pending = unerased{}
-		case found && computeDeletionCRC(&entries[index]) == binary.LittleEndian.Uint32(content[4:]):
-			deleted[index] = true
-			pending.records = append(pending.records, entries[index].getExtent())
-		default:
-			pending.hasStrayBytes = true
-		}
-	}
-	remaining = entries[:0]
-	for index, e := range entries {
-		if !deleted[index] {
-			remaining = append(remaining, e)
-		}
-	}
-	return remaining, pending
 }

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/fsync"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 const (
@@ -21,12 +20,6 @@ const (
 	temporaryIdentityFileName = "identity.new"
 	reserveFileName           = "reserve"
 	scrubFileName             = "scrub"
-
-	segmentSuffix  = ".segment"
-	indexSuffix    = ".index"
-	deletionSuffix = ".deleted"
-
-	checksumSize = 4
 )
 
 // syncError wraps a failed fsync. The kernel may have dropped the dirty pages, so a retry that
@@ -118,8 +111,8 @@ func (d *directory) openForWriting(name string) (vfs.File, error) {
 
 // readMedium calls read with a segment as the disk holds it. Every decision that a copy is intact
 // rests on it, and not on the page cache.
-func (d *directory) readMedium(number segmentNumber, read func(io.ReaderAt) error) error {
-	file, err := d.fs.Open(d.getPath(number.formatFileName(segmentSuffix)))
+func (d *directory) readMedium(number segment.Number, read func(io.ReaderAt) error) error {
+	file, err := d.fs.Open(d.getPath(number.FormatFileName(segment.RecordSuffix)))
 	if err != nil {
 		return err
 	}
@@ -127,8 +120,8 @@ func (d *directory) readMedium(number segmentNumber, read func(io.ReaderAt) erro
 	return read(uncached.NewReader(file, d.geometry))
 }
 
-func (d *directory) statSegment(number segmentNumber) (vfs.FileInfo, error) {
-	return d.fs.Stat(d.getPath(number.formatFileName(segmentSuffix)))
+func (d *directory) statSegment(number segment.Number) (vfs.FileInfo, error) {
+	return d.fs.Stat(d.getPath(number.FormatFileName(segment.RecordSuffix)))
 }
 
 // removeFile removes the named file if it exists.
@@ -178,22 +171,9 @@ func (d *directory) readChecksummedFile(name string, buffer []byte) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	end := len(data) - checksumSize
+	end := len(data) - segment.ChecksumSize
 	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != model.ComputeCRC(data[:end]) {
 		return nil, fmt.Errorf("file %s does not match its checksum", d.getPath(name))
 	}
 	return data[:end], nil
-}
-
-// segmentNumber names a segment. Later segments have higher numbers.
-type segmentNumber uint32
-
-func (n segmentNumber) formatFileName(suffix string) string {
-	return fmt.Sprintf("%010d%s", n, suffix)
-}
-
-// parseFileName returns the segment number in name, if name has the given suffix.
-func parseFileName(name, suffix string) (segmentNumber, bool) {
-	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 32)
-	return segmentNumber(number), err == nil && segmentNumber(number).formatFileName(suffix) == name
 }

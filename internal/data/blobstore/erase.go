@@ -8,12 +8,12 @@ package blobstore
 // Invariants:
 //   - A record is erased only after its deletion is durable. Otherwise a crash would leave an
 //     entry for a record of zeros, which would count as a copy.
-//   - The deletion file gets erasedMarker only after every earlier deletion in it is durably
+//   - The deletion file gets ErasedMarker only after every earlier deletion in it is durably
 //     erased. A start repeats the erasure of the deletions that follow the last marker.
 //
-// Steps: syncDeletions appends the deletions to the deletion file and to pendingErasures. A step
+// Steps: syncDeletions appends the deletions to the deletion file and to PendingErasures. A step
 // merges adjacent extents, turns the whole blocks of the large ones into holes, overwrites the rest
-// with zeros and syncs the segment. The step that empties pendingErasures appends the marker.
+// with zeros and syncs the segment. The step that empties PendingErasures appends the marker.
 //
 // Example, with blocks of 4,096 bytes: a record at [1,000, 31,000) is overwritten, and compaction
 // reclaims its space later. One at [1,000, 2,001,000) becomes a hole at [4,096, 1,998,848) and
@@ -21,7 +21,6 @@ package blobstore
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -30,6 +29,8 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
+	"photostore/internal/data/catalog"
+	"photostore/internal/data/segment"
 )
 
 const (
@@ -59,24 +60,24 @@ func (s *Store) EraseStep() (Progress, error) {
 func (s *Store) CountUnerasedBytes() (totalBytes int64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, seg := range s.catalog.changedSegments {
-		totalBytes += seg.unerasedBytes
+	for _, seg := range s.catalog.ChangedSegments {
+		totalBytes += seg.UnerasedBytes
 	}
 	return totalBytes
 }
 
 func (s *Store) runErasureStep() (hadWork bool, err error) {
 	// Removal needs no free space, so it precedes the deletion files, which do.
-	if seg := s.findChangedSegment((*segment).isRemovable); seg != nil {
+	if seg := s.findChangedSegment((*catalog.Segment).IsRemovable); seg != nil {
 		return true, s.removeSegment(seg)
 	}
 	// New deletions wait for the pending erasures, so that a steady stream of them starves no segment.
-	seg := s.findChangedSegment((*segment).needsErasure)
+	seg := s.findChangedSegment((*catalog.Segment).NeedsErasure)
 	if seg == nil {
 		if err := s.syncDeletions(); err != nil {
 			return true, err
 		}
-		seg = s.findChangedSegment((*segment).needsErasure)
+		seg = s.findChangedSegment((*catalog.Segment).NeedsErasure)
 	}
 	if seg == nil {
 		return false, nil
@@ -84,27 +85,27 @@ func (s *Store) runErasureStep() (hadWork bool, err error) {
 	return true, s.eraseNextExtents(seg)
 }
 
-// eraseNextExtents erases the first of a segment's pendingErasures. The caller holds maintenanceMutex.
-func (s *Store) eraseNextExtents(seg *segment) error {
+// eraseNextExtents erases the first of a segment's PendingErasures. The caller holds maintenanceMutex.
+func (s *Store) eraseNextExtents(seg *catalog.Segment) error {
 	s.mutex.RLock()
 	count, totalBytes := 0, int64(0)
-	for count < min(len(seg.pendingErasures), maxErasuresPerStep) && totalBytes < maxErasedBytesPerStep {
-		totalBytes += seg.pendingErasures[count].getSize()
+	for count < min(len(seg.PendingErasures), maxErasuresPerStep) && totalBytes < maxErasedBytesPerStep {
+		totalBytes += seg.PendingErasures[count].GetSize()
 		count++
 	}
-	extents := slices.Clone(seg.pendingErasures[:count])
+	extents := slices.Clone(seg.PendingErasures[:count])
 	s.mutex.RUnlock()
 
-	if seg.hasRecoveredErasures {
-		if err := s.directory.rewriteDeletions(seg.number); err != nil {
+	if seg.HasRecoveredErasures {
+		if err := s.directory.rewriteDeletions(seg.Number); err != nil {
 			return err
 		}
 	}
 	err := s.editSegment(seg, func(file vfs.File) error {
-		for _, erased := range mergeExtents(extents) {
-			if seg.hasRecoveredErasures {
+		for _, erased := range segment.MergeExtents(extents) {
+			if seg.HasRecoveredErasures {
 				// The cache may hold zeros that a failed write-back never stored.
-				uncached.EvictPages(file, erased.start, erased.end)
+				uncached.EvictPages(file, erased.Start, erased.End)
 			}
 			if err := s.eraseExtent(seg, file, erased); err != nil {
 				return err
@@ -116,70 +117,57 @@ func (s *Store) eraseNextExtents(seg *segment) error {
 		return err
 	}
 	s.mutex.Lock()
-	seg.pendingErasures = seg.pendingErasures[count:]
-	seg.unerasedBytes -= totalBytes
-	isComplete := len(seg.pendingErasures) == 0
+	seg.PendingErasures = seg.PendingErasures[count:]
+	seg.UnerasedBytes -= totalBytes
+	isComplete := len(seg.PendingErasures) == 0
 	if isComplete {
-		seg.pendingErasures, seg.hasRecoveredErasures = nil, false
+		seg.PendingErasures, seg.HasRecoveredErasures = nil, false
 	}
 	s.mutex.Unlock()
 	if !isComplete {
 		return nil
 	}
-	return s.directory.appendMarker(seg.number, erasedMarker)
+	return s.directory.appendMarker(seg.Number, segment.ErasedMarker)
 }
 
 // editSegment calls edit with the segment's file, unless another program has removed it.
-func (s *Store) editSegment(seg *segment, edit func(vfs.File) error) error {
-	if _, err := s.directory.statSegment(seg.number); isNotExist(err) {
+func (s *Store) editSegment(seg *catalog.Segment, edit func(vfs.File) error) error {
+	if _, err := s.directory.statSegment(seg.Number); isNotExist(err) {
 		return nil
 	}
-	file, err := s.directory.openForWriting(seg.number.formatFileName(segmentSuffix))
+	file, err := s.directory.openForWriting(seg.Number.FormatFileName(segment.RecordSuffix))
 	if err != nil {
 		return err
 	}
 	return errors.Join(edit(file), file.Close())
 }
 
-// mergeExtents sorts extents in place and joins those that touch.
-func mergeExtents(extents []extent) []extent {
-	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
-	merged := extents[:0]
-	for _, next := range extents {
-		if last := len(merged) - 1; last >= 0 && next.start <= merged[last].end {
-			merged[last].end = max(merged[last].end, next.end)
-		} else {
-			merged = append(merged, next)
-		}
-	}
-	return merged
-}
-
-func (s *Store) eraseExtent(seg *segment, file vfs.File, erased extent) error {
-	if erased.getSize() < minHoleBytes {
+func (s *Store) eraseExtent(seg *catalog.Segment, file vfs.File, erased segment.Extent) error {
+	if erased.GetSize() < minHoleBytes {
 		return overwriteWithZeros(file, erased)
 	}
 	hole, err := s.deallocateBlocks(seg, file, erased)
 	if err != nil {
 		return err
 	}
-	if err := overwriteWithZeros(file, extent{start: erased.start, end: hole.start}); err != nil {
+	if err := overwriteWithZeros(file, segment.Extent{Start: erased.Start, End: hole.Start}); err != nil {
 		return err
 	}
-	return overwriteWithZeros(file, extent{start: hole.end, end: erased.end})
+	return overwriteWithZeros(file, segment.Extent{Start: hole.End, End: erased.End})
 }
 
 // deallocateBlocks turns the whole blocks of an extent into a hole, and returns the hole. It is
 // empty on a file system without holes, where copying reclaims the space.
-func (s *Store) deallocateBlocks(seg *segment, file vfs.File, garbage extent) (extent, error) {
-	hole := extent{start: s.directory.geometry.AlignUp(garbage.start), end: s.directory.geometry.AlignDown(garbage.end)}
-	noHole := extent{start: garbage.start, end: garbage.start}
-	if hole.getSize() <= 0 {
+func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage segment.Extent) (segment.Extent, error) {
+	hole := segment.Extent{Start: s.directory.geometry.AlignUp(garbage.Start),
+		End: s.directory.geometry.AlignDown(garbage.End)}
+	noHole := segment.Extent{Start: garbage.Start, End: garbage.Start}
+	if hole.GetSize() <= 0 {
 		return noHole, nil
 	}
 	// Only the extents of the previous process can be holes already.
-	freedBytes := hole.getSize()
-	if seg.hasRecoveredErasures {
+	freedBytes := hole.GetSize()
+	if seg.HasRecoveredErasures {
 		freedBytes = measureBlockBytes(file)
 	}
 	if err := punchHole(file, hole); errors.Is(err, errors.ErrUnsupported) {
@@ -187,30 +175,30 @@ func (s *Store) deallocateBlocks(seg *segment, file vfs.File, garbage extent) (e
 	} else if err != nil {
 		return noHole, err
 	}
-	if seg.hasRecoveredErasures {
+	if seg.HasRecoveredErasures {
 		freedBytes = max(0, freedBytes-measureBlockBytes(file))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.catalog.addAllocatedBytes(seg, -min(freedBytes, seg.getGarbageBytes()))
+	s.catalog.AddAllocatedBytes(seg, -min(freedBytes, seg.GetGarbageBytes()))
 	return hole, nil
 }
 
 // overwriteWithZeros writes only where a page is readable and not zero. It therefore fills no hole,
 // extends no file, and does not fail on the bad sector for which a record was replaced.
-func overwriteWithZeros(file vfs.File, erased extent) error {
-	content := buffer.Get(int(min(erased.getSize(), stepBytes)))
+func overwriteWithZeros(file vfs.File, erased segment.Extent) error {
+	content := buffer.Get(int(min(erased.GetSize(), stepBytes)))
 	defer content.Release()
-	for start := erased.start; start < erased.end; start += stepBytes {
-		chunk := content.Bytes[:min(erased.end-start, stepBytes)]
+	for start := erased.Start; start < erased.End; start += stepBytes {
+		chunk := content.Bytes[:min(erased.End-start, stepBytes)]
 		length, err := (&zeroFillingReader{file: file}).ReadAt(chunk, start)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		for _, run := range findNonzeroPages(chunk[:length], start) {
-			zeros := chunk[run.start-start : run.end-start]
+			zeros := chunk[run.Start-start : run.End-start]
 			clear(zeros)
-			if _, err := file.WriteAt(zeros, run.start); err != nil {
+			if _, err := file.WriteAt(zeros, run.Start); err != nil {
 				return err
 			}
 		}
@@ -220,31 +208,14 @@ func overwriteWithZeros(file vfs.File, erased extent) error {
 
 // findNonzeroPages returns the runs of pages that hold a byte other than zero, in content that was
 // read at offset.
-func findNonzeroPages(content []byte, offset int64) []extent {
-	var pages []extent
+func findNonzeroPages(content []byte, offset int64) []segment.Extent {
+	var pages []segment.Extent
 	for len(content) > 0 {
 		page := content[:min(len(content), int(pageSize-offset%pageSize))]
 		if bytes.Count(page, []byte{0}) < len(page) {
-			pages = append(pages, extent{start: offset, end: offset + int64(len(page))})
+			pages = append(pages, segment.Extent{Start: offset, End: offset + int64(len(page))})
 		}
 		content, offset = content[len(page):], offset+int64(len(page))
 	}
-	return mergeExtents(pages)
-}
-
-// listGaps returns the parts of a file of the given size that belong to none of entries, which are
-// in ascending order of offset.
-func listGaps(entries []entry, size int64) []extent {
-	var gaps []extent
-	var position int64
-	for _, e := range entries {
-		if position < int64(e.offset) {
-			gaps = append(gaps, extent{start: position, end: int64(e.offset)})
-		}
-		position = max(position, e.getEndOffset())
-	}
-	if position < size {
-		gaps = append(gaps, extent{start: position, end: size})
-	}
-	return gaps
+	return segment.MergeExtents(pages)
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"photostore/internal/data/segment"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -64,7 +66,7 @@ func TestDeletedBlobsLeaveNoBytesInAnyFile(t *testing.T) {
 
 		store = openStore(t, options)
 		requireStored(t, store, kept...)
-		require.False(t, store.catalog.segments[1].needsErasure(), "a restart repeats no erasure")
+		require.False(t, store.catalog.Segments[1].NeedsErasure(), "a restart repeats no erasure")
 	})
 }
 
@@ -89,7 +91,7 @@ func TestTornWriteIsErasedAfterTwoCrashes(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	store := openStore(t, Options{FS: fs})
 	blobs := putBlobs(t, store, newBlobGenerator(3), 5, 5000)
-	flipRecordByte(t, store, blobs[4].Ref.ID, headerSize+100)
+	flipRecordByte(t, store, blobs[4].Ref.ID, segment.HeaderSize+100)
 	for range 2 {
 		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newBlobGenerator(0).Rand})
 		store = openStore(t, Options{FS: fs})
@@ -114,7 +116,8 @@ func TestReplacedRecordOnABadSectorDoesNotFailTheDisk(t *testing.T) {
 func TestCompactionProceedsWhenErasureHasNoSpace(t *testing.T) {
 	isOverwriteRefused := false
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isOverwriteRefused && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "1"+segmentSuffix) {
+		if isOverwriteRefused && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path,
+			"1"+segment.RecordSuffix) {
 			return syscall.ENOSPC
 		}
 		return nil

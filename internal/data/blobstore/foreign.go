@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/nodedir"
+	"photostore/internal/data/segment"
 )
 
 // ReadIdentity returns the identity of the store at path without opening or changing it. The
@@ -40,8 +41,8 @@ func (d *directory) isLeftover(name string) bool {
 	if err != nil || info.IsDir() {
 		return false
 	}
-	_, isIndexFile := parseFileName(name, indexSuffix)
-	_, isDeletionFile := parseFileName(name, deletionSuffix)
+	_, isIndexFile := segment.ParseFileName(name, segment.IndexSuffix)
+	_, isDeletionFile := segment.ParseFileName(name, segment.DeletionSuffix)
 	switch {
 	case name == lockFileName || name == reserveFileName:
 		return info.Size() == 0
@@ -49,7 +50,7 @@ func (d *directory) isLeftover(name string) bool {
 		_, err := d.readChecksummedFile(name, nil)
 		return err == nil || info.Size() == 0
 	case isDeletionFile:
-		return info.Size()%deletionSize == 0
+		return info.Size()%segment.DeletionSize == 0
 	}
 	return name == temporaryIdentityFileName
 }

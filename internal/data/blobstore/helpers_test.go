@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 const testPartitionCount = 16
@@ -142,7 +143,7 @@ func flipRecordByte(t testing.TB, store *Store, id model.BlobID, offset int) {
 	t.Helper()
 	e, err := store.findEntry(id)
 	require.NoError(t, err)
-	flipFileByte(t, store, e.segment.formatFileName(segmentSuffix), int64(e.offset)+int64(offset))
+	flipFileByte(t, store, e.Segment.FormatFileName(segment.RecordSuffix), int64(e.Offset)+int64(offset))
 }
 
 func flipFileByte(t testing.TB, store *Store, name string, offset int64) {

@@ -83,7 +83,7 @@ func (s *Store) SaveIdentity(record IdentityRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.identity = file.identity
-	s.catalog.partitionCount = file.identity.PartitionCount
+	s.catalog.PartitionCount = file.identity.PartitionCount
 	return nil
 }
 

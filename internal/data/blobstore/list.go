@@ -1,6 +1,9 @@
 package blobstore
 
-import "photostore/internal/cluster/model"
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
+)
 
 // Entry describes a stored blob.
 type Entry struct {
@@ -14,7 +17,7 @@ type Entry struct {
 func (s *Store) ListPartitions() []model.PartitionID {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.catalog.listPartitions()
+	return s.catalog.ListPartitions()
 }
 
 // ComputeDigestBelow returns the digest of a partition's generations below bound. While they include a
@@ -22,16 +25,7 @@ func (s *Store) ListPartitions() []model.PartitionID {
 func (s *Store) ComputeDigestBelow(id model.PartitionID, bound model.Generation) model.Digest {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	p := s.catalog.partitions[id]
-	if p == nil {
-		return model.Digest{}
-	}
-	digest := p.digest
-	start, _ := searchEntries(p.entries, model.FirstBlobID(bound))
-	for _, e := range p.entries[start:] {
-		e.updateDigest(&digest, -1)
-	}
-	return digest
+	return s.catalog.ComputeDigestBelow(id, bound)
 }
 
 // List returns up to limit blobs of a partition whose IDs are at least from, in ascending order.
@@ -39,32 +33,37 @@ func (s *Store) List(id model.PartitionID, from model.BlobID, limit int) []Entry
 	page := s.listEntries(id, from, limit)
 	result := make([]Entry, len(page))
 	for index, e := range page {
-		result[index] = Entry{Ref: e.getRef(), Corrupt: e.isCorrupt()}
+		result[index] = Entry{Ref: e.GetRef(), Corrupt: e.IsCorrupt()}
 	}
 	return result
 }
 
-func (s *Store) listEntries(id model.PartitionID, from model.BlobID, limit int) []entry {
+func (s *Store) listEntries(id model.PartitionID, from model.BlobID, limit int) []segment.Entry {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	entries := s.catalog.getEntries(id)
-	start, _ := searchEntries(entries, from)
-	entries = entries[start:]
-	return append([]entry(nil), entries[:min(len(entries), limit)]...)
+	entries := s.catalog.GetEntriesFrom(id, from)
+	return append([]segment.Entry(nil), entries[:min(len(entries), limit)]...)
 }
 
 // Stat returns the size and checksum of a blob, or CodeBlobMissing. It performs no I/O.
 func (s *Store) Stat(id model.BlobID) (model.BlobRef, error) {
 	e, err := s.findEntry(id)
-	return e.getRef(), err
+	return e.GetRef(), err
 }
 
-func (s *Store) findEntry(id model.BlobID) (entry, error) {
+func (s *Store) findEntry(id model.BlobID) (segment.Entry, error) {
 	s.mutex.RLock()
-	e, found := s.catalog.findEntry(id)
+	e, found := s.catalog.FindEntry(id)
 	s.mutex.RUnlock()
 	if !found {
-		return entry{}, model.Errorf(model.CodeBlobMissing, "blob %s is not on this disk", id)
+		return segment.Entry{}, model.Errorf(model.CodeBlobMissing, "blob %s is not on this disk", id)
 	}
 	return e, nil
+}
+
+// CountCatalogHeapBytes returns the part of the catalog that the garbage collector counts.
+func (s *Store) CountCatalogHeapBytes() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.catalog.CountHeapBytes()
 }

@@ -9,6 +9,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 // TryGet is Get for a goroutine that must not wait for the disk. It reports whether the range was
@@ -18,7 +19,7 @@ func (s *Store) TryGet(id model.BlobID, offset int, destination []byte) bool {
 	if err != nil {
 		return false
 	}
-	reader, _ := s.readers.acquireOpenReader(e.segment)
+	reader, _ := s.readers.acquireOpenReader(e.Segment)
 	if reader == nil {
 		return false
 	}
@@ -47,13 +48,13 @@ func (r FileRange) Release() { r.reader.releaseWithoutBlocking() }
 
 // findRange returns the position of length bytes of a blob from offset. It declines a copy that is
 // flagged corrupt.
-func (s *Store) findRange(id model.BlobID, offset, length int) (_ segmentNumber, _ extent, isFound bool) {
+func (s *Store) findRange(id model.BlobID, offset, length int) (_ segment.Number, _ segment.Extent, isFound bool) {
 	e, err := s.findEntry(id)
-	if err != nil || e.isCorrupt() || checkRange(e, offset, length) != nil {
-		return 0, extent{}, false
+	if err != nil || e.IsCorrupt() || checkRange(e, offset, length) != nil {
+		return 0, segment.Extent{}, false
 	}
-	start := int64(e.offset) + headerSize + int64(offset)
-	return e.segment, extent{start: start, end: start + int64(length)}, true
+	start := int64(e.Offset) + segment.HeaderSize + int64(offset)
+	return e.Segment, segment.Extent{Start: start, End: start + int64(length)}, true
 }
 
 // TryOpenCachedRange returns length bytes of a blob from offset if the page cache holds all of them,
@@ -62,11 +63,11 @@ func (s *Store) findRange(id model.BlobID, offset, length int) (_ segmentNumber,
 // It loads no page. Under memory pressure the kernel evicts pages that were loaded but not yet sent, and
 // sendfile then reads them again, 64 KiB at a time (journal/cold-reads.md).
 func (s *Store) TryOpenCachedRange(id model.BlobID, offset, length int) (_ FileRange, isCached bool) {
-	segment, pages, isFound := s.findRange(id, offset, length)
+	number, pages, isFound := s.findRange(id, offset, length)
 	if !isFound {
 		return FileRange{}, false
 	}
-	reader, err := s.readers.acquire(segment)
+	reader, err := s.readers.acquire(number)
 	if err != nil {
 		return FileRange{}, false
 	}
@@ -74,24 +75,24 @@ func (s *Store) TryOpenCachedRange(id model.BlobID, offset, length int) (_ FileR
 		reader.release()
 		return FileRange{}, false
 	}
-	return FileRange{Descriptor: reader.Fd(), Offset: pages.start, reader: reader}, true
+	return FileRange{Descriptor: reader.Fd(), Offset: pages.Start, reader: reader}, true
 }
 
 // TryReadUnverified returns length bytes of a blob from offset, or nil. Nothing has verified them.
 // It reads past the page cache unless cacheAdmission admits the blob.
 func (s *Store) TryReadUnverified(id model.BlobID, offset, length int) *buffer.Buffer {
-	segment, content, isFound := s.findRange(id, offset, length)
+	number, content, isFound := s.findRange(id, offset, length)
 	if !isFound {
 		return nil
 	}
 	if s.admission.tryBeginFill(id) {
 		defer s.admission.endFill()
-	} else if data := s.tryReadDirect(segment, content); data != nil {
+	} else if data := s.tryReadDirect(number, content); data != nil {
 		return data
 	}
 	data := buffer.Get(length)
-	err := s.readSegment(segment, fromCache, func(file io.ReaderAt) error {
-		return readFull(file, content.start, data.Bytes)
+	err := s.readSegment(number, fromCache, func(file io.ReaderAt) error {
+		return readFull(file, content.Start, data.Bytes)
 	})
 	if err != nil {
 		data.Release()
@@ -100,12 +101,12 @@ func (s *Store) TryReadUnverified(id model.BlobID, offset, length int) *buffer.B
 	return data
 }
 
-func (s *Store) tryReadDirect(segment segmentNumber, content extent) *buffer.Buffer {
-	file, err := s.directory.fs.Open(s.directory.getPath(segment.formatFileName(segmentSuffix)))
+func (s *Store) tryReadDirect(number segment.Number, content segment.Extent) *buffer.Buffer {
+	file, err := s.directory.fs.Open(s.directory.getPath(number.FormatFileName(segment.RecordSuffix)))
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	data, _ := uncached.NewReader(file, s.directory.geometry).ReadBuffer(content.start, int(content.getSize()))
+	data, _ := uncached.NewReader(file, s.directory.geometry).ReadBuffer(content.Start, int(content.GetSize()))
 	return data
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/data/segment"
 )
 
 // readCachedPages fails unless the page cache can fill destination.
@@ -29,18 +30,18 @@ func readCachedPages(file vfs.File, destination []byte, offset int64) (int, erro
 
 // isResident reports whether the page cache holds every page of an extent. It uses mincore, because
 // cachestat needs Linux 6.5 and also counts the pages that are still being read.
-func isResident(file vfs.File, pages extent) bool {
+func isResident(file vfs.File, pages segment.Extent) bool {
 	if file.Fd() == vfs.InvalidFd {
 		return false
 	}
 	memoryPageSize := int64(os.Getpagesize())
-	start := pages.start - pages.start%memoryPageSize
-	mapping, err := unix.Mmap(int(file.Fd()), start, int(pages.end-start), unix.PROT_READ, unix.MAP_SHARED)
+	start := pages.Start - pages.Start%memoryPageSize
+	mapping, err := unix.Mmap(int(file.Fd()), start, int(pages.End-start), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return false
 	}
 	defer func() { _ = unix.Munmap(mapping) }() // It fails only for another slice.
-	states := buffer.Get(int((pages.end - start + memoryPageSize - 1) / memoryPageSize))
+	states := buffer.Get(int((pages.End - start + memoryPageSize - 1) / memoryPageSize))
 	defer states.Release()
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
 		uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&states.Bytes[0])))

@@ -7,6 +7,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 // readSource selects whether a read may be answered by the page cache.
@@ -22,42 +23,43 @@ const (
 //
 // It returns CodeBlobMissing, CodeBlobCorrupt, or CodeInvalidArgument for a range outside the blob.
 func (s *Store) Get(id model.BlobID, offset int, destination []byte) error {
-	return s.readBlob(id, fromCache, func(file io.ReaderAt, e entry) error {
+	return s.readBlob(id, fromCache, func(file io.ReaderAt, e segment.Entry) error {
 		return s.readContent(file, e, offset, destination)
 	})
 }
 
-func (s *Store) readContent(file io.ReaderAt, e entry, offset int, destination []byte) error {
+func (s *Store) readContent(file io.ReaderAt, e segment.Entry, offset int, destination []byte) error {
 	if err := checkRange(e, offset, len(destination)); err != nil {
 		return err
 	}
-	if len(destination) == e.getSize() {
-		return readVerified(file, int64(e.offset)+headerSize, destination, 0, e.crc)
+	if len(destination) == e.GetSize() {
+		return readVerified(file, int64(e.Offset)+segment.HeaderSize, destination, 0, e.CRC)
 	}
 	return s.readRange(file, e, offset, destination)
 }
 
-func checkRange(e entry, offset, length int) error {
-	if offset < 0 || length > e.getSize()-offset {
+func checkRange(e segment.Entry, offset, length int) error {
+	if offset < 0 || length > e.GetSize()-offset {
 		return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
-			offset, length, e.getSize(), e.id)
+			offset, length, e.GetSize(), e.ID)
 	}
 	return nil
 }
 
 // GetLabel returns a blob without its Data: the bucket, key and descriptor that were stored with it.
 func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
-	err = s.readBlob(id, fromCache, func(file io.ReaderAt, e entry) error {
-		content := make([]byte, e.getRecordSize()-e.getSize())
-		if err := readFull(file, int64(e.offset), content[:headerSize]); err != nil {
+	err = s.readBlob(id, fromCache, func(file io.ReaderAt, e segment.Entry) error {
+		content := make([]byte, e.GetRecordSize()-e.GetSize())
+		if err := readFull(file, int64(e.Offset), content[:segment.HeaderSize]); err != nil {
 			return err
 		}
-		if err := readFull(file, int64(e.offset)+headerSize+int64(e.getSize()), content[headerSize:]); err != nil {
+		if err := readFull(file, int64(e.Offset)+segment.HeaderSize+int64(e.GetSize()),
+			content[segment.HeaderSize:]); err != nil {
 			return err
 		}
-		header, valid := decodeHeader(content, s.getAddress(e))
+		header, valid := segment.DecodeHeader(content, s.getAddress(e))
 		if valid {
-			blob, valid = header.decodeTrailer(content[headerSize:])
+			blob, valid = header.DecodeTrailer(content[segment.HeaderSize:])
 		}
 		if !valid {
 			return errChecksumMismatch
@@ -70,9 +72,9 @@ func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 // Verify reads a blob's whole record from the medium and verifies it. Success clears the blob's
 // corrupt flag, which a transient read error or a damaged page in the cache may have set.
 func (s *Store) Verify(id model.BlobID) error {
-	return s.readBlob(id, fromMedium, func(file io.ReaderAt, e entry) error {
+	return s.readBlob(id, fromMedium, func(file io.ReaderAt, e segment.Entry) error {
 		err := s.verifyRecord(file, e)
-		if err == nil && e.isCorrupt() {
+		if err == nil && e.IsCorrupt() {
 			s.evictRecord(e)
 			s.setCorrupt(e, false)
 		}
@@ -80,26 +82,26 @@ func (s *Store) Verify(id model.BlobID) error {
 	})
 }
 
-func (s *Store) verifyRecord(file io.ReaderAt, e entry) error {
-	record := buffer.Get(e.getRecordSize())
+func (s *Store) verifyRecord(file io.ReaderAt, e segment.Entry) error {
+	record := buffer.Get(e.GetRecordSize())
 	defer record.Release()
 	_, err := s.readRecord(file, e, record.Bytes)
 	return err
 }
 
-func (s *Store) evictRecord(e entry) {
-	if reader, err := s.readers.acquire(e.segment); err == nil {
-		uncached.EvictPages(reader.File, int64(e.offset), e.getEndOffset())
+func (s *Store) evictRecord(e segment.Entry) {
+	if reader, err := s.readers.acquire(e.Segment); err == nil {
+		uncached.EvictPages(reader.File, int64(e.Offset), e.GetEndOffset())
 		reader.release()
 	}
 }
 
-func (s *Store) getAddress(e entry) recordAddress {
-	return recordAddress{disk: s.diskID, segment: e.segment, offset: e.offset}
+func (s *Store) getAddress(e segment.Entry) segment.Address {
+	return segment.Address{Disk: s.diskID, Segment: e.Segment, Offset: e.Offset}
 }
 
 // readSegment calls read with a segment's file.
-func (s *Store) readSegment(number segmentNumber, source readSource, read func(io.ReaderAt) error) error {
+func (s *Store) readSegment(number segment.Number, source readSource, read func(io.ReaderAt) error) error {
 	if source == fromMedium {
 		return s.directory.readMedium(number, read)
 	}
@@ -113,13 +115,13 @@ func (s *Store) readSegment(number segmentNumber, source readSource, read func(i
 
 // readBlob calls read with the blob's current record. Reads hold no lock, so a record can be moved
 // or deleted during one: a failure counts as corruption only if the catalog still refers to the record.
-func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.ReaderAt, entry) error) error {
+func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.ReaderAt, segment.Entry) error) error {
 	for {
 		e, err := s.findEntry(id)
 		if err != nil {
 			return err
 		}
-		err = s.readSegment(e.segment, source, func(file io.ReaderAt) error { return read(file, e) })
+		err = s.readSegment(e.Segment, source, func(file io.ReaderAt) error { return read(file, e) })
 		switch {
 		case model.CodeOf(err) != model.CodeInternal:
 			return err
@@ -130,7 +132,7 @@ func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.Reader
 			return s.failDisk(err)
 		}
 		if s.setCorrupt(e, true) {
-			if !e.isCorrupt() {
+			if !e.IsCorrupt() {
 				s.reportCorruption(e, err)
 			}
 			return model.Errorf(model.CodeBlobCorrupt, "blob %s is corrupt: %v", id, err)
@@ -139,36 +141,36 @@ func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.Reader
 }
 
 // setCorrupt sets the corrupt flag of e, and reports whether the catalog still refers to its record.
-func (s *Store) setCorrupt(e entry, corrupt bool) bool {
+func (s *Store) setCorrupt(e segment.Entry, corrupt bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current, found := s.catalog.findEntry(e.id)
-	if !found || !current.isSameRecord(e) {
+	current, found := s.catalog.FindEntry(e.ID)
+	if !found || !current.IsSameRecord(e) {
 		return false
 	}
-	if current.isCorrupt() != corrupt {
-		seg := s.catalog.segments[e.segment]
-		seg.hasUnsavedFlags, s.catalog.changedSegments[seg.number] = true, seg
+	if current.IsCorrupt() != corrupt {
+		seg := s.catalog.Segments[e.Segment]
+		seg.HasUnsavedFlags, s.catalog.ChangedSegments[seg.Number] = true, seg
 	}
-	s.catalog.putEntry(e.withCorruptFlag(corrupt))
+	s.catalog.PutEntry(e.WithCorruptFlag(corrupt))
 	return true
 }
 
-func (s *Store) reportCorruption(e entry, cause error) {
+func (s *Store) reportCorruption(e segment.Entry, cause error) {
 	s.options.Logger.Error("stored blob is corrupt",
-		"blob", e.id, "file", e.segment.formatFileName(segmentSuffix), "offset", e.offset, "error", cause)
+		"blob", e.ID, "file", e.Segment.FormatFileName(segment.RecordSuffix), "offset", e.Offset, "error", cause)
 	if s.options.OnCorrupt != nil {
-		s.options.OnCorrupt(e.id)
+		s.options.OnCorrupt(e.ID)
 	}
 }
 
 // readRecord reads the record of e into content, which must have the record's size, and verifies it.
-func (s *Store) readRecord(file io.ReaderAt, e entry, content []byte) (Blob, error) {
-	if err := readFull(file, int64(e.offset), content); err != nil {
+func (s *Store) readRecord(file io.ReaderAt, e segment.Entry, content []byte) (Blob, error) {
+	if err := readFull(file, int64(e.Offset), content); err != nil {
 		return Blob{}, err
 	}
-	blob, valid := decodeRecord(content, s.getAddress(e))
-	if !valid || blob.Ref != e.getRef() {
+	blob, valid := segment.DecodeRecord(content, s.getAddress(e))
+	if !valid || blob.Ref != e.GetRef() {
 		return Blob{}, errChecksumMismatch
 	}
 	return blob, nil
@@ -176,30 +178,31 @@ func (s *Store) readRecord(file io.ReaderAt, e entry, content []byte) (Blob, err
 
 // readRange reads whole blocks straight into destination, and the partial blocks at either end
 // through a scratch buffer.
-func (s *Store) readRange(file io.ReaderAt, e entry, offset int, destination []byte) error {
-	size, dataOffset := e.getSize(), int64(e.offset)+headerSize
+func (s *Store) readRange(file io.ReaderAt, e segment.Entry, offset int, destination []byte) error {
+	size, dataOffset := e.GetSize(), int64(e.Offset)+segment.HeaderSize
 	// Element i of checksums is the CRC-32C of the bytes before block i.
-	checksums := make([]byte, checksumSize+computeTableSize(size), 2*checksumSize+computeTableSize(size))
-	if err := readFull(file, dataOffset+int64(size), checksums[checksumSize:]); err != nil {
+	checksums := make([]byte, segment.ChecksumSize+segment.ComputeTableSize(size),
+		2*segment.ChecksumSize+segment.ComputeTableSize(size))
+	if err := readFull(file, dataOffset+int64(size), checksums[segment.ChecksumSize:]); err != nil {
 		return err
 	}
-	checksums = binary.LittleEndian.AppendUint32(checksums, e.crc)
+	checksums = binary.LittleEndian.AppendUint32(checksums, e.CRC)
 	readBlocks := func(start int, content []byte) error {
-		seed := binary.LittleEndian.Uint32(checksums[start/blockSize*checksumSize:])
+		seed := binary.LittleEndian.Uint32(checksums[start/segment.BlockSize*segment.ChecksumSize:])
 		expected := binary.LittleEndian.Uint32(
-			checksums[roundUp(start+len(content), blockSize)/blockSize*checksumSize:])
+			checksums[segment.RoundUp(start+len(content), segment.BlockSize)/segment.BlockSize*segment.ChecksumSize:])
 		return readVerified(file, dataOffset+int64(start), content, seed, expected)
 	}
-	scratch := buffer.Get(blockSize)
+	scratch := buffer.Get(segment.BlockSize)
 	defer scratch.Release()
 	for len(destination) > 0 {
-		length := len(destination) / blockSize * blockSize
+		length := len(destination) / segment.BlockSize * segment.BlockSize
 		var err error
-		if offset%blockSize == 0 && length > 0 {
+		if offset%segment.BlockSize == 0 && length > 0 {
 			err = readBlocks(offset, destination[:length])
 		} else {
-			blockStart := offset / blockSize * blockSize
-			block := scratch.Bytes[:min(blockSize, size-blockStart)]
+			blockStart := offset / segment.BlockSize * segment.BlockSize
+			block := scratch.Bytes[:min(segment.BlockSize, size-blockStart)]
 			err = readBlocks(blockStart, block)
 			length = copy(destination, block[offset-blockStart:])
 		}
@@ -215,7 +218,7 @@ func readVerified(file io.ReaderAt, offset int64, content []byte, seed, expected
 	if err := readFull(file, offset, content); err != nil {
 		return err
 	}
-	if updateCRC(seed, content) != expected {
+	if segment.UpdateCRC(seed, content) != expected {
 		return errChecksumMismatch
 	}
 	return nil

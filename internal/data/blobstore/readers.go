@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"photostore/internal/data/segment"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -35,17 +37,17 @@ type readerCache struct {
 	directory *directory
 	mutex     sync.RWMutex
 	// readers is nil after close.
-	readers map[segmentNumber]*segmentReader
+	readers map[segment.Number]*segmentReader
 	// evictionCount lets acquire detect that its file may have been removed while it was opening it.
 	evictionCount uint64
 }
 
 func newReaderCache(directory *directory) *readerCache {
-	return &readerCache{directory: directory, readers: map[segmentNumber]*segmentReader{}}
+	return &readerCache{directory: directory, readers: map[segment.Number]*segmentReader{}}
 }
 
 // acquireOpenReader is acquire without I/O. It returns nil if the segment's file is not open.
-func (c *readerCache) acquireOpenReader(number segmentNumber) (_ *segmentReader, evictionCount uint64) {
+func (c *readerCache) acquireOpenReader(number segment.Number) (_ *segmentReader, evictionCount uint64) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	reader := c.readers[number]
@@ -56,12 +58,13 @@ func (c *readerCache) acquireOpenReader(number segmentNumber) (_ *segmentReader,
 }
 
 // acquire returns a reader, which the caller must release.
-func (c *readerCache) acquire(number segmentNumber) (*segmentReader, error) {
+func (c *readerCache) acquire(number segment.Number) (*segmentReader, error) {
 	reader, evictionCount := c.acquireOpenReader(number)
 	if reader != nil {
 		return reader, nil
 	}
-	file, err := c.directory.fs.Open(c.directory.getPath(number.formatFileName(segmentSuffix)), vfs.RandomReadsOption)
+	file, err := c.directory.fs.Open(c.directory.getPath(number.FormatFileName(segment.RecordSuffix)),
+		vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +93,7 @@ func (c *readerCache) acquire(number segmentNumber) (*segmentReader, error) {
 
 // evict closes a segment's file once its reads end. An open descriptor would keep the space of a
 // removed file allocated.
-func (c *readerCache) evict(number segmentNumber) {
+func (c *readerCache) evict(number segment.Number) {
 	c.mutex.Lock()
 	reader := c.readers[number]
 	delete(c.readers, number)

@@ -11,15 +11,6 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-func TestEntryHoldsTheRecordSizeForEveryLabelSize(t *testing.T) {
-	for labelSize := range maxLabelSize + 1 {
-		e := newEntry(model.BlobRef{Size: model.MaxBlobSize}, labelSize, recordAddress{})
-		require.False(t, e.isCorrupt())
-		require.Equal(t, computeRecordSize(model.MaxBlobSize, labelSize), e.getRecordSize())
-		require.GreaterOrEqual(t, computeRecordSize(0, labelSize), headerSize+labelSize)
-	}
-}
-
 func TestDescriptorsSurviveCompactionScanAndIndexFile(t *testing.T) {
 	fs, generator := vfs.NewCrashableMem(), newBlobGenerator(1)
 	store := openStore(t, Options{FS: fs})

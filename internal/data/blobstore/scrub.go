@@ -30,14 +30,14 @@ func (s *Store) ScrubStep() (Progress, error) {
 	var progress Progress
 	auditor, count := s.NewAuditor(), 0
 	for ; count < min(len(page), maxScrubStepBlobs) && progress.Bytes < stepBytes; count++ {
-		if err := auditor.CheckBlob(page[count].getRef(), true); model.CodeOf(err) == model.CodeUnavailable {
+		if err := auditor.CheckBlob(page[count].GetRef(), true); model.CodeOf(err) == model.CodeUnavailable {
 			return progress, err
 		}
-		progress.Bytes += int64(page[count].getRecordSize())
+		progress.Bytes += int64(page[count].GetRecordSize())
 	}
 	cursor.unsavedBytes += progress.Bytes
 	if count < len(page) {
-		cursor.From = page[count].id
+		cursor.From = page[count].ID
 	} else {
 		cursor.From = model.BlobID{}
 		cursor.Partition, progress.Done = s.findNextPartition(cursor.Partition)
@@ -55,8 +55,8 @@ func (s *Store) ScrubStep() (Progress, error) {
 func (s *Store) findNextPartition(previous model.PartitionID) (next model.PartitionID, wrapped bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for next = previous + 1; int(next) < s.catalog.partitionCount; next++ {
-		if s.catalog.partitions[next] != nil {
+	for next = previous + 1; int(next) < s.catalog.PartitionCount; next++ {
+		if len(s.catalog.GetEntries(next)) > 0 {
 			return next, false
 		}
 	}

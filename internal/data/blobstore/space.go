@@ -59,11 +59,11 @@ func (s *Store) GetUsage() Usage {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return Usage{
-		Blobs:          s.catalog.total.Count,
-		Bytes:          s.catalog.total.Bytes,
-		CorruptBlobs:   int64(s.catalog.corruptCount),
-		FileBytes:      s.catalog.allocatedBytes,
-		GarbageBytes:   max(0, s.catalog.allocatedBytes-s.catalog.liveBytes),
+		Blobs:          s.catalog.Total.Count,
+		Bytes:          s.catalog.Total.Bytes,
+		CorruptBlobs:   int64(s.catalog.CorruptCount),
+		FileBytes:      s.catalog.AllocatedBytes,
+		GarbageBytes:   max(0, s.catalog.AllocatedBytes-s.catalog.LiveBytes),
 		CapacityBytes:  s.computeCapacityBytes(),
 		AvailableBytes: s.computeAvailableBytes(),
 		Full:           s.space.full,
@@ -79,7 +79,7 @@ func (s *Store) computeCapacityBytes() int64 {
 }
 
 func (s *Store) computeAvailableBytes() int64 {
-	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.allocatedBytes))
+	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.AllocatedBytes))
 }
 
 // reportDeletedBytes calls Options.OnErasureDue if recordBytes of further deletions make an erasure due.
@@ -130,7 +130,7 @@ func (s *Store) setFull(full bool) {
 	s.options.Logger.Warn("disk state changed", "directory", s.options.Directory, "full", full)
 	if full {
 		// A full disk is compacted at a lower share of garbage, so every segment is a candidate again.
-		maps.Copy(s.catalog.changedSegments, s.catalog.segments)
+		maps.Copy(s.catalog.ChangedSegments, s.catalog.Segments)
 	}
 }
 

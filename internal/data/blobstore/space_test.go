@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
@@ -48,15 +49,15 @@ func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
 		store := openStore(t, options)
 		blobs := deleteAllButEvery(t, store, fillStore(t, store, newBlobGenerator(2)), 2)
 		corrupt := blobs[5]
-		flipRecordByte(t, store, corrupt.Ref.ID, headerSize)
+		flipRecordByte(t, store, corrupt.Ref.ID, segment.HeaderSize)
 		runUntilDone(t, store.CompactStep)
 		require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
-		flipRecordByte(t, store, corrupt.Ref.ID, headerSize)
+		flipRecordByte(t, store, corrupt.Ref.ID, segment.HeaderSize)
 		requireStored(t, store, blobs...)
 
 		require.NoError(t, store.Delete(corrupt.Ref.ID))
 		runUntilDone(t, store.CompactStep)
-		require.NotContains(t, store.catalog.segments, segmentNumber(1))
+		require.NotContains(t, store.catalog.Segments, segment.Number(1))
 	})
 }
 
@@ -154,7 +155,8 @@ func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
 func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
 	var failNextWrite atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, segmentSuffix) && failNextWrite.Swap(false) {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, segment.RecordSuffix) &&
+			failNextWrite.Swap(false) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -165,7 +167,7 @@ func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
 	requireCode(t, model.CodeDiskFull, putBlob(store, generator.generateBlob(100)))
 	require.NoError(t, store.CheckDisk())
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
-	require.Len(t, store.catalog.segments, 2)
+	require.Len(t, store.catalog.Segments, 2)
 }
 
 func TestLargeWritesWaitForErasureOnlyOnANearlyFullDisk(t *testing.T) {

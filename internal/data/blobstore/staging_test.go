@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 func TestReusedStagingBufferHoldsTheLargestRecordAndLeaksNoBytes(t *testing.T) {
@@ -19,10 +20,10 @@ func TestReusedStagingBufferHoldsTheLargestRecordAndLeaksNoBytes(t *testing.T) {
 	smaller := putBlobs(t, store, generator, 1, minDirectBytes)[0]
 	requireStored(t, store, largest, smaller)
 
-	last, _ := store.catalog.findEntry(smaller.Ref.ID)
-	content, err := os.ReadFile(store.directory.getPath(last.segment.formatFileName(segmentSuffix)))
+	last, _ := store.catalog.FindEntry(smaller.Ref.ID)
+	content, err := os.ReadFile(store.directory.getPath(last.Segment.FormatFileName(segment.RecordSuffix)))
 	require.NoError(t, err)
-	require.Empty(t, bytes.Trim(content[last.getEndOffset():], "\x00"), "the padding has bytes of an earlier write")
+	require.Empty(t, bytes.Trim(content[last.GetEndOffset():], "\x00"), "the padding has bytes of an earlier write")
 }
 
 func TestBatchOfBorrowedAndCopiedBlobsSurvivesAScan(t *testing.T) {
@@ -31,7 +32,7 @@ func TestBatchOfBorrowedAndCopiedBlobsSurvivesAScan(t *testing.T) {
 	// This leaves bytes other than zero in the whole staging buffer.
 	blobs := []Blob{moveBlobData(store, generator.generateBlob(model.MaxBlobSize), 1)}
 	// The last 32 are the batch with the most padding.
-	sizes := []int{minDirectBytes, 1, minDirectBytes + 1, 2 << 20, 5000, minDirectBytes + pageSize - headerSize}
+	sizes := []int{minDirectBytes, 1, minDirectBytes + 1, 2 << 20, 5000, minDirectBytes + pageSize - segment.HeaderSize}
 	for index, size := range slices.Concat(sizes, sizes, slices.Repeat([]int{minDirectBytes + pageSize}, 32)) {
 		misalignment := 0
 		if index%4 == 3 && index < 2*len(sizes) {
@@ -46,18 +47,18 @@ func TestBatchOfBorrowedAndCopiedBlobsSurvivesAScan(t *testing.T) {
 	if store.writer.directFile == nil {
 		t.Skip("the file system has no direct I/O")
 	}
-	borrowed, _ := store.catalog.findEntry(blobs[1].Ref.ID)
-	require.Zero(t, (borrowed.offset+headerSize)%pageSize, "the data does not start a page")
-	entries := store.collectEntries(borrowed.segment)
+	borrowed, _ := store.catalog.FindEntry(blobs[1].Ref.ID)
+	require.Zero(t, (borrowed.Offset+segment.HeaderSize)%pageSize, "the data does not start a page")
+	entries := store.collectEntries(borrowed.Segment)
 	require.Len(t, entries, len(blobs))
-	content, err := os.ReadFile(store.directory.getPath(borrowed.segment.formatFileName(segmentSuffix)))
+	content, err := os.ReadFile(store.directory.getPath(borrowed.Segment.FormatFileName(segment.RecordSuffix)))
 	require.NoError(t, err)
-	for _, gap := range listGaps(entries, int64(len(content))) {
-		require.Empty(t, bytes.Trim(content[gap.start:gap.end], "\x00"), "the padding has bytes of an earlier write")
+	for _, gap := range segment.ListGaps(entries, int64(len(content))) {
+		require.Empty(t, bytes.Trim(content[gap.Start:gap.End], "\x00"), "the padding has bytes of an earlier write")
 	}
 
 	require.NoError(t, store.Close())
-	require.NoError(t, os.Remove(store.directory.getPath(borrowed.segment.formatFileName(indexSuffix))))
+	require.NoError(t, os.Remove(store.directory.getPath(borrowed.Segment.FormatFileName(segment.IndexSuffix))))
 	requireStored(t, openStore(t, options), blobs...)
 }
 

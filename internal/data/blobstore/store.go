@@ -28,7 +28,12 @@ import (
 
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/catalog"
+	"photostore/internal/data/segment"
 )
+
+// Blob is the content of one record.
+type Blob = segment.Blob
 
 // Options configures a Store.
 type Options struct {
@@ -88,7 +93,7 @@ type Store struct {
 	// mutex guards the fields below.
 	mutex    sync.RWMutex
 	identity Identity
-	catalog  catalog
+	catalog  catalog.Catalog
 	space    spaceState
 	// failure is the first unrecoverable disk error. It is never cleared (invariant I9).
 	failure error

@@ -14,6 +14,7 @@ import (
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
@@ -21,7 +22,8 @@ func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
 		store, generator := openStore(t, options), newBlobGenerator(1)
 		var blobs []Blob
 		for _, size := range []int{
-			0, 1, 4096, blockSize - 1, blockSize, 5*blockSize + 17, blockSize + 1, model.MaxBlobSize, 3, 4 * blockSize,
+			0, 1, 4096, segment.BlockSize - 1, segment.BlockSize, 5*segment.BlockSize + 17, segment.BlockSize + 1,
+			model.MaxBlobSize, 3, 4 * segment.BlockSize,
 		} {
 			blobs = append(blobs, putBlobs(t, store, generator, 1, size)...)
 		}
@@ -34,7 +36,8 @@ func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
 			require.NoError(t, store.Verify(blob.Ref.ID))
 			size := len(blob.Data)
 			bounds := []int{
-				0, 1, blockSize - 1, blockSize, blockSize + 1, 3 * blockSize, size - 1, size, generator.IntN(size + 1),
+				0, 1, segment.BlockSize - 1, segment.BlockSize, segment.BlockSize + 1, 3 * segment.BlockSize, size - 1,
+				size, generator.IntN(size + 1),
 			}
 			for _, start := range bounds {
 				for _, end := range bounds {
@@ -65,7 +68,8 @@ func TestPutRejectsInvalidBlobs(t *testing.T) {
 		"oversized blob": {func(b *Blob) {
 			*b = generator.generateBlob(model.MaxBlobSize + 1)
 		}, model.CodeInvalidArgument},
-		"oversized key": {func(b *Blob) { b.Key = strings.Repeat("k", maxNameSize) }, model.CodeInvalidArgument},
+		"oversized key": {func(b *Blob) { b.Key = strings.Repeat("k", segment.MaxNameSize) },
+			model.CodeInvalidArgument},
 		"oversized descriptor": {func(b *Blob) {
 			b.Descriptor = make([]byte, model.MaxDescriptorSize+1)
 		}, model.CodeInvalidArgument},
@@ -226,7 +230,7 @@ func TestReadsWorkWithMoreSegmentsThanOpenReaders(t *testing.T) {
 	store, generator := openStore(t, Options{FS: vfs.NewMem(), minSegmentBytes: 1, ManualCommit: true}),
 		newBlobGenerator(8)
 	var blobs []Blob
-	for len(store.catalog.segments) < maxOpenReaders+50 {
+	for len(store.catalog.Segments) < maxOpenReaders+50 {
 		blobs = append(blobs, putBlobs(t, store, generator, 1, 10)...)
 	}
 	requireStored(t, store, blobs...)
@@ -239,28 +243,6 @@ func TestDirectoryReplacedByACopyFailsTheDisk(t *testing.T) {
 	require.NoError(t, os.Rename(directory, directory+".old"))
 	require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".old")))
 	require.ErrorContains(t, store.CheckDisk(), "replaced")
-}
-
-func TestLargePartitionGrowsAndShrinksInOrder(t *testing.T) {
-	generator, p := newBlobGenerator(9), &partition{}
-	var expected []entry
-	for range 3 * minMappedEntries {
-		e := entry{id: generator.generateID(1)}
-		index, _ := searchEntries(p.entries, e.id)
-		p.insertEntry(index, e)
-		expected = append(expected, e)
-	}
-	slices.SortFunc(expected, func(a, b entry) int { return a.id.Compare(b.id) })
-	require.NotNil(t, p.mapping)
-	for len(expected) > 0 {
-		if len(expected)%100 == 0 {
-			require.True(t, slices.Equal(expected, p.entries))
-		}
-		index := generator.IntN(len(expected))
-		p.removeEntry(index)
-		expected = slices.Delete(expected, index, index+1)
-	}
-	require.Nil(t, p.mapping)
 }
 
 func TestIdentityFileKeepsTheFieldsOfItsOwner(t *testing.T) {

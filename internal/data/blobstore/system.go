@@ -8,8 +8,10 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/uncached"
+	"photostore/internal/data/segment"
 )
 
 const (
@@ -70,4 +72,41 @@ func getInode(info vfs.FileInfo) uint64 {
 		return stat.Ino
 	}
 	return 0
+}
+
+// corruptionErrors are the errors by which Linux file systems report a damaged block or inode.
+var corruptionErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN, unix.ENODATA, unix.EILSEQ}
+
+// punchHole deallocates an extent, which then reads as zeros.
+func punchHole(file vfs.File, hole segment.Extent) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	return unix.Fallocate(int(file.Fd()),
+		unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.Start, hole.GetSize())
+}
+
+// zeroFillingReader reads the pages that the disk cannot return as zeros, which a scan skips.
+type zeroFillingReader struct {
+	file                io.ReaderAt
+	unreadablePageCount int
+}
+
+func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.file.ReadAt(buffer, offset)
+	if !isUnreadable(err) {
+		return count, err
+	}
+	for count < len(buffer) {
+		position := offset + int64(count)
+		page := buffer[count:min(len(buffer), count+int(pageSize-position%pageSize))]
+		if err := readFull(r.file, position, page); isUnreadable(err) {
+			clear(page)
+			r.unreadablePageCount++
+		} else if err != nil {
+			return count, err
+		}
+		count += len(page)
+	}
+	return count, nil
 }

@@ -7,6 +7,8 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
+	"photostore/internal/data/catalog"
+	"photostore/internal/data/segment"
 )
 
 const (
@@ -31,23 +33,23 @@ const (
 // direct I/O. journal/segment-writes.md has the measurements.
 type segmentWriter struct {
 	// lastNumber is the highest segment number in use.
-	lastNumber segmentNumber
+	lastNumber segment.Number
 	// segment is nil while there is no active segment.
-	segment *segment
+	segment *catalog.Segment
 	file    vfs.File
 	// directFile is nil if the file system has no direct I/O.
 	directFile vfs.File
 	// offset is the end of the records, and fileSize the end of the zeros after them.
 	offset, fileSize int64
 	sizeLimit        int64
-	entries          []entry
+	entries          []segment.Entry
 	// hasFailedWrite withholds the index file, so that the next start looks for that write's bytes.
 	hasFailedWrite bool
 }
 
 // appendBatch writes and syncs the batch. It returns the records' entries and the bytes by which
 // the segment grew. The caller holds commitMutex.
-func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
+func (s *Store) appendBatch(batch []writeRequest) ([]segment.Entry, int64, error) {
 	w := &s.writer
 	if w.offset >= w.sizeLimit || len(w.entries) >= maxSegmentRecords {
 		s.sealActiveSegment()
@@ -66,7 +68,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 		return nil, 0, err
 	}
 	defer content.Release()
-	address := recordAddress{disk: s.diskID, segment: w.segment.number}
+	address := segment.Address{Disk: s.diskID, Segment: w.segment.Number}
 	parts, entries := layout.encodeBatch(batch, content.Bytes, address, w.entries)
 	if err := uncached.WriteParts(file, parts, layout.start); err != nil {
 		// A header of this write could survive in the padding between later records. A scan would
@@ -74,8 +76,8 @@ func (s *Store) appendBatch(batch []writeRequest) ([]entry, int64, error) {
 		w.sizeLimit, w.hasFailedWrite = 0, true
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		w.segment.scheduleErasure(extent{start: layout.start, end: layout.writeEnd})
-		s.catalog.changedSegments[w.segment.number] = w.segment
+		w.segment.ScheduleErasure(segment.Extent{Start: layout.start, End: layout.writeEnd})
+		s.catalog.ChangedSegments[w.segment.Number] = w.segment
 		return nil, 0, err
 	}
 	if err := syncFile(file); err != nil {
@@ -103,7 +105,7 @@ func (s *Store) getWriteBuffer(size int64, isDirect bool) (_ *buffer.Buffer, err
 func (s *Store) createSegment() error {
 	w := &s.writer
 	number := w.lastNumber + 1
-	name := number.formatFileName(segmentSuffix)
+	name := number.FormatFileName(segment.RecordSuffix)
 	file, err := s.directory.openForWriting(name)
 	if err != nil {
 		return err
@@ -111,7 +113,7 @@ func (s *Store) createSegment() error {
 	if err := s.directory.sync(); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	*w = segmentWriter{lastNumber: number, segment: &segment{number: number}, file: file}
+	*w = segmentWriter{lastNumber: number, segment: &catalog.Segment{Number: number}, file: file}
 	if directFile, err := s.directory.openForWriting(name); err == nil {
 		if uncached.EnableDirectIO(directFile) == nil {
 			w.directFile = directFile
@@ -121,8 +123,8 @@ func (s *Store) createSegment() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.catalog.segments[number], s.catalog.activeSegment = w.segment, w.segment
-	w.sizeLimit = min(max(s.catalog.liveBytes/segmentsPerStore, s.options.minSegmentBytes), maxSegmentBytes)
+	s.catalog.Segments[number], s.catalog.ActiveSegment = w.segment, w.segment
+	w.sizeLimit = min(max(s.catalog.LiveBytes/segmentsPerStore, s.options.minSegmentBytes), maxSegmentBytes)
 	return nil
 }
 
@@ -138,11 +140,11 @@ func (s *Store) sealActiveSegment() {
 		_ = w.directFile.Close()
 	}
 	if s.getFailure() == nil && !w.hasFailedWrite {
-		s.writeIndexFile(w.segment.number, w.entries)
+		s.writeIndexFile(w.segment.Number, w.entries)
 	}
 	s.mutex.Lock()
-	s.catalog.activeSegment = nil
-	s.catalog.changedSegments[w.segment.number] = w.segment
+	s.catalog.ActiveSegment = nil
+	s.catalog.ChangedSegments[w.segment.Number] = w.segment
 	s.mutex.Unlock()
 	*w = segmentWriter{lastNumber: w.lastNumber}
 }

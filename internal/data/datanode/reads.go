@@ -53,6 +53,11 @@ func (n *node) startRead(read readRequest) {
 		n.finishRead(read, nil, err)
 		return
 	}
+	n.readFromDisk(read)
+}
+
+// readFromDisk answers a checked read from the page cache or from the disk. It does not block.
+func (n *node) readFromDisk(read readRequest) {
 	if n.tryReadInline(read) {
 		return
 	}

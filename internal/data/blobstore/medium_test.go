@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 // loopDisk is a file system on a loop device. A write to its image changes the medium and leaves
@@ -92,7 +93,7 @@ func TestRestartKeepsTheCopyThatTheMediumHolds(t *testing.T) {
 			store := disk.openStore()
 			blobs := putBlobs(t, store, newBlobGenerator(2), 2, 5000)
 			durableOffset := disk.findOnMedium(blobs[0])[0]
-			store.sealSegment(store.catalog.segments[1])
+			store.sealSegment(store.catalog.Segments[1])
 			require.NoError(t, putBlob(store, blobs[0]))
 			for _, offset := range disk.findOnMedium(blobs[0]) {
 				if offset != durableOffset {
@@ -100,7 +101,7 @@ func TestRestartKeepsTheCopyThatTheMediumHolds(t *testing.T) {
 				}
 			}
 			if hasIndexFile {
-				store.sealSegment(store.catalog.segments[2])
+				store.sealSegment(store.catalog.Segments[2])
 			}
 			_ = store.failDisk(unix.EIO)
 			require.Error(t, store.Close())
@@ -109,8 +110,8 @@ func TestRestartKeepsTheCopyThatTheMediumHolds(t *testing.T) {
 			runUntilDone(t, store.CompactStep)
 			kept, err := store.findEntry(blobs[0].Ref.ID)
 			require.NoError(t, err)
-			require.EqualValues(t, 1, kept.segment)
-			require.NoError(t, store.Verify(kept.id))
+			require.EqualValues(t, 1, kept.Segment)
+			require.NoError(t, store.Verify(kept.ID))
 		})
 	}
 }
@@ -142,7 +143,7 @@ func testEveryKindOfIO(t *testing.T, disk loopDisk) {
 	deleteBlobs(t, store, deleted)
 	runUntilDone(t, store.CompactStep)
 	require.NoError(t, store.Close())
-	require.NoError(t, os.Remove(filepath.Join(disk.directory, segmentNumber(1).formatFileName(indexSuffix))))
+	require.NoError(t, os.Remove(filepath.Join(disk.directory, segment.Number(1).FormatFileName(segment.IndexSuffix))))
 
 	store = disk.openStore()
 	runUntilDone(t, store.ScrubStep)

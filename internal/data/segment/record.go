@@ -1,4 +1,4 @@
-package blobstore
+package segment
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ const (
 	recordMagic = "\xb1PS"
 	// A record without a descriptor has version 1, which the program of cluster format 1 reads.
 	recordVersion1 = 1
-	recordVersion2 = 2
+	RecordVersion2 = 2
 
 	versionOffset    = 3
 	headerCRCOffset  = 4
@@ -23,35 +23,35 @@ const (
 	dataCRCOffset    = 28
 	labelSizeOffset  = 32
 	trailerCRCOffset = 36
-	headerSize       = 40
+	HeaderSize       = 40
 
 	// nameLengthsSize covers the lengths of bucket and key. Version 1 has them at labelSizeOffset,
 	// and version 2 at the start of the label.
 	nameLengthsSize = 4
-	// blockSize is the unit in which a range is verified.
-	blockSize     = 64 << 10
-	maxRecordSize = headerSize + model.MaxBlobSize + checksumSize*model.MaxBlobSize/blockSize + maxLabelSize
+	// BlockSize is the unit in which a range is verified.
+	BlockSize     = 64 << 10
+	MaxRecordSize = HeaderSize + model.MaxBlobSize + ChecksumSize*model.MaxBlobSize/BlockSize + maxLabelSize
 )
 
 // A label is padded to one of 128 size classes, so that an entry holds its size in 7 bits. The
-// classes up to maxNameSize are multiples of smallLabelUnit, and the others add largeLabelUnit each.
+// classes up to MaxNameSize are multiples of smallLabelUnit, and the others add largeLabelUnit each.
 const (
 	smallLabelUnit     = 16
 	largeLabelUnit     = 1024
 	maxSmallLabelClass = 96
 	maxLabelClass      = 127
-	maxNameSize        = maxSmallLabelClass * smallLabelUnit
-	maxLabelSize       = maxNameSize + (maxLabelClass-maxSmallLabelClass)*largeLabelUnit
+	MaxNameSize        = maxSmallLabelClass * smallLabelUnit
+	maxLabelSize       = MaxNameSize + (maxLabelClass-maxSmallLabelClass)*largeLabelUnit
 
 	// This does not compile unless the largest name and descriptor fit in a label.
-	_ = uint(maxLabelSize - nameLengthsSize - maxNameSize - model.MaxDescriptorSize)
+	_ = uint(maxLabelSize - nameLengthsSize - MaxNameSize - model.MaxDescriptorSize)
 )
 
 func computeLabelClass(labelSize int) int {
-	if labelSize <= maxNameSize {
-		return roundUp(labelSize, smallLabelUnit) / smallLabelUnit
+	if labelSize <= MaxNameSize {
+		return RoundUp(labelSize, smallLabelUnit) / smallLabelUnit
 	}
-	return maxSmallLabelClass + roundUp(labelSize-maxNameSize, largeLabelUnit)/largeLabelUnit
+	return maxSmallLabelClass + RoundUp(labelSize-MaxNameSize, largeLabelUnit)/largeLabelUnit
 }
 
 func computePaddedLabelSize(class int) int {
@@ -68,31 +68,35 @@ type Blob struct {
 	Data       []byte
 }
 
-func (b *Blob) getRecordVersion() byte {
+// GetRecordVersion returns the oldest record version that can hold the blob.
+func (b *Blob) GetRecordVersion() byte {
 	if len(b.Descriptor) == 0 {
 		return recordVersion1
 	}
-	return recordVersion2
+	return RecordVersion2
 }
 
-func (b *Blob) getLabelSize() int {
-	if b.getRecordVersion() == recordVersion1 {
+// GetLabelSize returns the size of the label without its padding.
+func (b *Blob) GetLabelSize() int {
+	if b.GetRecordVersion() == recordVersion1 {
 		return len(b.Bucket) + len(b.Key)
 	}
 	return nameLengthsSize + len(b.Bucket) + len(b.Key) + len(b.Descriptor)
 }
 
-func (b *Blob) getRecordSize() int { return computeRecordSize(len(b.Data), b.getLabelSize()) }
+// GetRecordSize returns the size of the whole record in bytes.
+func (b *Blob) GetRecordSize() int { return computeRecordSize(len(b.Data), b.GetLabelSize()) }
 
-// recordAddress is the position of a record. The header's checksum covers it, so a copy of a record
+// Address is the position of a record. The header's checksum covers it, so a copy of a record
 // inside another blob's bytes is never taken for a record.
-type recordAddress struct {
-	disk    model.DiskID
-	segment segmentNumber
-	offset  uint32
+type Address struct {
+	Disk    model.DiskID
+	Segment Number
+	Offset  uint32
 }
 
-type recordHeader struct {
+// Header is the decoded start of a record.
+type Header struct {
 	version   byte
 	ref       model.BlobRef
 	labelSize int
@@ -101,50 +105,53 @@ type recordHeader struct {
 	trailerCRC uint32
 }
 
-func updateCRC(crc uint32, data []byte) uint32 {
+// UpdateCRC continues the CRC-32C crc over data.
+func UpdateCRC(crc uint32, data []byte) uint32 {
 	return crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), data)
 }
 
-// computeBlockChecksums returns the CRC-32C of data and its block table. Element i of the table is
+// ComputeBlockChecksums returns the CRC-32C of data and its block table. Element i of the table is
 // the CRC-32C of blocks 0 to i together, so one pass yields both results, and element i-1 seeds the
 // verification of block i. The last block needs no element: its value is the CRC-32C of data.
-func computeBlockChecksums(data []byte) (crc uint32, table []byte) {
-	table = make([]byte, 0, computeTableSize(len(data)))
-	for ; len(data) > blockSize; data = data[blockSize:] {
-		crc = updateCRC(crc, data[:blockSize])
+func ComputeBlockChecksums(data []byte) (crc uint32, table []byte) {
+	table = make([]byte, 0, ComputeTableSize(len(data)))
+	for ; len(data) > BlockSize; data = data[BlockSize:] {
+		crc = UpdateCRC(crc, data[:BlockSize])
 		table = binary.LittleEndian.AppendUint32(table, crc)
 	}
-	return updateCRC(crc, data), table
+	return UpdateCRC(crc, data), table
 }
 
-func computeTableSize(dataSize int) int { return max(0, dataSize-1) / blockSize * checksumSize }
+// ComputeTableSize returns the size of the block table for dataSize bytes.
+func ComputeTableSize(dataSize int) int { return max(0, dataSize-1) / BlockSize * ChecksumSize }
 
 func computeRecordSize(dataSize, labelSize int) int {
-	return headerSize + dataSize + computeTableSize(dataSize) + computePaddedLabelSize(computeLabelClass(labelSize))
+	return HeaderSize + dataSize + ComputeTableSize(dataSize) + computePaddedLabelSize(computeLabelClass(labelSize))
 }
 
-func roundUp[Integer int | int64](value, unit Integer) Integer {
+// RoundUp returns the first multiple of unit from value on.
+func RoundUp[Integer int | int64](value, unit Integer) Integer {
 	return (value + unit - 1) / unit * unit
 }
 
 // computeHeaderCRC returns the checksum of the header's fields. Its address and version seed it,
 // which avoids a second buffer.
-func computeHeaderCRC(header []byte, address recordAddress) uint32 {
+func computeHeaderCRC(header []byte, address Address) uint32 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	position := uint64(address.segment)<<32 | uint64(address.offset)
-	seed := uint32((position ^ uint64(address.disk)) * oddMultiplier >> 32)
-	return updateCRC(seed+uint32(header[versionOffset]-recordVersion1), header[idOffset:headerSize])
+	position := uint64(address.Segment)<<32 | uint64(address.Offset)
+	seed := uint32((position ^ uint64(address.Disk)) * oddMultiplier >> 32)
+	return UpdateCRC(seed+uint32(header[versionOffset]-recordVersion1), header[idOffset:HeaderSize])
 }
 
-// encodeRecord fills record, whose length must be the result of blob.getRecordSize. It leaves out the first
+// EncodeRecord fills record, whose length must be the result of blob.GetRecordSize. It leaves out the first
 // skippedBytes of the data.
-func encodeRecord(record []byte, blob *Blob, table []byte, address recordAddress, skippedBytes int) {
-	copy(record[headerSize+skippedBytes:], blob.Data[skippedBytes:])
-	trailer := record[headerSize+len(blob.Data):]
+func EncodeRecord(record []byte, blob *Blob, table []byte, address Address, skippedBytes int) {
+	copy(record[HeaderSize+skippedBytes:], blob.Data[skippedBytes:])
+	trailer := record[HeaderSize+len(blob.Data):]
 	length := copy(trailer, table)
 	nameLengths := record[labelSizeOffset:]
-	if blob.getRecordVersion() == recordVersion2 {
-		binary.LittleEndian.PutUint32(record[labelSizeOffset:], uint32(blob.getLabelSize()))
+	if blob.GetRecordVersion() == RecordVersion2 {
+		binary.LittleEndian.PutUint32(record[labelSizeOffset:], uint32(blob.GetLabelSize()))
 		nameLengths = trailer[length:]
 		length += nameLengthsSize
 	}
@@ -156,7 +163,7 @@ func encodeRecord(record []byte, blob *Blob, table []byte, address recordAddress
 	clear(trailer[length:])
 
 	copy(record, recordMagic)
-	record[versionOffset] = blob.getRecordVersion()
+	record[versionOffset] = blob.GetRecordVersion()
 	copy(record[idOffset:], blob.Ref.ID[:])
 	binary.LittleEndian.PutUint32(record[sizeOffset:], blob.Ref.Size)
 	binary.LittleEndian.PutUint32(record[dataCRCOffset:], blob.Ref.CRC)
@@ -170,13 +177,13 @@ func decodeNameLengths(data []byte) (bucketSize, nameSize int) {
 	return bucketSize, bucketSize + int(binary.LittleEndian.Uint16(data[2:]))
 }
 
-// decodeHeader reports whether data begins with a header that was written at address.
-func decodeHeader(data []byte, address recordAddress) (recordHeader, bool) {
-	if len(data) < headerSize || !bytes.HasPrefix(data, []byte(recordMagic)) ||
+// DecodeHeader reports whether data begins with a header that was written at address.
+func DecodeHeader(data []byte, address Address) (Header, bool) {
+	if len(data) < HeaderSize || !bytes.HasPrefix(data, []byte(recordMagic)) ||
 		binary.LittleEndian.Uint32(data[headerCRCOffset:]) != computeHeaderCRC(data, address) {
-		return recordHeader{}, false
+		return Header{}, false
 	}
-	header := recordHeader{
+	header := Header{
 		version: data[versionOffset],
 		ref: model.BlobRef{
 			ID:   model.BlobID(data[idOffset:]),
@@ -189,26 +196,27 @@ func decodeHeader(data []byte, address recordAddress) (recordHeader, bool) {
 	switch header.version {
 	case recordVersion1:
 		header.bucketSize, header.labelSize = decodeNameLengths(data[labelSizeOffset:])
-		isLabelSizeValid = header.labelSize <= maxNameSize
-	case recordVersion2:
+		isLabelSizeValid = header.labelSize <= MaxNameSize
+	case RecordVersion2:
 		header.labelSize = int(binary.LittleEndian.Uint32(data[labelSizeOffset:]))
 		isLabelSizeValid = header.labelSize > nameLengthsSize && header.labelSize <= maxLabelSize
 	}
 	return header, isLabelSizeValid && header.ref.Size <= model.MaxBlobSize
 }
 
-func (h recordHeader) getRecordSize() int { return computeRecordSize(int(h.ref.Size), h.labelSize) }
+// GetRecordSize returns the size of the whole record in bytes.
+func (h Header) GetRecordSize() int { return computeRecordSize(int(h.ref.Size), h.labelSize) }
 
-// decodeTrailer verifies the trailer of the header's record and returns the blob without its Data.
+// DecodeTrailer verifies the trailer of the header's record and returns the blob without its Data.
 // The result's Descriptor refers to trailer.
-func (h recordHeader) decodeTrailer(trailer []byte) (Blob, bool) {
-	if headerSize+int(h.ref.Size)+len(trailer) != h.getRecordSize() || model.ComputeCRC(trailer) != h.trailerCRC {
+func (h Header) DecodeTrailer(trailer []byte) (Blob, bool) {
+	if HeaderSize+int(h.ref.Size)+len(trailer) != h.GetRecordSize() || model.ComputeCRC(trailer) != h.trailerCRC {
 		return Blob{}, false
 	}
 	blob := Blob{Ref: h.ref}
-	label := trailer[computeTableSize(int(h.ref.Size)):][:h.labelSize]
+	label := trailer[ComputeTableSize(int(h.ref.Size)):][:h.labelSize]
 	bucketSize, nameSize := h.bucketSize, h.labelSize
-	if h.version == recordVersion2 {
+	if h.version == RecordVersion2 {
 		bucketSize, nameSize = decodeNameLengths(label)
 		label = label[nameLengthsSize:]
 		if nameSize >= len(label) {
@@ -220,14 +228,14 @@ func (h recordHeader) decodeTrailer(trailer []byte) (Blob, bool) {
 	return blob, true
 }
 
-// decodeRecord verifies every byte of record. The result's Data and Descriptor refer to record.
-func decodeRecord(record []byte, address recordAddress) (Blob, bool) {
-	header, valid := decodeHeader(record, address)
-	if !valid || len(record) != header.getRecordSize() {
+// DecodeRecord verifies every byte of record. The result's Data and Descriptor refer to record.
+func DecodeRecord(record []byte, address Address) (Blob, bool) {
+	header, valid := DecodeHeader(record, address)
+	if !valid || len(record) != header.GetRecordSize() {
 		return Blob{}, false
 	}
-	data := record[headerSize:][:header.ref.Size]
-	blob, valid := header.decodeTrailer(record[headerSize+len(data):])
+	data := record[HeaderSize:][:header.ref.Size]
+	blob, valid := header.DecodeTrailer(record[HeaderSize+len(data):])
 	blob.Data = data
 	return blob, valid && model.ComputeCRC(data) == header.ref.CRC
 }

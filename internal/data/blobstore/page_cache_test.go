@@ -12,6 +12,7 @@ import (
 
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 func readFileRange(t *testing.T, pages FileRange, length int) []byte {
@@ -43,9 +44,9 @@ func isRangeCached(store *Store, id model.BlobID, offset, length int) bool {
 // evictBlobPages evicts the page with a blob's byte at offset, and the others of its 2 MiB of the file.
 func evictBlobPages(t *testing.T, store *Store, id model.BlobID, offset int) {
 	t.Helper()
-	segment, pages, isFound := store.findRange(id, offset, 1)
+	number, pages, isFound := store.findRange(id, offset, 1)
 	require.True(t, isFound)
-	reader, err := store.readers.acquire(segment)
+	reader, err := store.readers.acquire(number)
 	require.NoError(t, err)
 	defer reader.release()
 	var fileSystem unix.Statfs_t
@@ -54,7 +55,7 @@ func evictBlobPages(t *testing.T, store *Store, id model.BlobID, offset int) {
 		t.Skip("tmpfs cannot evict pages")
 	}
 	require.Eventually(t, func() bool {
-		uncached.EvictPages(reader.File, pages.start, pages.end)
+		uncached.EvictPages(reader.File, pages.Start, pages.End)
 		return !isResident(reader.File, pages)
 	}, time.Minute, time.Millisecond)
 }
@@ -112,7 +113,7 @@ func TestTryGetReturnsOnlyCachedAndVerifiedBytes(t *testing.T) {
 	require.Equal(t, blob.Data[70_000:][:100], destination)
 	require.False(t, store.TryGet(id, len(blob.Data)-1, destination))
 
-	flipRecordByte(t, store, id, headerSize+70_000)
+	flipRecordByte(t, store, id, segment.HeaderSize+70_000)
 	require.False(t, store.TryGet(id, 70_000, destination))
 	require.Zero(t, store.GetUsage().CorruptBlobs)
 }
@@ -130,7 +131,7 @@ func TestUnverifiedReadsDeclineWhatGetMustExplain(t *testing.T) {
 	requireDeclined(generator.generateID(1), 0, 1)
 	requireDeclined(blob.Ref.ID, 1, len(blob.Data))
 
-	flipRecordByte(t, store, blob.Ref.ID, headerSize)
+	flipRecordByte(t, store, blob.Ref.ID, segment.HeaderSize)
 	_, err := readWholeBlob(store, blob)
 	requireCode(t, model.CodeBlobCorrupt, err)
 	requireDeclined(blob.Ref.ID, 0, len(blob.Data))
@@ -139,7 +140,7 @@ func TestUnverifiedReadsDeclineWhatGetMustExplain(t *testing.T) {
 	e, err := store.findEntry(truncated.Ref.ID)
 	require.NoError(t, err)
 	require.NoError(t,
-		unix.Truncate(store.directory.getPath(e.segment.formatFileName(segmentSuffix)), int64(e.offset)+100_000))
+		unix.Truncate(store.directory.getPath(e.Segment.FormatFileName(segment.RecordSuffix)), int64(e.Offset)+100_000))
 	requireDeclined(truncated.Ref.ID, 0, len(truncated.Data))
 }
 
@@ -153,7 +154,7 @@ func TestFileRangeOutlivesACompaction(t *testing.T) {
 
 	deleteAllButEvery(t, store, blobs, 2)
 	runUntilDone(t, store.CompactStep)
-	_, err = store.directory.statSegment(before.segment)
+	_, err = store.directory.statSegment(before.Segment)
 	require.True(t, isNotExist(err), "the segment was removed")
 	require.True(t, bytes.Equal(blobs[0].Data[10:][:69_000], readFileRange(t, pages, 69_000)))
 }

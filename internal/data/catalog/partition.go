@@ -1,4 +1,4 @@
-package blobstore
+package catalog
 
 import (
 	"runtime"
@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
 )
 
 // minMappedEntries is the capacity from which a partition's entries live outside the Go heap. The
@@ -15,7 +16,7 @@ import (
 const minMappedEntries = 2048
 
 const (
-	entrySize = int(unsafe.Sizeof(entry{}))
+	entrySize = int(unsafe.Sizeof(segment.Entry{}))
 	// An array has room for 1/growthDivisor more entries than it holds, and for minSpareEntries.
 	growthDivisor   = 32
 	minSpareEntries = 8
@@ -25,7 +26,7 @@ const (
 // near the end.
 type partition struct {
 	// entries must not be referenced after the store's mutex is released, since reallocate unmaps them.
-	entries []entry
+	entries []segment.Entry
 	digest  model.Digest
 	// allocatedCount is the size of the array, of which entries may be a suffix.
 	allocatedCount int
@@ -34,8 +35,11 @@ type partition struct {
 	cleanup runtime.Cleanup
 }
 
-func searchEntries(entries []entry, id model.BlobID) (int, bool) {
-	return slices.BinarySearchFunc(entries, id, func(e entry, id model.BlobID) int { return compareIDs(&e.id, &id) })
+func searchEntries(entries []segment.Entry, id model.BlobID) (int, bool) {
+	return slices.BinarySearchFunc(entries, id, func(e segment.Entry, id model.BlobID) int {
+		return compareIDs(&e.ID,
+			&id)
+	})
 }
 
 // reallocate moves the entries to an array for slightly more than entryCount of them. The growth
@@ -50,9 +54,9 @@ func (p *partition) reallocate(entryCount int) {
 			syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	}
 	if p.mapping == nil {
-		p.entries = make([]entry, 0, capacity)
+		p.entries = make([]segment.Entry, 0, capacity)
 	} else {
-		p.entries = unsafe.Slice((*entry)(unsafe.Pointer(&p.mapping[0])), capacity)[:0]
+		p.entries = unsafe.Slice((*segment.Entry)(unsafe.Pointer(&p.mapping[0])), capacity)[:0]
 		p.cleanup = runtime.AddCleanup(p, unmapMemory, p.mapping)
 	}
 	p.entries = append(p.entries, previous.entries...)
@@ -65,7 +69,7 @@ func (p *partition) reallocate(entryCount int) {
 // unmapMemory ignores a failure, which leaks the mapping and affects no data.
 func unmapMemory(mapping []byte) { _ = syscall.Munmap(mapping) }
 
-func (p *partition) insertEntry(index int, e entry) {
+func (p *partition) insertEntry(index int, e segment.Entry) {
 	if len(p.entries) == cap(p.entries) {
 		p.reallocate(len(p.entries))
 	}
@@ -86,11 +90,9 @@ func (p *partition) removeEntry(index int) {
 	}
 }
 
-// CountCatalogHeapBytes returns the part of the catalog that the garbage collector counts.
-func (s *Store) CountCatalogHeapBytes() (totalBytes int64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, p := range s.catalog.partitions {
+// CountHeapBytes returns the part of the table that the garbage collector counts.
+func (c *Catalog) CountHeapBytes() (totalBytes int64) {
+	for _, p := range c.partitions {
 		if p.mapping == nil {
 			totalBytes += int64(p.allocatedCount * entrySize)
 		}

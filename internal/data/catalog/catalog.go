@@ -1,0 +1,210 @@
+// Package catalog is the in-memory table of the blobs on one disk, and the accounting of their segments.
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/segment"
+)
+
+// compareIDs orders like BlobID.Compare, with integer comparisons that inline.
+func compareIDs(a, b *model.BlobID) int {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return cmp.Compare(x, y)
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))
+}
+
+// Segment accounts for one segment file.
+type Segment struct {
+	Number segment.Number
+	// AllocatedBytes is the length of the file's records, less the holes.
+	AllocatedBytes int64
+	// LiveBytes, LiveCount and CorruptCount describe the records that the catalog refers to.
+	LiveBytes               int64
+	LiveCount, CorruptCount int
+	// UnsyncedDeletions are the records that left the catalog and are not yet in the deletion file.
+	UnsyncedDeletions []segment.Entry
+	// PendingErasures are the extents that belong to no live record and may still hold bytes.
+	PendingErasures []segment.Extent
+	// UnerasedBytes is the size of PendingErasures.
+	UnerasedBytes int64
+	// HasRecoveredErasures means that PendingErasures has extents from before this start. Their
+	// deletions may be in the page cache only, and their erasure may be partly done.
+	HasRecoveredErasures bool
+	// HasUnsavedFlags means that a record's corrupt flag has changed since the index file was written.
+	HasUnsavedFlags bool
+	// HasUnreadablePages means that the scan at this start may have missed records. One of them may be
+	// a blob's only copy, so the segment gets no index file and is neither copied nor removed.
+	HasUnreadablePages bool
+}
+
+// ScheduleErasure adds extents to PendingErasures.
+func (s *Segment) ScheduleErasure(extents ...segment.Extent) {
+	s.PendingErasures = append(s.PendingErasures, extents...)
+	for _, scheduled := range extents {
+		s.UnerasedBytes += scheduled.GetSize()
+	}
+}
+
+// IsRemovable reports whether the segment is known to hold no live record.
+func (s *Segment) IsRemovable() bool { return s.LiveCount == 0 && !s.HasUnreadablePages }
+
+// NeedsErasure reports whether PendingErasures has extents.
+func (s *Segment) NeedsErasure() bool { return len(s.PendingErasures) > 0 }
+
+// GetGarbageBytes returns the allocated bytes that belong to no live record.
+func (s *Segment) GetGarbageBytes() int64 { return max(0, s.AllocatedBytes-s.LiveBytes) }
+
+// Catalog is the in-memory table of blobs and the space accounting. It performs no I/O and no locking.
+type Catalog struct {
+	PartitionCount int
+	// partitions holds only the partitions that have entries.
+	partitions map[model.PartitionID]*partition
+	Segments   map[segment.Number]*Segment
+	// ActiveSegment takes the new records, and may be nil. All others are sealed.
+	ActiveSegment *Segment
+	// total covers all entries, and the byte counts all segments.
+	Total                     model.Digest
+	CorruptCount              int
+	AllocatedBytes, LiveBytes int64
+	// ChangedSegments holds the segments that lost a record since CompactStep last found no work
+	// in them, so an idle store examines none.
+	ChangedSegments map[segment.Number]*Segment
+}
+
+// New returns an empty catalog.
+func New(PartitionCount int) Catalog {
+	return Catalog{
+		PartitionCount:  PartitionCount,
+		partitions:      map[model.PartitionID]*partition{},
+		Segments:        map[segment.Number]*Segment{},
+		ChangedSegments: map[segment.Number]*Segment{},
+	}
+}
+
+// GetEntries returns the entries of a partition. They are valid until the next change.
+func (c *Catalog) GetEntries(id model.PartitionID) []segment.Entry {
+	if p := c.partitions[id]; p != nil {
+		return p.entries
+	}
+	return nil
+}
+
+// FindEntry returns the entry of a blob, and whether there is one.
+func (c *Catalog) FindEntry(id model.BlobID) (segment.Entry, bool) {
+	entries := c.GetEntries(id.Partition(c.PartitionCount))
+	if index, found := searchEntries(entries, id); found {
+		return entries[index], true
+	}
+	return segment.Entry{}, false
+}
+
+// ContainsRecord reports whether the catalog still refers to the record of e.
+func (c *Catalog) ContainsRecord(e segment.Entry) bool {
+	current, found := c.FindEntry(e.ID)
+	return found && current.IsSameRecord(e)
+}
+
+// updateCounters accounts for an entry that enters (sign 1) or leaves (sign -1) partition p.
+func (c *Catalog) updateCounters(p *partition, e segment.Entry, sign int) {
+	e.UpdateDigest(&p.digest, sign)
+	e.UpdateDigest(&c.Total, sign)
+	recordBytes := int64(sign * e.GetRecordSize())
+	c.LiveBytes += recordBytes
+	s := c.Segments[e.Segment]
+	s.LiveBytes += recordBytes
+	s.LiveCount += sign
+	if e.IsCorrupt() {
+		s.CorruptCount += sign
+		c.CorruptCount += sign
+	}
+}
+
+// PutEntry inserts e. It replaces an entry with the same ID, and discards that entry's record if it
+// is another one.
+func (c *Catalog) PutEntry(e segment.Entry) {
+	partitionID := e.ID.Partition(c.PartitionCount)
+	p := c.partitions[partitionID]
+	if p == nil {
+		p = &partition{}
+		c.partitions[partitionID] = p
+	}
+	c.updateCounters(p, e, 1)
+	index, found := searchEntries(p.entries, e.ID)
+	if !found {
+		p.insertEntry(index, e)
+		return
+	}
+	previous := p.entries[index]
+	p.entries[index] = e
+	c.updateCounters(p, previous, -1)
+	if !previous.IsSameRecord(e) {
+		c.DiscardRecord(previous)
+	}
+}
+
+// DeleteEntry returns the size of the blob's record, or zero if the blob is missing.
+func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
+	partitionID := id.Partition(c.PartitionCount)
+	index, found := searchEntries(c.GetEntries(partitionID), id)
+	if !found {
+		return 0
+	}
+	p := c.partitions[partitionID]
+	recordBytes = int64(p.entries[index].GetRecordSize())
+	c.updateCounters(p, p.entries[index], -1)
+	c.DiscardRecord(p.entries[index])
+	if p.removeEntry(index); len(p.entries) == 0 {
+		delete(c.partitions, partitionID)
+	}
+	return recordBytes
+}
+
+// DiscardRecord schedules the deletion of a record that the catalog does not refer to.
+func (c *Catalog) DiscardRecord(e segment.Entry) {
+	s := c.Segments[e.Segment]
+	s.UnsyncedDeletions = append(s.UnsyncedDeletions, e)
+	c.ChangedSegments[s.Number] = s
+}
+
+// AddAllocatedBytes accounts for a change in the size of s.
+func (c *Catalog) AddAllocatedBytes(s *Segment, delta int64) {
+	s.AllocatedBytes += delta
+	c.AllocatedBytes += delta
+}
+
+// ListPartitions returns the partitions that have entries, in ascending order.
+func (c *Catalog) ListPartitions() []model.PartitionID { return slices.Sorted(maps.Keys(c.partitions)) }
+
+// ListChangedSegments returns ChangedSegments in ascending order of number.
+func (c *Catalog) ListChangedSegments() []*Segment {
+	return slices.SortedFunc(maps.Values(c.ChangedSegments), func(a, b *Segment) int {
+		return cmp.Compare(a.Number, b.Number)
+	})
+}
+
+// ComputeDigestBelow returns the digest of a partition's generations below bound.
+func (c *Catalog) ComputeDigestBelow(id model.PartitionID, bound model.Generation) model.Digest {
+	p := c.partitions[id]
+	if p == nil {
+		return model.Digest{}
+	}
+	digest := p.digest
+	start, _ := searchEntries(p.entries, model.FirstBlobID(bound))
+	for _, e := range p.entries[start:] {
+		e.UpdateDigest(&digest, -1)
+	}
+	return digest
+}
+
+// GetEntriesFrom is GetEntries for the IDs that are at least from.
+func (c *Catalog) GetEntriesFrom(id model.PartitionID, from model.BlobID) []segment.Entry {
+	entries := c.GetEntries(id)
+	first, _ := searchEntries(entries, from)
+	return entries[first:]
+}
