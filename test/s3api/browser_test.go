@@ -1,10 +1,7 @@
 package s3api
 
 import (
-	"io"
 	"maps"
-	"mime/multipart"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,31 +45,26 @@ func (c client) TestCORS(t *testing.T) {
 
 // presignForm returns the fields of a form for keys that start with "uploads/".
 func (c client) presignForm(lifetime time.Duration, conditions ...any) map[string]string {
+	conditions = append(conditions, []any{"starts-with", "$key", "uploads/"})
+	return c.presignFormForKey("uploads/${filename}", lifetime, conditions...)
+}
+
+func (c client) presignFormForKey(key string, lifetime time.Duration, conditions ...any) map[string]string {
 	form, err := s3.NewPresignClient(c.newSDK()).
-		PresignPostObject(c.t.Context(), &s3.PutObjectInput{Bucket: &c.bucket, Key: new("uploads/${filename}")},
-			func(options *s3.PresignPostOptions) {
-				options.Expires, options.Conditions = lifetime, append(conditions, []any{
-					"starts-with", "$key", "uploads/",
-				})
-			})
+		PresignPostObject(c.t.Context(), &s3.PutObjectInput{Bucket: &c.bucket, Key: &key},
+			func(options *s3.PresignPostOptions) { options.Expires, options.Conditions = lifetime, conditions })
 	require.NoError(c.t, err)
 	return form.Values
 }
 
 // postForm submits signedFields, with changes applied, and a file named cat.jpg.
 func (c client) postForm(signedFields, changes map[string]string, content string) reply {
-	var body strings.Builder
-	writer, fields := multipart.NewWriter(&body), maps.Clone(signedFields)
+	form, fields := rawForm{content: content}, maps.Clone(signedFields)
 	maps.Copy(fields, changes)
 	for name, value := range fields {
-		require.NoError(c.t, writer.WriteField(name, value))
+		form.leadingFields = append(form.leadingFields, field{name, value})
 	}
-	file, err := writer.CreateFormFile("file", "cat.jpg")
-	require.NoError(c.t, err)
-	_, err = io.WriteString(file, content)
-	require.NoError(c.t, err)
-	require.NoError(c.t, writer.Close())
-	return c.withoutCredentials().send("POST", "", body.String(), "Content-Type: "+writer.FormDataContentType())
+	return c.postRawForm(form)
 }
 
 func (c client) TestFormUpload(_ *testing.T) {

@@ -135,3 +135,32 @@ func (c client) TestRefusedEmptyUploadGetsContinue(_ *testing.T) {
 	connection.readReply().expectStatus(100)
 	connection.readReply().expectError(403, "AccessDenied")
 }
+
+func (c client) TestRepeatedFormFieldsAreJoined(_ *testing.T) {
+	form := rawForm{content: "hello", leadingFields: []field{
+		{"x-amz-meta-album", "lake"}, {"X-Amz-Meta-Album", "summer"}, {"Cache-Control", "public"},
+		{"Cache-Control", "max-age=60"}, {"x-ignore-id", "1"}, {"x-ignore-id", "2"},
+	}}
+	for name, value := range c.presignForm(formLifetime,
+		[]any{"eq", "$x-amz-meta-album", "lake,summer"}, []any{"starts-with", "$Cache-Control", ""}) {
+		form.leadingFields = append(form.leadingFields, field{name, value})
+	}
+	c.postRawForm(form).expectStatus(204)
+	c.send("GET", "uploads/cat.jpg", "").expectHeader("x-amz-meta-album", "lake,summer").
+		expectHeader("Cache-Control", "public,max-age=60")
+	form.leadingFields = append(form.leadingFields, field{"key", "uploads/other"})
+	c.postRawForm(form).expectError(400, "MalformedPOSTRequest")
+}
+
+func (c client) TestEnumeratedHeaderValuesIgnoreCase(_ *testing.T) {
+	id := c.send("POST", "key?uploads", "", "X-Amz-Checksum-Algorithm: crc32", "X-Amz-Checksum-Type: composite",
+		"X-Amz-Storage-Class: standard", "X-Amz-Server-Side-Encryption: aes256", "X-Amz-Acl: Private").
+		expectStatus(200).expectHeader("x-amz-checksum-type", "COMPOSITE").findTexts("UploadId")[0]
+	c.send("PUT", "key?partNumber=1&uploadId="+id, "hello", "X-Amz-Checksum-Crc32: "+helloCRC32).expectStatus(200)
+	part := "<Part><PartNumber>1</PartNumber><ETag>" + helloETag + "</ETag><ChecksumCRC32>" + helloCRC32 +
+		"</ChecksumCRC32></Part>"
+	c.completeUpload("key", id, part, "X-Amz-Checksum-Type: composite").expectTexts("ChecksumType", "COMPOSITE")
+	c.send("PUT", "copy", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: replace", "X-Amz-Meta-A: b").
+		expectStatus(200)
+	c.send("GET", "copy", "").expectBody("hello").expectHeader("x-amz-meta-a", "b")
+}

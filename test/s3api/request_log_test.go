@@ -15,6 +15,9 @@ type logLine struct {
 	AccessKey           string `json:"access_key"`
 	Key, Version, Error string
 	Status              int
+	Effect, ACL         string
+	KeyCount            int    `json:"key_count"`
+	CopySource          string `json:"copy_source"`
 }
 
 // parseRequestLog returns the JSON lines of text that belong to the client's bucket.
@@ -42,9 +45,11 @@ func TestRequestLog(t *testing.T) {
 	formVersion := c.postForm(writer.presignForm(formLifetime), nil, "hello").header.Get("x-amz-version-id")
 	c.send("GET", "uploads/cat.jpg", "").expectBody("hello")
 	forger.send("DELETE", "key", "").expectStatus(403)
-	marker := writer.send("POST", "?delete", buildDeleteDocument(false, "key", "")).
+	marker := writer.send("POST", "?delete", buildDeleteDocument(false, "key", "", ""), "X-Amz-Copy-Source: a/b").
 		findTexts("Deleted/DeleteMarkerVersionId")[0]
 	c.sendToURL("DELETE", writer.presignURL("DELETE", "uploads/cat.jpg?versionId="+formVersion), "").expectStatus(204)
+	writer.send("DELETE", "key?versionId="+marker, "").expectStatus(204)
+	c.send("PUT", escapeKey(unusualKey)+"?acl", "", publicACLHeader).expectStatus(200)
 	c.cluster.Terminate("gateway-1")
 	text := c.cluster.ReadLog("gateway-1")
 	// A line is added after its response is sent, so the next request can overtake it.
@@ -54,9 +59,23 @@ func TestRequestLog(t *testing.T) {
 		{Operation: "PutObject", AccessKey: writerID, Key: unusualKey, Version: version, Status: 200},
 		{Operation: "PostObject", AccessKey: writerID, Key: "uploads/cat.jpg", Version: formVersion, Status: 204},
 		{Operation: "DeleteObject", Key: "key", Status: 403, Error: "SignatureDoesNotMatch"},
-		{Operation: "DeleteObjects", AccessKey: writerID, Key: "key", Version: marker, Status: 200},
-		{Operation: "DeleteObjects", AccessKey: writerID, Status: 200, Error: "InvalidArgument"},
-		{Operation: "DeleteObject", AccessKey: writerID, Key: "uploads/cat.jpg", Version: formVersion, Status: 204},
+		{
+			Operation: "DeleteObjects", AccessKey: writerID, Key: "key", Version: marker, Status: 200,
+			Effect: "marker_added",
+		},
+		{Operation: "DeleteObjects", AccessKey: writerID, Status: 200, Error: "InvalidArgument", KeyCount: 2},
+		{
+			Operation: "DeleteObject", AccessKey: writerID, Key: "uploads/cat.jpg", Version: formVersion, Status: 204,
+			Effect: "version_destroyed",
+		},
+		{
+			Operation: "DeleteObject", AccessKey: writerID, Key: "key", Version: marker, Status: 204,
+			Effect: "marker_removed",
+		},
+		{
+			Operation: "PutObjectAcl", AccessKey: owner, Key: unusualKey, Version: version, Status: 200,
+			ACL: "public-read",
+		},
 	}, c.parseRequestLog(text))
 	require.NotContains(t, text, "X-Amz-Signature")
 

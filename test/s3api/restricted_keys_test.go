@@ -51,6 +51,18 @@ func (c client) TestKeyWithoutDeletes(_ *testing.T) {
 	c.send("GET", "key", "").expectBody("key")
 }
 
+// A lifecycle rule may expire the objects that have a tag.
+func (c client) TestKeyWithoutDeletesCannotTagExistingObject(_ *testing.T) {
+	const tags = "<Tagging><TagSet><Tag><Key>state</Key><Value>deleted</Value></Tag></TagSet></Tagging>"
+	uploader := c.withNewKey("--read", c.bucket, "--write", c.bucket, "--deny-deletes")
+	uploader.send("PUT", "key", "hello", "X-Amz-Tagging: state=new").expectStatus(200)
+	uploader.send("PUT", "key?tagging", tags).expectError(403, "AccessDenied")
+	uploader.send("DELETE", "key?tagging", "").expectError(403, "AccessDenied")
+	uploader.send("PUT", "key", "", c.formatSourceHeader("key"),
+		"X-Amz-Tagging-Directive: REPLACE", "X-Amz-Tagging: state=deleted").expectError(403, "AccessDenied")
+	c.send("GET", "key?tagging", "").expectTexts("TagSet/Tag/Value", "new")
+}
+
 func (c client) importKey(id, input string, flags ...string) harness.CommandResult {
 	command := c.cluster.NewCommand(c.cluster.Dev.Executable, append([]string{"key", "import", id}, flags...)...)
 	command.Stdin = strings.NewReader(input)

@@ -71,7 +71,18 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 	if err != nil {
 		return nil, http.StatusBadRequest, err
 	}
+	joinRepeatedFields(request.Header)
 	return request, 0, nil
+}
+
+// joinRepeatedFields gives each name one value (RFC 9110, section 5.3). A signature covers the joined
+// values, so a handler must not act on only one of them.
+func joinRepeatedFields(header http.Header) {
+	for name, values := range header {
+		if len(values) > 1 {
+			header[name] = []string{strings.Join(values, ",")}
+		}
+	}
 }
 
 // restoreHeader undoes what http.ReadRequest does to a header: it removes the framing headers, which
@@ -99,6 +110,7 @@ func restoreHeader(request *http.Request, received []byte) error {
 		return errors.New("an HTTP/1.0 request must not have Transfer-Encoding")
 	case header["Content-Length"] != nil:
 		request.Close = true
+		delete(header, "Content-Length") // It does not limit the body, so it must not satisfy a signature.
 	}
 	delete(header, "Host")
 	request.Header = http.Header(header)

@@ -2,10 +2,12 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/policy"
+	"photostore/internal/gateway/sigv4"
 )
 
 // hasBucketRight ignores the access key's prefixes, so it must not authorize access to an object.
@@ -48,6 +50,28 @@ func refuseSignature(_ *Handler, r *request) error {
 			"a POST upload must be signed in its form, not in a header or the URL")
 	}
 	return nil
+}
+
+// checkVersion2Coverage refuses an operation whose meaning a Version 2 signature does not fix.
+func (r *request) checkVersion2Coverage() error {
+	var unsignedParameter string
+	switch subresource := r.operation.subresource; {
+	case !r.signature.IsVersion2:
+		return nil
+	case slices.Contains(r.operation.parameters, "prefix"):
+		// The sender of a signed header holds the secret, and could sign any other prefix too.
+		if !r.signature.IsPresigned {
+			return nil
+		}
+		unsignedParameter = "prefix"
+	case subresource == "" || sigv4.IsSubresourceV2(subresource):
+		return nil
+	default:
+		unsignedParameter = subresource
+	}
+	return model.Errorf(apierror.AccessDenied,
+		"%s needs Signature Version 4 (s3v4), because Version 2 does not sign the query parameter %q",
+		r.operation.name, unsignedParameter)
 }
 
 // requireRight admits an access key that holds any of rights on the request's key or, if there is

@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+	"strings"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -20,7 +21,7 @@ const (
 
 // parseCannedACL reports whether a canned ACL grants reading to everyone.
 func parseCannedACL(name string) (isPublic bool, err error) {
-	switch name {
+	switch strings.ToLower(name) {
 	case "", "private", "bucket-owner-read", "bucket-owner-full-control":
 		return false, nil
 	case publicRead:
@@ -67,6 +68,10 @@ func (h *Handler) readNewACL(r *request) (isPublic bool, err error) {
 	isPublic, err = h.readACL(r)
 	if err != nil {
 		return false, err
+	}
+	r.loggedACL = "private"
+	if isPublic {
+		r.loggedACL = publicRead
 	}
 	if err := r.bucket.CheckACLsEnabled(); err != nil {
 		return false, err

@@ -96,6 +96,10 @@ func formatChecksum(checksum model.Checksum, partCount int) string {
 	return text
 }
 
+func (r *request) getChecksumType() string {
+	return strings.ToUpper(r.getHeader("X-Amz-Checksum-Type"))
+}
+
 func formatChecksumType(checksum model.Checksum) string {
 	if checksum.IsComposite {
 		return "COMPOSITE"

@@ -102,7 +102,7 @@ type objectClaims struct {
 
 // takeObjectClaims removes the checksum header, which does not describe the request's body.
 func (r *request) takeObjectClaims() (claims objectClaims, err error) {
-	claims.checksumType, claims.size = r.getHeader("X-Amz-Checksum-Type"), r.getHeader("X-Amz-Mp-Object-Size")
+	claims.checksumType, claims.size = r.getChecksumType(), r.getHeader("X-Amz-Mp-Object-Size")
 	claims.algorithm, claims.checksum, err = findChecksumHeader(r.Header)
 	r.Header.Del(describeChecksum(claims.algorithm).header)
 	return claims, err

@@ -8,6 +8,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -91,7 +92,7 @@ func (h *Handler) openCopySource(r *request, source copySource, selected byteRan
 
 // parseDirective reports whether a copy takes an attribute from the request and not from the source.
 func (r *request) parseDirective(header string) (isReplaced bool, err error) {
-	switch directive := r.getHeader(header); directive {
+	switch directive := strings.ToUpper(r.getHeader(header)); directive {
 	case "", "COPY", "REPLACE":
 		return directive == "REPLACE", nil
 	default:
@@ -119,6 +120,10 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 		return err
 	}
 	isSelfCopy := source.bucket.ID == r.bucket.ID && source.object.Key == r.key
+	if isSelfCopy && replacesTags && r.accessKey.DeniesDeletes {
+		return model.Errorf(apierror.AccessDenied,
+			"the access key %s may not delete, so it may not replace the tags of an existing object", r.accessKey.ID)
+	}
 	if isSelfCopy {
 		put.Source.Version = source.object.Version
 	}

@@ -30,6 +30,7 @@ func (h *Handler) deleteObject(r *request) error {
 	if err := checkDeletion(command, result); err != nil {
 		return err
 	}
+	r.loggedEffect = describeDeletion(command, result)
 	if result.IsDeleteMarker {
 		r.setHeader(deleteMarkerHeader, "true")
 		r.setHeader(versionHeader, r.formatVersionID(result.Version, result.IsNullVersion))
@@ -99,18 +100,27 @@ func (h *Handler) deleteObjects(r *request) error {
 	commands := make([]indexcmd.Command, 0, len(list.Entries))
 	// entryIndexes gives the position in list.Entries of each command.
 	entryIndexes := make([]int, 0, len(list.Entries))
-	r.loggedDeletions = make([]logSubject, len(list.Entries))
+	// Refused keys cost the client almost nothing, so they share one line of the request log.
+	var refused logSubject
 	for index, entry := range list.Entries {
 		command, err := entry.buildCommand(r.getIDCodec(), r.bucket.ID)
 		if err == nil {
 			err = r.authorizeDelete(entry.Key)
 		}
-		r.loggedDeletions[index] = logSubject{key: entry.Key, version: *cmp.Or(entry.VersionID, new("")), err: err}
+		logged := logSubject{key: entry.Key, version: *cmp.Or(entry.VersionID, new("")), err: err}
 		if err != nil {
+			if refused.keyCount == 0 {
+				refused = logged
+			}
+			refused.keyCount++
 			entry.addError(document, err)
 			continue
 		}
+		r.loggedDeletions = append(r.loggedDeletions, logged)
 		commands, entryIndexes = append(commands, indexcmd.Command{DeleteObject: command}), append(entryIndexes, index)
+	}
+	if refused.keyCount > 0 {
+		r.loggedDeletions = append(r.loggedDeletions, refused)
 	}
 	results, err := h.index.CommitAllFor(r.Context(), r.requester, commands)
 	if err != nil {
@@ -118,7 +128,7 @@ func (h *Handler) deleteObjects(r *request) error {
 	}
 	var serverError error
 	for index, result := range results {
-		entry, logged := &list.Entries[entryIndexes[index]], &r.loggedDeletions[entryIndexes[index]]
+		entry, logged := &list.Entries[entryIndexes[index]], &r.loggedDeletions[index]
 		logged.err = checkDeletion(commands[index].DeleteObject, result)
 		if logged.err != nil {
 			entry.addError(document, logged.err)
@@ -127,6 +137,7 @@ func (h *Handler) deleteObjects(r *request) error {
 			}
 			continue
 		}
+		logged.effect = describeDeletion(commands[index].DeleteObject, result)
 		if result.IsDeleteMarker {
 			logged.version = r.formatVersionID(result.Version, result.IsNullVersion)
 		}

@@ -22,7 +22,7 @@ func (h *Handler) checkEncryption(algorithm string) error {
 	switch {
 	case strings.HasPrefix(algorithm, "aws:"):
 		return apierror.Unsupported("server-side encryption with %.64q", algorithm)
-	case algorithm != encryptionAlgorithm:
+	case !strings.EqualFold(algorithm, encryptionAlgorithm):
 		return model.Errorf(model.CodeInvalidArgument,
 			"the server-side encryption is %.64q, expected %s", algorithm, encryptionAlgorithm)
 	case !h.objects.IsSealing():

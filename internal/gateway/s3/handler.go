@@ -238,9 +238,17 @@ func (h *Handler) verifySignature(r *request) error {
 	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
 		return err
 	}
+	r.markAuthenticated()
+	if err := r.checkVersion2Coverage(); err != nil {
+		return err
+	}
+	return r.moveQueryToHeaders()
+}
+
+// markAuthenticated follows the verification of a signature. The request then queues under its access key.
+func (r *request) markAuthenticated() {
 	admission.RecordAccessKey(r.Context(), r.accessKey.ID)
 	r.isAuthenticated = true
-	return r.moveQueryToHeaders()
 }
 
 func (h *Handler) writeError(r *request, err error) {

@@ -4,20 +4,54 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/requestlog"
 	"photostore/internal/gateway/s3/apierror"
 )
 
-// maxLoggedTextSize bounds each field that a client controls. It holds every valid key.
-const maxLoggedTextSize = model.MaxKeySize
+const (
+	// maxLoggedTextSize bounds each field that a client controls. It holds every valid key.
+	maxLoggedTextSize = model.MaxKeySize
+	// maxLoggedAddressesSize bounds X-Forwarded-For, which every line of DeleteObjects repeats.
+	maxLoggedAddressesSize = 128
+)
 
 // logSubject is the object that one line of the request log describes, and what happened to it.
 type logSubject struct {
-	key, version string
-	err          error
+	key, version, effect string
+	err                  error
+	// keyCount, unless zero, is the number of refused keys of DeleteObjects, of which key is the first.
+	keyCount int
+}
+
+// describeDeletion tells a reversible deletion from a permanent one.
+func describeDeletion(command *indexcmd.DeleteObject, result indexcmd.CommandResult) string {
+	switch {
+	case result.Version == 0:
+		return "none"
+	case !result.IsDeleteMarker:
+		return "version_destroyed"
+	case command.Version != model.LatestVersion:
+		return "marker_removed"
+	case result.IsNullVersion:
+		return "null_version_replaced"
+	}
+	return "marker_added"
+}
+
+// getForwardedAddresses returns the printable ASCII of the end of X-Forwarded-For, where proxies append.
+func (r *request) getForwardedAddresses() string {
+	addresses := r.getHeader("X-Forwarded-For")
+	return strings.Map(func(character rune) rune {
+		if character < ' ' || character > '~' {
+			return '?'
+		}
+		return character
+	}, addresses[max(0, len(addresses)-maxLoggedAddressesSize):])
 }
 
 func (r *request) isMutation() bool {
@@ -40,17 +74,16 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 		if field != nil {
 			version = field.Value
 		}
-		subjects = []logSubject{{key: r.key, version: version}}
+		subjects = []logSubject{{key: r.key, version: version, effect: r.loggedEffect}}
 	}
-	// Anyone can send unsigned requests, so these must not displace the record of a change.
-	priority, accessKeyID := requestlog.LowPriority, ""
+	var accessKeyID, copySource string
 	if r.isAuthenticated {
 		accessKeyID = r.accessKey.ID
-		if r.isMutation() {
-			priority = requestlog.HighPriority
-		}
 	}
-	duration := time.Since(startedAt)
+	if r.Method == http.MethodPut {
+		copySource = r.getHeader(copySourceHeader)
+	}
+	duration, forwardedAddresses := time.Since(startedAt), r.getForwardedAddresses()
 	for _, subject := range subjects {
 		fields := make([]slog.Attr, 0, 12)
 		addText := func(name, text string) {
@@ -62,14 +95,25 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 		addText("bucket", r.bucketName)
 		addText("key", subject.key)
 		addText("version", subject.version)
-		addText("copy_source", r.getHeader(copySourceHeader))
+		if subject.keyCount > 0 {
+			fields = append(fields, slog.Int("key_count", subject.keyCount))
+		}
+		addText("effect", subject.effect)
+		addText("acl", r.loggedACL)
+		addText("copy_source", copySource)
 		fields = append(fields, slog.Int("status", r.status))
+		// A request that has changed nothing must not displace the record of a change.
+		priority, isRefused := requestlog.LowPriority, false
 		if failure := cmp.Or(subject.err, err); failure != nil {
-			code, _ := apierror.Classify(failure)
+			code, status := apierror.Classify(failure)
 			addText("error", string(code))
+			isRefused = status < http.StatusInternalServerError || status == http.StatusNotImplemented
+		}
+		if r.isAuthenticated && r.isMutation() && !isRefused {
+			priority = requestlog.HighPriority
 		}
 		addText("client", r.RemoteAddr)
-		addText("forwarded_for", r.getHeader("X-Forwarded-For"))
+		addText("forwarded_for", forwardedAddresses)
 		addText("request_id", r.requestID)
 		fields = append(fields, slog.Int64("duration_ms", duration.Milliseconds()))
 		h.requestLog.AddLine(priority, r.getOperationName(), fields...)

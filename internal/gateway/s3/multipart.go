@@ -39,7 +39,7 @@ func (r *request) parseUploadChecksum() (checksum model.Checksum, err error) {
 	}
 	specification := describeChecksum(checksum.Algorithm)
 	canBeComposite := checksum.Algorithm != model.ChecksumNone && checksum.Algorithm != model.ChecksumCRC64NVME
-	switch checksumType := r.getHeader("X-Amz-Checksum-Type"); {
+	switch checksumType := r.getChecksumType(); {
 	case checksumType == "", checksumType == "COMPOSITE" && canBeComposite:
 		checksum.IsComposite = canBeComposite
 	case checksumType != "FULL_OBJECT" || specification.polynomial == 0:

@@ -58,8 +58,10 @@ type request struct {
 
 	// documentSize is the request's share of Handler.documentMemory.
 	documentSize int64
-	// loggedDeletions has one entry for each key of DeleteObjects.
+	// loggedDeletions, unless nil, has the lines of DeleteObjects.
 	loggedDeletions []logSubject
+	// loggedEffect is the result of describeDeletion, and loggedACL the canned ACL that was set.
+	loggedEffect, loggedACL string
 
 	// These spare signature and the reader of a download their allocations.
 	signatureStorage sigv4.Signature
@@ -132,7 +134,7 @@ func (r *request) moveQueryToHeaders() error {
 		}
 		name := http.CanonicalHeaderKey(parameter.Name)
 		// The JavaScript SDK signs the checksum of an empty body into a URL for any body.
-		if name == "X-Amz-Checksum-Crc32" && parameter.Value == "AAAAAA==" {
+		if name == "X-Amz-Checksum-Crc32" && parameter.Value == "AAAAAA==" && !r.signature.IsVersion2 {
 			continue
 		}
 		values, isPresent := r.Header[name]
@@ -185,7 +187,7 @@ func isUnsupportedFeature(feature, value string) bool {
 	case "Date", "Content-Sha256":
 		return false
 	case "Storage-Class":
-		return value != "STANDARD" && value != ""
+		return !strings.EqualFold(value, "STANDARD") && value != ""
 	case "Bucket-Object-Lock-Enabled":
 		return !strings.EqualFold(value, "false")
 	case "Website-Redirect-Location", "Write-Offset-Bytes", "Mfa":

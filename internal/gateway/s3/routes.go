@@ -32,6 +32,8 @@ type operation struct {
 	name      string
 	authorize step
 	serve     step
+	// subresource equals that of the operation's route.
+	subresource string
 	// parameters are the query parameters that the operation takes besides its subresource.
 	parameters []string
 	// readsObject includes the object in the request's lookup.
@@ -52,7 +54,7 @@ func newOperationTable() operationTable {
 	version := []string{"versionId"}
 	listing := func(names ...string) []string { return append(names, "prefix", "delimiter", "encoding-type") }
 
-	return operationTable{
+	table := operationTable{
 		{serviceLevel, get, ""}: {name: "ListBuckets", authorize: requireSignature, serve: (*Handler).listBuckets,
 			parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 
@@ -144,9 +146,10 @@ func newOperationTable() operationTable {
 			serve: (*Handler).putObjectACL, parameters: version},
 		{objectLevel, get, "tagging"}: {name: "GetObjectTagging", authorize: reader,
 			serve: (*Handler).getObjectTags, parameters: version, readsObject: true},
-		{objectLevel, put, "tagging"}: {name: "PutObjectTagging", authorize: writer,
+		// Tags select objects for lifecycle rules, so whoever may change them can delete.
+		{objectLevel, put, "tagging"}: {name: "PutObjectTagging", authorize: requireDeleteRight,
 			serve: (*Handler).putObjectTags, parameters: version},
-		{objectLevel, del, "tagging"}: {name: "DeleteObjectTagging", authorize: writer,
+		{objectLevel, del, "tagging"}: {name: "DeleteObjectTagging", authorize: requireDeleteRight,
 			serve: (*Handler).deleteObjectTags, parameters: version},
 
 		{objectLevel, post, "uploads"}: {name: "CreateMultipartUpload", authorize: writer,
@@ -160,6 +163,10 @@ func newOperationTable() operationTable {
 		{objectLevel, get, "uploadId"}: {name: "ListParts", authorize: requireRight(anyRight),
 			serve: (*Handler).listParts, parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
 	}
+	for selector, entry := range table {
+		entry.subresource = selector.subresource
+	}
+	return table
 }
 
 // findOperation never falls through: a query parameter that the operation does not take is

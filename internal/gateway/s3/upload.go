@@ -56,6 +56,9 @@ func (r *request) describeNewVersion(object *model.Object) {
 	if !object.IsNullVersion {
 		r.setHeader(versionHeader, r.formatVersionID(object.Version, false))
 	}
+	if object.Attributes.IsPublic {
+		r.loggedACL = publicRead
+	}
 	r.setExpirationHeader(object)
 	r.setEncryptionHeader(object.IsSealed())
 }
@@ -116,7 +119,7 @@ func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {
 	if err := h.verifier.VerifyPolicy(r.signature, r.accessKey.Secret, form.Fields["policy"]); err != nil {
 		return err
 	}
-	r.isAuthenticated = true
+	r.markAuthenticated()
 	if r.bucket == nil {
 		return newNoSuchBucketError(r.bucketName)
 	}

@@ -47,7 +47,7 @@ func NewVerifier() *Verifier {
 
 // Verify checks that signature, the result of ParseRequest, was made with secret and is valid at
 // the time now. hostBucket is the bucket that a virtual-host URL names, or empty. The request's
-// URL and headers must be as received.
+// URL and headers must be as received, with the values of a repeated header joined by commas.
 //
 // Verify reads the body only if the signature depends on it; it then replaces request.Body, which
 // the caller must close whatever the outcome.
@@ -58,10 +58,17 @@ func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, h
 	if signature.IsVersion2 {
 		return verifyRequestV2(request, signature, secret, hostBucket)
 	}
-	if err := checkSignedHeaders(request.Header, signature.signedHeaders); err != nil {
+	if err := checkSignedHeaders(request.Header, signature); err != nil {
 		return err
 	}
+	if err := v.verifyRequestV4(request, signature, secret); err != nil {
+		return err
+	}
+	restoreEmptyMetadata(request.Header, signature)
+	return nil
+}
 
+func (v *Verifier) verifyRequestV4(request *http.Request, signature *Signature, secret string) error {
 	key := v.getSigningKey(secret, signature.scope)
 	payloadHash := getSignedPayloadHash(request, signature)
 	if payloadHash == "" {
@@ -175,19 +182,36 @@ func (v *Verifier) bufferAndHashBody(request *http.Request) (string, error) {
 }
 
 // checkSignedHeaders refuses a request to which anyone could have added an x-amz-* header.
-func checkSignedHeaders(header http.Header, signedHeaders string) error {
+func checkSignedHeaders(header http.Header, signature *Signature) error {
+	signedHeaders := signature.signedHeaders
+	// The Authorization header covers the payload hash by itself. The sender of a presigned request
+	// may add it, unless chunk framing would then count toward a signed length.
+	mayAddPayloadHash := !signature.IsPresigned || !containsName(signedHeaders, "content-length") ||
+		!strings.HasPrefix(getHeader(header, contentSHA256Header), "STREAMING-")
 	if !containsName(signedHeaders, "host") {
 		return model.Errorf(CodeAccessDenied, "The Host header must be signed.")
 	}
 	for name := range header {
-		// The signature covers the payload hash by itself, and CloudFront adds X-Amz-Cf-Id.
-		needsSignature := strings.HasPrefix(name, "X-Amz-") && name != contentSHA256Header && name != "X-Amz-Cf-Id"
+		// CloudFront adds X-Amz-Cf-Id.
+		needsSignature := strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Cf-Id" &&
+			(name != contentSHA256Header || !mayAddPayloadHash)
 		if needsSignature && !containsName(signedHeaders, name) {
 			return model.Errorf(CodeAccessDenied,
 				"The header %s is present in the request but is not signed.", strings.ToLower(name))
 		}
 	}
 	return nil
+}
+
+// restoreEmptyMetadata adds the signed metadata that a request lacks. An absent header has the signature
+// of an empty one, and some clients do not send empty headers.
+func restoreEmptyMetadata(header http.Header, signature *Signature) {
+	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
+		if strings.HasPrefix(name, "x-amz-meta-") && header.Values(name) == nil &&
+			signature.query.getValueFold(name) == "" {
+			header.Set(name, "")
+		}
+	}
 }
 
 func containsName(signedHeaders, name string) bool {

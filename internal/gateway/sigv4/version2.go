@@ -36,6 +36,8 @@ func (s *Signature) parsePresignedV2() error {
 	return nil
 }
 
+// verifyRequestV2 accepts at most one request for each string to sign. Version 2 joins decoded fields
+// without escaping them, so a field that contains a separator is refused.
 func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBucket string) error {
 	date := request.Header.Get("Date")
 	if signature.IsPresigned {
@@ -49,12 +51,18 @@ func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBu
 	}
 	contentMD5 := getHeaderOrParameter(request.Header, signature.query, "Content-Md5")
 	contentType := getHeaderOrParameter(request.Header, signature.query, "Content-Type")
+	if strings.Contains(contentMD5, "\n") || strings.Contains(contentType, "\n") {
+		return model.Errorf(model.CodeInvalidArgument, "Content-MD5 and Content-Type must not contain a line break.")
+	}
 	prefix := string(appendLines(nil, request.Method, contentMD5, contentType, date)) + headerLines
 	path := getRawPath(request)
 	if hostBucket != "" {
 		path = "/" + hostBucket + path
 	}
-	subresources := formatSubresourcesV2(signature.query)
+	subresources, err := formatSubresourcesV2(signature.query)
+	if err != nil {
+		return err
+	}
 	if matchesV2(secret, prefix+path+subresources, signature.value) {
 		return nil
 	}
@@ -107,11 +115,15 @@ func formatHeaderLinesV2(header http.Header, query Query) (string, error) {
 	return string(lines), nil
 }
 
-func formatSubresourcesV2(query Query) string {
+func formatSubresourcesV2(query Query) (string, error) {
 	var subresources []string
 	for _, parameter := range slices.SortedFunc(slices.Values(query), comparePairs) {
 		switch {
-		case !isSubresourceV2(parameter.Name):
+		case !IsSubresourceV2(parameter.Name):
+		case containsSeparatorV2(parameter):
+			return "", model.Errorf(model.CodeInvalidArgument,
+				"The query parameter %.64q contains a line break or another signed parameter, which Signature "+
+					"Version 2 cannot sign. Use %s.", parameter.Name, algorithmV4)
 		case parameter.Value == "":
 			subresources = append(subresources, parameter.Name)
 		default:
@@ -119,13 +131,23 @@ func formatSubresourcesV2(query Query) string {
 		}
 	}
 	if len(subresources) == 0 {
-		return ""
+		return "", nil
 	}
-	return "?" + strings.Join(subresources, "&")
+	return "?" + strings.Join(subresources, "&"), nil
 }
 
-// isSubresourceV2 reports whether Version 2 signs the query parameter.
-func isSubresourceV2(name string) bool {
+// containsSeparatorV2 reports whether the signed text of subresource can also be read as several fields.
+func containsSeparatorV2(subresource model.Pair) bool {
+	for _, element := range strings.Split(subresource.Value, "&")[1:] {
+		if name, _, _ := strings.Cut(element, "="); IsSubresourceV2(name) {
+			return true
+		}
+	}
+	return strings.ContainsAny(subresource.Name, "&=\n") || strings.Contains(subresource.Value, "\n")
+}
+
+// IsSubresourceV2 reports whether Version 2 signs the query parameter.
+func IsSubresourceV2(name string) bool {
 	switch name {
 	case "accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging", "metrics",
 		"notification", "object-lock", "partNumber", "policy", "replication", "requestPayment", "restore", "select",

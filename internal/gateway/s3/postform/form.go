@@ -85,11 +85,21 @@ func (f *Form) readFields() (fileName string, err error) {
 		if err != nil {
 			return "", err
 		}
-		if previous, isRepeated := f.templates[name]; isRepeated && previous != string(value) {
+		switch previous, isRepeated := f.templates[name]; {
+		case !isRepeated:
+			f.templates[name] = string(value)
+		case isListField(name):
+			f.templates[name] = previous + "," + string(value)
+		case previous != string(value):
 			return "", errors.New("it has two values for the field " + name)
 		}
-		f.templates[name] = string(value)
 	}
+}
+
+// isListField reports whether a field may repeat. As in S3, the policy applies to the joined values.
+func isListField(name string) bool {
+	return strings.HasPrefix(name, "x-amz-meta-") || strings.HasPrefix(name, "x-ignore-") ||
+		name == "cache-control" || name == "content-encoding" || name == "content-language"
 }
 
 // expandFields fills f.Fields from f.templates.
