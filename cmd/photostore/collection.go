@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
@@ -46,7 +44,10 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 	}
 	report := &salvage.Report{}
 	if salvage.IsNeeded(status) {
-		if report, err = c.checkUnsalvagedUploads(ctx, client); err != nil {
+		if report, err = c.runSalvage(ctx, client, nil); err != nil {
+			return fmt.Errorf("search for uploads that are newer than the backup: %w", err)
+		}
+		if err := checkSalvageReport(report, c.Force, c.DiscardUploads); err != nil {
 			return err
 		}
 	}
@@ -54,26 +55,6 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.updateSettings(ctx, nil)
-}
-
-// checkUnsalvagedUploads searches the disks, and fails if collection would delete an upload that the
-// operator has not discarded.
-func (c *collectionCommand) checkUnsalvagedUploads(
-	ctx context.Context, client *metaclient.Client,
-) (*salvage.Report, error) {
-	report, err := c.runSalvage(ctx, client, nil)
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("search for uploads that are newer than the backup: %w", err)
-	case report.MayMissUploads && !c.Force:
-		return nil, fmt.Errorf(
-			"the data nodes %s do not answer, and may hold every copy of uploads that are newer than the backup; "+
-				"start them, or give --force", strings.Join(slices.Sorted(maps.Keys(report.UnreachableNodes)), ", "))
-	case report.UnsalvagedCount > 0 && report.UnsalvagedCount != c.DiscardUploads:
-		return nil, fmt.Errorf("collection would delete %d uploads that the restored index lacks; "+
-			"keep them with `photostore salvage`, or give --discard-uploads %[1]d", report.UnsalvagedCount)
-	}
-	return report, nil
 }
 
 // enableCollection turns collection on in the index, and then on the disks that report has searched.

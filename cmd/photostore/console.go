@@ -80,5 +80,5 @@ func (c *consoleCluster) ListBuckets(ctx context.Context) ([]indexquery.BucketUs
 }
 
 func (c *consoleCluster) LocateObject(ctx context.Context, bucket, key string) (*fsck.Location, error) {
-	return fsck.LocateObject(ctx, c.client, bucket, key, false)
+	return fsck.LocateObject(ctx, c.client, bucket, key, "", false)
 }

@@ -31,12 +31,19 @@ type clusterFlags struct {
 }
 
 // connect returns a client of the metadata nodes, which the caller closes.
-func (f *clusterFlags) connect() (*metaclient.Client, error) {
+func (f *clusterFlags) connect() (*metaclient.Client, error) { return f.connectClient(false) }
+
+// connectForObjects is connect for a command that reads or writes blobs, and so needs the current map.
+func (f *clusterFlags) connectForObjects() (*metaclient.Client, error) { return f.connectClient(true) }
+
+func (f *clusterFlags) connectClient(followsMap bool) (*metaclient.Client, error) {
 	credentials, err := f.loadCredentials()
 	if err != nil {
 		return nil, err
 	}
-	client := metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials, Operator: getOperator()})
+	client := metaclient.New(metaclient.Config{
+		Addresses: f.Meta, Credentials: credentials, Operator: getOperator(), FollowMap: followsMap,
+	})
 	if err := f.checkSecret(client); err != nil {
 		client.Close()
 		return nil, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +13,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"photostore/internal/ops/fsck"
 )
-
-// fsckProgressInterval is the time between two progress lines on standard error.
-const fsckProgressInterval = 10 * time.Second
 
 type fsckCommand struct {
 	adminFlags
@@ -33,13 +29,12 @@ func (c *fsckCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	progressLimiter := rate.NewLimiter(rate.Every(fsckProgressInterval), 1)
-	progressLimiter.Allow() // A short audit prints no progress.
+	printProgress := newProgressPrinter()
 	report, err := fsck.Run(ctx, client, fsck.Options{
 		Deep: c.Deep, MaxFindings: int(c.MaxFindings), CollectionTimeout: c.CollectionTimeout,
 		OnProgress: func(objects, copies int64) {
-			if !c.JSON && progressLimiter.Allow() {
-				fmt.Fprintf(os.Stderr, "checked %d objects, listed %d copies\n", objects, copies)
+			if !c.JSON {
+				printProgress("checked %d objects, listed %d copies", objects, copies)
 			}
 		},
 	})
@@ -66,8 +61,8 @@ func (incompleteAuditError) ExitCode() int { return 2 }
 func writeFsckReport(output io.Writer, report *fsck.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, finding := range report.Findings {
-		fmt.Fprintf(table, "%s\t%q\tblob %s\t%s\n",
-			finding.Kind, finding.Bucket+"/"+finding.Key, finding.Blob, strings.Join(finding.Nodes, ","))
+		fmt.Fprintf(table, "%s\t%q\tversion %s\tblob %s\t%s\n", finding.Kind, finding.Bucket+"/"+finding.Key,
+			cmp.Or(finding.VersionID, "-"), finding.Blob, strings.Join(finding.Nodes, ","))
 	}
 	if report.IsTruncated {
 		fmt.Fprintln(table, "More findings exist. Raise --max-findings to list them.")
@@ -76,9 +71,15 @@ func writeFsckReport(output io.Writer, report *fsck.Report) error {
 		fmt.Fprintf(table, "Node %q did not answer, so its copies do not count: %s\n",
 			name, report.UnreachableNodes[name])
 	}
-	if !report.CollectionEnabled {
-		fmt.Fprintln(table,
-			"Collection is off. After a restore, the orphans include the objects that are newer than the backup.")
+	switch {
+	case report.NeedsSalvage:
+		fmt.Fprintln(table, "The index was restored. Uploads after the backup are orphans, and objects that were "+
+			"deleted after it are dangling.\nNext, run `photostore finish-restore`.")
+	case report.Dangling > 0:
+		fmt.Fprintln(table, "Start every old disk that can still be read. Then `photostore object drop-lost` "+
+			"removes exactly the dangling versions.")
+	case !report.CollectionEnabled:
+		fmt.Fprintln(table, "Collection is off, so pending copies become orphans after the grace period.")
 	}
 	if !report.IsClean() {
 		fmt.Fprintln(table)

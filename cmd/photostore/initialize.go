@@ -47,7 +47,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("ask the data node at %s for its cluster: %w", c.Adopt, err)
 		}
 		command.PartitionCount, command.Adoption = described.PartitionCount, &described.Adoption
-		nextStep = "wait until `photostore status` lists every data node, and run `photostore salvage`"
+		nextStep = "wait until `photostore status` lists every data node, and run `photostore finish-restore`"
 	}
 	config := metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator()}
 	if err := metaclient.InitializeCluster(ctx, config, command); err != nil {

@@ -34,18 +34,20 @@ type commandLine struct {
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
 	Console    consoleCommand    `cmd:"" help:"Serve a read-only web page of the status."`
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes, and check that they may be stopped."`
-	Object     objectCommand     `cmd:"" help:"Locate the copies of an object."`
+	Object     objectCommand     `cmd:"" help:"Locate the copies of an object, and remove objects without any."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
 	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds."`
 	Key        keyCommand        `cmd:"" help:"Create, list and revoke S3 access keys."`
 	DataKey    dataKeyCommand    `cmd:"" help:"List, rotate and verify the keys that encrypt objects at rest."`
 
-	Member  memberCommand  `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
-	Backup  backupCommand  `cmd:"" help:"Write a consistent copy of the index to a directory."`
-	Restore restoreCommand `cmd:"" help:"Create the metadata group from a backup."`
-	Open    openCommand    `cmd:"" help:"Let clients into a restored cluster."`
-	Salvage salvageCommand `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
+	Member        memberCommand        `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
+	Backup        backupCommand        `cmd:"" help:"Write a consistent copy of the index to a directory."`
+	Restore       restoreCommand       `cmd:"" help:"Create the metadata group from a backup."`
+	FinishRestore finishRestoreCommand `cmd:"" help:"After a restore, salvage and copy back newer uploads, drop objects without bytes, and turn collection on."`
+	Open          openCommand          `cmd:"" help:"Let clients into a restored cluster."`
+	Salvage       salvageCommand       `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
+	CopyBack      copyBackCommand      `cmd:"" help:"Move salvaged uploads into their original buckets."`
 }
 
 func main() {

@@ -12,14 +12,16 @@ import (
 )
 
 type objectCommand struct {
-	Locate objectLocateCommand `cmd:"" help:"Show which data nodes hold an object, and whether the copies are intact."`
+	Locate   objectLocateCommand   `cmd:"" help:"Show which data nodes hold an object, and whether the copies are intact."`
+	DropLost objectDropLostCommand `cmd:"" help:"Remove the versions whose bytes are on no disk."`
 }
 
 type objectLocateCommand struct {
 	adminFlags
-	Bucket string `arg:"" help:"Name of the bucket."`
-	Key    string `arg:"" help:"Key of the object."`
-	Deep   bool   `help:"Verify every byte even of an object larger than 64 MiB."`
+	Bucket    string `arg:"" help:"Name of the bucket."`
+	Key       string `arg:"" help:"Key of the object."`
+	VersionID string `placeholder:"ID" help:"Locate this version instead of the current one."`
+	Deep      bool   `help:"Verify every byte even of an object larger than 64 MiB."`
 }
 
 func (c *objectLocateCommand) Run(ctx context.Context) error {
@@ -28,7 +30,7 @@ func (c *objectLocateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	location, err := fsck.LocateObject(ctx, client, c.Bucket, c.Key, c.Deep)
+	location, err := fsck.LocateObject(ctx, client, c.Bucket, c.Key, c.VersionID, c.Deep)
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,15 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"photostore/internal/base/wait"
 )
 
 const (
-	pollInterval     = 200 * time.Millisecond
-	progressInterval = 2 * time.Second
+	pollInterval         = 200 * time.Millisecond
+	progressInterval     = 2 * time.Second
+	scanProgressInterval = 5 * time.Second
 )
 
 // waitWithProgress polls until describe reports that the work is done or has failed, and prints the
@@ -35,6 +38,18 @@ func waitWithProgress[State any](
 		}
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("stopped waiting; the work continues: %w", err)
+		}
+	}
+}
+
+// newProgressPrinter returns a function that prints a line on standard error, at most once in each
+// scanProgressInterval and not in the first. It is safe for concurrent use.
+func newProgressPrinter() func(format string, arguments ...any) {
+	limiter := rate.NewLimiter(rate.Every(scanProgressInterval), 1)
+	limiter.Allow()
+	return func(format string, arguments ...any) {
+		if limiter.Allow() {
+			fmt.Fprintf(os.Stderr, format+"\n", arguments...)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	}
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
 		formatTime(time.UnixMilli(result.Restores.GetLastPoint().Time)), selectText(f.Open, "open", "closed"))
-	fmt.Println("Next, make sure that every data node is running, and run `photostore salvage`.")
+	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")
 	return nil
 }
 

@@ -1,5 +1,7 @@
 package model
 
+import "strings"
+
 // BucketID identifies one creation of a bucket. It is never zero and never reused.
 type BucketID uint64
 
@@ -61,3 +63,10 @@ type LifecycleRule struct {
 	NewerNoncurrentVersions int   `cbor:"11,keyasint,omitempty"`
 	AbortUploadDays         int   `cbor:"12,keyasint,omitempty"`
 }
+
+// InternalBucketPrefix begins the name of a bucket in which the admin commands keep their own records.
+// No S3 client can create such a bucket, and no listing of buckets or manifests includes it.
+const InternalBucketPrefix = "."
+
+// IsInternalBucket reports whether name begins with InternalBucketPrefix.
+func IsInternalBucket(name string) bool { return strings.HasPrefix(name, InternalBucketPrefix) }

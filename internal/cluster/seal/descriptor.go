@@ -32,6 +32,14 @@ type Descriptor struct {
 	// Bit n of its CompletedParts, a big-endian integer, is set if the object contains part n.
 	PartNumber     int    `cbor:"7,keyasint,omitempty"`
 	CompletedParts []byte `cbor:"8,keyasint,omitempty"`
+	// IfMatch and IfAbsent are the request's preconditions. The index may have refused it because of them.
+	IfMatch  string `cbor:"55,keyasint,omitempty"`
+	IfAbsent bool   `cbor:"56,keyasint,omitempty"`
+	// ResealedVersion is zero unless the blob re-encrypts that version, which has the time FirstWrittenAt.
+	ResealedVersion model.VersionID `cbor:"57,keyasint,omitempty"`
+	FirstWrittenAt  int64           `cbor:"58,keyasint,omitempty"`
+	// IsSalvageCopy means that salvage wrote the blob, so its metadata describes the client's upload.
+	IsSalvageCopy bool `cbor:"59,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

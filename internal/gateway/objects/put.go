@@ -38,6 +38,8 @@ type PutRequest struct {
 	Condition  indexcmd.Condition
 	Source     indexcmd.SelfCopy
 	Payload    Payload
+	// IsSalvageCopy is stored in the blobs' descriptors.
+	IsSalvageCopy bool
 }
 
 // PartRequest describes a part of a multipart upload.
@@ -56,8 +58,9 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 	var object model.Object
 	upload := transfer{
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
-		sealer: sealer{attributes: request.Attributes},
+		sealer: sealer{attributes: request.Attributes, common: seal.Descriptor{IsSalvageCopy: request.IsSalvageCopy}},
 	}
+	upload.sealer.recordCondition(request.Condition)
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
 			object = model.Object{

@@ -3,9 +3,11 @@ package objects
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
@@ -49,6 +51,13 @@ func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (e
 	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
 	return err
+}
+
+// recordCondition truncates an If-Match that is too long to equal any entity tag.
+func (s *sealer) recordCondition(condition indexcmd.Condition) {
+	const maxIfMatchSize = 64
+	s.common.IfMatch = strings.ToValidUTF8(condition.IfMatch[:min(len(condition.IfMatch), maxIfMatchSize)], "?")
+	s.common.IfAbsent = condition.IfAbsent
 }
 
 // prepareBlob adds the next blob to s.seals. data comes from allocateBlob, and is not read yet.

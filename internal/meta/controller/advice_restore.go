@@ -2,7 +2,7 @@ package controller
 
 import "photostore/internal/cluster/statusapi"
 
-const finishRestoreCommand = "photostore salvage"
+const finishRestoreCommand = "photostore finish-restore"
 
 // adviseOnRestore returns the remaining steps of a restore, in order.
 func adviseOnRestore(status *statusapi.Status) (all []statusapi.Advice) {

@@ -39,6 +39,7 @@ type fakeCluster struct {
 	rows              map[model.BlobID]bool
 	purged            []model.BlobID
 	collectionEnabled bool
+	lineage           model.Lineage
 	copies            map[model.NodeID]map[model.BlobID]wire.CopyState
 	blobCount         int
 	// beforeCheck runs once, under mutex, before the next CheckCopies call is answered.
@@ -179,7 +180,7 @@ func (c *fakeCluster) QueryAll(
 		}
 		results[index] = c.answerQuery(query)
 	}
-	return results, indexquery.State{Generation: testGeneration, Floor: testFloor}, nil
+	return results, indexquery.State{Lineage: c.lineage, Generation: testGeneration, Floor: testFloor}, nil
 }
 
 func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.QueryResult) {
@@ -194,10 +195,13 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 			result.Manifests.Next = make([]byte, end)
 		}
 	case query.Resolve != nil:
-		if slices.ContainsFunc(c.manifests,
-			func(m indexquery.Manifest) bool { return m.Version == query.Resolve.Version }) {
-			result.Object = &model.Object{Version: query.Resolve.Version}
+		for _, manifest := range c.manifests {
+			if manifest.Version == query.Resolve.Version {
+				result.Object = &model.Object{Key: manifest.Key, Version: manifest.Version, Blobs: manifest.Blobs}
+			}
 		}
+	case query.UnlinkedBlobs != nil:
+		result.UnlinkedBlobs = &indexquery.UnlinkedBlobPage{}
 	case query.Partition != nil:
 		id := query.Partition.Partition
 		page, next := listPage(c.rows, wire.CopyPosition{Partition: id, ID: query.Partition.From},

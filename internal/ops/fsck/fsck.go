@@ -17,6 +17,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/ops/indexread"
 )
 
 // Index gives linearizable reads of the index. *metaclient.Client implements it.
@@ -60,12 +61,13 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		report:        Report{Findings: []Finding{}},
 		findingCounts: map[Kind]int{},
 	}
-	settings, _, err := a.runQuery(ctx, indexquery.Query{Settings: true})
+	settings, state, err := a.runQuery(ctx, indexquery.Query{Settings: true})
 	if err != nil {
 		return nil, fmt.Errorf("read settings: %w", err)
 	}
 	a.report.CollectionEnabled = settings.Settings.CollectionEnabled
-	if err := a.checkManifests(ctx); err != nil {
+	a.report.NeedsSalvage = settings.Settings.NeedsSalvage(state.Lineage)
+	if err := a.walkManifests(ctx, a.checkManifestBatch); err != nil {
 		return nil, fmt.Errorf("check objects: %w", err)
 	}
 	if err := a.findOrphans(ctx); err != nil {
@@ -91,14 +93,7 @@ func (a *audit) reportProgress() {
 func (a *audit) runQuery(
 	ctx context.Context, query indexquery.Query,
 ) (indexquery.QueryResult, indexquery.State, error) {
-	results, state, err := a.index.QueryAll(ctx, []indexquery.Query{query})
-	if err != nil {
-		return indexquery.QueryResult{}, state, err
-	}
-	if results[0].Error != nil {
-		return indexquery.QueryResult{}, state, results[0].Error
-	}
-	return results[0], state, nil
+	return indexread.RunQuery(ctx, a.index, query)
 }
 
 // runQueries answers queries in groups of groupSize, and passes each result to visit with the index

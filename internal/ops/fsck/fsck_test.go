@@ -36,6 +36,7 @@ func TestEachFaultIsCountedAndNamed(t *testing.T) {
 	c.copies[4][misplaced] = wire.CopyPresent
 	orphan := c.addCopies(oldGeneration, 1, 4)
 	report := requireCounts(t, c, 10, counts{objects: 6, dangling: 1, underReplicated: 2, orphans: 3, corrupt: 1})
+	require.Equal(t, "0000000000000003", report.Findings[1].VersionID)
 	var findings []string
 	for _, finding := range report.Findings {
 		findings = append(findings, fmt.Sprint(finding.Kind, " ", finding.Key, " ", finding.Nodes))
@@ -95,7 +96,7 @@ func TestConcurrentChangesCauseNoFindings(t *testing.T) {
 
 func TestAfterRestoreEveryUncommittedBlobIsAnOrphan(t *testing.T) {
 	c := startFakeCluster(t)
-	c.collectionEnabled = false
+	c.collectionEnabled, c.lineage = false, 1
 	newer, inFlight := c.addCopies(testGeneration+5, 1, 2, 3), c.addCopies(testGeneration, 1, 2, 3)
 	c.beforeCheck = func() { c.rows[inFlight] = true }
 	report := requireCounts(t, c, 10, counts{orphans: 3, pending: 3})
@@ -121,4 +122,30 @@ func TestIncompleteIndexGivesNoReport(t *testing.T) {
 	c.failManifests = true
 	_, err := Run(t.Context(), c, Options{})
 	require.ErrorContains(t, err, "no metadata majority")
+}
+
+func TestTurningCollectionOffMakesNoRecentCopyAnOrphan(t *testing.T) {
+	c := startFakeCluster(t)
+	c.collectionEnabled = false
+	c.addCopies(testGeneration, 1, 2)
+	c.copies[4][c.addObject("moved", 1)[0]] = wire.CopyPresent
+	requireCounts(t, c, 10, counts{objects: 1, pending: 3})
+	c.addCopies(oldGeneration, 1)
+	requireCounts(t, c, 10, counts{objects: 1, pending: 3, orphans: 1})
+}
+
+func TestVersionIsLostOnlyIfNoNodeHasItsBlob(t *testing.T) {
+	c := startFakeCluster(t)
+	moved, lost := c.addObject("moved", 1)[0], c.addObject("lost", 2)[1]
+	c.copies[4][moved] = wire.CopyPresent
+	c.removeCopies(moved, 1, 2, 3)
+	c.removeCopies(lost, 1, 2, 3)
+	var keys []string
+	require.NoError(t, WalkLosses(t.Context(), c, func(int64) {}, func(losses Losses) error {
+		for _, version := range losses.Versions {
+			keys = append(keys, version.Object.Key)
+		}
+		return nil
+	}))
+	require.Equal(t, []string{"lost"}, keys)
 }

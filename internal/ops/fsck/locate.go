@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,16 +10,18 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/indexread"
 )
 
 // MaxVerifiedObjectBytes is the largest object whose bytes LocateObject verifies without being asked.
 const MaxVerifiedObjectBytes = 64 << 20
 
-// Location says where the current version of an object is stored. Its JSON form is the output of
+// Location says where a version of an object is stored. Its JSON form is the output of
 // `object locate --json`.
 type Location struct {
 	Bucket     string    `json:"bucket"`
 	Key        string    `json:"key"`
+	VersionID  string    `json:"version_id"`
 	Size       int64     `json:"size"`
 	ETag       string    `json:"etag"`
 	ModifiedAt time.Time `json:"modified_at"`
@@ -55,9 +58,9 @@ var copyStateNames = map[wire.CopyState]string{
 
 // LocateObject asks every holder of the object's blobs for the state of its copy. The holders verify
 // every byte if isDeep is set or the object has at most MaxVerifiedObjectBytes. An absent bucket or
-// key gives model.CodeNotFound.
-func LocateObject(ctx context.Context, index Index, bucket, key string, isDeep bool) (*Location, error) {
-	object, err := resolveCurrentVersion(ctx, index, bucket, key)
+// key gives model.CodeNotFound. An empty versionID selects the current version.
+func LocateObject(ctx context.Context, index Index, bucket, key, versionID string, isDeep bool) (*Location, error) {
+	object, ids, err := resolveVersion(ctx, index, bucket, key, versionID)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +71,7 @@ func LocateObject(ctx context.Context, index Index, bucket, key string, isDeep b
 	location := &Location{
 		Bucket:          bucket,
 		Key:             key,
+		VersionID:       formatVersionID(ids, object),
 		Size:            object.Size,
 		ETag:            object.FormatETag(),
 		ModifiedAt:      time.UnixMilli(object.ModifiedAt).UTC(),
@@ -94,25 +98,32 @@ func LocateObject(ctx context.Context, index Index, bucket, key string, isDeep b
 	return location, nil
 }
 
-func resolveCurrentVersion(ctx context.Context, index Index, bucket, key string) (*model.Object, error) {
-	query := &indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: model.LatestVersion, IncludeConfig: true}
-	results, _, err := index.QueryAll(ctx, []indexquery.Query{{Resolve: query}})
-	if err != nil {
-		return nil, err
+func resolveVersion(
+	ctx context.Context, index Index, bucket, key, versionID string,
+) (*model.Object, *model.IDCodec, error) {
+	query := indexquery.ResolveQuery{Bucket: bucket, Key: key, IncludeConfig: true}
+	result, state, err := indexread.RunQuery(ctx, index, indexquery.Query{Resolve: new(query)})
+	ids := model.NewIDCodec(state.IDKey)
+	if err == nil && versionID != "" {
+		query.Version = model.NullVersion
+		if versionID != nullVersionID {
+			query.Version = model.VersionID(cmp.Or(ids.ParseID(versionID), model.UnassignedID))
+		}
+		result, _, err = indexread.RunQuery(ctx, index, indexquery.Query{Resolve: &query})
 	}
-	switch result := results[0]; {
-	case result.Error != nil:
-		return nil, result.Error
+	switch {
+	case err != nil:
 	case result.Bucket == nil:
-		return nil, model.Errorf(model.CodeNotFound, "no bucket is named %q", bucket)
+		err = model.Errorf(model.CodeNotFound, "no bucket is named %q", bucket)
+	case result.Object == nil && versionID != "":
+		err = model.Errorf(model.CodeNotFound, "%q in bucket %q has no version %q", key, bucket, versionID)
 	case result.Object == nil:
-		return nil, model.Errorf(model.CodeNotFound, "bucket %q has no object with the key %q", bucket, key)
+		err = model.Errorf(model.CodeNotFound, "bucket %q has no object with the key %q", bucket, key)
 	case result.Object.IsDeleteMarker:
-		return nil, model.Errorf(model.CodeNotFound, "the current version of %q in bucket %q is a delete marker",
-			key, bucket)
-	default:
-		return result.Object, nil
+		err = model.Errorf(model.CodeNotFound, "the %s version of %q in bucket %q is a delete marker",
+			cmp.Or(versionID, "current"), key, bucket)
 	}
+	return result.Object, ids, err
 }
 
 func (l *Location) addBlob(placementMap *ring.Map, blob *blobCopies) {

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/indexread"
 )
 
 const (
@@ -24,10 +25,13 @@ const (
 type checkedObject struct {
 	manifest *indexquery.Manifest
 	blobs    []blobCopies
+	// visitExistingObjects sets version, and versionID to the ID that S3 clients see.
+	version   *model.Object
+	versionID string
 }
 
-// checkManifests reads the next batch of manifests while it checks the previous one.
-func (a *audit) checkManifests(ctx context.Context) error {
+// walkManifests reads the next batch of manifests while visit handles the previous one.
+func (a *audit) walkManifests(ctx context.Context, visit func(context.Context, []indexquery.Manifest) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan []indexquery.Manifest)
 	group.Go(func() error {
@@ -36,10 +40,9 @@ func (a *audit) checkManifests(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		for batch := range batches {
-			if err := a.checkManifestBatch(ctx, batch); err != nil {
+			if err := visit(ctx, batch); err != nil {
 				return err
 			}
-			a.reportProgress()
 		}
 		return nil
 	})
@@ -74,9 +77,9 @@ func (a *audit) readManifests(ctx context.Context, batches chan<- []indexquery.M
 	}
 }
 
-func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.Manifest) error {
-	objects := make([]checkedObject, len(manifests))
-	var blobs []*blobCopies
+// prepareObjects returns an unchecked object for each manifest, and pointers to all their blobs.
+func prepareObjects(manifests []indexquery.Manifest) (objects []checkedObject, blobs []*blobCopies) {
+	objects = make([]checkedObject, len(manifests))
 	for index := range manifests {
 		object := checkedObject{manifest: &manifests[index], blobs: make([]blobCopies, len(manifests[index].Blobs))}
 		for blobIndex, ref := range object.manifest.Blobs {
@@ -85,6 +88,12 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 		}
 		objects[index] = object
 	}
+	return objects, blobs
+}
+
+func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.Manifest) error {
+	defer a.reportProgress()
+	objects, blobs := prepareObjects(manifests)
 	placementMap, err := a.checkHolders(ctx, blobs)
 	if err != nil {
 		return err
@@ -100,7 +109,7 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 				blob.countState(wire.CopyCorrupt) > 0
 		})
 	})
-	return a.recordExistingObjects(ctx, placementMap, suspects)
+	return a.visitExistingObjects(ctx, suspects, func(object checkedObject) { a.recordObject(placementMap, object) })
 }
 
 // checkHolders sets the holders of each blob and the states of their copies.
@@ -132,24 +141,41 @@ func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Ma
 	return placementMap, err
 }
 
-// recordExistingObjects records the faults of the suspects that are still in the index. The others
-// were deleted during the check, and may have been collected.
-func (a *audit) recordExistingObjects(ctx context.Context, placementMap *ring.Map, suspects []checkedObject) error {
-	queries := make([]indexquery.Query, len(suspects))
+// visitExistingObjects visits the suspects that are still in the index with the same blobs. The others
+// were deleted or re-encrypted during the check, and their blobs may have been collected.
+func (a *audit) visitExistingObjects(ctx context.Context, suspects []checkedObject, visit func(checkedObject)) error {
+	lookups := make([]indexquery.ResolveQuery, len(suspects))
 	for index, suspect := range suspects {
-		queries[index].Resolve = &indexquery.ResolveQuery{
+		lookups[index] = indexquery.ResolveQuery{
 			Bucket: suspect.manifest.Bucket, Key: suspect.manifest.Key, Version: suspect.manifest.Version,
 		}
 	}
-	return a.runQueries(ctx, queries, lookupGroupSize, func(index int, result *indexquery.QueryResult) error {
-		if result.Error != nil {
-			return result.Error
+	versions, err := indexread.ResolveVersions(ctx, a.index, lookups)
+	if err != nil {
+		return err
+	}
+	_, state, err := a.runQuery(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return err
+	}
+	ids := model.NewIDCodec(state.IDKey)
+	for index, suspect := range suspects {
+		if version := versions[index]; version != nil && slices.Equal(version.Blobs, suspect.manifest.Blobs) {
+			suspect.version, suspect.versionID = version, formatVersionID(ids, version)
+			visit(suspect)
 		}
-		if result.Object != nil && result.Object.Version == suspects[index].manifest.Version {
-			a.recordObject(placementMap, suspects[index])
-		}
-		return nil
-	})
+	}
+	return nil
+}
+
+// nullVersionID is S3's name for model.NullVersion.
+const nullVersionID = "null"
+
+func formatVersionID(ids *model.IDCodec, version *model.Object) string {
+	if version.IsNullVersion {
+		return nullVersionID
+	}
+	return ids.FormatID(uint64(version.Version))
 }
 
 func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
@@ -159,6 +185,7 @@ func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 		if a.reserveFinding(kind) {
 			a.report.Findings = append(a.report.Findings, Finding{
 				Kind: kind, Bucket: object.manifest.Bucket, Key: object.manifest.Key,
+				VersionID: object.versionID, ETag: object.version.FormatETag(),
 				Blob: blob.ref.ID.String(), Nodes: getNodeNames(placementMap, nodes),
 			})
 		}

@@ -122,27 +122,29 @@ func (c *nodeClient) checkCopies(ctx context.Context, placementMap *ring.Map, bl
 	var calls sync.WaitGroup
 	for id := range refs {
 		if node := placementMap.GetNode(id); node != nil {
-			calls.Go(func() { c.checkCopiesOnNode(ctx, node, refs[id], states[id], deep) })
+			setState := func(index int, state wire.CopyState) { *states[id][index] = state }
+			calls.Go(func() { c.checkCopiesOnNode(ctx, node, refs[id], deep, setState) })
 		}
 	}
 	calls.Wait()
 }
 
+// checkCopiesOnNode passes to visit the state of each of refs, until the node fails to answer.
 func (c *nodeClient) checkCopiesOnNode(
-	ctx context.Context, node *ring.Node, refs []model.BlobRef, states []*wire.CopyState, deep bool,
+	ctx context.Context, node *ring.Node, refs []model.BlobRef, deep bool, visit func(index int, state wire.CopyState),
 ) {
-	for len(refs) > 0 {
+	for checkedCount := 0; checkedCount < len(refs); {
 		request := &wire.CheckCopiesRequest{
-			DiskID: node.Disk, Blobs: refs[:min(len(refs), wire.MaxAuditCount)], Deep: deep,
+			DiskID: node.Disk, Blobs: refs[checkedCount:min(len(refs), checkedCount+wire.MaxAuditCount)], Deep: deep,
 		}
 		response := callNode(ctx, c, node, wire.MethodCheckCopies, request)
 		if response == nil {
 			return
 		}
-		for index, state := range response.States {
-			*states[index] = state
+		for _, state := range response.States {
+			visit(checkedCount, state)
+			checkedCount++
 		}
-		refs, states = refs[len(response.States):], states[len(response.States):]
 	}
 }
 

@@ -105,13 +105,14 @@ func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspec
 	return listings.Wait()
 }
 
-// isDue reports whether a node's copy of a blob should not be there. While collection is off, that
-// applies to each blob that the index lacks, whatever its generation, and to no other.
+// isDue reports whether a node's copy of a blob should not be there. The generations of a lost lineage
+// say nothing about a blob's age. While collection is off, an indexed blob may be on any node.
 func (a *audit) isDue(id model.BlobID, isIndexed, isHolder bool, floor model.Generation) bool {
-	if !a.report.CollectionEnabled {
+	if a.report.NeedsSalvage {
 		return !isIndexed
 	}
-	return (!isIndexed || !isHolder) && uint64(id.GetGeneration())+collectionGenerations < uint64(floor)
+	isGarbage := !isIndexed || (!isHolder && a.report.CollectionEnabled)
+	return isGarbage && uint64(id.GetGeneration())+collectionGenerations < uint64(floor)
 }
 
 // readRows returns the blobs of a range of partitions that are staged, live or pending deletion.

@@ -22,7 +22,10 @@ type Finding struct {
 	// Bucket and Key come from the manifest or, for an orphan, from the stored copy.
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
-	Blob   string `json:"blob"`
+	// VersionID and ETag are those that S3 clients see. An orphan has neither.
+	VersionID string `json:"version_id,omitempty"`
+	ETag      string `json:"etag,omitempty"`
+	Blob      string `json:"blob"`
 	// Nodes hold the orphaned or corrupt copies. For the other kinds, they should hold a valid copy
 	// and did not show one.
 	Nodes []string `json:"nodes"`
@@ -46,9 +49,10 @@ type Report struct {
 	// Pending counts the copies that belong to no object and are not due for collection: those of
 	// unfinished uploads, and of deletes, overwrites and failed writes within the grace period. Under
 	// load it includes the objects that were written during the audit.
-	Pending int64 `json:"pending"`
-	// CollectionEnabled is false after a restore, when every copy that the index lacks is an orphan.
-	CollectionEnabled bool `json:"collection_enabled"`
+	Pending           int64 `json:"pending"`
+	CollectionEnabled bool  `json:"collection_enabled"`
+	// NeedsSalvage is set until a restore is finished. Every copy that the index lacks is then an orphan.
+	NeedsSalvage bool `json:"needs_salvage"`
 	// UnreachableNodes maps the data nodes that did not answer to the error. Their copies do not count.
 	UnreachableNodes map[string]string `json:"unreachable_nodes"`
 	// Findings holds up to Options.MaxFindings of each kind.

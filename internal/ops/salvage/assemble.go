@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
@@ -45,8 +46,8 @@ type upload struct {
 	// id is the same in every run.
 	id     string
 	pieces []*piece
-	// summary is nil for a fragment and for an object of format 1.
-	summary *model.Object
+	// last is the descriptor with the summary. It is nil for a fragment and for an object of format 1.
+	last *seal.Descriptor
 	// position is empty for an object. For a fragment it says where the bytes belong.
 	position string
 	// writtenAt is seal.Descriptor.WrittenAt, or zero for format 1.
@@ -103,15 +104,25 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id))
 	})
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
-	return slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
+	uploads = slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
 		return !slices.ContainsFunc(u.pieces, func(p *piece) bool { return p.isLost(lineage) })
 	})
+	return slices.CompactFunc(uploads, func(a, b *upload) bool { return a.id == b.id })
 }
 
+// newObject gives the copy of an earlier salvage the identity and the time of the client's upload.
 func newObject(last *seal.Descriptor, pieces []*piece) *upload {
-	return &upload{
-		id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, summary: last.Summary, writtenAt: last.WrittenAt,
+	object := &upload{
+		id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, last: last,
+		writtenAt: cmp.Or(last.FirstWrittenAt, last.WrittenAt),
 	}
+	if last.IsSalvageCopy {
+		object.id, object.writtenAt = cmp.Or(findHeader(last.Summary, idHeader), object.id), 0
+		if writtenAt, err := time.Parse(time.RFC3339Nano, findHeader(last.Summary, writtenAtHeader)); err == nil {
+			object.writtenAt = writtenAt.UnixMicro()
+		}
+	}
+	return object
 }
 
 func splitIntoFragments(written transfer) (fragments []*upload) {

@@ -1,7 +1,7 @@
 // Package salvage rebuilds from the data disks the uploads that a restored index lacks.
 //
 // The disks cannot tell an acknowledged upload from one that failed, or that was replaced or deleted
-// later. Salvage therefore never writes to the original bucket. It copies each upload into a private,
+// later. Run therefore never writes to the original bucket. It copies each upload into a private,
 // versioned bucket beside it, through the ordinary write path, and it deletes nothing:
 //
 //  1. It lists the blobs on every disk, and keeps those that no version names (scan.go).
@@ -14,12 +14,16 @@
 // For example, photos/a.jpg was uploaded twice after the backup, and the first part of photos/b.mp4
 // once. salvaged-photos/a.jpg gets two versions, and fragments-photos one object under b.mp4/.
 // Each version carries its upload's ID, so a second run writes nothing.
+//
+// Two further steps finish a restore. CopyBack moves into the original buckets the uploads for which
+// that is safe, and DropLostObjects removes the versions whose bytes were collected after the backup.
 package salvage
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,10 +41,17 @@ import (
 // maxListedFailures bounds Report.Failures.
 const maxListedFailures = 100
 
+// Writer stores bytes through the ordinary write path.
+type Writer interface {
+	WriteVersion(ctx context.Context, version Version) error
+	// ReplaceBlobs stores content, which is the body of version, and gives the version the new blobs.
+	ReplaceBlobs(ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader) error
+}
+
 // Options configure a run.
 type Options struct {
-	// WriteVersion stores a version durably. If it is nil, the run only counts.
-	WriteVersion func(context.Context, Version) error
+	// Writer is nil if the run only counts.
+	Writer Writer
 	// Concurrency is the number of keys that are salvaged at once. It is positive.
 	Concurrency int
 	// WorkDirectory holds a temporary database. Empty means the system's temporary directory.
@@ -90,6 +101,7 @@ var errFormatLacksDataKeys = errors.New(
 type salvager struct {
 	Options
 	index        *metaclient.Client
+	buckets      *bucketCache
 	placementMap *ring.Map
 	history      *indexquery.RestoreHistory
 	keys         map[model.DataKeyID]*model.DataKey
@@ -104,7 +116,9 @@ type salvager struct {
 
 // Run finds the uploads that the index lacks, and salvages them if options.WriteVersion is set.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
-	s := &salvager{Options: options, index: index, reachableNodes: map[model.NodeID]*ring.Node{}}
+	s := &salvager{
+		Options: options, index: index, buckets: newBucketCache(index), reachableNodes: map[model.NodeID]*ring.Node{},
+	}
 	if err := s.loadCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -117,6 +131,9 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 		return nil, err
 	}
 	if err := s.markDeletedBlobs(ctx, records); err != nil {
+		return nil, err
+	}
+	if err := s.markDroppedBlobs(ctx, records); err != nil {
 		return nil, err
 	}
 	workers, workerCtx := errgroup.WithContext(ctx)
@@ -199,6 +216,10 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	// Once an older object has been written, the newer ones are written again to stay on top.
 	hasWrittenObject := false
 	for _, found := range assembleUploads(pieces, s.report.Lineage) {
+		if version := found.findResealedVersion(indexedVersions); version != nil {
+			s.repeatReencryption(ctx, found, bucket, version)
+			continue
+		}
 		isObject := found.position == ""
 		destinationBucket, destinationKey := found.formatDestination(bucket, key)
 		salvagedVersions, err := salvagedObjects, error(nil)
@@ -209,9 +230,16 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 			return err
 		}
 		isSalvaged := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs)
+		if !isSalvaged {
+			if isCopiedBack, err := s.hasCopiedReceipt(ctx, bucket, key, found.id); err != nil {
+				return err
+			} else if isCopiedBack {
+				continue
+			}
+		}
 		isWritten := false
-		if s.WriteVersion != nil && (!isSalvaged || (isObject && hasWrittenObject)) {
-			err = s.writeUpload(ctx, found, destinationBucket, destinationKey)
+		if s.Writer != nil && (!isSalvaged || (isObject && hasWrittenObject)) {
+			err = s.writeUpload(ctx, found, bucket, key)
 			isWritten = err == nil
 		}
 		hasWrittenObject = hasWrittenObject || (isWritten && isObject)
@@ -289,13 +317,18 @@ func openRecord(stored record, keys map[model.DataKeyID]*model.DataKey) (opened 
 }
 
 func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, key string) error {
-	bucket, err := s.ensureBucket(ctx, bucketName)
+	destinationName, destinationKey := found.formatDestination(bucketName, key)
+	destination, err := s.buckets.ensureOwnBucket(ctx,
+		model.Bucket{Name: destinationName, Versioning: model.VersioningEnabled})
 	if err != nil {
 		return err
 	}
-	version := found.buildVersion(bucket, key)
+	if found.position != "" {
+		bucketName = destinationName // A fragment never returns to the original bucket.
+	}
+	version := found.buildVersion(destination.ID, bucketName, destinationKey)
 	version.Content = &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
-	return s.WriteVersion(ctx, version)
+	return s.Writer.WriteVersion(ctx, version)
 }
 
 // recordFailure counts an unsalvaged upload. cause is nil if no attempt was made.

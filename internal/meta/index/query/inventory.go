@@ -102,9 +102,9 @@ func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 		}
 		target := rows.DecodeObjectKey(key)
 		row := v.DecodeVersion(target.Key, value, rows.Table(key[0]))
-		if !row.IsDeleteMarker {
+		if name := v.BucketsByID[target.Bucket].Name; !row.IsDeleteMarker && !model.IsInternalBucket(name) {
 			manifest := indexquery.Manifest{
-				Bucket: v.BucketsByID[target.Bucket].Name, Key: row.Key, Version: row.Version, Blobs: row.Blobs,
+				Bucket: name, Key: row.Key, Version: row.Version, Blobs: row.Blobs,
 			}
 			page.Manifests = append(page.Manifests, manifest)
 		}

@@ -37,12 +37,15 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.ListParts != nil:
 		result.Parts, err = v.listParts(query.ListParts)
 	case query.ListBuckets:
-		result.Buckets = copySortedValues(v.BucketsByName)
+		result.Buckets = slices.DeleteFunc(copySortedValues(v.BucketsByName),
+			func(bucket model.Bucket) bool { return model.IsInternalBucket(bucket.Name) })
 		for i := range result.Buckets {
 			result.Buckets[i].Lifecycle, result.Buckets[i].Documents = nil, nil
 		}
 	case query.BucketUsage:
 		result.BucketUsage, err = v.ListUsage()
+		result.BucketUsage = slices.DeleteFunc(result.BucketUsage,
+			func(usage indexquery.BucketUsage) bool { return model.IsInternalBucket(usage.Name) })
 	case query.ListAccessKeys:
 		result.AccessKeys = copySortedValues(v.AccessKeys)
 		for i := range result.AccessKeys {

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/policy"
+	"photostore/internal/ops/salvage"
+)
+
+// outcomeDescriptions completes the sentence "N uploads ...", in the order of the report.
+var outcomeDescriptions = []struct {
+	outcome salvage.Outcome
+	text    string
+}{
+	{salvage.OutcomeCopied, "return to their buckets"},
+	{salvage.OutcomeCopiedPrivate, "return without their public ACL, because they may have been taken down"},
+	{salvage.OutcomePublic, "stay, because a bucket policy would publish them and they may have been taken down"},
+	{salvage.OutcomeAbsent, "stay, because clients may have deleted them since the restore (see --absent-keys)"},
+	{salvage.OutcomeOlder, "stay, because they are not known to be newer than the current version"},
+	{salvage.OutcomePrecondition, "stay, because their If-Match or If-None-Match does not hold"},
+	{salvage.OutcomeChanged, "stay, because their keys have been written since the restore"},
+}
+
+type copyBackCommand struct {
+	adminFlags
+	DryRun     bool   `help:"Change nothing. Print each upload's outcome, a tab and BUCKET/KEY."`
+	Keys       string `type:"existingfile" placeholder:"FILE" help:"Lines of BUCKET/KEY that your application still has. Their uploads return with their original ACL."`
+	AbsentKeys bool   `help:"In an open cluster, also copy back the keys that a bucket lacks, although clients may have deleted them since the restore."`
+}
+
+func (c *copyBackCommand) Run(ctx context.Context) error {
+	options := salvage.CopyBackOptions{IsDryRun: c.DryRun, IncludesAbsentKeys: c.AbsentKeys}
+	if c.Keys != "" {
+		text, err := os.ReadFile(c.Keys)
+		if err == nil {
+			options.ConfirmedKeys, err = parseObjectNames(string(text))
+		}
+		if err != nil {
+			return fmt.Errorf("read --keys: %w", err)
+		}
+	}
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	summaryOutput := os.Stdout
+	if c.DryRun && !c.JSON {
+		summaryOutput = os.Stderr
+		options.OnUpload = func(name salvage.ObjectName, outcome salvage.Outcome) {
+			fmt.Printf("%s\t%s\n", outcome, formatObjectName(name.Bucket, name.Key))
+		}
+	}
+	report, err := runCopyBack(ctx, client, options)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(report)
+	}
+	writeCopyBackReport(summaryOutput, report)
+	return nil
+}
+
+// runCopyBack prints the progress unless options has its own OnUpload.
+func runCopyBack(
+	ctx context.Context, client *metaclient.Client, options salvage.CopyBackOptions,
+) (*salvage.CopyBackReport, error) {
+	if err := waitForFormat3(ctx, client); err != nil {
+		return nil, err
+	}
+	options.IsPublicByPolicy = isPublicByPolicy
+	if options.OnUpload == nil {
+		printProgress, uploadCount := newProgressPrinter(), 0
+		options.OnUpload = func(salvage.ObjectName, salvage.Outcome) {
+			uploadCount++
+			printProgress("compared %d salvaged uploads with their buckets", uploadCount)
+		}
+	}
+	return salvage.CopyBack(ctx, client, options)
+}
+
+// isPublicByPolicy ignores the public access block, which may be lifted later.
+func isPublicByPolicy(bucket *model.Bucket, key string) bool {
+	// A stored policy is valid, and a missing one grants nothing.
+	parsed, _ := policy.Parse(bucket.Documents[model.DocumentPolicy], bucket.Name)
+	return parsed.Allows(policy.Access{Action: policy.GetObject, Bucket: bucket.Name, Key: key}) ||
+		parsed.Allows(policy.Access{Action: policy.GetObjectVersion, Bucket: bucket.Name, Key: key})
+}
+
+func writeCopyBackReport(output io.Writer, report *salvage.CopyBackReport) {
+	needsReview := false
+	for _, entry := range outcomeDescriptions {
+		if count := report.UploadCounts[entry.outcome]; count > 0 || entry.outcome == salvage.OutcomeCopied {
+			fmt.Fprintf(output, "%d salvaged uploads %s.\n", count, entry.text)
+			needsReview = entry.outcome != salvage.OutcomeCopied
+		}
+	}
+	if report.PublishedCount > 0 {
+		fmt.Fprintf(output, "%d objects get their public ACL back.\n", report.PublishedCount)
+	}
+	if len(report.CreatedBuckets) > 0 {
+		fmt.Fprintf(output, "The index lacked the buckets %s. They are private and versioned; apply their settings.\n",
+			strings.Join(report.CreatedBuckets, ", "))
+	}
+	if needsReview {
+		fmt.Fprintln(output, "`photostore copy-back --dry-run` lists the uploads that stay. Pass the keys that your\n"+
+			"application still has to `photostore copy-back --keys FILE`, which also restores their ACLs.")
+	}
+}
+
+// formatObjectName returns BUCKET/KEY, as a quoted Go string if it has unprintable characters or quotes.
+func formatObjectName(bucket, key string) string {
+	name := bucket + "/" + key
+	if quoted := strconv.Quote(name); quoted != `"`+name+`"` {
+		return quoted
+	}
+	return name
+}
+
+// parseObjectNames reads one result of formatObjectName from each line that is not empty.
+func parseObjectNames(text string) (map[salvage.ObjectName]bool, error) {
+	names := map[salvage.ObjectName]bool{}
+	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		name, err := strings.TrimSuffix(line, "\r"), error(nil)
+		if name == "" {
+			continue
+		}
+		if strings.HasPrefix(name, `"`) {
+			name, err = strconv.Unquote(name)
+		}
+		bucket, key, _ := strings.Cut(strings.TrimPrefix(name, "s3://"), "/")
+		if err != nil || bucket == "" || key == "" {
+			return nil, fmt.Errorf("line %d is %.100q, expected BUCKET/KEY", index+1, line)
+		}
+		names[salvage.ObjectName{Bucket: bucket, Key: key}] = true
+	}
+	return names, nil
+}

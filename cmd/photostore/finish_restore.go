@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/fsck"
+	"photostore/internal/ops/salvage"
+)
+
+const openInstructions = "Next, repeat the revocations of access keys, the deletes and the changes to ACLs and\n" +
+	"buckets that the restored index lacks. `photostore open --key ID` admits your own key for that.\n" +
+	"Then let all clients in with `photostore open`."
+
+type finishRestoreCommand struct {
+	adminFlags
+	searchFlags
+	Force          bool  `help:"Continue although the data nodes that do not answer may hold every copy of some objects."`
+	DiscardUploads int64 `placeholder:"COUNT" help:"Give up the uploads that cannot be salvaged, if there are exactly this many."`
+}
+
+type finishRestoreReport struct {
+	Salvage  *salvage.Report         `json:"salvage"`
+	CopyBack *salvage.CopyBackReport `json:"copy_back"`
+	Dropped  *salvage.DropReport     `json:"dropped"`
+	IsClosed bool                    `json:"closed"`
+}
+
+func (c *finishRestoreCommand) Run(ctx context.Context) error {
+	client, err := c.connectForObjects()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	status, err := waitForDataNodes(ctx, client)
+	if err != nil {
+		return err
+	}
+	output := io.Writer(os.Stdout)
+	if c.JSON {
+		output = os.Stderr
+	}
+	var report finishRestoreReport
+	if salvage.IsNeeded(status) {
+		if err := c.runSteps(ctx, client, status, output, &report); err != nil {
+			return fmt.Errorf("%w; `photostore finish-restore` continues where it stopped", err)
+		}
+	} else {
+		fmt.Fprintln(output, "No disk holds uploads that a restore has taken from the index.")
+	}
+	report.IsClosed = client.GetState().IsClosed
+	if report.IsClosed {
+		fmt.Fprintln(output, "\n"+openInstructions)
+	}
+	if c.JSON {
+		return printJSON(report)
+	}
+	return nil
+}
+
+// runSteps copies back before it drops. An edit of an object without bytes then still finds that its key
+// existed, and whether it was public.
+func (c *finishRestoreCommand) runSteps(
+	ctx context.Context, client *metaclient.Client, status *statusapi.Status, output io.Writer,
+	report *finishRestoreReport,
+) (err error) {
+	if err := waitForFormat3(ctx, client); err != nil {
+		return err
+	}
+	if report.Salvage, err = c.runSalvage(ctx, client, newObjectStore(client)); err != nil {
+		return err
+	}
+	writeSalvageReport(output, report.Salvage)
+	if err := checkSalvageReport(report.Salvage, c.Force, c.DiscardUploads); err != nil {
+		return err
+	}
+	if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}); err != nil {
+		return err
+	}
+	writeCopyBackReport(output, report.CopyBack)
+	if status.Settings.NeedsSalvage {
+		report.Dropped, err = runDropLost(ctx, client,
+			salvage.DropOptions{IgnoresUnreachableNodes: c.Force, OnVersion: func(fsck.LostVersion) {}})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Dropped %d versions and %d unfinished uploads whose bytes are on no disk.\n",
+			report.Dropped.VersionCount, report.Dropped.UploadCount)
+	} else if !status.Settings.CollectionEnabled {
+		return errors.New("the late disks are salvaged, but an operator has turned collection off; " +
+			"run `photostore collection on`")
+	}
+	if !status.Settings.CollectionEnabled {
+		if err := waitForVerifiedCopies(ctx, client); err != nil {
+			return err
+		}
+	}
+	if err := enableCollection(ctx, client, report.Salvage, false); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "Garbage collection is on.")
+	return nil
+}
+
+// waitForDataNodes returns a status for which every running data node has had time to report.
+func waitForDataNodes(ctx context.Context, client *metaclient.Client) (status *statusapi.Status, err error) {
+	if _, err := client.RefreshState(ctx); err != nil {
+		return nil, err
+	}
+	err = waitWithProgress(ctx, func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
+		func(received *statusapi.Status) (string, bool, error) {
+			status = received
+			isPending := slices.ContainsFunc(status.DataNodes, func(node statusapi.DataNodeStatus) bool {
+				return node.State == "up" && !node.IsUsageKnown
+			})
+			return "waiting for the data nodes to report", !isPending && !status.IsLeaderNew, nil
+		})
+	return status, err
+}
+
+func waitForVerifiedCopies(ctx context.Context, client *metaclient.Client) error {
+	return waitWithProgress(ctx, func() (*ring.Map, error) { return client.RefreshMap(ctx) },
+		func(placementMap *ring.Map) (string, bool, error) {
+			count := placementMap.CountPartitionsBelow(placementMap.GetReplicaCount())
+			return fmt.Sprintf("%d partitions still lack verified copies (see `photostore status`); "+
+				"`photostore open` need not wait for them", count), count == 0, nil
+		})
+}

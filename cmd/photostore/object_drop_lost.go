@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/ops/fsck"
+	"photostore/internal/ops/salvage"
+)
+
+type objectDropLostCommand struct {
+	adminFlags
+	DryRun bool `help:"List the versions, and remove nothing."`
+	Force  bool `help:"Treat the disks of the data nodes that do not answer as lost."`
+}
+
+func (c *objectDropLostCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	report, err := runDropLost(ctx, client, salvage.DropOptions{
+		IsDryRun: c.DryRun, IgnoresUnreachableNodes: c.Force,
+		OnVersion: func(version fsck.LostVersion) {
+			if !c.JSON {
+				fmt.Printf("%s\t%s\n", version.VersionID, formatObjectName(version.Bucket, version.Object.Key))
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(report)
+	}
+	fmt.Fprintf(os.Stderr, "%s %d versions and %d unfinished uploads whose bytes are on no disk.\n",
+		selectText(c.DryRun, "Would drop", "Dropped"), report.VersionCount, report.UploadCount)
+	return nil
+}
+
+func runDropLost(
+	ctx context.Context, client *metaclient.Client, options salvage.DropOptions,
+) (*salvage.DropReport, error) {
+	printProgress := newProgressPrinter()
+	options.OnProgress = func(objectCount int64) { printProgress("looked for the bytes of %d versions", objectCount) }
+	return salvage.DropLostObjects(ctx, client, options)
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"photostore/internal/cluster/keyring"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/dataclient"
+	"photostore/internal/gateway/objects"
+	"photostore/internal/ops/salvage"
+)
+
+// maxTransferCount bounds the objects that an admin command reads and writes at once.
+const maxTransferCount = 64
+
+// objectStore lets an admin command read and write objects as a gateway does.
+type objectStore struct {
+	// A copy holds a reader's memory while it waits for a writer's, so each has its own.
+	readers, writers *objects.Store
+}
+
+// newObjectStore needs a client from connectForObjects.
+func newObjectStore(client *metaclient.Client) *objectStore {
+	keys := keyring.New(client)
+	blobs := dataclient.New(dataclient.Config{Maps: client, Transport: client.GetTransport(), Keys: keys})
+	newStore := func() *objects.Store {
+		return objects.NewStore(client, blobs, keys, objects.NewMemory(maxTransferCount*2*model.MaxBlobSize, nil, nil))
+	}
+	return &objectStore{readers: newStore(), writers: newStore()}
+}
+
+// WriteVersion implements salvage.Writer.
+func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version) error {
+	_, err := s.writers.Put(ctx, objects.PutRequest{
+		Requester: metaclient.NoRequester, Key: version.Key, Attributes: version.Attributes,
+		Bucket: &model.Bucket{ID: version.Bucket, Name: version.OriginalBucketName}, IsSalvageCopy: true,
+		Payload: objects.Payload{
+			Reader: version.Content, Size: version.Size, ChecksumAlgorithm: version.ChecksumAlgorithm,
+		},
+	})
+	return err
+}
+
+// ReplaceBlobs implements salvage.Writer.
+func (s *objectStore) ReplaceBlobs(
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
+) error {
+	return s.writers.ReplaceBlobs(ctx, bucket, version, content)
+}

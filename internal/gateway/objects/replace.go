@@ -1,0 +1,45 @@
+package objects
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+)
+
+// ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
+// version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
+// has other blobs by then. version is not empty.
+func (s *Store) ReplaceBlobs(
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
+) error {
+	verifyMD5 := func(hashes PayloadHashes) error {
+		if version.PartCount == 0 && hashes.MD5 != version.MD5 {
+			return model.Errorf(model.CodeBlobCorrupt, "the content has MD5 %x, expected %x", hashes.MD5, version.MD5)
+		}
+		return nil
+	}
+	upload := transfer{
+		store: s, requester: metaclient.NoRequester, bucket: bucket, key: version.Key,
+		payload: Payload{Reader: content, Size: version.Size, Verify: verifyMD5},
+		sealer: sealer{attributes: version.Attributes, common: seal.Descriptor{
+			ResealedVersion: version.Version, FirstWrittenAt: time.UnixMilli(version.ModifiedAt).UnixMicro(),
+		}},
+	}
+	_, err := upload.storeAndCommit(ctx,
+		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{
+				Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Key},
+				Version: version.Version, IfFirstBlob: version.Blobs[0].ID,
+				Blobs: blobs, Seals: upload.sealer.seals, Placement: placement, Upload: upload.uploadID,
+			}}
+		})
+	if err != nil && upload.uploadID != 0 {
+		err = upload.abandonInternalUpload(ctx, err)
+	}
+	return err
+}

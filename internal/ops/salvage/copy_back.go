@@ -1,0 +1,294 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
+)
+
+const (
+	// copyBackConcurrency is the number of keys in progress. Their commands share batches.
+	copyBackConcurrency = 256
+	// replacedRetentionDays is how long the operator has to find an upload that should not have been copied back.
+	replacedRetentionDays = 30
+	// recreatedBucketCreator marks an original bucket that the index lacked.
+	recreatedBucketCreator = "photostore copy-back"
+)
+
+// ObjectName is a key in an original bucket.
+type ObjectName struct{ Bucket, Key string }
+
+// CopyBackOptions configure CopyBack.
+type CopyBackOptions struct {
+	IsDryRun bool
+	// ConfirmedKeys get their uploads back with the original ACL, unless a client has written them since.
+	ConfirmedKeys map[ObjectName]bool
+	// IncludesAbsentKeys copies the uploads that would otherwise have OutcomeAbsent.
+	IncludesAbsentKeys bool
+	// IsPublicByPolicy reports whether the bucket's policy lets everyone read the key.
+	IsPublicByPolicy func(bucket *model.Bucket, key string) bool
+	// OnUpload receives the outcome of each upload. It is not called concurrently.
+	OnUpload func(ObjectName, Outcome)
+}
+
+// CopyBackReport is the outcome of CopyBack.
+type CopyBackReport struct {
+	UploadCounts map[Outcome]int64 `json:"uploads"`
+	// PublishedCount counts the confirmed keys that an earlier run had copied back as private.
+	PublishedCount int64 `json:"published"`
+	// CreatedBuckets are the original buckets that the index lacked. They are private and versioned.
+	CreatedBuckets []string `json:"created_buckets"`
+}
+
+type copier struct {
+	CopyBackOptions
+	index          *metaclient.Client
+	buckets        *bucketCache
+	lastRestoredID uint64
+
+	mutex  sync.Mutex
+	report CopyBackReport
+}
+
+// CopyBack moves salvaged uploads into their original buckets, as planCopies decides. It copies no bytes
+// and destroys no content: a version that an upload replaces moves to a bucket beside the original.
+// It can be interrupted and repeated.
+func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOptions) (*CopyBackReport, error) {
+	history, _, err := index.Query(ctx, indexquery.Query{Restores: true})
+	if err != nil {
+		return nil, err
+	}
+	listing, _, err := index.Query(ctx, indexquery.Query{ListBuckets: true})
+	if err != nil {
+		return nil, err
+	}
+	c := &copier{
+		CopyBackOptions: options, index: index, buckets: newBucketCache(index),
+		lastRestoredID: history.Restores.GetLastPoint().LastID,
+		report:         CopyBackReport{UploadCounts: map[Outcome]int64{}, CreatedBuckets: []string{}},
+	}
+	if err := c.publishConfirmedKeys(ctx); err != nil {
+		return nil, err
+	}
+	for _, source := range listing.Buckets {
+		if source.Creator != bucketCreator || !strings.HasPrefix(source.Name, objectBucketPrefix) {
+			continue
+		}
+		if err := c.copyBucket(ctx, &source); err != nil {
+			return nil, fmt.Errorf("copy back from %s: %w", source.Name, err)
+		}
+	}
+	slices.Sort(c.report.CreatedBuckets)
+	return &c.report, nil
+}
+
+func (c *copier) copyBucket(ctx context.Context, source *model.Bucket) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(copyBackConcurrency)
+	walkErr := indexread.WalkKeys(ctx, c.index, source.ID, "", func(keys []indexread.KeyHistory) error {
+		for _, history := range keys {
+			workers.Go(func() error {
+				err := c.copyKey(ctx, source, history[0].Key)
+				for model.CodeOf(err) == model.CodePreconditionFailed || model.CodeOf(err) == model.CodeNoSuchVersion {
+					err = c.copyKey(ctx, source, history[0].Key) // A client has changed the key since the plan.
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	return cmp.Or(workers.Wait(), walkErr)
+}
+
+func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) error {
+	uploads, err := indexread.ReadKey(ctx, c.index, source, key)
+	// The operator has rejected the uploads behind a delete marker.
+	if end := slices.IndexFunc(uploads, func(upload *model.Object) bool { return upload.IsDeleteMarker }); end >= 0 {
+		uploads = uploads[:end]
+	}
+	if err != nil || len(uploads) == 0 {
+		return err
+	}
+	slices.Reverse(uploads)
+	name := ObjectName{
+		Bucket: cmp.Or(findHeader(uploads[0], bucketHeader), strings.TrimPrefix(source.Name, objectBucketPrefix)),
+		Key:    key,
+	}
+	bucket, target, err := c.readTarget(ctx, name)
+	if err != nil {
+		return err
+	}
+	steps := planCopies(uploads, target)
+	if !c.IsDryRun {
+		if err := c.linkUploads(ctx, source, bucket, uploads, steps, target); err != nil {
+			return err
+		}
+		if err := c.removeCopiedUploads(ctx, source, name, uploads, steps); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if bucket.Creator == recreatedBucketCreator && !slices.Contains(c.report.CreatedBuckets, bucket.Name) {
+		c.report.CreatedBuckets = append(c.report.CreatedBuckets, bucket.Name)
+	}
+	for _, step := range steps {
+		c.report.UploadCounts[step.outcome]++
+		c.OnUpload(name, step.outcome)
+	}
+	return nil
+}
+
+// readTarget creates the original bucket if the index lacks it, except in a dry run.
+func (c *copier) readTarget(ctx context.Context, name ObjectName) (bucket *model.Bucket, target targetKey, err error) {
+	if bucket, err = c.buckets.findBucket(ctx, name.Bucket); err != nil {
+		return nil, target, err
+	}
+	if target.versions, err = indexread.ReadKey(ctx, c.index, bucket, name.Key); err != nil {
+		return nil, target, err
+	}
+	if bucket == nil {
+		bucket = &model.Bucket{Name: name.Bucket, Creator: recreatedBucketCreator, Versioning: model.VersioningEnabled}
+		if !c.IsDryRun {
+			if bucket, err = c.buckets.ensureBucket(ctx, *bucket); err != nil {
+				return nil, target, err
+			}
+		}
+	}
+	target.lastRestoredID, target.isConfirmed = c.lastRestoredID, c.ConfirmedKeys[name]
+	target.isPublicByPolicy = c.IsPublicByPolicy(bucket, name.Key)
+	target.mayBeDeleted = !c.index.GetState().IsClosed && bucket.Creator != recreatedBucketCreator &&
+		!c.IncludesAbsentKeys
+	return bucket, target, nil
+}
+
+func (c *copier) linkUploads(
+	ctx context.Context, source, bucket *model.Bucket, uploads []*model.Object, steps []copyStep, target targetKey,
+) error {
+	var newestVersion, nullVersion model.VersionID
+	for _, version := range slices.Backward(target.versions) {
+		newestVersion = version.Version
+		if version.IsNullVersion && !version.IsDeleteMarker {
+			nullVersion = version.Version
+		}
+	}
+	for index, upload := range uploads {
+		if !steps[index].needsLink {
+			continue
+		}
+		if bucket.Versioning != model.VersioningEnabled && nullVersion != 0 {
+			if err := c.keepReplacedVersion(ctx, bucket, upload.Key, nullVersion); err != nil {
+				return err
+			}
+		}
+		result, err := c.index.Commit(ctx, indexcmd.Command{LinkVersion: &indexcmd.LinkVersion{
+			Target:       indexcmd.ObjectKey{Bucket: bucket.ID, Key: upload.Key},
+			SourceBucket: source.ID, SourceVersion: upload.Version, IfNewest: newestVersion,
+			Attributes: buildOriginalAttributes(upload, steps[index].outcome), KeepsKeyPrivate: !target.isConfirmed,
+		}})
+		if err != nil {
+			return err
+		}
+		newestVersion, nullVersion = result.Version, result.Version
+	}
+	return nil
+}
+
+// keepReplacedVersion saves a version that is about to be overwritten, because the upload that replaces
+// it may never have been acknowledged.
+func (c *copier) keepReplacedVersion(
+	ctx context.Context, bucket *model.Bucket, key string, version model.VersionID,
+) error {
+	archive, err := c.buckets.ensureOwnBucket(ctx, model.Bucket{
+		Name: formatBucketName(replacedBucketPrefix, bucket.Name), Versioning: model.VersioningEnabled,
+		Lifecycle: []model.LifecycleRule{
+			{IsEnabled: true, ExpirationDays: replacedRetentionDays, NoncurrentDays: replacedRetentionDays},
+			{IsEnabled: true, ExpiresDeleteMarkers: true},
+		},
+	})
+	if err != nil {
+		return err
+	}
+	kept, err := indexread.ReadKey(ctx, c.index, archive, key)
+	if err != nil {
+		return err
+	}
+	link := &indexcmd.LinkVersion{
+		Target:       indexcmd.ObjectKey{Bucket: archive.ID, Key: key},
+		SourceBucket: bucket.ID, SourceVersion: version, KeepsKeyPrivate: true,
+	}
+	if len(kept) > 0 {
+		link.IfNewest = kept[0].Version
+	}
+	_, err = c.index.Commit(ctx, indexcmd.Command{LinkVersion: link})
+	return err
+}
+
+// removeCopiedUploads replaces the copies in the salvage bucket by receipts, so that a later DELETE of
+// the object frees and erases its bytes.
+func (c *copier) removeCopiedUploads(
+	ctx context.Context, source *model.Bucket, name ObjectName, uploads []*model.Object, steps []copyStep,
+) error {
+	var receipts []string
+	var deletions []indexcmd.Command
+	for index, upload := range uploads {
+		if steps[index].outcome.IsCopied() {
+			receipts = append(receipts, formatCopiedKey(name.Bucket, name.Key, findHeader(upload, idHeader)))
+			deletions = append(deletions, buildVersionDeletion(source, upload))
+		}
+	}
+	if len(receipts) == 0 {
+		return nil
+	}
+	if err := writeReceipts(ctx, c.buckets, receipts); err != nil {
+		return err
+	}
+	return commitCommands(ctx, c.index, deletions)
+}
+
+// publishConfirmedKeys gives the public ACL back to confirmed keys that an earlier run has made private.
+func (c *copier) publishConfirmedKeys(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(copyBackConcurrency)
+	for name := range c.ConfirmedKeys {
+		workers.Go(func() error {
+			if err := c.publishKey(ctx, name); err != nil {
+				return fmt.Errorf("publish %q: %w", name.Bucket+"/"+name.Key, err)
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (c *copier) publishKey(ctx context.Context, name ObjectName) error {
+	bucket, err := c.buckets.findBucket(ctx, name.Bucket)
+	if err != nil {
+		return err
+	}
+	versions, err := indexread.ReadKey(ctx, c.index, bucket, name.Key)
+	if len(versions) == 0 || HoldsCopies(bucket) || !hadPublicACL(versions[0]) || versions[0].Attributes.IsPublic {
+		return err
+	}
+	if !c.IsDryRun {
+		_, err = c.index.Commit(ctx, indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{
+			Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: name.Key},
+			Version: versions[0].Version, IsPublic: new(true),
+		}})
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.PublishedCount++
+	return err
+}

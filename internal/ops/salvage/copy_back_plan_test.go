@@ -1,0 +1,81 @@
+package salvage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+const lastRestoredID, backupTime = 100, 5000
+
+// buildUpload returns a salvaged version that was written at the given millisecond.
+func buildUpload(writtenAt int64, headers ...model.Pair) *model.Object {
+	timeHeader := model.Pair{Name: writtenAtHeader, Value: time.UnixMilli(writtenAt).Format(time.RFC3339Nano)}
+	return &model.Object{
+		Blobs:      []model.BlobRef{{CRC: uint32(writtenAt)}},
+		Attributes: model.Attributes{Headers: append(headers, timeHeader)},
+	}
+}
+
+func TestPlanCopies(t *testing.T) {
+	restored := &model.Object{Version: lastRestoredID, ModifiedAt: backupTime}
+	public := &model.Object{Version: lastRestoredID, Attributes: model.Attributes{IsPublic: true}}
+	marker := &model.Object{Version: lastRestoredID, IsDeleteMarker: true}
+	changed := &model.Object{Version: lastRestoredID + 1, IsDeleteMarker: true}
+	upload, later := buildUpload(6000), buildUpload(7000)
+	publicUpload := buildUpload(8000, model.Pair{Name: aclHeader, Value: publicACL})
+	creation := buildUpload(8000, model.Pair{Name: ifNoneMatchHeader, Value: "*"})
+	update := buildUpload(8000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()})
+	linked, linkedPrivate := copyStep{OutcomeCopied, true}, copyStep{OutcomeCopiedPrivate, true}
+	type versions = []*model.Object
+	for name, test := range map[string]struct {
+		uploads  versions
+		target   targetKey
+		expected []copyStep
+	}{
+		"new key": {versions{upload, later}, targetKey{}, []copyStep{linked, linked}},
+		"edit under a public policy": {
+			versions{upload}, targetKey{versions: versions{restored}, isPublicByPolicy: true}, []copyStep{linked},
+		},
+		"deleted key under a public policy": {
+			versions{upload, later},
+			targetKey{versions: versions{marker}, isPublicByPolicy: true},
+			[]copyStep{{outcome: OutcomePublic}, {outcome: OutcomePublic}},
+		},
+		"public edit of a public key": {
+			versions{publicUpload}, targetKey{versions: versions{public}}, []copyStep{linked},
+		},
+		"public after private": {
+			versions{upload, publicUpload}, targetKey{versions: versions{public}}, []copyStep{linked, linkedPrivate},
+		},
+		"confirmed public key": {versions{publicUpload}, targetKey{isConfirmed: true}, []copyStep{linked}},
+		"deleted since the restore": {
+			versions{upload},
+			targetKey{versions: versions{changed}, isConfirmed: true},
+			[]copyStep{{outcome: OutcomeChanged}},
+		},
+		"absent in an open cluster": {
+			versions{upload}, targetKey{mayBeDeleted: true}, []copyStep{{outcome: OutcomeAbsent}},
+		},
+		"older than the backup's version": {
+			versions{buildUpload(backupTime - 1), upload},
+			targetKey{versions: versions{restored}},
+			[]copyStep{{outcome: OutcomeOlder}, linked},
+		},
+		"refused creation": {
+			versions{upload, creation}, targetKey{}, []copyStep{linked, {outcome: OutcomePrecondition}},
+		},
+		"matching update": {versions{update}, targetKey{versions: versions{restored}}, []copyStep{linked}},
+		"interrupted run": {
+			versions{upload, later},
+			targetKey{versions: versions{{Version: lastRestoredID + 1, Blobs: upload.Blobs}}},
+			[]copyStep{{outcome: OutcomeCopied}, linked},
+		},
+	} {
+		test.target.lastRestoredID = lastRestoredID
+		require.Equal(t, test.expected, planCopies(test.uploads, test.target), name)
+	}
+}

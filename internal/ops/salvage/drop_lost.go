@@ -1,0 +1,143 @@
+package salvage
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/fsck"
+)
+
+// DropOptions configure DropLostObjects.
+type DropOptions struct {
+	IsDryRun bool
+	// IgnoresUnreachableNodes declares the disks of the nodes that do not answer lost.
+	IgnoresUnreachableNodes bool
+	// OnVersion receives each version after its removal, and OnProgress the number of checked versions.
+	// They are not called concurrently.
+	OnVersion  func(fsck.LostVersion)
+	OnProgress func(objectCount int64)
+}
+
+// DropReport is the outcome of DropLostObjects.
+type DropReport struct {
+	VersionCount int64 `json:"versions"`
+	// UploadCount counts the unfinished multipart uploads.
+	UploadCount int64 `json:"uploads"`
+}
+
+// DropLostObjects removes exactly the versions, and aborts the multipart uploads, that have a blob of
+// which no disk has a valid copy. Their partitions cannot be confirmed before that.
+func DropLostObjects(ctx context.Context, index *metaclient.Client, options DropOptions) (*DropReport, error) {
+	toleratedCount, err := countToleratedNodes(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
+	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
+		if len(losses.UnreachableNodes) > toleratedCount && !options.IgnoresUnreachableNodes {
+			return fmt.Errorf("the data nodes %s do not answer, and may hold the only copies of some objects; "+
+				"start them, or give --force if their disks are lost",
+				strings.Join(slices.Sorted(maps.Keys(losses.UnreachableNodes)), ", "))
+		}
+		if !options.IsDryRun {
+			if err := dropVersions(ctx, buckets, losses); err != nil {
+				return err
+			}
+		}
+		for _, version := range losses.Versions {
+			report.VersionCount++
+			options.OnVersion(version)
+		}
+		for _, upload := range losses.Uploads {
+			lostUploads[upload] = true
+		}
+		return nil
+	})
+	if err != nil || len(lostUploads) == 0 {
+		return report, err
+	}
+	aborts, err := buildAborts(ctx, index, lostUploads)
+	report.UploadCount = int64(len(aborts))
+	if err != nil || options.IsDryRun {
+		return report, err
+	}
+	return report, commitCommands(ctx, index, aborts)
+}
+
+// countToleratedNodes returns how many nodes may be unreachable. During a restore they cannot hold all
+// copies of an object, and they delete nothing when they return. At any other time they would.
+func countToleratedNodes(ctx context.Context, index *metaclient.Client) (int, error) {
+	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil || !result.Settings.NeedsSalvage(state.Lineage) {
+		return 0, err
+	}
+	placementMap, err := index.RefreshMap(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return placementMap.GetReplicaCount() - 1, nil
+}
+
+func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses) error {
+	var receipts []string
+	for _, id := range losses.Blobs {
+		receipts = append(receipts, droppedPrefix+id.String())
+	}
+	if err := writeReceipts(ctx, buckets, receipts); err != nil {
+		return err
+	}
+	var commands []indexcmd.Command
+	for _, version := range losses.Versions {
+		bucket, err := buckets.findBucket(ctx, version.Bucket)
+		if err != nil {
+			return err
+		}
+		if bucket != nil {
+			commands = append(commands, buildVersionDeletion(bucket, version.Object))
+		}
+	}
+	return commitCommands(ctx, buckets.index, commands)
+}
+
+func buildVersionDeletion(bucket *model.Bucket, version *model.Object) indexcmd.Command {
+	return indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{
+		Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Key}, Version: version.Version,
+	}}
+}
+
+// buildAborts finds the keys of the selected uploads. An internal upload is not listed, and expires by
+// itself after the grace period.
+func buildAborts(
+	ctx context.Context, index *metaclient.Client, selected map[model.UploadID]bool,
+) (aborts []indexcmd.Command, err error) {
+	listing, _, err := index.Query(ctx, indexquery.Query{ListBuckets: true})
+	if err != nil {
+		return nil, err
+	}
+	for _, bucket := range listing.Buckets {
+		query := indexquery.ListUploadsQuery{Range: indexquery.ListRange{Bucket: bucket.ID, Limit: model.MaxListCount}}
+		for hasMore := true; hasMore; {
+			result, _, err := index.Query(ctx, indexquery.Query{ListUploads: new(query)})
+			if err != nil {
+				return nil, err
+			}
+			page := result.Uploads
+			for _, upload := range page.Uploads {
+				if selected[upload.ID] {
+					aborts = append(aborts, indexcmd.Command{AbortUpload: &indexcmd.UploadRef{
+						Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: upload.Key}, ID: upload.ID,
+					}})
+				}
+			}
+			hasMore, query.Range.After, query.AfterUpload = page.IsTruncated, page.NextKey, page.NextUpload
+		}
+	}
+	return aborts, nil
+}
