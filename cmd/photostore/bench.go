@@ -43,7 +43,7 @@ type benchTargetFlags struct {
 
 type benchWorkloadFlags struct {
 	Mix         string  `default:"${default_mix}" help:"Weighted operations: get, range, head, put, delete, list."`
-	Keys        string  `default:"${default_keys}" help:"Weighted key distributions of reads: zipf, newest, uniform, viral."`
+	Keys        string  `default:"${default_keys}" help:"Weighted key distributions of reads: zipf, newest, uniform, library, viral."`
 	Sizes       string  `default:"${default_sizes}" help:"Weighted object sizes or ranges of sizes."`
 	Renditions  bool    `help:"Store each photo once for each entry of --sizes. The weights then apply to reads."`
 	Photos      int     `default:"50000" help:"Number of photos to preload."`

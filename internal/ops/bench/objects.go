@@ -65,7 +65,7 @@ func (s *objectSet) getObject(index int) object {
 // uploadSetName starts the keys that a run uploads.
 const uploadSetName = "uploaded"
 
-// minDeletableCount is how many uploads a mix with deletes sets aside for them.
+// minDeletableCount is how many uploads a mix with at least as many deletes as puts sets aside for them.
 const minDeletableCount = 256
 
 // keySelector records which objects exist and selects the target of each request. It holds one
@@ -81,7 +81,9 @@ type keySelector struct {
 	mutex sync.Mutex
 	// These hold indexes of uploaded, in order of acknowledgement. Reads never select a deletable
 	// object, so no read races with a delete.
-	readable, deletable, deleted []int
+	deletable, deleted []int
+	// readable has one such list for each rendition.
+	readable [][]int
 }
 
 func newKeySelector(workload *parsedWorkload) *keySelector {
@@ -93,6 +95,7 @@ func newKeySelector(workload *parsedWorkload) *keySelector {
 		uploaded:  newObjectSet(workload, uploadSetName, rand.Uint64()),
 	}
 	c.preloadedCount = workload.Photos * c.preloaded.renditionCount
+	c.readable = make([][]int, c.uploaded.renditionCount)
 	c.getSortedKeys = sync.OnceValue(func() []string {
 		keys := make([]string, c.preloadedCount)
 		for index := range keys {
@@ -105,29 +108,38 @@ func newKeySelector(workload *parsedWorkload) *keySelector {
 }
 
 func (c *keySelector) selectReadTarget() object {
-	photo := 0
+	rendition := 0
+	if c.workload.Renditions {
+		rendition = c.workload.sizeRanges.selectIndex(rand.Float64())
+	}
+	// photo indexes the preloaded photos, followed by uploads.
+	var photo int
+	var uploads []int
 	switch c.workload.distributions.selectValue(rand.Float64()) {
 	case keysZipf:
 		photo = selectZipfRank(rand.Float64(), c.workload.Photos, c.workload.Skew)
 	case keysUniform:
 		photo = rand.IntN(c.workload.Photos)
+	case keysLibrary:
+		uploads = c.listReadable(rendition)
+		photo = rand.IntN(c.workload.Photos + len(uploads))
 	case keysNewest:
-		c.mutex.Lock()
-		readable := c.readable
-		c.mutex.Unlock()
-		age := selectZipfRank(rand.Float64(), len(readable)+c.workload.Photos, c.workload.Skew)
-		if age < len(readable) {
-			return c.uploaded.getObject(readable[len(readable)-1-age])
-		}
-		photo = c.workload.Photos - 1 - (age - len(readable))
+		uploads = c.listReadable(rendition)
+		photoCount := c.workload.Photos + len(uploads)
+		photo = photoCount - 1 - selectZipfRank(rand.Float64(), photoCount, c.workload.Skew)
 	case keysViral:
 		return c.preloaded.getObject(0)
 	}
-	index := photo * c.preloaded.renditionCount
-	if c.workload.Renditions {
-		index += c.workload.sizeRanges.selectIndex(rand.Float64())
+	if photo >= c.workload.Photos {
+		return c.uploaded.getObject(uploads[photo-c.workload.Photos])
 	}
-	return c.preloaded.getObject(index)
+	return c.preloaded.getObject(photo*c.preloaded.renditionCount + rendition)
+}
+
+func (c *keySelector) listReadable(rendition int) []int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.readable[rendition]
 }
 
 func (c *keySelector) allocateUpload() int { return int(c.uploadCount.Add(1) - 1) }
@@ -139,7 +151,8 @@ func (c *keySelector) recordUpload(index, deletableTarget int) {
 	if len(c.deletable) < deletableTarget {
 		c.deletable = append(c.deletable, index)
 	} else {
-		c.readable = append(c.readable, index)
+		rendition := index % c.uploaded.renditionCount
+		c.readable[rendition] = append(c.readable[rendition], index)
 	}
 }
 
@@ -170,5 +183,5 @@ func (c *keySelector) countDeletable() int {
 func (c *keySelector) listUploads() (present, absent []int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.Concat(c.readable, c.deletable), slices.Clone(c.deleted)
+	return append(slices.Concat(c.readable...), c.deletable...), slices.Clone(c.deleted)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -29,11 +30,8 @@ func (g *Generator) performOperation() (Operation, int64, error) {
 		}
 		fallthrough
 	case OperationPut:
-		deletableTarget := 0
-		if g.workload.operations.getShare(OperationDelete) > 0 {
-			deletableTarget = minDeletableCount
-		}
-		size, err := g.uploadObject(deletableTarget)
+		deletesPerPut := g.workload.operations.getShare(OperationDelete) / g.workload.operations.getShare(OperationPut)
+		size, err := g.uploadObject(int(math.Ceil(minDeletableCount * min(deletesPerPut, 1))))
 		return OperationPut, size, err
 	case OperationList:
 		return operation, 0, g.listPage()

@@ -16,7 +16,7 @@ const (
 	maxErrorSamples = 5
 )
 
-// The customer's latency objectives.
+// The latency objectives of the target workload.
 const (
 	DefaultReadLimit  = 50 * time.Millisecond
 	DefaultWriteLimit = 250 * time.Millisecond

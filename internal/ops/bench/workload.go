@@ -33,10 +33,11 @@ const (
 	keysZipf    keyDistribution = "zipf"
 	keysNewest  keyDistribution = "newest"
 	keysUniform keyDistribution = "uniform"
+	keysLibrary keyDistribution = "library"
 	keysViral   keyDistribution = "viral"
 )
 
-// The customer's traffic, with small objects in place of photos.
+// The target workload, with small objects in place of photos.
 const (
 	DefaultMix   = "get:60,put:8"
 	DefaultKeys  = "zipf:70,newest:20,uniform:10"
@@ -50,7 +51,8 @@ const maxObjectSize = 5 << 30
 type Workload struct {
 	// Mix lists operations.
 	Mix string `json:"mix"`
-	// Keys lists key distributions: zipf, newest, uniform and viral.
+	// Keys lists key distributions: zipf, newest, uniform, library and viral. Only newest and library, which is
+	// uniform, also select the uploads of the run.
 	Keys string `json:"keys"`
 	// Sizes lists sizes, such as "4KiB", and ranges of sizes, such as "1MiB-3MiB".
 	Sizes string `json:"sizes"`
@@ -85,7 +87,7 @@ func parseWorkload(workload Workload) (*parsedWorkload, error) {
 	operations, mixErr := parseWeightedList("mix", workload.Mix, newEnumParser(
 		OperationGet, OperationRange, OperationHead, OperationPut, OperationDelete, OperationList))
 	distributions, keysErr := parseWeightedList("keys", workload.Keys, newEnumParser(
-		keysZipf, keysNewest, keysUniform, keysViral))
+		keysZipf, keysNewest, keysUniform, keysLibrary, keysViral))
 	sizeRanges, sizesErr := parseWeightedList("sizes", workload.Sizes, parseSizeRange)
 	return &parsedWorkload{workload, operations, distributions, sizeRanges}, errors.Join(mixErr, keysErr, sizesErr)
 }

@@ -55,6 +55,28 @@ func TestNewestDistributionPrefersTheLastUpload(t *testing.T) {
 	require.Greater(t, counts[objects.uploaded.getObject(99)], 10*counts[objects.uploaded.getObject(0)])
 }
 
+func TestReadsOfUploadsFollowTheWeightsOfTheRenditions(t *testing.T) {
+	const readCount = 100_000
+	for keys, minUploadShare := range map[string]float64{"library": 0.45, "newest": 0.8} {
+		parsed, err := parseWorkload(Workload{
+			Mix: DefaultMix, Keys: keys, Sizes: "1KB:9,1MB:1", Renditions: true, Photos: 100, Skew: 1,
+		})
+		require.NoError(t, err)
+		objects := newKeySelector(parsed)
+		for range 200 {
+			objects.recordUpload(objects.allocateUpload(), 0)
+		}
+		var uploadReadCounts [2]float64
+		for range readCount {
+			if target := objects.selectReadTarget(); target.set == objects.uploaded {
+				uploadReadCounts[target.rendition]++
+			}
+		}
+		require.Greater(t, uploadReadCounts[0]+uploadReadCounts[1], minUploadShare*readCount, keys)
+		require.InDelta(t, 9, uploadReadCounts[0]/uploadReadCounts[1], 1, keys)
+	}
+}
+
 func TestPayloadMatchesOnlyItsOwnBytes(t *testing.T) {
 	source := newPayloadSource()
 	rapid.Check(t, func(t *rapid.T) {
