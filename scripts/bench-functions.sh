@@ -20,14 +20,23 @@ start_cluster() {
   local dev_flags cpu_list gateway_count=0
   read -ra dev_flags <<<"${DEV_FLAGS:-}"
   remove_cluster
+  prepare_cluster_directory
   taskset -c "$server_cpus" "$photostore" dev --dir "$cluster_directory" --detach \
-    --base-port "${BASE_PORT:-9500}" "${dev_flags[@]}" "$@" >/dev/null
+    --base-port "${BASE_PORT:-9500}" "$@" "${dev_flags[@]}" >/dev/null
   for cpu_list in ${GATEWAY_CPUS:-}; do
     restart_node "gateway-$((++gateway_count))" "$cpu_list"
   done
   unset AWS_CA_BUNDLE
   source "$cluster_directory/env"
   SERVER_PIDS=$(sed -n 's/.*"pid": \([0-9]*\).*/\1/p' "$cluster_directory/processes.json" | paste -sd,)
+}
+
+# A script redefines prepare_cluster_directory to put the nodes' directories elsewhere.
+prepare_cluster_directory() { :; }
+
+# build_program PACKAGE OUTPUT_FILE
+build_program() {
+  CGO_ENABLED=0 go build -C "$(dirname "${BASH_SOURCE[0]}")/.." -o "$2" "$1"
 }
 
 # restart_node NAME CPU_LIST. A process sizes its runtime and its limits by the CPUs that it starts on.
@@ -63,7 +72,7 @@ list_pids() {
 
 trap 'remove_cluster; rm -rf "$directory"' EXIT
 if [ -z "${PHOTOSTORE:-}" ]; then
-  CGO_ENABLED=0 go build -C "$(dirname "${BASH_SOURCE[0]}")/.." -o "$photostore" ./cmd/photostore
+  build_program ./cmd/photostore "$photostore"
 fi
 
 cpus=()

@@ -1,0 +1,22 @@
+# Summarizes the output of photostore bench --json, with the $samples of the disks' counters in its measured part.
+def round_tenths: . * 10 | round / 10;
+
+(.result.start | (.[:19] + "Z" | fromdate) + ("0" + .[19:-1] | tonumber)) as $start
+| ($start + .result.elapsed_seconds) as $finish
+| [$samples[] | select(.time >= $start and .time <= $finish)] as $window
+| def list_rates($counter):
+    [$window[0, -1].disks | map(.[$counter])] | transpose | map((.[1] - .[0]) / ($window[-1].time - $window[0].time));
+  .summary as $summary
+| $summary.operations as $operations
+| (($operations.put.succeeded // 0) / .result.elapsed_seconds) as $put_rate
+| (.result.errors[:2][]? | "failure \(.)"),
+  "\($summary.throughput | round) requests/s \(if $summary.passed then "within" else "over" end) the limits, "
+  + "\($summary.failed) failed; p50/p99 ms: "
+  + ([$operations | to_entries[] | "\(.key) \(.value.p50_ms | round)/\(.value.p99_ms | round)"] | join(", "))
+  + "; disks \(list_rates("busy_ns") | add / $disk_count / 1e7 | round)% busy "
+  + "(max \(list_rates("busy_ns") | max / 1e7 | round)%), "
+  + "\(list_rates("seeks") | add / $summary.throughput * 100 | round / 100) seeks/request, "
+  + (if $put_rate > 0 then "\(list_rates("flushes") | add / $put_rate | round_tenths) flushes/PUT, " else "" end)
+  + "MB/s a disk: \(list_rates("read_bytes") | add / $disk_count / 1e6 | round_tenths) read, "
+  + "\(list_rates("written_bytes") | add / $disk_count / 1e6 | round_tenths) written",
+  (.highest_rate // empty | "highest rate: \(.) requests/s")

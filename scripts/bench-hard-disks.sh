@@ -1,0 +1,49 @@
+#!/usr/bin/env bash
+# Starts a cluster on emulated hard disks with its memory caches off, sends it a photo feed, and prints one line
+# with the latencies and the disks' work. It requires root, /dev/fuse, loop devices, mkfs.xfs and jq.
+#
+# Usage: scripts/bench-hard-disks.sh [FLAGS OF photostore bench]
+#
+# With --rate N it holds that rate, and without it searches for the highest one. The flags override the script's.
+#
+# Environment, besides that of bench-functions.sh:
+#   DISK_COUNT     number of data nodes (default: 6). One more disk is mounted, for a node that joins
+#   DISK_SIZE_MIB  size of each disk, whose written part is held in memory (default: 4096)
+#   DISK_FLAGS     further flags of test/harddisks, such as --profile=reordering or --file-system=ext4
+#   HARDDISKS      binary of test/harddisks (default: built from this checkout)
+#   PHOTOS         number of preloaded photos, each 2.5 MB in four renditions (default: 600)
+#   SIZES          the renditions, with their shares of the reads
+#   EVENT          shell commands that run beside the load, such as 'sleep 10; set_slowdown 10 3' or
+#                  'sleep 10; kill -KILL $(list_pids name data-3)'
+#   AFTERWARDS     shell commands that run after the load, such as '$photostore status' or 'sum_metrics backfill'
+#   REPORT         file that receives the output of photostore bench --json
+set -euo pipefail
+source "$(dirname "$0")/bench-functions.sh"
+source "$(dirname "$0")/bench-disk-functions.sh"
+
+# The servers' binary may be older than the workload.
+if [ -n "${PHOTOSTORE:-}" ] && [ -z "${GENERATOR:-}" ]; then
+  GENERATOR=$directory/generator
+  build_program ./cmd/photostore "$GENERATOR"
+fi
+
+prepare_cluster_directory() {
+  mkdir "$cluster_directory"
+  for number in $(seq $((disk_count + 1))); do
+    mkdir "$disks_directory/disk-$number/data"
+    ln -s "$disks_directory/disk-$number/data" "$cluster_directory/data-$number"
+  done
+}
+
+# sum_metrics PATTERN prints the sum over all running nodes of each metric whose name matches.
+sum_metrics() {
+  jq -r '.nodes[].monitor_address' "$cluster_directory/cluster.json" | while read -r address; do
+    curl -s --noproxy '*' --max-time 2 "http://$address/metrics" || true
+  done | awk -v pattern="$1" '/^photostore_/ && $1 ~ pattern && $1 !~ /_bucket/ { sums[substr($1, 12)] += $2 }
+    END { for (name in sums) print name, sums[name] }' | sort
+}
+
+trap 'stop_jobs; remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
+mount_disks
+start_cluster --data-nodes "$disk_count" --gc-grace 5s --repair-delay 5s --node-flag gateway:--cache-size=0
+measure_photo_feed "$@"
