@@ -14,8 +14,8 @@ const (
 	// drainDelay is the default of a gateway's --drain-delay, which a local cluster sets to zero.
 	drainDelay = 5 * time.Second
 	// checkInterval is how long the balancer trusts a successful /readyz. Without a drain delay, it
-	// therefore sends requests to a closed listener, as a real balancer does.
-	checkInterval = 500 * time.Millisecond
+	// may therefore send requests to a closed listener, as a real balancer does.
+	checkInterval = time.Second
 )
 
 // balancingTransport sends each request once, to a gateway that was ready at its last check.

@@ -1,13 +1,16 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,9 +35,14 @@ func startBalancedLoad(t *testing.T) (*harness.Cluster, *harness.Load) {
 }
 
 // restartEveryNode follows the rolling restart of docs/deploy.md.
-func restartEveryNode(cluster *harness.Cluster, load *harness.Load) {
+func restartEveryNode(t *testing.T, cluster *harness.Cluster, load *harness.Load) {
 	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway) {
+		signalledAt := time.Now()
 		cluster.Terminate(name)
+		if cluster.GetNode(name).Role == harness.RoleGateway {
+			require.GreaterOrEqual(t, time.Since(signalledAt), drainDelay, "%s stopped early", name)
+		}
+		load.WaitForRequests(20)
 		cluster.Start(name)
 		cluster.WaitForReadiness(name)
 		cluster.WaitForStatus(func(status *statusapi.Status) error {
@@ -50,10 +58,30 @@ func restartEveryNode(cluster *harness.Cluster, load *harness.Load) {
 func TestRollingRestartOfEveryRoleCausesNoClientError(t *testing.T) {
 	t.Parallel()
 	cluster, load := startBalancedLoad(t)
-	restartEveryNode(cluster, load)
+	restartEveryNode(t, cluster, load)
 	load.StopAndVerify()
 	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway) {
 		require.Contains(t, cluster.ReadLog(name), "msg=stopped", "%s did not drain", name)
+	}
+}
+
+func TestGatewayServesNewConnectionsDuringItsDrainDelay(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1,
+		Arguments: map[string][]string{"gateway": {"--drain-delay=1h"}},
+	})
+	content := cluster.CreateBucket("photos").PutRandomObject("photo", 1000)
+	gateway := cluster.GetNode("gateway-1")
+	require.NoError(t, cluster.Dev.SignalNode(gateway, syscall.SIGTERM))
+	harness.WaitUntil(t, func() error {
+		if (&balancingTransport{transport: &http.Transport{DisableKeepAlives: true}}).isReady(gateway) {
+			return errors.New("the gateway is still ready")
+		}
+		return nil
+	})
+	for range 100 {
+		cluster.OpenBucket("photos", gateway.Name).RequireObject("photo", content)
 	}
 }
 
@@ -65,7 +93,7 @@ func TestClusterSecretRotatesUnderLoad(t *testing.T) {
 	oldSecret, newSecret := string(content), cluster.Run("secret")
 	for _, secrets := range []string{oldSecret + newSecret, newSecret + oldSecret, newSecret} {
 		require.NoError(t, os.WriteFile(cluster.Dev.GetSecretPath(), []byte(secrets), 0o600))
-		restartEveryNode(cluster, load)
+		restartEveryNode(t, cluster, load)
 	}
 	load.StopAndVerify()
 

@@ -1,0 +1,31 @@
+# Dependable tests
+
+## Problem
+
+Four full runs of `.ci/run` on release 0.2.0 each failed in another test, and `go test ./...` once failed on a fresh clone.
+[The earlier fixes](checks-of-release-0.2.0.md#tests-that-failed-only-on-a-loaded-machine) added retries, which hid real refusals.
+
+## Causes and changes
+
+| Cause | Change |
+|---|---|
+| Unit tests and the simulation used every core beside the clusters, outside their budget | `scripts/test.sh` runs three stages in sequence |
+| A restarted test server listened again on a port that the kernel had meanwhile given to another socket | `rpctest.ReserveAddress` keeps a socket bound to the port without listening |
+| Tests slept, and then asserted that nothing had been collected. They passed if collection had not run | They wait until `photostore_collection_swept_generation` has passed their blobs |
+| A test repeated the removal of a running node's directory | It pauses the node for the removal |
+| The tests ran as root, which hid that a gateway needed `CAP_NET_ADMIN` | CI runs them in a user namespace as user 65534, without capabilities |
+
+A real second account was the other way to drop the privileges. It needs its own Go caches and its own copy of the clients, and was not built.
+
+## The rolling restart passed without the drain delay
+
+Its balancer checked `/readyz` before every request, so it never needed the delay.
+
+| Version of the test | Failures without the delay |
+|---|---|
+| The balancer trusts a check for 0.5 s | 0 of 3. This was a wrong guess; the new process probably listened before a request came |
+| It trusts a check for 1 s, and 20 requests pass while each node is stopped | 1 of 4 |
+| The stop must also last at least the delay (chosen) | 3 of 3 |
+
+A lower bound on a duration does not depend on the machine's load. A second test gives the gateway a delay of an hour, and requires
+that it serves new connections while it is not ready.
