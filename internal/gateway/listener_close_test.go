@@ -4,9 +4,10 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"testing"
-	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -19,11 +20,12 @@ func TestClosingListenerResetsNoConnectionInBacklog(t *testing.T) {
 
 	var closing sync.WaitGroup
 	defer closing.Wait()
-	closing.Go(func() { _ = trackingListener{TCPListener: listener}.Close() })
+	closing.Go(func() { assert.NoError(t, trackingListener{TCPListener: listener}.Close()) })
 	// An attempt to connect fails once Close has taken effect.
 	for {
-		probe, err := net.DialTimeout("tcp", listener.Addr().String(), 50*time.Millisecond)
+		probe, err := net.Dial("tcp", listener.Addr().String())
 		if err != nil {
+			require.ErrorIs(t, err, syscall.ECONNREFUSED)
 			break
 		}
 		_ = probe.Close()
@@ -36,4 +38,7 @@ func TestClosingListenerResetsNoConnectionInBacklog(t *testing.T) {
 	received, err := io.ReadAll(client)
 	require.NoError(t, err)
 	require.Equal(t, "served", string(received))
+	for probe, err := listener.Accept(); err == nil; probe, err = listener.Accept() {
+		_ = probe.Close()
+	}
 }

@@ -131,7 +131,9 @@ func (s *server) openListener(address string) (net.Listener, error) {
 
 func (s *server) closeListeners() {
 	for _, listener := range s.listeners {
-		_ = listener.Close()
+		if err := listener.Close(); err != nil {
+			s.config.Logger.Warn("closing a listener may have reset new connections", "error", err)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -174,7 +175,7 @@ func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
 // limitUnsentBytes restores the system's default for a size of zero.
 func (s *clientSocket) limitUnsentBytes(size int) {
 	// Without the limit the kernel only buffers more.
-	_ = s.useDescriptor(func(descriptor int) error {
+	_ = useDescriptor(s, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
 	})
 }
@@ -187,7 +188,7 @@ func (s *clientSocket) Close() error {
 // checkConnected asks the kernel whether the client has closed the connection (invariant I6).
 func (s *clientSocket) checkConnected() error {
 	var events [1]unix.PollFd
-	err := s.useDescriptor(func(descriptor int) (err error) {
+	err := useDescriptor(s, func(descriptor int) (err error) {
 		events[0] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}
 		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 			_, err = unix.Poll(events[:], 0)
@@ -208,15 +209,15 @@ func (s *clientSocket) hasSentWithin(duration time.Duration) bool {
 }
 
 func (s *clientSocket) getTCPInfo() (info *unix.TCPInfo, err error) {
-	err = s.useDescriptor(func(descriptor int) (err error) {
+	err = useDescriptor(s, func(descriptor int) (err error) {
 		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		return err
 	})
 	return info, err
 }
 
-func (s *clientSocket) useDescriptor(use func(descriptor int) error) error {
-	socket, err := s.SyscallConn()
+func useDescriptor(connection syscall.Conn, use func(descriptor int) error) error {
+	socket, err := connection.SyscallConn()
 	if err != nil {
 		return err
 	}
