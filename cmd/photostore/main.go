@@ -56,7 +56,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	command := kong.Parse(&commandLine{}, listParserOptions(ctx)...)
-	command.FatalIfErrorf(command.Run())
+	command.FatalIfErrorf(explainOutdatedNode(command.Run()))
 }
 
 func listParserOptions(ctx context.Context) []kong.Option {

@@ -23,6 +23,7 @@ type nodeCommand struct {
 	CancelRetirement nodeCancelRetirementCommand `cmd:"" aliases:"keep" help:"Cancel the retirement of data nodes."`
 	Weight           nodeWeightCommand           `cmd:"" help:"Change a data node's share of the data."`
 	Forget           nodeForgetCommand           `cmd:"" help:"Remove stopped data nodes that are retired, or dead and repaired."`
+	ForgetGateway    nodeForgetGatewayCommand    `cmd:"" help:"Remove stopped gateways from the status."`
 }
 
 type nodeListCommand struct{ adminFlags }
@@ -54,6 +55,8 @@ type nodeChangeFlags struct {
 type nodeChange struct {
 	selection   nodeSelection
 	buildChange func(ids []model.NodeID) ring.Change
+	// prepare, unless nil, runs before the commit.
+	prepare func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error
 	// wait, unless nil, runs after the commit.
 	wait func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error
 	// message is the output on success without --json.
@@ -78,6 +81,11 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 	change := command.buildChange(ids)
 	if c.DryRun {
 		return c.previewChange(ctx, client, &change)
+	}
+	if command.prepare != nil {
+		if err := command.prepare(ctx, client, ids); err != nil {
+			return err
+		}
 	}
 	if _, err := client.Commit(ctx, indexcmd.Command{MapChange: &change}); err != nil {
 		return err
@@ -203,18 +211,5 @@ func (c *nodeWeightCommand) Run(ctx context.Context) error {
 			return ring.Change{SetWeight: &ring.SetWeight{Node: ids[0], Weight: c.Weight}}
 		},
 		message: fmt.Sprint("weight ", c.Weight),
-	})
-}
-
-type nodeForgetCommand struct {
-	nodeChangeFlags
-	nodeSelection
-}
-
-func (c *nodeForgetCommand) Run(ctx context.Context) error {
-	return c.changeNodes(ctx, nodeChange{
-		selection:   c.nodeSelection,
-		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Forget: ids} },
-		message:     "removed from the cluster",
 	})
 }

@@ -18,7 +18,7 @@ func newDegradedStatus() *statusapi.Status {
 		Partitions:   statusapi.PartitionCounts{Total: 16, Writable: 8, ByCopyCount: []int{0, 0, 8, 8}},
 		Spread: statusapi.Spread{
 			FailureDomain:      "rack",
-			FailureDomainCount: 3, VerifiedDomainCount: 2,
+			FailureDomainCount: 3, VerifiedDomainCount: 2, ExpectedDomainCount: 3,
 			FullestNode:   "data-1",
 			MaxBytesRatio: 1.02,
 		},
@@ -80,4 +80,22 @@ func TestRetirementIsDoneOnlyWhenTheNodeIsRetired(t *testing.T) {
 	_, isDone, err = describeRetirement(status, ids)
 	require.NoError(t, err)
 	require.True(t, isDone)
+}
+
+func TestStatusOfAnOldLeaderOmitsWhatItDoesNotReport(t *testing.T) {
+	status := newDegradedStatus()
+	status.Spread.VerifiedDomainCount, status.Spread.ExpectedDomainCount = 0, 0
+	var output strings.Builder
+	require.NoError(t, writeStatus(&output, status))
+	require.NotRegexp(t, "no verified copy|Space|Backup", output.String())
+}
+
+func TestRefusalOfAnOldNodeNamesTheUpgrade(t *testing.T) {
+	for _, message := range []string{
+		`no metadata leader answered in time: 127.0.0.1:1 does not serve the method "cluster.assess-stop"`,
+		"read the usage of the buckets: the query has no operation",
+	} {
+		require.ErrorContains(t, explainOutdatedNode(model.Errorf(model.CodeUnavailable, "%s", message)), "too old")
+	}
+	require.NoError(t, explainOutdatedNode(nil))
 }

@@ -73,14 +73,21 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
 	fmt.Fprintf(table, "Movement\t%s\n", formatMovement(status))
 	fmt.Fprintf(table, "Data nodes\t%s\n", formatDataNodes(status.DataNodes))
+	if status.Space.UsableBytes > 0 {
+		fmt.Fprintf(table, "Space\t%s\n", formatSpace(status.Space))
+	}
 	var metaNodes, gateways []string
 	for _, node := range status.MetaNodes {
 		metaNodes = append(metaNodes, node.Name+" "+selectText(node.IsUp, node.Role, "down"))
 	}
 	for _, gateway := range status.Gateways {
-		gateways = append(gateways, selectText(gateway.IsUp, "up", "down"))
+		gateways = append(gateways, selectText(gateway.IsUp, "up", selectText(status.IsLeaderNew, "unknown", "down")))
 	}
 	fmt.Fprintf(table, "Metadata\t%s; map epoch %d\n", strings.Join(metaNodes, ", "), status.Epoch)
+	if backup := status.Backup; backup != nil {
+		age := time.Duration(backup.AgeSeconds) * time.Second
+		fmt.Fprintf(table, "Backup\t%s\n", selectText(backup.Exists, fmt.Sprint(age, " old"), "none"))
+	}
 	fmt.Fprintf(table, "Gateways\t%s\n", formatStateCounts(gateways))
 	fmt.Fprintf(table, "Requests\t%s\n", formatTraffic(status.Traffic))
 	if count := len(status.DataNodes); count > 0 && count <= maxStatusNodeCount {
@@ -165,15 +172,27 @@ func formatSpread(status *statusapi.Status) string {
 	}
 	text := fmt.Sprintf("every object is in at least %d of %d %ss",
 		spread.VerifiedDomainCount, spread.FailureDomainCount, spread.FailureDomain)
-	if spread.VerifiedDomainCount == 0 {
+	switch {
+	case spread.ExpectedDomainCount == 0: // A leader of release 0.1.0 does not count the domains of the copies.
+		text = english.Plural(spread.FailureDomainCount, spread.FailureDomain, "")
+	case spread.VerifiedDomainCount == 0:
 		text = fmt.Sprintf("some objects have no verified copy in any of %d %ss",
 			spread.FailureDomainCount, spread.FailureDomain)
-	} else if spread.VerifiedDomainCount < spread.ExpectedDomainCount {
+	case spread.VerifiedDomainCount < spread.ExpectedDomainCount:
 		text += fmt.Sprintf(", expected %d", spread.ExpectedDomainCount)
 	}
 	if spread.FullestNode != "" {
 		text += fmt.Sprintf("; the fullest node, %s, has %.3f times its share of the bytes",
 			spread.FullestNode, spread.MaxBytesRatio)
+	}
+	return text
+}
+
+func formatSpace(space statusapi.Space) string {
+	text := fmt.Sprintf("%.0f%% full; %s free of %s usable for replicas",
+		space.GetUsedPercent(), formatBytes(space.FreeBytes), formatBytes(space.UsableBytes))
+	if space.UnusableBytes > space.UsableBytes/100 {
+		text += fmt.Sprintf("; unequal racks or hosts leave another %s unusable", formatBytes(space.UnusableBytes))
 	}
 	return text
 }
@@ -217,12 +236,9 @@ func formatTraffic(traffic statusapi.Traffic) string {
 
 func formatDataNodes(nodes []statusapi.DataNodeStatus) string {
 	var states []string
-	var storedBytes, freeBytes int64
+	var storedBytes int64
 	for _, node := range nodes {
 		states = append(states, node.State)
-		if node.State == "up" || node.State == "slow" {
-			freeBytes += node.FreeBytes
-		}
 		if node.VnodeCount+node.RetainedVnodes > 0 {
 			storedBytes += node.BlobBytes
 		}
@@ -230,8 +246,8 @@ func formatDataNodes(nodes []statusapi.DataNodeStatus) string {
 	isIncomplete := slices.ContainsFunc(nodes, func(node statusapi.DataNodeStatus) bool {
 		return !node.IsUsageKnown && node.VnodeCount+node.RetainedVnodes > 0
 	})
-	return fmt.Sprintf("%s; %s%s in replicas, %s free", formatStateCounts(states),
-		selectText(isIncomplete, "at least ", ""), formatBytes(storedBytes), formatBytes(freeBytes))
+	return fmt.Sprintf("%s; %s%s in replicas", formatStateCounts(states),
+		selectText(isIncomplete, "at least ", ""), formatBytes(storedBytes))
 }
 
 // formatStateCounts returns, for example, "5 up, 1 down".

@@ -2,11 +2,16 @@ package operations
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
@@ -55,11 +60,16 @@ func TestConsoleServesOnlyItsToken(t *testing.T) {
 func TestConsoleShowsWhatClientsExperience(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t)
-	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, GatewayCount: 1})
+	cluster := harness.StartCluster(t, harness.Options{
+		// The capacity keeps a nearly full file system from causing advice.
+		DataNodeCount: 3, GatewayCount: 1, Arguments: map[string][]string{"data": {"--capacity=1GiB"}},
+	})
 	load := cluster.StartLoad(harness.LoadOptions{Rate: 50})
 	page := openPage(t, startConsole(t, cluster))
 	page.waitForText("title", "^SAFE")
 	page.waitForText("#reads", `WORKING\s+[1-9]\d*/s`)
+	page.waitForText("#advice", "no backup of the index exists")
+	cluster.Run("backup", filepath.Join(t.TempDir(), "backup"))
 	page.waitForText("#advice", "Nothing needs an operator")
 	load.Stop()
 
@@ -68,6 +78,12 @@ func TestConsoleShowsWhatClientsExperience(t *testing.T) {
 	page.waitForText("#advice", "gateway-1: gateway down")
 	page.waitForText("title", "^REFUSED")
 	cluster.Start("gateway-1")
+	page.waitForText("title", "^SAFE")
+
+	// The page stops showing the last status before its request has failed.
+	cluster.Pause("meta-1", "meta-2", "meta-3")
+	page.waitForText("#reads", `UNKNOWN\s+no answer yet`)
+	cluster.Resume("meta-1", "meta-2", "meta-3")
 	page.waitForText("title", "^SAFE")
 
 	cluster.Kill("data-3")
@@ -98,6 +114,15 @@ func TestConsoleFollowsDataNodes(t *testing.T) {
 	cluster.Kill("data-2", "data-5")
 	page.waitForText("#node-detail", `^data-2 on \S+: down`)
 	page.waitForText("#advice code", "^photostore node retire --wait data-2 data-5$")
+	page.run(chromedp.Click("#advice code"))
+	countdown := page.readText("#advice p")
+	harness.WaitUntil(t, func() error {
+		if page.readText("#advice p") == countdown {
+			return errors.New("the time until the repair has not changed")
+		}
+		return nil
+	})
+	require.Contains(t, evaluate[string](page, "getSelection().toString()"), "photostore node retire")
 	page.waitForText("#racks", "no usable disk")
 	page.waitForText("title", "^DEGRADED")
 
@@ -129,11 +154,21 @@ func TestConsoleFollowsDataNodes(t *testing.T) {
 func TestConsoleListsBucketsAndLocatesPhotos(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t)
-	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1,
+		Arguments: map[string][]string{"data-2": {"--host=" + strings.Repeat("storage", 9) + ".example.com"}},
+	})
 	const key = "2026/<i>lake & view+1.jpg"
-	cluster.CreateBucket("photos").PutRandomObject(key, 2048)
+	bucket := cluster.CreateBucket("photos")
+	_, err := cluster.NewS3Client("gateway-1").PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket:                  new("photos"),
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	bucket.PutRandomObject(key, 3072)
+	bucket.PutRandomObject(key, 2048)
 	page := openPage(t, startConsole(t, cluster))
-	page.waitForText("#buckets", `photos\s+1\s+2 KiB`)
+	page.waitForText("#buckets", `photos\s+1\s+5 KiB\s+3 KiB`)
 
 	page.run(chromedp.Focus("#lookup-bucket"), chromedp.KeyEvent("photos"+kb.Tab+key+kb.Enter))
 	page.waitForText("#lookup-result", "^3 of 3 copies are intact")
@@ -141,6 +176,9 @@ func TestConsoleListsBucketsAndLocatesPhotos(t *testing.T) {
 	page.run(chromedp.KeyEvent(kb.Enter))
 	page.waitForText("#lookup-result", `(?s)^2 of 3 copies are intact.*data-1\s.*unreachable`)
 	page.saveScreenshot("lookup")
+	page.run(chromedp.EmulateViewport(360, 740))
+	require.LessOrEqual(t, evaluate[int](page, "document.documentElement.scrollWidth"), 360)
+	page.saveScreenshot("lookup-phone")
 	page.run(chromedp.KeyEvent("x" + kb.Enter))
 	page.waitForText("#lookup-result", `no object with the key "2026/<i>lake`)
 }

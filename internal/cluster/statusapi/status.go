@@ -46,6 +46,10 @@ type Status struct {
 	Spread       Spread          `json:"spread"`
 	Movement     Movement        `json:"movement"`
 	Settings     SettingsStatus  `json:"settings"`
+	// Space is zero while fewer than N members have reported their capacity.
+	Space Space `json:"space"`
+	// Backup is nil in the report of a leader before release 0.3.0.
+	Backup *Backup `json:"backup"`
 	// Traffic combines the gateways' reports.
 	Traffic Traffic `json:"traffic"`
 
@@ -118,6 +122,25 @@ type Spread struct {
 	FullestNode         string  `json:"fullest_node"`
 	MaxBytesRatio       float64 `json:"max_bytes_ratio"`
 	MaxVnodeRatio       float64 `json:"max_vnode_ratio"`
+}
+
+// Space counts the bytes of all replicas on the members. It leaves out what the failure domains make
+// unusable, such as the excess of the largest of three racks.
+type Space struct {
+	UsableBytes int64 `json:"usable_bytes"`
+	// FreeBytes is what new blobs can still take of UsableBytes.
+	FreeBytes int64 `json:"free_bytes"`
+	// UnusableBytes is the rest of the members' capacity.
+	UnusableBytes int64 `json:"unusable_bytes"`
+}
+
+// GetUsedPercent requires a positive UsableBytes.
+func (s Space) GetUsedPercent() float64 { return 100 - 100*float64(s.FreeBytes)/float64(s.UsableBytes) }
+
+// Backup describes the newest backup of the index.
+type Backup struct {
+	Exists     bool  `json:"exists"`
+	AgeSeconds int64 `json:"age_seconds"`
 }
 
 // Movement describes the outstanding work in vnodes.
@@ -209,7 +232,7 @@ type MetaNodeStatus struct {
 	LagEntries uint64 `json:"lag_entries"`
 }
 
-// GatewayStatus describes a gateway that has recently contacted the leader.
+// GatewayStatus describes a gateway that has reported to a leader and is not forgotten.
 type GatewayStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`

@@ -12,6 +12,9 @@ import (
 // GatewayHeartbeatInterval is how often a gateway calls MethodGatewayHeartbeat.
 const GatewayHeartbeatInterval = time.Second
 
+// GatewayTimeout is the silence after which a gateway is down. It also lets a gateway find a new leader.
+const GatewayTimeout = 3 * GatewayHeartbeatInterval
+
 // MethodGatewayHeartbeat reports a gateway to the leader, so that the status can show it.
 var MethodGatewayHeartbeat = rpc.Method[statusapi.GatewayStatus, GatewayHeartbeatReply]{Name: "gateway.heartbeat"}
 

@@ -14,8 +14,9 @@ const (
 	// maxListedNames bounds the nodes that a problem names. Its command names all of them.
 	maxListedNames = 5
 	// A remedy with retireCommand has the form "X, or Y", where Y describes the command.
-	retireCommand = "photostore node retire --wait"
-	forgetCommand = "photostore node forget"
+	retireCommand        = "photostore node retire --wait"
+	forgetCommand        = "photostore node forget"
+	forgetGatewayCommand = "photostore node forget-gateway"
 )
 
 // plainShellWord matches the arguments that need no quotes.
@@ -24,7 +25,8 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 // listAdvice returns first what stops clients, then what is at risk, and then everything else.
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
 	all := slices.Concat(adviseOnRestore(status), adviseOnClients(status), adviseOnRedundancy(status),
-		adviseOnDataNodes(status), adviseOnSettings(status))
+		adviseOnDataNodes(status), adviseOnSpace(status), adviseOnSettings(status), adviseOnErrors(status),
+		adviseOnBackup(status))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
 }
 
@@ -36,10 +38,13 @@ func adviseOnClients(status *statusapi.Status) (all []statusapi.Advice) {
 		}
 	}
 	switch {
+	case status.IsLeaderNew:
 	case len(downGatewayNames) > 0:
-		all = append(all,
-			statusapi.Advice{Problem: formatNames(downGatewayNames) + ": gateway down", Remedy: "start it again"})
-	case len(status.Gateways) == 0 && !status.IsLeaderNew:
+		all = append(all, statusapi.Advice{
+			Problem: formatNames(downGatewayNames) + ": gateway down", Remedy: "start it again, or remove it",
+			Command: formatCommand(forgetGatewayCommand, downGatewayNames),
+		})
+	case len(status.Gateways) == 0:
 		all = append(all,
 			statusapi.Advice{Problem: "no gateway is up", Remedy: "start one", Command: "photostore gateway --help"})
 	}
@@ -135,7 +140,7 @@ type nodeDiagnosis struct {
 
 // conditionOrder lists the conditions from the most to the least serious.
 var conditionOrder = []string{
-	"failed", "repairing", "crash loop", "down", "full", "blocked", "stalled", "slow", "dead", "retired",
+	"failed", "repairing", "crash loop", "down", "full", "blocked", "stalled", "slow", "nearly full", "dead", "retired",
 }
 
 func adviseOnDataNodes(status *statusapi.Status) (all []statusapi.Advice) {
@@ -226,6 +231,9 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	case node.State == "slow":
 		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand,
 			false)
+	case isNearlyFull(node):
+		return diagnose("nearly full", fmt.Sprintf("less than %.0f%% of the disk is free", 100*minNodeFreeFraction),
+			"add data nodes, or lower its weight with photostore node weight", "", false)
 	}
 	return nodeDiagnosis{}
 }

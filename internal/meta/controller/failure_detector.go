@@ -30,6 +30,15 @@ const (
 	maxRegistrationCount = 1024
 )
 
+func computeHeartbeatInterval(nodeCount int) time.Duration {
+	return max(baseHeartbeatInterval, baseHeartbeatInterval*time.Duration(nodeCount)/nodesPerBaseInterval)
+}
+
+// ComputeDetectionTime returns how long a leader may take to mark a stopped data node as down.
+func ComputeDetectionTime(nodeCount int) time.Duration {
+	return leaderDiscoveryTime + missedHeartbeatLimit*computeHeartbeatInterval(nodeCount)
+}
+
 // observation is what the leader has received from one node.
 type observation struct {
 	incarnation     model.Incarnation
@@ -109,8 +118,7 @@ func (d *failureDetector) followMap(next *ring.Map) {
 			d.followNode(node)
 		}
 	}
-	d.interval = max(baseHeartbeatInterval,
-		baseHeartbeatInterval*time.Duration(len(d.nodesByDisk))/nodesPerBaseInterval)
+	d.interval = computeHeartbeatInterval(len(d.nodesByDisk))
 	if previous == nil {
 		for partition := range next.Partitions() {
 			for _, id := range partition.ListHolders() {
@@ -286,7 +294,7 @@ func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 		if node.Health.IsDown {
 			continue
 		}
-		isFirstWindowOver := d.clock > leaderDiscoveryTime+missedHeartbeatLimit*d.interval
+		isFirstWindowOver := d.clock > ComputeDetectionTime(len(d.nodesByDisk))
 		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || isFirstWindowOver)
 		// A node in a crash loop either fails again or gets a new share.
 		fleet.isCurrent = fleet.isCurrent && !node.Health.IsDead

@@ -2,8 +2,12 @@ package controller
 
 import "time"
 
-// rateSampleCount samples, one a second, give the copy rate.
-const rateSampleCount = 20
+const (
+	// rateSampleCount samples, one a second, give the copy rate.
+	rateSampleCount = 20
+	// minRateSampleCount samples span the second in which the copying began, and two whole ones.
+	minRateSampleCount = 4
+)
 
 type rateSample struct {
 	takenAt time.Time
@@ -24,11 +28,12 @@ func (r *rateEstimator) addSample(now time.Time, total int64) {
 	}
 }
 
-// getRate returns the increase per second.
+// getRate returns the increase per second, or zero while it is unknown. It leaves out the first
+// interval, most of which may precede the rise.
 func (r *rateEstimator) getRate() int64 {
-	if len(r.samples) < 2 {
+	if len(r.samples) < minRateSampleCount {
 		return 0
 	}
-	first, last := r.samples[0], r.samples[len(r.samples)-1]
+	first, last := r.samples[1], r.samples[len(r.samples)-1]
 	return max(0, int64(float64(last.total-first.total)/last.takenAt.Sub(first.takenAt).Seconds()))
 }

@@ -14,9 +14,6 @@ import (
 // maxListedPartitions bounds statusapi.PartitionCounts.Unavailable.
 const maxListedPartitions = 100
 
-// gatewayDiscoveryTime is how long a running gateway may take to report to a new leader.
-const gatewayDiscoveryTime = 3 * wire.GatewayHeartbeatInterval
-
 // BuildStatus reports on the map and the data nodes. The caller adds the leader's name, the
 // metadata nodes and the gateways, and then calls Summarize.
 func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
@@ -30,7 +27,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		Epoch:        s.placementMap.GetEpoch(),
 		IsSettled:    s.isSettled() && fleet.isCurrent,
 		CopiedBytes:  fleet.copiedBytes,
-		IsLeaderNew:  fleet.leadershipTime < gatewayDiscoveryTime,
+		IsLeaderNew:  fleet.leadershipTime < wire.GatewayTimeout,
 		ReplicaCount: s.placementMap.GetReplicaCount(),
 		Partitions: statusapi.PartitionCounts{
 			Total: s.placementMap.GetPartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
@@ -59,6 +56,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		status.Spread = measureSpread(s.plan, status.DataNodes)
 		status.Spread.VerifiedDomainCount, status.Spread.ExpectedDomainCount = s.countDomainsPerPartition()
 	}
+	status.Space, status.Backup = measureSpace(s.placementMap, fleet), describeBackup(now, settings)
 	return status
 }
 

@@ -33,11 +33,11 @@ func Summarize(status *statusapi.Status) {
 	default:
 		status.Safety = statusapi.SafetySafe
 	}
-	status.Clients = assessClientService(status)
 	status.Traffic = statusapi.Traffic{}
 	for _, gateway := range status.Gateways {
 		status.Traffic.AddGateway(gateway.Traffic)
 	}
+	status.Clients = assessClientService(status)
 	status.Advice = listAdvice(status)
 }
 
@@ -58,10 +58,11 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 		}
 		return statusapi.ClientService{Reads: service, Writes: service}
 	}
-	working := statusapi.Service{State: statusapi.ServiceWorking}
-	service := statusapi.ClientService{Reads: working, Writes: working}
+	service := statusapi.ClientService{
+		Reads: assessResults(status.Traffic.Reads), Writes: assessResults(status.Traffic.Writes),
+	}
 	partitions := status.Partitions
-	if count := partitions.ByCopyCount[0]; count > 0 {
+	if count := partitions.ByCopyCount[0]; count > 0 && service.Reads.State != statusapi.ServiceRefused {
 		service.Reads = statusapi.Service{
 			State:  statusapi.ServicePartial,
 			Reason: fmt.Sprintf("objects in %d of %d partitions may be unreadable", count, partitions.Total),

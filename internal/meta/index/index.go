@@ -70,6 +70,9 @@ type Index struct {
 	eraser            *pebblewipe.Eraser
 	cancelErasure     atomic.Pointer[context.CancelFunc]
 
+	// transactionLock is held while a transaction modifies applyCaches.
+	transactionLock sync.Mutex
+
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex
 	// pinnedRows sees the rows that belong to state.

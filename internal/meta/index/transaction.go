@@ -34,6 +34,8 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 // runTransaction stores the writes of run together with position, and publishes the new view.
 func (x *Index) runTransaction(position model.AppliedPosition, run func(*apply.Transaction)) error {
 	return x.useDatabase(func() error {
+		x.transactionLock.Lock()
+		defer x.transactionLock.Unlock()
 		writes := openWriteSet(x.database)
 		source := &pebbleSource{
 			createIterator: writes.createIterator, indexTable: writes.indexTable, compactSpan: x.compactSpan,

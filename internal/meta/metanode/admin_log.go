@@ -77,6 +77,8 @@ func describeCommand(command *indexcmd.Command, placementMap *ring.Map) (action,
 			}
 		}
 		return action, strings.Join(assignments, " ")
+	case command.UpdateGateways != nil:
+		return action, fmt.Sprint("forget=", command.UpdateGateways.Forget)
 	case command.CreateAccessKey != nil:
 		key := command.CreateAccessKey
 		return action, fmt.Sprintf("id=%s name=%q rights=%v prefixes=%q", key.ID, key.Name, key.Rights, key.Prefixes)

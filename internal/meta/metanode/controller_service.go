@@ -63,7 +63,7 @@ func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rp
 	status := runner.BuildStatus()
 	status.Leader = n.group.GetStatus().LeaderName
 	status.MetaNodes = n.group.ListMembers()
-	status.Gateways = n.gateways.listGateways(time.Now())
+	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	controller.Summarize(status)
 	return status, nil
 }

@@ -2,33 +2,27 @@ package metanode
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 )
 
-const (
-	// gatewayDownDelay is the silence after which a gateway is reported as down.
-	gatewayDownDelay = 3 * wire.GatewayHeartbeatInterval
-	// gatewayRetention is the silence after which it is no longer reported.
-	gatewayRetention = 10 * time.Minute
-)
-
-// gatewayRegistry holds the last report of each gateway. Gateways keep nothing durable, so they
-// are not in the index. The zero value is empty.
+// gatewayRegistry holds the last report of each gateway that is up. The zero value is empty.
 type gatewayRegistry struct {
 	mutex   sync.Mutex
-	reports map[gatewayID]gatewayReport
+	reports map[model.GatewayID]gatewayReport
 }
 
-type gatewayID struct{ name, address string }
-
 type gatewayReport struct {
-	status     statusapi.GatewayStatus
+	traffic    statusapi.Traffic
 	receivedAt time.Time
 }
 
@@ -36,28 +30,45 @@ func (r *gatewayRegistry) recordReport(status statusapi.GatewayStatus, now time.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.reports == nil {
-		r.reports = map[gatewayID]gatewayReport{}
+		r.reports = map[model.GatewayID]gatewayReport{}
 	}
-	maps.DeleteFunc(r.reports, func(_ gatewayID, report gatewayReport) bool {
-		return now.Sub(report.receivedAt) > gatewayRetention
-	})
-	r.reports[gatewayID{status.Name, status.Address}] = gatewayReport{status: status, receivedAt: now}
+	r.reports[model.GatewayID{Name: status.Name, Address: status.Address}] = gatewayReport{status.Traffic, now}
 }
 
-// listGateways returns the gateways in name order.
-func (r *gatewayRegistry) listGateways(now time.Time) []statusapi.GatewayStatus {
+// listGateways returns the gateways that are up, and as down the others in expected, in name order.
+func (r *gatewayRegistry) listGateways(now time.Time, expected []model.GatewayID) []statusapi.GatewayStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	gateways := make([]statusapi.GatewayStatus, 0, len(r.reports))
-	for _, report := range r.reports {
-		report.status.IsUp = now.Sub(report.receivedAt) < gatewayDownDelay
-		if !report.status.IsUp {
-			report.status.Traffic = statusapi.Traffic{}
+	maps.DeleteFunc(r.reports, func(_ model.GatewayID, report gatewayReport) bool {
+		return now.Sub(report.receivedAt) >= wire.GatewayTimeout
+	})
+	gateways := []statusapi.GatewayStatus{}
+	for id, report := range r.reports {
+		gateways = append(gateways,
+			statusapi.GatewayStatus{Name: id.Name, Address: id.Address, IsUp: true, Traffic: report.traffic})
+	}
+	for _, id := range expected {
+		if _, isUp := r.reports[id]; !isUp {
+			gateways = append(gateways, statusapi.GatewayStatus{Name: id.Name, Address: id.Address})
 		}
-		gateways = append(gateways, report.status)
 	}
 	slices.SortFunc(gateways, func(a, b statusapi.GatewayStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
 	return gateways
+}
+
+// runGatewayUpdates stores each new gateway in the index, so that every later leader reports its absence.
+func (n *leaderTerm) runGatewayUpdates(ctx context.Context) {
+	wait.Repeat(ctx, maintenanceInterval, func() {
+		stored, update := n.index.ListGateways(), &indexcmd.UpdateGateways{}
+		for _, gateway := range n.gateways.listGateways(time.Now(), nil) {
+			if id := (model.GatewayID{Name: gateway.Name, Address: gateway.Address}); !slices.Contains(stored, id) {
+				update.Add = append(update.Add, id)
+			}
+		}
+		if len(update.Add) > 0 && n.index.GetState().Format >= model.Format3 {
+			n.commitMaintenance(ctx, []indexcmd.Command{{UpdateGateways: update}})
+		}
+	})
 }

@@ -44,6 +44,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
 		duties.Go(func() { term.runMaintenance(termCtx) })
+		duties.Go(func() { term.runGatewayUpdates(termCtx) })
 		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
 		duties.Go(func() { term.runFormatUpgrade(termCtx) })
 		<-termCtx.Done()

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	"photostore/internal/cluster/ring"
 )
@@ -17,9 +18,9 @@ type member struct {
 // domain is a rack, a host or a single member in the tree of failure domains.
 type domain struct {
 	children []*domain
-	// member is set in a leaf.
-	member *member
-	weight float64
+	// memberIndex is set in a leaf, which has no children.
+	memberIndex int
+	weight      float64
 	// ownerLimit is the largest number of one partition's owners that the domain may contain.
 	ownerLimit int
 }
@@ -28,6 +29,7 @@ type domain struct {
 // own. rackLimit and hostLimit are 1 where N such domains exist, and otherwise the smallest number
 // of owners per domain with which a partition still has N owners.
 type topology struct {
+	root                 *domain
 	members              []member
 	rackLimit, hostLimit int
 	rackCount, hostCount int
@@ -35,8 +37,8 @@ type topology struct {
 
 // newTopology needs at least replicaCount nodes.
 func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology {
-	result := &topology{members: make([]member, len(nodes))}
-	root := &domain{}
+	root := &domain{ownerLimit: replicaCount}
+	result := &topology{root: root, members: make([]member, len(nodes))}
 	var hosts []*domain
 	rackIndexes, hostIndexes := map[ring.DomainKey]int{}, map[ring.DomainKey]int{}
 	for index, node := range nodes {
@@ -55,11 +57,15 @@ func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology
 		}
 		result.members[index] = member{node: node, rack: rack, host: host}
 		hosts[host].children = append(hosts[host].children,
-			&domain{member: &result.members[index], weight: float64(node.Weight), ownerLimit: 1})
+			&domain{memberIndex: index, weight: float64(node.Weight), ownerLimit: 1})
 	}
 	result.hostLimit, result.hostCount = limitDomains(hosts, replicaCount), len(hosts)
 	result.rackLimit, result.rackCount = limitDomains(root.children, replicaCount), len(root.children)
-	root.distributeVnodes(float64(partitionCount*replicaCount), float64(partitionCount))
+	targets, limits := make([]float64, len(nodes)), slices.Repeat([]float64{math.Inf(1)}, len(nodes))
+	root.distribute(float64(partitionCount*replicaCount), float64(partitionCount), limits, targets)
+	for index, target := range targets {
+		result.members[index].target = target
+	}
 	return result
 }
 
@@ -86,31 +92,42 @@ func limitDomains(level []*domain, replicaCount int) int {
 	return limit
 }
 
-// distributeVnodes divides vnodeCount among the children by weight. A child whose share exceeds
-// its owner limit in every partition is capped, and the others divide the excess.
-func (d *domain) distributeVnodes(vnodeCount, partitionCount float64) {
-	if d.member != nil {
-		d.member.target = vnodeCount
-		return
+// computeCapacity returns the most that the domain can hold. replicaSize is the size of one replica of
+// everything, in vnodes or in bytes, and limits has the most that each member can hold.
+func (d *domain) computeCapacity(replicaSize float64, limits []float64) (capacity float64) {
+	if d.children == nil {
+		capacity = limits[d.memberIndex]
+	}
+	for _, child := range d.children {
+		capacity += child.computeCapacity(replicaSize, limits)
+	}
+	return min(capacity, float64(d.ownerLimit)*replicaSize)
+}
+
+// distribute divides amount among the children by weight, and stores the members' parts in shares.
+// A child whose part exceeds its capacity is capped, and the others divide the excess.
+func (d *domain) distribute(amount, replicaSize float64, limits, shares []float64) {
+	if d.children == nil {
+		shares[d.memberIndex] = amount
 	}
 	for remaining := d.children; len(remaining) > 0; {
 		totalWeight := 0.0
 		for _, child := range remaining {
 			totalWeight += child.weight
 		}
-		vnodesPerWeight := vnodeCount / totalWeight
+		amountPerWeight := amount / totalWeight
 		var uncapped []*domain
 		for _, child := range remaining {
-			if limit := float64(child.ownerLimit) * partitionCount; child.weight*vnodesPerWeight > limit {
-				child.distributeVnodes(limit, partitionCount)
-				vnodeCount -= limit
+			if capacity := child.computeCapacity(replicaSize, limits); child.weight*amountPerWeight > capacity {
+				child.distribute(capacity, replicaSize, limits, shares)
+				amount -= capacity
 			} else {
 				uncapped = append(uncapped, child)
 			}
 		}
 		if len(uncapped) == len(remaining) {
 			for _, child := range uncapped {
-				child.distributeVnodes(child.weight*vnodesPerWeight, partitionCount)
+				child.distribute(child.weight*amountPerWeight, replicaSize, limits, shares)
 			}
 			return
 		}

@@ -21,6 +21,7 @@ const (
 	TableBucket       Table = 'B'
 	TableAccessKey    Table = 'K'
 	TableDataKey      Table = 'Y'
+	TableGateways     Table = 'G'
 	TableNode         Table = 'N'
 	TablePartition    Table = 'P'
 	TableDigest       Table = 'D'

@@ -67,6 +67,8 @@ type State struct {
 	PlacementMap *ring.Map
 	*ConfigRecords
 	DataKeys DataKeySet
+	// Gateways is the one row of TableGateways, oldest first.
+	Gateways []model.GatewayID
 }
 
 // GetFloor returns the oldest generation that a new blob may have (invariant I4).
@@ -161,6 +163,9 @@ func LoadState(reader *Reader) *State {
 		loaded.AccessKeys[key.ID] = key
 	}
 	loaded.DataKeys = loadDataKeys(reader)
+	if stored := DecodeRecord[[]model.GatewayID](reader, reader.Get(TableGateways.EncodePrefix())); stored != nil {
+		loaded.Gateways = *stored
+	}
 	placementMap, err := ring.LoadMap(&ring.Delta{
 		Header:     loaded.MapHeader,
 		Nodes:      LoadRecords[ring.Node](reader, TableNode),

@@ -17,7 +17,8 @@ import {
  * @typedef {{problem: string, remedy: string, command?: string}} Advice
  * @typedef {{leader: string, safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
  *   meta_nodes: {name: string, role: string, up: boolean, lag_entries: number}[]}} Outage
- * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic,
+ * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic, leader_is_new: boolean,
+ *   space: import("./fleet.js").Space,
  *   failures_tolerated: {data_nodes: number, meta_nodes: number},
  *   partitions: {total: number, by_copy_count: number[], under_spread: number},
  *   spread: {fullest_node: string, max_bytes_ratio: number, failure_domain: string, verified_domain_count: number},
@@ -27,6 +28,7 @@ import {
  */
 
 const pollIntervalMilliseconds = 1000;
+const statusLifetimeMilliseconds = 3000;
 const historyLength = 60;
 
 /** @type {Record<string, string>} */
@@ -100,7 +102,9 @@ function renderAdvice(advice) {
 /** The title names the most serious state. @type {(status: Outage) => string} */
 function formatTitle({ clients: { reads, writes }, safety }) {
   if (reads.state === writes.state && reads.state !== "working") return reads.state.toUpperCase();
-  return writes.state === "refused" ? "WRITES REFUSED" : safety.toUpperCase();
+  if (writes.state === "refused") return "WRITES REFUSED";
+  if (reads.state === "refused") return "READS REFUSED";
+  return safety === "safe" && [reads.state, writes.state].includes("partial") ? "PARTIAL" : safety.toUpperCase();
 }
 
 /** Renders the parts that every status has, and hides the others if it has no more. @type {(status: Outage) => void} */
@@ -139,23 +143,36 @@ function renderStatus(status) {
   renderRequests(status, "writes", traffic.received_bytes_per_second);
   renderSafety(status);
   renderMovement(status);
-  renderFleet(status.data_nodes);
+  renderFleet(status.data_nodes, status.space);
+  const absentState = status.leader_is_new ? "unknown" : "down";
   const gatewayRows = status.gateways.map(({ name, up, traffic: { reads, writes } }) => (up
     ? { cells: [name, ...[reads.per_second, reads.p99_ms, writes.per_second, writes.p99_ms].map(formatNumber)] }
-    : { state: "down", cells: [name, "down"] }));
+    : { state: absentState, cells: [name, absentState] }));
   setChildren("gateways", ...createRows(["Name", "Reads/s", "p99 ms", "Writes/s", "p99 ms"], gatewayRows));
 }
+
+/** @type {(reason: string, advice: Advice) => void} */
+function renderUnknown(reason, advice) {
+  const service = { state: "unknown", reason };
+  renderOutage({ leader: "", safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [], advice: [advice] });
+}
+
+/** Expires the last status from a leader. */
+let expiryTimer = 0;
 
 /** @returns {Promise<void>} */
 async function pollStatus() {
   try {
-    const status = await fetchJSON("status");
+    const status = await fetchJSON("status").finally(() => clearTimeout(expiryTimer));
     (status.leader ? renderStatus : renderOutage)(status);
+    if (status.leader) {
+      expiryTimer = setTimeout(renderUnknown, statusLifetimeMilliseconds, "no answer yet", {
+        problem: `no status has arrived for ${statusLifetimeMilliseconds / 1000} s`, remedy: "wait for the cause to appear here",
+      });
+    }
   } catch (error) {
-    const service = { state: "unknown", reason: "the console does not answer" };
-    renderOutage({
-      leader: "", safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [],
-      advice: [{ problem: `no current status: ${formatError(error)}`, remedy: "start the console and open its new URL", command: "photostore console" }],
+    renderUnknown("the console does not answer", {
+      problem: `no current status: ${formatError(error)}`, remedy: "start the console and open its new URL", command: "photostore console",
     });
   }
   setTimeout(pollStatus, pollIntervalMilliseconds);

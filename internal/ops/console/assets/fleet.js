@@ -9,6 +9,7 @@ import {
  * @typedef {{id: number, name: string, state: string, rack: string, host: string, vnodes: number, target_vnodes: number,
  *   unconfirmed_vnodes: number, retained_vnodes: number, usage_known: boolean, blobs: number, bytes: number,
  *   capacity_bytes: number, free_bytes: number, disk_error?: string}} DataNode
+ * @typedef {{usable_bytes: number, free_bytes: number}} Space
  */
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
@@ -91,8 +92,12 @@ function renderTable() {
   setChildren("nodes", ...createRows(headings, rows));
 }
 
-/** @type {(nodes: DataNode[]) => void} */
-export function renderFleet(nodes) {
+/** @type {(space: Space) => string} */
+const formatUsableSpace = ({ usable_bytes: usableBytes, free_bytes: freeBytes }) => (usableBytes === 0 ? "usable space unknown"
+  : `${formatNumber(100 - 100 * freeBytes / usableBytes)}% full, ${formatBytes(freeBytes)} free of ${formatBytes(usableBytes)} usable`);
+
+/** @type {(nodes: DataNode[], space: Space) => void} */
+export function renderFleet(nodes, space) {
   currentNodes = nodes.toSorted((a, b) => compareNames(a.name, b.name));
   // A host without a rack is a failure domain of its own.
   const racks = Map.groupBy(currentNodes, (node) => node.rack || node.host);
@@ -108,7 +113,7 @@ export function renderFleet(nodes) {
   const holders = nodes.filter((node) => node.vnodes + node.retained_vnodes > 0);
   const qualifier = holders.every((node) => node.usage_known) ? "" : "at least ";
   setChildren("fleet-totals", `${formatCount(nodes.length, "node")} in ${formatCount(racks.size, "failure domain")} · ` +
-    `${qualifier}${formatBytes(sumNodes(holders, (node) => node.bytes))} in replicas · ${formatSpace(nodes)}`);
+    `${qualifier}${formatBytes(sumNodes(holders, (node) => node.bytes))} in replicas · ${formatUsableSpace(space)}`);
   renderSelection();
   renderTable();
 }

@@ -6,7 +6,7 @@ import {
 
 /**
  * The fields of indexquery.BucketUsage and fsck.Location that the page shows.
- * @typedef {{name: string, objects: number, bytes: number}} Bucket
+ * @typedef {{name: string, objects: number, bytes: number, noncurrent_bytes: number}} Bucket
  * @typedef {{node: string, rack: string, host: string, state: string}} Copy
  * @typedef {{size: number, modified_at: string, replicas: number, intact_copies: number, verified: boolean,
  *   blobs: {copies: Copy[]}[]}} ObjectLocation
@@ -22,8 +22,9 @@ export async function pollBuckets() {
   try {
     /** @type {Bucket[]} */
     const buckets = await fetchJSON("buckets") ?? [];
-    const rows = buckets.map(({ name, objects, bytes }) => ({ cells: [name, formatNumber(objects), formatBytes(bytes)] }));
-    setChildren("buckets", ...createRows(["Name", "Objects", "Size"], rows));
+    const rows = buckets.map(({ name, objects, bytes, noncurrent_bytes: oldBytes }) =>
+      ({ cells: [name, formatNumber(objects), formatBytes(bytes + oldBytes), formatBytes(oldBytes)] }));
+    setChildren("buckets", ...createRows(["Name", "Objects", "Size", "In old versions"], rows));
     setChildren("bucket-names", ...buckets.map(({ name }) => createElement("option", { value: name })));
   } catch (error) {
     setChildren("buckets", createElement("caption", { class: "note" }, formatError(error)));
@@ -43,7 +44,7 @@ function describeLocation({ size, modified_at: modifiedAt, replicas, intact_copi
   return [
     createElement("p", {}, createElement("strong", {}, `${intactCount} of ${replicas} copies are intact`)),
     createNote(`${details}. Checked at ${new Date().toLocaleTimeString()}, ${verified ? "byte for byte" : "without reading the bytes"}.`),
-    createElement("table", {}, ...createRows(["Node", "Rack", "Host", "Blobs", "Copy"], rows)),
+    createElement("table", { class: "cards" }, ...createRows(["Node", "Rack", "Host", "Blobs", "Copy"], rows)),
   ];
 }
 

@@ -20,14 +20,23 @@ export function createElement(tag, attributes, ...children) {
 export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 /**
- * Replaces the children of an element. Equal children are kept, and with them a selection or the focus.
+ * Replaces the children of an element. Each unchanged child is kept, and with it a selection or the focus.
  * @type {(id: string, ...children: (Node | string)[]) => void}
  */
 export function setChildren(id, ...children) {
-  const current = getElement(id);
-  const next = /** @type {HTMLElement} */ (current.cloneNode());
-  next.append(...children);
-  if (!current.isEqualNode(next)) current.replaceChildren(...next.childNodes);
+  const parent = getElement(id);
+  const previous = [...parent.childNodes];
+  let start = 0;
+  const next = [...createElement("div", {}, ...children).childNodes].map((child) => {
+    const index = previous.findIndex((candidate, position) => position >= start && candidate.isEqualNode(child));
+    start = Math.max(start, index + 1);
+    return previous[index] ?? child;
+  });
+  const kept = new Set(next);
+  for (const child of previous) if (!kept.has(child)) child.remove();
+  for (const [index, child] of next.entries()) {
+    if (child.parentNode !== parent) parent.insertBefore(child, parent.childNodes[index] ?? null);
+  }
 }
 
 /** @type {(element: HTMLElement, fraction: number) => HTMLElement} */

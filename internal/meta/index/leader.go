@@ -1,0 +1,18 @@
+package index
+
+import "photostore/internal/cluster/model"
+
+// ListGateways returns the gateways that have reported and are not forgotten. The caller must not modify them.
+func (x *Index) ListGateways() []model.GatewayID { return x.state.Load().Gateways }
+
+// ListDigests returns the count and the bytes of each partition's blobs, or nil if the index is closed.
+// It waits for the transaction in progress.
+func (x *Index) ListDigests() (digests []model.Digest) {
+	_ = x.useDatabase(func() error { // The only error is errClosed.
+		x.transactionLock.Lock()
+		defer x.transactionLock.Unlock()
+		digests = x.applyCaches.ListDigests()
+		return nil
+	})
+	return digests
+}

@@ -1,0 +1,24 @@
+package planner
+
+import (
+	"sort"
+
+	"photostore/internal/cluster/ring"
+)
+
+// spaceUnit bytes are the unit of ComputeUsableBytes, in which a float64 sums an exabyte exactly.
+const spaceUnit = 1 << 10
+
+// ComputeUsableBytes returns how many of the nodes' bytes replicas can fill within the failure domains.
+// It needs at least replicaCount nodes.
+func ComputeUsableBytes(nodes []*ring.Node, replicaCount int, getBytes func(*ring.Node) int64) int64 {
+	root, limits, total := newTopology(nodes, 1, replicaCount).root, make([]float64, len(nodes)), 0
+	for index, node := range nodes {
+		limits[index] = float64(getBytes(node) / spaceUnit)
+		total += int(limits[index])
+	}
+	replicaSize := sort.Search(total, func(size int) bool {
+		return root.computeCapacity(float64(size+1), limits) < float64(replicaCount*(size+1))
+	})
+	return int64(replicaCount*replicaSize) * spaceUnit
+}
