@@ -34,6 +34,7 @@ const (
 	keysPerScanStep  = 1 << 14
 	// rebuildPauseFactor is the pause after each step, as a multiple of its duration, while a full filter serves.
 	rebuildPauseFactor = 4
+	scanRetryDelay     = time.Second
 )
 
 // keyFilter is a Bloom filter that keeps the bits of a key in one word. It is safe for concurrent use.
@@ -44,6 +45,8 @@ type keyFilter struct {
 	// keyCount counts the calls of addKey, and scannedCount those of them that step 2 made.
 	keyCount, scannedCount               atomic.Int64
 	isAllocated, isComplete, isDiscarded atomic.Bool
+	// scanCursor is the row key at which step 2 continues.
+	scanCursor []byte
 	// releaseCache returns the filter's bytes to the block cache.
 	releaseCache atomic.Pointer[func()]
 }
@@ -53,11 +56,11 @@ func (x *Index) getMaxFilterWordCount() int {
 }
 
 func (x *Index) computeFilterWordCount(capacity int64) int {
-	return min(int(capacity*filterBitsPerKey/8/wordBytes), x.getMaxFilterWordCount())
+	return max(1, min(int(capacity*filterBitsPerKey/8/wordBytes), x.getMaxFilterWordCount()))
 }
 
-func computeFilterCapacity(keyCount int64) int64 {
-	return keyCount + max(keyCount/spareKeyDivisor, minSpareKeyCount)
+func (x *Index) computeFilterCapacity(keyCount int64) int64 {
+	return keyCount + max(keyCount/spareKeyDivisor, int64(x.config.Tuning.selectFilterSize(minSpareKeyCount)))
 }
 
 func (x *Index) newKeyFilter(capacity int64, wordCount int) *keyFilter {
@@ -68,7 +71,12 @@ func (x *Index) newKeyFilter(capacity int64, wordCount int) *keyFilter {
 
 // allocateFilter may run concurrently with discard.
 func (x *Index) allocateFilter(filter *keyFilter, wordCount int) {
-	filter.releaseCache.Store(new(x.cache.Reserve(wordCount * wordBytes)))
+	releaseReservation := x.cache.Reserve(wordCount * wordBytes)
+	x.pebbleBytes.Add(-int64(wordCount * wordBytes))
+	filter.releaseCache.Store(new(func() {
+		releaseReservation()
+		x.pebbleBytes.Add(int64(wordCount * wordBytes))
+	}))
 	filter.words = make([]atomic.Uint64, wordCount)
 	filter.isAllocated.Store(true)
 	if filter.isDiscarded.Load() {
@@ -148,9 +156,17 @@ func (f *keyFilters) discard() {
 func (x *Index) renewKeyFilter() {
 	filters := &x.keyFilters
 	current := filters.current
-	if filters.allocating != nil && filters.allocating.isAllocated.Load() {
+	isSynchronous := x.config.Tuning.isFilterSynchronous()
+	switch {
+	case x.config.Tuning.DisablesKeyFilter:
+		return
+	case filters.pending != nil && isSynchronous:
+		x.scanNextKeys(filters.pending, x.readLockedView)
+	case filters.allocating != nil && filters.allocating.isAllocated.Load():
 		filters.pending, filters.allocating = filters.allocating, nil
-		go x.scanKeys(filters.pending, current != nil)
+		if !isSynchronous {
+			go x.scanKeys(filters.pending, current != nil)
+		}
 	}
 	// A stored filter may come from a member with a smaller cache.
 	hasRoom := current != nil && current.keyCount.Load() <= current.capacity &&
@@ -166,8 +182,12 @@ func (x *Index) renewKeyFilter() {
 	if current != nil {
 		keyCount = max(keyCount, current.scannedCount.Load())
 	}
-	filter := &keyFilter{capacity: computeFilterCapacity(keyCount)}
+	filter := &keyFilter{capacity: x.computeFilterCapacity(keyCount), scanCursor: rows.TableCurrent.EncodePrefix()}
 	filters.allocating = filter
+	if isSynchronous {
+		x.allocateFilter(filter, x.computeFilterWordCount(filter.capacity))
+		return
+	}
 	go func() {
 		// It fails only if the index is closed.
 		_ = x.useDatabase(func() error {
@@ -177,30 +197,43 @@ func (x *Index) renewKeyFilter() {
 	}()
 }
 
-// scanKeys is step 2. After a storage error the filter stays pending, and reads go on without it.
+// scanKeys is step 2. It repeats a step that fails.
 func (x *Index) scanKeys(filter *keyFilter, isPaced bool) {
-	end := rows.ComputePrefixEnd(rows.TableCurrent.EncodePrefix())
-	for next := rows.TableCurrent.EncodePrefix(); !filter.isDiscarded.Load(); {
+	for !filter.isDiscarded.Load() {
 		start := time.Now()
-		err := x.readView(func(v *view) {
-			storedRows, keyCount := v.ScanRange(next, end), int64(0)
-			next = nil
-			for rowKey := range storedRows {
-				filter.addKey(hashKey(rowKey))
-				keyCount++
-				if keyCount == keysPerScanStep {
-					next = rows.ComputeSuccessor(rowKey)
-					break
-				}
-			}
-			filter.scannedCount.Add(keyCount)
-		})
-		if err != nil || next == nil {
-			filter.isComplete.Store(err == nil)
+		switch hasAdvanced := x.scanNextKeys(filter, x.readView); {
+		case filter.isComplete.Load() || filter.isDiscarded.Load():
 			return
-		}
-		if isPaced {
+		case !hasAdvanced:
+			time.Sleep(scanRetryDelay)
+		case isPaced:
 			time.Sleep(rebuildPauseFactor * time.Since(start))
 		}
 	}
+}
+
+// scanNextKeys adds up to keysPerScanStep keys to filter, from its scanCursor on.
+func (x *Index) scanNextKeys(filter *keyFilter, readView func(func(*view)) error) (hasAdvanced bool) {
+	var next []byte
+	keyCount := 0
+	err := readView(func(v *view) {
+		for rowKey := range v.ScanRange(filter.scanCursor, rows.ComputePrefixEnd(rows.TableCurrent.EncodePrefix())) {
+			filter.addKey(hashKey(rowKey))
+			keyCount++
+			if keyCount == x.config.Tuning.selectFilterSize(keysPerScanStep) {
+				next = rows.ComputeSuccessor(rowKey)
+				break
+			}
+		}
+	})
+	if err != nil {
+		if !filter.isDiscarded.Load() {
+			x.config.Logger.Error("cannot scan the keys for the key filter; the scan will be resumed", "error", err)
+		}
+		return false
+	}
+	filter.scannedCount.Add(int64(keyCount))
+	filter.scanCursor = next
+	filter.isComplete.Store(next == nil)
+	return true
 }

@@ -30,8 +30,8 @@ import (
 // row is written atomically with the key. A crash before step 3 leaves the previous copy and its log.
 
 const (
-	// defaultMinStoredKeyCount keys are scanned in about a second, so a smaller filter is not stored.
-	defaultMinStoredKeyCount = 1 << 20
+	// minStoredKeyCount keys are scanned in about a second, so a smaller filter is not stored.
+	minStoredKeyCount = 1 << 20
 	// A new copy is due when the log has 1/filterLogDivisor of the filter's capacity. That writes 40 bytes
 	// of chunks for each created key.
 	filterLogDivisor = 32
@@ -53,8 +53,8 @@ type filterCopy struct {
 
 // filterStore belongs to Apply.
 type filterStore struct {
-	minKeyCount int64
-	limiter     *rate.Limiter
+	tuning  Tuning
+	limiter *rate.Limiter
 	// isLogging is set from the start of the first copy on.
 	isLogging    bool
 	nextSequence uint64
@@ -76,11 +76,12 @@ func (s *filterStore) logCreatedKey(hash uint64) {
 func (s *filterStore) isCopying() bool { return s.copiedWordCount < s.newestCopy.WordCount }
 
 func (s *filterStore) isCopyDue(filter *keyFilter) bool {
+	minKeyCount := int64(cmp.Or(s.tuning.minStoredKeyCount, s.tuning.selectFilterSize(minStoredKeyCount)))
 	if filter != s.source {
-		return s.isLogging || filter.capacity >= s.minKeyCount
+		return s.isLogging || filter.capacity >= minKeyCount
 	}
 	loggedCount := filter.keyCount.Load() - s.newestCopy.KeyCount
-	return !s.isCopying() && loggedCount >= max(filter.capacity/filterLogDivisor, s.minKeyCount)
+	return !s.isCopying() && loggedCount >= max(filter.capacity/filterLogDivisor, minKeyCount)
 }
 
 // storeFilter does the three steps. It follows the last command of each transaction.
@@ -103,6 +104,12 @@ func (f *keyFilters) storeFilter(writer apply.Writer, format model.Format) {
 			Capacity: filter.capacity, KeyCount: filter.keyCount.Load(),
 		}
 	}
+	if store.tuning.isFilterSynchronous() {
+		if store.isCopying() {
+			copyFilterChunk(store, writer)
+		}
+		return
+	}
 	for store.isCopying() && store.limiter.AllowN(time.Now(), 1) {
 		copyFilterChunk(store, writer)
 	}
@@ -110,8 +117,9 @@ func (f *keyFilters) storeFilter(writer apply.Writer, format model.Format) {
 
 func copyFilterChunk(store *filterStore, writer apply.Writer) {
 	sequence, words := store.newestCopy.Sequence, store.source.words[store.copiedWordCount:]
-	chunk := make([]byte, 0, wordsPerChunk*wordBytes)
-	for i := range min(len(words), wordsPerChunk) {
+	words = words[:min(len(words), store.tuning.selectFilterSize(wordsPerChunk))]
+	chunk := make([]byte, 0, len(words)*wordBytes)
+	for i := range words {
 		chunk = binary.LittleEndian.AppendUint64(chunk, words[i].Load())
 	}
 	writer.SetRow(rows.TableFilterChunk.EncodeNumbers(sequence, uint64(store.copiedWordCount)), chunk)
@@ -124,25 +132,17 @@ func copyFilterChunk(store *filterStore, writer apply.Writer) {
 }
 
 // loadKeyFilter sets x.keyFilters from the rows. It leaves the filter to a scan if none is stored, or
-// the stored one exceeds this member's cache.
+// the stored one is incomplete or exceeds this member's cache.
 func (x *Index) loadKeyFilter(reader *rows.Reader) {
 	store := &x.keyFilters.store
-	*store = filterStore{
-		minKeyCount: cmp.Or(x.config.minStoredKeyCount, defaultMinStoredKeyCount),
-		limiter:     rate.NewLimiter(chunksPerSecond, chunksPerTransaction),
+	*store = filterStore{tuning: x.config.Tuning, limiter: rate.NewLimiter(chunksPerSecond, chunksPerTransaction)}
+	if value := reader.Get(rows.TableFilterCopy.EncodePrefix()); value != nil {
+		store.isLogging = true
+		if err := x.loadFilterCopy(reader, value); err != nil {
+			x.config.Logger.Warn("the stored key filter is unusable and will be rebuilt", "error", err)
+		}
 	}
-	var filter *keyFilter
-	stored := rows.DecodeRecord[filterCopy](reader, reader.Get(rows.TableFilterCopy.EncodePrefix()))
-	if stored != nil {
-		store.isLogging, store.nextSequence = true, stored.Sequence
-	}
-	if stored != nil && stored.WordCount <= x.getMaxFilterWordCount() {
-		filter = x.newKeyFilter(stored.Capacity, stored.WordCount)
-		filter.keyCount.Store(stored.KeyCount)
-		loadFilterChunks(reader, stored, filter)
-		x.keyFilters.current = filter
-		store.source, store.newestCopy, store.copiedWordCount = filter, *stored, stored.WordCount
-	}
+	filter := x.keyFilters.current
 	for key, hashes := range reader.ScanPrefix(rows.TableFilterLog.EncodePrefix()) {
 		store.nextSequence = rows.DecodeNumber(key) + 1
 		for ; filter != nil && len(hashes) >= wordBytes; hashes = hashes[wordBytes:] {
@@ -151,17 +151,41 @@ func (x *Index) loadKeyFilter(reader *rows.Reader) {
 	}
 }
 
-func loadFilterChunks(reader *rows.Reader, stored *filterCopy, filter *keyFilter) {
+// loadFilterCopy takes the row of rows.TableFilterCopy.
+func (x *Index) loadFilterCopy(reader *rows.Reader, value []byte) error {
+	var stored filterCopy
+	if err := codec.Unmarshal(value, &stored); err != nil {
+		return err
+	}
+	store := &x.keyFilters.store
+	store.nextSequence = stored.Sequence
+	if stored.WordCount <= 0 || stored.WordCount > x.getMaxFilterWordCount() || x.config.Tuning.DisablesKeyFilter {
+		return nil
+	}
+	filter := x.newKeyFilter(stored.Capacity, stored.WordCount)
+	filter.keyCount.Store(stored.KeyCount)
+	if wordCount := loadFilterChunks(reader, &stored, filter); wordCount != stored.WordCount {
+		filter.discard()
+		return fmt.Errorf("its chunks have %d words, expected %d", wordCount, stored.WordCount)
+	}
+	x.config.Logger.Info("loaded the stored key filter", "bytes", stored.WordCount*wordBytes)
+	x.keyFilters.current = filter
+	store.source, store.newestCopy, store.copiedWordCount = filter, stored, stored.WordCount
+	return nil
+}
+
+// loadFilterChunks returns the number of words before the first missing chunk.
+func loadFilterChunks(reader *rows.Reader, stored *filterCopy, filter *keyFilter) (wordCount int) {
 	// An interrupted copy of a larger filter may have had the same sequence number.
 	end := rows.TableFilterChunk.EncodeNumbers(stored.Sequence, uint64(stored.WordCount))
-	wordCount := 0
-	for _, chunk := range reader.ScanRange(rows.TableFilterChunk.EncodeNumber(stored.Sequence), end) {
+	for key, chunk := range reader.ScanRange(rows.TableFilterChunk.EncodeNumber(stored.Sequence), end) {
+		if binary.BigEndian.Uint64(key[rows.NumberKeySize:]) != uint64(wordCount) {
+			break
+		}
 		for ; len(chunk) >= wordBytes && wordCount < stored.WordCount; chunk = chunk[wordBytes:] {
 			filter.words[wordCount].Store(binary.LittleEndian.Uint64(chunk))
 			wordCount++
 		}
 	}
-	if wordCount != stored.WordCount {
-		reader.RecordError(fmt.Errorf("the stored key filter has %d words, expected %d", wordCount, stored.WordCount))
-	}
+	return wordCount
 }

@@ -109,3 +109,30 @@ func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {
 	memTableBytes := int64(buildOptions(&f.config, f.cache).MemTableSize)
 	require.Greater(t, f.cache.MaxSize()-2*filterBytes-2*memTableBytes, f.config.CacheBytes/10)
 }
+
+func TestUnusableStoredKeyFilterIsRebuilt(t *testing.T) {
+	const keyCount = 100
+	for name, damageFilter := range map[string]func(*fixture) error{
+		"missing chunk": func(f *fixture) error {
+			sequence := f.keyFilters.store.newestCopy.Sequence
+			return f.database.Delete(rows.TableFilterChunk.EncodeNumbers(sequence, wordsPerChunk), nil)
+		},
+		"undecodable description": func(f *fixture) error {
+			return f.database.Set(rows.TableFilterCopy.EncodePrefix(), []byte{0xff}, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			bucket := f.createBucket(model.Bucket{Name: "photos"})
+			f.commitMany(keyCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
+			f.waitForStoredKeyFilter()
+			require.NoError(t, damageFilter(f))
+
+			f.restartWithCache(testCacheBytes)
+			require.Nil(t, f.keyFilters.current)
+			f.waitForStoredKeyFilter()
+			f.restartWithCache(testCacheBytes)
+			f.requireKeysInFilter(bucket, keyCount)
+		})
+	}
+}

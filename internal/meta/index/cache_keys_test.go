@@ -1,7 +1,9 @@
 package index
 
 import (
+	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,10 +101,15 @@ func TestKeyFilterHasAVersionThatBecomesCurrentAgain(t *testing.T) {
 // tableReads counts the reads of table files, and makes each take delay.
 type tableReads struct {
 	delay, totalCount, runningCount, maxRunningCount atomic.Int64
+	// isFailing makes every read fail.
+	isFailing atomic.Bool
 }
 
 func (r *tableReads) observeOperation(operation errorfs.Op) error {
 	if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+		if r.isFailing.Load() {
+			return errorfs.ErrInjected
+		}
 		r.totalCount.Add(1)
 		runningCount := r.runningCount.Add(1)
 		for seen := r.maxRunningCount.Load(); seen < runningCount; seen = r.maxRunningCount.Load() {
@@ -184,4 +191,38 @@ func TestConcurrentBatchesShareTheirWorkers(t *testing.T) {
 	// Pebble's background work may read too.
 	const backgroundReadCount = 4
 	require.LessOrEqual(t, reads.maxRunningCount.Load(), int64(getWorkerSlotCount()+backgroundReadCount))
+}
+
+// scanFailureLog closes failed when it receives the first message about a failed scan.
+type scanFailureLog struct {
+	once   sync.Once
+	failed chan struct{}
+}
+
+func (l *scanFailureLog) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "cannot scan the keys") {
+		l.once.Do(func() { close(l.failed) })
+	}
+	return len(line), nil
+}
+
+func TestKeyScanIsLoggedAndResumedAfterAReadError(t *testing.T) {
+	f, bucket, reads := newColdFixture(t)
+	log := &scanFailureLog{failed: make(chan struct{})}
+	f.config.Logger = slog.New(slog.NewTextHandler(log, nil))
+	filter := f.newKeyFilter(coldKeyCount, f.computeFilterWordCount(coldKeyCount))
+	defer filter.discard()
+	filter.scanCursor = rows.TableCurrent.EncodePrefix()
+	reads.isFailing.Store(true)
+	go func() {
+		<-log.failed
+		reads.isFailing.Store(false)
+	}()
+	f.scanKeys(filter, false)
+	require.False(t, reads.isFailing.Load())
+	require.True(t, filter.isComplete.Load())
+	for number := range coldKeyCount {
+		target := indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(2 * number)}
+		require.True(t, filter.mayContain(rows.TableCurrent.EncodeObjectKey(target)))
+	}
 }

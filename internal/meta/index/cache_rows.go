@@ -39,7 +39,11 @@ type cacheSet struct {
 	data         [cacheSetBytes]byte
 }
 
+// newRowCache returns nil, which caches nothing, if byteCount is zero.
 func newRowCache(byteCount int64) *rowCache {
+	if byteCount == 0 {
+		return nil
+	}
 	return &rowCache{seed: maphash.MakeSeed(), sets: make([]cacheSet, max(1, byteCount/cacheSetBytes))}
 }
 
@@ -51,6 +55,9 @@ func (c *rowCache) lockSet(key []byte) *cacheSet {
 
 // get appends the row's value as of viewIndex to buffer. An absent row has an empty value.
 func (c *rowCache) get(key []byte, viewIndex model.LogIndex, buffer []byte) (value []byte, isCached bool) {
+	if c == nil {
+		return buffer, false
+	}
 	set := c.lockSet(key)
 	defer set.mutex.Unlock()
 	start, end := set.findEntry(key)
@@ -67,6 +74,9 @@ func (c *rowCache) get(key []byte, viewIndex model.LogIndex, buffer []byte) (val
 // fill stores a value that was read from the view at viewIndex. It enters in the middle of its set, so
 // that rows that are read once cannot evict those that were read twice.
 func (c *rowCache) fill(key, value []byte, viewIndex model.LogIndex) {
+	if c == nil {
+		return
+	}
 	set := c.lockSet(key)
 	defer set.mutex.Unlock()
 	if start, end := set.findEntry(key); start == end && viewIndex >= set.writtenIndex {
@@ -79,6 +89,9 @@ func (c *rowCache) fill(key, value []byte, viewIndex model.LogIndex) {
 // A new row is likely to be read soon. But every member applies every write and serves only its share
 // of the lookups, so the row enters in the middle of its set, and cannot evict the half before it.
 func (c *rowCache) write(key, value []byte, index model.LogIndex) {
+	if c == nil {
+		return
+	}
 	set := c.lockSet(key)
 	defer set.mutex.Unlock()
 	set.writtenIndex = index

@@ -41,7 +41,12 @@ type fixture struct {
 }
 
 func openTestIndex(t testing.TB, fs vfs.FS) *Index {
-	index, err := Open(Config{Directory: "/index", FS: fs, CacheBytes: testCacheBytes, minStoredKeyCount: 1})
+	return openConfiguredIndex(t, Config{FS: fs, CacheBytes: testCacheBytes, Tuning: Tuning{minStoredKeyCount: 1}})
+}
+
+func openConfiguredIndex(t testing.TB, config Config) *Index {
+	config.Directory = "/index"
+	index, err := Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	return index

@@ -41,9 +41,7 @@ type Config struct {
 	CacheBytes int64
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
-
-	// minStoredKeyCount, unless zero, replaces defaultMinStoredKeyCount.
-	minStoredKeyCount int64
+	Tuning     Tuning
 }
 
 // Index is one member's copy of the index. It implements consensus.StateMachine.
@@ -51,6 +49,8 @@ type Index struct {
 	config  Config
 	cache   *pebble.Cache
 	metrics *metrics
+	// pebbleBytes is the size of cache without the key filters.
+	pebbleBytes atomic.Int64
 	// marker names the subdirectory that holds the database.
 	marker *atomicfs.Marker
 
@@ -87,8 +87,9 @@ func Open(config Config) (*Index, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	blockCacheBytes := config.CacheBytes - config.CacheBytes/rowCacheDivisor - config.CacheBytes/blobFilterDivisor
+	blockCacheBytes := config.CacheBytes - config.getRowCacheBytes() - config.getBlobFilterBytes()
 	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes), lookupSlots: newWorkerSlots()}
+	index.pebbleBytes.Store(blockCacheBytes)
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}
@@ -120,6 +121,10 @@ func (x *Index) GetMap() *ring.Map { return x.state.Load().PlacementMap }
 
 // GetSettings returns the settings of the newest view.
 func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }
+
+// GetPebbleBytes returns the part of Config.CacheBytes that Pebble allocates, for blocks and memtables.
+// It changes with the size of the key filters.
+func (x *Index) GetPebbleBytes() int64 { return x.pebbleBytes.Load() }
 
 // GetPosition implements consensus.StateMachine.
 func (x *Index) GetPosition() model.AppliedPosition { return x.state.Load().Position }

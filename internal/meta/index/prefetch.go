@@ -101,6 +101,9 @@ func (v *view) findAbsentBlobs(batches []*apply.DecodedBatch, caches *apply.Cach
 // that each one replaces, and the row that would show its blob to be a duplicate. Applying is
 // serial, and would otherwise wait for the disk once for each.
 func (x *Index) prefetchRows(t *apply.Transaction, batches []*apply.DecodedBatch) {
+	if x.config.Tuning.DisablesPrefetch {
+		return
+	}
 	opened := x.openView()
 	t.CurrentRows, t.AbsentBlobs = opened.readReplacedRows(batches), opened.findAbsentBlobs(batches, x.applyCaches)
 	t.RecordError(opened.close())

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
@@ -216,66 +214,40 @@ func (f *fixture) listManifestBlobs() (blobs []model.BlobRef) {
 	}
 }
 
-// replayWithFaults applies the fixture's log to a second index in random groups, with crashes,
-// flushes and installs between them. Neither a result nor the final state may differ.
-func (f *fixture) replayWithFaults() {
-	fs := vfs.NewCrashableMem()
-	replica := openTestIndex(f, fs)
-	for replica.GetPosition().Index < f.GetPosition().Index {
-		start := int(replica.GetPosition().Index)
-		end := min(len(f.log), start+1+f.random.IntN(12))
-		var prefetcher sync.WaitGroup
-		prefetcher.Go(func() { replica.Prefetch(f.log[start:min(len(f.log), end+3)]) })
-		results, err := replica.Apply(f.log[start:end], model.AppliedPosition{Index: model.LogIndex(end)})
-		prefetcher.Wait()
-		require.NoError(f, err)
-		require.Equal(f, f.results[start:end], results)
-		switch f.random.IntN(8) {
-		case 0:
-			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: f.random})
-			require.NoError(f, replica.Close())
-			replica = openTestIndex(f, fs)
-		case 1:
-			_, err := replica.Checkpoint("/checkpoint")
-			require.NoError(f, err)
-			require.NoError(f, replica.Install("/checkpoint"))
-		case 2:
-			require.NoError(f, replica.Sync())
-		case 3:
-			require.NoError(f, replica.database.Flush())
-		}
-	}
-	require.Equal(f, computeTestChecksum(f, f.Index), computeTestChecksum(f, replica))
-}
-
 func TestIndexMatchesTheReference(t *testing.T) {
-	const seedCount, batchCount = 12, 150
+	const seedCount = 12
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			w := &workload{fixture: newFixture(t, seed)}
-			w.bucket = w.createBucket(model.Bucket{Name: "photos"})
-			w.reference = reference{
-				versions: map[string][]model.Object{},
-				uploads:  map[model.UploadID]*referenceUpload{}, lastID: uint64(w.bucket),
-			}
-			for i := range batchCount {
-				w.applyRandomBatch(i > batchCount/4)
-				w.compareReads()
-				if i%25 == 0 {
-					require.NoError(t, indextest.Audit(w))
-					require.NoError(t, w.database.Flush())
-					w.advanceTime(testGrace/8, testGrace/8)
-				}
-			}
-			require.ElementsMatch(t, w.listLiveBlobs(), w.listManifestBlobs())
-
-			w.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{UploadExpiry: new(testGrace)}})
-			w.passGracePeriod()
-			w.passGracePeriod()
-			require.NoError(t, indextest.Audit(w))
-			require.ElementsMatch(t, w.listLiveBlobs(), w.listBlobs())
-			w.replayWithFaults()
+			runWorkload(t, seed).replayWithFaults(replayVariants["stored key filter"])
 		})
 	}
+}
+
+// runWorkload applies random batches, and compares every result and answer with the reference.
+func runWorkload(t *testing.T, seed uint64) *fixture {
+	const batchCount = 150
+	w := &workload{fixture: newFixture(t, seed)}
+	w.bucket = w.createBucket(model.Bucket{Name: "photos"})
+	w.reference = reference{
+		versions: map[string][]model.Object{},
+		uploads:  map[model.UploadID]*referenceUpload{}, lastID: uint64(w.bucket),
+	}
+	for i := range batchCount {
+		w.applyRandomBatch(i > batchCount/4)
+		w.compareReads()
+		if i%25 == 0 {
+			require.NoError(t, indextest.Audit(w))
+			require.NoError(t, w.database.Flush())
+			w.advanceTime(testGrace/8, testGrace/8)
+		}
+	}
+	require.ElementsMatch(t, w.listLiveBlobs(), w.listManifestBlobs())
+
+	w.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{UploadExpiry: new(testGrace)}})
+	w.passGracePeriod()
+	w.passGracePeriod()
+	require.NoError(t, indextest.Audit(w))
+	require.ElementsMatch(t, w.listLiveBlobs(), w.listBlobs())
+	return w.fixture
 }

@@ -44,7 +44,7 @@ func BulkLoad(members []*Index, source BulkSource) error {
 	}
 	bucket := model.BucketID(source.Count + 1)
 	digests := make([]model.Digest, first.GetMap().GetPartitionCount())
-	capacity := computeFilterCapacity(int64(source.Count))
+	capacity := first.computeFilterCapacity(int64(source.Count))
 	filter := first.newKeyFilter(capacity, first.computeFilterWordCount(capacity))
 	defer filter.discard()
 	var writers errgroup.Group

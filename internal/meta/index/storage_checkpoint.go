@@ -59,11 +59,11 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	if err != nil {
 		return err
 	}
-	x.database, x.databaseName, x.rowCache = database, name, newRowCache(x.config.CacheBytes/rowCacheDivisor)
+	x.database, x.databaseName, x.rowCache = database, name, newRowCache(x.config.getRowCacheBytes())
 	reader := newRowReader(database)
 	loaded := rows.LoadState(reader)
 	if reader.Err() == nil {
-		x.applyCaches = apply.LoadCaches(reader, &loaded.Header, x.config.CacheBytes/blobFilterDivisor)
+		x.applyCaches = apply.LoadCaches(reader, &loaded.Header, x.config.getBlobFilterBytes())
 		x.loadKeyFilter(reader)
 	}
 	if err := reader.Close(); err != nil {

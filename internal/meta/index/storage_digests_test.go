@@ -46,7 +46,7 @@ func TestDigestsMatchTheBlobs(t *testing.T) {
 				f.compareDigests()
 			}
 			require.NoError(t, indextest.Audit(f))
-			f.replayWithFaults()
+			f.replayWithFaults(replayVariant{})
 		})
 	}
 }

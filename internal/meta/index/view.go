@@ -84,14 +84,17 @@ func (v *view) close() error { return errors.Join(v.Close(), v.pinned.release())
 
 // readView runs read on the newest view. If it returns an error, the results of read are invalid.
 func (x *Index) readView(read func(*view)) error {
-	return x.useDatabase(func() error {
-		opened := x.openView()
-		read(opened)
-		if err := opened.close(); err != nil {
-			return fmt.Errorf("read the index: %w", err)
-		}
-		return nil
-	})
+	return x.useDatabase(func() error { return x.readLockedView(read) })
+}
+
+// readLockedView is readView for a caller that holds databaseLock.
+func (x *Index) readLockedView(read func(*view)) error {
+	opened := x.openView()
+	read(opened)
+	if err := opened.close(); err != nil {
+		return fmt.Errorf("read the index: %w", err)
+	}
+	return nil
 }
 
 // ReadView runs read on the newest view, past the caches. If it returns an error, the results of read are invalid.

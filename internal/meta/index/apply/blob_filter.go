@@ -15,12 +15,17 @@ type blobFilter struct {
 	first, newest model.Generation
 }
 
-// newBlobFilter returns an empty filter for generation newest and the one before it.
+// newBlobFilter returns an empty filter for generation newest and the one before it. With a
+// byteCount of zero it covers no generation, and so may contain every blob.
 func newBlobFilter(byteCount int64, newest model.Generation) *blobFilter {
 	wordCount := max(1, byteCount/2/8)
+	first := max(newest, 1) - 1
+	if byteCount == 0 {
+		first = ^model.Generation(0)
+	}
 	return &blobFilter{
 		words: [2][]uint64{make([]uint64, wordCount), make([]uint64, wordCount)},
-		first: max(newest, 1) - 1, newest: newest,
+		first: first, newest: newest,
 	}
 }
 

@@ -1,0 +1,122 @@
+package index
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// replayVariant is a way to apply a log that must change no result, answer or checksum.
+type replayVariant struct {
+	tuning     Tuning
+	cacheBytes int64
+	// maxGroupSize bounds the proposals of one Apply.
+	maxGroupSize int
+}
+
+var replayVariants = map[string]replayVariant{
+	"defaults":               {},
+	"no row cache":           {tuning: Tuning{DisablesRowCache: true}},
+	"no key filter":          {tuning: Tuning{DisablesKeyFilter: true}},
+	"no blob filter":         {tuning: Tuning{DisablesBlobFilter: true}},
+	"no prefetch":            {tuning: Tuning{DisablesPrefetch: true}},
+	"stored key filter":      {tuning: Tuning{minStoredKeyCount: 1}},
+	"small key filter steps": {tuning: Tuning{KeyFilterStep: 3}, maxGroupSize: 2},
+	"small caches":           {cacheBytes: 128 << 10},
+	"single proposals":       {maxGroupSize: 1},
+	"large groups":           {maxGroupSize: 1000},
+	"no cache or filter": {maxGroupSize: 1, tuning: Tuning{
+		DisablesRowCache: true, DisablesKeyFilter: true, DisablesBlobFilter: true, DisablesPrefetch: true,
+	}},
+}
+
+func TestOneLogGivesEqualResultsWithEachCacheFilterAndGroupSize(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := runWorkload(t, seed)
+			// A repeated command names a blob that the index has, which only a correct blob filter shows.
+			bucket := f.createBucket(model.Bucket{Name: "repeated"})
+			for number := range 20 {
+				put := f.buildPut(bucket, formatKey(number))
+				f.requireCommit(put)
+				f.advanceTime(time.Duration(number%3)*time.Second, time.Second)
+				f.requireRejection(model.CodeInvalidRequest, put)
+			}
+			for _, name := range slices.Sorted(maps.Keys(replayVariants)) {
+				t.Run(name, func(t *testing.T) {
+					original := *f
+					original.TB, original.random = t, rand.New(rand.NewPCG(seed, 1))
+					original.replayWithFaults(replayVariants[name])
+				})
+			}
+		})
+	}
+}
+
+// listLoggedLookups returns a lookup of each key and version that the log names in an existing bucket.
+func (f *fixture) listLoggedLookups() (lookups []indexquery.ResolveQuery) {
+	for _, target := range listTargets(decodeBatches(f.log)) {
+		if bucket := f.state.Load().BucketsByID[target.key.Bucket]; bucket != nil {
+			lookups = append(lookups,
+				indexquery.ResolveQuery{Bucket: bucket.Name, Key: target.key.Key, Version: target.version})
+		}
+	}
+	return lookups
+}
+
+// replayWithFaults applies the fixture's log to a second index in random groups, with crashes,
+// flushes and installs between them. Neither a result nor the final state may differ.
+func (f *fixture) replayWithFaults(variant replayVariant) {
+	fs := vfs.NewCrashableMem()
+	openReplica := func() *Index {
+		cacheBytes := cmp.Or(variant.cacheBytes, testCacheBytes)
+		return openConfiguredIndex(f, Config{FS: fs, CacheBytes: cacheBytes, Tuning: variant.tuning})
+	}
+	lookups := f.listLoggedLookups()
+	lookUpAll := func(index *Index) []indexquery.QueryResult {
+		results, _, _, err := index.LookUp(lookups)
+		require.NoError(f, err)
+		return results
+	}
+	replica := openReplica()
+	for replica.GetPosition().Index < f.GetPosition().Index {
+		start := int(replica.GetPosition().Index)
+		end := min(len(f.log), start+1+f.random.IntN(cmp.Or(variant.maxGroupSize, 12)))
+		var prefetcher sync.WaitGroup
+		prefetcher.Go(func() { replica.Prefetch(f.log[start:min(len(f.log), end+3)]) })
+		results, err := replica.Apply(f.log[start:end], model.AppliedPosition{Index: model.LogIndex(end)})
+		prefetcher.Wait()
+		require.NoError(f, err)
+		require.Equal(f, f.results[start:end], results)
+		switch f.random.IntN(8) {
+		case 0:
+			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: f.random})
+			require.NoError(f, replica.Close())
+			replica = openReplica()
+		case 1:
+			_, err := replica.Checkpoint("/checkpoint")
+			require.NoError(f, err)
+			require.NoError(f, replica.Install("/checkpoint"))
+		case 2:
+			require.NoError(f, replica.Sync())
+		case 3:
+			require.NoError(f, replica.database.Flush())
+		case 4:
+			lookUpAll(replica) // It fills the caches.
+		}
+	}
+	require.Equal(f, lookUpAll(f.Index), lookUpAll(replica))
+	require.Equal(f, computeTestChecksum(f, f.Index), computeTestChecksum(f, replica))
+}
