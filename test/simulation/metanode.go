@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -103,6 +104,7 @@ func (s *simulation) startMetaNode(node *metaNode) {
 	var err error
 	m.index, err = index.Open(index.Config{
 		Directory: "index", FS: node.disk, CacheBytes: indexCacheBytes, Logger: logger,
+		Tuning: index.Tuning{KeyFilterStep: s.keyFilterStep},
 	})
 	requireSuccess(err, "open the index of "+node.name)
 	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
@@ -153,6 +155,10 @@ func (m *metaProcess) dispatchOutput() {
 		m.runAfter(m.drawDiskDelay(0), m.executeApplies)
 	}
 	m.appends, m.applies = append(m.appends, output.Appends...), append(m.applies, output.Applies...)
+	if proposals := output.ListProposals(0, math.MaxUint64); m.isPrefetching && len(proposals) > 0 {
+		m.countPath(pathPrefetch)
+		m.index.Prefetch(proposals)
+	}
 	for _, envelope := range output.Messages {
 		if m.interceptMessage == nil || !m.interceptMessage(m, envelope) {
 			m.sendEnvelope(envelope)

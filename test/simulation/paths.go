@@ -29,6 +29,9 @@ const (
 	pathOldEpoch
 	pathUploadExpired
 	pathSnapshotInstalled
+	pathPrefetch
+	pathKeyFilterLoaded
+	pathKeyFilterRebuilt
 	pathMemberInterrupted
 	pathMemberReplaced
 	pathRollbackDetected
@@ -77,6 +80,9 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathOldEpoch:                {name: "blob rejected for its epoch"},
 	pathUploadExpired:           {name: "upload expired"},
 	pathSnapshotInstalled:       {"snapshot installed", "installed a snapshot"},
+	pathPrefetch:                {name: "rows prefetched"},
+	pathKeyFilterLoaded:         {"stored key filter loaded", "loaded the stored key filter"},
+	pathKeyFilterRebuilt:        {"full key filter rebuilt", "rebuilding the key filter"},
 	pathMemberInterrupted:       {name: "power loss inside a snapshot install or a truncation"},
 	pathMemberReplaced:          {"member rejoined as a learner", "returned without its Raft state"},
 	pathRollbackDetected:        {"rollback of a member detected", "has lost acknowledged log entries"},

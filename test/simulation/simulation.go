@@ -56,6 +56,9 @@ type parameters struct {
 	settings         model.Settings
 	retainedLogBytes uint64
 	maxRequestGap    time.Duration
+	// keyFilterStep is index.Tuning.KeyFilterStep.
+	keyFilterStep int
+	isPrefetching bool
 }
 
 // faultRates are probabilities for each request.
@@ -115,7 +118,7 @@ func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (resu
 			s.now, s.stepCount
 		result = s.result
 	}()
-	s.drawParameters()
+	s.drawParameters(seed)
 	scenario(s)
 	s.closeNodes()
 	return result, nil
@@ -145,7 +148,7 @@ func (s *simulation) startLoad() {
 	}
 }
 
-func (s *simulation) drawParameters() {
+func (s *simulation) drawParameters(seed uint64) {
 	draw := &s.scheduler
 	s.parameters = parameters{
 		replicaCount: drawElement(draw, 2, 3, 3), partitionCount: drawElement(draw, 2, 4, 8),
@@ -157,6 +160,8 @@ func (s *simulation) drawParameters() {
 		retainedLogBytes: drawElement[uint64](draw, 1<<7, 1<<9, 4<<10, 1<<20),
 		maxRequestGap:    drawElement(draw, 250*time.Millisecond, 600*time.Millisecond),
 	}
+	// These change no result. They take no draw, so that a seed keeps its schedule.
+	s.keyFilterStep, s.isPrefetching = 1+int(seed%5), seed%3 != 0
 	s.dataNodeCount, s.settings.UploadExpiry = s.replicaCount+s.random.IntN(4), 2*s.settings.GCGrace
 }
 

@@ -181,6 +181,7 @@ func (x *Index) renewKeyFilter() {
 	}
 	if current != nil {
 		keyCount = max(keyCount, current.scannedCount.Load())
+		x.config.Logger.Info("rebuilding the key filter", "estimated_key_count", keyCount)
 	}
 	filter := &keyFilter{capacity: x.computeFilterCapacity(keyCount), scanCursor: rows.TableCurrent.EncodePrefix()}
 	filters.allocating = filter
