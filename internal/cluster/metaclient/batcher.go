@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
-	"photostore/internal/base/workerpool"
 	"photostore/internal/cluster/model"
 )
 
@@ -36,7 +35,6 @@ func (p pipeline) signalWork() { wait.Notify(p.pending) }
 // or nil if there is none, and whether more work was left behind.
 func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMore bool)) {
 	overlap := time.NewTimer(p.overlapDelay)
-	senders := workerpool.New(ctx, new(sync.WaitGroup))
 	for {
 		select {
 		case <-p.pending:
@@ -50,11 +48,11 @@ func (p pipeline) run(ctx context.Context, takeBatch func() (send func(), hasMor
 			continue
 		}
 		sent := make(chan struct{})
-		senders.Go(func() {
+		go func() {
 			send()
 			<-p.slots
 			close(sent)
-		})
+		}()
 		if hasMore {
 			p.signalWork()
 			continue

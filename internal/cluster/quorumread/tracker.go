@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/base/average"
+	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/model"
 )
 
@@ -25,11 +26,8 @@ const (
 
 	// minHedgeDelay is the least time for which a member's answers are awaited after a majority has responded.
 	minHedgeDelay = 3 * time.Millisecond
-	// One round in roundsPerHedge is hedged promptly, and maxHedgeBurst in a row. Any further one waits
-	// lateHedgeFactor times as long. A hedge reads keys that its member has not cached, so hedges without a
-	// limit keep a group overloaded whose index is on disk.
-	roundsPerHedge  = 16
-	maxHedgeBurst   = 16
+	// A hedge beyond the budget waits lateHedgeFactor times as long. A hedge reads keys that its member has
+	// not cached, so hedges without a limit keep a group overloaded whose index is on disk.
 	lateHedgeFactor = 4
 )
 
@@ -42,8 +40,7 @@ type Tracker struct {
 	sampledAt       time.Duration
 	// majorityLatency is the mean latency within which a majority responds.
 	majorityLatency time.Duration
-	// hedgeDebt is the number of rounds that must pass to pay for the hedges so far.
-	hedgeDebt int
+	hedgeBudget     hedge.Budget
 }
 
 type memberRecord struct {
@@ -61,18 +58,16 @@ func (t *Tracker) GetMajorityLatency() time.Duration { return t.majorityLatency 
 // ScheduleHedge is called once for each round, whose majority took majorityTime to respond. It returns
 // how much longer the other members are awaited.
 func (t *Tracker) ScheduleHedge(majorityTime time.Duration) time.Duration {
-	t.hedgeDebt = max(t.hedgeDebt-1, 0)
+	t.hedgeBudget.RecordRequest()
 	delay := max(majorityTime, minHedgeDelay)
-	if t.hedgeDebt >= maxHedgeBurst*roundsPerHedge {
+	if !t.hedgeBudget.AllowsHedge() {
 		delay *= lateHedgeFactor
 	}
 	return delay
 }
 
 // RecordHedge records that a round was hedged.
-func (t *Tracker) RecordHedge() {
-	t.hedgeDebt = min(t.hedgeDebt+roundsPerHedge, 2*maxHedgeBurst*roundsPerHedge)
-}
+func (t *Tracker) RecordHedge() { t.hedgeBudget.RecordHedge() }
 
 func (t *Tracker) getRecord(address string) *memberRecord {
 	if t.members[address] == nil {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestPromptHedgesAreLimitedAndRecover(t *testing.T) {
+	const roundsPerHedge, maxHedgeBurst = 16, 16
 	const majorityTime, roundCount = 5 * time.Millisecond, 100 * roundsPerHedge
 	var tracker Tracker
 	promptCount := 0

@@ -10,6 +10,8 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/relay"
+	"photostore/internal/cluster/rpc/stream"
 )
 
 // Lane selects a connection to a peer, so that one class of traffic does not wait behind another.
@@ -54,7 +56,7 @@ type Client struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
-	routes       routeTable
+	routes       *relay.Table
 	sendInterval atomic.Int64
 
 	mutex       sync.RWMutex
@@ -65,6 +67,7 @@ type Client struct {
 func NewClient(credentials *Credentials) *Client {
 	client := &Client{credentials: credentials, connections: map[connectionKey]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.routes = relay.NewTable(routeTransport{client})
 	client.goroutines.Go(func() { wait.Repeat(client.ctx, watchdogInterval, client.checkConnections) })
 	return client
 }
@@ -81,6 +84,11 @@ func (c *Client) Close() {
 	}
 	c.goroutines.Wait()
 }
+
+// SetSendInterval sets the least time from a write on a connection to the next, if that begins with a
+// paced request and is not full. A write costs a system call here and a wake-up in the peer, however
+// many requests it holds. The default is zero.
+func (c *Client) SetSendInterval(interval time.Duration) { c.sendInterval.Store(int64(interval)) }
 
 // startGoroutine runs function unless the client is closed. Close waits for it.
 func (c *Client) startGoroutine(function func()) {
@@ -99,22 +107,24 @@ type target struct {
 	// payloadTag is nil unless the payload bypasses TLS.
 	payloadTag *PayloadTag
 	isPaced    bool
+	// deadline is zero if the caller has none.
+	deadline time.Time
 }
 
 // send queues a request on the route that the peer has now. complete is nil for a one-way request.
 func (c *Client) send(
 	ctx context.Context, to target, request any, payload *buffer.Buffer, complete completion,
 ) (Call, error) {
-	return c.sendThrough(ctx, c.routes.getRelays()[to.address], to, request, payload, complete)
+	return c.sendThrough(ctx, c.routes.GetRelay(to.address), to, request, payload, complete)
 }
 
-// sendThrough wraps the request in a call to relay, unless relay is empty.
+// sendThrough wraps the request in a call to relayAddress, unless that is empty.
 func (c *Client) sendThrough(
-	ctx context.Context, relay string, to target, request any, payload *buffer.Buffer, complete completion,
+	ctx context.Context, relayAddress string, to target, request any, payload *buffer.Buffer, complete completion,
 ) (Call, error) {
-	if relay != "" {
-		request = &relayRequest{target: to, message: request}
-		to = target{address: relay, method: methodRelay.Name, lane: to.lane}
+	if relayAddress != "" {
+		request = &relay.Request{Address: to.address, Method: to.method, Lane: uint8(to.lane), Message: request}
+		to = target{address: relayAddress, method: methodRelay.Name, lane: to.lane, deadline: to.deadline}
 	}
 	return c.sendDirectly(ctx, to, request, payload, complete)
 }
@@ -129,13 +139,13 @@ func (c *Client) sendDirectly(
 	if err := ctx.Err(); err != nil {
 		return Call{}, connection.describeFailure(false, err)
 	}
-	frame, err := encodeFrame(kindRequest, to.method, request, payload)
+	frame, err := stream.EncodeFrame(stream.KindRequest, to.method, request, Payload{Buffer: payload})
 	if err != nil {
 		return Call{}, err
 	}
-	frame.isPaced = to.isPaced
+	frame.IsPaced, frame.Deadline = to.isPaced, to.deadline
 	if to.payloadTag != nil && payload != nil {
-		frame.markPayloadClear(to.payloadTag)
+		frame.BypassTLS(to.payloadTag)
 	}
 	return connection.send(ctx, &call{frame: frame, complete: complete})
 }
@@ -161,8 +171,7 @@ func (c *Client) getConnection(address string, lane Lane) *clientConnection {
 	}
 	connection = c.connections[key]
 	if connection == nil || connection.isReplaceable() {
-		connection = newClientConnection(c.ctx, address)
-		connection.queue.pacer.interval = &c.sendInterval
+		connection = newClientConnection(c.ctx, address, &c.sendInterval)
 		c.connections[key] = connection
 		c.goroutines.Go(func() { connection.run(c.credentials) })
 	}

@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/base/rawsocket"
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/stream"
 )
 
 const (
@@ -26,24 +27,37 @@ const (
 	maxIdleTicks = 300
 	// maxPendingCalls bounds the calls that wait for an answer on one connection (I9).
 	maxPendingCalls = 1 << 14
+	// clientSendBudgetBytes bounds what a server that does not read can pin (I9).
+	clientSendBudgetBytes = 512 << 20
+
+	// oneWayCallID marks a request that gets no response.
+	oneWayCallID = 0
 )
 
 var (
-	// ErrWithdrawn is the cause of a call that Call.Withdraw has ended.
+	// ErrWithdrawn is the cause of a call that Call.Cancel has ended before its request was sent.
 	ErrWithdrawn = errors.New("the caller withdrew the request")
 
 	errSilentPeer     = fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*watchdogInterval)
 	errIdleConnection = errors.New("the connection was idle")
 )
 
-// completion receives the outcome of a call: an encoded response, which is valid only until it
-// returns, and a payload, which it owns; or an error.
-type completion func(message []byte, payload *buffer.Buffer, err error)
+// outcome is the end of a call: an encoded response and its payload, or an error.
+type outcome struct {
+	message []byte
+	payload *buffer.Buffer
+	// queueTime is what the server reported. It is zero without an answer.
+	queueTime time.Duration
+	err       error
+}
+
+// completion owns the outcome's payload. The message is valid only until it returns.
+type completion func(outcome)
 
 // call is a request that waits for its answer. Whoever removes it from clientConnection.calls
 // completes it.
 type call struct {
-	frame    outgoingFrame
+	frame    stream.OutgoingFrame
 	complete completion
 	// stopWatching detaches the call from its context. It is nil if the context cannot end.
 	stopWatching func() bool
@@ -54,8 +68,7 @@ type clientConnection struct {
 	address   string
 	ctx       context.Context
 	cancel    context.CancelFunc
-	queue     *sendQueue
-	transport socket
+	stream    *stream.Stream
 	callCount atomic.Int32
 	// replaceableAt is nil while the connection is open or being dialed.
 	replaceableAt atomic.Pointer[time.Time]
@@ -65,7 +78,7 @@ type clientConnection struct {
 	lastCallID  uint64
 	isConnected bool
 	closeCause  error
-	// receivedBytesAtSend is transport.receivedBytes at the latest request. Equal values mean that
+	// receivedBytesAtSend is the count of received bytes at the latest request. Equal values mean that
 	// no byte has arrived since then.
 	receivedBytesAtSend uint64
 	receivedBytesAtTick uint64
@@ -73,10 +86,12 @@ type clientConnection struct {
 	idleTicks           int
 }
 
-func newClientConnection(ctx context.Context, address string) *clientConnection {
+func newClientConnection(ctx context.Context, address string, sendInterval *atomic.Int64) *clientConnection {
 	connection := &clientConnection{
-		address: address, queue: newSendQueue(&sendBudget{limitBytes: clientSendBudgetBytes}),
-		calls: map[uint64]*call{},
+		address: address, calls: map[uint64]*call{},
+		stream: stream.New(stream.Config{
+			SendBudget: &stream.SendBudget{LimitBytes: clientSendBudgetBytes}, SendInterval: sendInterval,
+		}),
 	}
 	connection.ctx, connection.cancel = context.WithCancel(ctx)
 	return connection
@@ -100,9 +115,7 @@ func (c *clientConnection) run(credentials *Credentials) {
 
 func (c *clientConnection) moveFrames(connection net.Conn, credentials *Credentials) {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	c.transport.Conn = rawsocket.WrapIfTCP(connection)
-	stream := tls.Client(&c.transport, credentials.config)
-	if err := stream.Handshake(); err != nil {
+	if _, err := c.stream.Handshake(connection, tls.Client, credentials.config); err != nil {
 		c.close(credentials.explainHandshakeError(err))
 		return
 	}
@@ -111,28 +124,35 @@ func (c *clientConnection) moveFrames(connection net.Conn, credentials *Credenti
 	c.mutex.Unlock()
 
 	var writer sync.WaitGroup
-	writer.Go(func() { c.close(c.queue.writeFrames(stream, &c.transport)) })
-	c.close(c.readFrames(stream))
+	writer.Go(func() { c.close(c.stream.WriteFrames()) })
+	c.close(c.readFrames())
 	writer.Wait()
 }
 
-func (c *clientConnection) readFrames(stream *tls.Conn) error {
-	reader := frameReader{source: stream, clearSource: payloadReader{&c.transport}}
+func (c *clientConnection) readFrames() error {
 	for {
-		frame, err := reader.readFrame()
+		frame, err := c.stream.ReadFrame()
 		if err != nil {
 			return err
 		}
-		switch pending := c.removeCall(frame.callID); {
+		switch pending := c.removeCall(frame.CallID); {
 		case pending == nil:
-			frame.payload.Release()
-		case frame.kind == kindResponse:
-			pending.complete(frame.message, frame.payload, nil)
+			frame.Payload.Release()
+		case frame.Kind == stream.KindResponse:
+			pending.complete(outcome{message: frame.Message, payload: frame.Payload, queueTime: frame.Duration})
 		default:
-			pending.complete(nil, nil, decodeError(frame.message))
+			pending.complete(outcome{err: decodeError(frame.Message), queueTime: frame.Duration})
 		}
-		frame.head.Release()
+		frame.Head.Release()
 	}
+}
+
+func decodeError(data []byte) error {
+	var decoded model.Error
+	if err := codec.Unmarshal(data, &decoded); err != nil {
+		return errors.Join(model.Errorf(model.CodeOutcomeUnknown, "the peer sent a malformed error"), err)
+	}
+	return &decoded
 }
 
 // send queues a request. A call without a completion is one-way. After an error, pending is
@@ -141,22 +161,22 @@ func (c *clientConnection) send(ctx context.Context, pending *call) (Call, error
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closeCause != nil {
-		pending.frame.release()
+		pending.frame.Release()
 		return Call{}, c.describeFailure(false, c.closeCause)
 	}
 	if len(c.calls) >= maxPendingCalls {
-		pending.frame.release()
+		pending.frame.Release()
 		return Call{}, model.Errorf(model.CodeOverloaded, "%d calls to %s wait for an answer", len(c.calls), c.address)
 	}
 	c.lastCallID++
 	id := c.lastCallID
 	if pending.complete != nil {
-		pending.frame.setCallID(id)
+		pending.frame.CallID = id
 	}
-	if err := c.queue.push(&pending.frame); err != nil {
+	if err := c.stream.Push(&pending.frame); err != nil {
 		return Call{}, model.Errorf(model.CodeOverloaded, "request to %s: %v", c.address, err)
 	}
-	c.receivedBytesAtSend, c.idleTicks = c.transport.receivedBytes.Load(), 0
+	c.receivedBytesAtSend, c.idleTicks = c.stream.CountReceivedBytes(), 0
 	if pending.complete == nil {
 		return Call{}, nil
 	}
@@ -165,7 +185,7 @@ func (c *clientConnection) send(ctx context.Context, pending *call) (Call, error
 	if ctx.Done() != nil {
 		pending.stopWatching = context.AfterFunc(ctx, func() {
 			if c.removeCall(id) != nil {
-				c.failCall(pending, ctx.Err())
+				c.failCall(id, pending, ctx.Err())
 			}
 		})
 	}
@@ -178,23 +198,26 @@ type Call struct {
 	id         uint64
 }
 
-// Withdraw fails the call with ErrWithdrawn, and releases its payload, if its request is still in
-// the send queue. A request that was sent keeps waiting for its answer.
-func (h Call) Withdraw() {
+// Cancel fails the call with ErrWithdrawn, and releases its payload, if its request is still in the send
+// queue. Otherwise it asks the server to skip the work. The call then keeps waiting for the server's
+// answer, which shows whether the server runs. Cancel does nothing for a call that has ended.
+func (h Call) Cancel() {
 	c := h.connection
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	pending := c.calls[h.id]
-	isWithdrawn := pending != nil && c.queue.withdraw(&pending.frame)
+	isWithdrawn := pending != nil && c.stream.Withdraw(&pending.frame)
 	if isWithdrawn {
 		delete(c.calls, h.id)
 	}
 	c.mutex.Unlock()
 	if isWithdrawn {
 		c.detachCall(pending)
-		pending.complete(nil, nil, c.describeFailure(false, ErrWithdrawn))
+		pending.complete(outcome{err: c.describeFailure(false, ErrWithdrawn)})
+	} else if pending != nil {
+		c.stream.PushSignal(stream.KindCancel, h.id)
 	}
 }
 
@@ -217,8 +240,12 @@ func (c *clientConnection) detachCall(pending *call) {
 	}
 }
 
-func (c *clientConnection) failCall(pending *call, cause error) {
-	pending.complete(nil, nil, c.describeFailure(!c.queue.withdraw(&pending.frame), cause))
+func (c *clientConnection) failCall(id uint64, pending *call, cause error) {
+	wasSent := !c.stream.Withdraw(&pending.frame)
+	if wasSent {
+		c.stream.PushSignal(stream.KindCancel, id)
+	}
+	pending.complete(outcome{err: c.describeFailure(wasSent, cause)})
 }
 
 // describeFailure returns an error that has a class and also matches cause.
@@ -234,9 +261,9 @@ func (c *clientConnection) close(cause error) {
 	c.mutex.Lock()
 	calls := c.markClosed(cause)
 	c.mutex.Unlock()
-	for _, pending := range calls {
+	for id, pending := range calls {
 		c.detachCall(pending)
-		c.failCall(pending, cause)
+		c.failCall(id, pending, cause)
 	}
 }
 
@@ -252,7 +279,7 @@ func (c *clientConnection) markClosed(cause error) map[uint64]*call {
 	c.replaceableAt.Store(&replaceableAt)
 	calls := c.calls
 	c.closeCause, c.calls = cause, nil
-	c.queue.close()
+	c.stream.Close()
 	c.cancel()
 	return calls
 }
@@ -260,11 +287,11 @@ func (c *clientConnection) markClosed(cause error) map[uint64]*call {
 // checkLiveness runs once for each watchdog tick.
 func (c *clientConnection) checkLiveness() {
 	c.mutex.Lock()
-	receivedBytes := c.transport.receivedBytes.Load()
+	receivedBytes := c.stream.CountReceivedBytes()
 	isWaiting := len(c.calls) > 0 || receivedBytes == c.receivedBytesAtSend || !c.isConnected
 	if isWaiting && receivedBytes == c.receivedBytesAtTick {
 		c.silentTicks++
-		c.queue.pushKeepalive()
+		c.stream.PushSignal(stream.KindKeepalive, oneWayCallID)
 	} else {
 		c.silentTicks = 0
 	}

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"photostore/internal/cluster/rpc/stream"
 )
 
 const (
@@ -85,7 +87,7 @@ func NewCredentials(secrets string) (*Credentials, error) {
 	}
 	return &Credentials{secrets: trustedSecrets, commentCertificates: commentCertificates, config: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  protocolNames[:],
+		NextProtos:                  stream.ProtocolNames[:],
 		Certificates:                certificates[:1],
 		ServerName:                  certificateName,
 		RootCAs:                     trusted,

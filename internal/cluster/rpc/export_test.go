@@ -1,6 +1,9 @@
 package rpc
 
-import "photostore/internal/cluster/model"
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/stream"
+)
 
 // LaneRouteCheck lets a test open the connection that pings use.
 const LaneRouteCheck = laneRouteCheck
@@ -9,9 +12,9 @@ const LaneRouteCheck = laneRouteCheck
 func (c *Credentials) LimitToFormat(format model.Format) *Credentials {
 	limited := *c
 	limited.config = c.config.Clone()
-	limited.config.NextProtos = protocolNames[model.NewestFormat-format:]
+	limited.config.NextProtos = stream.ProtocolNames[model.NewestFormat-format:]
 	return &limited
 }
 
 // SetRelay routes the calls for address through relay.
-func (c *Client) SetRelay(address, relay string) { c.routes.setRelay(address, relay) }
+func (c *Client) SetRelay(address, relay string) { c.routes.SetRelay(address, relay) }

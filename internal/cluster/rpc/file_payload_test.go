@@ -47,14 +47,15 @@ func (s *fileServer) registerMethods(server *rpc.Server) {
 		defer s.respondedCount.Add(1)
 		isFromMemory := request.Offset%2 == 1 && request.Offset+request.Length <= len(s.content)
 		if isFromMemory {
-			responder.RespondUnprotected(buffer.Wrap(s.content[request.Offset:][:request.Length]))
+			content := buffer.Wrap(s.content[request.Offset:][:request.Length])
+			responder.Respond(nil, &rpc.Payload{Buffer: content, BypassesTLS: true}, nil)
 			return
 		}
 		s.openedCount.Add(1)
-		responder.RespondWithFile(&rpc.FilePayload{
+		responder.Respond(nil, &rpc.Payload{File: &rpc.FileRange{
 			Descriptor: s.file.Fd(), Offset: int64(request.Offset),
 			Length: request.Length, Release: func() { s.openedCount.Add(-1) },
-		})
+		}}, nil)
 	})
 }
 

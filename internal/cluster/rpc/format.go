@@ -2,15 +2,10 @@ package rpc
 
 import (
 	"net"
-	"slices"
 	"time"
 
 	"photostore/internal/cluster/model"
 )
-
-// protocolNames has the ALPN name of each model.Format, newest first. A connection negotiates the
-// newest format that both ends implement. The frames are the same.
-var protocolNames = [model.NewestFormat]string{"photostore/3", "photostore/2", "photostore/1"}
 
 // OutdatedCall describes a call from a process that does not implement model.NewestFormat.
 type OutdatedCall struct {
@@ -28,13 +23,6 @@ func (s *Server) GetLastOutdatedCall() OutdatedCall {
 		return *call
 	}
 	return OutdatedCall{}
-}
-
-func parsePeerFormat(protocolName string) model.Format {
-	if index := slices.Index(protocolNames[:], protocolName); index >= 0 {
-		return model.NewestFormat - model.Format(index)
-	}
-	return model.Format1
 }
 
 // checkPeerFormat records a call from an outdated process, and refuses it if RequireFormat says so.

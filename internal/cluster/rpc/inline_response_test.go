@@ -22,7 +22,7 @@ var repeatMethod = rpc.Method[int, string]{Name: "test.repeat"}
 func registerRepeat(server *rpc.Server) {
 	repeatMethod.HandleInline(server, func(size *int, _ *buffer.Buffer, responder rpc.Responder[string]) {
 		payload := buffer.Wrap(bytes.Repeat([]byte{byte(*size)}, *size))
-		responder.RespondInline(new(fmt.Sprint(*size)), payload)
+		responder.Respond(new(fmt.Sprint(*size)), &rpc.Payload{Buffer: payload}, nil)
 		payload.Release()
 	})
 }

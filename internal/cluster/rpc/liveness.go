@@ -20,7 +20,7 @@ func (c *Client) countReceivedBytes(address string) (total uint64) {
 	defer c.mutex.RUnlock()
 	for lane := range laneRouteCheck + 1 {
 		if connection := c.connections[connectionKey{address, lane}]; connection != nil {
-			total += connection.transport.receivedBytes.Load()
+			total += connection.stream.CountReceivedBytes()
 		}
 	}
 	return total

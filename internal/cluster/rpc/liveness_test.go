@@ -16,7 +16,7 @@ func connectThroughPipe(client *Client, server *Server, address string) {
 	clientEnd, serverEnd := net.Pipe()
 	accepted := newServerConnection(server, serverEnd)
 	server.startGoroutine(accepted, accepted.run)
-	dialed := newClientConnection(client.ctx, address)
+	dialed := newClientConnection(client.ctx, address, nil)
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.connections[connectionKey{address, LaneSmall}] = dialed

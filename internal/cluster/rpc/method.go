@@ -11,10 +11,25 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/stream"
 )
+
+const (
+	// MaxMessageSize is the largest encoded request or response in bytes.
+	MaxMessageSize = stream.MaxMessageSize
+	// MaxPayloadSize is the largest raw payload in bytes.
+	MaxPayloadSize = stream.MaxPayloadSize
+)
+
+// PayloadTag authenticates a request's payload outside TLS.
+type PayloadTag = stream.PayloadTag
+
+// GeneratePayloadTag returns a tag for Method.WithTLSBypass. It serves any number of calls with payload.
+func GeneratePayloadTag(payload []byte) *PayloadTag { return stream.GeneratePayloadTag(payload) }
 
 // Method is a remote procedure. Its messages are CBOR, unless the pointer to a message type
 // implements encoding.BinaryAppender and encoding.BinaryUnmarshaler.
@@ -26,6 +41,8 @@ type Method[Request, Response any] struct {
 	payloadTag *PayloadTag
 	operator   string
 	isPaced    bool
+	deadline   time.Time
+	queueTime  *time.Duration
 }
 
 // WithLane returns the same method in another lane.
@@ -34,10 +51,30 @@ func (m Method[Request, Response]) WithLane(lane Lane) Method[Request, Response]
 	return m
 }
 
-// WithClearPayload returns the same method, sending its request's payload outside TLS unless tag is
+// WithTLSBypass returns the same method, sending its request's payload outside TLS unless tag is
 // nil or the call is relayed. The payload must be encrypted already, and tag must be generated for it.
-func (m Method[Request, Response]) WithClearPayload(tag *PayloadTag) Method[Request, Response] {
+func (m Method[Request, Response]) WithTLSBypass(tag *PayloadTag) Method[Request, Response] {
 	m.payloadTag = tag
+	return m
+}
+
+// WithPacing returns the same method, whose requests wait for the client's send interval.
+func (m Method[Request, Response]) WithPacing() Method[Request, Response] {
+	m.isPaced = true
+	return m
+}
+
+// WithDeadline returns the same method, which tells the server that an answer is useless after deadline.
+// The default is the deadline of the call's context. Unlike that one, deadline does not end the call.
+func (m Method[Request, Response]) WithDeadline(deadline time.Time) Method[Request, Response] {
+	m.deadline = deadline
+	return m
+}
+
+// WithQueueTimeResult returns the same method, which stores the server's queue time (see
+// Server.SetQueueTimeSource) in result before a call completes. It stores zero if none was reported.
+func (m Method[Request, Response]) WithQueueTimeResult(result *time.Duration) Method[Request, Response] {
+	m.queueTime = result
 	return m
 }
 
@@ -71,21 +108,27 @@ func (m Method[Request, Response]) Start(
 	ctx context.Context, client *Client, address string, request *Request, payload *buffer.Buffer,
 	complete func(*Response, *buffer.Buffer, error),
 ) Call {
-	started, err := client.send(ctx, m.getTarget(address), request, payload,
-		func(message []byte, responsePayload *buffer.Buffer, err error) {
-			if err != nil {
-				complete(nil, nil, err)
-				return
-			}
-			response := new(Response)
-			if err := decodeMessage(message, response); err != nil {
-				responsePayload.Release()
-				complete(nil, nil,
-					model.Errorf(model.CodeOutcomeUnknown, "malformed %s response from %s: %v", m.Name, address, err))
-				return
-			}
-			complete(response, responsePayload, nil)
-		})
+	to, name, queueTime := m.getTarget(address), m.Name, m.queueTime
+	if to.deadline.IsZero() {
+		to.deadline, _ = ctx.Deadline()
+	}
+	started, err := client.send(ctx, to, request, payload, func(result outcome) {
+		if queueTime != nil {
+			*queueTime = result.queueTime
+		}
+		if result.err != nil {
+			complete(nil, nil, result.err)
+			return
+		}
+		response := new(Response)
+		if err := stream.DecodeMessage(result.message, response); err != nil {
+			result.payload.Release()
+			complete(nil, nil,
+				model.Errorf(model.CodeOutcomeUnknown, "malformed %s response from %s: %v", name, address, err))
+			return
+		}
+		complete(response, result.payload, nil)
+	})
 	if err != nil {
 		complete(nil, nil, err)
 	}
@@ -101,7 +144,10 @@ func (m Method[Request, Response]) Send(
 }
 
 func (m Method[Request, Response]) getTarget(address string) target {
-	return target{address: address, method: m.Name, lane: m.Lane, payloadTag: m.payloadTag, isPaced: m.isPaced}
+	return target{
+		address: address, method: m.Name, lane: m.Lane, payloadTag: m.payloadTag, isPaced: m.isPaced,
+		deadline: m.deadline,
+	}
 }
 
 // Handle serves each call of the method on its own goroutine. ctx ends when the connection closes,
@@ -122,34 +168,23 @@ func (m Method[Request, Response]) HandleInline(
 	if server.handlers[m.Name] != nil {
 		panic(fmt.Sprintf("rpc: method %q is registered twice", m.Name))
 	}
-	server.handlers[m.Name] = func(frame incomingFrame, connection *serverConnection) {
-		responder := Responder[Response]{connection: connection, callID: frame.callID}
-		request := new(Request)
-		if err := decodeMessage(frame.message, request); err != nil {
-			frame.payload.Release()
+	server.handlers[m.Name] = func(frame stream.IncomingFrame, connection *serverConnection) {
+		call := &struct {
+			serverCall
+			request Request
+		}{serverCall: serverCall{connection: connection, id: frame.CallID}}
+		if frame.Duration > 0 {
+			call.deadline = time.Now().Add(frame.Duration)
+		}
+		responder := Responder[Response]{&call.serverCall}
+		if err := stream.DecodeMessage(frame.Message, &call.request); err != nil {
+			frame.Payload.Release()
 			responder.Respond(nil, nil, model.Errorf(model.CodeInvalidRequest, "malformed %s request: %v", m.Name, err))
 			return
 		}
-		serve(request, frame.payload, responder)
+		serve(&call.request, frame.Payload, responder)
+		connection.calls.add(&call.serverCall)
 	}
-}
-
-// Responder answers one request.
-type Responder[Response any] struct {
-	connection *serverConnection
-	callID     uint64
-}
-
-// Context ends when the request's connection closes.
-func (r Responder[Response]) Context() context.Context { return r.connection.ctx }
-
-// Respond sends err if it is not nil, and otherwise response and payload. A nil response stands
-// for the zero value. It encodes response before it returns, and never blocks.
-func (r Responder[Response]) Respond(response *Response, payload *buffer.Buffer, err error) {
-	if response == nil {
-		response = new(Response)
-	}
-	r.connection.respond(r.callID, response, payload, err)
 }
 
 // Empty is a message without content.

@@ -21,7 +21,7 @@ var echoMethod = rpc.Method[string, string]{Name: "Echo"}
 
 func registerEcho(server *rpc.Server) {
 	echoMethod.HandleInline(server, func(request *string, payload *buffer.Buffer, responder rpc.Responder[string]) {
-		responder.Respond(request, payload, nil)
+		responder.Respond(request, &rpc.Payload{Buffer: payload}, nil)
 		payload.Release()
 	})
 }

@@ -32,8 +32,9 @@ func (m Method[Request, Response]) HandleWithOperator(
 			operator = string(payload.Bytes)
 			payload.Release()
 		}
-		responder.RespondFromWorker(func(ctx context.Context) (*Response, error) {
-			return serve(ctx, operator, request)
+		server.Go(func() {
+			response, err := serve(responder.Context(), operator, request)
+			responder.Respond(response, nil, err)
 		})
 	})
 }

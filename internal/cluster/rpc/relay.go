@@ -1,84 +1,95 @@
 package rpc
 
 import (
-	"bytes"
-	"encoding/binary"
+	"context"
 	"errors"
 
 	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/relay"
 )
 
 var (
 	methodPing  = Method[Empty, Empty]{Name: "rpc.ping", Lane: laneRouteCheck}
-	methodRelay = Method[relayRequest, rawMessage]{Name: "rpc.relay"}
+	methodRelay = Method[relay.Request, relay.RawMessage]{Name: "rpc.relay"}
 
-	errTruncatedRelayRequest = errors.New("the header of the relayed request is truncated")
+	// ErrRerouted is the cause of a call that was pending when its peer was found to be reachable only
+	// through a relay. Repeating the call takes the new route.
+	ErrRerouted = errors.New("the peer is reachable only through a relay")
 )
 
-// rawMessage is a message that is already encoded.
-type rawMessage []byte
-
-func (m *rawMessage) AppendBinary(data []byte) ([]byte, error) { return append(data, *m...), nil }
-
-func (m *rawMessage) UnmarshalBinary(data []byte) error {
-	*m = bytes.Clone(data)
-	return nil
-}
-
-// relayRequest asks a server to call address. Its encoding is the lane (1 byte), the lengths of
-// the method name (1) and of the address (2), those two, and the message.
-type relayRequest struct {
-	target
-	// message is a *rawMessage after decoding.
-	message any
-}
-
-func (r *relayRequest) AppendBinary(data []byte) ([]byte, error) {
-	data = append(data, byte(r.lane), byte(len(r.method)))
-	data = binary.BigEndian.AppendUint16(data, uint16(len(r.address)))
-	return appendMessage(append(append(data, r.method...), r.address...), r.message)
-}
-
-func (r *relayRequest) UnmarshalBinary(data []byte) error {
-	const relayHeaderSize = 4
-	if len(data) < relayHeaderSize {
-		return errTruncatedRelayRequest
-	}
-	methodEnd := relayHeaderSize + int(data[1])
-	addressEnd := methodEnd + int(binary.BigEndian.Uint16(data[2:]))
-	if addressEnd > len(data) {
-		return errTruncatedRelayRequest
-	}
-	r.lane = min(Lane(data[0]), laneRouteCheck)
-	r.method, r.address = string(data[relayHeaderSize:methodEnd]), string(data[methodEnd:addressEnd])
-	r.message = new(rawMessage(bytes.Clone(data[addressEnd:])))
-	return nil
-}
-
-// ServeRelay lets the server's peers call other nodes through client. See Client.CheckRoute. The
-// server forwards a call only over a direct connection, so calls cannot circulate. limitBytes bounds
-// the forwarded requests that are unanswered (I9).
+// ServeRelay lets the server's peers call other nodes through client. See package relay. The server
+// forwards a call only over a direct connection, so calls cannot circulate. It also forwards the deadline,
+// a cancellation and the queue time. limitBytes bounds the forwarded requests that are unanswered (I9).
 func (s *Server) ServeRelay(client *Client, limitBytes int64) {
 	budget := semaphore.NewWeighted(limitBytes)
-	methodRelay.HandleInline(s, func(request *relayRequest, payload *buffer.Buffer, responder Responder[rawMessage]) {
+	forwardCall := func(request *relay.Request, payload *buffer.Buffer, responder Responder[relay.RawMessage]) {
 		defer payload.Release()
-		size := int64(len(*request.message.(*rawMessage)) + payload.Len())
+		size := int64(len(*request.Message.(*relay.RawMessage)) + payload.Len())
 		if !budget.TryAcquire(size) {
 			responder.Respond(nil, nil,
 				model.Errorf(model.CodeOverloaded, "the relay holds %d bytes of requests", limitBytes))
 			return
 		}
-		complete := func(message []byte, responsePayload *buffer.Buffer, err error) {
+		complete := func(result outcome) {
 			budget.Release(size)
-			responder.Respond((*rawMessage)(&message), responsePayload, err)
-			responsePayload.Release()
+			message := relay.RawMessage(result.message)
+			responder.sendAnswer(&message, &Payload{Buffer: result.payload}, result.queueTime, result.err)
+			result.payload.Release()
 		}
-		_, err := client.sendDirectly(responder.Context(), request.target, request.message, payload, complete)
+		to := target{
+			address: request.Address, method: request.Method, lane: min(Lane(request.Lane), laneRouteCheck),
+			deadline: responder.GetDeadline(),
+		}
+		forwarded, err := client.sendDirectly(responder.Context(), to, request.Message, payload, complete)
 		if err != nil {
-			complete(nil, nil, err)
+			complete(outcome{err: err})
+		}
+		responder.OnCancel(forwarded.Cancel)
+	}
+	methodRelay.HandleInline(s, forwardCall)
+}
+
+// UseRelays enables CheckRoute. listRelays returns a few nodes that serve as relays and may reach
+// address. UseRelays is called before the first call.
+func (c *Client) UseRelays(listRelays func(address string) []string) { c.routes.UseRelays(listRelays) }
+
+// CountRelayedPeers returns the number of peers that the client reaches through a relay.
+func (c *Client) CountRelayedPeers() int { return c.routes.CountRelayedPeers() }
+
+// CheckRoute reports that a call to address is late or has failed. It does not block.
+func (c *Client) CheckRoute(address string) { c.routes.CheckRoute(address) }
+
+// routeTransport implements relay.Transport.
+type routeTransport struct{ client *Client }
+
+func (t routeTransport) Go(function func(context.Context)) {
+	t.client.startGoroutine(func() { function(t.client.ctx) })
+}
+
+func (t routeTransport) StartPing(ctx context.Context, relayAddress, address string, onAnswer func()) {
+	// A ping that cannot be sent is a ping without an answer.
+	_, _ = t.client.sendThrough(ctx, relayAddress, methodPing.getTarget(address), &Empty{}, nil, func(result outcome) {
+		if result.err == nil {
+			onAnswer()
 		}
 	})
+}
+
+func (t routeTransport) CountReceivedBytes(address string) uint64 {
+	return t.client.countReceivedBytes(address)
+}
+
+func (t routeTransport) CloseDirectConnections(address string) {
+	c := t.client
+	for lane := range laneRouteCheck {
+		c.mutex.RLock()
+		connection := c.connections[connectionKey{address, lane}]
+		c.mutex.RUnlock()
+		if connection != nil {
+			connection.close(ErrRerouted)
+		}
+	}
 }

@@ -114,7 +114,7 @@ func TestWithdrawEndsOnlyACallThatWasNotSent(t *testing.T) {
 		last = echoMethod.Start(t.Context(), s.client, s.address, new(""), payload,
 			func(_ *string, _ *buffer.Buffer, err error) { outcomes <- err })
 	}
-	last.Withdraw()
+	last.Cancel()
 	require.ErrorIs(t, <-outcomes, rpc.ErrWithdrawn)
 	close(s.release)
 	require.NoError(t, <-sent)

@@ -15,18 +15,20 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
-	"photostore/internal/base/workerpool"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/stream"
 )
 
 const (
+	// serverSendBudgetBytes bounds what clients that do not read can pin (I9).
+	serverSendBudgetBytes = 256 << 20
 	// acceptRetryDelay follows a failed accept, such as for lack of file descriptors.
 	acceptRetryDelay  = 50 * time.Millisecond
 	drainPollInterval = 5 * time.Millisecond
 )
 
 // handler decodes and serves one request. It owns the frame's payload.
-type handler func(frame incomingFrame, connection *serverConnection)
+type handler func(frame stream.IncomingFrame, connection *serverConnection)
 
 // Server answers calls. Register every method before Serve.
 type Server struct {
@@ -36,13 +38,12 @@ type Server struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
-	// handlerPool runs the handlers that may block.
-	handlerPool *workerpool.Pool
 	isDraining  atomic.Bool
-	sendBudget  sendBudget
+	sendBudget  stream.SendBudget
 	// receiveBudget is nil without SetReceiveBudget.
 	receiveBudget *semaphore.Weighted
 
+	getQueueTime      func() time.Duration
 	getRequiredFormat func() model.Format
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
@@ -58,14 +59,14 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		handlers:    map[string]handler{},
 		connections: map[*serverConnection]struct{}{},
 
-		sendBudget:        sendBudget{limitBytes: serverSendBudgetBytes},
+		sendBudget:        stream.SendBudget{LimitBytes: serverSendBudgetBytes},
+		getQueueTime:      func() time.Duration { return 0 },
 		getRequiredFormat: func() model.Format { return model.Format1 },
 	}
 	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) {
 		responder.Respond(nil, nil, nil)
 	})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.handlerPool = workerpool.New(server.ctx, &server.goroutines)
 	server.goroutines.Go(func() {
 		wait.Repeat(server.ctx, watchdogInterval, func() {
 			for _, connection := range server.listConnections() {
@@ -77,7 +78,22 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 }
 
 // SetSendBudget bounds the responses that wait in all connections together. Call it before Serve.
-func (s *Server) SetSendBudget(limitBytes int64) { s.sendBudget.limitBytes = limitBytes }
+func (s *Server) SetSendBudget(limitBytes int64) { s.sendBudget.LimitBytes = limitBytes }
+
+// SetReceiveBudget bounds the large payloads that all connections together are receiving, before
+// any handler can refuse them. A request that finds no room within a second gets CodeOverloaded.
+// Call it before Serve.
+func (s *Server) SetReceiveBudget(limitBytes int64) {
+	s.receiveBudget = semaphore.NewWeighted(limitBytes)
+}
+
+// SetQueueTimeSource makes every response and error report the result of getQueueTime: how long a new
+// request would wait for the server's disk. getQueueTime must be cheap. Call it before Serve.
+func (s *Server) SetQueueTimeSource(getQueueTime func() time.Duration) { s.getQueueTime = getQueueTime }
+
+// Go runs the part of a handler that may block, on a goroutine for which Close waits. Only a function
+// given to HandleInline may call it.
+func (s *Server) Go(function func()) { s.goroutines.Go(function) }
 
 // Serve accepts connections until the server is closed, and then closes listener and returns nil.
 func (s *Server) Serve(listener net.Listener) error {

@@ -8,9 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"photostore/internal/base/buffer"
-	"photostore/internal/base/rawsocket"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/stream"
 )
 
 const (
@@ -27,10 +26,9 @@ type serverConnection struct {
 	server         *Server
 	ctx            context.Context
 	cancel         context.CancelFunc
-	queue          *sendQueue
-	transport      socket
-	reader         frameReader
-	inline         inlineResponses
+	transport      net.Conn
+	stream         *stream.Stream
+	calls          callTable
 	activeRequests atomic.Int32
 	// peerFormat is set by the handshake.
 	peerFormat model.Format
@@ -44,7 +42,8 @@ type serverConnection struct {
 
 func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
 	connection := &serverConnection{
-		server: server, queue: newSendQueue(&server.sendBudget), transport: socket{Conn: rawsocket.WrapIfTCP(accepted)},
+		server: server, transport: accepted, calls: callTable{calls: map[uint64]*serverCall{}},
+		stream: stream.New(stream.Config{SendBudget: &server.sendBudget, ReceiveBudget: server.receiveBudget}),
 	}
 	connection.ctx, connection.cancel = context.WithCancel(server.ctx)
 	return connection
@@ -53,107 +52,97 @@ func newServerConnection(server *Server, accepted net.Conn) *serverConnection {
 func (c *serverConnection) run() {
 	defer c.cancel()
 	context.AfterFunc(c.ctx, func() {
-		c.queue.close()
+		c.stream.Close()
 		_ = c.transport.Close()
 	})
-	stream := tls.Server(flushingSocket{&c.transport, c}, c.server.credentials.config)
-	c.inline.stream = stream
+	defer c.calls.cancelAll()
 	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
-	err := stream.Handshake()
+	var err error
+	c.peerFormat, err = c.stream.Handshake(c.transport, tls.Server, c.server.credentials.config)
 	timeout.Stop()
 	if err == nil {
-		c.peerFormat = parsePeerFormat(stream.ConnectionState().NegotiatedProtocol)
 		c.server.goroutines.Go(func() {
 			defer c.cancel()
-			_ = c.queue.writeFrames(stream, &c.transport) // The reader reports the failure.
+			_ = c.stream.WriteFrames() // The reader reports the failure.
 		})
-		err = c.readFrames(stream)
+		err = c.readFrames()
 	}
 	c.server.logger.Debug("connection ended", "peer", c.transport.RemoteAddr(), "error", err)
 }
 
-func (c *serverConnection) readFrames(stream *tls.Conn) error {
-	c.reader.source, c.reader.clearSource, c.reader.budget = stream, payloadReader{&c.transport}, c.server.receiveBudget
+func (c *serverConnection) readFrames() error {
 	for {
-		frame, err := c.reader.readFrame()
+		frame, err := c.stream.ReadFrame()
 		if err != nil {
 			return err
 		}
-		if frame.kind == kindRequest {
+		switch frame.Kind {
+		case stream.KindRequest:
+			c.stream.Cork()
 			c.dispatchRequest(frame)
+		case stream.KindCancel:
+			c.calls.cancel(frame.CallID)
 		}
-		frame.head.Release()
+		frame.Head.Release()
 	}
 }
 
-func (c *serverConnection) dispatchRequest(frame incomingFrame) {
+func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 	activeRequests := c.activeRequests.Add(1)
-	serve := c.server.handlers[string(frame.method)]
+	serve := c.server.handlers[string(frame.Method)]
 	refusal := c.checkPeerFormat()
 	switch {
 	case refusal != nil:
 	case serve == nil:
 		refusal = model.Errorf(model.CodeUnavailable,
-			"%s does not serve the method %q", c.transport.LocalAddr(), frame.method)
+			"%s does not serve the method %q", c.transport.LocalAddr(), frame.Method)
 	case c.server.isDraining.Load():
 		refusal = model.Errorf(model.CodeUnavailable, "%s is shutting down", c.transport.LocalAddr())
 	case activeRequests > maxActiveRequests:
 		refusal = model.Errorf(model.CodeOverloaded, "%s has %d unanswered requests from this client",
 			c.transport.LocalAddr(), maxActiveRequests)
-	case frame.isPayloadDiscarded:
+	case frame.IsPayloadDiscarded:
 		refusal = model.Errorf(model.CodeOverloaded, "%s has no memory for another payload", c.transport.LocalAddr())
 	default:
 		serve(frame, c)
 		return
 	}
-	frame.payload.Release()
-	c.respond(frame.callID, nil, nil, refusal)
+	frame.Payload.Release()
+	call := serverCall{connection: c, id: frame.CallID}
+	call.sendAnswer(nil, nil, c.server.getQueueTime(), refusal)
 }
 
-// respond ends an active request with either a response and its payload, or an error.
-func (c *serverConnection) respond(callID uint64, response any, payload *buffer.Buffer, err error) {
-	defer c.activeRequests.Add(-1)
-	switch {
-	case callID == oneWayCallID:
-	case err != nil:
-		c.queueError(callID, err)
-	default:
-		frame, encodeErr := encodeFrame(kindResponse, "", response, payload)
-		c.queueResponse(callID, &frame, encodeErr)
-	}
-}
-
-// queueResponse queues frame. If encodeErr is set or the queue is full, it queues an error instead.
-func (c *serverConnection) queueResponse(callID uint64, frame *outgoingFrame, encodeErr error) {
-	err := encodeErr
+func (c *serverConnection) queueResponse(callID uint64, response any, payload Payload, queueTime time.Duration) error {
+	frame, err := stream.EncodeFrame(stream.KindResponse, "", response, payload)
 	if err == nil {
-		frame.setCallID(callID)
-		err = c.queue.push(frame)
+		frame.CallID, frame.QueueTime = callID, queueTime
+		err = c.stream.Push(&frame)
 	}
 	if err != nil {
-		c.queueError(callID, model.Errorf(model.CodeOutcomeUnknown, "the response was dropped: %v", err))
+		return model.Errorf(model.CodeOutcomeUnknown, "the response was dropped: %v", err)
 	}
+	return nil
 }
 
-func (c *serverConnection) queueError(callID uint64, cause error) {
-	frame, err := encodeFrame(kindError, "", model.ClassifyError(cause), nil)
+func (c *serverConnection) queueError(callID uint64, cause error, queueTime time.Duration) {
+	frame, err := stream.EncodeFrame(stream.KindError, "", model.ClassifyError(cause), Payload{})
 	if err != nil {
 		return
 	}
-	frame.setCallID(callID)
-	if errors.Is(c.queue.push(&frame), errQueueFull) {
+	frame.CallID, frame.QueueTime = callID, queueTime
+	if errors.Is(c.stream.Push(&frame), stream.ErrQueueFull) {
 		c.cancel()
 	}
 }
 
-func (c *serverConnection) isBusy() bool { return c.activeRequests.Load() > 0 || !c.queue.isEmpty() }
+func (c *serverConnection) isBusy() bool { return c.activeRequests.Load() > 0 || !c.stream.IsEmpty() }
 
 // checkLiveness runs once for each watchdog tick. It answers traffic that got no other answer
 // with a keepalive, and drops a client that does not read, or that stops within a budgeted payload.
 func (c *serverConnection) checkLiveness() {
-	receivedBytes, sentBytes := c.transport.receivedBytes.Load(), c.transport.sentBytes.Load()
+	receivedBytes, sentBytes := c.stream.CountReceivedBytes(), c.stream.CountSentBytes()
 	c.silentTicks++
-	if receivedBytes != c.receivedBytesAtTick || !c.reader.holdsBudget.Load() {
+	if receivedBytes != c.receivedBytesAtTick || !c.stream.HoldsReceiveBudget() {
 		c.silentTicks = 0
 	} else if c.silentTicks >= maxSilentTicks {
 		c.cancel()
@@ -161,13 +150,13 @@ func (c *serverConnection) checkLiveness() {
 	switch {
 	case sentBytes != c.sentBytesAtTick:
 		c.stalledTicks = 0
-	case !c.queue.isEmpty():
+	case !c.stream.IsEmpty():
 		c.stalledTicks++
 		if c.stalledTicks >= maxStalledTicks {
 			c.cancel()
 		}
 	case receivedBytes != c.receivedBytesAtTick:
-		c.queue.pushKeepalive()
+		c.stream.PushSignal(stream.KindKeepalive, oneWayCallID)
 	}
 	c.receivedBytesAtTick, c.sentBytesAtTick = receivedBytes, sentBytes
 }

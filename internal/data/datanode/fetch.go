@@ -137,7 +137,7 @@ func (n *node) serveFetch(request *wire.FetchBlobsRequest, responder rpc.Respond
 	n.budget.ChargeServing(start, time.Now(), int64(data.Len()))
 	n.metrics.servedBackfillBytes.Add(float64(data.Len()))
 	responder.LowerPriority()
-	responder.Respond(response, data, nil)
+	responder.Respond(response, &rpc.Payload{Buffer: data}, nil)
 	return nil
 }
 

@@ -101,7 +101,7 @@ func (n *node) tryReadInline(read readRequest) bool {
 		return false
 	}
 	n.recordRead(read, data.Len(), nil)
-	read.responder.RespondInline(&rpc.Empty{}, data)
+	read.responder.Respond(nil, &rpc.Payload{Buffer: data}, nil)
 	return true
 }
 
@@ -120,9 +120,9 @@ func (n *node) trySendFile(read readRequest) bool {
 		return false
 	}
 	n.recordRead(read, length, nil)
-	read.responder.RespondWithFile(&rpc.FilePayload{
+	read.responder.Respond(nil, &rpc.Payload{File: &rpc.FileRange{
 		Descriptor: pages.Descriptor, Offset: pages.Offset, Length: length, Release: pages.Release,
-	})
+	}}, nil)
 	return true
 }
 
@@ -143,14 +143,14 @@ func (n *node) trySendUnverified(read readRequest) bool {
 	}
 	defer data.Release()
 	n.recordRead(read, data.Len(), nil)
-	read.responder.RespondUnprotected(data)
+	read.responder.Respond(nil, &rpc.Payload{Buffer: data, BypassesTLS: true}, nil)
 	return true
 }
 
 // finishRead responds with err if it is not nil, and releases data.
 func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
 	n.recordRead(read, data.Len(), err)
-	read.responder.Respond(nil, data, err)
+	read.responder.Respond(nil, &rpc.Payload{Buffer: data}, err)
 	data.Release()
 }
 

@@ -80,3 +80,15 @@ func TestConcurrentMissesShareOneFetchAndAFailureIsNotCached(t *testing.T) {
 		}
 	})
 }
+
+func TestPanicInAFetchDoesNotBlockLaterReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := newBlobCache(1<<20, promauto.With(nil))
+		require.Panics(t, func() {
+			_, _ = cache.getBlob(model.BlobRef{}, true, func() (*buffer.Buffer, error) { panic("injected") })
+		})
+		data, err := cache.getBlob(model.BlobRef{}, true, func() (*buffer.Buffer, error) { return buffer.Get(7), nil })
+		require.NoError(t, err)
+		require.Equal(t, 7, data.Len())
+	})
+}

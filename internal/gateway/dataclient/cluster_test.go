@@ -83,8 +83,8 @@ func (n *fakeNode) registerRead(
 		func(request *wire.GetBlobRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 			n.answerCall(func(failure error) {
 				if data, isStored := n.blobs.Load(request.ID); isStored {
-					responder.Respond(nil,
-						buffer.Wrap(transform(data.([]byte)[request.Offset:][:request.Length])), failure)
+					content := buffer.Wrap(transform(data.([]byte)[request.Offset:][:request.Length]))
+					responder.Respond(nil, &rpc.Payload{Buffer: content}, failure)
 				} else {
 					responder.Respond(nil, nil, model.Errorf(model.CodeBlobMissing, "the blob is missing"))
 				}

@@ -104,7 +104,7 @@ func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay tim
 func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending WriteCall) {
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
-	method := adaptMethod(wire.MethodPutBlob, w.data.Len()).WithClearPayload(w.payloadTag)
+	method := adaptMethod(wire.MethodPutBlob, w.data.Len()).WithTLSBypass(w.payloadTag)
 	sent := method.Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
 		func(response *wire.PutBlobResponse, _ *buffer.Buffer, err error) {
 			if winner, mustAdvance := w.completeCall(pending, response, err); mustAdvance {
@@ -149,6 +149,6 @@ func (w *blobWrite) finish() {
 		w.completeCall(pending, nil, rpc.ErrRerouted)
 	}
 	for _, sent := range w.sentCalls {
-		sent.Withdraw()
+		sent.Cancel()
 	}
 }

@@ -89,7 +89,7 @@ func (n *Node) handleReadCheckpoint(
 			chunk, err = n.checkpoints.Read(request)
 			return err
 		})
-		responder.Respond(nil, chunk, err)
+		responder.Respond(nil, &rpc.Payload{Buffer: chunk}, err)
 		chunk.Release()
 	}()
 }

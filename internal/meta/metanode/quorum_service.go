@@ -1,7 +1,6 @@
 package metanode
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -31,15 +30,14 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 	wire.MethodQuorumRead.HandleInline(server,
 		func(request *quorumread.Request, payload *buffer.Buffer, responder rpc.Responder[quorumread.Response]) {
 			payload.Release()
-			switch response, err := answer(request, n.index.LookUpCached); {
-			case errors.Is(err, index.ErrNotCached):
-				responder.RespondFromWorker(func(context.Context) (*quorumread.Response, error) {
-					return answer(request, n.index.LookUp)
-				})
-			case err != nil:
-				responder.Respond(nil, nil, err)
-			default:
-				responder.RespondInline(response, nil)
+			response, err := answer(request, n.index.LookUpCached)
+			if !errors.Is(err, index.ErrNotCached) {
+				responder.Respond(response, nil, err)
+				return
 			}
+			server.Go(func() {
+				response, err := answer(request, n.index.LookUp)
+				responder.Respond(response, nil, err)
+			})
 		})
 }

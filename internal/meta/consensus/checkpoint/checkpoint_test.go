@@ -60,7 +60,7 @@ func startTestServer(t *testing.T) *testServer {
 			func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
 				chunk, err := server.source.Read(request)
 				server.readBytes.Add(int64(chunk.Len()))
-				responder.Respond(nil, chunk, err)
+				responder.Respond(nil, &rpc.Payload{Buffer: chunk}, err)
 			})
 	})
 	return server

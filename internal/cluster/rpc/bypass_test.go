@@ -66,7 +66,7 @@ func TestClearAndEncryptedPayloadsShareAConnection(t *testing.T) {
 					_, _ = source.Read(payload.Bytes)
 				}
 				if random.IntN(2) > 0 {
-					method = method.WithClearPayload(rpc.GeneratePayloadTag(payload.Bytes))
+					method = method.WithTLSBypass(rpc.GeneratePayloadTag(payload.Bytes))
 				}
 				response, echoed, err := method.CallWithPayload(t.Context(), client, address, &request, payload)
 				if assert.NoError(t, err) {
@@ -92,7 +92,7 @@ func TestOnlyThePayloadBypassesTLS(t *testing.T) {
 		})
 	payload := buffer.Wrap([]byte("the sealed payload"))
 	tag := rpc.GeneratePayloadTag(payload.Bytes)
-	_, _, err := echoMethod.WithClearPayload(tag).
+	_, _, err := echoMethod.WithTLSBypass(tag).
 		CallWithPayload(t.Context(), client, address, new("holiday.jpg"), payload)
 	require.NoError(t, err)
 
@@ -104,7 +104,7 @@ func TestOnlyThePayloadBypassesTLS(t *testing.T) {
 	}
 }
 
-func TestChangedClearPayloadReachesNoHandler(t *testing.T) {
+func TestChangedBypassPayloadReachesNoHandler(t *testing.T) {
 	content := bytes.Repeat([]byte("sealed! "), 8)
 	// Adding the generator polynomial to a message leaves its CRC-32C unchanged.
 	sameCRC := bytes.Clone(content)
@@ -117,10 +117,10 @@ func TestChangedClearPayloadReachesNoHandler(t *testing.T) {
 	client, _, address := startPair(t, func(server *rpc.Server) {
 		echoMethod.HandleInline(server, func(_ *string, payload *buffer.Buffer, responder rpc.Responder[string]) {
 			handledCount.Add(1)
-			responder.Respond(nil, payload, nil)
+			responder.Respond(nil, &rpc.Payload{Buffer: payload}, nil)
 		})
 	})
-	method := echoMethod.WithClearPayload(rpc.GeneratePayloadTag(content))
+	method := echoMethod.WithTLSBypass(rpc.GeneratePayloadTag(content))
 	for _, changed := range [][]byte{sameCRC, content[1:], append(bytes.Clone(content), 0)} {
 		_, _, err := method.CallWithPayload(t.Context(), client, address, new(""), buffer.Wrap(changed))
 		require.Equal(t, model.CodeOutcomeUnknown, model.CodeOf(err))

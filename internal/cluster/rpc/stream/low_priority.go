@@ -1,4 +1,4 @@
-package rpc
+package stream
 
 // Background responses can yield a shared link to the clients' traffic.
 //
@@ -20,10 +20,9 @@ const (
 	maxLowPriorityRoundTrip = 5 * time.Millisecond
 )
 
-// LowerPriority makes this response and all later ones of its connection yield to other connections.
-// It is for methods of LaneBackground.
-func (r Responder[Response]) LowerPriority() {
-	connection := r.connection.transport.getRawConnection()
+// LowerPriority makes the connection yield to other connections from now on.
+func (s *Stream) LowerPriority() {
+	connection := s.socket.getRawConnection()
 	if connection == nil {
 		return
 	}

@@ -1,9 +1,10 @@
-package rpc
+package stream
 
 import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"photostore/internal/base/recordbatch"
 )
@@ -21,13 +22,15 @@ type socket struct {
 
 	// Only the reading goroutine uses these.
 	records recordScanner
+	// beforeRead is called before each read that may block.
+	beforeRead func() error
 	// unread has the received bytes that Read has held back from TLS.
 	unread []byte
 }
 
-// Read returns bytes of TLS records, and stops before a clear payload.
+// Read returns bytes of TLS records, and stops before a bypassMarker.
 func (s *socket) Read(destination []byte) (int, error) {
-	count, err := clearReader{s}.Read(destination)
+	count, err := bypassReader{s}.Read(destination)
 	recordBytes := s.records.scanRecords(destination[:count])
 	if recordBytes == count {
 		return count, err
@@ -39,10 +42,10 @@ func (s *socket) Read(destination []byte) (int, error) {
 	return recordBytes, nil
 }
 
-// clearReader reads the bytes that follow those that TLS has taken from a socket.
-type clearReader struct{ socket *socket }
+// bypassReader reads the bytes that follow those that TLS has taken from a socket.
+type bypassReader struct{ socket *socket }
 
-func (r clearReader) Read(destination []byte) (int, error) {
+func (r bypassReader) Read(destination []byte) (int, error) {
 	s := r.socket
 	if len(s.unread) > 0 {
 		count := copy(destination, s.unread)
@@ -52,6 +55,9 @@ func (r clearReader) Read(destination []byte) (int, error) {
 		}
 		return count, nil
 	}
+	if err := s.beforeRead(); err != nil {
+		return 0, err
+	}
 	count, err := s.Conn.Read(destination)
 	s.receivedBytes.Add(uint64(count))
 	return count, err
@@ -59,21 +65,18 @@ func (r clearReader) Read(destination []byte) (int, error) {
 
 func (s *socket) Write(record []byte) (int, error) { return s.unsent.Write(record, s.send) }
 
-// sendClearPayload sends the batch's records so far, and then payload outside TLS, without a copy.
-func (s *socket) sendClearPayload(payload []byte) error {
-	_, err := s.Write([]byte{clearPayloadMarker})
-	if err == nil {
-		err = s.unsent.Flush(s.send)
-	}
-	if err == nil && len(payload) > 0 {
-		// Only a server's watchdog needs progress in sentBytes, and only clients send these payloads.
-		_, err = s.send(payload)
-	}
-	return err
-}
-
 func (s *socket) send(data []byte) (int, error) {
 	count, err := s.Conn.Write(data)
 	s.sentBytes.Add(uint64(count))
 	return count, err
+}
+
+// getRawConnection returns nil for a connection without a descriptor.
+func (s *socket) getRawConnection() syscall.RawConn {
+	connection, hasDescriptor := s.Conn.(syscall.Conn)
+	if !hasDescriptor {
+		return nil
+	}
+	rawConnection, _ := connection.SyscallConn() // It is nil after an error.
+	return rawConnection
 }

@@ -1,11 +1,9 @@
-package rpc
+package stream
 
 import (
 	"context"
 	"io"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/buffer"
 )
@@ -17,18 +15,11 @@ const (
 	maxReceiveDelay = time.Second
 )
 
-// SetReceiveBudget bounds the large payloads that all connections together are receiving, before
-// any handler can refuse them. A request that finds no room within a second gets CodeOverloaded.
-// Call it before Serve.
-func (s *Server) SetReceiveBudget(limitBytes int64) {
-	s.receiveBudget = semaphore.NewWeighted(limitBytes)
-}
-
-// readPayload reads size bytes of source into frame.payload, or discards them and sets frame.isPayloadDiscarded.
-func (r *frameReader) readPayload(frame *incomingFrame, source io.Reader, size int) error {
+// readPayload reads size bytes of source into frame.Payload, or discards them and sets frame.IsPayloadDiscarded.
+func (r *frameReader) readPayload(frame *IncomingFrame, source io.Reader, size int) error {
 	if r.budget != nil && size >= minBudgetedPayloadBytes {
 		if !r.reserveBytes(int64(size)) {
-			frame.isPayloadDiscarded = true
+			frame.IsPayloadDiscarded = true
 			_, err := io.CopyN(io.Discard, source, int64(size))
 			return err
 		}
@@ -36,14 +27,17 @@ func (r *frameReader) readPayload(frame *incomingFrame, source io.Reader, size i
 		defer r.holdsBudget.Store(false)
 		defer r.budget.Release(int64(size))
 	}
-	frame.payload = buffer.Get(size)
-	_, err := io.ReadFull(source, frame.payload.Bytes)
+	frame.Payload = buffer.Get(size)
+	_, err := io.ReadFull(source, frame.Payload.Bytes)
 	return err
 }
 
 func (r *frameReader) reserveBytes(size int64) bool {
 	if r.budget.TryAcquire(size) {
 		return true
+	}
+	if r.beforeWait != nil && r.beforeWait() != nil {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), maxReceiveDelay)
 	defer cancel()

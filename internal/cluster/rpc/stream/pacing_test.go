@@ -1,4 +1,4 @@
-package rpc
+package stream
 
 import (
 	"sync/atomic"
@@ -15,15 +15,15 @@ import (
 func TestOnlyASmallPacedBatchWaitsForTheSendInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval = 3 * time.Millisecond
-		queue := newSendQueue(&sendBudget{limitBytes: clientSendBudgetBytes})
+		queue := newSendQueue(&SendBudget{LimitBytes: testBudgetBytes})
 		queue.pacer.interval = new(atomic.Int64)
 		pushFrame := func(isPaced bool, payloadSize int) {
-			frame, err := encodeFrame(kindRequest, "test", &Empty{}, buffer.Wrap(make([]byte, payloadSize)))
+			frame, err := EncodeFrame(KindRequest, "test", nil, Payload{Buffer: buffer.Get(payloadSize)})
 			require.NoError(t, err)
-			frame.isPaced = isPaced
-			require.NoError(t, queue.push(&frame))
+			frame.IsPaced = isPaced
+			require.NoError(t, queue.Push(&frame))
 		}
-		var batch []outgoingFrame
+		var batch []OutgoingFrame
 		var size int
 		measureWait := func(isPaced bool, payloadSize int) time.Duration {
 			pushFrame(isPaced, payloadSize)

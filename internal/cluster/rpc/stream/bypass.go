@@ -1,4 +1,4 @@
-package rpc
+package stream
 
 // A payload that is already encrypted can bypass TLS on the same TCP connection.
 //
@@ -9,9 +9,11 @@ package rpc
 //   - The frame's header, method and message stay inside TLS, and so does its PayloadTag.
 //   - A tag's key authenticates one content, so the fixed nonce never repeats under a key.
 //   - A payload reaches a handler only after its tag has verified. A mismatch closes the connection.
-//   - crypto/tls never sees a byte of a clear payload (socket.Read).
+//   - Only a response may lack the tag, and its header says so inside TLS. Nothing protects its payload,
+//     so the caller must authenticate the bytes itself. A relay forwards every payload inside TLS.
+//   - crypto/tls never sees a byte of such a payload (socket.Read).
 //
-// Steps: the sender ends a TLS record after the tag, writes clearPayloadMarker and the payload to
+// Steps: the sender ends a TLS record after the tag, writes bypassMarker and the payload to
 // the socket, and continues with TLS records. The receiver follows the lengths of the records, and
 // holds back whatever it has read from a marker on, until the frame asks for its payload.
 //
@@ -28,10 +30,10 @@ import (
 )
 
 const (
-	// clearPayloadFlag is set in the kind of a frame whose message is followed by a PayloadTag.
-	clearPayloadFlag = 0x80
-	// clearPayloadMarker takes the place of a record's content type, for which TLS reserves 0 as invalid.
-	clearPayloadMarker = 0
+	// taggedPayloadFlag is set in the kind of a frame whose message is followed by a PayloadTag.
+	taggedPayloadFlag = 0x80
+	// bypassMarker takes the place of a record's content type, for which TLS reserves 0 as invalid.
+	bypassMarker = 0
 	// A TLS record starts with its content type (1 byte), a version (2) and its length (2).
 	recordHeaderSize = 5
 
@@ -47,7 +49,7 @@ var (
 // PayloadTag is a random AES-256 key, followed by the GMAC (NIST SP 800-38D) of one payload under it.
 type PayloadTag [payloadTagSize]byte
 
-// GeneratePayloadTag returns a tag for Method.WithClearPayload. It serves any number of calls with payload.
+// GeneratePayloadTag returns a tag for OutgoingFrame.BypassTLS. It serves any number of calls with payload.
 func GeneratePayloadTag(payload []byte) *PayloadTag {
 	var tag PayloadTag
 	rand.Read(tag[:tagKeySize])
@@ -74,38 +76,44 @@ func (t *PayloadTag) verifyPayload(payload []byte) error {
 	return nil
 }
 
-// markPayloadClear makes the frame's payload leave outside TLS.
-func (f *outgoingFrame) markPayloadClear(tag *PayloadTag) {
-	f.head.Bytes[0] |= clearPayloadFlag
-	f.head.Bytes = append(f.head.Bytes, tag[:]...)
-}
+// BypassTLS makes the payload of a request leave outside TLS. tag was generated for that payload.
+func (f *OutgoingFrame) BypassTLS(tag *PayloadTag) { f.tag, f.payload.BypassesTLS = tag, true }
 
-func (f *outgoingFrame) hasClearPayload() bool { return f.head.Bytes[0]&clearPayloadFlag != 0 }
-
-// readClearPayload is readPayload for a frame that has clearPayloadFlag.
-func (r *frameReader) readClearPayload(frame *incomingFrame, size int) error {
+// readTaggedPayload is readPayload for a frame that has taggedPayloadFlag.
+func (r *frameReader) readTaggedPayload(frame *IncomingFrame, size int) error {
 	var tag PayloadTag
 	if _, err := io.ReadFull(r.source, tag[:]); err != nil {
 		return err
 	}
-	if err := r.readClearMarker(); err != nil {
+	if err := r.readBypassPayload(frame, size); err != nil || frame.IsPayloadDiscarded {
 		return err
 	}
-	if err := r.readPayload(frame, r.clearSource, size); err != nil || frame.isPayloadDiscarded {
-		return err
-	}
-	return tag.verifyPayload(frame.payload.Bytes)
+	return tag.verifyPayload(frame.Payload.Bytes)
 }
 
-func (r *frameReader) readClearMarker() error {
+func (r *frameReader) readBypassPayload(frame *IncomingFrame, size int) error {
 	var marker [1]byte
-	if _, err := io.ReadFull(r.clearSource, marker[:]); err != nil {
+	if _, err := io.ReadFull(r.bypassSource, marker[:]); err != nil {
 		return err
 	}
-	if marker[0] != clearPayloadMarker {
+	if marker[0] != bypassMarker {
 		return errMisplacedPayload
 	}
-	return nil
+	return r.readPayload(frame, r.bypassSource, size)
+}
+
+// sendBypassPayload sends the batch's records so far, and then the payload of frame, without a copy.
+func (s *socket) sendBypassPayload(frame *OutgoingFrame) error {
+	if _, err := s.Write([]byte{bypassMarker}); err != nil {
+		return err
+	}
+	if err := s.unsent.Flush(s.send); err != nil {
+		return err
+	}
+	if frame.payload.File != nil {
+		return s.sendFileRange(frame.payload.File)
+	}
+	return s.sendInChunks(frame.payload.Buffer.Bytes)
 }
 
 // recordScanner follows the boundaries of the TLS records in a stream.
@@ -116,14 +124,14 @@ type recordScanner struct {
 	remainingBytes int
 }
 
-// scanRecords consumes data up to a clearPayloadMarker between two records, and returns the consumed length.
+// scanRecords consumes data up to a bypassMarker between two records, and returns the consumed length.
 func (s *recordScanner) scanRecords(data []byte) int {
 	for index := 0; index < len(data); {
 		switch {
 		case s.remainingBytes > 0:
 			count := min(s.remainingBytes, len(data)-index)
 			s.remainingBytes, index = s.remainingBytes-count, index+count
-		case s.headerLength == 0 && data[index] == clearPayloadMarker:
+		case s.headerLength == 0 && data[index] == bypassMarker:
 			return index
 		default:
 			count := copy(s.header[s.headerLength:], data[index:])

@@ -1,0 +1,181 @@
+// Package relay finds the routes that carry calls through a partial partition (promise P6).
+//
+// A node that does not answer is either stopped or cut off from this process alone. The controller
+// replaces a stopped node, but it sees nothing wrong with one that it can still reach. So a caller
+// whose call is late or has failed asks for a check of the route:
+//
+//  1. The client waits for any byte from the peer, and then pings it. If it answers, the route is direct.
+//  2. Otherwise it pings the peer through a few other nodes. If none gets an answer, the peer is
+//     stopped, and the route stays direct.
+//  3. Otherwise the first that did becomes the peer's relay. The calls that wait on direct
+//     connections fail with rpc.ErrRerouted, and later calls travel inside calls to the relay.
+//  4. The check repeats every routeCheckInterval while the peer has a relay.
+//
+// For example, a gateway is cut from rack C. Its write to nodes A1, B1 and C1 is late at 40 ms. At
+// 190 ms it pings C1 through A2, and at 265 ms it sends the blob for C1 to A2.
+package relay
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/base/wait"
+)
+
+const (
+	// routeCheckInterval separates two checks of one address.
+	routeCheckInterval = 250 * time.Millisecond
+	// routeCheckTimeout bounds the wait for a relay's answer, which may need two TLS handshakes.
+	routeCheckTimeout = 500 * time.Millisecond
+	// directPingLead is how long the direct ping is awaited before relays are asked, and again
+	// after one has answered. It keeps a peer that is slow or has just resumed on its direct route.
+	directPingLead = 75 * time.Millisecond
+)
+
+// Transport is the client whose routes a Table holds.
+type Transport interface {
+	// Go runs function on a goroutine, with a context that ends when the client is closed.
+	Go(function func(context.Context))
+	// StartPing pings address, through relay unless that is empty. It calls onAnswer if the ping succeeds.
+	StartPing(ctx context.Context, relay, address string, onAnswer func())
+	// CountReceivedBytes covers the direct connections to address.
+	CountReceivedBytes(address string) uint64
+	// CloseDirectConnections fails the calls that wait on them.
+	CloseDirectConnections(address string)
+}
+
+// Table has the relay of each peer that needs one. It is safe for concurrent use.
+type Table struct {
+	transport Transport
+	// listRelays is nil if the client uses no relays.
+	listRelays func(address string) []string
+	// relays maps a peer's address to its relay's. It is replaced under mutex, never modified.
+	relays atomic.Pointer[map[string]string]
+
+	mutex sync.Mutex
+	// checkedAddresses holds the peers whose check is in progress.
+	checkedAddresses map[string]struct{}
+}
+
+// NewTable returns a table in which every route is direct.
+func NewTable(transport Transport) *Table {
+	return &Table{transport: transport, checkedAddresses: map[string]struct{}{}}
+}
+
+// UseRelays enables CheckRoute. listRelays returns a few nodes that serve as relays and may reach
+// address. UseRelays is called before the first call.
+func (t *Table) UseRelays(listRelays func(address string) []string) { t.listRelays = listRelays }
+
+// GetRelay returns the address of the relay for address, or "" if its route is direct.
+func (t *Table) GetRelay(address string) string { return t.getRelays()[address] }
+
+// CountRelayedPeers returns the number of peers that have a relay.
+func (t *Table) CountRelayedPeers() int { return len(t.getRelays()) }
+
+func (t *Table) getRelays() map[string]string {
+	if relays := t.relays.Load(); relays != nil {
+		return *relays
+	}
+	return nil
+}
+
+// SetRelay routes the calls for address through relay, or directly if relay is empty.
+func (t *Table) SetRelay(address, relay string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.getRelays()[address] == relay {
+		return
+	}
+	relays := map[string]string{}
+	maps.Copy(relays, t.getRelays())
+	relays[address] = relay
+	if relay == "" {
+		delete(relays, address)
+	}
+	t.relays.Store(&relays)
+}
+
+// CheckRoute reports that a call to address is late or has failed. It does not block.
+func (t *Table) CheckRoute(address string) {
+	if t.listRelays == nil {
+		return
+	}
+	t.mutex.Lock()
+	_, isChecked := t.checkedAddresses[address]
+	t.checkedAddresses[address] = struct{}{}
+	t.mutex.Unlock()
+	if isChecked {
+		return
+	}
+	t.transport.Go(func(ctx context.Context) {
+		t.followRoute(ctx, address)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.checkedAddresses, address)
+	})
+}
+
+// followRoute checks address until its route is direct.
+func (t *Table) followRoute(ctx context.Context, address string) {
+	// Most late peers are only busy. A ping would cost each of them a handshake for each caller.
+	receivedBytes := t.transport.CountReceivedBytes(address)
+	if wait.Sleep(ctx, directPingLead) != nil || t.transport.CountReceivedBytes(address) != receivedBytes {
+		return
+	}
+	for relay := ""; ; {
+		isDirect := false
+		if relay != "" {
+			relay, isDirect = t.findRoute(ctx, address, []string{relay})
+		}
+		if relay == "" && !isDirect {
+			relay, _ = t.findRoute(ctx, address, t.listRelays(address))
+		}
+		t.SetRelay(address, relay)
+		if relay != "" {
+			t.transport.CloseDirectConnections(address)
+		}
+		if wait.Sleep(ctx, routeCheckInterval) != nil || relay == "" {
+			return
+		}
+	}
+}
+
+// findRoute reports whether address answers directly. If not, it returns the first of candidates
+// through which it answers, or "".
+func (t *Table) findRoute(ctx context.Context, address string, candidates []string) (relay string, isDirect bool) {
+	ctx, cancel := context.WithTimeout(ctx, routeCheckTimeout+2*directPingLead)
+	defer cancel()
+	directAnswers, relayAnswers := make(chan string, 1), make(chan string, len(candidates))
+	startPing := func(relay string, answers chan<- string) {
+		t.transport.StartPing(ctx, relay, address, func() { answers <- relay })
+	}
+	awaitDirectAnswer := func() bool {
+		select {
+		case <-directAnswers:
+			return true
+		case <-time.After(directPingLead):
+			return false
+		}
+	}
+	startPing("", directAnswers)
+	if awaitDirectAnswer() {
+		return "", true
+	}
+	for _, candidate := range candidates {
+		startPing(candidate, relayAnswers)
+	}
+	select {
+	case <-directAnswers:
+		return "", true
+	case <-ctx.Done():
+		return "", false
+	case relay = <-relayAnswers:
+	}
+	if awaitDirectAnswer() {
+		return "", true
+	}
+	return relay, false
+}
