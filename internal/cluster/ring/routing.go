@@ -1,6 +1,8 @@
 package ring
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"photostore/internal/cluster/model"
@@ -78,6 +80,22 @@ func (m *Map) AppendReadOrder(nodes []*Node, partition *Partition) (order []*Nod
 	}
 	slices.SortStableFunc(nodes[start:], func(a, b *Node) int { return rankDown(a) - rankDown(b) })
 	return nodes, m.CountConfirmedOwners(partition)
+}
+
+// GetPreferredReader returns the owner that readers of a blob ask first, so that only one owner needs to
+// cache it. It returns zero if the partition has no owner. The choice is a rendezvous hash, which does
+// not depend on the owners' order or health.
+func (m *Map) GetPreferredReader(blob model.BlobID) (preferred model.NodeID) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	randomPart := binary.LittleEndian.Uint64(blob[len(blob)-8:])
+	var bestScore uint64
+	for _, owner := range m.LocateBlob(blob).Owners {
+		high, low := bits.Mul64(randomPart^(uint64(owner.Node)*oddMultiplier), randomPart|1)
+		if score := high ^ low; preferred == 0 || score > bestScore {
+			preferred, bestScore = owner.Node, score
+		}
+	}
+	return preferred
 }
 
 // CheckAcks enforces invariant I1: acks must be exactly the current owners of the blob's partition
