@@ -10,6 +10,15 @@ import (
 	"photostore/internal/gateway/sigv4"
 )
 
+// getAccessKeyID is empty for an anonymous request. A further lookup for the request repeats it, because
+// a closed cluster answers only the lookups of the access key that it admits.
+func (r *request) getAccessKeyID() string {
+	if r.accessKey == nil {
+		return ""
+	}
+	return r.accessKey.ID
+}
+
 // hasBucketRight ignores the access key's prefixes, so it must not authorize access to an object.
 func (r *request) hasBucketRight(bucketName string, rights model.Right) bool {
 	return r.accessKey != nil && r.accessKey.HasBucketRight(bucketName, rights)

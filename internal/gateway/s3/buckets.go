@@ -151,7 +151,7 @@ var errBucketDeleted = errors.New("the bucket was deleted during the request")
 // so a request for other settings gets the other regions' answer.
 func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, location string) error {
 	// r.bucket predates the commit, and so misses a bucket that a concurrent request created.
-	resolution, err := h.index.Resolve(r.Context(), "", r.bucketName, "", model.LatestVersion)
+	resolution, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), r.bucketName, "", model.LatestVersion)
 	if err != nil {
 		return err
 	}

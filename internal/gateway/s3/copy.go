@@ -50,7 +50,7 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	if err != nil {
 		return copySource{}, err
 	}
-	resolution, err := h.index.Resolve(r.Context(), "", bucketName, key, version)
+	resolution, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), bucketName, key, version)
 	if err != nil {
 		return copySource{}, err
 	}

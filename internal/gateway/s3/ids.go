@@ -71,7 +71,7 @@ func (h *Handler) authorizeVersionID(r *request, bucketName, key string, version
 	if version != model.UnassignedID && !h.index.GetState().IDKey.IsPlain(uint64(version)) {
 		return nil
 	}
-	current, err := h.index.Resolve(r.Context(), "", bucketName, key, model.LatestVersion)
+	current, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), bucketName, key, model.LatestVersion)
 	if err == nil && (current.Object == nil || current.Object.Version != version) {
 		return r.newAccessDeniedError(bucketName)
 	}

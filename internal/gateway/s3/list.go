@@ -168,7 +168,7 @@ func (h *Handler) resolveVersionMarker(r *request, key, marker string) (model.Ve
 	if err != nil || version != model.NullVersion {
 		return version, err
 	}
-	resolution, err := h.index.Resolve(r.Context(), "", r.bucketName, key, version)
+	resolution, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), r.bucketName, key, version)
 	if resolution.Object == nil {
 		// The position is unknown. Repeating the key's versions is safer than skipping some.
 		return model.UnassignedID, err
