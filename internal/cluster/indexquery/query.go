@@ -27,6 +27,10 @@ type Query struct {
 	UnlinkedBlobs *UnlinkedBlobsQuery `cbor:"21,keyasint,omitempty"`
 	Restores      bool                `cbor:"55,keyasint,omitempty"`
 	GenerationLog bool                `cbor:"57,keyasint,omitempty"`
+	// LastID asks for the last ID that was assigned. Every later version has a higher one.
+	LastID bool `cbor:"58,keyasint,omitempty"`
+	// OldestCompletion asks when the oldest multipart upload that still has a record was completed.
+	OldestCompletion bool `cbor:"59,keyasint,omitempty"`
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -57,6 +61,9 @@ type QueryResult struct {
 	DataKeys      []model.DataKey   `cbor:"20,keyasint,omitempty"`
 	UnlinkedBlobs *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
 	Restores      *RestoreHistory   `cbor:"55,keyasint,omitempty"`
+	LastID        uint64            `cbor:"58,keyasint,omitempty"`
+	// OldestCompletion is in milliseconds since the Unix epoch, or zero for none.
+	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.
 	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }
@@ -199,6 +206,8 @@ type ManifestsQuery struct {
 	// Cursor is empty, or the Next of the previous page.
 	Cursor []byte `cbor:"1,keyasint,omitempty"`
 	Limit  int    `cbor:"2,keyasint,omitempty"`
+	// IncludeSeals asks for ManifestPage.Seals. Release 0.2.0 ignores it.
+	IncludeSeals bool `cbor:"55,keyasint,omitempty"`
 }
 
 // Manifest is one version, other than a delete marker, and its blobs.
@@ -214,4 +223,6 @@ type Manifest struct {
 type ManifestPage struct {
 	Manifests []Manifest `cbor:"1,keyasint,omitempty"`
 	Next      []byte     `cbor:"2,keyasint,omitempty"`
+	// Seals has an element for each manifest, if the query asks for it.
+	Seals []model.Seals `cbor:"55,keyasint,omitempty"`
 }

@@ -30,6 +30,8 @@ type Checkpoint struct {
 	// NeedsSalvage is set from the start of a new lineage until salvage has searched this disk, which
 	// may hold the only copies of uploads that the index lacks. The node deletes nothing meanwhile.
 	NeedsSalvage bool `cbor:"55,keyasint,omitempty"`
+	// EarlierLineageEnd exceeds the generation of every blob that was stored before Lineage began.
+	EarlierLineageEnd model.Generation `cbor:"56,keyasint,omitempty"`
 }
 
 // GetSavedCheckpoint returns the checkpoint that the disk holds.

@@ -86,11 +86,15 @@ func (r *Reconciler) planCollection() {
 		r.planSweep()
 	}
 	if c.auditCount == 0 && !r.Clock().Before(c.auditAt) {
-		r.planAudit()
+		r.planAudit(r.getSpreadWindow())
 	}
 	if len(c.tasks) > taskCount {
-		slices.SortStableFunc(c.tasks, func(a, b *collectionTask) int { return a.dueAt.Compare(b.dueAt) })
+		c.sortTasks()
 	}
+}
+
+func (c *collectionState) sortTasks() {
+	slices.SortStableFunc(c.tasks, func(a, b *collectionTask) int { return a.dueAt.Compare(b.dueAt) })
 }
 
 // getSpreadWindow returns half the duration of a generation.
@@ -135,12 +139,12 @@ func (r *Reconciler) planSweep() {
 	if len(partitions) == 0 {
 		r.checkpoint.SweptFloor = until
 	}
-	r.spreadTasks(partitions, collectSweep, func(partition model.PartitionID) scan {
+	r.spreadTasks(partitions, collectSweep, r.getSpreadWindow(), func(partition model.PartitionID) scan {
 		return r.newScan(partition, from, until, false)
 	})
 }
 
-func (r *Reconciler) planAudit() {
+func (r *Reconciler) planAudit(window time.Duration) {
 	partitions := r.Store.ListPartitions()
 	for _, assigned := range r.assignment.Partitions {
 		partitions = append(partitions, assigned.Partition)
@@ -149,15 +153,15 @@ func (r *Reconciler) planAudit() {
 	partitions = slices.Compact(partitions)
 	bound := r.checkpoint.SweptFloor
 	r.collection.auditCount, r.collection.auditAt = len(partitions), r.Clock().Add(auditInterval)
-	r.spreadTasks(partitions, collectAudit, func(partition model.PartitionID) scan {
+	r.spreadTasks(partitions, collectAudit, window, func(partition model.PartitionID) scan {
 		return r.newScan(partition, bound, bound, true)
 	})
 }
 
 func (r *Reconciler) spreadTasks(
-	partitions []model.PartitionID, kind collectionKind, newScan func(model.PartitionID) scan,
+	partitions []model.PartitionID, kind collectionKind, window time.Duration, newScan func(model.PartitionID) scan,
 ) {
-	slotDuration := r.getSpreadWindow() / sweepSlotCount
+	slotDuration := window / sweepSlotCount
 	start := r.Clock().Add(r.drawDelay(slotDuration))
 	for index, partition := range partitions {
 		dueAt := start.Add(slotDuration * time.Duration(index*sweepSlotCount/len(partitions)))

@@ -69,6 +69,8 @@ type pendingEvents struct {
 	assignment *ring.Assignment
 	// salvagedLineage is the newest argument of ReportSalvage.
 	salvagedLineage model.Lineage
+	// auditRequest is nil unless a caller of RunAudit waits for an audit to start.
+	auditRequest *auditRequest
 	// corruptPartitions and lateWrites are bounded by the partition count. lateWrites holds the
 	// oldest generation in each partition.
 	corruptPartitions map[model.PartitionID]struct{}
@@ -102,6 +104,8 @@ type Reconciler struct {
 	losses     map[model.PartitionID]struct{}
 	backfill   backfillState
 	collection collectionState
+	// runningAudit is nil unless a caller of RunAudit waits for the audit in progress.
+	runningAudit *auditRequest
 	// retryAt delays all work after an error.
 	retryAt   time.Time
 	lastError error
@@ -188,6 +192,7 @@ func (r *Reconciler) Step(ctx context.Context) time.Duration {
 		r.recordOutcome(ctx, failedJob, err)
 		r.publishProgress()
 	}
+	r.advanceRequestedAudit()
 	now := r.Clock()
 	if now.Before(r.retryAt) {
 		return r.retryAt.Sub(now)
@@ -232,6 +237,7 @@ func (r *Reconciler) adoptEvents() {
 		r.checkpoint.SweptFloor, r.checkpoint.DeletionCursor = 0, r.state.Generation
 		r.collection = collectionState{}
 		r.checkpoint.NeedsSalvage = r.Store.GetUsage().Blobs > 0
+		r.checkpoint.EarlierLineageEnd = r.findGenerationEnd()
 	}
 	if received.salvagedLineage == r.checkpoint.Lineage {
 		r.checkpoint.NeedsSalvage = false

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -16,7 +17,10 @@ import (
 
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -28,6 +32,7 @@ const (
 	erasurePauseFactor         = 4
 	maxErasureStepsPerInterval = 8640
 	minErasurePause            = 10 * time.Millisecond
+	maxRecordedPassCount       = 400
 )
 
 // erasureMark is an instant, and the log index that the node had applied by then.
@@ -48,18 +53,29 @@ type erasureProgress struct {
 	PreviousStart erasureMark       `json:"previous_start"`
 	Log           pebblewipe.Cursor `json:"log"`
 	Index         pebblewipe.Cursor `json:"index"`
-	// ErasedUntil is the PreviousStart of the last complete pass.
+	// OldestCompletion is when the oldest multipart upload that had its record at Start was completed.
+	// That record keeps the key and the attributes of an object that may have been deleted since.
+	OldestCompletion time.Time `json:"oldest_completion,omitzero"`
+	// ErasedUntil is the PreviousStart of the last complete pass, or its OldestCompletion if that is earlier.
 	ErasedUntil time.Time `json:"erased_until"`
+	// Passes are the most recent complete passes, oldest first. They tell which backups are free of a key.
+	Passes []wire.ErasurePass `json:"passes,omitempty"`
 }
 
-// startPassIfDue reports whether a pass is in progress.
-func (p *erasureProgress) startPassIfDue(now erasureMark, interval time.Duration) bool {
+// isPassDue reports whether a pass is in progress or should start.
+func (p *erasureProgress) isPassDue(now time.Time, interval time.Duration) bool {
 	// The absolute value keeps a clock that was wrong from postponing the pass.
-	if p.Index.IsDone && now.Time.Sub(p.Start.Time).Abs() >= interval {
-		p.PreviousStart, p.Start = p.Start, now
-		p.Log, p.Index = pebblewipe.Cursor{}, pebblewipe.Cursor{}
+	return !p.Index.IsDone || now.Sub(p.Start.Time).Abs() >= interval
+}
+
+func (p *erasureProgress) recordCompletePass(now time.Time) {
+	p.ErasedUntil = p.PreviousStart.Time
+	if !p.OldestCompletion.IsZero() && p.OldestCompletion.Before(p.ErasedUntil) {
+		p.ErasedUntil = p.OldestCompletion
 	}
-	return !p.Index.IsDone
+	kept := p.Passes[max(0, len(p.Passes)+1-maxRecordedPassCount):]
+	p.Passes = append(slices.Clone(kept),
+		wire.ErasurePass{ErasedUntil: p.ErasedUntil.UnixMilli(), EndedAt: now.UnixMilli()})
 }
 
 func (p *erasureProgress) storeProgress(path string) error {
@@ -105,7 +121,10 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	path := filepath.Join(indexDirectory, "erasure.json")
 	progress := n.loadErasureProgress(path)
 	minPause := max(minErasurePause, interval/maxErasureStepsPerInterval)
-	publishProgress := func() { erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix()))) }
+	publishProgress := func() {
+		erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix())))
+		n.erasurePasses.Store(new(progress.Passes))
+	}
 	publishProgress()
 	// The first step waits too, so that it does not compete with the start.
 	if wait.Sleep(ctx, minPause) != nil {
@@ -113,7 +132,7 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	}
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		start := time.Now()
-		if progress.startPassIfDue(n.markErasure(), interval) {
+		if progress.isPassDue(start, interval) {
 			err := errors.Join(n.runErasureStep(ctx, &progress), progress.storeProgress(path))
 			if err != nil && ctx.Err() == nil {
 				n.logger.Warn("a step of erasure failed and will be repeated", "error", err)
@@ -125,13 +144,28 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 }
 
 func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress) (err error) {
+	if progress.Index.IsDone {
+		uploads, _, err := n.index.Read([]indexquery.Query{{OldestCompletion: true}})
+		if err != nil {
+			return err
+		}
+		progress.PreviousStart, progress.Start, progress.OldestCompletion = progress.Start, n.markErasure(), time.Time{}
+		if completedAt := uploads[0].OldestCompletion; completedAt != 0 {
+			progress.OldestCompletion = time.UnixMilli(completedAt)
+		}
+		progress.Log, progress.Index = pebblewipe.Cursor{}, pebblewipe.Cursor{}
+	}
 	if !progress.Log.IsDone {
 		progress.Log, err = n.group.EraseLog(ctx, progress.PreviousStart.Index, progress.Log)
 		return err
 	}
 	progress.Index, err = n.index.EraseDeletedRows(ctx, progress.Index)
 	if progress.Index.IsDone {
-		progress.ErasedUntil = progress.PreviousStart.Time
+		progress.recordCompletePass(time.Now())
 	}
 	return err
+}
+
+func (n *node) handleListErasurePasses(context.Context, *rpc.Empty) (*[]wire.ErasurePass, error) {
+	return cmp.Or(n.erasurePasses.Load(), &[]wire.ErasurePass{}), nil
 }

@@ -26,6 +26,7 @@ const (
 func (n *node) registerIndexHandlers(server *rpc.Server) {
 	wire.MethodRead.Handle(server, n.handleRead)
 	wire.MethodCommit.Handle(server, n.handleCommit)
+	wire.MethodListErasurePasses.Handle(server, n.handleListErasurePasses)
 	wire.MethodInitialize.HandleWithOperator(server, n.handleInitialize)
 }
 

@@ -107,6 +107,9 @@ func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 				Bucket: name, Key: row.Key, Version: row.Version, Blobs: row.Blobs,
 			}
 			page.Manifests = append(page.Manifests, manifest)
+			if query.IncludeSeals {
+				page.Seals = append(page.Seals, row.Seals)
+			}
 		}
 		rowCount++
 		blobCount += len(row.Blobs)

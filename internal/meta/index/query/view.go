@@ -55,6 +55,10 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		result.UnlinkedBlobs, err = v.readUnlinkedBlobs(query.UnlinkedBlobs)
 	case query.Restores:
 		result.Restores = &indexquery.RestoreHistory{Points: v.RestorePoints, DeletionFloor: v.DeletionFloor}
+	case query.OldestCompletion:
+		result.OldestCompletion = v.findOldestCompletion()
+	case query.LastID:
+		result.LastID = v.LastID
 	case query.GenerationLog:
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
 			result.GenerationLog = append(result.GenerationLog, *end)
