@@ -136,7 +136,7 @@ func parseObjectNames(text string) (map[salvage.ObjectName]bool, error) {
 		if strings.HasPrefix(name, `"`) {
 			name, err = strconv.Unquote(name)
 		}
-		bucket, key, _ := strings.Cut(strings.TrimPrefix(name, "s3://"), "/")
+		bucket, key := splitBucketAndPrefix(name)
 		if err != nil || bucket == "" || key == "" {
 			return nil, fmt.Errorf("line %d is %.100q, expected BUCKET/KEY", index+1, line)
 		}

@@ -24,9 +24,10 @@ import (
 const keySyncTimeout = 30 * time.Second
 
 type dataKeyCommand struct {
-	List   dataKeyListCommand   `cmd:"" default:"withargs" help:"List the data keys, without their secrets."`
-	Rotate dataKeyRotateCommand `cmd:"" help:"Create a key that seals all new objects. The older keys stay."`
-	Sync   dataKeySyncCommand   `cmd:"" help:"Succeed only if every data disk holds every key under every secret in --secret-file."`
+	List      dataKeyListCommand      `cmd:"" default:"withargs" help:"List the data keys, without their secrets."`
+	Rotate    dataKeyRotateCommand    `cmd:"" help:"Create a key that seals all new objects. The older keys stay."`
+	Sync      dataKeySyncCommand      `cmd:"" help:"Succeed only if every data disk holds every key under every secret in --secret-file."`
+	Reencrypt dataKeyReencryptCommand `cmd:"" help:"Count the objects that are unencrypted or under a former data key, and encrypt them under the current one."`
 }
 
 type dataKeySummary struct {

@@ -48,6 +48,7 @@ type commandLine struct {
 	Open          openCommand          `cmd:"" help:"Let clients into a restored cluster."`
 	Salvage       salvageCommand       `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
 	CopyBack      copyBackCommand      `cmd:"" help:"Move salvaged uploads into their original buckets."`
+	Undo          undoCommand          `cmd:"" help:"Return a versioned bucket or a prefix to its state at an earlier time."`
 }
 
 func main() {

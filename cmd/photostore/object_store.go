@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"photostore/internal/cluster/keyring"
@@ -48,4 +49,21 @@ func (s *objectStore) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
 ) error {
 	return s.writers.ReplaceBlobs(ctx, bucket, version, content)
+}
+
+// resealVersion stores the content of version again, under the current data key.
+func (s *objectStore) resealVersion(ctx context.Context, bucket *model.Bucket, version *model.Object) error {
+	content, err := s.readers.OpenReader(ctx, version, 0, version.Size)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return s.ReplaceBlobs(ctx, bucket, version, content)
+}
+
+func checkTransferCount(concurrency int) error {
+	if concurrency < 1 || concurrency > maxTransferCount {
+		return fmt.Errorf("--concurrency is %d, expected 1 to %d", concurrency, maxTransferCount)
+	}
+	return nil
 }

@@ -56,3 +56,12 @@ func waitForFormat3(ctx context.Context, client *metaclient.Client) error {
 			), state.Format >= model.Format3, nil
 		})
 }
+
+func checkFormat3(ctx context.Context, client *metaclient.Client) error {
+	state, err := client.RefreshState(ctx)
+	if err == nil && state.Format < model.Format3 {
+		return fmt.Errorf("the cluster has format %d, and this command needs format %d; upgrade every process",
+			max(state.Format, model.Format1), model.Format3)
+	}
+	return err
+}

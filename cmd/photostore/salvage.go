@@ -24,8 +24,8 @@ type searchFlags struct {
 func (f *searchFlags) runSalvage(
 	ctx context.Context, client *metaclient.Client, writer salvage.Writer,
 ) (*salvage.Report, error) {
-	if f.Concurrency < 1 || f.Concurrency > maxTransferCount {
-		return nil, fmt.Errorf("--concurrency is %d, expected 1 to %d", f.Concurrency, maxTransferCount)
+	if err := checkTransferCount(f.Concurrency); err != nil {
+		return nil, err
 	}
 	printProgress := newProgressPrinter()
 	return salvage.Run(ctx, client, salvage.Options{

@@ -14,7 +14,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
 	"photostore/test/harness"
@@ -22,16 +21,6 @@ import (
 
 const publicPrefixPolicy = `{"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*",
 	"Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/public/*"}]}`
-
-func (c *testCluster) createVersionedBucket(name string) *harness.Bucket {
-	bucket := c.CreateBucket(name)
-	_, err := bucket.Client.PutBucketVersioning(c.t.Context(), &s3.PutBucketVersioningInput{
-		Bucket:                  &name,
-		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	})
-	require.NoError(c.t, err)
-	return bucket
-}
 
 func (c *testCluster) putText(bucket *harness.Bucket, key, text string, acl types.ObjectCannedACL) (versionID *string) {
 	output, err := bucket.Client.PutObject(c.t.Context(),
@@ -54,23 +43,9 @@ func (c *testCluster) getSignedStatus(bucket *harness.Bucket, key string) int {
 	return http.StatusOK
 }
 
-// waitForCollection waits until the data nodes have had time to delete everything that is garbage now.
-func (c *testCluster) waitForCollection() {
-	client := c.ConnectMetadata()
-	start, err := client.RefreshState(c.t.Context())
-	require.NoError(c.t, err)
-	harness.WaitUntil(c.t, func() error {
-		state, err := client.RefreshState(c.t.Context())
-		if expected := start.Generation + model.GenerationsPerGrace; err == nil && state.Floor < expected {
-			return fmt.Errorf("the floor is %d, expected %d", state.Floor, expected)
-		}
-		return err
-	})
-}
-
 func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 	c := startCluster(t, 3)
-	ctx, photos, versioned := t.Context(), c.photos, c.createVersionedBucket("versioned")
+	ctx, photos, versioned := t.Context(), c.photos, c.CreateVersionedBucket("versioned")
 	_, err := photos.Client.PutBucketPolicy(ctx,
 		&s3.PutBucketPolicyInput{Bucket: &photos.Name, Policy: new(publicPrefixPolicy)})
 	require.NoError(t, err)
@@ -91,7 +66,7 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 	_, err = photos.Client.AbortMultipartUpload(ctx,
 		&s3.AbortMultipartUploadInput{Bucket: &photos.Name, Key: &aborted.key, UploadId: aborted.id})
 	require.NoError(t, err)
-	c.waitForCollection()
+	c.WaitForGracePeriods(2)
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 5) })
 	// The remaining changes are within the grace period before the loss.
 	c.Run("collection", "off")
@@ -122,8 +97,9 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 
 	require.Contains(t, c.Run("finish-restore"), "photostore open")
 	c.Run("open", "--key", c.GetLayout().AccessKeyID)
-	_, err = photos.Client.PutObjectAcl(ctx,
-		&s3.PutObjectAclInput{Bucket: &photos.Name, Key: new("made private"), ACL: "private"})
+	_, err = photos.Client.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: &photos.Name, Key: new("made private"), CopySource: new("photos/guarded"),
+	})
 	require.NoError(t, err)
 	require.Equal(t, http.StatusServiceUnavailable, c.getAnonymousStatus("photos/guarded"))
 	c.Run("open")
@@ -164,7 +140,7 @@ func TestObjectsThatAreDeletedAfterARestoreAreNotSalvaged(t *testing.T) {
 	}
 	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted later"))
 	newest := c.photos.PutRandomObject("written later", 100)
-	c.waitForCollection()
+	c.WaitForGracePeriods(2)
 
 	c.Run("finish-restore")
 	require.Equal(t, []string{"deleted later", "written later"}, listVersionKeys(t, c.openBucket("salvaged-photos")))
@@ -183,13 +159,13 @@ func (c *testCluster) startLateDisks(names ...string) {
 		}
 		return fmt.Errorf("the advice is %+v", status.Advice)
 	})
-	c.waitForCollection()
+	c.WaitForGracePeriods(2)
 }
 
 func TestDisksThatStartAfterAnAdoptionKeepTheirUploads(t *testing.T) {
 	c := startCluster(t, 6)
 	objects, names := c.photos.PutRandomObjects("photo", 40, 100), c.ListNames(harness.RoleData)
-	c.waitForCollection()
+	c.WaitForGracePeriods(2)
 	var location fsck.Location
 	require.NoError(t, json.Unmarshal([]byte(c.Run("object", "locate", "photos", "photo0", "--json")), &location))
 	lateNames := location.Nodes
@@ -213,7 +189,7 @@ func TestDisksThatStartAfterAnAdoptionKeepTheirUploads(t *testing.T) {
 func TestDroppedObjectsReturnWithTheDisksThatTheBackupDidNotKnow(t *testing.T) {
 	c := startCluster(t, 3)
 	objects, oldNames := c.photos.PutRandomObjects("photo", 10, 100), c.ListNames(harness.RoleData)
-	c.waitForCollection()
+	c.WaitForGracePeriods(2)
 	backup := c.takeBackup()
 	newNames := c.AddNodes(harness.RoleData, 3)
 	c.WaitUntilSettled()
@@ -236,7 +212,7 @@ func TestDroppedObjectsReturnWithTheDisksThatTheBackupDidNotKnow(t *testing.T) {
 
 func TestSecondRestoreOfOneBackupReturnsEachUploadOnce(t *testing.T) {
 	c := startCluster(t, 3)
-	versioned, backup := c.createVersionedBucket("versioned"), c.takeBackup()
+	versioned, backup := c.CreateVersionedBucket("versioned"), c.takeBackup()
 	c.putText(versioned, "photo", "first", "")
 	c.putText(versioned, "photo", "second", "")
 	for range 2 {

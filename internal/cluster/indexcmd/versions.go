@@ -4,6 +4,9 @@ import "photostore/internal/cluster/model"
 
 // LinkVersion adds a newest version that shares the blobs of an existing version, so it moves no
 // bytes. The source has the same key, in the same or another bucket. It needs model.Format3.
+//
+// Within one bucket it needs versioning enabled, and so never replaces a version. A zero SourceVersion
+// adds a delete marker.
 type LinkVersion struct {
 	Target        ObjectKey       `cbor:"1,keyasint"`
 	SourceBucket  model.BucketID  `cbor:"2,keyasint"`

@@ -44,7 +44,7 @@ func TestSharedBlobsAreReleasedWithTheirLastVersion(t *testing.T) {
 		case object == nil:
 		case choice == 0:
 			command = buildDelete(buckets[source], "photo", version)
-		case choice == 1:
+		case choice == 1 || source+target == 2:
 			command = f.buildReplacement(buckets[source], object)
 		default:
 			command = buildLink(buckets[target], buckets[source], version, 0)
@@ -109,4 +109,16 @@ func TestFormat2HasNoCommandsThatShareOrReplaceBlobs(t *testing.T) {
 	f.requireRejection(model.CodeInvalidRequest, buildLink(bucket, bucket, version, version))
 	f.requireRejection(model.CodeInvalidRequest,
 		f.buildReplacement(bucket, f.resolveObject("photos", "photo", version)))
+}
+
+func TestLinkVersionWithinABucketNeverReplacesTheNullVersion(t *testing.T) {
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningSuspended})
+	version := f.requireCommit(f.buildPut(bucket, "photo")).Version
+	f.requireRejection(model.CodeInvalidRequest, buildLink(bucket, bucket, 0, version))
+	f.requireCommit(indexcmd.Command{
+		UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket, Versioning: model.VersioningEnabled},
+	})
+	require.True(t, f.requireCommit(buildLink(bucket, bucket, 0, version)).IsDeleteMarker)
+	require.NotNil(t, f.resolveObject("photos", "photo", model.NullVersion))
 }

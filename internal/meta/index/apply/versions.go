@@ -24,6 +24,15 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 		return result, model.Errorf(model.CodePreconditionFailed, "the newest version is %d, expected %d",
 			newestVersion, command.IfNewest)
 	}
+	if (command.SourceBucket == key.Bucket || command.SourceVersion == 0) &&
+		key.bucket.Versioning != model.VersioningEnabled {
+		return result, model.Errorf(model.CodeInvalidRequest,
+			"bucket %q does not have versioning enabled", key.bucket.Name)
+	}
+	if command.SourceVersion == 0 {
+		t.recordKeyChange(key.ObjectKey)
+		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil
+	}
 	sourceKey := key
 	if command.SourceBucket != key.Bucket {
 		sourceKey, err = t.openKey(indexcmd.ObjectKey{Bucket: command.SourceBucket, Key: key.Key}, t.batch.knownIndex)

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"photostore/internal/ops/undo"
+)
+
+type undoCommand struct {
+	adminFlags
+	Target      string   `arg:"" placeholder:"BUCKET[/PREFIX]" help:"A bucket with versioning, and optionally a key prefix."`
+	To          pastTime `required:"" placeholder:"TIME" help:"The time whose state returns, such as 2027-01-08T14:05:00Z, or a duration before now, such as 90m."`
+	DeletesOnly bool     `help:"Bring back what was deleted after that time, and keep later uploads and overwrites."`
+	DryRun      bool     `help:"Change nothing. Print each key's action, a tab and BUCKET/KEY."`
+}
+
+func (c *undoCommand) Run(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := checkFormat3(ctx, client); err != nil {
+		return err
+	}
+	bucket, prefix := splitBucketAndPrefix(c.Target)
+	listing, printProgress, startTime := bufio.NewWriter(os.Stdout), newProgressPrinter(), time.Now()
+	report, err := undo.Run(ctx, client, undo.Options{
+		Bucket: bucket, Prefix: prefix, Time: c.To.Time, UndoesOnlyDeletes: c.DeletesOnly, IsDryRun: c.DryRun,
+		OnKey: func(key string, action undo.Action) {
+			if !c.JSON && (c.DryRun || action == undo.ActionSkip) {
+				fmt.Fprintf(listing, "%s\t%s\n", action, formatObjectName(bucket, key))
+			}
+		},
+		OnProgress: func(report *undo.Report) { printProgress("%s", formatUndoCounts(report)) },
+	})
+	if err := errors.Join(err, listing.Flush()); err != nil {
+		return err
+	}
+	switch {
+	case c.JSON:
+		return printJSON(report)
+	case c.DryRun:
+		fmt.Fprintf(os.Stderr, "Dry run for %s: %s.\n", formatTime(c.To.Time), formatUndoCounts(report))
+	default:
+		fmt.Printf("Returned to %s: %s.\n", formatTime(c.To.Time), formatUndoCounts(report))
+		fmt.Printf("No version was destroyed. An undo with --to %s reverses this one.\n",
+			startTime.UTC().Truncate(time.Millisecond).Add(-time.Millisecond).Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
+func formatUndoCounts(report *undo.Report) string {
+	counts := report.ActionCounts
+	return fmt.Sprintf("%d keys, of which %d undeleted, %d reverted, %d hidden by a delete marker, "+
+		"and %d skipped because clients changed them meanwhile", report.KeyCount,
+		counts[undo.ActionUndelete], counts[undo.ActionRevert], counts[undo.ActionHide], counts[undo.ActionSkip])
+}
+
+// splitBucketAndPrefix accepts BUCKET, BUCKET/PREFIX and their s3:// URLs.
+func splitBucketAndPrefix(text string) (bucket, prefix string) {
+	bucket, prefix, _ = strings.Cut(strings.TrimPrefix(text, "s3://"), "/")
+	return bucket, prefix
+}

@@ -1,0 +1,60 @@
+package undo
+
+import (
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/ops/indexread"
+)
+
+// Action is what an undo does with one key.
+type Action string
+
+// The actions. A key that needs none is not reported.
+const (
+	// ActionUndelete makes an earlier version of a deleted key current.
+	ActionUndelete Action = "undelete"
+	// ActionRevert makes an earlier version of an overwritten key current.
+	ActionRevert Action = "revert"
+	// ActionHide puts a delete marker on a key that did not exist at the time.
+	ActionHide Action = "hide"
+	// ActionSkip leaves a key alone, because a client has changed it since the undo began.
+	ActionSkip Action = "skip"
+)
+
+// change is the plan for one key.
+type change struct {
+	action Action
+	newest *indexquery.ListedObject
+	// source is the version to make current. It is nil for ActionHide.
+	source *indexquery.ListedObject
+}
+
+// planChange returns the change that gives a key its state at targetTime, in milliseconds since the Unix
+// epoch. With undoesOnlyDeletes, an object that was written after that time counts as that state.
+// The action is empty if the key already has it.
+func planChange(history indexread.KeyHistory, targetTime int64, undoesOnlyDeletes bool) change {
+	planned := change{newest: &history[0]}
+	for index := range history {
+		version := &history[index]
+		if version.ModifiedAt <= targetTime || (undoesOnlyDeletes && !version.IsDeleteMarker) {
+			if !version.IsDeleteMarker {
+				planned.source = version
+			}
+			break
+		}
+	}
+	switch isDeleted := planned.newest.IsDeleteMarker; {
+	case planned.source == planned.newest, planned.source == nil && isDeleted:
+	case planned.source == nil:
+		planned.action = ActionHide
+	case isDeleted:
+		planned.action = ActionUndelete
+	default:
+		planned.action = ActionRevert
+	}
+	return planned
+}
+
+// hasEqualContent reports whether only attributes, which a listing lacks, can make the change necessary.
+func (c *change) hasEqualContent() bool {
+	return c.action == ActionRevert && c.newest.MD5 == c.source.MD5 && c.newest.Size == c.source.Size
+}

@@ -1,0 +1,202 @@
+// Package undo returns the keys of a versioned bucket to their state at an earlier time.
+//
+// It only adds versions: a delete marker, or a version that shares the blobs of an earlier one. So it
+// moves no bytes and destroys nothing, and another undo can reverse it. Each change is conditional on
+// the key's newest version, so it never overrides a write that a client made after the undo began.
+package undo
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
+)
+
+const (
+	// maxCommitAttempts and retryDelay outlast a few elections in a row.
+	maxCommitAttempts = 5
+	retryDelay        = time.Second
+)
+
+// Index is the metadata group. *metaclient.Client implements it.
+type Index interface {
+	indexread.Index
+	CommitAll(ctx context.Context, commands []indexcmd.Command) ([]indexcmd.CommandResult, error)
+}
+
+// Options configure a run.
+type Options struct {
+	Bucket, Prefix string
+	Time           time.Time
+	// UndoesOnlyDeletes keeps the uploads and overwrites after Time.
+	UndoesOnlyDeletes bool
+	IsDryRun          bool
+	// OnKey receives each action once it is done, and OnProgress the counts after each page of keys.
+	OnKey      func(key string, action Action)
+	OnProgress func(*Report)
+}
+
+// Report is the outcome of a run.
+type Report struct {
+	// KeyCount counts the keys under the prefix that have any version or delete marker.
+	KeyCount     int64            `json:"keys"`
+	ActionCounts map[Action]int64 `json:"actions"`
+}
+
+type undoer struct {
+	Options
+	index  Index
+	bucket *model.Bucket
+	// lastVersion is the newest version that can have existed when the run began.
+	lastVersion model.VersionID
+	report      Report
+}
+
+// Run can be interrupted and repeated. It commits one page of keys at a time, which leaves most of the
+// metadata group to the clients.
+func Run(ctx context.Context, index Index, options Options) (*Report, error) {
+	bucket, err := indexread.FindBucket(ctx, index, options.Bucket)
+	switch {
+	case err != nil:
+		return nil, err
+	case bucket == nil:
+		return nil, fmt.Errorf("no bucket is named %q", options.Bucket)
+	case bucket.Versioning != model.VersioningEnabled:
+		return nil, fmt.Errorf("bucket %q does not have versioning enabled, which an undo needs", bucket.Name)
+	case options.Time.UnixMilli() < bucket.CreatedAt && !options.UndoesOnlyDeletes:
+		return nil, fmt.Errorf("bucket %q was created at %s, after the given time",
+			bucket.Name, time.UnixMilli(bucket.CreatedAt).UTC().Format(time.RFC3339Nano))
+	}
+	result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{LastID: true})
+	if err != nil {
+		return nil, err
+	}
+	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
+	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
+	return &u.report, indexread.WalkKeys(ctx, index, bucket.ID, options.Prefix,
+		func(keys []indexread.KeyHistory) error { return u.undoKeys(ctx, keys) })
+}
+
+func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
+	var changes, uncertain []*change
+	for _, history := range keys {
+		planned := planChange(history, u.Time.UnixMilli(), u.UndoesOnlyDeletes)
+		if planned.action != "" && planned.newest.Version > u.lastVersion {
+			planned.action = ActionSkip
+		}
+		changes = append(changes, &planned)
+		if planned.hasEqualContent() {
+			uncertain = append(uncertain, &planned)
+		}
+	}
+	err := u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
+		if isApplied {
+			planned.action = ""
+		}
+	})
+	if err == nil && !u.IsDryRun {
+		err = u.commitChanges(ctx, slices.DeleteFunc(slices.Clone(changes), func(planned *change) bool {
+			return planned.action == "" || planned.action == ActionSkip
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	for _, done := range changes {
+		if done.action != "" {
+			u.report.ActionCounts[done.action]++
+			u.OnKey(done.newest.Key, done.action)
+		}
+	}
+	u.report.KeyCount += int64(len(keys))
+	u.OnProgress(&u.report)
+	return nil
+}
+
+// commitChanges sets the action of each change that a client has overtaken to ActionSkip.
+func (u *undoer) commitChanges(ctx context.Context, changes []*change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	commands := make([]indexcmd.Command, len(changes))
+	for index, planned := range changes {
+		link := &indexcmd.LinkVersion{
+			Target:       indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: planned.newest.Key},
+			SourceBucket: u.bucket.ID, IfNewest: planned.newest.Version,
+		}
+		if planned.source != nil {
+			link.SourceVersion = planned.source.Version
+		}
+		commands[index].LinkVersion = link
+	}
+	// The commands are conditional, so repeating one that was applied only gets it refused.
+	refused, err := u.commitCommands(ctx, commands, changes)
+	for attempt := 1; isTransient(err) && attempt < maxCommitAttempts && wait.Sleep(ctx, retryDelay) == nil; attempt++ {
+		refused, err = u.commitCommands(ctx, commands, changes)
+	}
+	if err != nil {
+		return err
+	}
+	return u.visitChanges(ctx, refused, func(planned *change, isApplied bool) {
+		if !isApplied {
+			planned.action = ActionSkip
+		}
+	})
+}
+
+// commitCommands returns the changes whose key no longer has the versions of the plan.
+func (u *undoer) commitCommands(
+	ctx context.Context, commands []indexcmd.Command, changes []*change,
+) (refused []*change, err error) {
+	results, err := u.index.CommitAll(ctx, commands)
+	for index, result := range results {
+		switch {
+		case result.Error == nil:
+		case result.Error.Code == model.CodePreconditionFailed, result.Error.Code == model.CodeNoSuchVersion:
+			refused = append(refused, changes[index])
+		default:
+			return nil, fmt.Errorf("key %q: %w", changes[index].newest.Key, result.Error)
+		}
+	}
+	return refused, err
+}
+
+func isTransient(err error) bool {
+	code := model.CodeOf(err)
+	return code == model.CodeUnavailable || code == model.CodeOverloaded || code == model.CodeOutcomeUnknown
+}
+
+// visitChanges reports for each change whether its key now has the state that the change would give it.
+func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func(_ *change, isApplied bool)) error {
+	var lookups []indexquery.ResolveQuery
+	for _, planned := range changes {
+		newest := indexquery.ResolveQuery{Bucket: u.bucket.Name, Key: planned.newest.Key}
+		source := newest
+		if planned.source != nil {
+			source.Version = planned.source.Version
+		}
+		lookups = append(lookups, newest, source)
+	}
+	versions, err := indexread.ResolveVersions(ctx, u.index, lookups)
+	if err != nil {
+		return err
+	}
+	for index, planned := range changes {
+		newest, source := versions[2*index], versions[2*index+1]
+		exists := newest != nil && !newest.IsDeleteMarker
+		if planned.source == nil {
+			visit(planned, !exists)
+			continue
+		}
+		visit(planned, exists && source != nil && newest.MD5 == source.MD5 && newest.Size == source.Size &&
+			reflect.DeepEqual(newest.Attributes, source.Attributes))
+	}
+	return nil
+}
