@@ -1,12 +1,14 @@
-// Package upgrade replaces the processes of a running cluster of the previous release, one at a time.
+// Package upgrade replaces the processes of a running cluster of each earlier release, one at a time.
 package upgrade
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -23,37 +25,57 @@ import (
 )
 
 const (
-	// oldBinaryVariable names the binary of release 0.1.0, which .ci/run builds.
-	oldBinaryVariable = "PHOTOSTORE_TEST_OLD_BINARY"
 	// observationTime is how long the format must stay unchanged while one old process remains.
 	observationTime = 8 * time.Second
+	crashedMember   = "meta-2"
 	multiBlobSize   = 8<<20 + 1000
 )
 
+var hasAllOrders = flag.Bool("all-orders", false, "upgrade each release in every order")
+
+// release is an earlier release. binaryVariable names its binary, which .ci/run builds.
+type release struct {
+	name, binaryVariable string
+	format               model.Format
+	defaultOrders        []string
+}
+
+var releases = []release{
+	{"0.1.0", "PHOTOSTORE_TEST_BINARY_0_1_0", model.Format1, []string{"data nodes last", "random order"}},
+	{"0.2.0", "PHOTOSTORE_TEST_BINARY_0_2_0", model.Format2, []string{"gateways last", "metadata nodes last"}},
+}
+
+// Each role is last once. The random order also mixes the roles.
+var rolesByOrder = map[string][]devcluster.Role{
+	"gateways last":       {harness.RoleMeta, harness.RoleData, harness.RoleGateway},
+	"data nodes last":     {harness.RoleGateway, harness.RoleMeta, harness.RoleData},
+	"metadata nodes last": {harness.RoleData, harness.RoleGateway, harness.RoleMeta},
+	"random order":        nil,
+}
+
 func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
-	oldBinary := os.Getenv(oldBinaryVariable)
-	if oldBinary == "" {
-		t.Skip("set " + oldBinaryVariable + " to the binary of release 0.1.0")
-	}
-	// Each role is last once. The random order also mixes the roles.
-	for name, roles := range map[string][]devcluster.Role{
-		"gateways last":       {harness.RoleMeta, harness.RoleData, harness.RoleGateway},
-		"data nodes last":     {harness.RoleGateway, harness.RoleMeta, harness.RoleData},
-		"metadata nodes last": {harness.RoleData, harness.RoleGateway, harness.RoleMeta},
-		"random order":        nil,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := startOldCluster(t, oldBinary)
-			names := cluster.ListNames(roles...)
-			if roles == nil {
-				names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
-				rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
-					names[a], names[b] = names[b], names[a]
-				})
+	for _, old := range releases {
+		for order, roles := range rolesByOrder {
+			if !*hasAllOrders && !slices.Contains(old.defaultOrders, order) {
+				continue
 			}
-			upgradeUnderLoad(t, cluster, names)
-		})
+			t.Run(old.name+" "+order, func(t *testing.T) {
+				oldBinary := os.Getenv(old.binaryVariable)
+				if oldBinary == "" {
+					t.Skip("set " + old.binaryVariable + " to the binary of release " + old.name)
+				}
+				t.Parallel()
+				cluster := startOldCluster(t, oldBinary)
+				names := cluster.ListNames(roles...)
+				if roles == nil {
+					names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+					rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
+						names[a], names[b] = names[b], names[a]
+					})
+				}
+				upgradeUnderLoad(t, cluster, old, names)
+			})
+		}
 	}
 }
 
@@ -79,15 +101,19 @@ func startOldCluster(t *testing.T, oldBinary string) *harness.Cluster {
 	return cluster
 }
 
-func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
+func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, old release, names []string) {
 	stored := createStoredVersions(t, cluster)
-	bucketWithRules := putUnfilteredRules(t, cluster)
+	var bucketWithRules *harness.Bucket
+	if old.format == model.Format1 {
+		bucketWithRules = putUnfilteredRules(t, cluster)
+	}
 	// Release 0.1.0 gives wrong answers to concurrent changes of attributes and of buckets.
 	recording := cluster.StartRecording(history.Config{
-		Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: true,
+		Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: old.format == model.Format1,
 	})
 	// The retries only pass over the gateway that is restarting.
 	load := cluster.StartLoad(harness.LoadOptions{Rate: 50, Retries: 3})
+	var diskOfOldFormat string
 	for index, name := range names {
 		recording.WaitForService()
 		stored.putVersions(1000)
@@ -95,9 +121,16 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 		if index == len(names)-1 {
 			time.Sleep(observationTime)
 		}
-		require.Equal(t, model.Format1, readFormat(t, cluster), "the format while %v run release 0.1.0", names[index:])
+		require.Equal(t, old.format, readFormat(t, cluster), "the format while %v run the old release", names[index:])
 		t.Logf("upgrade %s", name)
-		restartNode(cluster, name)
+		cluster.Terminate(name)
+		if name == crashedMember {
+			diskOfOldFormat = cluster.SnapshotDisk(name)
+		}
+		startUpgradedNode(cluster, name)
+		if name == crashedMember {
+			cluster.Run("member", "verify") // A member whose checksum differs would stop answering.
+		}
 	}
 	harness.WaitUntil(t, func() error {
 		if format := readFormat(t, cluster); format != model.NewestFormat {
@@ -113,10 +146,13 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 
 	// A crash makes every node read what both releases have stored on its disk.
 	cluster.KillAll()
+	requireOldReleaseStopsAtUpgrade(t, cluster, old, diskOfOldFormat)
 	cluster.StartAll()
 	cluster.WaitForReadiness(names...)
 	stored.requireVersions()
-	requireUnfilteredExpiryDisabled(t, bucketWithRules)
+	if bucketWithRules != nil {
+		requireUnfilteredExpiryDisabled(t, bucketWithRules)
+	}
 	load.ReadBack()
 	_, report := recording.CheckHistory()
 	t.Log(report)
@@ -124,9 +160,22 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 	cluster.Run("member", "verify")
 }
 
-// restartNode follows the rolling upgrade of docs/deploy.md.
-func restartNode(cluster *harness.Cluster, name string) {
-	cluster.Terminate(name)
+// requireOldReleaseStopsAtUpgrade starts the old release on a member whose log holds the format upgrade,
+// and whose index has lost it, as a crash loses unsynced writes.
+func requireOldReleaseStopsAtUpgrade(t *testing.T, cluster *harness.Cluster, old release, diskOfOldFormat string) {
+	indexDirectory := filepath.Join(cluster.Dev.GetNodeDirectory(crashedMember), "index")
+	require.NoError(t, os.RemoveAll(indexDirectory))
+	require.NoError(t, os.CopyFS(indexDirectory, os.DirFS(filepath.Join(diskOfOldFormat, "index"))))
+	currentBinary := cluster.Dev.Executable
+	cluster.Dev.Executable = os.Getenv(old.binaryVariable)
+	cluster.Start(crashedMember)
+	cluster.WaitForExit(crashedMember)
+	require.Contains(t, cluster.ReadLog(crashedMember), "upgrade this member")
+	cluster.Dev.Executable = currentBinary
+}
+
+// startUpgradedNode follows the rolling upgrade of docs/deploy.md.
+func startUpgradedNode(cluster *harness.Cluster, name string) {
 	cluster.Start(name)
 	cluster.WaitForReadiness(name)
 	cluster.WaitForStatus(func(status *statusapi.Status) error {
