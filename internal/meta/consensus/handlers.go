@@ -32,6 +32,8 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 		})
 	})
 
+	wire.MethodReadLog.Handle(server, n.handleReadLog)
+
 	wire.MethodListMembers.Handle(server, withAdminTimeout(n.listConfirmedMembers))
 	wire.MethodRequestChecksum.Handle(server, withAdminTimeout(n.requestChecksum))
 	handleAdminAction(n, wire.MethodRestore, "Restore", n.handleRestore)
@@ -92,6 +94,18 @@ func (n *Node) handleReadCheckpoint(
 		responder.Respond(nil, &rpc.Payload{Buffer: chunk}, err)
 		chunk.Release()
 	}()
+}
+
+func (n *Node) handleReadLog(ctx context.Context, after *model.Witness) (page *wire.LogPage, err error) {
+	// A member that is cut off must not report that its log has ended.
+	if err := n.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	err = n.runAsWorker(ctx, func(context.Context) (err error) {
+		page, err = n.storage.ReadLog(*after, n.GetStatus().Witness)
+		return err
+	})
+	return page, err
 }
 
 func (n *Node) handleRestore(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {

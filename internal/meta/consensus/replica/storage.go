@@ -224,10 +224,10 @@ func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
 func (o *Output) ListProposals(first, last uint64) (proposals []model.Proposal) {
 	addEntries := func(entries []*raftpb.Entry) {
 		for _, entry := range entries {
-			index, data := entry.GetIndex(), entry.GetData()
-			isProposal := entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == entryKindProposal
+			index := entry.GetIndex()
+			data, isProposal := getProposal(entry)
 			if isProposal && index >= first && index <= last {
-				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data})
 				first = index + 1
 			}
 		}
