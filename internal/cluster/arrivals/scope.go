@@ -25,6 +25,7 @@ const (
 	// kindBucketContents is what DeleteBucket removes from a bucket without objects: settings and uploads.
 	kindBucketContents
 	kindBucketName
+	kindSuspension
 )
 
 func computeScope(kind scopeKind, id, number uint64, name string) Scope {
@@ -36,6 +37,15 @@ func computeScope(kind scopeKind, id, number uint64, name string) Scope {
 // AppendOverwrittenScopes appends the scopes in which command can undo a change. It appends none if it
 // cannot name them all, and no claim is then granted.
 func AppendOverwrittenScopes(scopes []Scope, command *indexcmd.Command) []Scope {
+	if key, hasKey := command.GetObjectKey(); hasKey {
+		// A write that was meant to add a version destroys the null version once versioning is suspended.
+		scopes = append(scopes, computeScope(kindSuspension, uint64(key.Bucket), 0, ""))
+	}
+	return appendTargetScopes(scopes, command)
+}
+
+// appendTargetScopes appends the scopes that command both changes and can undo changes in.
+func appendTargetScopes(scopes []Scope, command *indexcmd.Command) []Scope {
 	if key, hasKey := command.GetObjectKey(); hasKey {
 		scopes = append(scopes, computeScope(kindKey, uint64(key.Bucket), 0, key.Key))
 	}
@@ -68,8 +78,11 @@ func AppendChangedScopes(scopes []Scope, command *indexcmd.Command) []Scope {
 		scopes = append(scopes, computeContentsScope(command.CreateUpload.Bucket))
 	case command.UpdateBucket != nil:
 		scopes = append(scopes, computeContentsScope(command.UpdateBucket.Bucket))
+		if command.UpdateBucket.Versioning == model.VersioningSuspended {
+			scopes = append(scopes, computeScope(kindSuspension, uint64(command.UpdateBucket.Bucket), 0, ""))
+		}
 	}
-	return AppendOverwrittenScopes(scopes, command)
+	return appendTargetScopes(scopes, command)
 }
 
 func appendSettingScopes(scopes []Scope, update *indexcmd.UpdateBucket) []Scope {

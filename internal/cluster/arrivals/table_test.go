@@ -85,16 +85,19 @@ func TestScopesOverlapOnlyIfACommandCanUndoAnother(t *testing.T) {
 		"complete":   {CompleteUpload: &indexcmd.CompleteUpload{Upload: upload}},
 		"abort":      {AbortUpload: &upload},
 		"versioning": {UpdateBucket: &indexcmd.UpdateBucket{Bucket: 1, Versioning: model.VersioningEnabled}},
+		"suspend":    {UpdateBucket: &indexcmd.UpdateBucket{Bucket: 1, Versioning: model.VersioningSuspended}},
 		"acl":        {UpdateBucket: &indexcmd.UpdateBucket{Bucket: 1, DocumentKind: model.DocumentACL}},
 		"create":     {CreateBucket: &model.Bucket{Name: "photos"}},
 		"remove":     {DeleteBucket: &target.Bucket, DeletedBucketName: "photos"},
 	}
 	expected := map[string][]string{
-		"put": {"put", "delete", "complete"}, "delete": {"put", "delete", "complete"}, "other put": {"other put"},
-		"part 1": {"part 1"}, "part 2": {"part 2"}, "abort": {"part 1", "part 2", "complete", "abort"},
-		"complete":   {"put", "delete", "part 1", "part 2", "complete", "abort"},
-		"versioning": {"versioning"}, "acl": {"acl"}, "create": {"create", "remove"},
-		"remove": {"create", "remove", "begin", "part 1", "part 2", "versioning", "acl"},
+		"put": {"put", "delete", "complete", "suspend"}, "delete": {"put", "delete", "complete", "suspend"},
+		"other put": {"other put", "suspend"},
+		"part 1":    {"part 1"}, "part 2": {"part 2"}, "abort": {"part 1", "part 2", "complete", "abort"},
+		"complete":   {"put", "delete", "part 1", "part 2", "complete", "abort", "suspend"},
+		"versioning": {"versioning", "suspend"}, "suspend": {"versioning", "suspend"},
+		"acl": {"acl"}, "create": {"create", "remove"},
+		"remove": {"create", "remove", "begin", "part 1", "part 2", "versioning", "suspend", "acl"},
 	}
 	for name, command := range commands {
 		var undone []string
