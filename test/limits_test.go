@@ -36,7 +36,7 @@ var limitRelations = []struct{ relation, purpose string }{
 	{"admission.MaxWait + dataclient.writeTimeout + metaclient.requestTimeout < gateway.drainTimeout",
 		"a stopping gateway finishes the writes that it has received"},
 	{"gateway.stallTimeout < gateway.idleTimeout", "a stalled request is closed before an idle connection"},
-	{"2 * wire.GatewayHeartbeatInterval < metanode.gatewayDownDelay", "one lost heartbeat marks no gateway down"},
+	{"2 * wire.GatewayHeartbeatInterval < wire.GatewayTimeout", "one lost heartbeat marks no gateway down"},
 	{"controller.StepInterval < controller.maxClockStep", "an ordinary step is not taken for a pause"},
 	{"metaclient.backgroundHedgeDelay + datanode.maxRetryDelay <= controller.leaderDiscoveryTime",
 		"a new leader gives the data nodes time to find it"},

@@ -71,6 +71,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 		english.Plural(status.FailuresTolerated.DataNodes, "more data node failure", ""),
 		english.Plural(status.FailuresTolerated.MetaNodes, "more metadata node failure", ""))
 	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
+	if status.Spread.FullestNode != "" {
+		fmt.Fprintf(table, "Balance\t%s\n", formatBalance(status.Spread))
+	}
 	fmt.Fprintf(table, "Movement\t%s\n", formatMovement(status))
 	fmt.Fprintf(table, "Data nodes\t%s\n", formatDataNodes(status.DataNodes))
 	if status.Space.UsableBytes > 0 {
@@ -181,9 +184,22 @@ func formatSpread(status *statusapi.Status) string {
 	case spread.VerifiedDomainCount < spread.ExpectedDomainCount:
 		text += fmt.Sprintf(", expected %d", spread.ExpectedDomainCount)
 	}
-	if spread.FullestNode != "" {
-		text += fmt.Sprintf("; the fullest node, %s, has %.3f times its share of the bytes",
-			spread.FullestNode, spread.MaxBytesRatio)
+	return text
+}
+
+func formatBalance(spread statusapi.Spread) string {
+	text := map[statusapi.Correction]string{
+		statusapi.CorrectionUnneeded:   "even: ",
+		statusapi.CorrectionSteering:   "uneven, so uploads favour the emptier nodes: ",
+		statusapi.CorrectionMoving:     "uneven, so vnodes move: ",
+		statusapi.CorrectionImpossible: "too few objects to be even: ",
+	}[spread.Correction]
+	text += fmt.Sprintf("%s has %.3f times its share of the bytes", spread.FullestNode, spread.MaxBytesRatio)
+	if spread.EmptiestNode != "" && spread.EmptiestNode != spread.FullestNode {
+		text += fmt.Sprintf(", %s has %.3f", spread.EmptiestNode, spread.MinBytesRatio)
+	}
+	if spread.SurplusBytes > 0 {
+		text += fmt.Sprintf("; another %s await collection", formatBytes(spread.SurplusBytes))
 	}
 	return text
 }
@@ -265,17 +281,21 @@ func formatStateCounts(states []string) string {
 }
 
 func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
-	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE")
+	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE\tOF SHARE")
 	for _, node := range nodes {
 		vnodes := fmt.Sprint(node.VnodeCount)
 		if node.RetainedVnodes > 0 {
 			vnodes += fmt.Sprintf(" + %d still needed", node.RetainedVnodes)
 		}
+		share := "-"
+		if node.ShareBytes > 0 {
+			share = fmt.Sprintf("%.1f%%", 100*float64(node.AssignedBytes)/float64(node.ShareBytes))
+		}
 		usage := "unknown\tunknown\tunknown"
 		if node.IsUsageKnown {
 			usage = fmt.Sprintf("%d\t%s\t%s", node.BlobCount, formatBytes(node.BlobBytes), formatBytes(node.FreeBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"),
-			cmp.Or(node.Host, "-"), node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"),
+			cmp.Or(node.Host, "-"), node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage, share)
 	}
 }

@@ -122,11 +122,11 @@ groups:
           summary: "{{ $labels.instance }} found {{ $value | humanize }} corrupt blobs in a day."
           remedy: Run "photostore node retire NAME --wait", and replace the disk.
       - alert: PhotostoreLowCapacity
-        expr: sum(photostore_data_available_bytes) / sum(photostore_data_capacity_bytes) < 0.15
+        expr: max(photostore_cluster_usable_free_bytes) / max(photostore_cluster_usable_bytes) < 0.15
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the data disks is free."
+          summary: "{{ $value | humanizePercentage }} of the usable space is free."
           remedy: Add data nodes. A repair needs room for the data of the largest host.
       - alert: PhotostoreDataNodesImpaired
         expr: max by (state) (photostore_cluster_data_nodes{state=~"slow|full|dead"}) > 0

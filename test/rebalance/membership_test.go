@@ -4,6 +4,7 @@ package rebalance_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -20,13 +21,19 @@ func findNode(t *testing.T, status *statusapi.Status, name string) statusapi.Dat
 	return status.DataNodes[index]
 }
 
-// requireBalanced waits until the cluster is settled, and checks the vnode counts and the disks.
+// requireBalanced waits until the cluster is settled, and checks the spread and the disks. The planner
+// evens out the bytes, or with few blobs the vnode counts.
 func requireBalanced(t *testing.T, cluster *harness.Cluster) *statusapi.Status {
 	t.Helper()
 	status := cluster.WaitUntilSettled()
+	hasEvenVnodes, hasEvenBytes := true, true
 	for _, node := range status.DataNodes {
-		require.InDelta(t, node.TargetVnodes, node.VnodeCount, 0.999, node.Name)
+		hasEvenVnodes = hasEvenVnodes && math.Abs(float64(node.VnodeCount)-node.TargetVnodes) < 1
+		hasEvenBytes = hasEvenBytes &&
+			math.Abs(float64(node.AssignedBytes-node.ShareBytes)) <= 0.02*float64(node.ShareBytes)
+		require.True(t, node.TargetVnodes > 0 || node.VnodeCount == 0, node.Name)
 	}
+	require.True(t, hasEvenVnodes || hasEvenBytes, "%+v", status.DataNodes)
 	requireAllCopies(t, cluster)
 	return status
 }
@@ -77,12 +84,7 @@ func TestRetireUnderLoad(t *testing.T) {
 	load.WaitForRequests(200)
 	load.StopAndVerify()
 	requireBalanced(t, cluster)
-	harness.WaitUntil(t, func() error {
-		if result := cluster.TryRun("node", "forget", "data-1"); result.ExitCode != 0 {
-			return fmt.Errorf("node forget: %s", result.Stderr)
-		}
-		return nil
-	})
+	cluster.Run("node", "forget", "data-1")
 	require.Len(t, cluster.GetStatus().DataNodes, 3)
 }
 
@@ -110,7 +112,9 @@ func TestJoinAndRetirementSurviveLeaderChangeAndLossOfTheRetiringNode(t *testing
 	cluster.Run("node", "retire", "data-1", "--wait")
 	load.StopAndVerify()
 	status = requireBalanced(t, cluster)
-	require.InDelta(t, 2*findNode(t, status, "data-7").VnodeCount, findNode(t, status, "data-2").VnodeCount, 3)
+	light, heavy := findNode(t, status, "data-7"), findNode(t, status, "data-2")
+	require.InEpsilon(t, 2*light.TargetVnodes, heavy.TargetVnodes, 0.01)
+	require.InEpsilon(t, 2*light.ShareBytes, heavy.ShareBytes, 0.01)
 }
 
 func TestGatewayWithAnOldMapFindsMovedObjects(t *testing.T) {

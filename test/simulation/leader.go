@@ -50,7 +50,18 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 func (m *metaProcess) getView() controller.View {
 	return controller.View{
 		State: m.addGroupStatus(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings(),
+		ReadUsage: m.readUsage,
 	}
+}
+
+// readUsage scales the counts with the bytes, so that some runs have enough blobs for plans by bytes.
+func (m *metaProcess) readUsage() []model.Digest {
+	digests := m.index.ListDigests()
+	for partition := range digests {
+		digests[partition].Count *= m.byteScale
+		digests[partition].Bytes *= m.byteScale
+	}
+	return digests
 }
 
 func (m *metaProcess) runController(current *leadership) {

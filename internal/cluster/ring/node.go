@@ -97,6 +97,9 @@ func (n *Node) CanStore() bool { return !n.Health.IsDown && !n.Health.IsFull }
 // IsMember reports whether the node keeps a share of the ring, even if it is briefly down.
 func (n *Node) IsMember() bool { return n.State == NodeActive && !n.Health.IsDead }
 
+// NeedsRepair reports whether the node has failed and is not expected back.
+func (n *Node) NeedsRepair() bool { return n.Health.IsDead || (n.Health.IsDown && !n.IsMember()) }
+
 // FormatState returns the one word that describes the node to an operator.
 func (n *Node) FormatState() string {
 	switch {

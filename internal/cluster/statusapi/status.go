@@ -27,7 +27,7 @@ type Status struct {
 	// Leader is the name of the metadata leader.
 	Leader string      `json:"leader"`
 	Epoch  model.Epoch `json:"epoch"`
-	// IsSettled means that no move or repair is planned or running.
+	// IsSettled means that no move or repair is planned or running, and that none is due for a drift.
 	IsSettled bool `json:"settled"`
 	// CopiedBytes is the total that backfill has copied.
 	CopiedBytes int64 `json:"copied_bytes"`
@@ -122,7 +122,27 @@ type Spread struct {
 	FullestNode         string  `json:"fullest_node"`
 	MaxBytesRatio       float64 `json:"max_bytes_ratio"`
 	MaxVnodeRatio       float64 `json:"max_vnode_ratio"`
+	EmptiestNode        string  `json:"emptiest_node"`
+	MinBytesRatio       float64 `json:"min_bytes_ratio"`
+	// Correction is empty in the report of a leader before release 0.3.0.
+	Correction Correction `json:"correction"`
+	// SurplusBytes is what the members store beyond their AssignedBytes, until collection deletes it.
+	SurplusBytes int64 `json:"surplus_bytes"`
 }
+
+// Correction says what evens out the members' bytes.
+type Correction string
+
+// The corrections.
+const (
+	// CorrectionUnneeded means that every member is within 2% of its share.
+	CorrectionUnneeded Correction = "unneeded"
+	// CorrectionSteering means that new blobs favour the members below their share.
+	CorrectionSteering Correction = "steering"
+	CorrectionMoving   Correction = "moving"
+	// CorrectionImpossible means that there are too few blobs.
+	CorrectionImpossible Correction = "impossible"
+)
 
 // Space counts the bytes of all replicas on the members. It leaves out what the failure domains make
 // unusable, such as the excess of the largest of three racks.
@@ -193,6 +213,9 @@ type DataNodeStatus struct {
 	Rack         string            `json:"rack"`
 	Weight       uint32            `json:"weight"`
 	TargetVnodes float64           `json:"target_vnodes"`
+	// AssignedBytes is the size of the node's partitions in the index, and ShareBytes its ideal value.
+	AssignedBytes int64 `json:"assigned_bytes"`
+	ShareBytes    int64 `json:"share_bytes"`
 	// IsUsageKnown is false until the node reports to this leader. Its blobs and bytes are then zero.
 	IsUsageKnown bool `json:"usage_known"`
 	// UnconfirmedVnodes are those of VnodeCount that the node has yet to copy or verify.
@@ -243,11 +266,10 @@ type GatewayStatus struct {
 
 // Preview is what the controller would move after a change, including moves planned before it.
 type Preview struct {
-	MovedVnodes int `json:"moved_vnodes"`
-	TotalVnodes int `json:"total_vnodes"`
-	// MovedBytes is an estimate from the mean size of a vnode.
-	MovedBytes int64         `json:"moved_bytes"`
-	Nodes      []NodePreview `json:"nodes"`
+	MovedVnodes int           `json:"moved_vnodes"`
+	TotalVnodes int           `json:"total_vnodes"`
+	MovedBytes  int64         `json:"moved_bytes"`
+	Nodes       []NodePreview `json:"nodes"`
 }
 
 // NodePreview describes a node whose vnode count would change.

@@ -119,7 +119,7 @@ func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 			},
 		})
 	}
-	plan := planner.ComputePlan(cluster.current.Load())
+	plan := planner.ComputePlan(cluster.current.Load(), nil)
 	for partition := range cluster.current.Load().Partitions() {
 		cluster.movePartition(t, partition, plan.GetOwners(partition.ID))
 	}

@@ -8,6 +8,7 @@ package controller
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/indexquery"
@@ -32,12 +33,15 @@ type View struct {
 	State    indexquery.State
 	Map      *ring.Map
 	Settings model.Settings
+	// ReadUsage copies the current digest of every partition.
+	ReadUsage func() []model.Digest
 }
 
 // Controller is the decision logic for one term of leadership. It starts no goroutine, reads no
 // clock and performs no I/O. It is safe for concurrent use.
 type Controller struct {
-	detector *failureDetector
+	detector     *failureDetector
+	writeWeights atomic.Pointer[ring.WriteWeights]
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
@@ -51,6 +55,7 @@ type Controller struct {
 	progress []progress
 	copyRate rateEstimator
 	movement movementProgress
+	drift    driftMeasurement
 }
 
 // New returns a controller that has received no heartbeat.
@@ -82,6 +87,7 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 		return nil
 	}
 	c.copyRate.addSample(now, fleet.copiedBytes)
+	c.correctDrift(now, view)
 	if moves := listSubstitutions(c.summary); len(moves) > 0 {
 		c.isPlanStale = true
 		return &ring.Change{Moves: moves}
@@ -131,10 +137,15 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 		c.members, c.isPlanStale = members, true
 	}
 	if c.summary != nil && !c.isPlanStale {
-		c.summary = summarizePlacement(placementMap, c.summary.plan)
-	} else {
-		c.summary, c.isPlanStale = summarizePlacement(placementMap, planner.ComputePlan(placementMap)), false
+		c.setSummary(placementMap, c.summary.plan)
+		return
 	}
+	c.setSummary(placementMap, planner.ComputePlan(placementMap, view.ReadUsage()))
+	c.isPlanStale = false
+}
+
+func (c *Controller) setSummary(placementMap *ring.Map, plan *planner.Plan) {
+	c.summary = summarizePlacement(placementMap, plan)
 	c.movement.recordOutstanding(c.summary.plannedVnodes + c.summary.runningVnodes)
 }
 

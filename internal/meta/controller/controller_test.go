@@ -258,7 +258,8 @@ func TestPreviewMatchesRetirement(t *testing.T) {
 func TestPartlyAssignedNewClusterLacksNoCopyAndIsUnsettled(t *testing.T) {
 	placementMap := ringtest.NewMap(t, partitionCount, 3, ringtest.NewRegistrations(1, 3))
 	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2, 3))
-	status := controller.New().BuildStatus(time.Time{}, controller.View{Map: placementMap})
+	view := controller.View{Map: placementMap, ReadUsage: func() []model.Digest { return nil }}
+	status := controller.New().BuildStatus(time.Time{}, view)
 	controller.Summarize(status)
 	require.Equal(t, partitionCount, status.Partitions.ByCopyCount[3])
 	require.False(t, status.IsSettled)

@@ -119,7 +119,7 @@ func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	partition := pending.partition
 	if d.isRepairBlocked(partition, pending.copyCount) {
-		mustReplace := func(node *ring.Node) bool { return needsRepair(node) || isFullReceiver(partition, node) }
+		mustReplace := func(node *ring.Node) bool { return node.NeedsRepair() || isFullReceiver(partition, node) }
 		if claims := d.selector.replaceOwners(partition, mustReplace); d.reserveWindows(pending, claims) {
 			d.isOffPlan = true
 			return claims
@@ -137,7 +137,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	}
 	for position, owner := range partition.Owners {
 		incoming := d.placementMap.GetNode(plannedIDs[position])
-		isUrgent := pending.kind != moveRepair || needsRepair(d.placementMap.GetNode(owner.Node))
+		isUrgent := pending.kind != moveRepair || d.placementMap.GetNode(owner.Node).NeedsRepair()
 		isLeaving := !slices.Contains(plannedIDs, owner.Node)
 		canEnter := partition.FindOwner(incoming.ID) == nil && incoming.CanStore()
 		if !isUrgent || !isLeaving || !canEnter {
@@ -167,7 +167,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 func (d *dispatcher) selectOffPlanClaims(pending pendingMove, plannedIDs []model.NodeID) []ring.Claim {
 	partition := pending.partition
 	if pending.kind == moveRepair {
-		return d.selector.replaceOwners(partition, needsRepair)
+		return d.selector.replaceOwners(partition, (*ring.Node).NeedsRepair)
 	}
 	isRetiring := func(node *ring.Node) bool { return node.State == ring.NodeRetiring }
 	hasRetiringOwner := slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {

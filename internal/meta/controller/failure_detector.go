@@ -268,7 +268,9 @@ type fleetReport struct {
 	isComplete bool
 	// isCurrent means that those reports are also recent and follow the nodes' latest assignments,
 	// and that no node waits to register.
-	isCurrent                         bool
+	isCurrent bool
+	// hasBacklog means that a node that is up has partitions to copy or to delete.
+	hasBacklog                        bool
 	blobCount, blobBytes, copiedBytes int64
 	// leadershipTime, interval and heartbeatCount are the detector's clock, interval and heartbeatCount.
 	leadershipTime, interval time.Duration
@@ -294,6 +296,7 @@ func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 		if node.Health.IsDown {
 			continue
 		}
+		fleet.hasBacklog = fleet.hasBacklog || seen.report.BacklogCount > 0
 		isFirstWindowOver := d.clock > ComputeDetectionTime(len(d.nodesByDisk))
 		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || isFirstWindowOver)
 		// A node in a crash loop either fails again or gets a new share.

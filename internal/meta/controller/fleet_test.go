@@ -41,6 +41,7 @@ type fakeFleet struct {
 	controller *controller.Controller
 	nodes      []*fakeNode
 	hasData    bool
+	usage      []model.Digest
 	// expectedCopyCount is checked for every partition after every step (promise P5).
 	expectedCopyCount int
 }
@@ -55,9 +56,12 @@ func newFleet(t testing.TB, partitionCount int, registrations []ring.Registratio
 		Settings: model.Settings{RepairDelay: repairDelay, CollectionEnabled: true},
 	}
 	f := &fakeFleet{t: t, now: time.Unix(1e9, 0), view: view, controller: controller.New()}
+	f.usage = make([]model.Digest, partitionCount)
+	f.view.ReadUsage = func() []model.Digest { return f.usage }
 	f.addNodes(registrations)
 	f.runUntil(time.Second, f.isSettled)
 	for partition := range f.view.Map.Partitions() {
+		f.usage[partition.ID] = model.Digest{Count: 1, Bytes: bytesPerVnode}
 		for _, owner := range partition.Owners {
 			f.getNode(int(f.view.Map.GetNode(owner.Node).Disk)).copies[partition.ID] = true
 		}
@@ -205,14 +209,19 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 	}
 }
 
-// requireBalanced waits until the cluster is settled, and checks every node's vnode count.
+// requireBalanced waits until the cluster is settled, and checks every node's bytes. A fleet of at most
+// partitionCount partitions has too few blobs for that, so its vnodes are checked.
 func (f *fakeFleet) requireBalanced() {
 	f.t.Helper()
 	f.runUntil(settleTimeout, f.isSettled)
 	status := f.getStatus()
 	require.Equal(f.t, statusapi.SafetySafe, status.Safety)
 	for _, node := range status.DataNodes {
-		require.InDelta(f.t, node.TargetVnodes, node.VnodeCount, 0.999, node.Name)
+		if len(f.usage) > partitionCount {
+			require.InDelta(f.t, node.ShareBytes, node.AssignedBytes, 0.02*float64(node.ShareBytes), node.Name)
+		} else {
+			require.InDelta(f.t, node.TargetVnodes, node.VnodeCount, 0.999, node.Name)
+		}
 		require.Zero(f.t, node.RetainedVnodes, node.Name)
 	}
 }

@@ -38,7 +38,12 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 		emit("under_spread_partitions", "Partitions whose copies are in too few racks or hosts.",
 			float64(status.Partitions.UnderSpread), nil)
 		emit("max_bytes_ratio",
-			"Bytes on the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)
+			"Bytes assigned to the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)
+		emit("min_bytes_ratio",
+			"Bytes assigned to the emptiest data node divided by its share.", status.Spread.MinBytesRatio, nil)
+		emit("usable_bytes", "Capacity that replicas can fill within the failure domains.",
+			float64(status.Space.UsableBytes), nil)
+		emit("usable_free_bytes", "Free part of the usable capacity.", float64(status.Space.FreeBytes), nil)
 		for copyCount, count := range status.Partitions.ByCopyCount {
 			emit("partitions", "Partitions by number of verified live copies.", float64(count),
 				prometheus.Labels{"copies": strconv.Itoa(copyCount)})

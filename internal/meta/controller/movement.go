@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/planner"
 )
 
 // movementProgress counts the vnodes that were finished since none was outstanding.
@@ -30,20 +30,21 @@ func (c *Controller) GetMovementVnodes(now time.Time, view View) int {
 	return c.movement.getTotal()
 }
 
-// estimateBytes returns the size of vnodeCount vnodes of mean size.
-func estimateBytes(placementMap *ring.Map, fleet fleetReport, vnodeCount int) int64 {
-	totalCount := placementMap.GetPartitionCount() * placementMap.GetReplicaCount()
-	return int64(float64(fleet.blobBytes) * float64(vnodeCount) / float64(totalCount))
+func sumBytes(usage planner.Usage, partitions []model.PartitionID) (total int64) {
+	for _, partition := range partitions {
+		total += usage.GetBytes(partition)
+	}
+	return total
 }
 
-func (c *Controller) describeMovement(fleet fleetReport, settings model.Settings) statusapi.Movement {
+func (c *Controller) describeMovement(state string, usage planner.Usage) statusapi.Movement {
 	s := c.summary
 	movement := statusapi.Movement{
-		State:         c.classifyMovement(fleet, settings),
+		State:         state,
 		TotalVnodes:   c.movement.getTotal(),
 		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes,
 		RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
-		RemainingBytes: estimateBytes(s.placementMap, fleet, s.plannedVnodes+s.copyingVnodes),
+		RemainingBytes: sumBytes(usage, s.plannedCopies) + sumBytes(usage, s.runningCopies),
 	}
 	rate := c.copyRate.getRate()
 	if movement.State == "moving" && rate > 0 && movement.RemainingBytes > 0 {
@@ -53,10 +54,12 @@ func (c *Controller) describeMovement(fleet fleetReport, settings model.Settings
 }
 
 // classifyMovement returns statusapi.Movement.State.
-func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings) string {
+func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings, balance planner.Balance) string {
 	s := c.summary
+	// The disks are as even as the index only when the former owners have deleted what they may.
+	isDeleting := balance.HasEnoughBlobs && fleet.hasBacklog && settings.CollectionEnabled && !settings.BackgroundPaused
 	switch {
-	case s.isSettled() && fleet.isCurrent:
+	case s.isSettled() && fleet.isCurrent && balance.Drift == 0 && !isDeleting:
 		return "settled"
 	case s.plannedVnodes+s.runningVnodes == 0:
 		return "idle"

@@ -13,7 +13,7 @@ import (
 type moveKind uint8
 
 const (
-	// moveRepair replaces an owner for which needsRepair holds, or starts the backfill of a substitute for one.
+	// moveRepair replaces an owner for which NeedsRepair holds, or starts the backfill of a substitute for one.
 	// It also replaces a full receiver that blocks a repair.
 	moveRepair moveKind = iota
 	// moveRestore gives a partition its first owners, or returns it from a substitute. It copies
@@ -33,15 +33,10 @@ type pendingMove struct {
 // backfill is an unconfirmed vnode that is not deferred.
 type backfill struct {
 	since model.Epoch
-	// isReplacement means that it replaces a node for which needsRepair holds.
+	// isReplacement means that it replaces a node for which NeedsRepair holds.
 	isReplacement bool
 	// lacksSource means that the partition has no verified copy, so the backfill may never end.
 	lacksSource bool
-}
-
-// needsRepair reports whether the node has failed and is not expected back.
-func needsRepair(node *ring.Node) bool {
-	return node.Health.IsDead || (node.Health.IsDown && !node.IsMember())
 }
 
 // isFullReceiver reports whether the node is an owner whose disk became full before its backfill ended.
@@ -87,8 +82,8 @@ type placementSummary struct {
 	underSpreadCount int
 
 	plannedVnodes, runningVnodes, repairVnodes, deferredVnodes int
-	// copyingVnodes are the running vnodes whose data is new to their owner.
-	copyingVnodes int
+	// plannedCopies and runningCopies have the partition of each such vnode whose data is new to its owner.
+	plannedCopies, runningCopies []model.PartitionID
 }
 
 func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSummary {
@@ -141,7 +136,7 @@ func (s *placementSummary) countHolders(partition *ring.Partition, copyCount int
 	isReplacement := false
 	for _, id := range partition.FormerOwners {
 		s.nodes[id].retained++
-		isReplacement = isReplacement || needsRepair(s.placementMap.GetNode(id))
+		isReplacement = isReplacement || s.placementMap.GetNode(id).NeedsRepair()
 	}
 	for _, owner := range partition.Owners {
 		counts := &s.nodes[owner.Node]
@@ -161,7 +156,7 @@ func (s *placementSummary) countHolders(partition *ring.Partition, copyCount int
 			s.repairVnodes++
 		}
 		if len(partition.FormerOwners) > 0 {
-			s.copyingVnodes++
+			s.runningCopies = append(s.runningCopies, partition.ID)
 		}
 	}
 }
@@ -181,10 +176,11 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 		isPending = true
 		if owner.SubstituteFor == 0 {
 			s.plannedVnodes++
+			s.plannedCopies = append(s.plannedCopies, partition.ID)
 		}
 		node := s.placementMap.GetNode(owner.Node)
 		switch {
-		case needsRepair(node) || (owner.SubstituteFor != 0 && !isBackfillDeferrable(s.placementMap, partition)):
+		case node.NeedsRepair() || (owner.SubstituteFor != 0 && !isBackfillDeferrable(s.placementMap, partition)):
 			move.kind = moveRepair
 			s.repairVnodes++
 		case owner.SubstituteFor != 0:

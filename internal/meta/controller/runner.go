@@ -77,6 +77,9 @@ func (r *Runner) HandleHeartbeat(request *wire.HeartbeatRequest) (*wire.Heartbea
 	return r.controller.HandleHeartbeat(r.cluster.GetView(), request)
 }
 
+// GetWriteWeights calls Controller.GetWriteWeights.
+func (r *Runner) GetWriteWeights() ring.WriteWeights { return r.controller.GetWriteWeights() }
+
 // BuildStatus calls Controller.BuildStatus for the present.
 func (r *Runner) BuildStatus() *statusapi.Status {
 	return r.controller.BuildStatus(time.Now(), r.cluster.GetView())

@@ -22,10 +22,15 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	c.refreshSummary(now, view)
 	s, settings := c.summary, view.Settings
 	fleet := c.detector.buildFleetReport(s.placementMap)
+	usage, balance := view.ReadUsage(), planner.Balance{}
+	if s.plan != nil {
+		balance = s.plan.MeasureBalance(s.placementMap, usage)
+	}
+	movementState := c.classifyMovement(fleet, settings, balance)
 	listedPartitions := s.unavailable[:min(len(s.unavailable), maxListedPartitions)]
 	status := &statusapi.Status{
 		Epoch:        s.placementMap.GetEpoch(),
-		IsSettled:    s.isSettled() && fleet.isCurrent,
+		IsSettled:    movementState == "settled",
 		CopiedBytes:  fleet.copiedBytes,
 		IsLeaderNew:  fleet.leadershipTime < wire.GatewayTimeout,
 		ReplicaCount: s.placementMap.GetReplicaCount(),
@@ -33,7 +38,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			Total: s.placementMap.GetPartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
 			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, listedPartitions...),
 		},
-		Movement: c.describeMovement(fleet, settings),
+		Movement: c.describeMovement(movementState, usage),
 		Settings: statusapi.SettingsStatus{
 			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),
 			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
@@ -53,8 +58,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		status.DataNodes = append(status.DataNodes, described)
 	}
 	if s.plan != nil {
-		status.Spread = measureSpread(s.plan, status.DataNodes)
-		status.Spread.VerifiedDomainCount, status.Spread.ExpectedDomainCount = s.countDomainsPerPartition()
+		s.describeSpread(status, usage, balance)
 	}
 	status.Space, status.Backup = measureSpace(s.placementMap, fleet), describeBackup(now, settings)
 	return status
@@ -93,80 +97,4 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
 	}
 	return described
-}
-
-// countDomainsPerPartition returns the fewest units of the plan's FailureDomain in which a partition
-// has verified copies, and the number that the plan gives it.
-func (s *placementSummary) countDomainsPerPartition() (verifiedCount, expectedCount int) {
-	switch s.plan.FailureDomain {
-	case "rack":
-		return s.lowest.RackCount, s.plan.MinRackCount
-	case "host":
-		return s.lowest.HostCount, s.plan.MinHostCount
-	}
-	return s.lowest.CopyCount, s.placementMap.GetReplicaCount()
-}
-
-func measureSpread(plan *planner.Plan, nodes []statusapi.DataNodeStatus) statusapi.Spread {
-	spread := statusapi.Spread{FailureDomain: plan.FailureDomain, FailureDomainCount: plan.FailureDomainCount}
-	var totalBytes, totalTarget float64
-	for _, node := range nodes {
-		// A node that has not reported to this leader has no capacity, and an unknown usage.
-		if node.TargetVnodes > 0 && node.CapacityBytes > 0 {
-			totalBytes, totalTarget = totalBytes+float64(node.BlobBytes), totalTarget+node.TargetVnodes
-		}
-	}
-	for _, node := range nodes {
-		if node.TargetVnodes == 0 {
-			continue
-		}
-		spread.MaxVnodeRatio = max(spread.MaxVnodeRatio, float64(node.VnodeCount)/node.TargetVnodes)
-		if totalBytes == 0 {
-			continue
-		}
-		targetBytes := totalBytes * node.TargetVnodes / totalTarget
-		if ratio := float64(node.BlobBytes) / targetBytes; ratio > spread.MaxBytesRatio {
-			spread.MaxBytesRatio, spread.FullestNode = ratio, node.Name
-		}
-	}
-	return spread
-}
-
-// PreviewChange returns what would move after the change, or the error that would refuse it.
-func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.Preview, error) {
-	placementMap, err := view.Map.Apply(change, ring.Environment{
-		Format: view.State.Format, IsCollectionOff: !view.Settings.CollectionEnabled,
-	})
-	if err != nil {
-		return nil, err
-	}
-	plan := planner.ComputePlan(placementMap)
-	if plan == nil {
-		return nil, model.Errorf(model.CodeInvalidRequest,
-			"the cluster would have fewer than %d data nodes: add a node first",
-			placementMap.GetReplicaCount())
-	}
-	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
-	vnodesAfter := make([]int, len(s.nodes))
-	for partition := range placementMap.Partitions() {
-		for _, id := range plan.GetOwners(partition.ID) {
-			vnodesAfter[id]++
-		}
-	}
-	preview := &statusapi.Preview{
-		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount() * placementMap.GetReplicaCount(),
-		MovedBytes: estimateBytes(placementMap, fleet, s.plannedVnodes), Nodes: []statusapi.NodePreview{},
-	}
-	for node := range placementMap.Nodes() {
-		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {
-			preview.Nodes = append(preview.Nodes, statusapi.NodePreview{
-				Name:          node.Name,
-				VnodesBefore:  before,
-				VnodesAfter:   after,
-				BytesAfter:    estimateBytes(placementMap, fleet, after),
-				CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
-			})
-		}
-	}
-	return preview, nil
 }

@@ -45,10 +45,10 @@ func (n *node) handleHeartbeat(
 }
 
 func (n *node) handleGatewayHeartbeat(
-	_ context.Context, _ *controller.Runner, report *statusapi.GatewayStatus,
+	_ context.Context, runner *controller.Runner, report *statusapi.GatewayStatus,
 ) (*wire.GatewayHeartbeatReply, error) {
 	n.gateways.recordReport(*report, time.Now())
-	return &wire.GatewayHeartbeatReply{}, nil
+	return &wire.GatewayHeartbeatReply{WriteWeights: runner.GetWriteWeights()}, nil
 }
 
 func previewChange(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {
@@ -81,6 +81,7 @@ func (n *node) assessStop(
 func (n *node) GetView() controller.View {
 	return controller.View{
 		State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
+		ReadUsage: n.index.ListDigests,
 	}
 }
 

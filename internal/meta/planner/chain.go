@@ -42,12 +42,12 @@ func (l *layout) listMovableSlots(slots []int, receiver int32, limit int) []int 
 	return movable
 }
 
-// groupSlotsByMember lists each member's slots, first those that have not been copied yet.
+// groupSlotsByMember lists each member's slots without bytes, first those that have not been copied yet.
 func (l *layout) groupSlotsByMember() [][]int {
 	groups := make([][]int, len(l.members))
 	for _, isCopied := range []bool{false, true} {
 		for slot, index := range l.slots {
-			if l.isCopied[slot] == isCopied {
+			if l.isCopied[slot] == isCopied && l.getBytes(slot) == 0 {
 				groups[index] = append(groups[index], slot)
 			}
 		}

@@ -25,7 +25,9 @@ type layout struct {
 	isCopied []bool
 	// vnodeCounts is indexed by member.
 	vnodeCounts []int
-	random      *rand.Rand
+	// usage is nil if there are too few blobs to balance the bytes.
+	usage  Usage
+	random *rand.Rand
 }
 
 // newLayout keeps the current owners that are members and respect the failure domains.
@@ -64,6 +66,10 @@ func newLayout(placementMap *ring.Map, domains *topology) *layout {
 
 func (l *layout) getFirstSlot(partition model.PartitionID) int {
 	return int(partition) * l.replicaCount
+}
+
+func (l *layout) getBytes(slot int) int64 {
+	return l.usage.GetBytes(model.PartitionID(slot / l.replicaCount))
 }
 
 func (l *layout) getSurplus(index int32) float64 {
@@ -120,10 +126,11 @@ func (l *layout) removeConflicts(firstSlot int) {
 	}
 }
 
-// balance fills the vacancies and brings every member within one vnode of its target.
-func (l *layout) balance() {
+// balanceVnodes fills the vacancies and brings every member within one vnode of its target, as far as
+// the slots without bytes allow.
+func (l *layout) balanceVnodes() {
 	lower, upper := l.listBounds()
-	order := l.random.Perm(len(l.slots))
+	order := slices.DeleteFunc(l.random.Perm(len(l.slots)), func(slot int) bool { return l.getBytes(slot) > 0 })
 	receivers := l.listReceivers(lower)
 	for _, slot := range order {
 		if l.slots[slot] == vacant {

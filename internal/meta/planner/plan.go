@@ -1,14 +1,16 @@
 // Package planner computes which nodes should own each partition. It performs no I/O, and equal
-// maps give equal plans.
+// inputs give equal plans.
 //
 // A plan starts from the current owners and changes as few as it can, so that every partition
-// respects the failure domains and every member is within one vnode of its target:
+// respects the failure domains and every member is near its share:
 //
 //  1. Owners that left, or that exceed a domain's limit, are removed.
-//  2. Each vacancy goes to a random member below its target. Randomness gives every node many
+//  2. If there are enough blobs, a byteBalancer assigns the partitions that hold any. The further steps
+//     then apply only to the empty partitions. They bring each member within one vnode of its target.
+//  3. Each vacancy goes to a random member below its target. Randomness gives every node many
 //     different peers, so that all of them share in its repair.
-//  3. Vnodes move directly from members above their target to members below it.
-//  4. Where the domains forbid every direct move, vnodes move along a chain of members.
+//  4. Vnodes move directly from members above their target to members below it.
+//  5. Where the domains forbid every direct move, vnodes move along a chain of members.
 package planner
 
 import (
@@ -24,7 +26,12 @@ type Plan struct {
 	// owners has replicaCount entries for each partition.
 	owners []model.NodeID
 	// targets is indexed by node ID.
-	targets []float64
+	targets  []float64
+	topology *topology
+	// residuals has each member's planned deviation from its share of totalBytes. Both are zero if
+	// there were too few blobs.
+	residuals  []float64
+	totalBytes int64
 	// FailureDomain is the largest unit, "rack", "host" or "node", of which a partition's owners
 	// occupy more than one. FailureDomainCount is the number of those units.
 	FailureDomain      string
@@ -62,20 +69,24 @@ func ListMembers(placementMap *ring.Map) []*ring.Node {
 }
 
 // ComputePlan returns the plan for the map, or nil if it has fewer than N members.
-func ComputePlan(placementMap *ring.Map) *Plan {
+func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	nodes := ListMembers(placementMap)
 	if len(nodes) < placementMap.GetReplicaCount() {
 		return nil
 	}
 	builder := newLayout(placementMap,
 		newTopology(nodes, placementMap.GetPartitionCount(), placementMap.GetReplicaCount()))
-	builder.balance()
-
 	plan := &Plan{
 		replicaCount: placementMap.GetReplicaCount(),
 		owners:       make([]model.NodeID, len(builder.slots)),
 		targets:      make([]float64, placementMap.GetMaxNodeID()+1),
+		topology:     builder.topology,
 	}
+	if totalBytes, hasEnoughBlobs := usage.measure(plan.replicaCount, len(nodes)); hasEnoughBlobs {
+		builder.usage = usage
+		plan.residuals, plan.totalBytes = builder.balanceBytes(placementMap, totalBytes), totalBytes
+	}
+	builder.balanceVnodes()
 	for slot, index := range builder.slots {
 		plan.owners[slot] = nodes[index].ID
 	}

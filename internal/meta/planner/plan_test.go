@@ -17,7 +17,7 @@ import (
 
 // executePlan returns the map with the planned owners, and the number of vnodes that moved.
 func executePlan(t testing.TB, placementMap *ring.Map) (next *ring.Map, movedCount int) {
-	plan := planner.ComputePlan(placementMap)
+	plan := planner.ComputePlan(placementMap, nil)
 	require.NotNil(t, plan)
 	var moves []ring.Move
 	for partition := range placementMap.Partitions() {
@@ -49,7 +49,7 @@ func countVnodes(placementMap *ring.Map) map[model.NodeID]int {
 
 // requireBalanced checks the targets, the failure domains, and that a further plan moves nothing.
 func requireBalanced(t testing.TB, placementMap *ring.Map) {
-	plan, counts := planner.ComputePlan(placementMap), countVnodes(placementMap)
+	plan, counts := planner.ComputePlan(placementMap, nil), countVnodes(placementMap)
 	for node := range placementMap.Nodes() {
 		require.Less(t, math.Abs(float64(counts[node.ID])-plan.GetTarget(node.ID)), 1.0,
 			"%s has %d vnodes", node.Name, counts[node.ID])
@@ -171,7 +171,7 @@ func TestTargetsFollowWeightsUpToTheDomainLimit(t *testing.T) {
 }
 
 func TestNoPlanWithFewerThanNMembers(t *testing.T) {
-	require.Nil(t, planner.ComputePlan(ringtest.NewMap(t, 16, 3, ringtest.NewRegistrations(1, 2))))
+	require.Nil(t, planner.ComputePlan(ringtest.NewMap(t, 16, 3, ringtest.NewRegistrations(1, 2)), nil))
 }
 
 func TestEveryPeerSharesInARepair(t *testing.T) {
@@ -200,17 +200,19 @@ func BenchmarkComputePlan(b *testing.B) {
 		balanced, _ := executePlan(b, created)
 		joining := addRacks(ringtest.NewRegistrations(size.nodeCount+1, size.nodeCount+1+size.nodeCount/10),
 			size.rackCount)
+		usage := drawUsage(rand.New(rand.NewPCG(1, 1)), 65536, 0.05)
 		for _, input := range []struct {
 			name         string
 			placementMap *ring.Map
+			usage        planner.Usage
 		}{
-			{"create", created},
-			{"join", ringtest.ApplyChange(b, balanced, ring.Change{Register: joining})},
-			{"retire", ringtest.ApplyChange(b, balanced, ring.Change{Retire: []model.NodeID{1}})},
+			{"create", created, nil},
+			{"join", ringtest.ApplyChange(b, balanced, ring.Change{Register: joining}), usage},
+			{"retire", ringtest.ApplyChange(b, balanced, ring.Change{Retire: []model.NodeID{1}}), usage},
 		} {
 			b.Run(fmt.Sprintf("nodes=%d/racks=%d/%s", size.nodeCount, size.rackCount, input.name), func(b *testing.B) {
 				for b.Loop() {
-					planner.ComputePlan(input.placementMap)
+					planner.ComputePlan(input.placementMap, input.usage)
 				}
 			})
 		}

@@ -21,7 +21,8 @@ import {
  *   space: import("./fleet.js").Space,
  *   failures_tolerated: {data_nodes: number, meta_nodes: number},
  *   partitions: {total: number, by_copy_count: number[], under_spread: number},
- *   spread: {fullest_node: string, max_bytes_ratio: number, failure_domain: string, verified_domain_count: number},
+ *   spread: {fullest_node: string, max_bytes_ratio: number, emptiest_node: string, min_bytes_ratio: number,
+ *     correction: string, failure_domain: string, verified_domain_count: number},
  *   movement: {state: string, total_vnodes: number, planned_vnodes: number, running_vnodes: number,
  *     repair_vnodes: number, remaining_bytes: number, bytes_per_second: number, remaining_seconds: number},
  *   data_nodes: import("./fleet.js").DataNode[], gateways: {name: string, up: boolean, traffic: Traffic}[]}} Status
@@ -33,6 +34,12 @@ const historyLength = 60;
 
 /** @type {Record<string, string>} */
 const movementHeadlines = { settled: "Settled", idle: "Nothing is moving", moving: "Moving", paused: "Paused", blocked: "Blocked" };
+
+/** @type {Record<string, string>} */
+const correctionPrefixes = {
+  unneeded: "Even: ", steering: "Uneven, so uploads favour the emptier nodes: ", moving: "Uneven, so vnodes move: ",
+  impossible: "Too few objects to be even: ",
+};
 
 /** @type {Traffic[]} */
 const trafficHistory = [];
@@ -57,6 +64,11 @@ function renderSafety({ safety, replicas, partitions, spread, failures_tolerated
   setChildren("safety", createHeadline(safety.toUpperCase(), safety), ...knownNotes.map(createNote));
 }
 
+/** @type {(spread: Status["spread"]) => HTMLElement} */
+const describeBalance = (spread) => createNote(spread.fullest_node && (correctionPrefixes[spread.correction] ?? "") +
+  `${spread.fullest_node} has ${spread.max_bytes_ratio.toFixed(3)} times its share of the bytes` +
+  (["", spread.fullest_node].includes(spread.emptiest_node) ? "" : `, ${spread.emptiest_node} has ${spread.min_bytes_ratio.toFixed(3)}`));
+
 /** @type {(status: Status) => void} */
 function renderMovement({ movement, spread }) {
   const vnodeCount = movement.planned_vnodes + movement.running_vnodes;
@@ -64,9 +76,7 @@ function renderMovement({ movement, spread }) {
     ? `About ${formatDuration(movement.remaining_seconds)} left` : movementHeadlines[movement.state] ?? "Unknown";
   const headline = createHeadline(text, movement.state);
   if (vnodeCount === 0) {
-    const ratio = spread.max_bytes_ratio.toFixed(3);
-    setChildren("movement", headline,
-      createNote(spread.fullest_node && `The fullest node, ${spread.fullest_node}, has ${ratio} times its share`));
+    setChildren("movement", headline, describeBalance(spread));
     return;
   }
   const finishedCount = Math.max(0, movement.total_vnodes - vnodeCount);
@@ -75,7 +85,8 @@ function renderMovement({ movement, spread }) {
     createElement("progress", { max: `${finishedCount + vnodeCount}`, value: `${finishedCount}`, "aria-label": "Vnodes done" }),
     createNote(`Vnodes: ${formatNumber(finishedCount)} done, ${formatNumber(movement.running_vnodes)} running, ` +
       `${formatNumber(movement.planned_vnodes)} planned` +
-      (movement.repair_vnodes > 0 ? `, ${formatCount(movement.repair_vnodes, "repair")}` : "")));
+      (movement.repair_vnodes > 0 ? `, ${formatCount(movement.repair_vnodes, "repair")}` : "")),
+    describeBalance(spread));
 }
 
 /** @type {(status: Status, kind: "reads" | "writes", bytesPerSecond: number) => void} */

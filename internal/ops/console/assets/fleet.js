@@ -8,7 +8,7 @@ import {
  * The fields of statusapi.DataNodeStatus that the page shows.
  * @typedef {{id: number, name: string, state: string, rack: string, host: string, vnodes: number, target_vnodes: number,
  *   unconfirmed_vnodes: number, retained_vnodes: number, usage_known: boolean, blobs: number, bytes: number,
- *   capacity_bytes: number, free_bytes: number, disk_error?: string}} DataNode
+ *   assigned_bytes: number, share_bytes: number, capacity_bytes: number, free_bytes: number, disk_error?: string}} DataNode
  * @typedef {{usable_bytes: number, free_bytes: number}} Space
  */
 
@@ -85,10 +85,11 @@ function renderTable() {
           node.name, node.disk_error ? `${node.state}: ${node.disk_error}` : getDisplayState(node),
           node.rack || "–", node.host || "–", formatVnodes(node), formatNumber(node.target_vnodes),
           formatNumber(node.unconfirmed_vnodes), ...(node.usage_known ? usage : usage.fill("unknown")),
+          node.share_bytes > 0 ? `${(100 * node.assigned_bytes / node.share_bytes).toFixed(1)}%` : "–",
         ],
       };
     });
-  const headings = ["Name", "State", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free"];
+  const headings = ["Name", "State", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free", "Of share"];
   setChildren("nodes", ...createRows(headings, rows));
 }
 

@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/planner"
+)
+
+// Gateways avoid slow and absent nodes, and clients delete unevenly, so the bytes drift from the plan.
+// Steering corrects that without copying, and is always at work. A deviation beyond planner.MaxDeviation
+// shows that it was too weak, and a new plan follows unless the uploads are fast enough to close the gap
+// within steeringTimeout, as in a cluster that is still nearly empty.
+const (
+	measurementInterval = wire.GatewayHeartbeatInterval
+	steeringTimeout     = 30 * time.Second
+)
+
+// driftMeasurement is the last comparison of the index's bytes with a plan.
+type driftMeasurement struct {
+	takenAt    time.Time
+	plan       *planner.Plan
+	totalBytes int64
+	// steeringDeadline is zero unless a new plan is due.
+	steeringDeadline time.Time
+}
+
+// GetWriteWeights returns the weights by which gateways draw partitions, or nil. It never waits for planning.
+func (c *Controller) GetWriteWeights() ring.WriteWeights {
+	if weights := c.writeWeights.Load(); weights != nil {
+		return *weights
+	}
+	return nil
+}
+
+// correctDrift updates the write weights, and replaces the plan if steering does not suffice.
+func (c *Controller) correctDrift(now time.Time, view View) {
+	previous, placementMap, plan := c.drift, c.summary.placementMap, c.summary.plan
+	if plan == nil || now.Sub(previous.takenAt) < measurementInterval {
+		return
+	}
+	usage := view.ReadUsage()
+	balance := plan.MeasureBalance(placementMap, usage)
+	c.drift = driftMeasurement{takenAt: now, plan: plan, totalBytes: balance.TotalBytes}
+	if plan != previous.plan || balance.TotalBytes != previous.totalBytes {
+		c.writeWeights.Store(new(plan.ComputeWriteWeights(balance)))
+	}
+	// The drift of an outage is corrected once, when the member has returned or is dead.
+	if balance.Drift == 0 || slices.ContainsFunc(planner.ListMembers(placementMap), isDown) {
+		return
+	}
+	c.drift.steeringDeadline = previous.steeringDeadline
+	if previous.steeringDeadline.IsZero() {
+		c.drift.steeringDeadline = now.Add(steeringTimeout)
+	}
+	growth := float64(balance.TotalBytes-previous.totalBytes) / float64(balance.TotalBytes)
+	expectedGrowth := max(0, growth) * c.drift.steeringDeadline.Sub(now).Seconds() / now.Sub(previous.takenAt).Seconds()
+	if balance.Drift-planner.MaxWriteBias*expectedGrowth > planner.MaxDeviation {
+		c.drift.steeringDeadline = time.Time{}
+		c.setSummary(placementMap, planner.ComputePlan(placementMap, usage))
+	}
+}
+
+func isDown(node *ring.Node) bool { return node.Health.IsDown }

@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/planner"
+)
+
+// PreviewChange returns what would move after the change, or the error that would refuse it.
+func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.Preview, error) {
+	placementMap, err := view.Map.Apply(change, ring.Environment{
+		Format: view.State.Format, IsCollectionOff: !view.Settings.CollectionEnabled,
+	})
+	if err != nil {
+		return nil, err
+	}
+	usage := view.ReadUsage()
+	plan := planner.ComputePlan(placementMap, usage)
+	if plan == nil {
+		return nil, model.Errorf(model.CodeInvalidRequest,
+			"the cluster would have fewer than %d data nodes: add a node first",
+			placementMap.GetReplicaCount())
+	}
+	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
+	balance, vnodesAfter := plan.MeasureBalance(placementMap, usage), make([]int, len(s.nodes))
+	for partition := range placementMap.Partitions() {
+		for _, id := range plan.GetOwners(partition.ID) {
+			vnodesAfter[id]++
+		}
+	}
+	preview := &statusapi.Preview{
+		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount() * placementMap.GetReplicaCount(),
+		MovedBytes: sumBytes(usage, s.plannedCopies), Nodes: []statusapi.NodePreview{},
+	}
+	for node := range placementMap.Nodes() {
+		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {
+			preview.Nodes = append(preview.Nodes, statusapi.NodePreview{
+				Name:          node.Name,
+				VnodesBefore:  before,
+				VnodesAfter:   after,
+				BytesAfter:    balance.Nodes[node.ID].Bytes,
+				CapacityBytes: fleet.observations[node.ID].report.CapacityBytes,
+			})
+		}
+	}
+	return preview, nil
+}
