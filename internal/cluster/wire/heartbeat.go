@@ -58,6 +58,8 @@ type NodeReport struct {
 	BlockedCount int `cbor:"20,keyasint,omitempty"`
 	// NeedsSalvage means that the node deletes nothing until MethodReportSalvage is called.
 	NeedsSalvage bool `cbor:"55,keyasint,omitempty"`
+	// NeedsErasure means that the node has yet to erase the blobs and data keys that a retired node may erase.
+	NeedsErasure bool `cbor:"65,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest. Its view is the leader's and is not linearizable.

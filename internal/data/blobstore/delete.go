@@ -52,7 +52,8 @@ func (s *Store) syncDeletions() error {
 		if len(deletions) == 0 {
 			continue
 		}
-		if err := s.directory.appendDeletions(seg.Number, deletions); err != nil {
+		err := s.directory.appendDeletions(seg.Number, deletions)
+		if seg.HasPartialAppend = err != nil; err != nil {
 			return err
 		}
 		s.mutex.Lock()

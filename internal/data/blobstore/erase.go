@@ -21,6 +21,7 @@ package blobstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -64,6 +65,23 @@ func (s *Store) CountUnerasedBytes() (totalBytes int64) {
 		totalBytes += seg.UnerasedBytes
 	}
 	return totalBytes
+}
+
+// WaitUntilErased durably erases every record that was deleted, replaced or copied before the call.
+func (s *Store) WaitUntilErased(ctx context.Context) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	err := s.runWithReserve(s.syncDeletions)
+	hasWork := func(seg *catalog.Segment) bool { return seg.NeedsErasure() || seg.IsRemovable() }
+	for err == nil && s.findChangedSegment(hasWork) != nil {
+		if err = ctx.Err(); err == nil {
+			err = s.runWithReserve(func() error {
+				_, err := s.runErasureStep()
+				return err
+			})
+		}
+	}
+	return err
 }
 
 func (s *Store) runErasureStep() (hadWork bool, err error) {
@@ -124,7 +142,7 @@ func (s *Store) eraseNextExtents(seg *catalog.Segment) error {
 		seg.PendingErasures, seg.HasRecoveredErasures = nil, false
 	}
 	s.mutex.Unlock()
-	if !isComplete {
+	if !isComplete || seg.HasPartialAppend {
 		return nil
 	}
 	return s.directory.appendMarker(seg.Number, segment.ErasedMarker)

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/data/segment"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,4 +130,49 @@ func TestCompactionProceedsWhenErasureHasNoSpace(t *testing.T) {
 	runUntilDone(t, store.CompactStep)
 	requireErased(t, store, blobs[5:]...)
 	requireStored(t, store, blobs[:5]...)
+}
+
+// partialWriteFS stores a write to a deletion file, and still fails it while isFailing is set.
+type partialWriteFS struct {
+	vfs.FS
+	isFailing bool
+}
+
+type partialWriteFile struct{ vfs.File }
+
+func (f *partialWriteFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	if err == nil && f.isFailing && strings.HasSuffix(name, segment.DeletionSuffix) {
+		file = partialWriteFile{file}
+	}
+	return file, err
+}
+
+func (f partialWriteFile) WriteAt(content []byte, offset int64) (int, error) {
+	count, _ := f.File.WriteAt(content[:segment.DeletionSize], offset)
+	return count, syscall.ENOSPC
+}
+
+func TestMarkerDoesNotCoverAPartlyAppendedDeletion(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	fs := &partialWriteFS{FS: files}
+	store := openStore(t, Options{FS: fs, ManualCommit: true})
+	blobs := putBlobs(t, store, newBlobGenerator(6), 10, 5000)
+	store.sealSegment(store.catalog.Segments[1])
+	deleteBlobs(t, store, blobs[:1])
+	require.NoError(t, store.Sync())
+	deleteBlobs(t, store, blobs[2:4])
+	fs.isFailing = true
+	requireCode(t, model.CodeDiskFull, store.Sync())
+	fs.isFailing = false
+	_, err := store.EraseStep()
+	require.NoError(t, err)
+
+	files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newBlobGenerator(0).Rand})
+	store = openStore(t, Options{FS: files})
+	deleteBlobs(t, store, blobs[2:4])
+	runUntilDone(t, store.EraseStep)
+	requireErased(t, store, blobs[2:4]...)
 }

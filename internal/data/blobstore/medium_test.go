@@ -103,7 +103,7 @@ func TestRestartKeepsTheCopyThatTheMediumHolds(t *testing.T) {
 			if hasIndexFile {
 				store.sealSegment(store.catalog.Segments[2])
 			}
-			_ = store.failDisk(unix.EIO)
+			_ = store.FailDisk(unix.EIO)
 			require.Error(t, store.Close())
 
 			store = disk.openStore()
@@ -121,7 +121,7 @@ func TestRestartDoesNotListABlobThatOnlyTheCacheHolds(t *testing.T) {
 	store := disk.openStore()
 	blobs := putBlobs(t, store, newBlobGenerator(3), 2, 5000)
 	disk.damageMedium(disk.findOnMedium(blobs[1])[0])
-	_ = store.failDisk(unix.EIO)
+	_ = store.FailDisk(unix.EIO)
 	require.Error(t, store.Close())
 
 	store = disk.openStore()

@@ -129,7 +129,7 @@ func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.Reader
 			return model.Errorf(model.CodeUnavailable, "read blob %s: %v", id, err)
 		case !isCorruption(err):
 			// The copy may be intact, but a disk that cannot be read must not count as holding it.
-			return s.failDisk(err)
+			return s.FailDisk(err)
 		}
 		if s.setCorrupt(e, true) {
 			if !e.IsCorrupt() {

@@ -143,7 +143,7 @@ func (s *Store) classifyWriteError(err error) error {
 	_, isSyncError := errors.AsType[syncError](err)
 	switch {
 	case isSyncError:
-		return s.failDisk(err)
+		return s.FailDisk(err)
 	case model.CodeOf(err) != model.CodeInternal:
 		return err
 	case isOutOfSpace(err):
@@ -154,7 +154,7 @@ func (s *Store) classifyWriteError(err error) error {
 	case isTransient(err):
 		return model.Errorf(model.CodeUnavailable, "write to %s: %v", s.options.Directory, err)
 	}
-	return s.failDisk(err)
+	return s.FailDisk(err)
 }
 
 // runWithReserve runs an operation that leads to free space. If the file system has no room for it,

@@ -164,8 +164,8 @@ func (s *Store) getFailure() error {
 	return s.failure
 }
 
-// failDisk stops all further writes and returns the error that reports it.
-func (s *Store) failDisk(cause error) error {
+// FailDisk stops all further writes and returns the error that reports it.
+func (s *Store) FailDisk(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure == nil {

@@ -36,6 +36,8 @@ type Segment struct {
 	// HasRecoveredErasures means that PendingErasures has extents from before this start. Their
 	// deletions may be in the page cache only, and their erasure may be partly done.
 	HasRecoveredErasures bool
+	// HasPartialAppend means that the deletion file may already hold some of UnsyncedDeletions.
+	HasPartialAppend bool
 	// HasUnsavedFlags means that a record's corrupt flag has changed since the index file was written.
 	HasUnsavedFlags bool
 	// HasUnreadablePages means that the scan at this start may have missed records. One of them may be

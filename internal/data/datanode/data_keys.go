@@ -36,14 +36,19 @@ type keySynchronizer struct {
 	index    keyring.Index
 	// checkDisk returns an error unless the disk has joined a cluster and may be written.
 	checkDisk func() error
+	// failDisk stops all writes to the disk, and returns the error that reports it.
+	failDisk func(cause error) error
+	// isRetired reports whether the node is retired, and so stores no further key.
+	isRetired func() bool
 	logger    *slog.Logger
 	loads     singleflight.Group
 }
 
 // keyVersion changes whenever the index's data keys may have changed.
 type keyVersion struct {
-	lineage  model.Lineage
-	keyCount int
+	lineage   model.Lineage
+	keyCount  int
+	isRetired bool
 }
 
 func (k *keySynchronizer) run(ctx context.Context) {
@@ -52,7 +57,7 @@ func (k *keySynchronizer) run(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	wait.Repeat(ctx, keyPollInterval, func() {
 		state := k.index.GetState()
-		version := keyVersion{state.Lineage, state.DataKeyCount}
+		version := keyVersion{state.Lineage, state.DataKeyCount, k.isRetired()}
 		isCurrent := version == synchronized && time.Since(verifiedAt) < keyVerifyInterval
 		if isCurrent || state.Format < model.Format2 || k.checkDisk() != nil {
 			return
@@ -77,8 +82,13 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 	if err != nil {
 		return nil, err
 	}
+	added := indexed.DataKeys
+	if k.isRetired() {
+		added = nil
+	}
 	// A full disk can store no key, and must still offer those that it has.
-	inventory, saveErr := k.store.Save(indexed.DataKeys)
+	inventory, saveErr := k.store.Save(added)
+	saveErr = k.classifyError(saveErr)
 	response := &wire.SyncDataKeysResponse{Locked: inventory.Locked}
 	for _, key := range inventory.Keys {
 		response.Keys = append(response.Keys, key.ID)
@@ -99,6 +109,19 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 		response.Wrappers = append(response.Wrappers, wrapper.ID)
 	}
 	return response, saveErr
+}
+
+// EraseKeys implements reconcile.KeyEraser.
+func (k *keySynchronizer) EraseKeys(selectKeys func() ([]model.DataKey, error)) error {
+	return k.classifyError(k.store.EraseKeys(selectKeys))
+}
+
+// classifyError fails the disk if err is a failed fsync.
+func (k *keySynchronizer) classifyError(err error) error {
+	if errors.Is(err, keystore.ErrSyncFailed) {
+		return k.failDisk(err)
+	}
+	return err
 }
 
 // hasKeyFor reports whether the disk may acknowledge the blob with the given descriptor (invariant I11).
@@ -132,6 +155,7 @@ func (n *node) openDataKeys(config *Config) {
 	wrappers := seal.NewWrappers(config.Credentials.GetSecrets())
 	n.keys = &keySynchronizer{
 		store: keystore.New(config.FS, config.Directory, wrappers), wrappers: wrappers, index: n.meta, logger: n.logger,
+		failDisk: n.store.FailDisk, isRetired: func() bool { return n.reconciler.IsRetired() },
 		checkDisk: func() error {
 			if n.store.GetIdentity().ClusterID == 0 {
 				return n.membership.CheckRegistered()
@@ -140,7 +164,7 @@ func (n *node) openDataKeys(config *Config) {
 		},
 	}
 	if _, err := n.keys.store.Save(nil); err != nil {
-		n.logger.Error("cannot wrap the data keys under every cluster secret", "error", err)
+		n.logger.Error("cannot wrap the data keys under every cluster secret", "error", n.keys.classifyError(err))
 	}
 }
 

@@ -2,8 +2,13 @@ package datanode
 
 import (
 	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
@@ -29,4 +34,26 @@ func TestBlobIsAcknowledgedOnlyWithItsDataKeyOnTheDisk(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(c.config.Directory, key.ID.String()+"-*.key"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
+}
+
+func TestFailedSyncOfADataKeyFailsTheDisk(t *testing.T) {
+	c := newTestCluster(t)
+	var isKeyRenamed atomic.Bool
+	c.config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.HasSuffix(operation.Path, ".key") {
+			isKeyRenamed.Store(true)
+		}
+		if operation.Kind == errorfs.OpFileSync && isKeyRenamed.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	key, data := model.GenerateDataKey(), []byte("0123456789")
+	c.dataKeys = []model.DataKey{key}
+	c.startNode("")
+	request := c.newPutRequest(data)
+	request.Descriptor = seal.GenerateCipher(&key, 0).SealDescriptor(&seal.Descriptor{}, request.Bucket, request.Key)
+	_, err := c.putBlob(request, data)
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
+	require.ErrorContains(t, (*c.readiness.Load())(), "has failed")
 }

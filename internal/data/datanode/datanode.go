@@ -133,7 +133,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.reconciler, err = reconcile.New(reconcile.Config{
 		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys}, Budget: n.budget,
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
-		Metrics: config.Metrics,
+		Metrics: config.Metrics, Keys: n.keys,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

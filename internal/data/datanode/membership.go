@@ -77,6 +77,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
 		NeedsSalvage: m.config.Reconciler.GetSavedCheckpoint().NeedsSalvage,
+		NeedsErasure: !progress.IsErasureSettled && usage.Failure == nil,
 	}
 	if progress.Epoch != m.assignmentEpoch {
 		// The reconciler has not looked at the newest assignment yet.

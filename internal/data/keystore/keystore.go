@@ -35,6 +35,16 @@ const (
 	maxFileSize = 4096
 )
 
+// ErrSyncFailed marks a failed fsync, after which the disk must count as failed (invariant I9).
+var ErrSyncFailed = errors.New("fsync failed")
+
+func markSyncError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrSyncFailed, err)
+}
+
 // keyFile names the file of one data key under one secret.
 type keyFile struct {
 	key     model.DataKeyID
@@ -162,7 +172,12 @@ func (s *Store) writeFiles(keys []model.DataKey, isIntact map[keyFile]bool) erro
 		needsSync = needsSync || !s.HasKey(key.ID)
 	}
 	if needsSync && s.syncError == nil {
-		s.syncError = fsync.SyncDirectory(s.fs, s.directory)
+		handle, err := s.fs.OpenDir(s.directory)
+		if err != nil {
+			return err
+		}
+		s.syncError = markSyncError(handle.Sync())
+		_ = handle.Close() // Nothing was written through it.
 	}
 	if s.syncError != nil {
 		return s.syncError
@@ -190,10 +205,49 @@ func (s *Store) writeFile(file keyFile, content []byte) error {
 	}
 	_, err = handle.Write(content)
 	if err == nil {
-		err = handle.Sync()
+		err = markSyncError(handle.Sync())
 	}
 	if err := errors.Join(err, handle.Close()); err != nil {
 		return err
 	}
 	return s.fs.Rename(temporaryPath, s.fs.PathJoin(s.directory, file.formatName()))
+}
+
+// EraseKeys overwrites and removes the files of the keys that selectKeys returns. From before that
+// call until the next Save, no key counts as stored, so no new blob can come to depend on one.
+func (s *Store) EraseKeys(selectKeys func() ([]model.DataKey, error)) error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	s.stored.Clear()
+	keys, err := selectKeys()
+	if err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		file, isKeyFile := parseFileName(name)
+		isSelected := slices.ContainsFunc(keys, func(key model.DataKey) bool { return key.ID == file.key })
+		if (isKeyFile && isSelected) || name == temporaryFileName {
+			err = errors.Join(err, s.eraseFile(s.fs.PathJoin(s.directory, name)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return fsync.SyncDirectory(s.fs, s.directory)
+}
+
+func (s *Store) eraseFile(path string) error {
+	handle, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = handle.WriteAt(make([]byte, maxFileSize), 0)
+	if err == nil {
+		err = markSyncError(handle.Sync())
+	}
+	if err := errors.Join(err, handle.Close()); err != nil {
+		return err
+	}
+	return s.fs.Remove(path)
 }

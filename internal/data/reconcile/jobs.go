@@ -26,6 +26,7 @@ func (r *Reconciler) listJobs() []job {
 		{"report losses", r.getLossDueTime, r.reportLosses},
 		{"apply the deletion log", r.getDeletionLogDueTime, r.applyDeletionLog},
 		{"collect garbage", r.getCollectionDueTime, r.collectGarbage},
+		{"erase the retired disk", r.getRetirementDueTime, r.eraseRetiredDisk},
 		{"backfill", r.getBackfillDueTime, r.backfillPartitions},
 		{"confirm partitions", r.getConfirmationDueTime, r.confirmPartitions},
 		{"save the checkpoint", r.getCheckpointDueTime, func(context.Context) error { return r.SaveCheckpoint() }},

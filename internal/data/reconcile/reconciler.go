@@ -47,7 +47,8 @@ type Config struct {
 	Clock  func() time.Time
 	Random *rand.Rand
 	Logger *slog.Logger
-	// Metrics may be nil.
+	// Keys and Metrics may be nil.
+	Keys    KeyEraser
 	Metrics prometheus.Registerer
 }
 
@@ -60,6 +61,8 @@ type Progress struct {
 	// Blockers has the reasons of the first of the BlockedCount partitions that cannot advance.
 	Blockers     []statusapi.Blocker
 	BlockedCount int
+	// IsErasureSettled means that the node is retired, and has erased all that it may erase soon.
+	IsErasureSettled bool
 }
 
 // pendingEvents holds what other goroutines have told the reconciler since its last step.
@@ -106,6 +109,8 @@ type Reconciler struct {
 	collection collectionState
 	// runningAudit is nil unless a caller of RunAudit waits for the audit in progress.
 	runningAudit *auditRequest
+	// areKeysErased is valid for the current record of this node in the assignment.
+	areKeysErased bool
 	// retryAt delays all work after an error.
 	retryAt   time.Time
 	lastError error
@@ -253,6 +258,7 @@ func (r *Reconciler) adoptEvents() {
 			r.checkpoint.CopiedBytes = max(r.checkpoint.CopiedBytes, node.CopiedBytes)
 			r.backfill = backfillState{peerRetryAt: map[model.NodeID]time.Time{}}
 		}
+		r.areKeysErased = r.areKeysErased && !isNewLineage && previous.Node.Version == node.Version
 		r.planBackfill()
 		r.collection.hasNewAssignment = true
 	}
@@ -265,7 +271,7 @@ func (r *Reconciler) publishProgress() {
 		Epoch: r.assignment.Header.Epoch,
 		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) +
 			len(r.losses) + len(r.collection.dropping),
-		CopiedBytes: r.checkpoint.CopiedBytes,
+		CopiedBytes: r.checkpoint.CopiedBytes, IsErasureSettled: r.isErasureSettled(),
 	}
 	progress.Blockers, progress.BlockedCount = r.listBlockers()
 	r.metrics.sweptFloor.Set(float64(r.checkpoint.SweptFloor))
