@@ -165,15 +165,19 @@ func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []mod
 // describeRetirement counts a node that has left the map as done: only one that holds nothing can.
 func describeRetirement(status *statusapi.Status, ids []model.NodeID) (progress string, isDone bool, err error) {
 	isDone = true
-	heldCount := 0
+	heldCount, isErasing := 0, false
 	for _, node := range selectNodes(status, ids) {
 		if node.State == "retired" {
+			isErasing = isErasing || node.IsErasing
 			continue
 		}
 		if !node.IsRetiring && node.State != "replaced" {
 			return "", false, fmt.Errorf("the retirement of %s was cancelled", node.Name)
 		}
 		isDone, heldCount = false, heldCount+node.VnodeCount+node.RetainedVnodes
+	}
+	if isDone && isErasing {
+		return "all partitions are handed over; erasing the blobs and data keys", false, nil
 	}
 	progress = fmt.Sprintf("%d partitions left to hand over; cluster: %s", heldCount, formatMovement(status))
 	for _, advice := range status.Advice {

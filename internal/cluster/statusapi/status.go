@@ -234,6 +234,8 @@ type DataNodeStatus struct {
 	IsCrashLooping bool `json:"crash_looping"`
 	// IsStalled means that the node's backfill has stopped making progress.
 	IsStalled bool `json:"stalled"`
+	// IsErasing means that the node is retired, and is still erasing its blobs and data keys.
+	IsErasing bool `json:"erasing"`
 	// NeedsSalvage means that the node deletes nothing, because no salvage has searched it since a restore.
 	NeedsSalvage bool `json:"needs_salvage"`
 	// RepairInSeconds is the rest of the repair delay of a node that is down.

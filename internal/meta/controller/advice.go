@@ -197,6 +197,8 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	switch {
 	case isEmpty && mayHoldOnlyCopies:
 		return nodeDiagnosis{}
+	case node.IsErasing:
+		return nodeDiagnosis{}
 	case node.State == "retired":
 		return diagnose("retired", "retired and safe to switch off", "stop it, then remove it", forgetCommand, false)
 	case node.DiskError != "":

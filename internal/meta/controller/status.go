@@ -93,6 +93,8 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		DiskError:         report.DiskError,
 		Blockers:          report.Blockers,
 	}
+	described.IsErasing = node.State == ring.NodeRetired && !node.Health.IsDown &&
+		(report.NeedsErasure || !described.IsUsageKnown)
 	if c.summary.plan != nil {
 		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
 	}
