@@ -77,7 +77,7 @@ func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.Placement, err
 				return model.BlobRef{}, nil, model.Errorf(model.CodeUnavailable, "refresh the map: %v", err)
 			}
 		default:
-			w.awaitOutcome(w.plan.GetWakeTime(g.now) - g.now)
+			w.awaitOutcome(w.plan.GetWakeTime() - g.now)
 		}
 	}
 }

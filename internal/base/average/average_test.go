@@ -17,3 +17,17 @@ func TestLatencyFollowsSamplesAndDropsAnOutage(t *testing.T) {
 	latency.AddSample(time.Millisecond)
 	require.Equal(t, time.Millisecond, latency.Get())
 }
+
+func TestTimeWeightedAverageFollowsRareDiskReadsAndIgnoresOnePause(t *testing.T) {
+	const hitLatency, diskLatency = 300 * time.Microsecond, 15 * time.Millisecond
+	var latency Latency
+	for range 100 {
+		for range 9 {
+			latency.AddTimeWeightedSample(hitLatency)
+		}
+		latency.AddTimeWeightedSample(diskLatency)
+	}
+	require.Greater(t, latency.Get(), diskLatency/2)
+	latency.AddTimeWeightedSample(time.Minute)
+	require.Less(t, latency.Get(), diskLatency)
+}

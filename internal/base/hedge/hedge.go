@@ -4,7 +4,7 @@
 // Run lets the plan start attempts, and waits for an outcome or for the plan's delay. The first
 // outcome that the plan accepts ends the request. After any other outcome, and after the delay, the
 // plan may start more. Attempts are asynchronous calls, so none needs a goroutine, and a late one
-// is not cancelled: it can still win.
+// can still win.
 //
 // For example, a plan asks node A with a delay of 10 ms. A is frozen, so the plan is told that it is
 // late, and asks B. B reports an error at 11 ms, and the plan asks C, whose outcome it accepts at

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -110,17 +111,29 @@ type GetBlobRequest struct {
 	CRC    uint32
 	Offset uint32
 	Length uint32
+	// MaxQueueTime, unless it is zero, makes the node answer CodeOverloaded at once if the read needs the disk
+	// and would wait longer for it. It must be zero until the cluster has model.Format3.
+	MaxQueueTime time.Duration
 }
 
 // AppendBinary implements encoding.BinaryAppender.
 func (r *GetBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, r.Offset), r.Length), nil
+	data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, r.Offset), r.Length)
+	if r.MaxQueueTime != 0 {
+		data = binary.BigEndian.AppendUint64(data, uint64(r.MaxQueueTime))
+	}
+	return data, nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (r *GetBlobRequest) UnmarshalBinary(data []byte) error {
-	if len(data) != blobHeaderSize+8 {
+	const rangeEnd = blobHeaderSize + 8
+	r.MaxQueueTime = 0
+	if len(data) == rangeEnd+8 {
+		r.MaxQueueTime = time.Duration(binary.BigEndian.Uint64(data[rangeEnd:]))
+	}
+	if len(data) != rangeEnd && r.MaxQueueTime == 0 {
 		return describeSizeError(r, data)
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)

@@ -4,11 +4,13 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/average"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
@@ -31,6 +33,9 @@ type NodeSelector struct {
 	random Randomness
 	// A node can be healthy for reads and not for writes, so each has its own tracker.
 	reads, writes *healthTracker
+	// redirectLatency is the round trip of a call that a data node refuses at once.
+	redirectLatency average.Latency
+	redirects       prometheus.Counter
 
 	steering
 }
@@ -60,12 +65,20 @@ func NewNodeSelector(
 	failures := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
 	}, []string{"operation"})
-	selector := &NodeSelector{
-		random: random,
-		reads:  newHealthTracker(hedges.WithLabelValues("read"), failures.WithLabelValues("read"), checkRoute),
-		writes: newHealthTracker(hedges.WithLabelValues("write"), failures.WithLabelValues("write"), checkRoute),
+	disks := new(sync.Map)
+	newTracker := func(operation string) *healthTracker {
+		return &healthTracker{
+			checkRoute: checkRoute, disks: disks,
+			hedges: hedges.WithLabelValues(operation), failures: failures.WithLabelValues(operation),
+		}
 	}
-	return selector
+	return &NodeSelector{
+		random: random, reads: newTracker("read"), writes: newTracker("write"),
+		redirects: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "photostore_gateway_blob_redirects_total",
+			Help: "Blob reads that a data node declined because another disk might have a shorter queue.",
+		}),
+	}
 }
 
 // choosePartition is drawPartition, but prefers short queues for a bulk write on saturated disks. Random
@@ -74,7 +87,11 @@ func NewNodeSelector(
 func (s *NodeSelector) choosePartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, blobSize int,
 ) (chosen *ring.Partition, suspectCount int) {
-	chosen, suspectCount = s.drawPartition(now, placementMap, excluded, (*nodeHealth).isSuspect)
+	// A queue of half the late delay would probably make the write late.
+	maxQueueTime := s.writes.getSizeClass(blobSize).getLateDelay() / 2
+	chosen, suspectCount = s.drawPartition(placementMap, excluded, func(health *nodeHealth) bool {
+		return health.isSuspect(now) || health.disk.estimateQueueTime(now) > maxQueueTime
+	})
 	if chosen == nil || blobSize < wire.BulkPayloadSize {
 		return chosen, suspectCount
 	}
@@ -83,7 +100,9 @@ func (s *NodeSelector) choosePartition(
 		return chosen, suspectCount
 	}
 	for range queueComparisonCount - 1 {
-		candidate, count := s.drawPartition(now, placementMap, excluded, (*nodeHealth).isFailing)
+		candidate, count := s.drawPartition(placementMap, excluded, func(health *nodeHealth) bool {
+			return health.isFailing(now) || health.disk.estimateQueueTime(now) > maxQueueTime
+		})
 		if candidate == nil || count > suspectCount {
 			continue
 		}
@@ -106,7 +125,7 @@ func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
 // drawPartition draws a writable partition with as few suspect owners as it can find, and none
 // in excluded. It returns nil if there is none.
 func (s *NodeSelector) drawPartition(
-	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, isSuspect func(*nodeHealth, time.Duration) bool,
+	placementMap *ring.Map, excluded []model.NodeID, isSuspect func(*nodeHealth) bool,
 ) (chosen *ring.Partition, suspectCount int) {
 	sampler := s.getSampler(placementMap)
 	for range maxPartitionDraws {
@@ -117,7 +136,7 @@ func (s *NodeSelector) drawPartition(
 		count, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
 			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
-			if isSuspect(s.writes.getHealth(owner.Node), now) {
+			if isSuspect(s.writes.getHealth(owner.Node)) {
 				count++
 			}
 		}
@@ -129,35 +148,4 @@ func (s *NodeSelector) drawPartition(
 		}
 	}
 	return chosen, suspectCount
-}
-
-// appendReplicas appends the holders of a blob to nodes, the best first.
-//
-// Each blob prefers one of its confirmed owners, so that the owners' page caches hold different
-// blobs. The preference yields to an owner with less than half as many calls pending, which
-// spreads a hot blob and relieves a slow node. Suspect nodes come last.
-func (s *NodeSelector) appendReplicas(
-	nodes []*ring.Node, placementMap *ring.Map, id model.BlobID, now time.Duration,
-) []*ring.Node {
-	nodes, confirmedCount := placementMap.AppendReadOrder(nodes, placementMap.LocateBlob(id))
-	if confirmedCount > 1 {
-		countPending := func(index int) int32 { return s.reads.getHealth(nodes[index].ID).pendingCount.Load() }
-		best := int(id[len(id)-1]) % confirmedCount
-		alternative := (best + 1 + s.random.DrawIndex(confirmedCount-1)) % confirmedCount
-		if countPending(best) > 2*(countPending(alternative)+1) {
-			best, alternative = alternative, best
-		}
-		first, second := nodes[best], nodes[alternative]
-		nodes[0], nodes[best] = first, nodes[0]
-		secondIndex := slices.Index(nodes, second)
-		nodes[1], nodes[secondIndex] = second, nodes[1]
-	}
-	rankSuspect := func(node *ring.Node) int {
-		if node.Health.IsDown || s.reads.getHealth(node.ID).isSuspect(now) {
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(nodes, func(left, right *ring.Node) int { return rankSuspect(left) - rankSuspect(right) })
-	return nodes
 }

@@ -19,8 +19,12 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-// retryDelay separates attempts that can only succeed after a change to the map or to a node.
-const retryDelay = 25 * time.Millisecond
+const (
+	// retryDelay separates attempts that can only succeed after a change to the map or to a node.
+	retryDelay = 25 * time.Millisecond
+	// transferTimeout bounds the read or write of one blob.
+	transferTimeout = 10 * time.Second
+)
 
 // MapSource provides the placement map and the write generation. *metaclient.Client implements it.
 type MapSource interface {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -60,19 +59,19 @@ func TestAvoidsAFrozenNodeUntilItAnswers(t *testing.T) {
 	}
 }
 
-func TestHedgesStayWithinTheirBudgetUnlessANodeIsFrozen(t *testing.T) {
-	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "test"})
-	tracker := newHealthTracker(counter, counter, nil)
-	const size, writeCount = 2 << 20, 1000
+func TestHedgesStayWithinTheirBudgetUnlessANodeIsHung(t *testing.T) {
+	tracker := NewNodeSelector(newSystemRandomness(), nil, nil).writes
+	class := tracker.getSizeClass(2 << 20)
+	const writeCount = 1000
 	hedgeCount := 0
 	for range writeCount {
-		if tracker.allowHedge(size, false) {
+		if tracker.allowHedge(class, false) {
 			hedgeCount++
 		}
-		tracker.recordSuccess(size, time.Second)
+		class.hedgeBudget.RecordRequest()
 	}
-	assert.InDelta(t, writeCount/hedgeBudgetDivisor+maxHedgeBudget/size, hedgeCount, 3)
-	assert.True(t, tracker.allowHedge(size, true))
+	assert.InDelta(t, 80, hedgeCount, 3)
+	assert.True(t, tracker.allowHedge(class, true))
 }
 
 func TestReadsTheOnlyIntactReplicaAndReportsWhenThereIsNone(t *testing.T) {

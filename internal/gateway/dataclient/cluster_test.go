@@ -141,8 +141,10 @@ func (c *fakeCluster) movePartition(t *testing.T, partition *ring.Partition, own
 	c.applyChange(t, ring.Change{Moves: []ring.Move{move}})
 }
 
-func (c *fakeCluster) GetMap() *ring.Map          { return c.cached.Load() }
-func (c *fakeCluster) GetState() indexquery.State { return indexquery.State{Generation: 1} }
+func (c *fakeCluster) GetMap() *ring.Map { return c.cached.Load() }
+func (c *fakeCluster) GetState() indexquery.State {
+	return indexquery.State{Generation: 1, Format: model.NewestFormat}
+}
 
 func (c *fakeCluster) RefreshMap(context.Context) (*ring.Map, error) {
 	c.refreshCount.Add(1)

@@ -10,52 +10,78 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"photostore/internal/base/average"
+	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 )
 
 const (
+	// A call is late after lateFactor times the usual latency for its size. minLateDelay covers the
+	// gateway's own batching and scheduling, and maxLateDelay leaves a hedge time to finish.
+	lateFactor   = 3
+	minLateDelay = 10 * time.Millisecond
+	maxLateDelay = 1500 * time.Millisecond
+	// lateChecksPerDelay is how often in that delay a call that is late already is considered for a hedge.
+	lateChecksPerDelay = 2
+	// A node is hung once it has completed no call for hungFactor times that delay. minHungDelay covers a
+	// pause of either process.
+	hungFactor   = 2
+	minHungDelay = 100 * time.Millisecond
+
 	// failurePenalty is how long a node is avoided after a failed call.
 	failurePenalty = 500 * time.Millisecond
-	// After a late call, a node is avoided for latePenaltyFactor times the call's latency.
+	// After a late call, a node is avoided for latePenaltyFactor times as long as the call was overdue.
 	latePenaltyFactor = 4
 	maxLatePenalty    = 2 * time.Second
-	// silenceThreshold is how long a node must answer no call at all to count as unresponsive.
-	silenceThreshold = 100 * time.Millisecond
 
-	// Hedges may add 1/hedgeBudgetDivisor to the bytes transferred, plus a burst of maxHedgeBudget.
-	// callOverhead is the cost of a call, expressed in bytes.
-	hedgeBudgetDivisor = 20
-	maxHedgeBudget     = 64 << 20
-	callOverhead       = 64 << 10
-
-	// sizeClassCount covers the powers of two from callOverhead to model.MaxBlobSize.
-	sizeClassCount = 9
+	// sizeClassCount covers the powers of two from smallestClassSize to model.MaxBlobSize.
+	sizeClassCount    = 9
+	smallestClassSize = 64 << 10
 )
 
 // healthTracker is the gateway's own view of the data nodes, for reads or for writes. It reacts
-// within one hedge delay, whereas the placement map takes a heartbeat timeout and a commit.
+// within one late call, whereas the placement map takes a heartbeat timeout and a commit.
 //
-// A late call is never cancelled. Its node is avoided until the call ends, so the call is also the
-// probe that tells when a frozen node has resumed, and no further request pays for finding out.
+// A node with a late call is either busy or hung. A busy node still completes other calls. A hedge
+// around it adds load to the cluster, so it must fit the budget. A hung node completes none. A hedge
+// around it only replaces work, so it is always allowed.
+//
+// A node is avoided until its late call has been answered, even if the call was canceled. The call is
+// thus the probe that tells when a hung node has resumed, and no further request pays for finding out.
 type healthTracker struct {
 	// checkRoute gets the address of a node whose call is late or unanswered. It does not block.
 	checkRoute func(address string)
 	// nodes maps a model.NodeID to its *nodeHealth.
-	nodes            sync.Map
-	meanLatencies    [sizeClassCount]average.Latency
-	hedgeBudget      atomic.Int64
+	nodes sync.Map
+	// disks maps a model.NodeID to its *diskQueue. The trackers of reads and writes share it.
+	disks            *sync.Map
+	sizeClasses      [sizeClassCount]sizeClass
 	hedges, failures prometheus.Counter
+}
+
+// sizeClass has the statistics of the calls of similar size, over all nodes.
+type sizeClass struct {
+	latency     average.Latency
+	hedgeBudget hedge.Budget
 }
 
 // nodeHealth has times as values of Client.getTime.
 type nodeHealth struct {
+	disk         *diskQueue
 	pendingCount atomic.Int32
 	lateCount    atomic.Int32
-	answeredAt   atomic.Int64
+	succeededAt  atomic.Int64
 	// The node is avoided until these times, after a failed call and after a late one.
 	failedUntil, lateUntil atomic.Int64
+}
+
+// diskQueue is the queue of a node's disk, as of the node's latest answer.
+type diskQueue struct{ emptyAt atomic.Int64 }
+
+// estimateQueueTime assumes that no request has joined the queue since the answer.
+func (q *diskQueue) estimateQueueTime(now time.Duration) time.Duration {
+	return max(time.Duration(q.emptyAt.Load())-now, 0)
 }
 
 // The states of a nodeCall.
@@ -67,24 +93,39 @@ const (
 
 // nodeCall is one call to a data node.
 type nodeCall struct {
-	node      *ring.Node
-	health    *nodeHealth
-	startedAt time.Duration
+	node   *ring.Node
+	health *nodeHealth
+	class  *sizeClass
+	// The call is late from startedAt + lateDelay on.
+	startedAt, lateDelay time.Duration
+	// queueTime is what the node's answer reported. It is set before endCall.
+	queueTime time.Duration
 	state     atomic.Int32
-}
-
-func newHealthTracker(hedges, failures prometheus.Counter, checkRoute func(address string)) *healthTracker {
-	tracker := &healthTracker{checkRoute: checkRoute, hedges: hedges, failures: failures}
-	tracker.hedgeBudget.Store(maxHedgeBudget)
-	return tracker
+	// sent belongs to the goroutine that runs the read or write.
+	sent rpc.Call
+	// isCanceled means that an error may be the answer to the cancellation.
+	isCanceled atomic.Bool
 }
 
 func (t *healthTracker) getHealth(node model.NodeID) *nodeHealth {
 	health, isKnown := t.nodes.Load(node)
 	if !isKnown {
-		health, _ = t.nodes.LoadOrStore(node, &nodeHealth{})
+		disk, _ := t.disks.LoadOrStore(node, &diskQueue{})
+		health, _ = t.nodes.LoadOrStore(node, &nodeHealth{disk: disk.(*diskQueue)})
 	}
 	return health.(*nodeHealth)
+}
+
+func (t *healthTracker) getSizeClass(size int) *sizeClass {
+	return &t.sizeClasses[bits.Len(uint(size/smallestClassSize))]
+}
+
+func (c *sizeClass) getLateDelay() time.Duration {
+	latency := c.latency.Get()
+	if latency == 0 {
+		return minHungDelay
+	}
+	return min(max(lateFactor*latency, minLateDelay), maxLateDelay)
 }
 
 func (h *nodeHealth) isSuspect(now time.Duration) bool {
@@ -96,8 +137,9 @@ func (h *nodeHealth) isFailing(now time.Duration) bool {
 	return h.lateCount.Load() > 0 || int64(now) < h.failedUntil.Load()
 }
 
-func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, now time.Duration) {
-	call.node, call.health, call.startedAt = node, t.getHealth(node.ID), now
+func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, size int, now time.Duration) {
+	call.node, call.health, call.class = node, t.getHealth(node.ID), t.getSizeClass(size)
+	call.startedAt, call.lateDelay = now, call.class.getLateDelay()
 	call.health.pendingCount.Add(1)
 }
 
@@ -106,20 +148,30 @@ func (t *healthTracker) markLate(call *nodeCall) bool {
 	if call.state.CompareAndSwap(callPending, callLate) {
 		call.health.lateCount.Add(1)
 	}
-	if !call.isLate() {
+	if call.isFinished() {
 		return false
 	}
 	t.checkRoute(call.node.Address)
 	return true
 }
 
-func (c *nodeCall) isLate() bool { return c.state.Load() == callLate }
-
 func (c *nodeCall) isFinished() bool { return c.state.Load() == callFinished }
 
-// getSilence returns for how much of the call its node has answered nothing.
-func (c *nodeCall) getSilence(now time.Duration) time.Duration {
-	return now - max(c.startedAt, time.Duration(c.health.answeredAt.Load()))
+func (c *nodeCall) cancelIfPending() {
+	if !c.isFinished() {
+		c.isCanceled.Store(true)
+		c.sent.Cancel()
+	}
+}
+
+func (c *nodeCall) isNodeHung(now time.Duration) bool {
+	stallTime := now - max(c.startedAt, time.Duration(c.health.succeededAt.Load()))
+	return stallTime >= max(hungFactor*c.class.getLateDelay(), minHungDelay)
+}
+
+// recordLatency is called for a successful call whose result was still needed.
+func (c *nodeCall) recordLatency(now time.Duration) {
+	c.class.latency.AddTimeWeightedSample(now - c.startedAt)
 }
 
 func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
@@ -132,15 +184,19 @@ func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
 	if errors.Is(err, rpc.ErrWithdrawn) || errors.Is(err, rpc.ErrRerouted) {
 		return // Neither says anything about the node.
 	}
-	health.answeredAt.Store(int64(now))
+	health.disk.emptyAt.Store(int64(now + call.queueTime))
 	if wasLate {
-		health.lateUntil.Store(int64(now + min(latePenaltyFactor*(now-call.startedAt), maxLatePenalty)))
+		penalty := min(latePenaltyFactor*(now-call.startedAt-call.lateDelay), maxLatePenalty)
+		health.lateUntil.Store(max(health.lateUntil.Load(), int64(now+penalty)))
 	}
-	if err == nil {
-		return
-	}
-	t.failures.Inc()
-	if !isBlobLevelError(err) {
+	switch {
+	case err == nil:
+		health.succeededAt.Store(int64(now))
+	case model.CodeOf(err) == model.CodeOverloaded || call.isCanceled.Load():
+	case isBlobLevelError(err):
+		t.failures.Inc()
+	default:
+		t.failures.Inc()
 		health.failedUntil.Store(int64(now + failurePenalty))
 		t.checkRoute(call.node.Address)
 	}
@@ -152,27 +208,13 @@ func isBlobLevelError(err error) bool {
 	return code == model.CodeBlobMissing || code == model.CodeBlobCorrupt || code == model.CodeStalePlacement
 }
 
-func getSizeClass(size int) int { return bits.Len(uint(size / callOverhead)) }
-
-func (t *healthTracker) getMeanLatency(size int) time.Duration {
-	return t.meanLatencies[getSizeClass(size)].Get()
-}
-
-// recordSuccess updates the mean latency and the hedge budget. Both are estimates, so a race
-// may lose an update or overshoot the limit slightly.
-func (t *healthTracker) recordSuccess(size int, latency time.Duration) {
-	t.meanLatencies[getSizeClass(size)].AddSample(latency)
-	if t.hedgeBudget.Load() < maxHedgeBudget {
-		t.hedgeBudget.Add(int64(size+callOverhead) / hedgeBudgetDivisor)
-	}
-}
-
-// allowHedge limits hedges to a budget, so that they cannot multiply the load on saturated disks.
-// A hedge around a frozen node is always allowed: it replaces work and does not add any.
-func (t *healthTracker) allowHedge(size int, isNodeUnresponsive bool) bool {
-	if cost := int64(size + callOverhead); !isNodeUnresponsive && t.hedgeBudget.Add(-cost) < 0 {
-		t.hedgeBudget.Add(cost)
-		return false
+// allowHedge reports whether a late call may be hedged, and counts the hedge if so.
+func (t *healthTracker) allowHedge(class *sizeClass, isNodeHung bool) bool {
+	if !isNodeHung {
+		if !class.hedgeBudget.AllowsHedge() {
+			return false
+		}
+		class.hedgeBudget.RecordHedge()
 	}
 	t.hedges.Inc()
 	return true

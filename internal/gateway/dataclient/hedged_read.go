@@ -7,21 +7,17 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/hedge"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
 
-const (
-	// A read is late after readHedgeFactor times the mean latency for its size, within these bounds.
-	readHedgeFactor   = 4
-	minReadHedgeDelay = 10 * time.Millisecond
-	maxReadHedgeDelay = 100 * time.Millisecond
-)
-
 // readCall is one call of a read. Its connection's goroutine sets data and err.
 type readCall struct {
 	nodeCall
+	// previous is the read's call before this one, or nil.
+	previous *readCall
 	// isUnverified means that the holder need not have checked the bytes, nor TLS have protected them.
 	isUnverified bool
 	request      wire.GetBlobRequest
@@ -29,16 +25,12 @@ type readCall struct {
 	err          error
 }
 
-// hedgedRead is the hedge.Plan of one pass over a blob's holders. The payloads of the calls that
-// lose are left to the garbage collector.
+// hedgedRead is the hedge.Plan of one pass over a blob's holders. The calls that lose are canceled, and
+// their payloads are left to the garbage collector.
 type hedgedRead struct {
-	client   *Client
-	read     *rangeRead
-	deadline time.Duration
-
-	// unasked has the best holder first.
-	unasked        []*ring.Node
-	unaskedStorage [ring.MaxReplicaCount]*ring.Node
+	client *Client
+	read   *rangeRead
+	order  readOrder
 	// badTagHolder, unless it is nil, is asked again inside TLS before any other holder.
 	badTagHolder *ring.Node
 	newest       *readCall
@@ -46,15 +38,14 @@ type hedgedRead struct {
 	lastErr      error
 }
 
-// readFromHolders asks the best holder, and the next one whenever a call fails or is late.
-func (c *Client) readFromHolders(
-	ctx context.Context, placementMap *ring.Map, read *rangeRead, deadline time.Duration,
-) (*buffer.Buffer, error) {
-	plan := &hedgedRead{client: c, read: read, deadline: deadline}
-	plan.unasked = c.appendReplicas(plan.unaskedStorage[:0], placementMap, read.blob.ID, c.getTime())
-	if len(plan.unasked) == 0 {
+// readFromHolders asks the best holder, and the next one whenever a call is refused, fails or is late.
+func (c *Client) readFromHolders(ctx context.Context, placementMap *ring.Map, read *rangeRead) (*buffer.Buffer, error) {
+	plan := &hedgedRead{client: c, read: read}
+	plan.order.listHolders(c.NodeSelector, placementMap, read.blob.ID, c.getTime())
+	if !plan.order.hasNext() {
 		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.GetEpoch())
 	}
+	defer plan.cancelPendingCalls()
 	winner, err := c.readRunner.Run(ctx, plan)
 	if err != nil {
 		return nil, describeRunError(ctx, err)
@@ -63,28 +54,41 @@ func (c *Client) readFromHolders(
 }
 
 func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[*readCall], isLate bool) (time.Duration, error) {
-	tracker, length := h.client.reads, h.read.span.Length
-	shouldAskNext := len(h.unasked) > 0
+	tracker, now := h.client.reads, h.client.getTime()
+	shouldAskNext := h.order.hasNext()
 	if isLate {
-		now := h.client.getTime()
-		if now >= h.deadline {
-			return 0, fmt.Errorf("no holder answered within %s", readTimeout)
+		if h.hasTimedOut(now) {
+			return 0, fmt.Errorf("no holder answered within %s", (now - h.read.startedAt).Round(time.Second))
 		}
-		isNodeUnresponsive := h.newest.getSilence(now) >= silenceThreshold
 		shouldAskNext = tracker.markLate(&h.newest.nodeCall) && shouldAskNext &&
-			tracker.allowHedge(length, isNodeUnresponsive)
+			tracker.allowHedge(h.newest.class, h.newest.isNodeHung(now))
 	}
 	switch {
 	case h.badTagHolder != nil:
-		h.startCall(reporter, h.badTagHolder, false)
+		h.startCall(reporter, h.badTagHolder, 0, false)
 		h.badTagHolder = nil
 	case shouldAskNext:
-		h.startCall(reporter, h.unasked[0], h.read.canBypassTLS())
-		h.unasked = h.unasked[1:]
+		node, maxQueueTime := h.order.takeNext(now)
+		h.startCall(reporter, node, maxQueueTime, h.read.canBypassTLS())
 	case h.pendingCount == 0:
 		return 0, h.lastErr
+	default:
+		return h.newest.lateDelay / lateChecksPerDelay, nil
 	}
-	return min(max(readHedgeFactor*tracker.getMeanLatency(length), minReadHedgeDelay), maxReadHedgeDelay), nil
+	return h.newest.lateDelay, nil
+}
+
+// hasTimedOut lets a read outlast readTimeout while a node that it waits for completes other calls. Its
+// bytes are then behind theirs on a saturated link, and giving up would waste them.
+func (h *hedgedRead) hasTimedOut(now time.Duration) bool {
+	timeout := readTimeout
+	for call := h.newest; call != nil; call = call.previous {
+		succeededAt := time.Duration(call.health.succeededAt.Load())
+		if !call.isFinished() && succeededAt > max(call.startedAt, now-readTimeout) {
+			timeout = transferTimeout
+		}
+	}
+	return now-h.read.startedAt >= timeout
 }
 
 func (h *hedgedRead) AcceptOutcome(call *readCall) bool {
@@ -94,7 +98,8 @@ func (h *hedgedRead) AcceptOutcome(call *readCall) bool {
 		err = h.read.extractContent(call.data)
 	}
 	if err == nil {
-		h.client.reads.recordSuccess(h.read.span.Length, h.client.getTime()-call.startedAt)
+		call.recordLatency(h.client.getTime())
+		call.class.hedgeBudget.RecordRequest()
 		return true
 	}
 	call.data.Release()
@@ -103,27 +108,44 @@ func (h *hedgedRead) AcceptOutcome(call *readCall) bool {
 		h.client.reads.failures.Inc()
 		h.badTagHolder = call.node
 	}
-	h.lastErr = fmt.Errorf("%s: %w", call.node.Name, err)
+	switch {
+	case model.CodeOf(err) == model.CodeOverloaded && call.request.MaxQueueTime > 0:
+		h.order.recordRedirect(&call.nodeCall, h.client.getTime())
+	case h.lastErr == nil || model.CodeOf(h.lastErr) != model.CodeOverloaded: // A busy holder outranks a dead one.
+		h.lastErr = fmt.Errorf("%s: %w", call.node.Name, err)
+	}
 	return false
 }
 
-func (h *hedgedRead) startCall(reporter hedge.Reporter[*readCall], node *ring.Node, isUnverified bool) {
+func (h *hedgedRead) startCall(
+	reporter hedge.Reporter[*readCall], node *ring.Node, maxQueueTime time.Duration, isUnverified bool,
+) {
 	c, read := h.client, h.read
-	call := &readCall{isUnverified: isUnverified, request: wire.GetBlobRequest{
+	call := &readCall{previous: h.newest, isUnverified: isUnverified, request: wire.GetBlobRequest{
 		DiskID: node.Disk, ID: read.blob.ID, CRC: read.blob.CRC,
 		Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
 	}}
+	if read.canRedirect {
+		call.request.MaxQueueTime = maxQueueTime
+	}
 	h.newest, h.pendingCount = call, h.pendingCount+1
-	c.reads.beginCall(&call.nodeCall, node, c.getTime())
+	c.reads.beginCall(&call.nodeCall, node, read.span.Length, c.getTime())
 
 	method := adaptMethod(wire.MethodGetBlob, read.span.Length)
 	if isUnverified {
 		method = wire.MethodGetSealedBlob
 	}
-	method.Start(context.Background(), c.transport, node.Address, &call.request, nil,
+	method = method.WithDeadline(c.origin.Add(read.diskDeadline)).WithQueueTimeResult(&call.queueTime)
+	call.sent = method.Start(context.Background(), c.transport, node.Address, &call.request, nil,
 		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
 			c.reads.endCall(&call.nodeCall, c.getTime(), err)
 			call.data, call.err = data, err
 			reporter.Report(call)
 		})
+}
+
+func (h *hedgedRead) cancelPendingCalls() {
+	for call := h.newest; call != nil; call = call.previous {
+		call.cancelIfPending()
+	}
 }

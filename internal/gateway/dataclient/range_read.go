@@ -2,6 +2,7 @@ package dataclient
 
 import (
 	"context"
+	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
@@ -22,6 +23,11 @@ type rangeRead struct {
 	contentLength int
 	// cipher is nil unless the blob is sealed.
 	cipher *seal.Cipher
+
+	// A data node refuses the read if its disk cannot finish it by diskDeadline. Both are values of Client.getTime.
+	startedAt, diskDeadline time.Duration
+	// canRedirect means that every data node knows wire.GetBlobRequest.MaxQueueTime.
+	canRedirect bool
 }
 
 func (c *Client) planRead(

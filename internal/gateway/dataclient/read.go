@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// maxDiskWait is how long a read may take at a data node.
+	maxDiskWait = 2 * time.Second
+	// readTimeout bounds the wait for holders that complete nothing.
 	readTimeout = 4 * time.Second
 	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.
 	maxReadRounds = 3
@@ -92,16 +95,17 @@ func (c *Client) fetchRange(
 	if err != nil {
 		return nil, err
 	}
-	deadline := c.getTime() + readTimeout
+	read.startedAt, read.canRedirect = c.getTime(), c.maps.GetState().Format >= model.Format3
+	read.diskDeadline = read.startedAt + maxDiskWait
 	for round := 1; ; round++ {
-		data, readErr := c.readFromHolders(ctx, placementMap, &read, deadline)
+		data, readErr := c.readFromHolders(ctx, placementMap, &read)
 		if readErr == nil {
 			return data, nil
 		}
 		if model.CodeOf(readErr) == model.CodeOverloaded {
 			return nil, readErr
 		}
-		if round == maxReadRounds || c.getTime() >= deadline {
+		if round == maxReadRounds || c.getTime()-read.startedAt >= readTimeout {
 			return nil, model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob.ID, readErr)
 		}
 		placementMap, err = c.refreshMapAfterDelay(ctx)

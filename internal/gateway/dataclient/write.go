@@ -30,7 +30,7 @@ type blobWrite struct {
 	// payloadTag is set if data bypasses TLS.
 	payloadTag *rpc.PayloadTag
 	// sentCalls is used only by the caller of WriteBlob.
-	sentCalls []rpc.Call
+	sentCalls []*nodeCall
 
 	// mutex guards the fields below, which the calls' completions change.
 	mutex sync.Mutex
@@ -96,7 +96,7 @@ func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay tim
 	step = w.plan.Advance(now, placementMap, generation)
 	unsent, w.rerouted = append(step.Calls, w.rerouted...), nil
 	if len(w.plan.active) > 0 {
-		delay = w.plan.GetWakeTime(now) - now
+		delay = w.plan.GetWakeTime() - now
 	}
 	return step, unsent, delay
 }
@@ -104,14 +104,16 @@ func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay tim
 func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending WriteCall) {
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
-	method := adaptMethod(wire.MethodPutBlob, w.data.Len()).WithTLSBypass(w.payloadTag)
-	sent := method.Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
+	method := adaptMethod(wire.MethodPutBlob, w.data.Len()).WithTLSBypass(w.payloadTag).
+		WithDeadline(w.client.origin.Add(w.plan.startedAt + transferTimeout)).
+		WithQueueTimeResult(&pending.call.queueTime)
+	pending.call.sent = method.Start(context.Background(), w.client.transport, node.Address, &w.request, w.data,
 		func(response *wire.PutBlobResponse, _ *buffer.Buffer, err error) {
 			if winner, mustAdvance := w.completeCall(pending, response, err); mustAdvance {
 				reporter.Report(winner)
 			}
 		})
-	w.sentCalls = append(w.sentCalls, sent)
+	w.sentCalls = append(w.sentCalls, pending.call)
 }
 
 func (w *blobWrite) completeCall(
@@ -134,8 +136,8 @@ func (w *blobWrite) completeCall(
 	return winner, mustAdvance
 }
 
-// finish withdraws the calls that wait in a send queue, so that no queue keeps the blob's buffer
-// after its transfer has ended (I9).
+// finish cancels the pending calls, so that no disk writes them and no send queue keeps the blob's
+// buffer after its transfer has ended (I9).
 func (w *blobWrite) finish() {
 	w.mutex.Lock()
 	w.isFinished = true
@@ -148,7 +150,7 @@ func (w *blobWrite) finish() {
 	for _, pending := range rerouted {
 		w.completeCall(pending, nil, rpc.ErrRerouted)
 	}
-	for _, sent := range w.sentCalls {
-		sent.Cancel()
+	for _, call := range w.sentCalls {
+		call.cancelIfPending()
 	}
 }

@@ -8,26 +8,12 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-	"photostore/internal/cluster/wire"
 )
 
 const (
 	// placementTimeout bounds the wait for a writable partition. It exceeds the time that the
 	// controller takes to detect a failure and change owners.
 	placementTimeout = 4 * time.Second
-	// writeTimeout bounds the wait for acknowledgements.
-	writeTimeout = 10 * time.Second
-
-	// An owner is late after stragglerFactor times the latency of the fastest owner, and at least
-	// minStragglerDelay. A saturated disk slows every owner, and so makes none of them late.
-	stragglerFactor   = 3
-	minStragglerDelay = 40 * time.Millisecond
-	// If no owner answers, all are late after stragglerFactor times the mean latency, and at
-	// least minUnansweredDelay. They are unresponsive after unansweredSilence.
-	minUnansweredDelay = 120 * time.Millisecond
-	unansweredSilence  = 3 * silenceThreshold
-	// lateCheckInterval is how often a late attempt is considered for a hedge.
-	lateCheckInterval = 20 * time.Millisecond
 
 	// maxActiveAttempts bounds the attempts of one blob in flight. maxBlockedAttempts applies instead
 	// if the newest is blocked: each further one may select another node that is not detected yet.
@@ -40,7 +26,7 @@ const (
 // WritePlan decides where and when one blob is sent. It performs no I/O and reads no clock.
 //
 // The goal is an attempt that all N owners of one partition have acknowledged (promise P1), within
-// tens of milliseconds even if an owner has stopped and the placement map does not show it yet. A
+// a few times the usual latency even if an owner has stopped and the placement map does not show it yet. A
 // blob's ID selects its partition, so the way around a node is another attempt under another ID.
 // The first attempt to complete wins. The copies of the others are orphans, which data nodes collect.
 //
@@ -49,14 +35,13 @@ const (
 //   - Active: some owners have not answered. It can win until an owner fails.
 //   - Late: active, and past its hedgeDeadline. Another attempt starts beside it if a partition
 //     without suspect owners exists and the hedge budget allows, so saturation is not multiplied.
-//     A bulk write whose owners are all saturated stays active until it is blocked.
-//   - Blocked: late, and an owner is down or unresponsive. Another attempt starts regardless of the
+//   - Blocked: late, and an owner is down or hung. Another attempt starts regardless of the
 //     budget, in any partition that avoids the late owners.
 //   - Failed: an owner has returned an error. When no attempt is active, the next one starts at once,
 //     and avoids the nodes that failed.
 //
-// For example, node C is frozen. Attempt 1 goes to A, B and C; A and B answer after 2 ms. At 40 ms it
-// is late, C becomes suspect for all writes, and attempt 2 goes to A, D and E. It wins at 42 ms. The
+// For example, node C is frozen. Attempt 1 goes to A, B and C; A and B answer after the usual 5 ms. At 15 ms it
+// is late, C becomes suspect for all writes, and attempt 2 goes to A, D and E. It wins at 20 ms. The
 // call to C stays pending, and C stays suspect, until C answers or its connection is closed.
 type WritePlan struct {
 	selector  *NodeSelector
@@ -125,10 +110,9 @@ func (p *WritePlan) Advance(now time.Duration, placementMap *ring.Map, generatio
 	switch {
 	case p.winner != nil:
 		return WriteStep{Winner: &p.winner.stored}
-	case now-p.startedAt >= writeTimeout:
-		return WriteStep{
-			Err: model.Errorf(model.CodeUnavailable, "the data nodes did not store the blob within %s", writeTimeout),
-		}
+	case now-p.startedAt >= transferTimeout:
+		return WriteStep{Err: model.Errorf(model.CodeUnavailable,
+			"the data nodes did not store the blob within %s", transferTimeout)}
 	case len(p.active) == 0:
 		return p.planReplacement(now, placementMap, generation)
 	}
@@ -138,12 +122,8 @@ func (p *WritePlan) Advance(now time.Duration, placementMap *ring.Map, generatio
 	return WriteStep{}
 }
 
-// GetWakeTime requires an active attempt. A first acknowledgement can move its deadline forward, but
-// not before minStragglerDelay, so no acknowledgement but the last has to wake the caller.
-func (p *WritePlan) GetWakeTime(now time.Duration) time.Duration {
-	newest := p.active[len(p.active)-1]
-	return min(newest.hedgeDeadline, max(newest.calls[0].startedAt+minStragglerDelay, now+lateCheckInterval))
-}
+// GetWakeTime requires an active attempt.
+func (p *WritePlan) GetWakeTime() time.Duration { return p.active[len(p.active)-1].hedgeDeadline }
 
 // planReplacement plans the first attempt, or the next one after all have failed.
 func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, generation model.Generation) WriteStep {
@@ -175,11 +155,8 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if now < newest.hedgeDeadline {
 		return nil
 	}
-	newest.hedgeDeadline = now + lateCheckInterval
-	isBlocked := newest.isBlocked(now, placementMap, p.selector.writes.getMeanLatency(int(p.blob.Size)))
-	if !isBlocked && newest.isQueuedEverywhere() {
-		return nil
-	}
+	newest.hedgeDeadline = now + newest.calls[0].lateDelay/lateChecksPerDelay
+	isBlocked := newest.isBlocked(now, placementMap)
 	var lateNodes []model.NodeID
 	for _, attempt := range p.active {
 		for index := range attempt.calls {
@@ -197,40 +174,23 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	}
 	partition, suspectCount := p.selector.choosePartition(now, placementMap, lateNodes, int(p.blob.Size))
 	isPromising := partition != nil && (suspectCount == 0 || isBlocked)
-	if !isPromising || !p.selector.writes.allowHedge(int(p.blob.Size), isBlocked) {
+	if !isPromising || !p.selector.writes.allowHedge(newest.calls[0].class, isBlocked) {
 		return nil
 	}
 	return partition
 }
 
-// isBlocked reports whether an unfinished call goes to a node that is down or unresponsive. Silence counts
-// sooner if another owner has answered, which shows that the gateway's own link works. A node is not
-// unresponsive within meanLatency, because a saturated disk answers only once for each commit.
-func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map, meanLatency time.Duration) bool {
-	threshold := unansweredSilence
-	if len(a.stored.Placement.Acks) > 0 {
-		threshold = silenceThreshold
-	}
+// isBlocked reports whether an unfinished call goes to a node that is down or hung.
+func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool {
 	for index := range a.calls {
 		call := &a.calls[index]
 		current := placementMap.GetNode(call.node.ID)
 		isDown := current == nil || current.Health.IsDown
-		if !call.isFinished() && (isDown || call.getSilence(now) >= max(threshold, meanLatency)) {
+		if !call.isFinished() && (isDown || call.isNodeHung(now)) {
 			return true
 		}
 	}
 	return false
-}
-
-// isQueuedEverywhere reports whether the attempt is a bulk write whose owners all have a full commit pending.
-// Their latencies then differ by chance, and avoiding one of them would leave its disk idle.
-func (a *writeAttempt) isQueuedEverywhere() bool {
-	for index := range a.calls {
-		if a.calls[index].health.pendingCount.Load() < saturatedQueueLength {
-			return false
-		}
-	}
-	return a.stored.Ref.Size >= wire.BulkPayloadSize
 }
 
 func (p *WritePlan) addAttempt(
@@ -247,13 +207,13 @@ func (p *WritePlan) addAttempt(
 			},
 		},
 		calls:         make([]nodeCall, len(partition.Owners)),
-		hedgeDeadline: now + max(stragglerFactor*tracker.getMeanLatency(int(p.blob.Size)), minUnansweredDelay),
+		hedgeDeadline: now + tracker.getSizeClass(int(p.blob.Size)).getLateDelay(),
 	}
 	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
 		calls[index] = WriteCall{attempt, &attempt.calls[index]}
-		tracker.beginCall(&attempt.calls[index], placementMap.GetNode(owner.Node), now)
+		tracker.beginCall(&attempt.calls[index], placementMap.GetNode(owner.Node), int(p.blob.Size), now)
 	}
 	p.active = append(p.active, attempt)
 	return calls
@@ -275,14 +235,11 @@ func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.
 		return false
 	}
 	proof := &attempt.stored.Placement
-	if len(proof.Acks) == 0 {
-		latency := now - call.startedAt
-		p.selector.writes.recordSuccess(int(p.blob.Size), latency)
-		attempt.hedgeDeadline = call.startedAt + max(stragglerFactor*latency, minStragglerDelay)
-	}
+	call.recordLatency(now)
 	proof.Acks = append(proof.Acks, ack)
 	if len(proof.Acks) == len(attempt.calls) {
 		p.winner = attempt
+		call.class.hedgeBudget.RecordRequest()
 	}
 	return p.winner != nil
 }

@@ -1,0 +1,68 @@
+package dataclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"photostore/internal/cluster/model"
+)
+
+func TestReadJoinsTheShortestQueueUnlessThePreferredReaderHasCachedTheBlob(t *testing.T) {
+	placementMap := startFakeCluster(t, testReplicaCount).GetMap()
+	rapid.Check(t, func(t *rapid.T) {
+		selector := NewNodeSelector(newSystemRandomness(), func(string) { t.Fatal("a redirect is no failure") }, nil)
+		id := model.BlobID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "blob ID"))
+		queueMilliseconds := rapid.SliceOfN(rapid.IntRange(0, 100), 3, 3).Draw(t, "queue times")
+		isCached := rapid.Bool().Draw(t, "is cached")
+		getQueueTime := func(node model.NodeID) time.Duration {
+			return time.Duration(queueMilliseconds[node-1]) * time.Millisecond
+		}
+
+		var order readOrder
+		order.listHolders(selector, placementMap, id, 0)
+		node, maxQueueTime := order.takeNext(0)
+		require.Equal(t, placementMap.GetPreferredReader(id), node.ID)
+		for !isCached && maxQueueTime != 0 && getQueueTime(node.ID) > maxQueueTime {
+			call := nodeCall{queueTime: getQueueTime(node.ID)}
+			selector.reads.beginCall(&call, node, 1, 0)
+			selector.reads.endCall(&call, 0, model.Errorf(model.CodeOverloaded, "the queue is too long"))
+			order.recordRedirect(&call, 0)
+			node, maxQueueTime = order.takeNext(0)
+		}
+		if !isCached {
+			require.Equal(t, min(getQueueTime(1), getQueueTime(2), getQueueTime(3)), getQueueTime(node.ID))
+		}
+		require.Len(t, order.unasked, testReplicaCount-1, "every other holder remains for a hedge")
+	})
+}
+
+func TestOwnersArePreferredForEqualSharesOfTheBlobs(t *testing.T) {
+	const blobCount = 30_000
+	placementMap, counts := startFakeCluster(t, testReplicaCount).GetMap(), map[model.NodeID]int{}
+	for range blobCount {
+		var id model.BlobID
+		newSystemRandomness().FillBytes(id[:])
+		counts[placementMap.GetPreferredReader(id)]++
+	}
+	require.Len(t, counts, testReplicaCount)
+	for _, count := range counts {
+		assert.InEpsilon(t, blobCount/testReplicaCount, count, 0.06)
+	}
+}
+
+func TestReadIsRefusedAsOverloadIfTheOnlyLiveHolderIsBusy(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	client := cluster.newClient(0)
+	blob := cluster.writeText(t, client, "hello")
+	cluster.nodes[1].failure.Store(model.Errorf(model.CodeOverloaded, "the queue is too long"))
+	cluster.nodes[2].server.Close()
+	cluster.nodes[3].server.Close()
+	for range 10 {
+		_, err := client.ReadBlob(t.Context(), blob, model.Seal{}, 0, 5)
+		require.Equal(t, model.CodeOverloaded, model.CodeOf(err))
+	}
+}
