@@ -49,6 +49,7 @@ type commandLine struct {
 	Salvage       salvageCommand       `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
 	CopyBack      copyBackCommand      `cmd:"" help:"Move salvaged uploads into their original buckets."`
 	Undo          undoCommand          `cmd:"" help:"Return a versioned bucket or a prefix to its state at an earlier time."`
+	CheckErased   checkErasedCommand   `cmd:"" help:"Tell whether everything that was deleted before a time has left every disk."`
 }
 
 func main() {

@@ -177,6 +177,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	server.ServeRelay(n.meta.GetTransport(), n.memory.getRelayBytes())
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
 	wire.MethodReportSalvage.Handle(server, n.handleReportSalvage)
+	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())

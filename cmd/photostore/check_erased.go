@@ -1,0 +1,69 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"photostore/internal/ops/deletionproof"
+)
+
+type checkErasedCommand struct {
+	adminFlags
+	Target    string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
+	Before    pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
+	Backups   []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
+	NoBackups bool          `xor:"backups" help:"State that no backup is left."`
+	Timeout   time.Duration `default:"10m" help:"How long a data node may take to compare its disk with the index and to erase."`
+}
+
+func (c *checkErasedCommand) Run(ctx context.Context) error {
+	report, err := c.runCheck(ctx)
+	if err != nil {
+		return incompleteAuditError{err}
+	}
+	if c.JSON {
+		err = printJSON(report)
+	} else {
+		err = printDeletionProof(report)
+	}
+	if err == nil && !report.IsErased {
+		return errors.New("some of what was deleted before " + formatTime(report.Before) + " may still be stored")
+	}
+	return err
+}
+
+func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Report, error) {
+	client, err := c.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	if err := checkFormat3(ctx, client); err != nil {
+		return nil, err
+	}
+	bucket, prefix := splitBucketAndPrefix(c.Target)
+	return deletionproof.Run(ctx, client, deletionproof.Options{
+		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
+		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(),
+	})
+}
+
+func printDeletionProof(report *deletionproof.Report) error {
+	if report.IsErased {
+		fmt.Printf("Every version that was removed before %s has left the data disks, their flash caches,\n"+
+			"the metadata nodes and the backups. Request logs, mirrors and forgotten nodes are not covered.\n",
+			formatTime(report.Before))
+		return nil
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "HOLDER\tNAME\tREASON")
+	for _, holder := range report.Holders {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", holder.Kind, cmp.Or(holder.Name, "-"), holder.Reason)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,89 @@
+package deletionproof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+)
+
+// collectionGenerations is the number of generations after the grace period within which the blobs of a
+// deletion leave the index, and the data nodes sweep their generation.
+const collectionGenerations = 3
+
+func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
+	log, _, err := c.index.Query(ctx, indexquery.Query{GenerationLog: true})
+	if err != nil {
+		return nil, err
+	}
+	generation, isPurged := findPurgedGeneration(log.GenerationLog, c.Before.UnixMilli())
+	if !isPurged {
+		result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+		if err != nil {
+			return nil, err
+		}
+		grace := result.Settings.GCGrace
+		end := c.Before.Add(grace + collectionGenerations*grace/model.GenerationsPerGrace)
+		reason := fmt.Sprintf("the data nodes keep deleted blobs for %v of the cluster's running time", grace)
+		if end.After(time.Now()) {
+			reason += "; check again after " + formatTime(end.UnixMilli())
+		}
+		return []Holder{{Kind: KindGracePeriod, Reason: reason}}, nil
+	}
+	placementMap, err := c.index.RefreshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.Collect(placementMap.Nodes())
+	holders := make([]Holder, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			if err := c.checkDataNode(ctx, node, generation); err != nil {
+				holders[index] = Holder{KindDataNode, node.Name, err.Error()}
+			}
+			c.OnProgress("waiting for the data nodes to compare their disks with the index")
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(holders, func(holder Holder) bool { return holder.Kind == "" }), nil
+}
+
+// findPurgedGeneration returns a generation that is at least that of every deletion before a time, in
+// milliseconds since the Unix epoch. isPurged means that the blobs of all those deletions have left the index.
+func findPurgedGeneration(log []indexquery.GenerationEnd, before int64) (_ model.Generation, isPurged bool) {
+	// Leaders' clocks may differ, so the search starts from the newest generation.
+	first := len(log)
+	for first > 0 && log[first-1].Time >= before {
+		first--
+	}
+	if first == len(log) {
+		return 0, false
+	}
+	return log[first].Generation, log[len(log)-1].PurgedBelow > log[first].Generation
+}
+
+// checkDataNode returns why node may hold an unindexed blob of generation or an earlier one, or nil.
+func (c *checker) checkDataNode(ctx context.Context, node *ring.Node, generation model.Generation) error {
+	ctx, cancel := context.WithTimeout(ctx, c.NodeTimeout)
+	defer cancel()
+	response, err := wire.MethodEraseGarbage.Call(ctx, c.index.GetTransport(), node.Address,
+		&wire.EraseGarbageRequest{DiskID: node.Disk})
+	switch {
+	case err != nil && node.Health.IsDown:
+		return fmt.Errorf("it is %s; start it, or destroy its disk and run `photostore node forget`",
+			node.FormatState())
+	case ctx.Err() != nil:
+		return fmt.Errorf("it has not finished erasing within %v", c.NodeTimeout)
+	case err == nil && response.CleanBelow <= generation:
+		return errors.New("it has not yet collected the unfinished writes of that time")
+	}
+	return err
+}

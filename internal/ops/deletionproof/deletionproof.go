@@ -1,0 +1,89 @@
+// Package deletionproof checks whether everything that was deleted before a given time has left every
+// disk, and otherwise names what may still hold it. It follows a deleted object through its stages:
+//
+//  1. A bucket with versioning, or a bucket of salvage, may keep it as a version (versions.go).
+//  2. Its blobs stay in the index for the grace period, and then on the data nodes until those have
+//     overwritten them (blobs.go).
+//  3. Its key and attributes stay in the metadata nodes' files until their next passes, and in every
+//     backup that was taken before those passes (metadata.go).
+//
+// Only evidence counts: a node that does not answer is a holder.
+package deletionproof
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/cluster/metaclient"
+)
+
+// Options configure a check.
+type Options struct {
+	Before time.Time
+	// Bucket and Prefix, unless empty, limit the search for old versions. All disks are checked in any case.
+	Bucket, Prefix string
+	// BackupDirectories hold every backup that still exists. HasNoBackups states that none does.
+	BackupDirectories []string
+	HasNoBackups      bool
+	// NodeTimeout is how long a data node may take to compare its disk and to erase.
+	NodeTimeout time.Duration
+	// OnProgress may be called concurrently.
+	OnProgress func(format string, arguments ...any)
+}
+
+// HolderKind classifies a Holder.
+type HolderKind string
+
+// The kinds of holder.
+const (
+	KindBucket       HolderKind = "bucket"
+	KindGracePeriod  HolderKind = "grace_period"
+	KindDataNode     HolderKind = "data_node"
+	KindMetadataNode HolderKind = "metadata_node"
+	KindBackup       HolderKind = "backup"
+)
+
+// Holder is something that may still have deleted content, keys or attributes.
+type Holder struct {
+	Kind   HolderKind `json:"kind"`
+	Name   string     `json:"name"`
+	Reason string     `json:"reason"`
+}
+
+// Report is the outcome of a check.
+type Report struct {
+	Before   time.Time `json:"before"`
+	IsErased bool      `json:"erased"`
+	Holders  []Holder  `json:"holders"`
+}
+
+type checker struct {
+	Options
+	index *metaclient.Client
+}
+
+// Run fails only if the index or a backup directory cannot be read.
+func Run(ctx context.Context, index *metaclient.Client, options Options) (*Report, error) {
+	c := &checker{Options: options, index: index}
+	stages := []func(context.Context) ([]Holder, error){c.checkVersions, c.checkBlobs, c.checkMetadata}
+	holders := make([][]Holder, len(stages))
+	group, groupCtx := errgroup.WithContext(ctx)
+	for position, checkStage := range stages {
+		group.Go(func() (err error) {
+			holders[position], err = checkStage(groupCtx)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	all := append([]Holder{}, slices.Concat(holders...)...) // JSON shows an empty array, not null.
+	return &Report{Before: options.Before.UTC(), IsErased: len(all) == 0, Holders: all}, ctx.Err()
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
+}

@@ -1,0 +1,106 @@
+package deletionproof
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+// backupManifestName is the file that records when a backup began (docs/formats.md).
+const backupManifestName = "backup.json"
+
+func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err error) {
+	status, err := metaclient.CallLeader(ctx, c.index, wire.MethodGetStatus, &rpc.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	// A backup copies a member's files, so it is free of the deleted keys only if it began after erasedAt.
+	var erasedAt int64
+	for _, member := range status.MetaNodes {
+		endedAt, err := c.findErasureTime(ctx, member)
+		if err != nil {
+			holders, endedAt = append(holders, Holder{KindMetadataNode, member.Name, err.Error()}), math.MaxInt64
+		}
+		erasedAt = max(erasedAt, endedAt)
+	}
+	for _, directory := range c.BackupDirectories {
+		path, createdAt, err := findOldestBackupFile(directory)
+		if err != nil {
+			return nil, fmt.Errorf("read the backups in %s: %w", directory, err)
+		}
+		if path != "" && createdAt.UnixMilli() < erasedAt {
+			holders = append(holders, Holder{KindBackup, filepath.Dir(path), fmt.Sprintf(
+				"it is from %s, before every metadata node had erased the keys and attributes",
+				formatTime(createdAt.UnixMilli()))})
+		}
+	}
+	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+	if err == nil && result.Settings.LastBackupAt != 0 && len(c.BackupDirectories) == 0 && !c.HasNoBackups {
+		holders = append(holders, Holder{
+			Kind:   KindBackup,
+			Reason: "backups have been taken; give their directories with --backups, or --no-backups if none is left",
+		})
+	}
+	return holders, err
+}
+
+// findErasureTime returns when member first was without the keys that were deleted before c.Before.
+func (c *checker) findErasureTime(ctx context.Context, member statusapi.MetaNodeStatus) (int64, error) {
+	passes, err := wire.MethodListErasurePasses.Call(ctx, c.index.GetTransport(), member.Address, &rpc.Empty{})
+	if err != nil {
+		return 0, fmt.Errorf("it does not answer: %w", err)
+	}
+	coversTime := func(pass wire.ErasurePass) bool { return pass.ErasedUntil >= c.Before.UnixMilli() }
+	if index := slices.IndexFunc(*passes, coversTime); index >= 0 {
+		return (*passes)[index].EndedAt, nil
+	}
+	const schedule = "the deleted keys and attributes leave it within about two periods of its --erasure-interval"
+	if len(*passes) == 0 {
+		return 0, fmt.Errorf("it has erased nothing yet; %s", schedule)
+	}
+	return 0, fmt.Errorf("it has erased up to %s; %s", formatTime((*passes)[len(*passes)-1].ErasedUntil), schedule)
+}
+
+// findOldestBackupFile returns an empty path if directory has no file. A file's modification time covers
+// unfinished backups and archived logs, and the time in a manifest survives a copy.
+func findOldestBackupFile(directory string) (oldestPath string, oldestTime time.Time, err error) {
+	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		path := filepath.Join(directory, name)
+		info, err := os.Stat(path)
+		if err != nil || info.Size() == 0 {
+			return err
+		}
+		manifest := struct {
+			CreatedAt time.Time `json:"created_at"`
+		}{info.ModTime()}
+		if entry.Name() == backupManifestName {
+			encoded, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			if err := json.Unmarshal(encoded, &manifest); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+		if oldestPath == "" || manifest.CreatedAt.Before(oldestTime) {
+			oldestPath, oldestTime = path, manifest.CreatedAt
+		}
+		return nil
+	})
+	return oldestPath, oldestTime, err
+}

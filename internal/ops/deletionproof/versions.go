@@ -1,0 +1,65 @@
+package deletionproof
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
+	"photostore/internal/ops/salvage"
+)
+
+func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err error) {
+	listing, _, err := c.index.Query(ctx, indexquery.Query{ListBuckets: true})
+	if err != nil {
+		return nil, err
+	}
+	isSelected := func(bucket model.Bucket) bool { return c.Bucket == "" || bucket.Name == c.Bucket }
+	if c.Bucket != "" && !slices.ContainsFunc(listing.Buckets, isSelected) {
+		return nil, fmt.Errorf("no bucket is named %q", c.Bucket)
+	}
+	for _, bucket := range listing.Buckets {
+		holdsCopies := salvage.HoldsCopies(&bucket)
+		if !holdsCopies && (!isSelected(bucket) || bucket.Versioning == model.VersioningOff) {
+			continue
+		}
+		keyCount, heldCount, example := 0, 0, ""
+		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
+			for _, history := range keys {
+				if count := countHeldVersions(history, c.Before.UnixMilli(), holdsCopies); count > 0 {
+					heldCount, example = heldCount+count, cmp.Or(example, history[0].Key)
+				}
+			}
+			keyCount += len(keys)
+			c.OnProgress("searched %d keys of %s for old versions", keyCount, bucket.Name)
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("list the versions of %s: %w", bucket.Name, err)
+		}
+		reason := "it keeps %d old versions and delete markers from before that time, such as %q; " +
+			"remove them by version ID, or let a lifecycle rule expire them"
+		if holdsCopies {
+			reason = "it keeps %d versions from a restore, such as %q, which may be copies of deleted objects"
+		}
+		if heldCount > 0 {
+			holders = append(holders, Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)})
+		}
+	}
+	return holders, nil
+}
+
+// countHeldVersions counts the versions that were deleted or overwritten before a time, in milliseconds
+// since the Unix epoch. A delete marker counts from its own time, because it keeps the key.
+func countHeldVersions(history indexread.KeyHistory, before int64, isEveryVersionHeld bool) (count int) {
+	for index, version := range history {
+		isHidden := index > 0 && history[index-1].ModifiedAt < before
+		if isEveryVersionHeld || isHidden || (version.IsDeleteMarker && version.ModifiedAt < before) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,98 @@
+package deletions
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/ops/deletionproof"
+	"photostore/test/harness"
+)
+
+// listHolders returns the kind and the name of each holder that check-erased reports.
+func listHolders(t *testing.T, c *harness.Cluster, before time.Time, arguments ...string) (holders []string) {
+	arguments = append([]string{"check-erased", "--json", "--before", before.Format(time.RFC3339Nano)}, arguments...)
+	result, report := c.TryRun(arguments...), deletionproof.Report{}
+	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &report), "%+v", result)
+	require.Equal(t, report.IsErased, result.ExitCode == 0)
+	for _, holder := range report.Holders {
+		holders = append(holders, fmt.Sprint(holder.Kind, ":", holder.Name))
+	}
+	return holders
+}
+
+func waitForHolders(t *testing.T, c *harness.Cluster, before time.Time, expected []string, arguments ...string) {
+	harness.WaitUntil(t, func() error {
+		if holders := listHolders(t, c, before, arguments...); !slices.Equal(holders, expected) {
+			return fmt.Errorf("the holders are %q, expected %q", holders, expected)
+		}
+		return nil
+	})
+}
+
+// listFilesContaining skips the files that a node removes during the search.
+func listFilesContaining(t *testing.T, text string, directories []string) (paths []string) {
+	for _, directory := range directories {
+		require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(text)) {
+				paths = append(paths, path)
+			}
+			return nil
+		}))
+	}
+	return paths
+}
+
+func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
+	t.Parallel()
+	const key = "Qz7kX2wVb9Lm4RtY"
+	c := harness.StartCluster(t, harness.Options{
+		DataNodeCount: 4, GatewayCount: 1, PartitionCount: 16, GCGrace: gcGrace,
+		Arguments: map[string][]string{"meta": {"--erasure-interval=1s"}},
+	})
+	photos, versioned, backups := c.CreateBucket("photos"), c.CreateVersionedBucket("versioned"), t.TempDir()
+	keys := harness.PutNumberedObjects(t, photos, key, 20)
+	versioned.PutRandomObject(key, 300_000)
+	c.Run("backup", "--keep=1", backups)
+	directories := []string{backups}
+	for _, name := range c.ListNames(harness.RoleMeta, harness.RoleData) {
+		directories = append(directories, filepath.Join(c.Dev.Directory, name))
+	}
+	load := c.StartLoad(harness.LoadOptions{Rate: 50, Sizes: "4KB", Retries: 5})
+	leader := c.GetStatus().Leader
+	c.Kill(leader, "data-1")
+	load.WaitForRequests(100)
+
+	harness.DeleteKeys(t, photos, keys)
+	marker, err := versioned.Client.DeleteObject(t.Context(),
+		&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key)})
+	require.NoError(t, err)
+	require.Subset(t, listHolders(t, c, markTime()), []string{"bucket:versioned", "backup:"})
+	for _, id := range []*string{harness.ListVersions(t, versioned)[0].VersionId, marker.VersionId} {
+		_, err := versioned.Client.DeleteObject(t.Context(),
+			&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key), VersionId: id})
+		require.NoError(t, err)
+	}
+	deletedAt := markTime()
+	waitForHolders(t, c, deletedAt, []string{"data_node:data-1", "metadata_node:" + leader}, "--no-backups")
+	require.NotEmpty(t, listFilesContaining(t, key, directories))
+
+	c.Start(leader, "data-1")
+	waitForHolders(t, c, deletedAt, nil, "--no-backups")
+	require.Empty(t, listFilesContaining(t, key, directories[1:]))
+	require.Len(t, listHolders(t, c, deletedAt, "--backups", backups), 1)
+	c.Run("backup", "--keep=1", backups)
+	require.Empty(t, listHolders(t, c, deletedAt, "--backups", backups))
+	require.Empty(t, listFilesContaining(t, key, directories))
+	load.Stop()
+	load.ReadBack()
+}
