@@ -144,6 +144,9 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkMemberFormats(ctx, transport, append([]string{chosenAddress}, peerAddresses...)); err != nil {
+		return err
+	}
 	for _, address := range peerAddresses {
 		_, err := wire.MethodDiscardState.WithOperator(getOperator()).Call(ctx, transport, address, &rpc.Empty{})
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus"
@@ -19,6 +20,19 @@ const nodeStartTimeout = 5 * time.Second
 type lineageFlags struct {
 	adminFlags
 	Open bool `help:"Let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
+}
+
+// checkMemberFormats refuses a node of an older release, which would serve clients from a closed index.
+// A node that does not answer is left to the command, which needs all of them.
+func checkMemberFormats(ctx context.Context, transport *rpc.Client, addresses []string) error {
+	for _, address := range addresses {
+		report, err := consensus.CallStartingNode(ctx, transport, wire.MethodRaftProbe, address,
+			&wire.MemberReport{}, nodeStartTimeout)
+		if err == nil && report.Format < model.Format3 {
+			return fmt.Errorf("metadata node %s runs a release before 0.3.0; start it with this one", report.Name)
+		}
+	}
+	return nil
 }
 
 // reportNewLineage opens the cluster if the flags say so, and prints the members and the next step.
@@ -61,6 +75,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	transport := rpc.NewClient(credentials)
 	defer transport.Close()
+	if err := checkMemberFormats(ctx, transport, c.Meta); err != nil {
+		return err
+	}
 	request := &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}
 	method := wire.MethodRestore.WithOperator(getOperator())
 	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {

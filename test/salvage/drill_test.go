@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
+	"photostore/internal/ops/indexread"
 	"photostore/test/harness"
 )
 
@@ -88,6 +90,7 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 	c.WaitForReadiness("gateway-1")
 	require.Equal(t, http.StatusServiceUnavailable, c.getSignedStatus(photos, "guarded"))
 	require.Equal(t, http.StatusServiceUnavailable, c.getAnonymousStatus("photos/guarded"))
+	require.Equal(t, statusapi.ServiceRefused, c.GetStatus().Clients.Reads.State)
 	var audit fsck.Report
 	require.NoError(t, json.Unmarshal([]byte(c.TryRun("fsck", "--json", "--collection-timeout=0").Stdout), &audit))
 	require.True(t, slices.ContainsFunc(audit.Findings, func(finding fsck.Finding) bool {
@@ -224,4 +227,36 @@ func TestSecondRestoreOfOneBackupReturnsEachUploadOnce(t *testing.T) {
 	c.WaitForReadiness("gateway-1")
 	require.Equal(t, []string{"photo", "photo"}, listVersionKeys(t, versioned))
 	versioned.RequireObject("photo", []byte("second"))
+}
+
+// The load keeps a record of every acknowledged PUT, and reads each of them back at the end.
+func TestEveryAcknowledgedUploadReturnsThroughFaultsInTheDrill(t *testing.T) {
+	c := startClusterWithMembers(t, 3, 4)
+	load := c.StartLoad(harness.LoadOptions{Mix: "get:1,put:4"})
+	backup := c.takeBackup()
+	load.WaitForRequests(500)
+	c.wipeMembers()
+	load.Stop()
+	c.Run("restore", backup)
+
+	client := c.ConnectMetadata()
+	interrupted := c.NewCommand(harness.GetBinary(t), "finish-restore", "--concurrency=1", "--work-dir", t.TempDir())
+	require.NoError(t, interrupted.Start())
+	harness.WaitUntil(t, func() error {
+		bucket, err := indexread.FindBucket(t.Context(), client, "salvaged-load")
+		if err == nil && bucket == nil {
+			return errors.New("the salvage has not begun to write")
+		}
+		return err
+	})
+	leader := c.GetStatus().Leader
+	c.Kill(leader, "data-1")
+	require.NoError(t, interrupted.Process.Kill())
+	_ = interrupted.Wait() // It may have finished first.
+	c.Start(leader, "data-1")
+	c.WaitForReadiness(leader, "data-1")
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForCleanFsck("--deep")
+	load.ReadBack()
 }

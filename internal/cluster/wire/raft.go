@@ -116,6 +116,8 @@ type MemberReport struct {
 	IsCorrupt bool `cbor:"21,keyasint,omitempty"`
 	// DiscardedID names a member with a corrupt index that the leader can spare while it is replaced.
 	DiscardedID uint64 `cbor:"22,keyasint,omitempty"`
+	// Format is the newest one that the node implements. It is zero before release 0.3.0.
+	Format model.Format `cbor:"55,keyasint,omitempty"`
 	// MajorityChecksum is the newest checksum that the node knows a majority of the voters to have computed.
 	MajorityChecksum StateChecksum `cbor:"45,keyasint,omitzero"`
 	// DiffersFromMajority is set if the node knows that its index differs from the majority's.

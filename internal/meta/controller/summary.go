@@ -47,6 +47,10 @@ func isUnreportedHolder(node statusapi.DataNodeStatus) bool {
 }
 
 func assessClientService(status *statusapi.Status) statusapi.ClientService {
+	if status.Settings.IsClosed {
+		service := statusapi.Service{State: statusapi.ServiceRefused, Reason: "the restored cluster is closed"}
+		return statusapi.ClientService{Reads: service, Writes: service}
+	}
 	hasGateway := slices.ContainsFunc(status.Gateways,
 		func(gateway statusapi.GatewayStatus) bool { return gateway.IsUp })
 	if !hasGateway {

@@ -84,6 +84,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		IsNewID:             c.recovery.isNewID && !c.recovery.isBootstrapping,
 		Name:                c.config.Name,
 		Address:             c.config.Address,
+		Format:              model.NewestFormat,
 		Term:                c.state.Term,
 		LastEntry:           c.lastEntry,
 		KnownCommittedEntry: c.recovery.knownCommittedEntry,
