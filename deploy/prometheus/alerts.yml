@@ -148,7 +148,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Garbage collection has been off for a day, so no space is reclaimed.
-          remedy: Finish the restore in docs/recovery.md, which ends with "photostore collection on".
+          remedy: After a restore, run "photostore finish-restore". Otherwise run "photostore collection on".
       - alert: PhotostoreBackupTooOld
         expr: time() - max(photostore_index_last_backup_timestamp_seconds) > 12 * 3600
         for: 2h

@@ -119,11 +119,11 @@ func (c client) TestMigrationWithRclone(t *testing.T) {
 	source.send("PUT", "directory/", "").expectStatus(200)
 
 	blocks := readShellBlocks(t, "migration.md", "rclone ")
-	require.Len(t, blocks, 2)
-	w.runProgram("bash", "-ec", blocks[0])
+	require.Len(t, blocks, 3)
+	w.runProgram("bash", "-ec", blocks[0]+blocks[1])
 	source.send("DELETE", "deleted", "").expectStatus(204)
 	source.putKeys("late")
-	w.runProgram("bash", "-ec", blocks[1])
+	w.runProgram("bash", "-ec", blocks[2])
 
 	w.send("GET", "?versions", "").expectTexts("Version/Key", "a//b", "lake view+.jpg", "late", "multipart")
 	copied := w.send("GET", "lake%20view%2B.jpg", "").expectBody("hello").expectHeader("ETag", helloETag)
@@ -135,6 +135,14 @@ func (c client) TestMigrationWithRclone(t *testing.T) {
 	require.NotEmpty(t, copied.header.Get("x-amz-meta-mtime"))
 	w.withoutCredentials().send("GET", "lake%20view%2B.jpg", "").expectStatus(403)
 	w.send("GET", "multipart", "").expectBody("hello").expectHeader("ETag", helloETag)
+}
+
+func (c client) TestDeployGuideProtectsTheBucket(t *testing.T) {
+	w := c.newWorkspace()
+	commands := readShellBlocks(t, "deploy.md", "aws s3api put-bucket-versioning")[0]
+	w.runProgram("bash", "-ec", strings.ReplaceAll(commands, "--bucket photos", "--bucket "+w.bucket))
+	w.send("GET", "?versioning", "").expectTexts("Status", "Enabled")
+	w.send("GET", "?lifecycle", "").expectTexts("Rule/NoncurrentVersionExpiration/NoncurrentDays", "30")
 }
 
 // readShellBlocks returns the sh code blocks of a page of docs/ that start with prefix.
