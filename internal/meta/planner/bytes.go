@@ -61,6 +61,15 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 	for partition := range placementMap.Partitions() {
 		b.markRepairs(placementMap, partition)
 	}
+	for slot, owner := range l.slots {
+		if owner != vacant {
+			b.balances[owner].Bytes += l.getBytes(slot)
+		}
+	}
+	l.assignShares(placementMap, totalBytes, b.balances)
+	for partition := range placementMap.Partitions() {
+		b.returnToFormerOwners(partition)
+	}
 	var vacancies []int
 	for _, slot := range l.random.Perm(len(l.slots)) {
 		switch {
@@ -71,7 +80,6 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 			b.recordSlot(slot)
 		}
 	}
-	l.assignShares(placementMap, totalBytes, b.balances)
 	b.fillVacancies(vacancies)
 	l.assignShares(placementMap, totalBytes, b.balances)
 	b.correctDeviations()
@@ -90,7 +98,35 @@ func (b *byteBalancer) markRepairs(placementMap *ring.Map, partition *ring.Parti
 	}
 }
 
-// recordSlot adds the slot to its owner's bytes and slots.
+// returnToFormerOwners cancels unfinished copies if a former owner lacks them to reach its share, as when a
+// rack returns during its repair. That owner still has the blobs.
+func (b *byteBalancer) returnToFormerOwners(partition *ring.Partition) {
+	for _, id := range partition.FormerOwners {
+		index := b.memberIndexes[id]
+		if index == vacant || !b.members[index].node.CanStore() {
+			continue
+		}
+		for position, owner := range partition.Owners {
+			slot := b.getFirstSlot(partition.ID) + position
+			isCopying := owner.Confirmed == 0 && owner.SubstituteFor == 0
+			if isCopying && b.balances[index].getDeviation(b.getBytes(slot)) < -targetDeviation &&
+				b.isAllowed(slot, index) {
+				b.assignSlot(slot, index)
+				b.isCopied[slot] = true
+			}
+		}
+	}
+}
+
+func (b *byteBalancer) assignSlot(slot int, index int32) {
+	if previous := b.slots[slot]; previous != vacant {
+		b.balances[previous].Bytes -= b.getBytes(slot)
+	}
+	b.balances[index].Bytes += b.getBytes(slot)
+	b.setOwner(slot, index)
+}
+
+// recordSlot adds the slot to its owner's slotsByCost.
 func (b *byteBalancer) recordSlot(slot int) {
 	owner, cost := b.slots[slot], costUncopied
 	if b.isRepair[slot] {
@@ -98,7 +134,6 @@ func (b *byteBalancer) recordSlot(slot int) {
 	} else if b.isCopied[slot] {
 		cost = costCopied
 	}
-	b.balances[owner].Bytes += b.getBytes(slot)
 	b.slotsByCost[owner][cost] = append(b.slotsByCost[owner][cost], slot)
 }
 
@@ -116,10 +151,11 @@ func (b *byteBalancer) fillVacancies(vacancies []int) {
 		best, bestLoad, bestDeviation := int32(vacant), int64(0), 0.0
 		for index := range int32(len(b.members)) {
 			load, deviation := int64(math.MaxInt64), b.balances[index].getDeviation(size)
+			// While new disks fill, all others are above their share. Only the repair's part of that counts.
+			repairSurplus := min(deviation, float64(repairBytes[index]+size)/b.balances[index].ShareBytes)
 			if !b.members[index].node.CanStore() {
 				deviation += unavailablePenalty
-			}
-			if b.isRepair[slot] && deviation <= MaxDeviation-targetDeviation {
+			} else if b.isRepair[slot] && repairSurplus <= MaxDeviation-targetDeviation {
 				load = repairBytes[index]
 			}
 			isBetter := best == vacant || load < bestLoad || (load == bestLoad && deviation < bestDeviation)
@@ -127,7 +163,7 @@ func (b *byteBalancer) fillVacancies(vacancies []int) {
 				best, bestLoad, bestDeviation = index, load, deviation
 			}
 		}
-		b.setOwner(slot, best)
+		b.assignSlot(slot, best)
 		b.recordSlot(slot)
 		if b.isRepair[slot] {
 			repairBytes[best] += size
@@ -249,8 +285,7 @@ func (b *byteBalancer) moveSlot(donor int32, cost moveCost, position int, receiv
 	slots := b.slotsByCost[donor][cost]
 	slot := slots[position]
 	slots[position], b.slotsByCost[donor][cost] = slots[len(slots)-1], slots[:len(slots)-1]
-	b.balances[donor].Bytes -= b.getBytes(slot)
-	b.setOwner(slot, receiver)
+	b.assignSlot(slot, receiver)
 	b.recordSlot(slot)
 	for _, index := range []int32{donor, receiver} {
 		rank, _ := slices.BinarySearchFunc(b.ranking, index, b.compareMembers)

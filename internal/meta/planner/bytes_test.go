@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -163,7 +164,7 @@ func TestFullNodeBelowItsShareReceivesNothing(t *testing.T) {
 
 func TestRepairDoesNotWaitForANewDisk(t *testing.T) {
 	placementMap, usage := newDriftedMap(t, 200, 1)
-	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(201, 201)})
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(201, 220)})
 	placementMap = ringtest.ApplyChange(t, placementMap, newHealthChange(1, ring.Health{IsDown: true, IsDead: true}))
 	plan, repairCounts := planner.ComputePlan(placementMap, usage), map[model.NodeID]int{}
 	for partition := range placementMap.Partitions() {
@@ -175,6 +176,27 @@ func TestRepairDoesNotWaitForANewDisk(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, repairCounts)
+}
+
+func TestReturningNodeTakesBackWhatIsNotYetCopied(t *testing.T) {
+	placementMap, usage := newDriftedMap(t, 12, 1)
+	placementMap = ringtest.ApplyChange(t, placementMap, newHealthChange(1, ring.Health{IsDown: true, IsDead: true}))
+	plan := planner.ComputePlan(placementMap, usage)
+	var moves []ring.Move
+	for partition := range placementMap.Partitions() {
+		if partition.IsHolder(1) {
+			moves = append(moves, ringtest.NewMove(placementMap, partition.ID, plan.GetOwners(partition.ID)...))
+		}
+	}
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Moves: moves})
+	plan = planner.ComputePlan(ringtest.ApplyChange(t, placementMap, newHealthChange(1, ring.Health{})), usage)
+	returnedCount := 0
+	for _, move := range moves {
+		if slices.Contains(plan.GetOwners(move.Partition), 1) {
+			returnedCount++
+		}
+	}
+	require.InEpsilon(t, len(moves), returnedCount, 0.01)
 }
 
 // measureWriteRatios returns each node's part of the draws divided by the mean.

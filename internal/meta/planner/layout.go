@@ -23,6 +23,8 @@ type layout struct {
 	slots []int32
 	// isCopied marks the slots whose owner already holds the data, so that a change costs a copy.
 	isCopied []bool
+	// memberIndexes is indexed by node ID, and is vacant for a node that is no member.
+	memberIndexes []int32
 	// vnodeCounts is indexed by member.
 	vnodeCounts []int
 	// usage is nil if there are too few blobs to balance the bytes.
@@ -41,16 +43,16 @@ func newLayout(placementMap *ring.Map, domains *topology) *layout {
 		vnodeCounts:  make([]int, len(domains.members)),
 		random:       rand.New(rand.NewPCG(uint64(placementMap.GetEpoch()), uint64(len(domains.members)))),
 	}
-	memberIndexes := slices.Repeat([]int32{vacant}, int(placementMap.GetMaxNodeID())+1)
+	l.memberIndexes = slices.Repeat([]int32{vacant}, int(placementMap.GetMaxNodeID())+1)
 	for index, candidate := range domains.members {
-		memberIndexes[candidate.node.ID] = int32(index)
+		l.memberIndexes[candidate.node.ID] = int32(index)
 	}
 	for partition := range placementMap.Partitions() {
 		for position, owner := range partition.Owners {
 			// A substitute stands for the member that it replaces until that one is dead.
-			index := memberIndexes[owner.SubstituteFor]
+			index := l.memberIndexes[owner.SubstituteFor]
 			if index == vacant || partition.FindOwner(owner.SubstituteFor) != nil {
-				index = memberIndexes[owner.Node]
+				index = l.memberIndexes[owner.Node]
 			}
 			if slot := l.getFirstSlot(partition.ID) + position; index != vacant {
 				l.setOwner(slot, index)
