@@ -20,8 +20,6 @@ const (
 	headerTimeout = 10 * time.Second
 	// idleTimeout exceeds that of common clients and load balancers, so that they close first.
 	idleTimeout = 2 * time.Minute
-	// parkDelay is below the usual time between two garbage collections.
-	parkDelay = 2 * time.Second
 	// maxHeaderSize allows for a percent-encoded key, copy source, user metadata and tags.
 	maxHeaderSize = 32 << 10
 
@@ -140,7 +138,7 @@ func (s *server) closeListeners() {
 // serveUntilDrained serves until ctx ends and the requests in progress have finished.
 func (s *server) serveUntilDrained(ctx context.Context) {
 	httpServer := &httpserver.Server{
-		Handler: s, NewContext: s.newConnectionContext, Logger: s.config.Logger, ParkDelay: parkDelay,
+		Handler: s, NewContext: s.newConnectionContext, Logger: s.config.Logger,
 		HeaderTimeout: headerTimeout, BodyTimeout: stallTimeout, IdleTimeout: idleTimeout, MaxHeaderSize: maxHeaderSize,
 	}
 	var workers sync.WaitGroup

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/rawsocket"
-	"photostore/internal/base/recordbatch"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/spool"
 )
@@ -28,8 +27,7 @@ var errClientGone = errors.New("the client has closed its connection")
 // handler and the socket's I/O on one goroutine.
 type clientSocket struct {
 	*rawsocket.Conn
-	table   *socketTable
-	records recordbatch.Batch
+	table *socketTable
 
 	// The table's scan reads the fields of this group from another goroutine. readWait covers the
 	// request body during a request, and the wait for the next request otherwise.
@@ -90,16 +88,8 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	return count, err
 }
 
-// BeginBatch implements httpserver.RecordBatcher.
-func (s *clientSocket) BeginBatch(size int) { s.records.Begin(size) }
-
-// EndBatch implements httpserver.RecordBatcher.
-func (s *clientSocket) EndBatch() error { return s.records.End(s.sendOrSpool) }
-
-func (s *clientSocket) Write(data []byte) (int, error) { return s.records.Write(data, s.sendOrSpool) }
-
-// sendOrSpool moves the rest of data to the spool if the table interrupts it.
-func (s *clientSocket) sendOrSpool(data []byte) (writtenSize int, err error) {
+// Write moves the rest of data to the spool if the table interrupts it.
+func (s *clientSocket) Write(data []byte) (writtenSize int, err error) {
 	s.slot.Release()
 	if s.spooled == nil {
 		writtenSize, err = s.sendBytes(data)

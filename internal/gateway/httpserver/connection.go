@@ -3,13 +3,10 @@ package httpserver
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"runtime/debug"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -32,66 +29,41 @@ const (
 	stateClosed
 )
 
-var (
-	readerPool    = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferSize) }}
-	tlsReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, tlsReadBufferSize) }}
-)
-
-// RecordBatcher may be implemented by the connection under TLS. It joins the records that are written
-// between the two calls, which hold about size bytes, into few system calls.
-type RecordBatcher interface {
-	BeginBatch(size int)
-	EndBatch() error
-}
-
 type connection struct {
-	server *Server
-	socket net.Conn
-	// batcher is nil without TLS.
-	batcher  RecordBatcher
+	server   *Server
+	socket   net.Conn
 	state    atomic.Int32
 	recorder headerRecorder
 	reader   *bufio.Reader
-	// readerPool takes reader back when the connection is parked.
-	readerPool *sync.Pool
-	parser     parser
-	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout or the park delay.
+	parser   parser
+	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
 	idleDeadlineSetAt time.Time
 	response          response
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
-	c.readerPool = &readerPool
-	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
-		c.batcher, _ = encrypted.NetConn().(RecordBatcher)
-		c.readerPool = &tlsReaderPool
+	bufferSize := readBufferSize
+	if _, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		bufferSize = tlsReadBufferSize
 	}
+	c.reader = bufio.NewReaderSize(&c.recorder, bufferSize)
 	c.response.connection, c.response.header = c, http.Header{}
 	return c
 }
 
 func (c *connection) serveRequests() {
-	isParked := false
-	defer func() {
-		if !isParked {
-			_ = c.socket.Close()
-		}
-	}()
+	defer c.socket.Close()
 	defer func() {
 		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
 			c.server.Logger.Error("request handler panicked", "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
-	c.reader = c.readerPool.Get().(*bufio.Reader)
-	c.reader.Reset(&c.recorder)
 	ctx, remoteAddress := c.server.NewContext(c.socket), c.socket.RemoteAddr().String()
 	var tlsState *tls.ConnectionState
 	c.setReadTimeout(c.server.HeaderTimeout)
 	for {
-		err := c.awaitRequest()
-		if err != nil {
-			isParked = c.tryPark(err)
+		if c.awaitRequest() != nil {
 			return
 		}
 		request, status, err := c.readRequest()
@@ -122,29 +94,11 @@ func (c *connection) serveRequests() {
 
 func (c *connection) beginIdleTime() {
 	timeout := c.server.IdleTimeout
-	if c.server.parked != nil {
-		timeout = min(timeout, c.server.ParkDelay)
-	}
 	if now := time.Now(); now.Sub(c.idleDeadlineSetAt) > min(idleDeadlineSlack, timeout/2) {
 		c.setReadTimeout(timeout)
 		c.idleDeadlineSetAt = now
 	}
 	c.state.Store(stateIdle)
-}
-
-// tryPark takes the error of awaitRequest. If it returns true, the socket no longer belongs to c.
-func (c *connection) tryPark(cause error) bool {
-	hasBeenIdle := errors.Is(cause, os.ErrDeadlineExceeded) && !c.idleDeadlineSetAt.IsZero()
-	if !hasBeenIdle || c.server.parked == nil || !c.state.CompareAndSwap(stateIdle, stateClosed) {
-		return false
-	}
-	c.reader.Reset(nil)
-	c.readerPool.Put(c.reader)
-	err := c.server.parked.addSocket(c.socket, c.idleDeadlineSetAt.Add(c.server.IdleTimeout))
-	if err != nil && !errors.Is(err, net.ErrClosed) {
-		c.server.Logger.Warn("closing an idle connection that cannot be parked", "error", err)
-	}
-	return err == nil
 }
 
 func (c *connection) setReadTimeout(timeout time.Duration) {

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bytes"
-	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,8 +14,6 @@ const (
 	// maxBufferedSize is the most that is copied so that a header and a body leave in one system
 	// call. A longer body without a Content-Length is chunked.
 	maxBufferedSize = 64 << 10
-	// minRecordSize is about the size of the records with which crypto/tls starts a connection.
-	minRecordSize = 1 << 10
 	// typicalHeaderSize is the room that a buffer has for the header. A longer one reallocates.
 	typicalHeaderSize = 1 << 10
 	// minOutputSize puts small responses into one size class, so that a core reuses one buffer, which
@@ -211,11 +208,6 @@ func (r *response) sendBody(data []byte) {
 	hasChunk := r.isChunked && len(data) > 0
 	if hasChunk {
 		output = append(strconv.AppendInt(output, int64(len(data)), 16), "\r\n"...)
-	}
-	// The batch starts after finishHeader, which may read from the socket.
-	if batcher := r.connection.batcher; batcher != nil && len(data) > minRecordSize {
-		batcher.BeginBatch(len(output) + len(data))
-		defer func() { r.err = cmp.Or(r.err, batcher.EndBatch()) }()
 	}
 	if copiedSize < len(data) {
 		r.sendBytes(output)

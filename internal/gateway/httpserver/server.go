@@ -24,7 +24,7 @@ const (
 	shutdownPollInterval = 20 * time.Millisecond
 )
 
-// Server serves connections. All exported fields but ParkDelay are required.
+// Server serves connections. All exported fields are required.
 type Server struct {
 	Handler http.Handler
 	// NewContext returns the context of all requests on a connection.
@@ -35,34 +35,15 @@ type Server struct {
 	HeaderTimeout time.Duration
 	BodyTimeout   time.Duration
 	IdleTimeout   time.Duration
-	// ParkDelay is the idle time after which a connection gives up its goroutine and its buffer, until
-	// more bytes arrive. NewContext is then called again. Zero means never.
-	ParkDelay time.Duration
 	// MaxHeaderSize is at least readBufferSize.
 	MaxHeaderSize int
 	Logger        *slog.Logger
 
-	// connections has those that are not parked.
 	connections sync.Map
-	// parked is set through parkedOnce. It is nil if connections are never parked.
-	parked     *parkedSet
-	parkedOnce sync.Once
-}
-
-func (s *Server) createParkedSet() {
-	if s.ParkDelay == 0 {
-		return
-	}
-	var err error
-	s.parked, err = newParkedSet(s.startConnection)
-	if err != nil {
-		s.Logger.Warn("idle connections will keep their memory", "error", err)
-	}
 }
 
 // Serve accepts connections until listener is closed.
 func (s *Server) Serve(listener net.Listener) {
-	s.parkedOnce.Do(s.createParkedSet)
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -77,7 +58,6 @@ func (s *Server) Serve(listener net.Listener) {
 	}
 }
 
-// startConnection serves a socket that is new or was parked.
 func (s *Server) startConnection(socket net.Conn) {
 	started := newConnection(s, socket)
 	s.connections.Store(started, nil)
@@ -90,10 +70,6 @@ func (s *Server) startConnection(socket net.Conn) {
 // Shutdown follows the closing of the listeners. It closes each connection when it is idle. If ctx
 // ends first, it closes the others and returns how many they were.
 func (s *Server) Shutdown(ctx context.Context) (abortedCount int) {
-	s.parkedOnce.Do(s.createParkedSet)
-	if s.parked != nil {
-		s.parked.closeAll()
-	}
 	for {
 		isExpired, busyCount := ctx.Err() != nil, 0
 		for key := range s.connections.Range {

@@ -279,3 +279,11 @@ func FuzzConnection(f *testing.F) {
 		}
 	})
 }
+
+func TestIdleConnectionTimesOut(t *testing.T) {
+	server := newServer(serveEcho)
+	server.IdleTimeout = 10 * time.Millisecond
+	client := connectClient(t, server)
+	client.sendRequest(formatRequest("GET", "/", "", ""))
+	client.requireClosed()
+}

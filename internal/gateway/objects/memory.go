@@ -34,7 +34,7 @@ const (
 // A transfer reserves one blob. While less than pressureUtilization is reserved, it keeps that for
 // as long as its client needs. Above it, a transfer whose client is slow (see spool.SlowWait) moves
 // its bytes to the spool and releases the reservation: an upload until a whole blob has arrived
-// (see prefetcher), and a download until its client has received the spooled blob. So slow clients
+// (see uploadBuffer), and a download until its client has received the spooled blob. So slow clients
 // hold about a quarter of the memory however many they are, and fast clients never touch the disk.
 type Memory struct {
 	gate  *admission.Gate

@@ -41,8 +41,8 @@ type transfer struct {
 	memory   reservation
 	digester *digester
 	sealer   sealer
-	// prefetcher, unless nil, has replaced payload.Reader.
-	prefetcher *prefetcher
+	// uploadBuffer, unless nil, has replaced payload.Reader.
+	uploadBuffer *uploadBuffer
 	// lookahead holds the byte that showed that another blob follows.
 	lookahead []byte
 	// staging has the blobs in flight, oldest first. They follow those in staged.
@@ -110,8 +110,8 @@ func (t *transfer) releaseResources() {
 	for _, outcome := range t.staging {
 		<-outcome
 	}
-	if t.prefetcher != nil {
-		t.prefetcher.discardBytes()
+	if t.uploadBuffer != nil {
+		t.uploadBuffer.discardBytes()
 	}
 	t.memory.releaseMemory()
 }
