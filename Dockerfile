@@ -5,12 +5,15 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY internal internal
-RUN CGO_ENABLED=0 go build -trimpath -o /output/photostore ./cmd/photostore && mkdir /output/data
+RUN CGO_ENABLED=0 go build -trimpath -o /output/photostore ./cmd/photostore && \
+    mkdir -p /output/data /output/root/var && mkdir -m 1777 /output/root/var/tmp
 
 FROM scratch
 COPY --from=build /output/photostore /photostore
 COPY --from=build --chown=65532:65532 /output/data /data
+# A gateway spools the bytes of slow clients here. A volume is writable also with a read-only root.
+COPY --from=build /output/root /
 USER 65532:65532
-VOLUME /data
+VOLUME /data /var/tmp
 EXPOSE 9000
 ENTRYPOINT ["/photostore"]

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -29,6 +30,15 @@ const readinessTimeout = 2 * time.Second
 func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
+	}
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return os.NewSyscallError("getrlimit", err)
+	}
+	if limit := computeConnectionLimit(int(openFiles.Cur)); limit < config.Memory.MaxConnections {
+		config.Logger.Info("the limit on open files lowers the connection limit",
+			"open_files", openFiles.Cur, "max_connections", limit)
+		config.Memory.MaxConnections = limit
 	}
 	spoolFile, err := openSpool(config)
 	if err != nil {
@@ -84,6 +94,12 @@ func Run(ctx context.Context, config Config) error {
 	})
 	s3Server.serveUntilDrained(ctx)
 	return nil
+}
+
+// computeConnectionLimit leaves descriptors for the spool and for the connections to other nodes.
+func computeConnectionLimit(descriptorLimit int) int {
+	const maxReservedCount = 4096
+	return descriptorLimit - min(descriptorLimit/2, maxReservedCount)
 }
 
 // openSpool returns nil if spooling is off. A gateway needs no disk, so only a directory that the

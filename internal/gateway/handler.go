@@ -51,7 +51,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		socket.endRequest(now)
 		s.metrics.recordExchange(request.Method, httpserver.Summarize(writer), now-startedAt)
 	}()
-	if s.isDraining.Load() {
+	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() {
 		writer.Header().Set("Connection", "close")
 	}
 

@@ -64,7 +64,7 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	s := &server{config: config, clock: clock{origin: time.Now()}, reportSchedulingDelay: func(time.Duration) {}}
 	s.sockets = &socketTable{
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
-		sockets: map[*clientSocket]int{},
+		sockets: map[*clientSocket]socketMemory{},
 	}
 	s.metrics = newServerMetrics(config.Metrics, s)
 	newRequestGate := func(kind string, targetDelay time.Duration) *admission.RequestGate {
@@ -187,6 +187,7 @@ func (s *server) runConnectionScan(ctx context.Context) {
 			shouldSpool: s.memory.ShouldSpool(), isMemoryExhausted: s.memory.IsExhausted(),
 			areConnectionsScarce: s.sockets.areConnectionsScarce(),
 		})
+		s.memory.SetRefusal(s.sockets.isFullOfTransfers.Load())
 		s.metrics.evictions.Add(float64(evictedCount))
 	})
 }

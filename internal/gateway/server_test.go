@@ -140,7 +140,7 @@ func TestRefusesRequestsBeyondTheLimitWithSlowDown(t *testing.T) {
 	assert.Equal(t, http.StatusOK, status)
 }
 
-func TestSlowTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsExhausted(t *testing.T) {
+func TestStalledTransfersHoldNoSlotAndAreEvictedOnlyWhenMemoryIsExhausted(t *testing.T) {
 	var activeCount atomic.Int32
 	gateway := startServer(t, Config{MaxRequests: 1}, func(writer http.ResponseWriter, request *http.Request) {
 		activeCount.Add(1)
@@ -277,6 +277,27 @@ func TestIdleConnectionsCannotLockOutANewClient(t *testing.T) {
 	status, _ := readResponse(t, gateway.sendText(t, formatRequest("GET", "/", 0)))
 	assert.Equal(t, http.StatusOK, status)
 	assert.LessOrEqual(t, gateway.sockets.countSockets(), maxConnections)
+}
+
+func TestSlowTransfersAtTheConnectionLimitAreNotEvicted(t *testing.T) {
+	const maxConnections, chunkCount, chunkSize = 20, 20, 8 << 10
+	gateway := startServer(t, Config{Memory: MemoryBudget{MaxConnections: maxConnections}}, serveTransfer)
+	var clients []net.Conn
+	for range maxConnections {
+		clients = append(clients, gateway.sendText(t, formatRequest("PUT", "/", chunkCount*chunkSize)))
+	}
+	require.Eventually(t, gateway.sockets.isFullOfTransfers.Load, waitTimeout, pollInterval)
+	for range chunkCount {
+		time.Sleep(2 * minEvictableWait / chunkCount)
+		for _, client := range clients {
+			_, err := client.Write(make([]byte, chunkSize))
+			require.NoError(t, err)
+		}
+	}
+	for _, client := range clients {
+		status, _ := readResponse(t, client)
+		assert.Equal(t, http.StatusOK, status)
+	}
 }
 
 func TestRecordBuffersCountAgainstTheConnectionLimit(t *testing.T) {

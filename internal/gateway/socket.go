@@ -37,6 +37,8 @@ type clientSocket struct {
 	canSpool atomic.Bool
 	// isInterrupted means that the write deadline was set by interruptWrite.
 	isInterrupted atomic.Bool
+	// stall belongs to the table's scan.
+	stall stallDetector
 
 	// The remaining fields belong to the current request.
 	request  *http.Request
@@ -122,8 +124,8 @@ func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
 		err = s.SetWriteDeadline(time.Time{})
 		s.isInterrupted.Store(false)
 		// The interruption may have been meant for an earlier write.
-		if wait >= spool.SlowWait && s.canSpool.Swap(false) {
-			s.spooled = s.table.spool.NewQueue()
+		if wait >= spool.SlowWait && s.table.spool.HasRoom() && s.canSpool.Swap(false) {
+			s.spooled = s.table.spool.NewQueue(int64(len(data) - sentSize))
 		}
 	}
 	return sentSize, err
@@ -170,6 +172,9 @@ func (s *clientSocket) limitUnsentBytes(size int) {
 	})
 }
 
+// SetRequestMemory implements httpserver.MemoryAccount.
+func (s *clientSocket) SetRequestMemory(size int) bool { return s.table.setRequestMemory(s, size) }
+
 func (s *clientSocket) Close() error {
 	s.table.removeSocket(s)
 	return s.Conn.Close()
@@ -196,6 +201,15 @@ func (s *clientSocket) checkConnected() error {
 func (s *clientSocket) hasSentWithin(duration time.Duration) bool {
 	info, err := s.getTCPInfo()
 	return err == nil && time.Duration(info.Last_data_sent)*time.Millisecond < duration
+}
+
+// countTransferredBytes returns the bytes that the client has sent or acknowledged, or zero after Close.
+func (s *clientSocket) countTransferredBytes() uint64 {
+	info, err := s.getTCPInfo()
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_received + info.Bytes_acked
 }
 
 func (s *clientSocket) getTCPInfo() (info *unix.TCPInfo, err error) {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/rawsocket"
@@ -15,19 +16,23 @@ const (
 	// stallTimeout is how long a client may send nothing of a request body, or receive nothing of
 	// a response.
 	stallTimeout = 60 * time.Second
-	// minEvictableWait spares the clients that transfer spool.ProgressSize bytes in this time.
+	// minEvictableWait spares the connections that were used, or moved spool.ProgressSize bytes, in this time.
 	minEvictableWait = time.Second
-	// evictionUtilization is the share of the connection limit at which slow clients are evicted.
+	// evictionUtilization is the share of the connection limit at which idle and stalled clients are evicted.
 	evictionUtilization = 0.9
+	// maxTransferUtilization is the share that slow transfers, or requests with large fields, may take.
+	// The rest serves small requests, health checks and refusals.
+	maxTransferUtilization = 0.95
 	// maxUnspooledCount bounds the slow responses that stay in memory. Listings and other documents
 	// reserve no transfer memory, so its utilization does not show them.
 	maxUnspooledCount = 32
-	// evictionDivisor limits one scan to a share of the slow clients, the slowest first.
+	// evictionDivisor limits one scan to a share of the evictable clients, the longest wait first.
 	evictionDivisor = 16
 )
 
-// socketTable tracks the open connections of all listeners. Slow and idle clients may stay while
-// resources are plentiful, and are evicted only when others would be refused.
+// socketTable tracks the open connections of all listeners. Idle and stalled clients may stay while
+// resources are plentiful, and are evicted only when others would be refused. A transfer that makes
+// progress is never evicted: at a limit, new transfers are refused instead.
 type socketTable struct {
 	clock        clock
 	maxCount     int
@@ -35,10 +40,26 @@ type socketTable struct {
 	// spool is nil if spooling is off.
 	spool *spool.File
 
+	// isFullOfTransfers is the latest scan's comparison with maxTransferUtilization.
+	isFullOfTransfers atomic.Bool
+	// scanMutex guards each socket's stallDetector. It is taken before mutex.
+	scanMutex sync.Mutex
+
 	mutex sync.Mutex
 	// sockets has the memory of each connection, and usedBytes their sum.
-	sockets   map[*clientSocket]int
+	sockets   map[*clientSocket]socketMemory
 	usedBytes int
+}
+
+// socketMemory is what a connection takes besides connectionBytes.
+type socketMemory struct{ recordBufferSize, requestSize int }
+
+func (m socketMemory) getTotalBytes() int {
+	return connectionBytes + m.recordBufferSize + m.requestSize
+}
+
+func (t *socketTable) getUtilization(size int) float64 {
+	return float64(size) / float64(t.maxCount*connectionBytes)
 }
 
 // addSocket returns nil if the table is full.
@@ -47,29 +68,44 @@ func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added.readWait.beginWait(t.clock.getUptime())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.usedBytes+connectionBytes > t.maxCount*connectionBytes {
+	if t.getUtilization(t.usedBytes+connectionBytes) > 1 {
 		return nil
 	}
-	t.sockets[added] = connectionBytes
+	t.sockets[added] = socketMemory{}
 	t.usedBytes += connectionBytes
 	return added
 }
 
-// chargeRecordBuffer may exceed the limit, until a scan has evicted slow or idle clients.
+// chargeRecordBuffer may exceed the limit, until a scan has evicted clients or transfers have ended.
 func (t *socketTable) chargeRecordBuffer(charged *clientSocket) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.sockets[charged] == connectionBytes {
-		t.sockets[charged] += recordBufferBytes
-		t.usedBytes += recordBufferBytes
+	if memory, isOpen := t.sockets[charged]; isOpen && memory.recordBufferSize == 0 {
+		memory.recordBufferSize = recordBufferBytes
+		t.sockets[charged], t.usedBytes = memory, t.usedBytes+recordBufferBytes
 	}
+}
+
+func (t *socketTable) setRequestMemory(charged *clientSocket, size int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	memory, isOpen := t.sockets[charged]
+	usedBytes := t.usedBytes + size - memory.requestSize
+	if !isOpen || (usedBytes > t.usedBytes && t.getUtilization(usedBytes) > maxTransferUtilization) {
+		return false
+	}
+	memory.requestSize = size
+	t.sockets[charged], t.usedBytes = memory, usedBytes
+	return true
 }
 
 func (t *socketTable) removeSocket(removed *clientSocket) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.usedBytes -= t.sockets[removed]
-	delete(t.sockets, removed)
+	if memory, isOpen := t.sockets[removed]; isOpen {
+		t.usedBytes -= memory.getTotalBytes()
+		delete(t.sockets, removed)
+	}
 }
 
 func (t *socketTable) countSockets() int {
@@ -88,45 +124,69 @@ type scarcity struct {
 func (t *socketTable) areConnectionsScarce() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return float64(t.usedBytes) >= evictionUtilization*float64(t.maxCount*connectionBytes)
+	return t.getUtilization(t.usedBytes) >= evictionUtilization
 }
 
-// scanSockets diverts slow responses to the spool. It closes the connections whose response has
-// stalled and the slowest of those that hold a scarce resource, and returns their number.
-func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
-	type candidate struct {
-		socket *clientSocket
-		wait   time.Duration
-	}
-	var stalled, slow []candidate
-	now, hasSpoolRoom, unspooledCount := t.clock.getUptime(), t.spool.HasRoom(), 0
+// waitingSocket is a connection whose client has kept the gateway waiting for at least minEvictableWait.
+type waitingSocket struct {
+	socket          *clientSocket
+	wait, writeWait time.Duration
+	isInRequest     bool
+}
+
+// inspectSockets diverts slow responses to the spool, and updates isFullOfTransfers.
+func (t *socketTable) inspectSockets(now uptime, shouldSpool bool) (waiting []waitingSocket) {
+	hasSpoolRoom, unspooledCount, transferBytes := t.spool.HasRoom(), 0, 0
 	t.mutex.Lock()
-	for open := range t.sockets {
-		writeWait := open.writeWait.getWait(now)
+	defer t.mutex.Unlock()
+	for open, memory := range t.sockets {
+		writeWait, isInRequest := open.writeWait.getWait(now), open.isInRequest.Load()
 		wait := max(writeWait, open.readWait.getWait(now))
 		if writeWait >= spool.SlowWait && open.canSpool.Load() {
 			unspooledCount++
-			if scarce.shouldSpool || (unspooledCount > maxUnspooledCount && hasSpoolRoom) {
+			if shouldSpool || (unspooledCount > maxUnspooledCount && hasSpoolRoom) {
 				open.interruptWrite()
 			}
 		}
-		holdsScarceResource := scarce.areConnectionsScarce || (scarce.isMemoryExhausted && open.isInRequest.Load())
-		if holdsScarceResource && wait >= minEvictableWait {
-			slow = append(slow, candidate{open, wait})
-		} else if writeWait >= t.stallTimeout {
-			stalled = append(stalled, candidate{open, wait})
+		if isInRequest && wait > 0 {
+			transferBytes += connectionBytes + memory.recordBufferSize
+		}
+		if wait >= minEvictableWait {
+			waiting = append(waiting, waitingSocket{open, wait, writeWait, isInRequest})
 		}
 	}
-	t.mutex.Unlock()
+	t.isFullOfTransfers.Store(t.getUtilization(transferBytes) >= maxTransferUtilization)
+	return waiting
+}
 
-	stalled = slices.DeleteFunc(stalled, func(blocked candidate) bool {
-		return blocked.socket.hasSentWithin(t.stallTimeout)
-	})
-	slices.SortFunc(slow, func(left, right candidate) int { return cmp.Compare(right.wait, left.wait) })
-	evicted := append(stalled, slow[:(len(slow)+evictionDivisor-1)/evictionDivisor]...)
+// scanSockets closes the connections whose response has timed out, and some of the idle or stalled
+// ones that hold a scarce resource. It returns their number.
+func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
+	t.scanMutex.Lock()
+	defer t.scanMutex.Unlock()
+	var expired, evictable []waitingSocket
+	now := t.clock.getUptime()
+	for _, waiting := range t.inspectSockets(now, scarce.shouldSpool) {
+		open := waiting.socket
+		isEvictable := scarce.areConnectionsScarce
+		if waiting.isInRequest {
+			isStalled := open.stall.checkStalled(now, waiting.wait, open.countTransferredBytes)
+			isEvictable = isStalled && (scarce.areConnectionsScarce || scarce.isMemoryExhausted)
+		}
+		if isEvictable {
+			evictable = append(evictable, waiting)
+		} else if waiting.writeWait >= t.stallTimeout && !open.hasSentWithin(t.stallTimeout) {
+			expired = append(expired, waiting)
+		}
+	}
+	slices.SortFunc(evictable, func(left, right waitingSocket) int { return cmp.Compare(right.wait, left.wait) })
+	evicted := append(expired, evictable[:(len(evictable)+evictionDivisor-1)/evictionDivisor]...)
 	for _, victim := range evicted {
-		// A reset also frees the bytes that are queued in the kernel.
-		_ = victim.socket.SetLinger(0)
+		// A reset also frees the bytes that are queued in the kernel. On an idle connection those are
+		// the end of a response, which a slow client is still receiving.
+		if victim.isInRequest {
+			_ = victim.socket.SetLinger(0)
+		}
 		_ = victim.socket.Close()
 	}
 	return len(evicted)
@@ -139,7 +199,7 @@ type trackingListener struct {
 }
 
 // Accept waits while the table is full. New connections then stay in the kernel's backlog until
-// a scan has evicted slow or idle ones.
+// another one has ended or has been evicted.
 func (l trackingListener) Accept() (net.Conn, error) {
 	for {
 		accepted, err := l.AcceptTCP()

@@ -115,3 +115,32 @@ func TestTerminationFinishesAnUploadInProgress(t *testing.T) {
 	cluster.WaitForExit("gateway-1")
 	cluster.OpenBucket(bucket.Name, "gateway-2").RequireObject("photo", []byte("before after"))
 }
+
+func TestIdleConnectionsCannotExhaustTheFileDescriptors(t *testing.T) {
+	const descriptorLimit = 256
+	cluster, bucket := startSmallCluster(t, harness.Options{})
+	photo := bucket.PutRandomObject("photo", 100)
+	cluster.Terminate("gateway-1")
+	cluster.StartAfterShellCommand(fmt.Sprint("ulimit -n ", descriptorLimit), "gateway-1")
+	cluster.WaitForReadiness("gateway-1")
+	for range descriptorLimit {
+		sendWithoutReading(t, presignRequest(t, bucket, http.MethodGet, "photo"), "")
+	}
+	waitForMetric(t, cluster, "photostore_gateway_evicted_connections_total", 1)
+	cluster.OpenBucket(bucket.Name, "gateway-1").RequireObject("photo", photo)
+	assert.NotContains(t, cluster.ReadLog("gateway-1"), "too many open files")
+}
+
+// Invariant I9. The parsed header of a form's part is 25 times as large as its text.
+func TestStalledFormsCountAgainstTheConnectionLimit(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{}, "--max-connections=20")
+	form, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+		"http://"+cluster.GetNode("gateway-1").Address+"/"+bucket.Name, nil)
+	require.NoError(t, err)
+	form.Header.Set("Content-Type", "multipart/form-data; boundary=b")
+	connection := sendWithoutReading(t, form, "--b\r\n"+strings.Repeat("a:\r\n", 9000))
+	statusLine, err := bufio.NewReader(connection).ReadString('\n')
+	require.NoError(t, err)
+	assert.Contains(t, statusLine, "503")
+	bucket.PutRandomObject("photo", 1<<20)
+}

@@ -60,13 +60,16 @@ func (b *requestBody) Read(data []byte) (count int, err error) {
 	return count, b.err
 }
 
-// Close leaves the rest of the body to discardRest.
+// Close leaves the rest of the body to connection.discardBody.
 func (*requestBody) Close() error { return nil }
 
-// discardRest reports whether the next byte on the connection begins a request.
-func (b *requestBody) discardRest() bool {
-	if b.err == nil && !b.needsContinue && b.declaredSize-b.readSize <= maxDiscardSize {
-		_, _ = io.CopyN(io.Discard, b, maxDiscardSize+1) // b.err has the outcome.
+// getUnreadSize is negative if the rest of the body has an unknown length, or may never arrive.
+func (b *requestBody) getUnreadSize() int64 {
+	switch {
+	case b.err == io.EOF: //nolint:errorlint // A reader returns io.EOF itself.
+		return 0
+	case b.err != nil || b.needsContinue || b.declaredSize < 0:
+		return -1
 	}
-	return b.err == io.EOF //nolint:errorlint // A reader returns io.EOF itself.
+	return b.declaredSize - b.readSize
 }

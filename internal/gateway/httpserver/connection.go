@@ -36,13 +36,16 @@ type connection struct {
 	recorder headerRecorder
 	reader   *bufio.Reader
 	parser   parser
+	memory   requestMemory
 	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
 	idleDeadlineSetAt time.Time
 	response          response
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, recorder: headerRecorder{source: socket}}
+	c := &connection{server: server, socket: socket}
+	c.recorder = headerRecorder{source: socket, memory: &c.memory}
+	c.memory.account, _ = getTransport(socket).(MemoryAccount)
 	bufferSize := readBufferSize
 	if _, isEncrypted := socket.(*tls.Conn); isEncrypted {
 		bufferSize = tlsReadBufferSize
@@ -84,12 +87,24 @@ func (c *connection) serveRequests() {
 			c.response.WriteHeader(http.StatusContinue)
 		}
 		c.server.Handler.ServeHTTP(&c.response, request)
-		if !c.response.finish() {
+		unreadSize := c.response.body.getUnreadSize()
+		isReusable := c.response.finish()
+		c.releaseRequestMemory()
+		if !isReusable || c.discardBody(unreadSize) != nil {
 			c.lingerBeforeClose()
 			return
 		}
 		c.beginIdleTime()
 	}
+}
+
+// discardBody runs after the response, so a client that withholds its body holds only its connection.
+func (c *connection) discardBody(size int64) (err error) {
+	if size > 0 {
+		c.setReadTimeout(c.server.HeaderTimeout)
+		_, err = c.reader.Discard(int(size))
+	}
+	return err
 }
 
 func (c *connection) beginIdleTime() {
@@ -128,6 +143,7 @@ func (c *connection) refuseRequest(status int, cause error) {
 	c.response.begin(&http.Request{ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, Close: true})
 	http.Error(&c.response, cause.Error(), status)
 	c.response.finish()
+	c.releaseRequestMemory()
 	c.lingerBeforeClose()
 }
 

@@ -11,6 +11,9 @@ import (
 	"strings"
 )
 
+// maxRecordedReadSize bounds the bytes of a body that are charged with the end of its header.
+const maxRecordedReadSize = 1 << 10
+
 // headerRecorder is the source of a connection's buffered reader. While a header that did not
 // arrive in one piece is parsed, it limits the header's size and keeps a copy of its bytes.
 type headerRecorder struct {
@@ -18,16 +21,22 @@ type headerRecorder struct {
 	// maxSize is zero unless a header is being recorded.
 	maxSize  int
 	recorded []byte
+	memory   *requestMemory
+	// memoryErr is kept, because a line reader drops an error that follows a part of a line.
+	memoryErr error
 }
 
 func (r *headerRecorder) Read(data []byte) (int, error) {
 	if r.maxSize == 0 {
 		return r.source.Read(data)
 	}
-	if r.isAtLimit() {
+	if r.isAtLimit() || r.memoryErr != nil {
 		return 0, io.EOF
 	}
-	count, err := r.source.Read(data[:min(len(data), r.maxSize-len(r.recorded))])
+	count, err := r.source.Read(data[:min(len(data), r.maxSize-len(r.recorded), maxRecordedReadSize)])
+	if r.memoryErr = r.memory.chargeText(data[:count]); r.memoryErr != nil {
+		return 0, io.EOF
+	}
 	r.recorded = append(r.recorded, data[:count]...)
 	return count, err
 }
@@ -41,9 +50,15 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 	lastLineEnd := bytes.Index(received, []byte("\r\n\r\n"))
 	isComplete := lastLineEnd >= 0
 	if isComplete {
+		received = received[:lastLineEnd+len("\r\n\r\n")]
+	}
+	if err := c.memory.chargeText(received); err != nil {
+		return nil, http.StatusServiceUnavailable, err
+	}
+	if isComplete {
 		request := c.parser.parseRequest(string(received[:lastLineEnd+len("\r\n")]), c.reader)
 		if request != nil {
-			_, _ = c.reader.Discard(lastLineEnd + len("\r\n\r\n")) // These bytes are buffered.
+			_, _ = c.reader.Discard(len(received)) // These bytes are buffered.
 			return request, 0, nil
 		}
 	} else {
@@ -57,6 +72,8 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 		c.recorder.maxSize, c.recorder.recorded = 0, nil
 	}
 	switch {
+	case c.recorder.memoryErr != nil:
+		return nil, http.StatusServiceUnavailable, c.recorder.memoryErr
 	case err != nil && isAtLimit:
 		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes",
 			c.server.MaxHeaderSize)

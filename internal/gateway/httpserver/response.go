@@ -234,10 +234,8 @@ func (r *response) finishHeader(output []byte) []byte {
 	r.isChunked = isUnframed && r.request.ProtoMinor > 0
 	_, asksToClose := r.header["Connection"]
 	isDelimitedByClose := isUnframed && !r.isChunked
-	r.isClosing = r.isClosing || asksToClose || isDelimitedByClose
-	if !r.isClosing {
-		r.isClosing = !r.body.discardRest()
-	}
+	unreadSize := r.body.getUnreadSize()
+	r.isClosing = r.isClosing || asksToClose || isDelimitedByClose || unreadSize < 0 || unreadSize > maxDiscardSize
 
 	switch {
 	case r.isClosing && !asksToClose:

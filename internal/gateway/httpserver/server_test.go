@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -286,4 +287,46 @@ func TestIdleConnectionTimesOut(t *testing.T) {
 	client := connectClient(t, server)
 	client.sendRequest(formatRequest("GET", "/", "", ""))
 	client.requireClosed()
+}
+
+func TestResponseDoesNotWaitForAnUnreadBody(t *testing.T) {
+	client := connectClient(t, newServer(serveEcho))
+	const head = "GET /ignore HTTP/1.1\r\nHost: test\r\n"
+	assert.False(t, client.sendRequest(head+"Content-Length: 4\r\n\r\n").isClosing)
+	assert.Equal(t, "next", client.sendRequest("body"+formatRequest("PUT", "/", "", "next")).body)
+	assert.True(t, client.sendRequest(head+"Transfer-Encoding: chunked\r\n\r\n").isClosing)
+	client.requireClosed()
+}
+
+// meteredSocket is a MemoryAccount with a limit.
+type meteredSocket struct {
+	replaySocket
+	limit, size, peakSize int
+}
+
+func (s *meteredSocket) SetRequestMemory(size int) bool {
+	if size <= s.limit {
+		s.size, s.peakSize = size, max(s.peakSize, size)
+	}
+	return size <= s.limit
+}
+
+func TestOnlyALargeHeaderIsChargedAndRefused(t *testing.T) {
+	for text, isLarge := range map[string]bool{
+		formatRequest("PUT", "/", strings.Repeat("Name: value\r\n", 30), strings.Repeat("&", 8000)): false,
+		formatRequest("GET", "/?"+strings.Repeat("a&", 500), "", ""):                                true,
+		formatRequest("GET", "/", strings.Repeat("a:\r\n", 7000), ""):                               true,
+	} {
+		for _, wrapReader := range []func(io.Reader) io.Reader{iotest.DataErrReader, iotest.HalfReader} {
+			for _, limit := range []int{0, 1 << 30} {
+				socket := &meteredSocket{limit: limit}
+				socket.input = wrapReader(strings.NewReader(text))
+				newConnection(newServer(serveEcho), socket).serveRequests()
+				isRefused := strings.HasPrefix(socket.output.String(), "HTTP/1.1 503")
+				assert.Equal(t, isLarge && limit == 0, isRefused, "%.40q", text)
+				assert.Equal(t, isLarge && limit > 0, socket.peakSize > 0, "%.40q", text)
+				assert.Zero(t, socket.size)
+			}
+		}
+	}
 }

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/model"
@@ -25,7 +26,7 @@ const (
 
 	// pressureUtilization is the share of the memory that slow clients and pipelining may take.
 	pressureUtilization = 0.25
-	// exhaustedUtilization is the share at which slow clients are evicted if they cannot be spooled.
+	// exhaustedUtilization is the share at which stalled clients are evicted if they cannot be spooled.
 	exhaustedUtilization = 0.9
 )
 
@@ -39,6 +40,8 @@ const (
 type Memory struct {
 	gate  *admission.Gate
 	spool *spool.File
+	// refusesNewTransfers is set while slow transfers occupy nearly all connections.
+	refusesNewTransfers atomic.Bool
 }
 
 // NewMemory returns a limit of capacity bytes, at least MinMemoryBytes. spoolFile and
@@ -58,9 +61,20 @@ func (m *Memory) isUnderPressure() bool { return m.GetUtilization() >= pressureU
 // ShouldSpool reports whether slow clients should move their bytes to the spool.
 func (m *Memory) ShouldSpool() bool { return m.isUnderPressure() && m.spool.HasRoom() }
 
-// IsExhausted reports whether only the eviction of slow clients can make room for other transfers.
+// IsExhausted reports whether only the eviction of stalled clients can make room for other transfers.
 func (m *Memory) IsExhausted() bool {
 	return m.GetUtilization() >= exhaustedUtilization && !m.spool.HasRoom()
+}
+
+// SetRefusal turns the refusal of new transfers above maxUnmeteredSize on or off. Those in progress continue.
+func (m *Memory) SetRefusal(isRefusing bool) { m.refusesNewTransfers.Store(isRefusing) }
+
+// admitTransfer is called before the first byte of a transfer of at most size bytes.
+func (m *Memory) admitTransfer(size int64) error {
+	if size > maxUnmeteredSize && m.refusesNewTransfers.Load() {
+		return model.Errorf(model.CodeOverloaded, "slow transfers occupy the gateway's connections")
+	}
+	return nil
 }
 
 // reservation is the memory of one transfer: blobCount blobs of up to blobSize bytes.

@@ -161,3 +161,36 @@ func TestShortRangesDoNotReserveTheirWholeBlobs(t *testing.T) {
 		defer reader.Close()
 	}
 }
+
+func TestCopiesFinishWhileTheirSourcesHoldAllMemory(t *testing.T) {
+	store, _ := newTestStore(t)
+	data := generateBytes(model.MaxContentSize)
+	source := putBytes(t, store, data)
+	var readers []*Reader
+	for store.memory.GetUtilization() < exhaustedUtilization {
+		reader, err := store.OpenCopySource(t.Context(), source, 0, source.Size)
+		require.NoError(t, err)
+		defer reader.Close()
+		readers = append(readers, reader)
+	}
+	for _, reader := range readers {
+		object, err := putPayload(t, store, Payload{Reader: reader, Size: source.Size})
+		require.NoError(t, err)
+		assert.Equal(t, md5.Sum(data), object.MD5)
+	}
+}
+
+func TestRefusalOfNewTransfersSparesThoseInProgressAndSmallOnes(t *testing.T) {
+	store, _ := newTestStore(t)
+	applyPressure(t, store, 1<<30)
+	data := generateBytes(model.MaxContentSize + 1<<20)
+	body := io.MultiReader(callbackReader(func() { store.memory.SetRefusal(true) }), bytes.NewReader(data))
+	object, err := putPayload(t, store, Payload{Reader: body, Size: int64(len(data))})
+	require.NoError(t, err)
+
+	_, err = putPayload(t, store, Payload{Reader: bytes.NewReader(data), Size: int64(len(data))})
+	assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
+	_, err = store.OpenReader(t.Context(), object, 0, object.Size)
+	assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
+	requireRange(t, store, putBytes(t, store, data[:1000]), 0, data[:1000])
+}

@@ -16,6 +16,8 @@ type Reader struct {
 	ctx    context.Context
 	blobs  Blobs
 	memory reservation
+	// isCopySource means that memory also covers one blob of the copy's destination.
+	isCopySource bool
 
 	object *model.Object
 	// nextIndex is the first blob for which no fetch has started. The range covers unrequestedSize
@@ -37,7 +39,7 @@ type fetchOutcome struct {
 
 // OpenReader returns a reader for length bytes of object from offset. The first blob of the range
 // has been read and verified on return, so an unreadable object of one blob fails here. The caller
-// closes the reader. A copy passes it to Put or PutPart.
+// closes the reader.
 func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
 	return s.OpenReaderInto(ctx, new(Reader), object, offset, length)
 }
@@ -46,11 +48,23 @@ func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, le
 func (s *Store) OpenReaderInto(
 	ctx context.Context, reader *Reader, object *model.Object, offset, length int64,
 ) (*Reader, error) {
+	return s.openReader(ctx, reader, object, offset, length, false)
+}
+
+// OpenCopySource is OpenReader for the payload of Put or PutPart. It reserves the memory of both sides
+// at once: copies that each held one side and waited for the other would deadlock.
+func (s *Store) OpenCopySource(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
+	return s.openReader(ctx, new(Reader), object, offset, length, true)
+}
+
+func (s *Store) openReader(
+	ctx context.Context, reader *Reader, object *model.Object, offset, length int64, isCopySource bool,
+) (*Reader, error) {
 	if offset < 0 || length < 0 || length > object.Size-offset {
 		return nil, model.Errorf(model.CodeInvalidArgument,
 			"%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
 	}
-	*reader = Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length}
+	*reader = Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length, isCopySource: isCopySource}
 	if length == 0 {
 		return reader, nil
 	}
@@ -70,11 +84,19 @@ func (s *Store) OpenReaderInto(
 		return nil, model.Errorf(model.CodeInternal,
 			"the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
 	}
+	if err := s.memory.admitTransfer(length); err != nil {
+		return nil, err
+	}
+	reservedSize := largestSize
+	if isCopySource {
+		reservedSize += min(length, model.MaxContentSize)
+	}
 	var err error
-	reader.memory, err = s.memory.reserveBlob(ctx, largestSize, false)
+	reader.memory, err = s.memory.reserveBlob(ctx, reservedSize, false)
 	if err != nil {
 		return nil, err
 	}
+	reader.memory.blobSize = largestSize
 	if reader.advanceBlob(); reader.err != nil {
 		reader.Close()
 		return nil, reader.err

@@ -85,7 +85,7 @@ func TestCopiesAnObjectIntoAPartWithTheMinimumOfMemory(t *testing.T) {
 	}}).Upload
 	data := generateBytes(6 * model.MaxContentSize)
 	source := putBytes(t, store, data)
-	reader, err := store.OpenReader(t.Context(), source, 0, source.Size)
+	reader, err := store.OpenCopySource(t.Context(), source, 0, source.Size)
 	require.NoError(t, err)
 	defer reader.Close()
 	part, err := store.PutPart(t.Context(), PartRequest{

@@ -33,6 +33,8 @@ type uploadBuffer struct {
 	// mutex guards the fields below while receiveBlob runs.
 	mutex    sync.Mutex
 	reserved reservation
+	// capacity bounds the blob that is being received.
+	capacity int64
 	// The buffered bytes are in chunks, from readOffset in the first, unless spooled is not nil.
 	chunks     []*buffer.Buffer
 	readOffset int
@@ -48,6 +50,7 @@ type uploadBuffer struct {
 func (b *uploadBuffer) receiveBlob(
 	ctx context.Context, capacity int64, isResumed bool, afterRead func() error,
 ) (size int64, reserved reservation, err error) {
+	b.capacity = capacity
 	size, err = b.receiveBytes(maxUnmeteredSize, afterRead)
 	if err == nil && b.sourceErr == nil && b.spooled == nil {
 		reserved, err = b.memory.reserveBlob(ctx, capacity, isResumed)
@@ -124,7 +127,7 @@ func (b *uploadBuffer) startSpooling() {
 		b.timer.Reset(time.Second)
 		return
 	}
-	b.spooled = b.memory.spool.NewQueue()
+	b.spooled = b.memory.spool.NewQueue(b.capacity)
 	b.spoolChunks()
 	b.reserved.releaseMemory()
 }
@@ -194,9 +197,14 @@ func describeSpoolFailure(err error) error {
 // prepareBlob reserves the memory for the next blob, and returns the size of its buffer.
 func (t *transfer) prepareBlob(ctx context.Context) (capacity int64, err error) {
 	capacity = min(t.getSizeLimit()-t.digester.size, model.MaxContentSize)
-	// A copy has no client to wait for, and holds the reservation of its source.
-	_, isCopy := t.payload.Reader.(*Reader)
-	if capacity <= maxUnmeteredSize || isCopy || !t.store.memory.isUnderPressure() {
+	// A copy has no client to wait for, and its source holds the memory of its first blob.
+	if source, isReader := t.payload.Reader.(*Reader); isReader && source.isCopySource {
+		if t.memory.blobCount == 0 {
+			t.memory = reservation{memory: t.store.memory, blobSize: capacity, blobCount: 1}
+		}
+		return capacity, nil
+	}
+	if capacity <= maxUnmeteredSize || !t.store.memory.isUnderPressure() {
 		if t.memory.blobCount == 0 {
 			t.memory, err = t.store.memory.reserveBlob(ctx, capacity, false)
 		}

@@ -87,7 +87,7 @@ func (h *Handler) openCopySource(r *request, source copySource, selected byteRan
 			"the copy has %d bytes, and the limit for one request is %d: use UploadPartCopy", selected.length,
 			int64(maxPayloadSize))
 	}
-	return h.objects.OpenReader(r.Context(), source.object, selected.offset, selected.length)
+	return h.objects.OpenCopySource(r.Context(), source.object, selected.offset, selected.length)
 }
 
 // parseDirective reports whether a copy takes an attribute from the request and not from the source.

@@ -1,12 +1,15 @@
 package s3
 
 import (
+	"cmp"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/lifecycle"
 	"photostore/internal/gateway/s3/postform"
@@ -75,10 +78,12 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	form, err := postform.Parse(r.getHeader("Content-Type"), body)
-	if err != nil {
+	metered := &meteredFormBody{source: body, writer: r.writer}
+	form, err := postform.Parse(r.getHeader("Content-Type"), metered)
+	if err = cmp.Or(metered.err, err); err != nil {
 		return err
 	}
+	metered.hasReachedFile = true
 	r.key, err = form.GetKey()
 	if err != nil {
 		return err
@@ -103,6 +108,29 @@ func (h *Handler) postObject(r *request) error {
 		return err
 	}
 	return r.writeFormResult(form.Fields, formatETag(object.MD5, 0))
+}
+
+// meteredFormBody charges a request for the fields that precede its file, which anyone can send.
+type meteredFormBody struct {
+	source         io.Reader
+	writer         http.ResponseWriter
+	hasReachedFile bool
+	// err is set if the charge was refused.
+	err error
+}
+
+func (b *meteredFormBody) Read(data []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	count, err := b.source.Read(data)
+	if !b.hasReachedFile {
+		if err := httpserver.ChargeText(b.writer, data[:count]); err != nil {
+			b.err = model.Errorf(model.CodeOverloaded, "%v", err)
+			return 0, b.err
+		}
+	}
+	return count, err
 }
 
 func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {

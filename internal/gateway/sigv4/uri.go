@@ -8,7 +8,11 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-const maxPreallocatedParameters = 16
+const (
+	maxPreallocatedParameters = 16
+	// maxParameterCount allows for a presigner that moves the user metadata into the query string.
+	maxParameterCount = 500
+)
 
 // Query is a decoded query string, in the order of the request.
 type Query []model.Pair
@@ -22,6 +26,10 @@ func ParseQuery(rawQuery string) (Query, error) {
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
 		if parameter == "" {
 			continue
+		}
+		if len(query) == maxParameterCount {
+			return nil, model.Errorf(model.CodeInvalidArgument,
+				"The query string has more than %d parameters.", maxParameterCount)
 		}
 		rawName, rawValue, _ := strings.Cut(parameter, "=")
 		name, nameErr := url.QueryUnescape(rawName)

@@ -37,8 +37,10 @@ type File struct {
 	maxBlockCount int64
 	// allocatedCount is the size of all shards in blocks, of which usedCount are in a queue.
 	allocatedCount, usedCount atomic.Int64
-	queueCount                atomic.Uint32
-	isFailing                 atomic.Bool
+	// reservedCount is the number of blocks that open queues expect to write still.
+	reservedCount atomic.Int64
+	queueCount    atomic.Uint32
+	isFailing     atomic.Bool
 	// reads holds a token for each read in progress.
 	reads chan struct{}
 }
@@ -94,7 +96,8 @@ func (f *File) Close() {
 
 // HasRoom reports whether another queue may start.
 func (f *File) HasRoom() bool {
-	return f != nil && !f.isFailing.Load() && float64(f.usedCount.Load()) < maxStartUtilization*float64(f.maxBlockCount)
+	return f != nil && !f.isFailing.Load() &&
+		float64(f.usedCount.Load()+f.reservedCount.Load()) < maxStartUtilization*float64(f.maxBlockCount)
 }
 
 // GetUsedSize returns the bytes that queues occupy.

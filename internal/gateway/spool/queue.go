@@ -24,6 +24,8 @@ type Queue struct {
 	file  *File
 	shard uint32
 	aead  cipher.AEAD
+	// reservedCount is the queue's share of File.reservedCount.
+	reservedCount int64
 	// The bytes are those of unread, then of blocks after the first loadedCount, and then of tail.
 	unread      []byte
 	blocks      []storedBlock
@@ -44,14 +46,16 @@ type storedBlock struct {
 	tag     [tagSize]byte
 }
 
-// NewQueue returns an empty queue, which the caller closes.
-func (f *File) NewQueue() *Queue {
+// NewQueue returns an empty queue, which the caller closes. HasRoom counts its expectedSize from now on.
+func (f *File) NewQueue(expectedSize int64) *Queue {
 	var key [keySize]byte
 	rand.Read(key[:])
 	// Neither call fails for a key of this size.
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCM(block)
-	return &Queue{file: f, shard: f.queueCount.Add(1) % shardCount, aead: aead}
+	reservedCount := expectedSize / BlockSize
+	f.reservedCount.Add(reservedCount)
+	return &Queue{file: f, shard: f.queueCount.Add(1) % shardCount, aead: aead, reservedCount: reservedCount}
 }
 
 // Write appends data. After an error the queue is only good for Close.
@@ -80,6 +84,10 @@ func (q *Queue) storeTail() error {
 	q.tail.Release()
 	q.tail = nil
 
+	if q.reservedCount > 0 {
+		q.reservedCount--
+		q.file.reservedCount.Add(-1)
+	}
 	address, err := q.file.writeBlock(q.shard, sealed.Bytes[:size])
 	if err == nil {
 		q.blocks = append(q.blocks, storedBlock{address, uint32(size), [tagSize]byte(sealed.Bytes[size:])})
@@ -162,6 +170,9 @@ func (q *Queue) Close() {
 		return
 	}
 	q.file.freeBlocks(q.blocks)
+	if q.reservedCount > 0 {
+		q.file.reservedCount.Add(-q.reservedCount)
+	}
 	q.head.Release()
 	q.tail.Release()
 	*q = Queue{}

@@ -36,7 +36,7 @@ func readStoredBytes(t *testing.T, file *File) []byte {
 func TestInterleavedQueuesBehaveLikeBuffers(t *testing.T) {
 	file, source := openFile(t, 64<<20), rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
-	queues, models := []*Queue{file.NewQueue(), file.NewQueue(), file.NewQueue()}, make([]bytes.Buffer, 3)
+	queues, models := []*Queue{file.NewQueue(0), file.NewQueue(0), file.NewQueue(0)}, make([]bytes.Buffer, 3)
 	for range 2000 {
 		index := random.IntN(len(queues))
 		data := make([]byte, []int{1, BlockSize, random.IntN(3 * BlockSize)}[random.IntN(3)])
@@ -67,7 +67,7 @@ func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 		"truncated": func(file *os.File) error { return file.Truncate(BlockSize) },
 	} {
 		file, content := openFile(t, 1<<20), bytes.Repeat([]byte("a photo."), 3*BlockSize/8)
-		queue := file.NewQueue()
+		queue := file.NewQueue(0)
 		_, err := queue.Write(content)
 		require.NoError(t, err)
 		stored := readStoredBytes(t, file)
@@ -87,7 +87,7 @@ func TestDiskHoldsNoPlaintextAndCannotAlterBytes(t *testing.T) {
 
 func TestQueueUsesTheFreeBlocksOfAnotherShardAtTheSizeLimit(t *testing.T) {
 	file := openFile(t, 2*freeBatchSize*BlockSize)
-	first, second := file.NewQueue(), file.NewQueue()
+	first, second := file.NewQueue(0), file.NewQueue(0)
 	defer first.Close()
 	defer second.Close()
 	_, err := first.Write(make([]byte, 2*freeBatchSize*BlockSize))
@@ -104,7 +104,7 @@ func TestQueueUsesTheFreeBlocksOfAnotherShardAtTheSizeLimit(t *testing.T) {
 
 func TestFullFileRefusesWritesUntilAQueueCloses(t *testing.T) {
 	file := openFile(t, 4*BlockSize)
-	queue := file.NewQueue()
+	queue := file.NewQueue(0)
 	_, err := queue.Write(make([]byte, 5*BlockSize))
 	assert.ErrorIs(t, err, errFull)
 	assert.False(t, file.HasRoom())
@@ -122,7 +122,7 @@ func BenchmarkConcurrentDownloads(b *testing.B) {
 	for b.Loop() {
 		var transfers sync.WaitGroup
 		for index := range queues {
-			queues[index] = file.NewQueue()
+			queues[index] = file.NewQueue(0)
 			transfers.Go(func() {
 				_, err := queues[index].Write(photo)
 				assert.NoError(b, err)
@@ -138,4 +138,18 @@ func BenchmarkConcurrentDownloads(b *testing.B) {
 		}
 		transfers.Wait()
 	}
+}
+
+func TestExpectedSizeOfAQueueLeavesNoRoomForAnother(t *testing.T) {
+	const size = 64 * BlockSize
+	file, err := Open(t.TempDir(), size)
+	require.NoError(t, err)
+	defer file.Close()
+	queue := file.NewQueue(size)
+	require.False(t, file.HasRoom())
+	_, err = queue.Write(make([]byte, size/2))
+	require.NoError(t, err)
+	queue.Close()
+	require.Zero(t, file.reservedCount.Load())
+	require.True(t, file.HasRoom())
 }

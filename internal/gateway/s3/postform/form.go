@@ -2,7 +2,6 @@
 package postform
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"html"
@@ -41,11 +40,9 @@ func Parse(contentType string, body io.Reader) (*Form, error) {
 		return nil, model.Errorf(apierror.MalformedPOSTRequest,
 			"the Content-Type of a POST to a bucket must be multipart/form-data, not %.100q", contentType)
 	}
-	// The multipart reader asks for 4 KiB at a time, which would be one system call each.
-	buffered := bufio.NewReaderSize(body, 64<<10)
-	// It returns io.EOF for the closing boundary, but also for a body that ends after another
-	// boundary. With this suffix, the closing boundary is the only cause.
-	terminated := io.MultiReader(buffered, strings.NewReader("\r\n"), endOfBody{})
+	// The multipart reader returns io.EOF for the closing boundary, but also for a body that ends after
+	// another boundary. With this suffix, the closing boundary is the only cause.
+	terminated := io.MultiReader(body, strings.NewReader("\r\n"), endOfBody{})
 	limited := &io.LimitedReader{R: terminated, N: MaxFieldsSize}
 	form := &Form{templates: map[string]string{}, source: limited, maxSize: math.MaxInt64}
 	form.parts = multipart.NewReader(limited, parameters["boundary"])
