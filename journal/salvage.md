@@ -25,11 +25,14 @@ The descriptor is sealed, because metadata can hold a place or a person's name. 
 - An upload that was in progress at the backup has its first blobs in the index and its last ones not. So the search also takes the staged blobs, the parts and the blobs pending deletion.
 - A hedged write leaves an orphan beside a live object. Its salt equals the manifest's, which removes it.
 
+[The copy back](restore-copy-back.md) now moves the safe ones into their own buckets.
+
 ## The guard
 
 The count comes from the disks, so the state machine cannot check it. It does refuse to start collection in a restored lineage unless the command names that lineage,
 which only a client that has searched does. An object that is deleted after the restore, and leaves the index before the salvage, is salvaged too. Excluding it by the backup's floor was
 considered, and rejected: after restoring an older and then a newer backup, it would hide real uploads.
+That verdict is superseded by [Deleted or lost](restore-deleted-or-lost.md).
 
 ## Found by the tests
 

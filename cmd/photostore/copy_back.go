@@ -51,14 +51,11 @@ func (c *copyBackCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	summaryOutput := os.Stdout
+	listing, summaryOutput := io.Discard, os.Stdout
 	if c.DryRun && !c.JSON {
-		summaryOutput = os.Stderr
-		options.OnUpload = func(name salvage.ObjectName, outcome salvage.Outcome) {
-			fmt.Printf("%s\t%s\n", outcome, formatObjectName(name.Bucket, name.Key))
-		}
+		listing, summaryOutput = os.Stdout, os.Stderr
 	}
-	report, err := runCopyBack(ctx, client, options)
+	report, err := runCopyBack(ctx, client, options, listing)
 	if err != nil {
 		return err
 	}
@@ -69,20 +66,19 @@ func (c *copyBackCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// runCopyBack prints the progress unless options has its own OnUpload.
+// runCopyBack writes the outcome and the name of each upload to listing.
 func runCopyBack(
-	ctx context.Context, client *metaclient.Client, options salvage.CopyBackOptions,
+	ctx context.Context, client *metaclient.Client, options salvage.CopyBackOptions, listing io.Writer,
 ) (*salvage.CopyBackReport, error) {
 	if err := waitForFormat3(ctx, client); err != nil {
 		return nil, err
 	}
 	options.IsPublicByPolicy = isPublicByPolicy
-	if options.OnUpload == nil {
-		printProgress, uploadCount := newProgressPrinter(), 0
-		options.OnUpload = func(salvage.ObjectName, salvage.Outcome) {
-			uploadCount++
-			printProgress("compared %d salvaged uploads with their buckets", uploadCount)
-		}
+	printProgress, uploadCount := newProgressPrinter(), 0
+	options.OnUpload = func(name salvage.ObjectName, outcome salvage.Outcome) {
+		fmt.Fprintf(listing, "%s\t%s\n", outcome, formatObjectName(name.Bucket, name.Key))
+		uploadCount++
+		printProgress("compared %d salvaged uploads with their buckets", uploadCount)
 	}
 	return salvage.CopyBack(ctx, client, options)
 }

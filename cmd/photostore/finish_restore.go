@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +24,9 @@ const openInstructions = "Next, repeat the revocations of access keys, the delet
 type finishRestoreCommand struct {
 	adminFlags
 	searchFlags
-	Force          bool  `help:"Continue although the data nodes that do not answer may hold every copy of some objects."`
-	DiscardUploads int64 `placeholder:"COUNT" help:"Give up the uploads that cannot be salvaged, if there are exactly this many."`
+	Force          bool   `help:"Continue although the data nodes that do not answer may hold every copy of some objects."`
+	Report         string `type:"path" placeholder:"FILE" help:"Append a line for each salvaged upload and each dropped version: its outcome, a tab and BUCKET/KEY."`
+	DiscardUploads int64  `placeholder:"COUNT" help:"Give up the uploads that cannot be salvaged, if there are exactly this many."`
 }
 
 type finishRestoreReport struct {
@@ -71,6 +74,12 @@ func (c *finishRestoreCommand) runSteps(
 	ctx context.Context, client *metaclient.Client, status *statusapi.Status, output io.Writer,
 	report *finishRestoreReport,
 ) (err error) {
+	file, err := os.OpenFile(cmp.Or(c.Report, os.DevNull), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	listing := bufio.NewWriter(file)
+	defer func() { err = errors.Join(err, listing.Flush(), file.Close()) }()
 	if err := waitForFormat3(ctx, client); err != nil {
 		return err
 	}
@@ -81,13 +90,16 @@ func (c *finishRestoreCommand) runSteps(
 	if err := checkSalvageReport(report.Salvage, c.Force, c.DiscardUploads); err != nil {
 		return err
 	}
-	if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}); err != nil {
+	if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing); err != nil {
 		return err
 	}
 	writeCopyBackReport(output, report.CopyBack)
 	if status.Settings.NeedsSalvage {
-		report.Dropped, err = runDropLost(ctx, client,
-			salvage.DropOptions{IgnoresUnreachableNodes: c.Force, OnVersion: func(fsck.LostVersion) {}})
+		report.Dropped, err = runDropLost(ctx, client, salvage.DropOptions{
+			IgnoresUnreachableNodes: c.Force, OnVersion: func(version fsck.LostVersion) {
+				fmt.Fprintf(listing, "dropped\t%s\n", formatObjectName(version.Bucket, version.Object.Key))
+			},
+		})
 		if err != nil {
 			return err
 		}
@@ -98,7 +110,7 @@ func (c *finishRestoreCommand) runSteps(
 			"run `photostore collection on`")
 	}
 	if !status.Settings.CollectionEnabled {
-		if err := waitForVerifiedCopies(ctx, client); err != nil {
+		if err := errors.Join(listing.Flush(), waitForVerifiedCopies(ctx, client)); err != nil {
 			return err
 		}
 	}

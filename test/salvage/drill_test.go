@@ -98,7 +98,12 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 	}), "%+v", audit.Findings)
 	require.Contains(t, c.Run("object", "locate", "versioned", "photo", "--version-id", *oldestVersion), "0 of 3")
 
-	require.Contains(t, c.Run("finish-restore"), "photostore open")
+	reportPath := filepath.Join(t.TempDir(), "report")
+	require.Contains(t, c.Run("finish-restore", "--report", reportPath), "photostore open")
+	report, err := os.ReadFile(reportPath)
+	require.NoError(t, err)
+	require.Subset(t, strings.Split(string(report), "\n"),
+		[]string{"copied\tphotos/edited", "copied-private\tphotos/new public", "dropped\tphotos/deleted"})
 	c.Run("open", "--key", c.GetLayout().AccessKeyID)
 	_, err = photos.Client.CopyObject(ctx, &s3.CopyObjectInput{
 		Bucket: &photos.Name, Key: new("made private"), CopySource: new("photos/guarded"),
@@ -127,6 +132,11 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(keysPath, []byte("photos/public/kept\r\n\"photos/new public\"\n"), 0o600))
 	c.Run("copy-back", "--keys", keysPath)
 	require.Equal(t, []string{"photos/edited", "photos/new public", "photos/public/kept"}, listPublicPaths())
+	_, err = photos.Client.PutObjectAcl(ctx,
+		&s3.PutObjectAclInput{Bucket: &photos.Name, Key: new("new public"), ACL: "private"})
+	require.NoError(t, err)
+	c.Run("copy-back", "--keys", keysPath)
+	require.Equal(t, []string{"photos/edited", "photos/public/kept"}, listPublicPaths())
 	c.WaitForCleanFsck("--deep")
 	require.Equal(t, statusapi.SafetySafe, c.GetStatus().Safety)
 }

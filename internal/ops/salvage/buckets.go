@@ -94,10 +94,10 @@ func (c *bucketCache) ensureOwnBucket(ctx context.Context, template model.Bucket
 }
 
 // listVersions returns the manifests of all versions of a key, whose bucket need not exist.
-func (s *salvager) listVersions(ctx context.Context, bucketName, key string) ([]*model.Object, error) {
-	bucket, err := s.buckets.findBucket(ctx, bucketName)
+func (c *bucketCache) listVersions(ctx context.Context, bucketName, key string) ([]*model.Object, error) {
+	bucket, err := c.findBucket(ctx, bucketName)
 	if err != nil {
 		return nil, err
 	}
-	return indexread.ReadKey(ctx, s.index, bucket, key)
+	return indexread.ReadKey(ctx, c.index, bucket, key)
 }

@@ -244,7 +244,8 @@ func (c *copier) removeCopiedUploads(
 	var deletions []indexcmd.Command
 	for index, upload := range uploads {
 		if steps[index].outcome.IsCopied() {
-			receipts = append(receipts, formatCopiedKey(name.Bucket, name.Key, findHeader(upload, idHeader)))
+			receipts = append(receipts,
+				formatReceiptKey(copiedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader)))
 			deletions = append(deletions, buildVersionDeletion(source, upload))
 		}
 	}
@@ -281,11 +282,18 @@ func (c *copier) publishKey(ctx context.Context, name ObjectName) error {
 	if len(versions) == 0 || HoldsCopies(bucket) || !hadPublicACL(versions[0]) || versions[0].Attributes.IsPublic {
 		return err
 	}
+	receipt := formatReceiptKey(publishedPrefix, name.Bucket, name.Key, versions[0].FormatETag())
+	if wasPublished, err := hasReceipt(ctx, c.buckets, receipt); wasPublished || err != nil {
+		return err
+	}
 	if !c.IsDryRun {
 		_, err = c.index.Commit(ctx, indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{
 			Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: name.Key},
 			Version: versions[0].Version, IsPublic: new(true),
 		}})
+		if err == nil {
+			err = writeReceipts(ctx, c.buckets, []string{receipt})
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

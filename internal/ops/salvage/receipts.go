@@ -22,6 +22,8 @@ const (
 	// copiedPrefix marks an upload that is back in its bucket. It is not salvaged again, even if a
 	// client has deleted it since.
 	copiedPrefix = "copied/"
+	// publishedPrefix marks a version that got its public ACL back. A client may have made it private since.
+	publishedPrefix = "published/"
 	// droppedPrefix marks a blob that left the index because no disk showed it. It is salvaged if it reappears.
 	droppedPrefix = "dropped/"
 
@@ -29,9 +31,9 @@ const (
 	commandsPerCommit = 2000
 )
 
-func formatCopiedKey(bucket, key, uploadID string) string {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q%q%q", bucket, key, uploadID))
-	return copiedPrefix + hex.EncodeToString(hash[:16])
+func formatReceiptKey(prefix, bucket, key, id string) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q%q%q", bucket, key, id))
+	return prefix + hex.EncodeToString(hash[:16])
 }
 
 func writeReceipts(ctx context.Context, buckets *bucketCache, keys []string) error {
@@ -64,8 +66,8 @@ func commitCommands(ctx context.Context, index *metaclient.Client, commands []in
 	return nil
 }
 
-func (s *salvager) hasCopiedReceipt(ctx context.Context, bucket, key, uploadID string) (bool, error) {
-	versions, err := s.listVersions(ctx, receiptBucketName, formatCopiedKey(bucket, key, uploadID))
+func hasReceipt(ctx context.Context, buckets *bucketCache, key string) (bool, error) {
+	versions, err := buckets.listVersions(ctx, receiptBucketName, key)
 	return len(versions) > 0, err
 }
 

@@ -201,7 +201,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if !slices.ContainsFunc(records, func(r record) bool { return !r.IsIndexed }) {
 		return nil
 	}
-	indexedVersions, err := s.listVersions(ctx, bucket, key)
+	indexedVersions, err := s.buckets.listVersions(ctx, bucket, key)
 	if err != nil {
 		return err
 	}
@@ -209,7 +209,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
-	salvagedObjects, err := s.listVersions(ctx, formatBucketName(objectBucketPrefix, bucket), key)
+	salvagedObjects, err := s.buckets.listVersions(ctx, formatBucketName(objectBucketPrefix, bucket), key)
 	if err != nil {
 		return err
 	}
@@ -224,14 +224,15 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 		destinationBucket, destinationKey := found.formatDestination(bucket, key)
 		salvagedVersions, err := salvagedObjects, error(nil)
 		if !isObject {
-			salvagedVersions, err = s.listVersions(ctx, destinationBucket, destinationKey)
+			salvagedVersions, err = s.buckets.listVersions(ctx, destinationBucket, destinationKey)
 		}
 		if err != nil {
 			return err
 		}
 		isSalvaged := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs)
 		if !isSalvaged {
-			if isCopiedBack, err := s.hasCopiedReceipt(ctx, bucket, key, found.id); err != nil {
+			receipt := formatReceiptKey(copiedPrefix, bucket, key, found.id)
+			if isCopiedBack, err := hasReceipt(ctx, s.buckets, receipt); err != nil {
 				return err
 			} else if isCopiedBack {
 				continue

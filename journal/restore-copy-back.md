@@ -1,0 +1,35 @@
+# Copying salvaged uploads back
+
+## Problem
+
+The manual said `rclone copy --ignore-existing`. That skipped a photo that had been blurred after the backup, so the original with the face stayed.
+It also put a photo that had been taken down back under a public prefix.
+
+The disks record uploads, but no deletes. A photo that was taken down and one that is still public look the same, so no rule can get both right.
+
+## Decision
+
+The rule is that the copy back never widens who can read a key (d324bfa).
+
+- An edit replaces the restored version, and is public only if both are.
+- A new key returns private. If a bucket policy would publish it, it stays in the salvage bucket.
+- Once clients are in, a DELETE of an absent key leaves no trace, so absent keys stay too.
+- A list of keys from the application's database overrides all of that, but never a write after the restore.
+
+The steps have one right order. Dropping the versions without bytes first would make the usual edit look like a new key, because its original has been collected.
+
+## Uploads that were refused
+
+A small PUT is stored before the index evaluates its precondition. A replay would therefore have overwritten a photo with a PUT that got 412.
+Descriptors now record `If-Match` and `If-None-Match`, and the replay evaluates them. An upload that failed for another reason cannot be recognized,
+so the version that it replaces moves to `replaced-BUCKET`.
+
+## Moving or copying
+
+| Option | Verdict |
+|---|---|
+| Copy the bytes again | Not built. After an adoption it needs three times the data's space |
+| Write from the disks straight into the original bucket | Not built. The uploads that wait for the application's list would need a second mechanism |
+| Link the salvaged blobs into a new version, as [undo](undo.md) does | Chosen. 20,447 uploads took 2.6 s |
+
+Salvage labels its copies with the original bucket for that. Otherwise a later loss of the index would put them into `salvaged-salvaged-photos`.
