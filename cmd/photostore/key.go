@@ -30,14 +30,16 @@ type keyDescription struct {
 	Name      string    `json:"name"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// Rights lists "read", "write" and "owner" by bucket.
-	Rights        map[string][]string `json:"rights"`
-	Prefixes      []string            `json:"prefixes,omitempty"`
-	DeniesDeletes bool                `json:"denies_deletes,omitempty"`
+	Rights            map[string][]string `json:"rights"`
+	Prefixes          []string            `json:"prefixes,omitempty"`
+	DeniesDeletes     bool                `json:"denies_deletes,omitempty"`
+	DeniesDestruction bool                `json:"denies_destroy,omitempty"`
 }
 
 func describeKey(key model.AccessKey) keyDescription {
 	description := keyDescription{ID: key.ID, Secret: key.Secret, Name: key.Name, Rights: map[string][]string{}}
 	description.Prefixes, description.DeniesDeletes = key.Prefixes, key.DeniesDeletes
+	description.DeniesDestruction = key.DeniesDestruction
 	if key.CreatedAt != 0 {
 		description.CreatedAt = time.UnixMilli(key.CreatedAt).UTC()
 	}
@@ -57,6 +59,9 @@ func (d keyDescription) formatRights() string {
 	}
 	if d.DeniesDeletes {
 		entries = append(entries, "deny-deletes")
+	}
+	if d.DeniesDestruction {
+		entries = append(entries, "deny-destroy")
 	}
 	return strings.Join(entries, " ")
 }

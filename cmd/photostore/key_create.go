@@ -36,13 +36,15 @@ type rightsFlags struct {
 	Owner       []string `placeholder:"BUCKET" help:"Buckets that the key may read, write, create, configure and delete."`
 	Prefix      []string `sep:"none" help:"Limit --read and --write to the object keys that start with this text. It can be repeated."`
 	DenyDeletes bool     `help:"Refuse to delete objects and versions. An overwrite still replaces an object unless the bucket has versioning."`
+	DenyDestroy bool     `help:"Refuse whatever destroys a version: deleting it by its ID, and deleting or overwriting an object without versioning. A delete marker is allowed."`
 }
 
-func (f *rightsFlags) isRestricted() bool { return len(f.Prefix) > 0 || f.DenyDeletes }
+func (f *rightsFlags) isRestricted() bool { return len(f.Prefix) > 0 || f.DenyDeletes || f.DenyDestroy }
 
 // applyRights validates the flags and sets them in key.
 func (f *rightsFlags) applyRights(key *model.AccessKey) error {
 	key.Rights, key.Prefixes, key.DeniesDeletes = map[string]model.Right{}, f.Prefix, f.DenyDeletes
+	key.DeniesDestruction = f.DenyDestroy
 	bucketsByRight := map[model.Right][]string{
 		model.RightRead: f.Read, model.RightWrite: f.Write, model.RightOwner: f.Owner,
 	}
@@ -63,7 +65,7 @@ func (f *rightsFlags) applyRights(key *model.AccessKey) error {
 	case len(key.Rights) == 0:
 		return errors.New("the key needs a right: pass --read, --write or --owner with a bucket name or '*'")
 	case len(f.Owner) > 0 && f.isRestricted():
-		return errors.New("--owner excludes --prefix and --deny-deletes, " +
+		return errors.New("--owner excludes --prefix, --deny-deletes and --deny-destroy, " +
 			"which an owner could evade with a policy or a lifecycle rule")
 	case len(f.Prefix) > maxPrefixCount:
 		return fmt.Errorf("the key has %d prefixes, and the limit is %d", len(f.Prefix), maxPrefixCount)
@@ -86,6 +88,10 @@ func (f *rightsFlags) storeKey(ctx context.Context, key *model.AccessKey) error 
 	state, err := client.RefreshState(ctx)
 	if err != nil {
 		return err
+	}
+	if f.DenyDestroy && state.Format < model.Format3 {
+		return errors.New("--deny-destroy needs every process of the cluster to be upgraded, " +
+			"because releases before 0.3.0 ignore it")
 	}
 	if f.isRestricted() && state.Format < model.Format2 {
 		return errors.New("--prefix and --deny-deletes need every process of the cluster to be upgraded, " +

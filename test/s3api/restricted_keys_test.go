@@ -63,6 +63,42 @@ func (c client) TestKeyWithoutDeletesCannotTagExistingObject(_ *testing.T) {
 	c.send("GET", "key?tagging", "").expectTexts("TagSet/Tag/Value", "new")
 }
 
+func (c client) TestKeyWithoutDestructionDeletesOnlyReversibly(_ *testing.T) {
+	const key = "uploads/cat.jpg"
+	application := c.withNewKey("--read", c.bucket, "--write", c.bucket, "--deny-destroy")
+	application.putKeys(key)
+	expectRefusals := func() {
+		id := application.createUpload(key)
+		for _, result := range []reply{
+			application.send("DELETE", key, ""),
+			application.send("DELETE", key+"?tagging", ""),
+			application.send("PUT", key, "hello"),
+			application.send("PUT", key, "", c.formatSourceHeader(key), "X-Amz-Metadata-Directive: REPLACE"),
+			application.completeUpload(key, id, application.uploadPart(key, id, 1, "hello")),
+			c.postForm(application.presignForm(formLifetime), nil, "hello"),
+		} {
+			result.expectError(403, "AccessDenied")
+		}
+		application.send("POST", "?delete", buildDeleteDocument(true, key)).expectTexts("Error/Code", "AccessDenied")
+	}
+	expectRefusals()
+
+	c.enableVersioning()
+	application.send("DELETE", key, "").expectHeader("x-amz-delete-marker", "true")
+	application.send("DELETE", key, "").expectHeader("x-amz-delete-marker", "true")
+	application.send("PUT", key, "hello").expectStatus(200)
+	application.send("DELETE", key+"?tagging", "").expectStatus(204)
+	application.send("DELETE", key+"?versionId=null", "").expectError(403, "AccessDenied")
+	application.send("POST", "?delete",
+		"<Delete><Object><Key>"+key+"</Key><VersionId>null</VersionId></Object></Delete>").
+		expectTexts("Error/Code", "AccessDenied")
+
+	c.send("PUT", "?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>").
+		expectStatus(200)
+	expectRefusals()
+	c.send("GET", key+"?versionId=null", "").expectBody(key)
+}
+
 func (c client) importKey(id, input string, flags ...string) harness.CommandResult {
 	command := c.cluster.NewCommand(c.cluster.Dev.Executable, append([]string{"key", "import", id}, flags...)...)
 	command.Stdin = strings.NewReader(input)

@@ -161,6 +161,9 @@ type Condition struct {
 	IfAbsent bool `cbor:"2,keyasint,omitempty"`
 	// IfVersion, unless zero, requires that version, so that a copy onto its source undoes no write.
 	IfVersion model.VersionID `cbor:"3,keyasint,omitempty"`
+	// IfReversible fails with model.CodeAccessDenied if the command would remove or replace the null
+	// version. It needs model.Format3.
+	IfReversible bool `cbor:"40,keyasint,omitempty"`
 }
 
 // PutObject commits a new version.

@@ -53,6 +53,8 @@ type AccessKey struct {
 	Prefixes []string `cbor:"6,keyasint,omitempty"`
 	// DeniesDeletes removes the deletion of objects and versions from RightWrite.
 	DeniesDeletes bool `cbor:"7,keyasint,omitempty"`
+	// DeniesDestruction removes from RightWrite whatever removes a version for good. It needs Format3.
+	DeniesDestruction bool `cbor:"40,keyasint,omitempty"`
 }
 
 // NewAccessKey returns a key with a random ID and secret, in the lengths that AWS uses.

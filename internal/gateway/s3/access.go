@@ -116,11 +116,20 @@ func requireDeleteRight(_ *Handler, r *request) error {
 	if r.key == "" {
 		return r.requireAccess(r.hasBucketRight(r.bucketName, model.RightWrite) && !r.accessKey.DeniesDeletes)
 	}
-	return r.authorizeDelete(r.key)
+	return r.authorizeDelete(r.key, r.version)
 }
 
-func (r *request) authorizeDelete(key string) error {
-	return r.requireAccess(r.hasObjectRight(r.bucketName, key, model.RightWrite) && !r.accessKey.DeniesDeletes)
+func (r *request) authorizeDelete(key string, version model.VersionID) error {
+	return r.requireAccess(r.hasObjectRight(r.bucketName, key, model.RightWrite) && !r.accessKey.DeniesDeletes &&
+		(version == model.LatestVersion || !r.accessKey.DeniesDestruction))
+}
+
+// requireTagRight admits an access key that may delete the version, since tags select it for lifecycle rules.
+func requireTagRight(_ *Handler, r *request) error {
+	if err := r.authorizeDelete(r.key, r.version); err != nil {
+		return err
+	}
+	return r.requireAccess(!r.accessKey.DeniesDestruction || r.bucket.Versioning == model.VersioningEnabled)
 }
 
 func requireReadableObject(h *Handler, r *request) error {

@@ -75,6 +75,7 @@ func parseIfMatch(text string) (string, error) {
 
 // parseWriteCondition returns the condition that the index evaluates at commit.
 func (r *request) parseWriteCondition() (condition indexcmd.Condition, err error) {
+	condition.IfReversible = r.accessKey.DeniesDestruction
 	if r.Header["If-Unmodified-Since"] != nil {
 		return condition, apierror.Unsupported("If-Unmodified-Since on a write")
 	}

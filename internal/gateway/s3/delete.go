@@ -105,7 +105,8 @@ func (h *Handler) deleteObjects(r *request) error {
 	for index, entry := range list.Entries {
 		command, err := entry.buildCommand(r.getIDCodec(), r.bucket.ID)
 		if err == nil {
-			err = r.authorizeDelete(entry.Key)
+			command.Condition.IfReversible = r.accessKey.DeniesDestruction
+			err = r.authorizeDelete(entry.Key, command.Version)
 		}
 		logged := logSubject{key: entry.Key, version: *cmp.Or(entry.VersionID, new("")), err: err}
 		if err != nil {

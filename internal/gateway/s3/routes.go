@@ -146,10 +146,9 @@ func newOperationTable() operationTable {
 			serve: (*Handler).putObjectACL, parameters: version},
 		{objectLevel, get, "tagging"}: {name: "GetObjectTagging", authorize: reader,
 			serve: (*Handler).getObjectTags, parameters: version, readsObject: true},
-		// Tags select objects for lifecycle rules, so whoever may change them can delete.
-		{objectLevel, put, "tagging"}: {name: "PutObjectTagging", authorize: requireDeleteRight,
+		{objectLevel, put, "tagging"}: {name: "PutObjectTagging", authorize: requireTagRight,
 			serve: (*Handler).putObjectTags, parameters: version},
-		{objectLevel, del, "tagging"}: {name: "DeleteObjectTagging", authorize: requireDeleteRight,
+		{objectLevel, del, "tagging"}: {name: "DeleteObjectTagging", authorize: requireTagRight,
 			serve: (*Handler).deleteObjectTags, parameters: version},
 
 		{objectLevel, post, "uploads"}: {name: "CreateMultipartUpload", authorize: writer,

@@ -174,6 +174,7 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 		return put, err
 	}
 	put.Requester, put.Bucket, put.Key = r.requester, r.bucket, r.key
+	put.Condition.IfReversible = r.accessKey.DeniesDestruction
 	put.Attributes, err = h.parseAttributes(r.bucket, header)
 	if err != nil {
 		return put, err

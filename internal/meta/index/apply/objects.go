@@ -20,7 +20,7 @@ func (t *Transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
 		return result, err
 	}
-	if err := checkCondition(command.Condition, key.current); err != nil {
+	if err := t.checkWriteCondition(command.Condition, key); err != nil {
 		return result, err
 	}
 	if err := t.applySelfCopy(key, command.Source, &object.Attributes); err != nil {
@@ -53,6 +53,26 @@ func (t *Transaction) linkUploadedBlobs(
 		t.removeUpload(upload)
 	}
 	return nil
+}
+
+func (t *Transaction) checkWriteCondition(condition indexcmd.Condition, key keyState) error {
+	if err := checkCondition(condition, key.current); err != nil {
+		return err
+	}
+	return t.checkReversible(condition, key)
+}
+
+// checkReversible evaluates condition.IfReversible for a write, or for a delete that names no version.
+func (t *Transaction) checkReversible(condition indexcmd.Condition, key keyState) error {
+	if !condition.IfReversible || t.Format < model.Format3 || key.bucket.Versioning == model.VersioningEnabled {
+		return nil
+	}
+	if row := t.findKeyVersion(key, model.NullVersion); row == nil || row.IsDeleteMarker {
+		return nil
+	}
+	return model.Errorf(model.CodeAccessDenied,
+		"the access key may not destroy the existing object, and the bucket %q does not have versioning enabled",
+		key.bucket.Name)
 }
 
 // checkCondition evaluates a condition against a version, which is nil if there is no object.
@@ -175,7 +195,10 @@ func (t *Transaction) deleteObject(
 		return result, err
 	}
 	addsMarker := command.Version == model.LatestVersion && key.bucket.Versioning != model.VersioningOff
-	isConditional := command.Condition != indexcmd.Condition{}
+	if err := t.checkReversible(command.Condition, key); err != nil {
+		return result, err
+	}
+	isConditional := command.Condition != indexcmd.Condition{IfReversible: command.Condition.IfReversible}
 	var row *rows.Version
 	if !addsMarker || isConditional {
 		row = t.findKeyVersion(key, command.Version)
@@ -269,7 +292,7 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	if err := key.bucket.CheckNewACL(command.Attributes.IsPublic); err != nil {
 		return result, err
 	}
-	if err := checkCondition(command.Condition, key.current); err != nil {
+	if err := t.checkWriteCondition(command.Condition, key); err != nil {
 		return result, err
 	}
 	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {

@@ -121,7 +121,7 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
 		return result, err
 	}
-	if err := checkCondition(command.Condition, key.current); err != nil {
+	if err := t.checkWriteCondition(command.Condition, key); err != nil {
 		return result, err
 	}
 	object.Blobs, object.Seals, err = t.collectPartBlobs(command)
