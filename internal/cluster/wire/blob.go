@@ -41,15 +41,24 @@ type PutBlobRequest struct {
 	// Descriptor is stored with the blob, and has at most model.MaxDescriptorSize bytes. It must be
 	// empty while the cluster has format 1, whose data nodes refuse a request with one.
 	Descriptor []byte
+	// IsPreferredReader means that readers will ask this node first, so the blob belongs in its flash cache.
+	// It must be false until the cluster has model.Format3.
+	IsPreferredReader bool
 }
 
 // putVersion2Marker replaces the bucket's length in a request with a descriptor. It exceeds the
 // size of any request, so a data node that does not know it refuses the request.
 const putVersion2Marker = 0xff02
 
+// preferredReaderMarker precedes the other variable parts if IsPreferredReader is set.
+const preferredReaderMarker = "\xff\x03"
+
 // AppendBinary implements encoding.BinaryAppender.
 func (r *PutBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
+	if r.IsPreferredReader {
+		data = append(data, preferredReaderMarker...)
+	}
 	if len(r.Descriptor) > 0 {
 		data = binary.BigEndian.AppendUint16(data, putVersion2Marker)
 		data = append(binary.BigEndian.AppendUint32(data, uint32(len(r.Descriptor))), r.Descriptor...)
@@ -64,7 +73,10 @@ func (r *PutBlobRequest) UnmarshalBinary(data []byte) error {
 		return describeSizeError(r, data)
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
-	rest := data[blobHeaderSize:]
+	rest, hasMarker := bytes.CutPrefix(data[blobHeaderSize:], []byte(preferredReaderMarker))
+	if r.IsPreferredReader = hasMarker; len(rest) < 2 {
+		return describeSizeError(r, data)
+	}
 	if len(rest) >= 6 && binary.BigEndian.Uint16(rest) == putVersion2Marker {
 		descriptorSize := int(binary.BigEndian.Uint32(rest[2:]))
 		rest = rest[6:]

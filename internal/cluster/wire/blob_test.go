@@ -51,3 +51,15 @@ func FuzzBlobMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestPutRequestNamesThePreferredReader(t *testing.T) {
+	for _, descriptor := range [][]byte{nil, []byte("descriptor")} {
+		expected := PutBlobRequest{Bucket: "photos", Key: "a.jpg", Descriptor: descriptor, IsPreferredReader: true}
+		encoded, err := expected.AppendBinary(nil)
+		require.NoError(t, err)
+		var decoded PutBlobRequest
+		require.NoError(t, decoded.UnmarshalBinary(encoded))
+		require.Equal(t, expected, decoded)
+		require.Error(t, decoded.UnmarshalBinary(encoded[:blobHeaderSize+len(preferredReaderMarker)]))
+	}
+}
