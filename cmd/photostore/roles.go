@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"photostore/internal/base/descriptors"
-	"photostore/internal/base/heapgrowth"
 	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
@@ -92,7 +91,6 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
-		go heapgrowth.Limit(ctx)
 		metanode.ReserveProcessorsForDiskReads()
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,

@@ -2,8 +2,13 @@
 package pebblelog
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // Logger implements pebble.Logger.
@@ -27,4 +32,18 @@ func (l Logger) Errorf(format string, arguments ...any) {
 func (l Logger) Fatalf(format string, arguments ...any) {
 	l.Errorf(format, arguments...)
 	panic(l.Database + " storage failed: " + fmt.Sprintf(format, arguments...))
+}
+
+// diskErrors are the failures of a write or a read that no immediate retry overcomes.
+var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EACCES, syscall.EIO}
+
+// NewEventListener returns a listener that ends the process when the disk fails a flush or a compaction.
+// Pebble would repeat it without a pause, and neither Open nor Close would return meanwhile.
+func (l Logger) NewEventListener() *pebble.EventListener {
+	return &pebble.EventListener{BackgroundError: func(err error) {
+		if slices.ContainsFunc(diskErrors, func(diskError error) bool { return errors.Is(err, diskError) }) {
+			l.Fatalf("a flush or compaction failed: %v", err)
+		}
+		l.Errorf("background error: %v", err)
+	}}
 }

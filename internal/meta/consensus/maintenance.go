@@ -14,6 +14,10 @@ import (
 const (
 	maintenanceInterval = time.Second
 
+	// These subdirectories of Config.Directory hold links to the files of the state machine.
+	checkpointsName  = "checkpoints"
+	verificationName = "verification"
+
 	// The log grows for a member that is behind up to a tenth of the disk, and at most to
 	// maxLogBytes, which is over an hour of the peak write rate.
 	logDiskDivisor = 10
@@ -87,4 +91,11 @@ func (n *Node) discardStaleSnapshot() error {
 		return nil
 	}
 	return checkpoint.Discard(n.config.FS, directory)
+}
+
+// RemoveCheckpoints deletes the checkpoints that an earlier process left in Config.Directory. They may
+// pin the space that the state machine needs in order to open.
+func RemoveCheckpoints(fileSystem vfs.FS, directory string) error {
+	return errors.Join(fileSystem.RemoveAll(fileSystem.PathJoin(directory, checkpointsName)),
+		fileSystem.RemoveAll(fileSystem.PathJoin(directory, verificationName)))
 }

@@ -121,7 +121,7 @@ func Open(config Config) (*Node, error) {
 	if err := storage.CheckOwner(config.Name, config.Address); err != nil {
 		return nil, errors.Join(err, storage.Close())
 	}
-	checkpoints, err := checkpoint.NewSource(config.FS, config.FS.PathJoin(config.Directory, "checkpoints"),
+	checkpoints, err := checkpoint.NewSource(config.FS, config.FS.PathJoin(config.Directory, checkpointsName),
 		storage.Checkpoint)
 	if err != nil {
 		return nil, errors.Join(err, storage.Close())

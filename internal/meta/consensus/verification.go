@@ -90,5 +90,5 @@ func (n *Node) verifyFiles(ctx context.Context) (isCorrupt bool) {
 }
 
 func (n *Node) getVerificationDirectory() string {
-	return n.config.FS.PathJoin(n.config.Directory, "verification")
+	return n.config.FS.PathJoin(n.config.Directory, verificationName)
 }

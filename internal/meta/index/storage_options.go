@@ -33,10 +33,12 @@ const (
 // buildOptions returns the Pebble options of the index.
 func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	memTableBytes := min(maxMemTableBytes, config.CacheBytes/memTableDivisor)
+	logger := pebblelog.Logger{Target: config.Logger, Database: "index"}
 	options := &pebble.Options{
 		FS:                          config.FS,
 		Cache:                       cache,
-		Logger:                      pebblelog.Logger{Target: config.Logger, Database: "index"},
+		Logger:                      logger,
+		EventListener:               logger.NewEventListener(),
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,

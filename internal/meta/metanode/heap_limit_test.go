@@ -1,7 +1,10 @@
 package metanode
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,4 +27,19 @@ func TestSmallBudgetLeavesRoomForGarbage(t *testing.T) {
 		require.Greater(t, budget.getHeapLimit()-budget.cacheBytes*136/100-otherLiveBytes, int64(minGarbageBytes))
 		require.LessOrEqual(t, budget.getHeapLimit(), memoryBytes-memoryBytes/runtimeShareDivisor)
 	}
+}
+
+func TestHeapLimitLeavesRoomForPebbleOutsideTheHeap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, err := newMemoryBudget(&Config{MemoryBytes: DefaultMemoryBytes})
+		require.NoError(t, err)
+		var offHeapBytes, heapLimit atomic.Int64
+		go budget.followOffHeapBytes(t.Context(), offHeapBytes.Load, heapLimit.Swap)
+		for _, byteCount := range []int64{budget.cacheBytes * 4 / 5, budget.cacheBytes / 4} {
+			offHeapBytes.Store(byteCount)
+			time.Sleep(time.Second)
+			require.Less(t, heapLimit.Load()+byteCount*4/3, int64(DefaultMemoryBytes))
+			require.Greater(t, heapLimit.Load(), budget.cacheBytes-byteCount+fixedHeapBytes)
+		}
+	})
 }

@@ -2,7 +2,11 @@ package metanode
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"time"
+
+	"photostore/internal/base/wait"
 
 	"github.com/dustin/go-humanize"
 )
@@ -26,6 +30,7 @@ const (
 	fixedHeapBytes = 336 << 20
 	// cacheOverheadDivisor gives the heap that a cache takes beyond its size, mostly in fragmentation.
 	cacheOverheadDivisor = 3
+	heapLimitInterval    = 100 * time.Millisecond
 
 	// listingShareDivisor is for the pages that are being read and encoded, at up to listingBytes each.
 	listingShareDivisor = 16
@@ -56,6 +61,11 @@ func (b memoryBudget) getHeapLimit() int64 {
 	return b.cacheBytes + max(otherBytes, fixedHeapBytes+b.cacheBytes/cacheOverheadDivisor)
 }
 
+// getHeapLimitWithout returns the limit for a heap that lacks offHeapBytes of the caches.
+func (b memoryBudget) getHeapLimitWithout(offHeapBytes int64) int64 {
+	return b.getHeapLimit() - offHeapBytes - offHeapBytes/cacheOverheadDivisor
+}
+
 // getResponseBytes returns the share of the responses that wait for their peers.
 func (b memoryBudget) getResponseBytes() int64 { return b.baseBytes / responseShareDivisor }
 
@@ -68,4 +78,19 @@ func (b memoryBudget) getArrivalBytes() int64 { return b.baseBytes / arrivalShar
 // getListingCount returns how many listings may be read at once.
 func (b memoryBudget) getListingCount() int64 {
 	return b.baseBytes / listingShareDivisor / listingBytes
+}
+
+// followOffHeapBytes keeps Pebble's share out of the heap limit until ctx ends. The share changes with
+// the size of the key filter, which is in the heap.
+func (b memoryBudget) followOffHeapBytes(ctx context.Context, getBytes func() int64, setHeapLimit func(int64) int64) {
+	var currentLimit int64
+	updateLimit := func() {
+		// Setting the limit stops the world.
+		if limit := b.getHeapLimitWithout(getBytes()); limit != currentLimit {
+			currentLimit = limit
+			setHeapLimit(limit)
+		}
+	}
+	updateLimit()
+	wait.Repeat(ctx, heapLimitInterval, updateLimit)
 }

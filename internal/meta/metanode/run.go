@@ -90,6 +90,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer listener.Close()
 
 	indexDirectory, raftDirectory := filepath.Join(config.Directory, "index"), filepath.Join(config.Directory, "raft")
+	if err := consensus.RemoveCheckpoints(vfs.Default, raftDirectory); err != nil {
+		return err
+	}
 	n := &node{logger: config.Logger, listings: semaphore.NewWeighted(memory.getListingCount())}
 	n.objectCommandLog.Interval = objectCommandLogInterval
 	n.index, err = index.Open(index.Config{
@@ -134,6 +137,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
 	workers.Go(func() { n.runErasure(ctx, indexDirectory, &config) })
+	if isPebbleOffHeap {
+		workers.Go(func() { memory.followOffHeapBytes(ctx, n.index.GetPebbleBytes, config.SetHeapLimit) })
+	}
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	config.Logger.Info("metadata node started", "address", config.AdvertiseAddress)

@@ -65,9 +65,11 @@ type Log struct {
 
 // Open opens or creates the log in directory. Its cost does not depend on the size of the log.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State, error) {
+	pebbleLogger := pebblelog.Logger{Target: logger, Database: "Raft log"}
 	options := &pebble.Options{
 		FS:                          fileSystem,
-		Logger:                      pebblelog.Logger{Target: logger, Database: "Raft log"},
+		Logger:                      pebbleLogger,
+		EventListener:               pebbleLogger.NewEventListener(),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,

@@ -1,0 +1,5 @@
+//go:build !cgo
+
+package metanode
+
+const isPebbleOffHeap = false
