@@ -43,8 +43,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		addresses = state.Members
 	}
 	receiver := checkpoint.Receiver{
-		FS: vfs.Default, Client: client.GetTransport(), Verify: index.VerifyCheckpoint,
-		BytesPerSecond: checkpoint.DefaultBytesPerSecond, Operator: getOperator(),
+		FS: vfs.Default, Client: client.GetTransport(), Verifier: index.CheckpointVerifier{}, Operator: getOperator(),
 	}
 	var backup *checkpoint.Backup
 	writeBackup := func(directory string) (err error) {

@@ -29,6 +29,7 @@ func (f *datasetFlags) Validate() error {
 
 type fillCommand struct {
 	datasetFlags
+	CacheMiB    int64    `name:"cache-mib" default:"1024" help:"The --cache-size of the metadata nodes, in MiB. It bounds the key filter that they can load."`
 	Directories []string `arg:"" type:"existingdir" help:"The --dir of each stopped metadata node on this machine."`
 }
 
@@ -46,7 +47,9 @@ func main() {
 func (c *fillCommand) Run() (err error) {
 	var members []*index.Index
 	for _, directory := range c.Directories {
-		member, openErr := index.Open(index.Config{Directory: filepath.Join(directory, "index")})
+		member, openErr := index.Open(index.Config{
+			Directory: filepath.Join(directory, "index"), CacheBytes: c.CacheMiB << 20,
+		})
 		if openErr != nil {
 			return openErr
 		}

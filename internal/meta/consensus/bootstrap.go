@@ -53,7 +53,7 @@ func (n *Node) Restore(ctx context.Context, addresses []string, directory string
 	var backup replica.Record
 	position, err := checkpoint.StageBackup(ctx, n.config.FS, directory, n.storage.GetStagedDirectory())
 	if err == nil {
-		err = n.config.VerifyCheckpoint(ctx, n.config.FS, n.storage.GetStagedDirectory(), position.Index)
+		err = checkpoint.Verify(ctx, n.config.Verifier, n.config.FS, n.storage.GetStagedDirectory(), position.Index)
 	}
 	if err == nil {
 		backup, err = replica.DecodeRecord(position)

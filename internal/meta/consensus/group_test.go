@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
+	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replicatest"
 )
 
@@ -69,7 +71,8 @@ func (g *testGroup) bootstrap() {
 // addNode starts an empty node. The unset fields of config get the values for tests.
 func (g *testGroup) addNode(config Config) *testMember {
 	config.Name, config.Address = fmt.Sprint("meta-", len(g.members)+1), rpctest.ReserveAddress(g.t)
-	config.Credentials, config.VerifyCheckpoint = g.credentials, replicatest.VerifyCheckpoint
+	config.Credentials = g.credentials
+	config.Verifier = cmp.Or[checkpoint.Verifier](config.Verifier, replicatest.Verifier{})
 	config.Logger = slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
 		With("node", config.Name)
 	if config.FS == nil {

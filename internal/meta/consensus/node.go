@@ -48,8 +48,8 @@ type Config struct {
 	// FS defaults to the operating system's file system.
 	FS           vfs.FS
 	StateMachine StateMachine
-	// VerifyCheckpoint verifies a checkpoint of StateMachine.
-	VerifyCheckpoint checkpoint.VerifyFunc
+	// Verifier verifies a checkpoint of StateMachine.
+	Verifier checkpoint.Verifier
 	// Server gets the raft.* methods. The caller starts it after Open and closes it after Close.
 	Server      *rpc.Server
 	Credentials *rpc.Credentials
@@ -65,8 +65,6 @@ type Config struct {
 	Prefetch func([]model.Proposal)
 	// IsDisposable is replica.Config.IsDisposable.
 	IsDisposable func(proposal []byte) bool
-	// SnapshotBytesPerSecond limits the download of a snapshot. Zero means 100 MiB/s.
-	SnapshotBytesPerSecond int
 }
 
 // Status is a summary of a Node.
@@ -113,7 +111,6 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
-	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, checkpoint.DefaultBytesPerSecond)
 	storage, err := replica.OpenStorage(config.FS, config.Directory, config.StateMachine, config.Logger)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -110,6 +111,14 @@ func TestMemberMethods(t *testing.T) {
 	require.Error(t, joiner.CheckReady())
 }
 
+// slowVerifier prolongs a transfer by three truncations of the log.
+type slowVerifier struct{ replicatest.Verifier }
+
+func (v slowVerifier) VerifyPosition(fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
+	time.Sleep(3 * maintenanceInterval)
+	return v.Verifier.VerifyPosition(fileSystem, directory, logIndex)
+}
+
 func TestOneSnapshotSufficesWhileLogIsTruncated(t *testing.T) {
 	t.Parallel()
 	g := startEmptyGroup(t, 0)
@@ -122,7 +131,7 @@ func TestOneSnapshotSufficesWhileLogIsTruncated(t *testing.T) {
 	g.waitUntil("the log is truncated", func() bool { return g.waitForLeader().storage.GetLogSize() < 1<<20 })
 
 	// The transfer takes three seconds, in which the log would be truncated three times.
-	joiner := g.addNode(Config{SnapshotBytesPerSecond: 1 << 20})
+	joiner := g.addNode(Config{Verifier: slowVerifier{}})
 	_, err := callLeader(g, wire.MethodAddMember, joiner.config.Address)
 	require.NoError(t, err)
 	g.waitUntil("the member votes", func() bool {
@@ -177,7 +186,7 @@ func TestBackupAndRestore(t *testing.T) {
 	target := startEmptyGroup(t, 3)
 	receiver := checkpoint.Receiver{
 		FS: target.members[0].config.FS, Client: g.client,
-		Verify: replicatest.VerifyCheckpoint, BytesPerSecond: 1 << 30,
+		Verifier: replicatest.Verifier{},
 	}
 	_, err := receiver.WriteBackup(t.Context(), g.listAddresses(), "backup", true)
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replica"
 )
 
@@ -67,7 +68,7 @@ func (n *Node) verifyFiles(ctx context.Context) (isCorrupt bool) {
 	position, err := n.storage.Checkpoint(directory)
 	var corruption error
 	if err == nil {
-		corruption = n.config.VerifyCheckpoint(ctx, n.config.FS, directory, position.Index)
+		corruption = checkpoint.Verify(ctx, n.config.Verifier, n.config.FS, directory, position.Index)
 	}
 	if err := errors.Join(err, n.config.FS.RemoveAll(directory)); err != nil {
 		n.config.Logger.Warn("cannot create or remove the checkpoint for a verification", "error", err)

@@ -138,10 +138,7 @@ func (n *Node) probeMember(member model.Member, report *wire.MemberReport) {
 
 func (n *Node) fetchSnapshot(address string) {
 	n.config.Logger.Info("fetching a snapshot", "source", address)
-	receiver := checkpoint.Receiver{
-		FS: n.config.FS, Client: n.client, Verify: n.config.VerifyCheckpoint,
-		BytesPerSecond: n.config.SnapshotBytesPerSecond,
-	}
+	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier}
 	n.stagedMutex.Lock()
 	defer n.stagedMutex.Unlock()
 	var record replica.Record

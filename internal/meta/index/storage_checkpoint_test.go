@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/consensus"
+	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/index/apply"
 )
 
@@ -109,7 +110,8 @@ func TestVerifyCheckpointFindsDamageInEveryFile(t *testing.T) {
 	f.requireCommit(f.buildPut(bucket, "in the write-ahead log"))
 	position, err := f.Checkpoint("/checkpoint")
 	require.NoError(t, err)
-	require.NoError(t, VerifyCheckpoint(t.Context(), f.fs, "/checkpoint", position.Index))
+	require.NoError(t,
+		checkpoint.Verify(t.Context(), CheckpointVerifier{}, f.fs, "/checkpoint", position.Index))
 
 	names, err := f.fs.List("/checkpoint")
 	require.NoError(t, err)
@@ -130,7 +132,8 @@ func TestVerifyCheckpointFindsDamageInEveryFile(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte("damage"), info.Size()/2)
 		require.NoError(t, errors.Join(err, file.Close()))
-		require.Error(t, VerifyCheckpoint(t.Context(), damaged, "/checkpoint", position.Index), name)
+		require.Error(t,
+			checkpoint.Verify(t.Context(), CheckpointVerifier{}, damaged, "/checkpoint", position.Index), name)
 		damagedCount++
 	}
 	require.GreaterOrEqual(t, damagedCount, 3)

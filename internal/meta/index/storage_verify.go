@@ -19,33 +19,38 @@ import (
 
 const verificationCacheBytes = 8 << 20
 
-// VerifyCheckpoint returns an error unless the storage medium holds an intact index at logIndex in
-// directory. It reads every block of every table, past the page cache.
-func VerifyCheckpoint(ctx context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
-	cache := pebble.NewCache(verificationCacheBytes)
-	defer cache.Unref()
+// CheckpointVerifier implements checkpoint.Verifier. It reads past the page cache.
+type CheckpointVerifier struct{}
+
+// buildVerificationOptions returns options whose Cache the caller releases.
+func buildVerificationOptions(fileSystem vfs.FS) *pebble.Options {
 	config := Config{
 		FS: uncached.Wrap(fileSystem), CacheBytes: verificationCacheBytes, Logger: slog.New(slog.DiscardHandler),
 	}
-	options := buildOptions(&config, cache)
+	options := buildOptions(&config, pebble.NewCache(verificationCacheBytes))
 	options.EnsureDefaults()
-	names, err := fileSystem.List(directory)
+	return options
+}
+
+// VerifyFile reads every block of a table, and every record of a manifest.
+func (CheckpointVerifier) VerifyFile(ctx context.Context, fileSystem vfs.FS, path string) (err error) {
+	options, name := buildVerificationOptions(fileSystem), fileSystem.PathBase(path)
+	defer options.Cache.Unref()
+	if strings.HasSuffix(name, ".sst") {
+		err = verifyTable(ctx, options, path)
+	} else if strings.HasPrefix(name, "MANIFEST-") {
+		err = verifyManifest(options.FS, path)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("index file %s is corrupt: %w", name, err)
 	}
-	for _, name := range names {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if path := fileSystem.PathJoin(directory, name); strings.HasSuffix(name, ".sst") {
-			err = verifyTable(ctx, options, path)
-		} else if strings.HasPrefix(name, "MANIFEST-") {
-			err = verifyManifest(options.FS, path)
-		}
-		if err != nil {
-			return fmt.Errorf("index file %s is corrupt: %w", name, err)
-		}
-	}
+	return nil
+}
+
+// VerifyPosition opens the checkpoint in directory.
+func (CheckpointVerifier) VerifyPosition(fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
+	options := buildVerificationOptions(fileSystem)
+	defer options.Cache.Unref()
 	// Pebble takes damage at the end of its write-ahead log for an interrupted write.
 	position, err := readCheckpointPosition(options, directory)
 	if err == nil && position.Index != logIndex {

@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
-		VerifyCheckpoint: index.VerifyCheckpoint, IsDisposable: IsDisposable,
+		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable,
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
 		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})

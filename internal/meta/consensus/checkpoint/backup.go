@@ -106,22 +106,22 @@ func StageBackup(
 		return model.AppliedPosition{}, err
 	}
 	var files []wire.CheckpointFile
+	expectedChecksums := map[string]uint64{}
 	for _, file := range backup.Files {
-		files = append(files, file.CheckpointFile)
+		files, expectedChecksums[file.Name] = append(files, file.CheckpointFile), file.CRC64NVME
+	}
+	verifyFile := func(ctx context.Context, file wire.CheckpointFile) error {
+		checksum, err := computeChecksum(ctx, fileSystem, stagedDirectory, file)
+		if expected := expectedChecksums[file.Name]; err == nil && checksum != expected {
+			err = fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d",
+				file.Name, checksum, expected)
+		}
+		return err
 	}
 	read := newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory))
-	if err := copyFiles(ctx, read, files, fileSystem, stagedDirectory); err != nil {
+	// A backup may be on a hard disk, which reads one file at a time fastest.
+	if err := copyFiles(ctx, read, files, fileSystem, stagedDirectory, 1, verifyFile); err != nil {
 		return model.AppliedPosition{}, err
-	}
-	for _, file := range backup.Files {
-		checksum, err := computeChecksum(ctx, fileSystem, stagedDirectory, file.CheckpointFile)
-		if err != nil {
-			return model.AppliedPosition{}, err
-		}
-		if checksum != file.CRC64NVME {
-			return model.AppliedPosition{}, fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d",
-				file.Name, checksum, file.CRC64NVME)
-		}
 	}
 	return model.AppliedPosition{Index: backup.Index, Record: backup.Record}, nil
 }

@@ -3,7 +3,9 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -28,7 +30,7 @@ type testServer struct {
 
 func buildFiles(index model.LogIndex) map[string][]byte {
 	files := map[string][]byte{}
-	for number, size := range []int{0, 10, chunkBytes + 1, 20} {
+	for number, size := range []int{0, 10, maxChunkBytes + 1, 20} {
 		data := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{byte(index), byte(number)}).Read(data)
 		files[fmt.Sprint("file-", number)] = data
@@ -67,10 +69,26 @@ func startTestServer(t *testing.T) *testServer {
 }
 
 func (s *testServer) newReceiver(fileSystem vfs.FS) Receiver {
-	vfs.Root(fileSystem).(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * chunkBytes})
-	acceptCopy := func(context.Context, vfs.FS, string, model.LogIndex) error { return nil }
-	return Receiver{FS: fileSystem, Client: s.client, Verify: acceptCopy, BytesPerSecond: 1 << 40}
+	vfs.Root(fileSystem).(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * maxChunkBytes})
+	return Receiver{FS: fileSystem, Client: s.client, Verifier: new(testVerifier)}
 }
+
+// testVerifier counts the files, and accepts all but corruptName.
+type testVerifier struct {
+	corruptName string
+	fileCount   atomic.Int64
+}
+
+func (v *testVerifier) VerifyFile(_ context.Context, fileSystem vfs.FS, path string) error {
+	v.fileCount.Add(1)
+	if fileSystem.PathBase(path) == v.corruptName {
+		return fmt.Errorf("%s is corrupt", path)
+	}
+	_, err := fileSystem.Stat(path)
+	return err
+}
+
+func (*testVerifier) VerifyPosition(vfs.FS, string, model.LogIndex) error { return nil }
 
 func requireFiles(t *testing.T, fileSystem vfs.FS, directory string, index model.LogIndex) {
 	t.Helper()
@@ -89,8 +107,11 @@ func TestFetchResumesAfterCrashAtEachStep(t *testing.T) {
 	server, disk := startTestServer(t), vfs.NewCrashableMem()
 	random := rand.New(rand.NewPCG(1, 1))
 	var crashedDisks []*vfs.MemFS
+	var mutex sync.Mutex
 	observed := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mutex.Lock()
+			defer mutex.Unlock()
 			crashedDisks = append(crashedDisks,
 				disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		}
@@ -104,8 +125,10 @@ func TestFetchResumesAfterCrashAtEachStep(t *testing.T) {
 	resumedCount := 0
 	for _, crashed := range crashedDisks {
 		server.readBytes.Store(0)
-		fetched, err := server.newReceiver(crashed).Fetch(t.Context(), server.address, "staged")
+		receiver := server.newReceiver(crashed)
+		fetched, err := receiver.Fetch(t.Context(), server.address, "staged")
 		require.NoError(t, err)
+		require.EqualValues(t, len(fetched.Files), receiver.Verifier.(*testVerifier).fileCount.Load())
 		requireFiles(t, crashed, "staged", fetched.Position.Index)
 		if server.readBytes.Load() < totalBytes {
 			resumedCount++
@@ -128,7 +151,7 @@ func TestSourceBoundsCheckpointsAndReads(t *testing.T) {
 	require.NoError(t, err)
 	for _, request := range []wire.ReadCheckpointRequest{
 		{Name: "../absent", Length: 1},
-		{Name: "file-2", Length: chunkBytes + 1},
+		{Name: "file-2", Length: maxChunkBytes + 1},
 		{Name: "file-1", Offset: 5, Length: 6},
 		{Name: "file-1", Offset: -1, Length: 1},
 	} {
@@ -188,4 +211,14 @@ func TestFetchThatDoesNotFitWritesNothing(t *testing.T) {
 	}
 	require.Zero(t, server.readBytes.Load())
 	require.Len(t, server.source.leases, 1)
+}
+
+func TestFetchDiscardsACopyWithACorruptFile(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewMem()
+	receiver := server.newReceiver(disk)
+	receiver.Verifier = &testVerifier{corruptName: "file-1"}
+	_, err := receiver.Fetch(t.Context(), server.address, "staged")
+	require.ErrorIs(t, err, errCorruptCopy)
+	_, err = disk.Stat("staged")
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/fsync"
@@ -18,6 +19,9 @@ import (
 
 // directoryMode keeps other users out, because the index holds the secret access keys.
 const directoryMode = 0o700
+
+// partialSuffix ends the name of a file that is being written.
+const partialSuffix = ".partial"
 
 // chunkReader returns length bytes from offset in the named file of a checkpoint.
 type chunkReader func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error)
@@ -38,9 +42,11 @@ func newLocalReader(fileSystem vfs.FS, directory string) chunkReader {
 }
 
 // copyFiles durably copies to directory the files that it does not hold yet. A file gets its name
-// only when it is complete, so a copy that was interrupted at any point can be resumed.
+// only when it is complete, so a copy that was interrupted at any point can be resumed. It calls
+// verifyFile for each of files, while it copies others.
 func copyFiles(
 	ctx context.Context, read chunkReader, files []wire.CheckpointFile, fileSystem vfs.FS, directory string,
+	workerCount int, verifyFile func(context.Context, wire.CheckpointFile) error,
 ) error {
 	if err := fileSystem.MkdirAll(directory, directoryMode); err != nil {
 		return err
@@ -55,13 +61,29 @@ func copyFiles(
 	if err := checkFreeSpace(fileSystem, directory, missing); err != nil {
 		return err
 	}
+	isMissing := map[string]bool{}
 	for _, file := range missing {
-		write := func(writer io.Writer) error { return copyChunks(ctx, read, file, writer) }
-		if err := writeAtomically(fileSystem, fileSystem.PathJoin(directory, file.Name), write); err != nil {
-			return err
-		}
+		isMissing[file.Name] = true
 	}
-	return nil
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	for _, file := range files {
+		workers.Go(func() error {
+			path, err := fileSystem.PathJoin(directory, file.Name), ctx.Err()
+			if err == nil && isMissing[file.Name] {
+				err = writeAtomically(fileSystem, path,
+					func(writer io.Writer) error { return copyChunks(ctx, read, file, writer) })
+			} else if err == nil {
+				// A crash during the rename can leave both names.
+				err = fileSystem.RemoveAll(path + partialSuffix)
+			}
+			if err != nil {
+				return err
+			}
+			return verifyFile(ctx, file)
+		})
+	}
+	return workers.Wait()
 }
 
 func listMissingFiles(fileSystem vfs.FS, directory string, files []wire.CheckpointFile) ([]wire.CheckpointFile, error) {
@@ -113,13 +135,13 @@ func copyChunks(ctx context.Context, read chunkReader, file wire.CheckpointFile,
 
 // writeAtomically durably creates the file at path with the output of write.
 func writeAtomically(fileSystem vfs.FS, path string, write func(io.Writer) error) error {
-	partialPath := path + ".partial"
+	partialPath := path + partialSuffix
 	file, err := fileSystem.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	// Writing back in steps keeps one large sync from delaying the log's syncs on the same disk.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: maxChunkBytes})
 	err = write(file)
 	if err == nil {
 		err = file.Sync()

@@ -8,29 +8,19 @@ import (
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
-
-// DefaultBytesPerSecond copies a 300 GB index in under an hour, and leaves most of a disk's and a
-// network's bandwidth to the requests.
-const DefaultBytesPerSecond = 100 << 20
-
-// VerifyFunc returns an error unless the medium holds an intact checkpoint at logIndex in directory.
-type VerifyFunc func(ctx context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error
 
 var errCorruptCopy = errors.New("the copy failed its verification")
 
 // Receiver copies a member's checkpoints to a local directory.
 type Receiver struct {
-	FS             vfs.FS
-	Client         *rpc.Client
-	Verify         VerifyFunc
-	BytesPerSecond int
+	FS       vfs.FS
+	Client   *rpc.Client
+	Verifier Verifier
 	// Operator is logged by the member that provides a backup.
 	Operator string
 }
@@ -76,28 +66,38 @@ func Discard(fileSystem vfs.FS, directory string) error {
 
 func getIDPath(directory string) string { return directory + ".id" }
 
-// download copies checkpoint, lets the member delete it, and verifies the copy.
+// download copies and verifies checkpoint, and lets the member delete it.
 func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {
-	limiter := rate.NewLimiter(rate.Limit(r.BytesPerSecond), chunkBytes)
 	read := func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error) {
-		if err := limiter.WaitN(ctx, length); err != nil {
-			return nil, err
-		}
 		request := &wire.ReadCheckpointRequest{ID: checkpoint.ID, Name: name, Offset: offset, Length: length}
-		_, chunk, err := wire.MethodReadCheckpoint.CallWithPayload(ctx, r.Client, address, request, nil)
+		// The bulk lane has several connections, and so is not limited to one core.
+		_, chunk, err := wire.MethodReadCheckpoint.WithLane(rpc.LaneBulk).
+			CallWithPayload(ctx, r.Client, address, request, nil)
 		return chunk, err
 	}
-	if err := copyFiles(ctx, read, checkpoint.Files, r.FS, directory); err != nil {
+	markCorrupt := func(ctx context.Context, err error) error {
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		return fmt.Errorf("checkpoint of the member at %s: %w: %w", address, errCorruptCopy, err)
+	}
+	err := copyFiles(ctx, newChunkWindow().limitReader(read), checkpoint.Files, r.FS, directory, maxWindowSize,
+		func(ctx context.Context, file wire.CheckpointFile) error {
+			return markCorrupt(ctx, r.Verifier.VerifyFile(ctx, r.FS, r.FS.PathJoin(directory, file.Name)))
+		})
+	if err == nil {
+		err = markCorrupt(ctx, r.Verifier.VerifyPosition(r.FS, directory, checkpoint.Position.Index))
+	}
+	if err != nil && !errors.Is(err, errCorruptCopy) {
 		return err
 	}
 	// If this call fails, the checkpoint expires.
 	_, _ = wire.MethodCloseCheckpoint.Call(ctx, r.Client, address, &checkpoint.ID)
-	err := r.Verify(ctx, r.FS, directory, checkpoint.Position.Index)
-	if err == nil || ctx.Err() != nil {
-		return err
+	if err == nil {
+		return nil
 	}
 	// If the member's own files are corrupt, it gives up leadership and provides no further checkpoint.
 	// Release 0.1.0 lacks the method.
 	_, _ = wire.MethodVerifyIndex.Call(ctx, r.Client, address, &rpc.Empty{})
-	return fmt.Errorf("checkpoint of the member at %s: %w: %w", address, errCorruptCopy, err)
+	return err
 }

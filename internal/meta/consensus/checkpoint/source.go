@@ -3,22 +3,26 @@
 package checkpoint
 
 import (
-	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 )
 
 const (
-	chunkBytes = 1 << 20
+	chunkBytes = 256 << 10
+	// maxChunkBytes is what releases before 0.3.0 request.
+	maxChunkBytes = 1 << 20
 	// idleTimeout is how long an unused checkpoint waits for its receiver to resume. Until then it
 	// pins the disk space of the tables that compactions have replaced.
 	idleTimeout = 5 * time.Minute
@@ -87,14 +91,24 @@ func (s *Source) Read(request *wire.ReadCheckpointRequest) (*buffer.Buffer, erro
 		return nil, model.Errorf(model.CodeNotFound,
 			"checkpoint %d has expired, or its member was restarted", request.ID)
 	}
-	isListed := slices.ContainsFunc(checkpoint.Files,
-		func(file wire.CheckpointFile) bool { return file.Name == request.Name })
-	if !isListed || request.Offset < 0 || request.Length <= 0 || request.Length > chunkBytes {
+	_, isListed := slices.BinarySearchFunc(checkpoint.Files, request.Name,
+		func(file wire.CheckpointFile, name string) int { return strings.Compare(file.Name, name) })
+	if !isListed || request.Offset < 0 || request.Length <= 0 || request.Length > maxChunkBytes {
 		return nil, model.Errorf(model.CodeInvalidArgument, "cannot read %d bytes at offset %d of %q in checkpoint %d",
 			request.Length, request.Offset, request.Name, request.ID)
 	}
-	return newLocalReader(s.fileSystem, s.getDirectory(request.ID))(context.Background(), request.Name, request.Offset,
-		request.Length)
+	file, err := s.fileSystem.Open(s.fileSystem.PathJoin(s.getDirectory(request.ID), request.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// A direct read evicts no cached part of the index, and starts no read-ahead for which lookups would wait.
+	reader, chunk := uncached.NewReader(file, uncached.MeasureGeometry(file)), buffer.Get(request.Length)
+	if _, err := reader.ReadAt(chunk.Bytes, request.Offset); err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w",
+			request.Length, request.Offset, request.Name, err)
+	}
+	return chunk, nil
 }
 
 // Close deletes a checkpoint, if it exists.

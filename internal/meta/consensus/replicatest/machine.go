@@ -139,8 +139,14 @@ func (m *Machine) store(directory string, stored state) error {
 	return errors.Join(m.fileSystem.Rename(path+".new", path), fsync.SyncDirectory(m.fileSystem, directory))
 }
 
-// VerifyCheckpoint is a checkpoint.VerifyFunc.
-func VerifyCheckpoint(_ context.Context, fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
+// Verifier implements checkpoint.Verifier.
+type Verifier struct{}
+
+// VerifyFile accepts every file, because VerifyPosition reads the only one.
+func (Verifier) VerifyFile(context.Context, vfs.FS, string) error { return nil }
+
+// VerifyPosition implements checkpoint.Verifier.
+func (Verifier) VerifyPosition(fileSystem vfs.FS, directory string, logIndex model.LogIndex) error {
 	machine, err := Open(fileSystem, directory)
 	if err == nil && machine.GetPosition().Index != logIndex {
 		err = fmt.Errorf("the checkpoint is at log index %d, expected %d", machine.GetPosition().Index, logIndex)
