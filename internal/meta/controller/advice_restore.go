@@ -1,6 +1,10 @@
 package controller
 
-import "photostore/internal/cluster/statusapi"
+import (
+	"slices"
+
+	"photostore/internal/cluster/statusapi"
+)
 
 const finishRestoreCommand = "photostore finish-restore"
 
@@ -12,6 +16,7 @@ func adviseOnRestore(status *statusapi.Status) (all []statusapi.Advice) {
 			unsearchedNames = append(unsearchedNames, node.Name)
 		}
 	}
+	slices.Sort(unsearchedNames)
 	if status.Settings.NeedsSalvage {
 		all = append(all, statusapi.Advice{
 			Problem: "the index was restored and may lack uploads, so garbage collection is off",
