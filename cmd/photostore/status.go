@@ -192,6 +192,7 @@ func formatBalance(spread statusapi.Spread) string {
 		statusapi.CorrectionUnneeded:   "even: ",
 		statusapi.CorrectionSteering:   "uneven, so uploads favour the emptier nodes: ",
 		statusapi.CorrectionMoving:     "uneven, so vnodes move: ",
+		statusapi.CorrectionWaiting:    "uneven until no node is down or full: ",
 		statusapi.CorrectionImpossible: "too few objects to be even: ",
 	}[spread.Correction]
 	text += fmt.Sprintf("%s has %.3f times its share of the bytes", spread.FullestNode, spread.MaxBytesRatio)

@@ -126,7 +126,7 @@ type Spread struct {
 	MinBytesRatio       float64 `json:"min_bytes_ratio"`
 	// Correction is empty in the report of a leader before release 0.3.0.
 	Correction Correction `json:"correction"`
-	// SurplusBytes is what the members store beyond their AssignedBytes, until collection deletes it.
+	// SurplusBytes is what the members store beyond the partitions that they hold, until collection deletes it.
 	SurplusBytes int64 `json:"surplus_bytes"`
 }
 
@@ -140,6 +140,8 @@ const (
 	// CorrectionSteering means that new blobs favour the members below their share.
 	CorrectionSteering Correction = "steering"
 	CorrectionMoving   Correction = "moving"
+	// CorrectionWaiting means that a member is down or full.
+	CorrectionWaiting Correction = "waiting"
 	// CorrectionImpossible means that there are too few blobs.
 	CorrectionImpossible Correction = "impossible"
 )

@@ -59,6 +59,21 @@ func TestDriftOfAnOutageWaitsForItsEnd(t *testing.T) {
 	f.requireBalanced()
 }
 
+func TestFullNodeBelowItsShareKeepsTheClusterUnsettled(t *testing.T) {
+	f := newFleetWithManyBlobs(t)
+	f.getNode(1).report.IsFull = true
+	f.runStep()
+	f.scalePartitions(1, 1, 1.2)
+	f.runFor(time.Minute)
+	status := f.getStatus()
+	require.False(t, status.IsSettled)
+	require.Equal(t, statusapi.CorrectionWaiting, status.Spread.Correction)
+	require.Less(t, status.Spread.MinBytesRatio, 0.95)
+	require.Zero(t, status.CopiedBytes)
+	f.getNode(1).report.IsFull = false
+	f.requireBalanced()
+}
+
 func TestFastUploadsPostponeMovesUntilTheSteeringTimeout(t *testing.T) {
 	f := newFleetWithManyBlobs(t)
 	f.scalePartitions(1, 0.94, 1)

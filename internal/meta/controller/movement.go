@@ -37,14 +37,15 @@ func sumBytes(usage planner.Usage, partitions []model.PartitionID) (total int64)
 	return total
 }
 
-func (c *Controller) describeMovement(state string, usage planner.Usage) statusapi.Movement {
+func (c *Controller) describeMovement(state string, fleet fleetReport, usage planner.Usage) statusapi.Movement {
 	s := c.summary
+	unconfirmedBytes := fleet.copiedBytes - s.placementMap.SumCopiedBytes()
 	movement := statusapi.Movement{
 		State:         state,
 		TotalVnodes:   c.movement.getTotal(),
 		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes,
 		RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
-		RemainingBytes: sumBytes(usage, s.plannedCopies) + sumBytes(usage, s.runningCopies),
+		RemainingBytes: sumBytes(usage, s.plannedCopies) + max(0, sumBytes(usage, s.runningCopies)-unconfirmedBytes),
 	}
 	rate := c.copyRate.getRate()
 	if movement.State == "moving" && rate > 0 && movement.RemainingBytes > 0 {
@@ -54,12 +55,10 @@ func (c *Controller) describeMovement(state string, usage planner.Usage) statusa
 }
 
 // classifyMovement returns statusapi.Movement.State.
-func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings, balance planner.Balance) string {
+func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings, isEven bool) string {
 	s := c.summary
-	// The disks are as even as the index only when the former owners have deleted what they may.
-	isDeleting := balance.HasEnoughBlobs && fleet.hasBacklog && settings.CollectionEnabled && !settings.BackgroundPaused
 	switch {
-	case s.isSettled() && fleet.isCurrent && balance.Drift == 0 && !isDeleting:
+	case s.isSettled() && fleet.isCurrent && isEven:
 		return "settled"
 	case s.plannedVnodes+s.runningVnodes == 0:
 		return "idle"

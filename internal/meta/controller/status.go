@@ -8,7 +8,6 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
-	"photostore/internal/meta/planner"
 )
 
 // maxListedPartitions bounds statusapi.PartitionCounts.Unavailable.
@@ -22,15 +21,9 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	c.refreshSummary(now, view)
 	s, settings := c.summary, view.Settings
 	fleet := c.detector.buildFleetReport(s.placementMap)
-	usage, balance := view.ReadUsage(), planner.Balance{}
-	if s.plan != nil {
-		balance = s.plan.MeasureBalance(s.placementMap, usage)
-	}
-	movementState := c.classifyMovement(fleet, settings, balance)
 	listedPartitions := s.unavailable[:min(len(s.unavailable), maxListedPartitions)]
 	status := &statusapi.Status{
 		Epoch:        s.placementMap.GetEpoch(),
-		IsSettled:    movementState == "settled",
 		CopiedBytes:  fleet.copiedBytes,
 		IsLeaderNew:  fleet.leadershipTime < wire.GatewayTimeout,
 		ReplicaCount: s.placementMap.GetReplicaCount(),
@@ -38,7 +31,6 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			Total: s.placementMap.GetPartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
 			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, listedPartitions...),
 		},
-		Movement: c.describeMovement(movementState, usage),
 		Settings: statusapi.SettingsStatus{
 			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),
 			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
@@ -57,9 +49,17 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		}
 		status.DataNodes = append(status.DataNodes, described)
 	}
+	usage, isEven := view.ReadUsage(), false
 	if s.plan != nil {
+		balance := s.plan.MeasureBalance(s.placementMap, usage)
 		s.describeSpread(status, usage, balance)
+		// The disks are as even as the index only when the former owners have deleted what they may.
+		isDeleting := fleet.hasBacklog && settings.CollectionEnabled && !settings.BackgroundPaused
+		isEven = !balance.HasEnoughBlobs ||
+			(balance.Drift == 0 && status.Spread.Correction != statusapi.CorrectionWaiting && !isDeleting)
 	}
+	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, isEven), fleet, usage)
+	status.IsSettled = status.Movement.State == "settled"
 	status.Space, status.Backup = measureSpace(s.placementMap, fleet), describeBackup(now, settings)
 	return status
 }

@@ -50,6 +50,16 @@ func TestSpaceIsWhatTheFailureDomainsAllow(t *testing.T) {
 	require.Zero(t, f.getStatus().Space.FreeBytes)
 }
 
+func TestRemainingBytesFallWhileAVnodeIsCopied(t *testing.T) {
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
+	f.addNodes(ringtest.NewRegistrations(4, 4))
+	f.getNode(4).isStuck = true
+	f.runFor(5 * time.Second)
+	f.getNode(4).report.CopiedBytes = 1000
+	f.runStep()
+	require.EqualValues(t, vnodeCount/4*bytesPerVnode-1000, f.getStatus().Movement.RemainingBytes)
+}
+
 func TestMissingOrOldBackupIsNamed(t *testing.T) {
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
 	f.runStep()

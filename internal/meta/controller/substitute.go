@@ -125,6 +125,8 @@ func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace fun
 	return claims
 }
 
+func cannotStore(node *ring.Node) bool { return !node.CanStore() }
+
 // listSubstitutions returns the moves that keep enough partitions writable, or nil. It changes
 // the partitions that need the fewest substitutes.
 func listSubstitutions(s *placementSummary) []ring.Move {
@@ -136,7 +138,6 @@ func listSubstitutions(s *placementSummary) []ring.Move {
 	if len(selector.candidates) < placementMap.GetReplicaCount() {
 		return nil
 	}
-	cannotStore := func(node *ring.Node) bool { return !node.CanStore() }
 	byUnavailableCount := make([][]model.PartitionID, placementMap.GetReplicaCount()+1)
 	for partition := range placementMap.Partitions() {
 		count := 0

@@ -38,7 +38,7 @@ const movementHeadlines = { settled: "Settled", idle: "Nothing is moving", movin
 /** @type {Record<string, string>} */
 const correctionPrefixes = {
   unneeded: "Even: ", steering: "Uneven, so uploads favour the emptier nodes: ", moving: "Uneven, so vnodes move: ",
-  impossible: "Too few objects to be even: ",
+  waiting: "Uneven until no node is down or full: ", impossible: "Too few objects to be even: ",
 };
 
 /** @type {Traffic[]} */
