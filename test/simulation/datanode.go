@@ -15,7 +15,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/datanode"
-	"photostore/internal/data/pacing"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/reconcile"
 )
 
@@ -55,6 +55,7 @@ type dataProcess struct {
 	viewIndex model.LogIndex
 	// isStoreChanged is set by a step that may have added or removed a blob.
 	isStoreChanged   bool
+	device           *device
 	diskStalledUntil time.Duration
 	injector         faultInjector
 }
@@ -65,7 +66,8 @@ func (s *simulation) findDataNode(name string) *dataNode {
 
 func (s *simulation) startDataNode(node *dataNode) {
 	d := &dataProcess{metaClient: newMetaClient(s.startProcess(node.host)), node: node}
-	logger, budget := s.newLogger(node.name), pacing.NewBudget()
+	d.device = newDevice(d.process)
+	logger := s.newLogger(node.name)
 	diskID := make([]byte, 8)
 	s.drawBytes(diskID)
 	var err error
@@ -80,7 +82,7 @@ func (s *simulation) startDataNode(node *dataNode) {
 		Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
 	}
 	d.reconciler, err = reconcile.New(reconcile.Config{
-		Store: d.store, Index: d, Peers: d, Budget: budget,
+		Store: d.store, Index: d, Peers: d,
 		Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
 	})
 	requireSuccess(err, "start the reconciler of "+node.name)
@@ -88,7 +90,8 @@ func (s *simulation) startDataNode(node *dataNode) {
 		Registration: d.registration, Store: d.store, Reconciler: d.reconciler, States: d.metaClient, Logger: logger,
 	})
 	d.maintainer = datanode.NewMaintainer(datanode.MaintainerConfig{
-		Store: d.store, Budget: budget, ScrubInterval: scrubInterval, Clock: d.readMonotonicClock, Logger: logger,
+		Store: d.store, GetSettings: d.reconciler.GetSettings,
+		ScrubInterval: scrubInterval, Clock: d.readMonotonicClock, Logger: logger,
 	})
 	node.running, d.afterStep = d, d.finishStep
 	s.oracle.observeStart(d)
@@ -105,6 +108,11 @@ func (s *simulation) startDataNode(node *dataNode) {
 	d.startTask(func() {
 		for {
 			d.sleep(max(minStepDelay, d.maintainer.Step()))
+		}
+	})
+	d.startTask(func() {
+		for {
+			d.sleep(max(minStepDelay, d.reconciler.SaveWitness()))
 		}
 	})
 }
@@ -190,7 +198,29 @@ func (d *dataProcess) handlePut(disk model.DiskID, blob blobstore.Blob, respond 
 				respond(d.membership.GetAck(), err)
 			}
 		})
-		d.runAfter(d.drawDiskDelay(0), d.store.CommitQueuedWrites)
+		commit := diskqueue.Operation{Class: diskqueue.Commit, Kind: diskqueue.Sync, Bytes: int64(blob.Ref.Size)}
+		d.device.runOperation(commit, func(error) { d.runAfter(d.drawDiskDelay(0), d.store.CommitQueuedWrites) })
+	})
+}
+
+func (d *dataProcess) handleGet(blob model.BlobRef, respond func([]byte, error)) {
+	read := diskqueue.Operation{Class: diskqueue.ClientRead, Bytes: int64(blob.Size), Timeout: attemptTimeout}
+	d.device.runOperation(read, func(err error) {
+		destination := make([]byte, blob.Size)
+		if err == nil {
+			err = d.store.Get(blob.ID, 0, destination)
+		}
+		respond(destination, err)
+	})
+}
+
+func (d *dataProcess) handleFetch(request *wire.FetchBlobsRequest, respond func(reconcile.FetchOutcome, error)) {
+	read := diskqueue.Operation{Class: reconcile.GetFetchClass(request), Bytes: int64(request.SumBlobSizes())}
+	d.device.runOperation(read, func(error) {
+		response, payload, err := reconcile.ServeFetch(context.Background(), d.store, nil, request)
+		requireSuccess(err, "serve a fetch")
+		respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))}, nil)
+		payload.Release()
 	})
 }
 
@@ -235,11 +265,7 @@ func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, del
 						model.Errorf(model.CodeWrongCluster, "%s has another disk", source.name))
 					return
 				}
-				response, payload, err := reconcile.ServeFetch(source.running.store, &fetch.Request)
-				requireSuccess(err, "serve a fetch")
-				respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))},
-					nil)
-				payload.Release()
+				source.running.handleFetch(&fetch.Request, respond)
 			})
 		outcome.Index, outcome.Err = index, err
 		if err == nil {

@@ -117,8 +117,7 @@ func (g *gateway) readObject(object *model.Object) (err error) {
 		for index := 0; index < len(holders) && err != nil; index++ {
 			target := g.findDataNode(holders[index].Address)
 			data, err = callHost(g.process, target.host, attemptTimeout, func(respond func([]byte, error)) {
-				destination := make([]byte, blob.Size)
-				respond(destination, target.running.store.Get(blob.ID, 0, destination))
+				target.running.handleGet(blob, respond)
 			})
 		}
 		if err != nil {

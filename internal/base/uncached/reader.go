@@ -86,13 +86,22 @@ func (r *Reader) readChunk(destination []byte, offset int64) (int, error) {
 	return copy(destination, blocks.Bytes), err
 }
 
-// ReadBuffer returns length bytes from offset with one direct read and no copy. It fails with
-// errors.ErrUnsupported if the file does not allow direct reads.
-func (r *Reader) ReadBuffer(offset int64, length int) (*buffer.Buffer, error) {
-	if !r.isDirect {
-		return nil, errors.ErrUnsupported
+// ReadBuffer returns length bytes from offset. If the file allows direct reads, it makes one and copies nothing.
+func (r *Reader) ReadBuffer(offset int64, length int) (blocks *buffer.Buffer, err error) {
+	if !r.geometry.isDirectIOConfirmed {
+		EvictPages(r.file, offset, offset+int64(length))
 	}
-	blocks, err := r.readBlocks(offset, length)
+	return r.ReadBufferWithoutEviction(offset, length)
+}
+
+// ReadBufferWithoutEviction is ReadBuffer for a caller that accepts cached bytes.
+func (r *Reader) ReadBufferWithoutEviction(offset int64, length int) (blocks *buffer.Buffer, err error) {
+	if r.isDirect {
+		blocks, err = r.readBlocks(offset, length)
+	} else {
+		blocks = buffer.Get(length)
+		_, err = io.ReadFull(io.NewSectionReader(r.file, offset, int64(length)), blocks.Bytes)
+	}
 	if err != nil {
 		blocks.Release()
 		return nil, err

@@ -17,6 +17,8 @@ const MaxFetchCount = 512
 type FetchBlobsRequest struct {
 	DiskID model.DiskID    `cbor:"1,keyasint"`
 	Blobs  []model.BlobRef `cbor:"2,keyasint"`
+	// LostCopyCount is the most live copies that a partition of Blobs lacks. It raises the priority of the reads.
+	LostCopyCount int `cbor:"65,keyasint,omitempty"`
 }
 
 // SumBlobSizes returns the total size of the blobs.

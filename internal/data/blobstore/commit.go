@@ -2,17 +2,13 @@ package blobstore
 
 import (
 	"slices"
-	"sync"
 	"time"
 
-	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/segment"
 )
 
 const (
-	// maxQueuedWrites bounds the writes that wait for a commit. Their callers own and bound their bytes.
-	maxQueuedWrites = 1 << 15
 	// maxBatchBytes bounds one write and its fsync.
 	maxBatchBytes = segment.MaxRecordSize
 	// An fsync costs far more CPU than a small record, so overlapping small writes share one in each
@@ -24,80 +20,7 @@ const (
 	erasurePollInterval = 10 * time.Millisecond
 )
 
-// writeRequest is a queued record.
-type writeRequest struct {
-	blob  Blob
-	table []byte
-	// source is set by compaction: the copy takes effect only if the catalog still refers to source.
-	source *segment.Entry
-	done   func(error)
-}
-
-// commitQueue collects the writes that arrive during one fsync, so that they share the next.
-type commitQueue struct {
-	wakeup    chan struct{}
-	committer sync.WaitGroup
-
-	mutex       sync.Mutex
-	requests    []writeRequest
-	queuedBytes int
-	closed      bool
-}
-
-func (q *commitQueue) push(request writeRequest) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.closed {
-		return newClosedError()
-	}
-	if len(q.requests) >= maxQueuedWrites {
-		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes",
-			len(q.requests), q.queuedBytes)
-	}
-	q.requests = append(q.requests, request)
-	q.queuedBytes += request.blob.GetRecordSize()
-	wait.Notify(q.wakeup)
-	return nil
-}
-
-// popBatch removes and returns the oldest requests, up to maxBatchBytes.
-func (q *commitQueue) popBatch() (batch []writeRequest, batchBytes int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	count := 0
-	for ; count < len(q.requests); count++ {
-		size := q.requests[count].blob.GetRecordSize()
-		if batchBytes+size > maxBatchBytes {
-			break
-		}
-		batchBytes += size
-	}
-	batch = slices.Clone(q.requests[:count])
-	q.requests = slices.Delete(q.requests, 0, count)
-	q.queuedBytes -= batchBytes
-	return batch, batchBytes
-}
-
-type queueSize struct{ count, bytes int }
-
-func (q *commitQueue) getSize() queueSize {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return queueSize{count: len(q.requests), bytes: q.queuedBytes}
-}
-
-// close refuses further writes and waits for the commit goroutine. It reports whether the queue was open.
-func (q *commitQueue) close() bool {
-	q.mutex.Lock()
-	wasOpen := !q.closed
-	q.closed = true
-	q.mutex.Unlock()
-	if wasOpen {
-		close(q.wakeup)
-		q.committer.Wait()
-	}
-	return wasOpen
-}
+var errWriteAbandoned = model.Errorf(model.CodeOverloaded, "the write was canceled or timed out in the disk's queue")
 
 // PutAsync queues a blob and calls done exactly once, with nil when the blob is durable. The store
 // reads blob.Data and blob.Descriptor until then.
@@ -107,9 +30,15 @@ func (q *commitQueue) close() bool {
 // The errors are CodeBlobCorrupt if blob.Data does not match blob.Ref, CodeInvalidArgument,
 // CodeOverloaded, CodeDiskFull, and CodeUnavailable for a failed disk. The record of a failed write
 // may appear after a restart.
-func (s *Store) PutAsync(blob Blob, done func(error)) {
-	request := writeRequest{blob: blob, done: done}
+func (s *Store) PutAsync(blob Blob, done func(error)) { s.PutWithOptions(blob, WriteOptions{}, done) }
+
+// PutWithOptions is PutAsync for a write that has a deadline or runs in the background.
+func (s *Store) PutWithOptions(blob Blob, options WriteOptions, done func(error)) {
+	request := writeRequest{WriteOptions: options, blob: blob, done: done}
 	err := s.checkWrite(&request)
+	if err == nil {
+		err = s.checkDeadline(options.Deadline)
+	}
 	if err == nil {
 		err = s.queueWrite(request)
 	}
@@ -147,6 +76,24 @@ func (s *Store) checkWrite(request *writeRequest) error {
 	return nil
 }
 
+// checkDeadline refuses a write if the writes in front of it would outlast its deadline.
+func (s *Store) checkDeadline(deadline time.Time) error {
+	if deadline.IsZero() || s.options.Queue == nil {
+		return nil
+	}
+	backlog, _ := s.queue.getBacklog()
+	if backlog.ClientBytes < maxBatchBytes {
+		return nil
+	}
+	// The running commit and the write's own count as two more.
+	batchCount := time.Duration(backlog.ClientBytes/maxBatchBytes + 2)
+	if duration := batchCount * s.options.Queue.EstimateCommitTime(maxBatchBytes); duration > time.Until(deadline) {
+		return model.Errorf(model.CodeOverloaded, "the disk's write queue of %s is longer than the caller waits",
+			duration.Round(time.Millisecond))
+	}
+	return nil
+}
+
 func (s *Store) queueWrite(request writeRequest) error {
 	var crc uint32
 	crc, request.table = segment.ComputeBlockChecksums(request.blob.Data)
@@ -158,19 +105,31 @@ func (s *Store) queueWrite(request writeRequest) error {
 	return s.queue.push(request)
 }
 
-// runCommitLoop commits a write to an idle store at once, and overlapping small writes once in commitInterval.
+// runCommitLoop commits when the disk's queue says so, and overlapping small writes at most once in commitInterval.
 func (s *Store) runCommitLoop() {
-	for range s.queue.wakeup {
-		for {
-			s.waitForErasure()
-			startTime := time.Now()
-			batch, backlog := s.commitNextBatch()
-			if batch.count == 0 {
-				break
+	var startTime time.Time
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for isOpen := true; isOpen; {
+		backlog, requestCount := s.queue.getBacklog()
+		if requestCount == 0 {
+			_, isOpen = <-s.queue.wakeup
+			continue
+		}
+		backlog.IdleTime = min(time.Since(startTime), time.Hour)
+		plan := s.options.Queue.PlanCommit(backlog)
+		if plan.Delay > 0 && backlog.ClientBytes < maxBatchBytes {
+			timer.Reset(plan.Delay)
+			select {
+			case _, isOpen = <-s.queue.wakeup:
+			case <-timer.C:
 			}
-			if batch.count+backlog.count > 1 && batch.bytes+backlog.bytes < minDirectBytes {
-				time.Sleep(commitInterval - time.Since(startTime))
-			}
+			continue
+		}
+		s.waitForErasure()
+		startTime = time.Now()
+		if s.commitNextBatch(plan.MaxBackgroundBytes) {
+			time.Sleep(commitInterval - time.Since(startTime))
 		}
 	}
 }
@@ -185,7 +144,7 @@ func (s *Store) waitForErasure() {
 
 // isErasureBehind reports whether large writes are about to fill a disk whose space is mostly in pending erasures.
 func (s *Store) isErasureBehind() bool {
-	if s.queue.getSize().bytes < minDirectBytes {
+	if backlog, _ := s.queue.getBacklog(); backlog.ClientBytes+backlog.BackgroundBytes < minDirectBytes {
 		return false
 	}
 	usage := s.GetUsage()
@@ -195,27 +154,36 @@ func (s *Store) isErasureBehind() bool {
 // CommitQueuedWrites commits batches until the queue is empty. With Options.ManualCommit it takes
 // the place of the commit goroutine.
 func (s *Store) CommitQueuedWrites() {
-	for {
-		if _, backlog := s.commitNextBatch(); backlog.count == 0 {
-			return
-		}
+	for requestCount := 1; requestCount > 0; _, requestCount = s.queue.getBacklog() {
+		s.commitNextBatch(maxBatchBytes)
 	}
 }
 
-// commitNextBatch returns the size of the batch, and of the queue before the batch was acknowledged.
-func (s *Store) commitNextBatch() (committed, backlog queueSize) {
+// EnsureCommit makes sure that the queued writes will complete. It does nothing if the store has a commit goroutine.
+func (s *Store) EnsureCommit() {
+	if s.options.ManualCommit {
+		s.CommitQueuedWrites()
+	}
+}
+
+// commitNextBatch reports whether the batch and the writes that arrived during it are several small ones.
+func (s *Store) commitNextBatch(maxBackgroundBytes int64) (hasSmallOverlappingWrites bool) {
 	s.commitMutex.Lock()
-	batch, batchBytes := s.queue.popBatch()
+	batch, abandoned := s.queue.popBatch(maxBackgroundBytes)
 	var err error
-	if len(batch) > 0 {
-		err = s.commitBatch(batch)
+	if len(batch.requests) > 0 {
+		err = s.commitBatch(batch.requests)
 	}
 	s.commitMutex.Unlock()
-	backlog = s.queue.getSize()
-	for index := range batch {
-		batch[index].done(err)
+	backlog, queuedCount := s.queue.getBacklog()
+	for index := range batch.requests {
+		batch.requests[index].done(err)
 	}
-	return queueSize{count: len(batch), bytes: batchBytes}, backlog
+	for index := range abandoned.requests {
+		abandoned.requests[index].done(errWriteAbandoned)
+	}
+	return len(batch.requests)+queuedCount > 1 &&
+		int64(batch.bytes)+backlog.ClientBytes+backlog.BackgroundBytes < minDirectBytes
 }
 
 // commitBatch makes the batch durable and then visible. The caller holds commitMutex.

@@ -9,20 +9,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/catalog"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
 const (
-	// stepBytes is the amount of I/O after which a step of compaction or scrub ends.
-	stepBytes = 1 << 20
-	// fullDiskStepBytes replaces stepBytes for copying on a full disk, and fits the smallest reserve.
+	// fullDiskStepBytes bounds a step of copying on a full disk, and fits the smallest reserve.
 	fullDiskStepBytes = reserveUnit / 4
 	// A segment is copied when garbage is at least this percentage of it and at least minGarbageBytes.
 	garbagePercent         = 30
-	fullDiskGarbagePercent = 5
+	lowSpaceGarbagePercent = 5
 	minGarbageBytes        = 64 << 10
 )
 
@@ -102,8 +100,8 @@ func (s *Store) selectSegmentToCopy() *catalog.Segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	minPercent := int64(garbagePercent)
-	if s.space.full {
-		minPercent = fullDiskGarbagePercent
+	if s.space.isLow {
+		minPercent = lowSpaceGarbagePercent
 	}
 	var best *catalog.Segment
 	for _, seg := range s.catalog.ListChangedSegments() {
@@ -155,11 +153,14 @@ func (s *Store) removeSegment(seg *catalog.Segment) error {
 	if liveCount > 0 {
 		return nil
 	}
-	if err := s.directory.removeFile(seg.Number.FormatFileName(segment.RecordSuffix)); err != nil {
-		return err
-	}
-	s.readers.evict(seg.Number)
-	if err := s.directory.sync(); err != nil {
+	err := s.options.Queue.RunOperation(s.getReclaimClass(diskqueue.Repair), diskqueue.Sync, 0, func() error {
+		if err := s.directory.removeFile(seg.Number.FormatFileName(segment.RecordSuffix)); err != nil {
+			return err
+		}
+		s.readers.evict(seg.Number)
+		return s.directory.sync()
+	})
+	if err != nil {
 		return err
 	}
 	if s.compaction != nil && s.compaction.segment == seg {
@@ -179,27 +180,28 @@ func (s *Store) removeSegment(seg *catalog.Segment) error {
 // copyRecords copies the next records of the current compaction through the commit queue.
 func (s *Store) copyRecords() (Progress, error) {
 	c := s.compaction
-	limitBytes := stepBytes
+	limitBytes := s.options.Queue.GetRunBytes(diskqueue.Read)
 	if s.GetUsage().Full {
 		limitBytes = fullDiskStepBytes
 		if err := s.freeCopiedPrefix(c); err != nil {
 			return Progress{}, err
 		}
 	}
-	count, copiedBytes := 0, 0
-	for ; count < len(c.remaining) && copiedBytes < limitBytes; count++ {
-		copiedBytes += c.remaining[count].GetRecordSize()
-	}
-	records := buffer.Get(copiedBytes)
-	defer records.Release()
-	requests, err := s.readLiveRecords(c.remaining[:count], records.Bytes)
+	run, blobs := selectRun(c.remaining, limitBytes), map[int]Blob{}
+	content := s.readRun(s.getReclaimClass(diskqueue.Routine), run, func(index int, blob Blob, isValid bool) {
+		if isValid {
+			blobs[index] = blob
+		}
+	})
+	defer content.Release()
+	requests, copiedBytes, err := s.planCopies(run, blobs)
 	if err == nil {
 		err = s.commitCopies(requests)
 	}
 	if err != nil {
 		return Progress{}, err
 	}
-	c.remaining = c.remaining[count:]
+	c.remaining = c.remaining[len(run):]
 	if len(c.remaining) == 0 {
 		s.compaction = nil
 	}
@@ -217,26 +219,37 @@ func (s *Store) freeCopiedPrefix(c *compaction) error {
 	}
 	prefix := segment.Extent{Start: c.freedOffset, End: s.directory.geometry.AlignDown(int64(c.remaining[0].Offset))}
 	c.freedOffset = prefix.End
-	return s.editSegment(c.segment, func(file vfs.File) error {
-		_, err := s.deallocateBlocks(c.segment, file, prefix)
-		return err
-	})
+	files := s.directory.newFileBatch(diskqueue.Urgent)
+	defer files.close()
+	file, err := files.openSegment(c.segment.Number)
+	if file != nil {
+		_, err = s.deallocateBlocks(c.segment, file, prefix)
+	}
+	return err
 }
 
-// readLiveRecords reads into records the sources that the catalog still refers to and that verify.
-func (s *Store) readLiveRecords(sources []segment.Entry, records []byte) ([]writeRequest, error) {
-	var requests []writeRequest
+// planCopies returns the writes of the sources that the catalog still refers to and that verify, and the
+// size of all sources. blobs holds those that a run has verified already, by their index.
+func (s *Store) planCopies(
+	sources []segment.Entry, blobs map[int]Blob,
+) (requests []writeRequest, totalBytes int, _ error) {
 	for index := range sources {
 		source := &sources[index]
-		record := records[:source.GetRecordSize()]
-		records = records[len(record):]
-		err := s.readBlob(source.ID, fromCache, func(file io.ReaderAt, current segment.Entry) error {
+		totalBytes += source.GetRecordSize()
+		err := s.readBlob(source.ID, fromCache, func(file io.ReaderAt, current segment.Entry) (err error) {
 			if !current.IsSameRecord(*source) {
 				return nil
 			}
-			blob, err := s.readRecord(file, current, record)
+			blob, isVerified := blobs[index]
+			if !isVerified {
+				job := s.options.Queue.NewJob(diskqueue.Routine)
+				defer job.Finish()
+				beginCachedRead(job, file.(vfs.File), current.GetExtent())
+				blob, err = s.readRecord(file, current, make([]byte, current.GetRecordSize()))
+			}
 			if err == nil {
-				requests = append(requests, writeRequest{blob: blob, source: source})
+				options := WriteOptions{IsBackground: true}
+				requests = append(requests, writeRequest{WriteOptions: options, blob: blob, source: source})
 			}
 			return err
 		})
@@ -245,10 +258,10 @@ func (s *Store) readLiveRecords(sources []segment.Entry, records []byte) ([]writ
 		case model.CodeBlobCorrupt:
 			s.compaction.skippedRecord = true
 		default:
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return requests, nil
+	return requests, totalBytes, nil
 }
 
 // commitCopies queues the requests, waits for all of them and returns the first error.
@@ -265,9 +278,7 @@ func (s *Store) commitCopies(requests []writeRequest) error {
 			request.done(err)
 		}
 	}
-	if s.options.ManualCommit {
-		s.CommitQueuedWrites()
-	}
+	s.EnsureCommit()
 	pending.Wait()
 	return cmp.Or(results...)
 }

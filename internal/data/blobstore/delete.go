@@ -2,8 +2,11 @@ package blobstore
 
 import (
 	"errors"
+	"slices"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/catalog"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
@@ -30,9 +33,7 @@ func (s *Store) Delete(ids ...model.BlobID) error {
 // Sync makes the earlier deletions durable, and stores the corrupt flags. Without ManualCommit it
 // does not wait for the queued writes: every blob that the store lists is already durable.
 func (s *Store) Sync() error {
-	if s.options.ManualCommit {
-		s.CommitQueuedWrites()
-	}
+	s.EnsureCommit()
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	s.saveCorruptFlags()
@@ -43,59 +44,72 @@ func (s *Store) Sync() error {
 // holds maintenanceMutex.
 func (s *Store) syncDeletions() error {
 	s.mutex.RLock()
-	segments := s.catalog.ListChangedSegments()
+	segments := slices.DeleteFunc(s.catalog.ListChangedSegments(), func(seg *catalog.Segment) bool {
+		return len(seg.UnsyncedDeletions) == 0
+	})
 	s.mutex.RUnlock()
-	for _, seg := range segments {
-		s.mutex.RLock()
-		deletions := seg.UnsyncedDeletions
-		s.mutex.RUnlock()
-		if len(deletions) == 0 {
-			continue
-		}
-		err := s.directory.appendDeletions(seg.Number, deletions)
-		if seg.HasPartialAppend = err != nil; err != nil {
+	for batch := range slices.Chunk(segments, maxFilesPerBatch) {
+		if err := s.syncDeletionBatch(batch); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		seg.UnsyncedDeletions = append([]segment.Entry(nil), seg.UnsyncedDeletions[len(deletions):]...)
-		for _, e := range deletions {
-			seg.ScheduleErasure(e.GetExtent())
-		}
-		s.mutex.Unlock()
 	}
 	return nil
 }
 
-func (d *directory) appendDeletions(number segment.Number, deletions []segment.Entry) error {
-	content := segment.EncodeDeletions(deletions)
-	return d.appendElements(number, content, true)
+func (s *Store) syncDeletionBatch(segments []*catalog.Segment) error {
+	files := s.directory.newFileBatch(s.getReclaimClass(diskqueue.Repair))
+	defer files.close()
+	deletions := make([][]segment.Entry, len(segments))
+	for index, seg := range segments {
+		s.mutex.RLock()
+		deletions[index] = seg.UnsyncedDeletions
+		s.mutex.RUnlock()
+		seg.HasPartialAppend = true
+		if err := files.appendElements(seg.Number, segment.EncodeDeletions(deletions[index])); err != nil {
+			return err
+		}
+	}
+	if err := files.syncFiles(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, seg := range segments {
+		seg.UnsyncedDeletions = append([]segment.Entry(nil), seg.UnsyncedDeletions[len(deletions[index]):]...)
+		seg.HasPartialAppend = false
+		for _, e := range deletions[index] {
+			seg.ScheduleErasure(e.GetExtent())
+		}
+	}
+	return nil
 }
 
-// appendMarker does not sync the deletion file: the loss of ErasedMarker only repeats an erasure.
-func (d *directory) appendMarker(number segment.Number, marker string) error {
-	return d.appendElements(number, []byte(marker), marker != segment.ErasedMarker)
+// markStrayBytes durably requests the erasure of all bytes of a segment outside its live records.
+func (d *directory) markStrayBytes(number segment.Number) error {
+	files := d.newFileBatch(diskqueue.Repair)
+	defer files.close()
+	if err := files.appendElements(number, []byte(segment.StrayBytesMarker)); err != nil {
+		return err
+	}
+	return files.syncFiles()
 }
 
-func (d *directory) appendElements(number segment.Number, content []byte, durable bool) (err error) {
-	file, err := d.openForWriting(number.FormatFileName(segment.DeletionSuffix))
+// appendElements appends content to a segment's deletion file, which it creates if it is missing.
+func (b *fileBatch) appendElements(number segment.Number, content []byte) error {
+	b.job.BeginOperation(diskqueue.Write, int64(len(content)))
+	file, err := b.openFile(number.FormatFileName(segment.DeletionSuffix))
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	size := info.Size()
-	if size == 0 {
-		if err := d.sync(); err != nil {
-			return err
-		}
-	}
-	if _, err := file.WriteAt(content, segment.RoundUp(size, segment.DeletionSize)); err != nil || !durable {
+	offset := segment.RoundUp(info.Size(), segment.DeletionSize)
+	if _, err := file.WriteAt(content, offset); err != nil {
 		return err
 	}
-	return syncFile(file)
+	return writeBack(file, segment.Extent{Start: offset, End: offset + int64(len(content))})
 }
 
 // rewriteDeletions makes the deletions of an earlier process durable. An fsync alone would not do,

@@ -11,6 +11,7 @@ import (
 	"photostore/internal/base/fsync"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
@@ -44,6 +45,8 @@ type directory struct {
 	// lockInode identifies the lock file, which is open and so keeps its number from being reused.
 	lockInode uint64
 	geometry  uncached.Geometry
+	// queue is Options.Queue.
+	queue *diskqueue.Queue
 }
 
 func openDirectory(fs vfs.FS, path string) (*directory, error) {
@@ -111,7 +114,7 @@ func (d *directory) openForWriting(name string) (vfs.File, error) {
 
 // readMedium calls read with a segment as the disk holds it. Every decision that a copy is intact
 // rests on it, and not on the page cache.
-func (d *directory) readMedium(number segment.Number, read func(io.ReaderAt) error) error {
+func (d *directory) readMedium(number segment.Number, read func(*uncached.Reader) error) error {
 	file, err := d.fs.Open(d.getPath(number.FormatFileName(segment.RecordSuffix)))
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ package blobstore
 //
 // Steps: syncDeletions appends the deletions to the deletion file and to PendingErasures. A step
 // merges adjacent extents, turns the whole blocks of the large ones into holes, overwrites the rest
-// with zeros and syncs the segment. The step that empties PendingErasures appends the marker.
+// with zeros and syncs the segments together. The step that empties PendingErasures appends the marker.
 //
 // Example, with blocks of 4,096 bytes: a record at [1,000, 31,000) is overwritten, and compaction
 // reclaims its space later. One at [1,000, 2,001,000) becomes a hole at [4,096, 1,998,848) and
@@ -31,6 +31,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
 	"photostore/internal/data/catalog"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
@@ -38,7 +39,7 @@ const (
 	// minHoleBytes is the size from which an extent is deallocated in place. The space of a smaller
 	// one is left to compaction. journal/space-reclamation.md has the measurements.
 	minHoleBytes = 256 << 10
-	// One step, and so one fsync, covers at most maxErasuresPerStep extents and maxErasedBytesPerStep.
+	// One step, and so one flush, covers at most maxErasuresPerStep extents and maxErasedBytesPerStep.
 	maxErasuresPerStep    = 256
 	maxErasedBytesPerStep = 32 << 20
 )
@@ -90,88 +91,134 @@ func (s *Store) runErasureStep() (hadWork bool, err error) {
 		return true, s.removeSegment(seg)
 	}
 	// New deletions wait for the pending erasures, so that a steady stream of them starves no segment.
-	seg := s.findChangedSegment((*catalog.Segment).NeedsErasure)
-	if seg == nil {
+	erasures := s.selectErasures()
+	if len(erasures) == 0 {
 		if err := s.syncDeletions(); err != nil {
 			return true, err
 		}
-		seg = s.findChangedSegment((*catalog.Segment).NeedsErasure)
+		erasures = s.selectErasures()
 	}
-	if seg == nil {
+	if len(erasures) == 0 {
 		return false, nil
 	}
-	return true, s.eraseNextExtents(seg)
+	return true, s.runErasures(erasures)
 }
 
-// eraseNextExtents erases the first of a segment's PendingErasures. The caller holds maintenanceMutex.
-func (s *Store) eraseNextExtents(seg *catalog.Segment) error {
-	s.mutex.RLock()
-	count, totalBytes := 0, int64(0)
-	for count < min(len(seg.PendingErasures), maxErasuresPerStep) && totalBytes < maxErasedBytesPerStep {
-		totalBytes += seg.PendingErasures[count].GetSize()
-		count++
-	}
-	extents := slices.Clone(seg.PendingErasures[:count])
-	s.mutex.RUnlock()
+// segmentErasure is one step's part of a segment's PendingErasures.
+type segmentErasure struct {
+	segment    *catalog.Segment
+	extents    []segment.Extent
+	totalBytes int64
+	// file is nil if another program has removed the segment. overwritten lists its dirty pages.
+	file        vfs.File
+	overwritten []segment.Extent
+}
 
+// selectErasures returns the work of one step, in the order of the disk.
+func (s *Store) selectErasures() (erasures []*segmentErasure) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	extentCount, totalBytes := 0, int64(0)
+	for _, seg := range s.catalog.ListChangedSegments() {
+		erasure := &segmentErasure{segment: seg}
+		for _, pending := range seg.PendingErasures {
+			if extentCount == maxErasuresPerStep || totalBytes >= maxErasedBytesPerStep {
+				break
+			}
+			erasure.extents, erasure.totalBytes = append(erasure.extents, pending), erasure.totalBytes+pending.GetSize()
+			extentCount, totalBytes = extentCount+1, totalBytes+pending.GetSize()
+		}
+		if len(erasure.extents) > 0 && len(erasures) < maxFilesPerBatch {
+			erasures = append(erasures, erasure)
+		}
+	}
+	return erasures
+}
+
+// runErasures erases the extents durably, and records that. The caller holds maintenanceMutex.
+func (s *Store) runErasures(erasures []*segmentErasure) error {
+	files := s.directory.newFileBatch(s.getReclaimClass(diskqueue.Repair))
+	defer files.close()
+	for _, erasure := range erasures {
+		if err := s.eraseInCache(files, erasure); err != nil {
+			return err
+		}
+	}
+	for _, erasure := range erasures {
+		for _, pages := range erasure.overwritten {
+			files.job.BeginOperation(diskqueue.Write, pages.GetSize())
+			if err := writeBack(erasure.file, pages); err != nil {
+				return err
+			}
+		}
+	}
+	if err := files.syncFiles(); err != nil {
+		return err
+	}
+	var err error
+	for _, erasure := range erasures {
+		if seg := erasure.segment; s.recordErasure(erasure) && !seg.HasPartialAppend && err == nil {
+			// The marker is not synced: its loss only repeats an erasure.
+			err = files.appendElements(seg.Number, []byte(segment.ErasedMarker))
+		}
+	}
+	return err
+}
+
+// recordErasure reports whether the segment has no further pending erasure.
+func (s *Store) recordErasure(erasure *segmentErasure) (isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	seg := erasure.segment
+	seg.PendingErasures = seg.PendingErasures[len(erasure.extents):]
+	seg.UnerasedBytes -= erasure.totalBytes
+	if !seg.NeedsErasure() {
+		seg.PendingErasures, seg.HasRecoveredErasures = nil, false
+	}
+	return !seg.NeedsErasure()
+}
+
+// eraseInCache punches the holes, and overwrites the rest of the extents in the page cache.
+func (s *Store) eraseInCache(files *fileBatch, erasure *segmentErasure) (err error) {
+	seg := erasure.segment
 	if seg.HasRecoveredErasures {
+		files.job.BeginOperation(diskqueue.Other, 0)
 		if err := s.directory.rewriteDeletions(seg.Number); err != nil {
 			return err
 		}
 	}
-	err := s.editSegment(seg, func(file vfs.File) error {
-		for _, erased := range segment.MergeExtents(extents) {
-			if seg.HasRecoveredErasures {
-				// The cache may hold zeros that a failed write-back never stored.
-				uncached.EvictPages(file, erased.Start, erased.End)
-			}
-			if err := s.eraseExtent(seg, file, erased); err != nil {
+	if erasure.file, err = files.openSegment(seg.Number); erasure.file == nil {
+		return err
+	}
+	for _, erased := range segment.MergeExtents(slices.Clone(erasure.extents)) {
+		if seg.HasRecoveredErasures {
+			// The cache may hold zeros that a failed write-back never stored.
+			uncached.EvictPages(erasure.file, erased.Start, erased.End)
+		}
+		hole := segment.Extent{Start: erased.End, End: erased.End}
+		if erased.GetSize() >= minHoleBytes {
+			files.job.BeginOperation(diskqueue.Other, 0)
+			if hole, err = s.deallocateBlocks(seg, erasure.file, erased); err != nil {
 				return err
 			}
 		}
-		return syncFile(file)
-	})
-	if err != nil {
-		return err
+		for _, edge := range []segment.Extent{{Start: erased.Start, End: hole.Start}, {Start: hole.End,
+			End: erased.End}} {
+			if err := erasure.overwriteWithZeros(files.job, edge); err != nil {
+				return err
+			}
+		}
 	}
-	s.mutex.Lock()
-	seg.PendingErasures = seg.PendingErasures[count:]
-	seg.UnerasedBytes -= totalBytes
-	isComplete := len(seg.PendingErasures) == 0
-	if isComplete {
-		seg.PendingErasures, seg.HasRecoveredErasures = nil, false
-	}
-	s.mutex.Unlock()
-	if !isComplete || seg.HasPartialAppend {
-		return nil
-	}
-	return s.directory.appendMarker(seg.Number, segment.ErasedMarker)
+	return nil
 }
 
-// editSegment calls edit with the segment's file, unless another program has removed it.
-func (s *Store) editSegment(seg *catalog.Segment, edit func(vfs.File) error) error {
-	if _, err := s.directory.statSegment(seg.Number); isNotExist(err) {
-		return nil
+// openSegment returns no file and no error if another program has removed the segment.
+func (b *fileBatch) openSegment(number segment.Number) (vfs.File, error) {
+	b.job.BeginOperation(diskqueue.Other, 0)
+	if _, err := b.directory.statSegment(number); isNotExist(err) {
+		return nil, nil
 	}
-	file, err := s.directory.openForWriting(seg.Number.FormatFileName(segment.RecordSuffix))
-	if err != nil {
-		return err
-	}
-	return errors.Join(edit(file), file.Close())
-}
-
-func (s *Store) eraseExtent(seg *catalog.Segment, file vfs.File, erased segment.Extent) error {
-	if erased.GetSize() < minHoleBytes {
-		return overwriteWithZeros(file, erased)
-	}
-	hole, err := s.deallocateBlocks(seg, file, erased)
-	if err != nil {
-		return err
-	}
-	if err := overwriteWithZeros(file, segment.Extent{Start: erased.Start, End: hole.Start}); err != nil {
-		return err
-	}
-	return overwriteWithZeros(file, segment.Extent{Start: hole.End, End: erased.End})
+	return b.openFile(number.FormatFileName(segment.RecordSuffix))
 }
 
 // deallocateBlocks turns the whole blocks of an extent into a hole, and returns the hole. It is
@@ -204,21 +251,24 @@ func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage se
 
 // overwriteWithZeros writes only where a page is readable and not zero. It therefore fills no hole,
 // extends no file, and does not fail on the bad sector for which a record was replaced.
-func overwriteWithZeros(file vfs.File, erased segment.Extent) error {
-	content := buffer.Get(int(min(erased.GetSize(), stepBytes)))
+func (e *segmentErasure) overwriteWithZeros(job *diskqueue.Job, erased segment.Extent) error {
+	const chunkBytes = 1 << 20
+	content := buffer.Get(int(min(erased.GetSize(), chunkBytes)))
 	defer content.Release()
-	for start := erased.Start; start < erased.End; start += stepBytes {
-		chunk := content.Bytes[:min(erased.End-start, stepBytes)]
-		length, err := (&zeroFillingReader{file: file}).ReadAt(chunk, start)
+	for start := erased.Start; start < erased.End; start += chunkBytes {
+		chunk := content.Bytes[:min(erased.End-start, chunkBytes)]
+		beginCachedRead(job, e.file, segment.Extent{Start: start, End: start + int64(len(chunk))})
+		length, err := (&zeroFillingReader{file: e.file}).ReadAt(chunk, start)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		for _, run := range findNonzeroPages(chunk[:length], start) {
 			zeros := chunk[run.Start-start : run.End-start]
 			clear(zeros)
-			if _, err := file.WriteAt(zeros, run.Start); err != nil {
+			if _, err := e.file.WriteAt(zeros, run.Start); err != nil {
 				return err
 			}
+			e.overwritten = append(e.overwritten, run)
 		}
 	}
 	return nil

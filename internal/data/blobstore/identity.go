@@ -12,6 +12,7 @@ import (
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
 )
 
 // The versions of the directory layout. A directory keeps version 1, which the program of cluster
@@ -135,9 +136,13 @@ func checkIdentityChange(current, next Identity) error {
 }
 
 func (d *directory) writeIdentity(file identityFile) error {
+	job := d.queue.NewJob(diskqueue.Commit)
+	defer job.Finish()
+	job.BeginOperation(diskqueue.Sync, 0)
 	if err := d.writeChecksummedFile(temporaryIdentityFileName, codec.Marshal(file), true); err != nil {
 		return err
 	}
+	job.BeginOperation(diskqueue.Sync, 0)
 	if err := d.fs.Rename(d.getPath(temporaryIdentityFileName), d.getPath(identityFileName)); err != nil {
 		return err
 	}

@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
@@ -49,12 +52,17 @@ func checkRange(e segment.Entry, offset, length int) error {
 // GetLabel returns a blob without its Data: the bucket, key and descriptor that were stored with it.
 func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 	err = s.readBlob(id, fromCache, func(file io.ReaderAt, e segment.Entry) error {
+		job := s.options.Queue.NewJob(diskqueue.Repair)
+		defer job.Finish()
+		dataStart := int64(e.Offset) + segment.HeaderSize
+		dataEnd := dataStart + int64(e.GetSize())
 		content := make([]byte, e.GetRecordSize()-e.GetSize())
+		beginCachedRead(job, file.(vfs.File), segment.Extent{Start: int64(e.Offset), End: dataStart})
 		if err := readFull(file, int64(e.Offset), content[:segment.HeaderSize]); err != nil {
 			return err
 		}
-		if err := readFull(file, int64(e.Offset)+segment.HeaderSize+int64(e.GetSize()),
-			content[segment.HeaderSize:]); err != nil {
+		beginCachedRead(job, file.(vfs.File), segment.Extent{Start: dataEnd, End: e.GetEndOffset()})
+		if err := readFull(file, dataEnd, content[segment.HeaderSize:]); err != nil {
 			return err
 		}
 		header, valid := segment.DecodeHeader(content, s.getAddress(e))
@@ -73,7 +81,8 @@ func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 // corrupt flag, which a transient read error or a damaged page in the cache may have set.
 func (s *Store) Verify(id model.BlobID) error {
 	return s.readBlob(id, fromMedium, func(file io.ReaderAt, e segment.Entry) error {
-		err := s.verifyRecord(file, e)
+		err := s.options.Queue.RunOperation(diskqueue.Repair, diskqueue.Read, int64(e.GetRecordSize()),
+			func() error { return s.verifyRecord(file, e) })
 		if err == nil && e.IsCorrupt() {
 			s.evictRecord(e)
 			s.setCorrupt(e, false)
@@ -103,7 +112,7 @@ func (s *Store) getAddress(e segment.Entry) segment.Address {
 // readSegment calls read with a segment's file.
 func (s *Store) readSegment(number segment.Number, source readSource, read func(io.ReaderAt) error) error {
 	if source == fromMedium {
-		return s.directory.readMedium(number, read)
+		return s.directory.readMedium(number, func(medium *uncached.Reader) error { return read(medium) })
 	}
 	reader, err := s.readers.acquire(number)
 	if err != nil {

@@ -194,7 +194,7 @@ func (s *Store) rebuildIndexFile(seg *catalog.Segment, size int64) ([]segment.En
 	var reader zeroFillingReader
 	var entries []segment.Entry
 	address := segment.Address{Disk: s.diskID, Segment: number}
-	err = s.directory.readMedium(number, func(medium io.ReaderAt) (err error) {
+	err = s.directory.readMedium(number, func(medium *uncached.Reader) (err error) {
 		reader.file = medium
 		entries, err = segment.Scan(io.NewSectionReader(&reader, 0, size), size, address)
 		return err
@@ -210,7 +210,7 @@ func (s *Store) rebuildIndexFile(seg *catalog.Segment, size int64) ([]segment.En
 	}
 	s.options.Logger.Info("scanned segment without a valid index file", "segment", number, "records", len(entries))
 	// The marker outlives this process, whose successor finds an index file and scans nothing.
-	if err := s.directory.appendMarker(number, segment.StrayBytesMarker); err != nil {
+	if err := s.directory.markStrayBytes(number); err != nil {
 		s.options.Logger.Warn("cannot schedule the erasure of torn writes; the next start scans the segment",
 			"segment", number, "error", err)
 		return entries, nil

@@ -1,46 +1,66 @@
 package blobstore
 
 import (
+	"slices"
+
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/segment"
 )
 
 const (
-	// maxScrubStepBlobs bounds the reads of one scrub step.
-	maxScrubStepBlobs = 128
 	// scrubSaveIntervalBytes is the amount of verified data after which the position is stored.
 	scrubSaveIntervalBytes = 256 << 20
 )
 
-// scrubCursor is the position of the scrub: the first blob that this pass has not verified.
+// scrubCursor is the position of the scrub: the first record that this pass has not verified.
 type scrubCursor struct {
-	Partition model.PartitionID `cbor:"1,keyasint"`
-	From      model.BlobID      `cbor:"2,keyasint"`
+	Segment segment.Number `cbor:"3,keyasint"`
+	Offset  uint32         `cbor:"4,keyasint"`
 
+	// remaining holds the live records of Segment from Offset on, or none before the segment's first step.
+	remaining    []segment.Entry
 	unsavedBytes int64
 }
 
-// ScrubStep verifies the next blobs, about 1 MiB, and flags the corrupt ones. Done ends a pass over
-// all blobs, and the next call begins another. A restart resumes near the last position.
+// ScrubStep verifies the next run of records in the order of the disk, and flags the corrupt ones. Done
+// ends a pass over all blobs, and the next call begins another. A restart resumes near the last position.
 func (s *Store) ScrubStep() (Progress, error) {
+	// Even a small store takes minStepCount steps, so that its pass too is spread over the interval.
+	const minStepCount = 16
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	cursor := &s.scrubCursor
-	page := s.listEntries(cursor.Partition, cursor.From, maxScrubStepBlobs+1)
+	if len(cursor.remaining) == 0 {
+		cursor.remaining = slices.DeleteFunc(s.collectEntries(cursor.Segment), func(e segment.Entry) bool {
+			return e.Offset < cursor.Offset
+		})
+	}
+	limitBytes := min(s.options.Queue.GetRunBytes(diskqueue.Read), s.GetUsage().FileBytes/minStepCount)
+	run := selectRun(cursor.remaining, limitBytes)
 	var progress Progress
-	auditor, count := s.NewAuditor(), 0
-	for ; count < min(len(page), maxScrubStepBlobs) && progress.Bytes < stepBytes; count++ {
-		if err := auditor.CheckBlob(page[count].GetRef(), true); model.CodeOf(err) == model.CodeUnavailable {
-			return progress, err
+	var err error
+	auditor := s.NewAuditor()
+	s.readRun(diskqueue.Routine, run, func(index int, _ Blob, isValid bool) {
+		// The auditor flags a copy or clears its flag, and follows a record that was moved or deleted.
+		if current, _ := s.findEntry(run[index].ID); err == nil && (!isValid || current.IsCorrupt()) {
+			if checkErr := auditor.CheckBlob(run[index].GetRef(),
+				true); model.CodeOf(checkErr) == model.CodeUnavailable {
+				err = checkErr
+			}
 		}
-		progress.Bytes += int64(page[count].GetRecordSize())
+		progress.Bytes += int64(run[index].GetRecordSize())
+	}).Release()
+	if err != nil {
+		return Progress{}, err
 	}
 	cursor.unsavedBytes += progress.Bytes
-	if count < len(page) {
-		cursor.From = page[count].ID
+	if cursor.remaining = cursor.remaining[len(run):]; len(cursor.remaining) > 0 {
+		cursor.Offset = cursor.remaining[0].Offset
 	} else {
-		cursor.From = model.BlobID{}
-		cursor.Partition, progress.Done = s.findNextPartition(cursor.Partition)
+		cursor.remaining, cursor.Offset = nil, 0
+		cursor.Segment, progress.Done = s.findNextSegment(cursor.Segment)
 	}
 	if cursor.unsavedBytes >= scrubSaveIntervalBytes && s.getFailure() == nil {
 		cursor.unsavedBytes = 0
@@ -51,16 +71,16 @@ func (s *Store) ScrubStep() (Progress, error) {
 	return progress, nil
 }
 
-// findNextPartition returns the first partition with blobs after previous, or wraps around to zero.
-func (s *Store) findNextPartition(previous model.PartitionID) (next model.PartitionID, wrapped bool) {
+// findNextSegment returns the first segment after previous, or wraps around to zero.
+func (s *Store) findNextSegment(previous segment.Number) (next segment.Number, wrapped bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for next = previous + 1; int(next) < s.catalog.PartitionCount; next++ {
-		if len(s.catalog.GetEntries(next)) > 0 {
-			return next, false
+	for number := range s.catalog.Segments {
+		if number > previous && (next == 0 || number < next) {
+			next = number
 		}
 	}
-	return 0, true
+	return next, next == 0
 }
 
 // loadScrubCursor restores the position. Without a valid file, the scrub starts from the beginning.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
 )
 
 const (
@@ -36,6 +37,8 @@ type spaceState struct {
 	// totalBytes and freeBytes exclude the headroom.
 	totalBytes, freeBytes int64
 	full                  bool
+	// isLow is set while the disk is full, or has more garbage than available space.
+	isLow bool
 	// deletedBytes is the size of the records that were deleted since the last Options.OnErasureDue.
 	deletedBytes int64
 }
@@ -121,17 +124,27 @@ func (s *Store) CheckDisk() error {
 	return s.failure
 }
 
-// setFull records whether the disk is full. The caller holds mutex.
+// setFull records whether the disk is full, and whether its space is low. The caller holds mutex.
 func (s *Store) setFull(full bool) {
-	if full == s.space.full {
-		return
+	if full != s.space.full {
+		s.options.Logger.Warn("disk state changed", "directory", s.options.Directory, "full", full)
 	}
-	s.space.full = full
-	s.options.Logger.Warn("disk state changed", "directory", s.options.Directory, "full", full)
-	if full {
-		// A full disk is compacted at a lower share of garbage, so every segment is a candidate again.
+	isLow := full || s.catalog.AllocatedBytes-s.catalog.LiveBytes > s.computeAvailableBytes()
+	if isLow && !s.space.isLow {
+		// A lower share of garbage is now worth a compaction, so every segment is a candidate again.
 		maps.Copy(s.catalog.ChangedSegments, s.catalog.Segments)
 	}
+	s.space.full, s.space.isLow = full, isLow
+}
+
+// getReclaimClass returns the class of work that frees space: usual, or Urgent while the space is low.
+func (s *Store) getReclaimClass(usual diskqueue.Class) diskqueue.Class {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.space.isLow {
+		return diskqueue.Urgent
+	}
+	return usual
 }
 
 func (s *Store) newFullError() error {

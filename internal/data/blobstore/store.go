@@ -29,6 +29,7 @@ import (
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/catalog"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
@@ -48,6 +49,9 @@ type Options struct {
 	// ManualCommit starts no commit goroutine, for deterministic simulation. Queued writes are then
 	// committed by the next CommitQueuedWrites, Sync, CompactStep or Close.
 	ManualCommit bool
+	// Queue schedules the I/O of an open store, except that of Get and of a Range, which their caller
+	// schedules. It may be nil.
+	Queue *diskqueue.Queue
 	// Random supplies the DiskID of a new directory. It defaults to crypto/rand.
 	Random io.Reader
 	// OnCorrupt, if set, is called on the reading goroutine when a read finds that a stored blob has
@@ -118,6 +122,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	directory.queue = options.Queue
 	s := &Store{options: options, directory: directory, readers: newReaderCache(directory)}
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), directory.close())

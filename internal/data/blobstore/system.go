@@ -110,3 +110,17 @@ func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	return count, nil
 }
+
+// writeBack sends the dirty pages of an extent to the disk, without a flush. It consumes the error that a
+// later fsync would report, so its failure counts as one of an fsync.
+func writeBack(file vfs.File, pages segment.Extent) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	const flags = unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+	err := unix.SyncFileRange(int(file.Fd()), pages.Start, pages.GetSize(), flags)
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return syncError{err}
+	}
+	return nil
+}

@@ -52,8 +52,9 @@ func (n *node) handlePut(
 	if payload != nil {
 		blob.Data = payload.Bytes
 	}
+	options := blobstore.WriteOptions{Deadline: responder.GetDeadline(), Caller: responder}
 	if n.keys.hasKeyFor(blob.Descriptor) {
-		n.storeBlob(blob, receivedAt, respond)
+		n.storeBlob(blob, options, respond)
 		return
 	}
 	n.handlers.Go(func() {
@@ -61,7 +62,7 @@ func (n *node) handlePut(
 			respond(err)
 			return
 		}
-		n.storeBlob(blob, time.Now(), respond)
+		n.storeBlob(blob, options, respond)
 	})
 }
 
@@ -75,10 +76,9 @@ func (n *node) reserveWrite(request *wire.PutBlobRequest, dataBytes int) (int64,
 	return size, nil
 }
 
-func (n *node) storeBlob(blob blobstore.Blob, startedAt time.Time, respond func(error)) {
-	n.health.writes.begin()
-	n.store.PutAsync(blob, func(err error) {
-		n.health.writes.end(time.Since(startedAt))
+func (n *node) storeBlob(blob blobstore.Blob, options blobstore.WriteOptions, respond func(error)) {
+	n.load.recordRequest()
+	n.store.PutWithOptions(blob, options, func(err error) {
 		if err == nil {
 			err = n.membership.CheckStoredBlob(blob.Ref.ID)
 		}

@@ -17,13 +17,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/pacing"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/reconcile"
 )
 
@@ -70,23 +71,24 @@ type node struct {
 	store        *blobstore.Store
 	meta         *metaclient.Client
 	keys         *keySynchronizer
-	budget       *pacing.Budget
+	queue        *diskqueue.Queue
 	reconciler   *reconcile.Reconciler
 	maintainer   *Maintainer
 	metrics      *metrics
 	health       diskHealthTracker
+	load         loadMeter
 
 	membership *Membership
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError atomic.Pointer[error]
-	reads          chan readRequest
 	// handlers tracks the goroutines that the inline handlers start.
 	handlers sync.WaitGroup
 	memory   memoryBudget
 	// setHeapLimit may be nil.
 	setHeapLimit func(bytes int64) int64
 	// fetchSlots holds a token for each peer's fetch that is being served.
-	fetchSlots chan struct{}
+	fetchSlots   chan struct{}
+	fetchRateCap diskqueue.RateCap
 }
 
 // Run serves until ctx ends, and then answers the accepted requests and returns. A node whose disk
@@ -107,14 +109,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		memory:       memory,
 		setHeapLimit: config.SetHeapLimit,
 		logger:       config.Logger,
-		budget:       pacing.NewBudget(),
-		reads:        make(chan readRequest, maxQueuedReads),
+		queue:        diskqueue.New(),
 		fetchSlots:   make(chan struct{}, maxConcurrentFetches),
 	}
-	n.budget.LimitStepBytes(memory.getBackfillBytes())
 	n.store, err = blobstore.Open(blobstore.Options{
 		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes,
-		OnCorrupt: n.handleCorruption, OnErasureDue: func() { n.maintainer.RequestErasure() },
+		Queue: n.queue, OnCorrupt: n.handleCorruption, OnErasureDue: func() { n.maintainer.RequestErasure() },
 	})
 	if err != nil {
 		return err
@@ -131,9 +131,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer n.meta.Close()
 	n.openDataKeys(&config)
 	n.reconciler, err = reconcile.New(reconcile.Config{
-		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys}, Budget: n.budget,
+		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys},
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
-		Metrics: config.Metrics, Keys: n.keys,
+		Metrics: config.Metrics, Keys: n.keys, MaxStepBytes: memory.getBackfillBytes(),
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -142,10 +142,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		Registration: n.registration, Store: n.store, Reconciler: n.reconciler, States: n.meta, Logger: config.Logger,
 	})
 	n.maintainer = NewMaintainer(MaintainerConfig{
-		Store: n.store, Budget: n.budget, ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),
-		Clock: time.Now, Logger: config.Logger, Metrics: config.Metrics,
+		Store: n.store, GetSettings: n.reconciler.GetSettings,
+		ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),
+		Clock:         time.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
-	n.metrics = newMetrics(config.Metrics, n.store, n.budget)
+	n.metrics = newMetrics(config.Metrics, n.store, n.queue)
 	if config.SetReadinessCheck != nil {
 		config.SetReadinessCheck(n.checkReadiness)
 	}
@@ -181,19 +182,18 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())
+	server.SetQueueTimeSource(n.queue.GetQueueTime)
 	server.SetSendBudget(n.memory.getResponseBytes())
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var background, readers sync.WaitGroup
+	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
 	} {
 		background.Go(func() { run(ctx) })
 	}
-	for range readerCount {
-		readers.Go(n.serveReads)
-	}
+	background.Go(func() { wait.RunSteps(ctx, nil, n.reconciler.SaveWitness) })
 	served := make(chan error, 1)
 	go func() {
 		served <- server.Serve(listener)
@@ -204,8 +204,6 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	drainCtx, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancelDrain()
 	server.Shutdown(drainCtx)
-	close(n.reads)
-	readers.Wait()
 	n.handlers.Wait()
 	background.Wait()
 	if err := n.reconciler.SaveCheckpoint(); err != nil {

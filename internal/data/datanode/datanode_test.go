@@ -21,6 +21,7 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/data/diskqueue"
 )
 
 const (
@@ -222,18 +223,20 @@ func TestFullDiskIsReportedAndServesReads(t *testing.T) {
 
 func TestHealthTrackerReportsAHangingDiskAndItsRecovery(t *testing.T) {
 	var health diskHealthTracker
+	var sample diskqueue.Sample
 	takeSamples := func(count int) diskHealth {
 		for range count {
-			health.takeSample()
+			health.addSample(sample)
 		}
 		return health.getHealth()
 	}
 	require.Equal(t, diskHealth{}, takeSamples(stalledSampleCount+1), "an idle disk is healthy")
-	health.writes.begin()
-	require.Equal(t, diskHealth{}, takeSamples(slowSampleCount))
+	sample.StallTime = sampleInterval
+	require.Equal(t, diskHealth{}, takeSamples(slowSampleCount-1))
 	require.Equal(t, diskHealth{isSlow: true}, takeSamples(1))
 	require.Equal(t, diskHealth{isSlow: true, isStalled: true}, takeSamples(stalledSampleCount))
-	health.writes.end(time.Minute)
-	require.Equal(t, diskHealth{isSlow: true}, takeSamples(recoverySampleCount))
+	health.addSample(diskqueue.Sample{OperationCount: 1, DiskTime: time.Minute, UsualDiskTime: time.Second})
+	sample.StallTime = 0
+	require.Equal(t, diskHealth{isSlow: true}, takeSamples(recoverySampleCount-1))
 	require.Equal(t, diskHealth{}, takeSamples(1))
 }

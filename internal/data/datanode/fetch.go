@@ -16,16 +16,17 @@ import (
 )
 
 const (
-	// maxConcurrentFetches bounds the disk queue that peers' backfills take.
+	// maxConcurrentFetches bounds the fetches whose reads alternate on the disk.
 	maxConcurrentFetches = 4
 	// maxRequestedBytes bounds the fetches that this node has in flight, and so the queue in front of its link.
 	maxRequestedBytes = 16 << 20
-	// maxFetchDelay is how long a fetch waits for the budget before the peer is told to go elsewhere.
+	// maxFetchDelay is how long a fetch waits for a slot and for the operator's cap, and how long it
+	// then reads, before the peer is told to go elsewhere.
 	maxFetchDelay = 3 * time.Second
 	// fetchTimeout ends a fetch from a peer that runs but whose disk hangs.
 	fetchTimeout = 30 * time.Second
 	// A source whose fetches take longer than livenessInterval is pinged, and given up if it does not
-	// answer within livenessTimeout. A source that only waits for its budget or its disk answers.
+	// answer within livenessTimeout. A source that only waits for its cap or its disk answers.
 	livenessInterval = 200 * time.Millisecond
 	livenessTimeout  = 500 * time.Millisecond
 )
@@ -120,7 +121,7 @@ func (n *node) serveFetch(request *wire.FetchBlobsRequest, responder rpc.Respond
 		return err
 	}
 	if !n.acquireFetchSlot(responder.Context()) {
-		return model.Errorf(model.CodeOverloaded, "data node %s has used up its background budget", n.registration.Name)
+		return model.Errorf(model.CodeOverloaded, "data node %s is busy with other copies", n.registration.Name)
 	}
 	defer func() { <-n.fetchSlots }()
 	if err := n.memory.reads.Acquire(responder.Context(), int64(totalBytes)); err != nil {
@@ -129,19 +130,21 @@ func (n *node) serveFetch(request *wire.FetchBlobsRequest, responder rpc.Respond
 	defer n.memory.reads.Release(int64(totalBytes))
 
 	start := time.Now()
-	response, data, err := reconcile.ServeFetch(n.store, request)
+	ctx, cancel := context.WithTimeout(responder.Context(), maxFetchDelay)
+	defer cancel()
+	response, data, err := reconcile.ServeFetch(ctx, n.store, n.queue.NewJob(reconcile.GetFetchClass(request)), request)
 	if err != nil {
 		return err
 	}
 	defer data.Release()
-	n.budget.ChargeServing(start, time.Now(), int64(data.Len()))
+	n.fetchRateCap.ChargeBytes(start, int64(data.Len()), n.reconciler.GetSettings().BackgroundBytesPerSecond)
 	n.metrics.servedBackfillBytes.Add(float64(data.Len()))
 	responder.LowerPriority()
 	responder.Respond(response, &rpc.Payload{Buffer: data}, nil)
 	return nil
 }
 
-// acquireFetchSlot waits for a slot and for the budget, and reports whether it got both in time.
+// acquireFetchSlot waits for a slot and for the operator's cap, and reports whether it got both in time.
 func (n *node) acquireFetchSlot(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxFetchDelay)
 	defer cancel()
@@ -150,7 +153,8 @@ func (n *node) acquireFetchSlot(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
-	if wait.Sleep(ctx, n.budget.GetServingDelay(time.Now())) != nil {
+	readyAt := n.fetchRateCap.GetReadyTime(n.reconciler.GetSettings().BackgroundBytesPerSecond)
+	if wait.Sleep(ctx, time.Until(readyAt)) != nil {
 		<-n.fetchSlots
 		return false
 	}

@@ -6,44 +6,39 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
-	"photostore/internal/data/pacing"
+	"photostore/internal/data/diskqueue"
 )
 
 const (
 	sampleInterval = time.Second
-	// A disk is slow after slowSampleCount samples in a row in which requests took slowLatency on
-	// average or none completed, and recovers after recoverySampleCount samples without that.
-	slowLatency         = 500 * time.Millisecond
+	// A disk is slow after slowSampleCount samples in a row in which it took slowdownFactor times its usual
+	// time or completed nothing, and recovers after recoverySampleCount samples without that.
+	slowdownFactor      = 4
 	slowSampleCount     = 3
 	recoverySampleCount = 10
 	// A disk counts as failed while no request has completed for stalledSampleCount samples.
 	stalledSampleCount = 120
 )
 
-// requestMeter measures one kind of foreground request.
-type requestMeter struct {
-	active     atomic.Int64
-	completed  atomic.Int64
-	latencySum atomic.Int64
-	// wasActive belongs to the sampling goroutine.
-	wasActive bool
+// loadMeter collects what Reconciler.ObserveLoad needs.
+type loadMeter struct {
+	hasRequests                  atomic.Bool
+	roundTripCount, roundTripSum atomic.Int64
 }
 
-func (m *requestMeter) begin() { m.active.Add(1) }
-
-func (m *requestMeter) end(latency time.Duration) {
-	m.latencySum.Add(int64(latency))
-	m.completed.Add(1)
-	m.active.Add(-1)
+func (m *loadMeter) recordRequest() {
+	if !m.hasRequests.Load() { // A store would move the cache line between the cores for every request.
+		m.hasRequests.Store(true)
+	}
 }
 
-// takeSample returns the requests since the last sample, and whether one waited all that time
-// while none completed.
-func (m *requestMeter) takeSample() (count int64, meanLatency time.Duration, isStalled bool) {
-	isActive := m.active.Load() > 0
-	count = m.completed.Swap(0)
-	isStalled, m.wasActive = m.wasActive && isActive && count == 0, isActive
-	return count, time.Duration(m.latencySum.Swap(0) / max(count, 1)), isStalled
+func (m *loadMeter) recordRoundTrip(duration time.Duration) {
+	m.roundTripSum.Add(int64(duration))
+	m.roundTripCount.Add(1)
+}
+
+func (m *loadMeter) takeSample() (hasClients bool, meanRoundTrip time.Duration) {
+	return m.hasRequests.Swap(false), time.Duration(m.roundTripSum.Swap(0) / max(m.roundTripCount.Swap(0), 1))
 }
 
 type diskHealth struct {
@@ -51,11 +46,8 @@ type diskHealth struct {
 	isStalled bool
 }
 
-// diskHealthTracker judges the disk by the latency of the foreground requests.
+// diskHealthTracker judges the disk by its own past speed, so a busy disk is not a slow one.
 type diskHealthTracker struct {
-	reads, writes     requestMeter
-	heartbeats        requestMeter
-	readBytes         atomic.Int64
 	isSlow, isStalled atomic.Bool
 
 	// These count consecutive samples, and belong to the sampling goroutine.
@@ -66,23 +58,15 @@ func (m *diskHealthTracker) getHealth() diskHealth {
 	return diskHealth{isSlow: m.isSlow.Load(), isStalled: m.isStalled.Load()}
 }
 
-// takeSample updates the health, and returns the requests since the last sample.
-func (m *diskHealthTracker) takeSample() pacing.ForegroundSample {
-	var sample pacing.ForegroundSample
-	var areReadsStalled, areWritesStalled bool
-	sample.ReadCount, sample.ReadLatency, areReadsStalled = m.reads.takeSample()
-	sample.WriteCount, sample.WriteLatency, areWritesStalled = m.writes.takeSample()
-	sample.ReadBytes = m.readBytes.Swap(0)
-	_, sample.RoundTrip, _ = m.heartbeats.takeSample()
-	isStalled := areReadsStalled || areWritesStalled
-	isSlow := isStalled || max(sample.ReadLatency, sample.WriteLatency) >= slowLatency
+func (m *diskHealthTracker) addSample(sample diskqueue.Sample) {
+	isStalled := sample.StallTime >= sampleInterval
+	isSlow := isStalled || sample.IsSlowerBy(slowdownFactor)
 
 	m.stalledSamples = extendRun(m.stalledSamples, isStalled)
 	m.slowSamples, m.normalSamples = extendRun(m.slowSamples, isSlow), extendRun(m.normalSamples, !isSlow)
 	m.isStalled.Store(m.stalledSamples >= stalledSampleCount)
 	isRecovering := m.isSlow.Load() && m.normalSamples < recoverySampleCount
 	m.isSlow.Store(m.slowSamples >= slowSampleCount || isRecovering)
-	return sample
 }
 
 func extendRun(length int, continues bool) int {
@@ -92,10 +76,11 @@ func extendRun(length int, continues bool) int {
 	return 0
 }
 
-// sampleRequests updates what follows the load: the disk's health, the background share and the heap's limit.
+// sampleRequests updates what follows the load: the disk's health, the backfill's window and the heap's limit.
 func (n *node) sampleRequests(ctx context.Context) {
 	wait.Repeat(ctx, sampleInterval, func() {
-		n.budget.ObserveForeground(n.health.takeSample())
+		n.health.addSample(n.queue.TakeSample())
+		n.reconciler.ObserveLoad(n.load.takeSample())
 		if n.setHeapLimit != nil {
 			n.setHeapLimit(n.memory.computeHeapLimit(n.store.CountCatalogHeapBytes()))
 		}

@@ -33,8 +33,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 		sentAt := time.Now()
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)
 		if err == nil {
-			n.health.heartbeats.begin()
-			n.health.heartbeats.end(min(time.Since(sentAt), maxRoundTripSample))
+			n.load.recordRoundTrip(min(time.Since(sentAt), maxRoundTripSample))
 			err = n.membership.ApplyReply(reply)
 		} else {
 			n.membership.ApplyRefusal(err)

@@ -10,8 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/pacing"
+	"photostore/internal/data/diskqueue"
 )
 
 const (
@@ -23,8 +24,9 @@ const (
 
 // MaintainerConfig holds the dependencies of a Maintainer.
 type MaintainerConfig struct {
-	Store  *blobstore.Store
-	Budget *pacing.Budget
+	Store *blobstore.Store
+	// GetSettings returns the operator's cap and pause.
+	GetSettings func() model.Settings
 	// ScrubInterval is the duration of one pass over all blobs.
 	ScrubInterval time.Duration
 	Clock         func() time.Time
@@ -33,13 +35,13 @@ type MaintainerConfig struct {
 	Metrics prometheus.Registerer
 }
 
-// Maintainer runs the store's erasure, and its compaction and scrub within the budget. It needs no index.
+// Maintainer runs the store's erasure, and its compaction and scrub within the operator's cap. It needs no index.
 type Maintainer struct {
 	MaintainerConfig
 	isScrubRequested, isErasureRequested atomic.Bool
 	wakeups                              chan struct{}
 
-	pacer     pacing.Pacer
+	rateCap   diskqueue.RateCap
 	compactAt time.Time
 	eraseAt   time.Time
 	// scrubCredit is the number of bytes that the scrub owes as of creditedAt.
@@ -67,12 +69,12 @@ func NewMaintainer(config MaintainerConfig) *Maintainer {
 	}
 }
 
-// RequestScrub starts a pass at the full speed of the budget, unless one is running: damage is
+// RequestScrub starts a pass in all of the disk's idle time, unless one is running: damage is
 // rarely confined to one blob. It may be called from any goroutine.
 func (m *Maintainer) RequestScrub() { m.isScrubRequested.Store(true) }
 
-// RequestErasure erases the deleted blobs now, outside the budget. Under load, the budget grants less than the
-// clients delete, and erasureInterval alone would let a nearly full disk fill up. Any goroutine may call it.
+// RequestErasure erases the deleted blobs now, whatever the operator's cap: erasureInterval alone would
+// let a nearly full disk fill up. Any goroutine may call it.
 func (m *Maintainer) RequestErasure() {
 	m.isErasureRequested.Store(true)
 	wait.Notify(m.wakeups)
@@ -88,13 +90,14 @@ func (m *Maintainer) Step() time.Duration {
 	if usage.Failure == nil && m.eraseDeletedBlobs(start) {
 		return 0
 	}
-	isPaused := m.Budget.IsPaused()
+	settings := m.GetSettings()
+	isPaused := settings.BackgroundPaused
 	// A pause must not keep a full disk from reclaiming space.
 	isSuspended := isPaused && !usage.Full
 	if usage.Failure != nil || isSuspended {
 		return maintenanceInterval
 	}
-	if readyAt := m.Budget.GetReadyTime(&m.pacer); start.Before(readyAt) {
+	if readyAt := m.rateCap.GetReadyTime(settings.BackgroundBytesPerSecond); start.Before(readyAt) {
 		return min(readyAt.Sub(start), maintenanceInterval)
 	}
 	bytes, err := m.runCompactionStep(start)
@@ -110,14 +113,11 @@ func (m *Maintainer) Step() time.Duration {
 	if m.hasFailed {
 		return maintenanceInterval
 	}
-	end := m.Clock()
-	if bytes > 0 {
-		m.Budget.Charge(&m.pacer, start, end, bytes)
-	}
+	m.rateCap.ChargeBytes(start, bytes, settings.BackgroundBytesPerSecond)
 	if m.scrubCredit > 0 && !isPaused {
 		return 0
 	}
-	return max(0, m.compactAt.Sub(end))
+	return max(0, m.compactAt.Sub(m.Clock()))
 }
 
 // eraseDeletedBlobs does one step of erasure if it is due, and reports whether more steps follow.

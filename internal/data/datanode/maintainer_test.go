@@ -13,13 +13,13 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/pacing"
 )
 
 // maintainerFixture is a maintainer of 200 blobs on a simulated clock.
 type maintainerFixture struct {
 	*Maintainer
-	now time.Time
+	now      time.Time
+	settings model.Settings
 	// blob is one of the blobs, and stored is its data within the segment file.
 	blob   blobstore.Blob
 	stored []byte
@@ -51,7 +51,7 @@ func newMaintainerFixtureWithCapacity(t *testing.T, capacityBytes int64) *mainta
 	require.NoError(t, err)
 	f.stored = segment[bytes.Index(segment, f.blob.Data):][:len(f.blob.Data)]
 	f.Maintainer = NewMaintainer(MaintainerConfig{
-		Store: store, Budget: pacing.NewBudget(), ScrubInterval: time.Hour,
+		Store: store, GetSettings: func() model.Settings { return f.settings }, ScrubInterval: time.Hour,
 		Clock: func() time.Time { return f.now }, Logger: slog.New(slog.DiscardHandler),
 	})
 	return f
@@ -76,29 +76,29 @@ func TestScrubTakesItsIntervalAndFindsCorruption(t *testing.T) {
 func TestRequestedScrubRunsAtOnceUnlessPaused(t *testing.T) {
 	f := newMaintainerFixture(t)
 	f.stored[0] ^= 1
-	f.Budget.SetLimits(model.Settings{BackgroundPaused: true})
+	f.settings = model.Settings{BackgroundPaused: true}
 	f.RequestScrub()
 	f.runFor(time.Minute)
 	require.Zero(t, testutil.ToFloat64(f.scrubbedBytes))
 
-	f.Budget.SetLimits(model.Settings{})
+	f.settings = model.Settings{}
 	f.runFor(time.Second)
 	require.EqualValues(t, 1, f.Store.GetUsage().CorruptBlobs)
 }
 
 func TestPauseDoesNotDelayErasure(t *testing.T) {
 	f := newMaintainerFixture(t)
-	f.Budget.SetLimits(model.Settings{BackgroundPaused: true})
+	f.settings = model.Settings{BackgroundPaused: true}
 	f.runFor(time.Second)
 	require.NoError(t, f.Store.Delete(f.blob.Ref.ID))
 	f.runFor(erasureInterval + maintenanceInterval)
 	require.Equal(t, make([]byte, len(f.stored)), f.stored)
 }
 
-func TestErasureOnANearlyFullDiskWaitsForNoIntervalOrBudget(t *testing.T) {
+func TestErasureOnANearlyFullDiskWaitsForNoIntervalOrCap(t *testing.T) {
 	for capacityBytes, isErasureExpected := range map[int64]bool{900_000: true, 900_000_000: false} {
 		f := newMaintainerFixtureWithCapacity(t, capacityBytes)
-		f.Budget.SetLimits(model.Settings{BackgroundBytesPerSecond: 1})
+		f.settings = model.Settings{BackgroundBytesPerSecond: 1}
 		f.RequestScrub()
 		f.runFor(time.Second)
 		require.NoError(t, f.Store.Delete(f.blob.Ref.ID))

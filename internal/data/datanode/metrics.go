@@ -8,7 +8,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/pacing"
+	"photostore/internal/data/diskqueue"
 )
 
 type metrics struct {
@@ -33,7 +33,7 @@ func (m *requestMetrics) record(latency time.Duration, bytes int, err error) {
 	m.bytes.Add(float64(bytes))
 }
 
-func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget *pacing.Budget) *metrics {
+func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, queue *diskqueue.Queue) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(blobstore.Usage) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
@@ -61,8 +61,20 @@ func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, budget
 		return 0
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "photostore_background_share", Help: "Fraction of the time for which background work may run.",
-	}, budget.GetShare)
+		Name: "photostore_background_share", Help: "Share of the disk's time that background work takes.",
+	}, func() float64 {
+		shares := queue.GetUtilization()
+		return shares[diskqueue.Urgent] + shares[diskqueue.Repair] + shares[diskqueue.Routine]
+	})
+	for class := range queue.GetUtilization() {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "photostore_data_disk_utilization", Help: "Share of the disk's time, by class of work.",
+			ConstLabels: prometheus.Labels{"class": diskqueue.Class(class).String()},
+		}, func() float64 { return queue.GetUtilization()[class] })
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_data_disk_queue_seconds", Help: "Expected wait of a new read for the disk.",
+	}, func() float64 { return queue.GetQueueTime().Seconds() })
 
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "photostore_data_request_seconds", Help: "Latency of successful blob requests.",

@@ -4,32 +4,33 @@ package datanode
 //
 //   - A small read whose pages are cached is answered on its connection's goroutine.
 //   - A MethodGetSealedBlob call is answered outside TLS, and the gateway verifies the bytes. If the
-//     page cache has them, the connection sends them with sendfile. Otherwise a worker reads them
-//     into a buffer, so that no connection waits for the disk.
-//   - Otherwise, and whenever one of those paths declines, a worker reads and verifies the bytes.
+//     page cache has them, the connection sends them with sendfile. Otherwise a goroutine waits in
+//     the disk's queue and reads them into a buffer, so that no connection waits for the disk.
+//   - Otherwise, and whenever one of those paths declines, that goroutine reads and verifies the bytes.
 //     Only this path reports errors of the disk and flags a copy as corrupt.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/data/blobstore"
+	"photostore/internal/data/diskqueue"
 )
 
-const (
-	// readerCount is the disk's queue depth for reads.
-	readerCount = 32
-	// maxQueuedReads is about a second of work for a disk that has fallen behind (I9).
-	maxQueuedReads = 4096
-)
+// defaultReadTimeout is the timeout of a gateway of release 0.2.0, whose calls carry none.
+const defaultReadTimeout = 4 * time.Second
 
 type readRequest struct {
 	*wire.GetBlobRequest
 	responder  rpc.Responder[rpc.Empty]
 	receivedAt time.Time
+	stored     blobstore.Range
 	// isSealed means that the caller verifies the bytes, and that they need no TLS.
 	isSealed bool
 }
@@ -48,8 +49,8 @@ func (n *node) handleGetSealed(
 
 func (n *node) startRead(read readRequest) {
 	read.receivedAt = time.Now()
-	n.health.reads.begin()
-	if err := n.checkRead(read.GetBlobRequest); err != nil {
+	n.load.recordRequest()
+	if err := n.checkRead(&read); err != nil {
 		n.finishRead(read, nil, err)
 		return
 	}
@@ -58,93 +59,105 @@ func (n *node) startRead(read readRequest) {
 
 // readFromDisk answers a checked read from the page cache or from the disk. It does not block.
 func (n *node) readFromDisk(read readRequest) {
-	if n.tryReadInline(read) {
-		return
-	}
-	select {
-	case n.reads <- read:
-	default:
-		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads",
-			n.registration.Name, maxQueuedReads))
+	if !n.tryReadInline(read) {
+		n.startQueuedRead(read)
 	}
 }
 
-// checkRead performs no I/O.
-func (n *node) checkRead(request *wire.GetBlobRequest) error {
-	if err := n.checkDiskID(request.DiskID); err != nil {
+// checkRead sets read.stored. It performs no I/O.
+func (n *node) checkRead(read *readRequest) (err error) {
+	if err := n.checkDiskID(read.DiskID); err != nil {
 		return err
 	}
-	stored, err := n.store.Stat(request.ID)
-	if err != nil {
-		return err
+	read.stored, err = n.store.FindRange(read.ID, int(read.Offset), int(read.Length))
+	if crc := read.stored.GetRef().CRC; crc != read.CRC && model.CodeOf(err) != model.CodeBlobMissing {
+		return model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x", read.ID, crc, read.CRC)
 	}
-	if stored.CRC != request.CRC {
-		return model.Errorf(model.CodeBlobCorrupt, "blob %s has CRC %08x; expected %08x",
-			request.ID, stored.CRC, request.CRC)
-	}
-	if uint64(request.Offset)+uint64(request.Length) > uint64(stored.Size) {
-		return model.Errorf(model.CodeInvalidArgument, "offset %d and length %d exceed the %d bytes of blob %s",
-			request.Offset, request.Length, stored.Size, request.ID)
-	}
-	return nil
+	return err
 }
 
 func (n *node) tryReadInline(read readRequest) bool {
-	// On some kernels a miss submits the read to the disk, which blocks once the disk's queue is full.
-	isDiskBusy := n.health.reads.active.Load() > readerCount
-	if read.Length >= wire.BulkPayloadSize || isDiskBusy {
+	if read.Length >= wire.BulkPayloadSize {
 		return false
 	}
 	data := buffer.Get(int(read.Length))
-	defer data.Release()
-	if !n.store.TryGet(read.ID, int(read.Offset), data.Bytes) {
+	if !read.stored.TryReadCached(data.Bytes) {
+		data.Release()
 		return false
 	}
-	n.recordRead(read, data.Len(), nil)
-	read.responder.Respond(nil, &rpc.Payload{Buffer: data}, nil)
+	n.finishRead(read, data, nil)
 	return true
 }
 
-func (n *node) serveReads() {
-	for read := range n.reads {
-		if !read.isSealed || !n.trySendFile(read) {
-			n.readIntoBuffer(read)
+// startQueuedRead is a function of its own, so that only its reads are moved to the heap.
+func (n *node) startQueuedRead(read readRequest) {
+	n.handlers.Go(func() {
+		var pages blobstore.FileRange
+		isCached := false
+		if read.Length >= wire.BulkPayloadSize {
+			pages, isCached = read.stored.TryOpenCached()
 		}
-	}
+		switch {
+		case !isCached:
+			n.readIntoBuffer(read, n.queue.NewJob(diskqueue.ClientRead))
+		case read.isSealed:
+			n.sendFile(read, pages)
+		default:
+			pages.Release()
+			n.readIntoBuffer(read, nil)
+		}
+	})
 }
 
-func (n *node) trySendFile(read readRequest) bool {
-	length := int(read.Length)
-	pages, isCached := n.store.TryOpenCachedRange(read.ID, int(read.Offset), length)
-	if !isCached {
-		return false
-	}
-	n.recordRead(read, length, nil)
+func (n *node) sendFile(read readRequest, pages blobstore.FileRange) {
+	n.recordRead(read, int(read.Length), nil)
 	read.responder.Respond(nil, &rpc.Payload{File: &rpc.FileRange{
-		Descriptor: pages.Descriptor, Offset: pages.Offset, Length: length, Release: pages.Release,
+		Descriptor: pages.Descriptor, Offset: pages.Offset, Length: int(read.Length), Release: pages.Release,
 	}}, nil)
-	return true
 }
 
-func (n *node) readIntoBuffer(read readRequest) {
-	_ = n.memory.reads.Acquire(context.Background(), int64(read.Length)) // Only the context could fail it.
-	defer n.memory.reads.Release(int64(read.Length))
-	if read.isSealed && n.trySendUnverified(read) {
+// readIntoBuffer answers read as the operation of job, which is nil if the pages are cached.
+func (n *node) readIntoBuffer(read readRequest, job *diskqueue.Job) {
+	if err := n.acquireDiskAndMemory(read, job); err != nil {
+		n.finishRead(read, nil, err)
 		return
 	}
+	defer n.memory.reads.Release(int64(read.Length))
+	if read.isSealed {
+		if data := read.stored.TryReadUnverified(); data != nil {
+			job.Finish()
+			defer data.Release()
+			n.recordRead(read, data.Len(), nil)
+			read.responder.Respond(nil, &rpc.Payload{Buffer: data, BypassesTLS: true}, nil)
+			return
+		}
+	}
 	data := buffer.Get(int(read.Length))
-	n.finishRead(read, data, n.store.Get(read.ID, int(read.Offset), data.Bytes))
+	err := n.store.Get(read.ID, int(read.Offset), data.Bytes)
+	job.Finish()
+	n.finishRead(read, data, err)
 }
 
-func (n *node) trySendUnverified(read readRequest) bool {
-	data := n.store.TryReadUnverified(read.ID, int(read.Offset), int(read.Length))
-	if data == nil {
-		return false
+// acquireDiskAndMemory takes the memory last, so that all waiting reads are in the disk's queue. It never
+// waits for memory while it occupies the disk.
+func (n *node) acquireDiskAndMemory(read readRequest, job *diskqueue.Job) error {
+	size := int64(read.Length)
+	deadline := cmp.Or(read.responder.GetDeadline(), read.receivedAt.Add(defaultReadTimeout))
+	err := job.BeginClientRead(size, deadline, read.MaxQueueTime, read.responder)
+	if err != nil || n.memory.reads.TryAcquire(size) {
+		return err
 	}
-	defer data.Release()
-	n.recordRead(read, data.Len(), nil)
-	read.responder.Respond(nil, &rpc.Payload{Buffer: data, BypassesTLS: true}, nil)
-	return true
+	job.Withdraw()
+	ctx, cancel := context.WithDeadline(read.responder.Context(), deadline)
+	defer cancel()
+	if n.memory.reads.Acquire(ctx, size) != nil {
+		return model.Errorf(model.CodeOverloaded, "data node %s has no memory for another read of %d bytes",
+			n.registration.Name, size)
+	}
+	if err = job.BeginClientRead(size, deadline, read.MaxQueueTime, read.responder); err != nil {
+		n.memory.reads.Release(size)
+	}
+	return err
 }
 
 // finishRead responds with err if it is not nil, and releases data.
@@ -155,8 +168,7 @@ func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
 }
 
 func (n *node) recordRead(read readRequest, length int, err error) {
-	latency := time.Since(read.receivedAt)
-	n.health.reads.end(latency)
-	n.health.readBytes.Add(int64(length))
-	n.metrics.reads.record(latency, length, err)
+	if !errors.Is(err, diskqueue.ErrRedirected) {
+		n.metrics.reads.record(time.Since(read.receivedAt), length, err)
+	}
 }

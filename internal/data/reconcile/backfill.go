@@ -13,7 +13,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
-	"photostore/internal/data/pacing"
+	"photostore/internal/data/diskqueue"
 )
 
 const (
@@ -35,8 +35,10 @@ type backfillTask struct {
 	// acknowledgement (I1), so the scan may pass over them.
 	firstEpoch model.Epoch
 	isDone     bool
-	// pending is the work that the last page showed and the budget did not allow.
-	pending pacing.StepQuota
+	// pending is the work that the last page showed and the quota did not allow.
+	pending stepQuota
+	// lostCopyCount is the number of live copies that the partition lacks.
+	lostCopyCount int
 	// plannedBytes is the size of all pulls so far.
 	plannedBytes int64
 
@@ -57,7 +59,9 @@ type backfillState struct {
 	queue         []*backfillTask
 	confirmations []ring.Confirmation
 	confirmAt     time.Time
-	pacer         pacing.Pacer
+	rateCap       diskqueue.RateCap
+	// copyAt is the end of the delay after the last step.
+	copyAt time.Time
 	// peerRetryAt says until when a peer that failed is left out.
 	peerRetryAt map[model.NodeID]time.Time
 }
@@ -88,7 +92,7 @@ func (r *Reconciler) planBackfill() {
 }
 
 // getPriority ranks the task, most urgent first. A task that has met a blob without a source comes
-// last, so that a lost partition cannot use up the budget of the partitions that can be repaired.
+// last, so that a lost partition cannot use up the quota of the partitions that can be repaired.
 func (t *backfillTask) getPriority() int {
 	switch {
 	case t.lacksSource:
@@ -110,41 +114,51 @@ func (r *Reconciler) getBackfillDueTime() time.Time {
 	dueTime := dueNever
 	for _, task := range r.backfill.queue {
 		switch {
-		case task.pending.IsEmpty():
+		case task.pending.isEmpty():
 			dueTime = pickEarlier(dueTime, task.retryAt)
 		case !r.settings.BackgroundPaused:
-			dueTime = pickEarlier(dueTime, r.Budget.GetReadyTime(&r.backfill.pacer))
+			dueTime = pickEarlier(dueTime, r.getCopyTime())
 		}
 	}
 	return dueTime
 }
 
+// getCopyTime returns when the next step may copy blobs.
+func (r *Reconciler) getCopyTime() time.Time {
+	if readyAt := r.backfill.rateCap.GetReadyTime(r.settings.BackgroundBytesPerSecond); readyAt.After(r.backfill.copyAt) {
+		return readyAt
+	}
+	return r.backfill.copyAt
+}
+
 // selectBackfills returns the most urgent tasks that fit one read of the index. Tasks that are not
-// known to need bytes run without a budget, so that a restarted node confirms even during a pause.
-func (r *Reconciler) selectBackfills(available pacing.StepQuota) (tasks []*backfillTask, scans []*scan) {
+// known to need bytes run without a quota, so that a restarted node confirms even during a pause.
+func (r *Reconciler) selectBackfills(available stepQuota) (tasks []*backfillTask, scans []*scan) {
 	now, rowCount := r.Clock(), 0
 	for _, task := range r.backfill.queue {
 		if len(tasks) == maxScansPerRead || rowCount >= maxRowsPerRead {
 			break
 		}
 		awaitsDeletions := task.isProbing && r.hasUnreadDeletions()
-		awaitsBudget := !task.pending.IsEmpty() && available.IsEmpty()
-		if now.Before(task.retryAt) || awaitsDeletions || awaitsBudget {
+		awaitsQuota := !task.pending.isEmpty() && available.isEmpty()
+		if now.Before(task.retryAt) || awaitsDeletions || awaitsQuota {
 			continue
 		}
-		available.Bytes, available.Blobs = available.Bytes-task.pending.Bytes, available.Blobs-task.pending.Blobs
+		available.bytes, available.blobs = available.bytes-task.pending.bytes, available.blobs-task.pending.blobs
 		tasks, scans, rowCount = append(tasks, task), append(scans, &task.scan), rowCount+task.pageSize
 	}
 	return tasks, scans
 }
 
-// backfillPartitions advances the most urgent tasks by one page each, as far as the budget allows.
+// backfillPartitions advances the most urgent tasks by one page each, as far as the quota allows.
 func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	b := &r.backfill
 	start := r.Clock()
-	var available pacing.StepQuota
-	if !r.settings.BackgroundPaused && !start.Before(r.Budget.GetReadyTime(&b.pacer)) {
-		available = r.Budget.GetStepQuota()
+	var available stepQuota
+	var hasClients bool
+	if !r.settings.BackgroundPaused && !start.Before(r.getCopyTime()) {
+		available.bytes = r.getStepBytes()
+		available.blobs, hasClients = r.window.beginStep()
 	}
 	tasks, scans := r.selectBackfills(available)
 	if len(tasks) == 0 {
@@ -166,13 +180,17 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	}
 	if len(pulls) > 0 {
 		copiedBytes := r.copyBlobs(ctx, pulls)
-		r.Budget.ChargeBackfill(&b.pacer, start, r.Clock(), copiedBytes, len(pulls))
+		b.rateCap.ChargeBytes(start, copiedBytes, r.settings.BackgroundBytesPerSecond)
+		if end := r.Clock(); hasClients && available.blobs == 0 {
+			// Small blobs cost mostly CPU time, of which this leaves half to the clients.
+			b.copyAt = end.Add(min(end.Sub(start), maxStepDelay))
+		}
 	}
 	for _, p := range pulls {
 		r.recordPull(p)
 	}
 	for index, task := range tasks {
-		if !task.isDone && task.pending.IsEmpty() {
+		if !task.isDone && task.pending.isEmpty() {
 			r.advanceBackfill(task, comparisons[index].next)
 		}
 	}
@@ -185,22 +203,25 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 
 // planPulls returns the page's missing blobs that fit available, and leaves the task at the first
 // that does not. The next step lists it again, since it may have been purged by then.
-func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available *pacing.StepQuota) []*pull {
+func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available *stepQuota) []*pull {
 	var pulls []*pull
 	sources, equalCount := listSources(result.page, r.assignment.Node.ID)
-	task.pending = pacing.StepQuota{}
+	task.pending, task.lostCopyCount = stepQuota{}, 0
+	if task.assigned.IsRepair {
+		task.lostCopyCount = max(1, len(result.page.Record.Owners)-equalCount)
+	}
 	for _, ref := range result.missing {
-		if !available.IsEmpty() {
-			available.Bytes, available.Blobs = available.Bytes-int64(ref.Size), available.Blobs-1
+		if !available.isEmpty() {
+			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1
 			rotated := rotateSources(sources, equalCount, task.assigned.Partition, task.plannedBytes)
 			task.plannedBytes += int64(ref.Size)
 			pulls = append(pulls, &pull{task: task, ref: ref, sources: rotated})
 			continue
 		}
-		if task.pending.Blobs == 0 {
+		if task.pending.blobs == 0 {
 			task.from, task.pageSize = ref.ID, min(max(task.pageSize/2, 2*len(pulls), minPageSize), maxPageSize)
 		}
-		task.pending.Bytes, task.pending.Blobs = task.pending.Bytes+max(1, int64(ref.Size)), task.pending.Blobs+1
+		task.pending.bytes, task.pending.blobs = task.pending.bytes+max(1, int64(ref.Size)), task.pending.blobs+1
 	}
 	return pulls
 }
@@ -209,15 +230,22 @@ func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available
 func (r *Reconciler) recordPull(p *pull) {
 	task, id := p.task, p.ref.ID
 	if p.isStored {
+		task.backoff.Reset()
+		return
+	}
+	if p.hasBusySource || model.CodeOf(p.err) == model.CodeOverloaded {
+		// The blob has a source, whatever the others have answered. The next attempt asks it again.
+		task.firstFailure = cmp.Or(task.firstFailure, &id)
 		return
 	}
 	if p.err == nil {
 		r.recordMissingBlob(task, id)
 		p.err = model.Errorf(model.CodeBlobMissing, "every holder reports it missing")
 	}
-	task.lacksSource = task.lacksSource || model.CodeOf(p.err) != model.CodeOverloaded
-	if task.firstFailure == nil {
-		task.firstFailure, task.blocker = &id, fmt.Sprintf("cannot copy blob %s: %v", id, p.err)
+	task.lacksSource = true
+	if task.firstFailure == nil || task.blocker == "" {
+		task.firstFailure, task.blocker = cmp.Or(task.firstFailure, &id), fmt.Sprintf("cannot copy blob %s: %v", id,
+			p.err)
 	}
 }
 
@@ -297,7 +325,7 @@ func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 func (r *Reconciler) listBlockers() (blockers []statusapi.Blocker, blockedCount int) {
 	for _, task := range r.backfill.queue {
 		reason := task.blocker
-		if r.settings.BackgroundPaused && !task.pending.IsEmpty() {
+		if r.settings.BackgroundPaused && !task.pending.isEmpty() {
 			reason = "background traffic is paused"
 		} else if r.lastError != nil {
 			reason = r.lastError.Error()

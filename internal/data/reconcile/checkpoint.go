@@ -62,7 +62,7 @@ func (r *Reconciler) ReportSalvage(lineage model.Lineage) {
 }
 
 func (r *Reconciler) getCheckpointDueTime() time.Time {
-	if r.checkpoint == r.GetSavedCheckpoint() {
+	if saved := r.GetSavedCheckpoint(); r.checkpoint.withoutWitness() == saved.withoutWitness() {
 		return dueNever
 	}
 	return r.checkpointAt
@@ -70,21 +70,64 @@ func (r *Reconciler) getCheckpointDueTime() time.Time {
 
 // SaveCheckpoint makes the deletions so far durable, and then the progress that rests on them.
 func (r *Reconciler) SaveCheckpoint() error {
-	// The newest witness covers the newest blobs (I10).
-	r.mutex.Lock()
-	r.recordState(r.events.state)
-	r.mutex.Unlock()
+	r.checkpoint = r.addNewestWitness(r.checkpoint)
 	if r.assignment == nil || r.checkpoint == r.GetSavedCheckpoint() {
 		return nil
 	}
 	r.checkpointAt = r.Clock().Add(checkpointInterval)
-	if err := r.Store.Sync(); err != nil {
-		return err
+	// A backfill changes CopiedBytes every second, and must not wait for an erasure each time.
+	saved := r.GetSavedCheckpoint()
+	saved.CopiedBytes = r.checkpoint.CopiedBytes
+	if saved.withoutWitness() != r.checkpoint.withoutWitness() {
+		if err := r.Store.Sync(); err != nil {
+			return err
+		}
 	}
 	return r.storeCheckpoint(r.checkpoint)
 }
 
+func (c Checkpoint) withoutWitness() Checkpoint {
+	c.HighestIndex, c.Witness = 0, model.Witness{}
+	return c
+}
+
+// SaveWitness stores the newest log position that the node has seen, if that is due, and returns the
+// delay until its next call. It runs on a goroutine of its own, because a step can take many seconds.
+func (r *Reconciler) SaveWitness() time.Duration {
+	const pollInterval = checkpointInterval / 10
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	if delay := r.savedAt.Add(checkpointInterval).Sub(r.Clock()); delay > 0 {
+		return delay
+	}
+	if saved := r.GetSavedCheckpoint(); r.addNewestWitness(saved) != saved {
+		_ = r.writeCheckpoint(saved) // The store reports a full or failed disk.
+	}
+	return pollInterval
+}
+
+// addNewestWitness returns checkpoint with the log positions of the last heartbeat, view and save (I10).
+func (r *Reconciler) addNewestWitness(checkpoint Checkpoint) Checkpoint {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	saved := &r.savedCheckpoint
+	checkpoint.recordState(r.events.state)
+	checkpoint.recordState(r.viewState)
+	checkpoint.recordState(indexquery.State{
+		Cluster: saved.ClusterID, Lineage: saved.Lineage, Index: saved.HighestIndex, Witness: saved.Witness,
+	})
+	return checkpoint
+}
+
 func (r *Reconciler) storeCheckpoint(checkpoint Checkpoint) error {
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	return r.writeCheckpoint(checkpoint)
+}
+
+// writeCheckpoint stores checkpoint with the newest witness. The caller holds saveMutex.
+func (r *Reconciler) writeCheckpoint(checkpoint Checkpoint) error {
+	checkpoint, r.savedAt = r.addNewestWitness(checkpoint), r.Clock()
 	if err := r.Store.SaveIdentity(checkpoint); err != nil {
 		return err
 	}
@@ -95,9 +138,9 @@ func (r *Reconciler) storeCheckpoint(checkpoint Checkpoint) error {
 }
 
 // recordState remembers how far the index has come, for invariants I8 and I10.
-func (r *Reconciler) recordState(state indexquery.State) {
-	if state.Cluster == r.checkpoint.ClusterID && state.Lineage == r.checkpoint.Lineage {
-		r.checkpoint.HighestIndex = max(r.checkpoint.HighestIndex, state.Index)
-		r.checkpoint.Witness = r.checkpoint.Witness.Merge(state.Witness)
+func (c *Checkpoint) recordState(state indexquery.State) {
+	if state.Cluster == c.ClusterID && state.Lineage == c.Lineage {
+		c.HighestIndex = max(c.HighestIndex, state.Index)
+		c.Witness = c.Witness.Merge(state.Witness)
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/pacing"
 )
 
 const (
@@ -98,7 +97,7 @@ func (f *fixture) startNode(node *testNode) {
 	})
 	node.store, node.epoch = store, 0
 	node.reconciler, err = New(Config{
-		Store: store, Index: f, Peers: f, Budget: pacing.NewBudget(),
+		Store: store, Index: f, Peers: f,
 		Clock: func() time.Time { return f.now }, Random: f.random, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)
@@ -350,7 +349,7 @@ func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(Fetc
 			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeUnavailable, "connection refused")})
 			continue
 		}
-		response, payload, err := ServeFetch(node.store, &request)
+		response, payload, err := ServeFetch(context.Background(), node.store, nil, &request)
 		if node.editPayload != nil {
 			node.editPayload(payload.Bytes)
 		}

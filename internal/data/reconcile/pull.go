@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,8 +54,14 @@ type pull struct {
 	// the blob's bytes without its label.
 	deferredCount int
 	isStored      bool
+	// hasBusySource means that a source has refused the fetch for lack of disk time.
+	hasBusySource bool
 	// err is the last failure other than a holder's answer that it lacks the blob.
 	err error
+}
+
+func (p *pull) recordFailure(err error) {
+	p.err, p.hasBusySource = err, p.hasBusySource || model.CodeOf(err) == model.CodeOverloaded
 }
 
 // listSources returns the other holders in read order, of which the first equalCount are live
@@ -109,6 +116,11 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 		}
 		remaining = append(remaining, p)
 	}
+	// Blobs of one generation were written together, so they lie near each other on their sources.
+	slices.SortStableFunc(remaining, func(a, b *pull) int {
+		return cmp.Compare(a.ref.ID.GetGeneration(),
+			b.ref.ID.GetGeneration())
+	})
 	var copiedBytes int64
 	for {
 		fetches, groups := r.planFetches(remaining)
@@ -118,8 +130,7 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 		var writes sync.WaitGroup
 		r.Peers.FetchAll(ctx, fetches,
 			func(outcome FetchOutcome) { r.storeFetched(groups[outcome.Index], outcome, &writes) })
-		// Without a commit goroutine, Sync commits the writes. They report their own errors.
-		_ = r.Store.Sync()
+		r.Store.EnsureCommit()
 		writes.Wait()
 		remaining = slices.DeleteFunc(remaining, func(p *pull) bool {
 			if p.isStored {
@@ -164,7 +175,9 @@ func (r *Reconciler) planFetches(pulls []*pull) (fetches []Fetch, groups []*fetc
 			})
 		}
 		groups[index].pulls, groups[index].bytes = append(groups[index].pulls, p), groups[index].bytes+int(p.ref.Size)
-		fetches[index].Request.Blobs = append(fetches[index].Request.Blobs, p.ref)
+		request := &fetches[index].Request
+		request.Blobs = append(request.Blobs, p.ref)
+		request.LostCopyCount = max(request.LostCopyCount, p.task.lostCopyCount)
 	}
 	return fetches, groups
 }
@@ -182,7 +195,7 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 			r.backfill.peerRetryAt[group.source.ID] = r.Clock().Add(peerRetryDelay)
 		}
 		for _, p := range group.pulls {
-			p.err = fmt.Errorf("%s: %w", group.source.Name, err)
+			p.recordFailure(fmt.Errorf("%s: %w", group.source.Name, err))
 		}
 		return
 	}
@@ -194,7 +207,8 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 		p := group.pulls[index]
 		if result.Code != "" {
 			if result.Code != model.CodeBlobMissing {
-				p.err = model.Errorf(result.Code, "%s cannot read its copy: %s", group.source.Name, result.Code)
+				p.recordFailure(model.Errorf(result.Code, "%s cannot read its copy: %s", group.source.Name,
+					result.Code))
 			}
 			continue
 		}
@@ -216,7 +230,7 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 		}
 		writes.Add(1)
 		outcome.Payload.Retain()
-		r.Store.PutAsync(blob, func(err error) {
+		r.Store.PutWithOptions(blob, blobstore.WriteOptions{IsBackground: true}, func(err error) {
 			p.isStored, p.err = err == nil, err
 			outcome.Payload.Release()
 			writes.Done()

@@ -20,7 +20,6 @@ import (
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
-	"photostore/internal/data/pacing"
 )
 
 const (
@@ -43,10 +42,11 @@ type Config struct {
 	Store  *blobstore.Store
 	Index  Index
 	Peers  Peers
-	Budget *pacing.Budget
 	Clock  func() time.Time
 	Random *rand.Rand
 	Logger *slog.Logger
+	// MaxStepBytes, unless zero, bounds the memory of one step of backfill, apart from its last blob.
+	MaxStepBytes int64
 	// Keys and Metrics may be nil.
 	Keys    KeyEraser
 	Metrics prometheus.Registerer
@@ -88,12 +88,19 @@ type Reconciler struct {
 	metrics *metrics
 	jobs    []job
 	wakeup  chan struct{}
+	window  stepWindow
 
-	// mutex guards events, progress and savedCheckpoint.
+	// saveMutex serializes the writes of the checkpoint, and guards savedAt.
+	saveMutex sync.Mutex
+	savedAt   time.Time
+
+	// mutex guards events, progress, savedCheckpoint and viewState.
 	mutex           sync.Mutex
 	events          pendingEvents
 	savedCheckpoint Checkpoint
 	progress        Progress
+	// viewState is the state of the last view.
+	viewState indexquery.State
 
 	// state, settings and assignment come from heartbeats, which are not linearizable. Use them only
 	// for scheduling; deletions and confirmations require readView.
@@ -122,6 +129,7 @@ func New(config Config) (*Reconciler, error) {
 		Config:  config,
 		metrics: newMetrics(config.Metrics),
 		wakeup:  make(chan struct{}, 1),
+		window:  stepWindow{idleSampleCount: idleSampleLimit},
 		events: pendingEvents{
 			corruptPartitions: map[model.PartitionID]struct{}{},
 			lateWrites:        map[model.PartitionID]model.Generation{},
@@ -138,7 +146,6 @@ func New(config Config) (*Reconciler, error) {
 // ObserveHeartbeat records a reply. The node must already refuse writes below the reply's floor.
 // The first reply of each lineage that is passed here has an assignment.
 func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
-	r.Budget.SetLimits(reply.Settings)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if reply.Assignment != nil || reply.State.Index != r.events.state.Index || reply.Settings != r.events.settings {
@@ -148,6 +155,13 @@ func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 	if reply.Assignment != nil {
 		r.events.assignment = reply.Assignment
 	}
+}
+
+// GetSettings returns the settings from the last heartbeat.
+func (r *Reconciler) GetSettings() model.Settings {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.events.settings
 }
 
 // ReportCorruption schedules the repair of a stored blob that failed a verification.
@@ -248,7 +262,7 @@ func (r *Reconciler) adoptEvents() {
 		r.checkpoint.NeedsSalvage = false
 	}
 	r.settings.CollectionEnabled = r.isDeletionAllowed(r.settings)
-	r.recordState(r.state)
+	r.checkpoint.recordState(r.state)
 	if r.assignment != previous {
 		node := &r.assignment.Node
 		isNewIncarnation := previous == nil || previous.Node.ID != node.ID ||

@@ -1,15 +1,30 @@
 package reconcile
 
 import (
+	"context"
+
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
+	"photostore/internal/data/diskqueue"
 )
 
-// ServeFetch reads and verifies the blobs that a peer's backfill asks for. The caller releases the payload.
+// GetFetchClass returns the class of a fetch's reads, whose floor rises with the number of lost copies.
+func GetFetchClass(request *wire.FetchBlobsRequest) diskqueue.Class {
+	switch {
+	case request.LostCopyCount > 1:
+		return diskqueue.Urgent
+	case request.LostCopyCount == 1:
+		return diskqueue.Repair
+	}
+	return diskqueue.Routine
+}
+
+// ServeFetch reads and verifies the blobs that a peer's backfill asks for, in the order of the disk and
+// as operations of job. Those that remain when ctx ends get CodeOverloaded. The caller releases the payload.
 func ServeFetch(
-	store *blobstore.Store, request *wire.FetchBlobsRequest,
+	ctx context.Context, store *blobstore.Store, job *diskqueue.Job, request *wire.FetchBlobsRequest,
 ) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
 	totalBytes, err := request.MeasurePayload()
 	if err != nil {
@@ -17,39 +32,39 @@ func ServeFetch(
 	}
 	refs := request.Blobs
 	response := &wire.FetchBlobsResponse{Results: make([]wire.FetchResult, len(refs)), Descriptors: map[int][]byte{}}
-	payload, offset := buffer.Get(totalBytes), 0
+	payload, contents := buffer.Get(totalBytes), make([][]byte, len(refs))
+	unused := payload.Bytes
 	for index, ref := range refs {
-		result := &response.Results[index]
-		stored, err := store.Stat(ref.ID)
-		if err == nil && stored != ref {
-			result.Code = model.CodeBlobCorrupt
-			continue
-		}
-		var label blobstore.Blob
-		if err == nil {
-			label, err = readBlobAndLabel(store, ref.ID, payload.Bytes[offset:][:ref.Size])
-		}
-		*result = wire.FetchResult{Code: model.CodeOf(err), Bucket: label.Bucket, Key: label.Key}
+		contents[index], unused = unused[:ref.Size], unused[ref.Size:]
+	}
+	for _, index := range store.SortByPosition(refs) {
+		label, err := readRequestedBlob(ctx, store, job, refs[index], contents[index])
+		response.Results[index] = wire.FetchResult{Code: model.CodeOf(err), Bucket: label.Bucket, Key: label.Key}
 		if len(label.Descriptor) > 0 {
 			response.Descriptors[index] = label.Descriptor
 		}
-		if err == nil {
-			offset += int(ref.Size)
+	}
+	job.Finish()
+	payload.Bytes = payload.Bytes[:0]
+	for index, content := range contents {
+		if response.Results[index].Code == "" {
+			payload.Bytes = append(payload.Bytes, content...)
 		}
 	}
-	payload.Bytes = payload.Bytes[:offset]
 	return response, payload, nil
 }
 
-// readBlobAndLabel fills destination with a blob's bytes. It returns an empty label if only the
-// label is damaged, since the bytes may be the last intact ones.
-func readBlobAndLabel(store *blobstore.Store, id model.BlobID, destination []byte) (blobstore.Blob, error) {
-	if err := store.Get(id, 0, destination); err != nil {
+// readRequestedBlob fills destination with a blob's bytes, and returns its label.
+func readRequestedBlob(
+	ctx context.Context, store *blobstore.Store, job *diskqueue.Job, ref model.BlobRef, destination []byte,
+) (blobstore.Blob, error) {
+	switch stored, err := store.Stat(ref.ID); {
+	case err != nil:
 		return blobstore.Blob{}, err
+	case stored != ref:
+		return blobstore.Blob{}, model.Errorf(model.CodeBlobCorrupt, "blob %s has another size or checksum", ref.ID)
+	case ctx.Err() != nil:
+		return blobstore.Blob{}, model.Errorf(model.CodeOverloaded, "the fetch has timed out")
 	}
-	label, err := store.GetLabel(id)
-	if model.CodeOf(err) == model.CodeBlobCorrupt {
-		return blobstore.Blob{}, nil
-	}
-	return label, err
+	return store.GetWithLabel(job, ref.ID, destination)
 }

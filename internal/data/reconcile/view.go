@@ -69,7 +69,10 @@ func (r *Reconciler) readView(ctx context.Context, queries []indexquery.Query) (
 	if err != nil {
 		return nil, fmt.Errorf("read the index: %w", err)
 	}
-	r.recordState(state)
+	r.checkpoint.recordState(state)
+	r.mutex.Lock()
+	r.viewState = state
+	r.mutex.Unlock()
 	last := len(results) - 1
 	return &view{
 		state: state, isDeletionAllowed: r.isDeletionAllowed(*results[last].Settings), results: results[:last],

@@ -23,18 +23,23 @@ func readFileRange(t *testing.T, pages FileRange, length int) []byte {
 	return content[:count]
 }
 
+func findRange(store *Store, id model.BlobID, offset, length int) Range {
+	found, _ := store.FindRange(id, offset, length)
+	return found
+}
+
 func openCachedRange(t *testing.T, store *Store, blob Blob, offset, length int) (pages FileRange) {
 	t.Helper()
 	require.Eventually(t, func() (isCached bool) {
 		requireStored(t, store, blob)
-		pages, isCached = store.TryOpenCachedRange(blob.Ref.ID, offset, length)
+		pages, isCached = findRange(store, blob.Ref.ID, offset, length).TryOpenCached()
 		return isCached
 	}, time.Minute, time.Millisecond)
 	return pages
 }
 
 func isRangeCached(store *Store, id model.BlobID, offset, length int) bool {
-	pages, isCached := store.TryOpenCachedRange(id, offset, length)
+	pages, isCached := findRange(store, id, offset, length).TryOpenCached()
 	if isCached {
 		pages.Release()
 	}
@@ -44,8 +49,8 @@ func isRangeCached(store *Store, id model.BlobID, offset, length int) bool {
 // evictBlobPages evicts the page with a blob's byte at offset, and the others of its 2 MiB of the file.
 func evictBlobPages(t *testing.T, store *Store, id model.BlobID, offset int) {
 	t.Helper()
-	number, pages, isFound := store.findRange(id, offset, 1)
-	require.True(t, isFound)
+	found := findRange(store, id, offset, 1)
+	number, pages := found.entry.Segment, found.getExtent()
 	reader, err := store.readers.acquire(number)
 	require.NoError(t, err)
 	defer reader.release()
@@ -75,7 +80,7 @@ func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 200_000)[0]
 	requireRead := func(offset, length int) {
 		t.Helper()
-		data := store.TryReadUnverified(blob.Ref.ID, offset, length)
+		data := findRange(store, blob.Ref.ID, offset, length).TryReadUnverified()
 		require.NotNil(t, data)
 		defer data.Release()
 		require.True(t, bytes.Equal(blob.Data[offset:][:length], data.Bytes), "%d bytes from %d", length, offset)
@@ -94,14 +99,15 @@ func TestUnverifiedReadNeedsNoDirectIO(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem(), Directory: "store"})
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 200_000)[0]
 	require.False(t, isRangeCached(store, blob.Ref.ID, 0, len(blob.Data)))
-	require.True(t, bytes.Equal(blob.Data[7:], store.TryReadUnverified(blob.Ref.ID, 7, len(blob.Data)-7).Bytes))
+	require.True(t, bytes.Equal(blob.Data[7:], findRange(store, blob.Ref.ID, 7,
+		len(blob.Data)-7).TryReadUnverified().Bytes))
 }
 
 func TestTryGetReturnsOnlyCachedAndVerifiedBytes(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()})
 	blob := putBlobs(t, store, newBlobGenerator(1), 1, 200_000)[0]
 	id, destination := blob.Ref.ID, make([]byte, 100)
-	require.False(t, store.TryGet(id, 70_000, destination), "the segment is not open")
+	require.False(t, findRange(store, id, 70_000, 100).TryReadCached(destination), "the segment is not open")
 
 	pages := openCachedRange(t, store, blob, 0, len(blob.Data))
 	defer pages.Release()
@@ -109,12 +115,12 @@ func TestTryGetReturnsOnlyCachedAndVerifiedBytes(t *testing.T) {
 		t.Skip("the file system has no RWF_NOWAIT")
 	}
 	requireStored(t, store, blob)
-	require.True(t, store.TryGet(id, 70_000, destination))
+	require.True(t, findRange(store, id, 70_000, 100).TryReadCached(destination))
 	require.Equal(t, blob.Data[70_000:][:100], destination)
-	require.False(t, store.TryGet(id, len(blob.Data)-1, destination))
+	require.False(t, findRange(store, id, len(blob.Data)-1, 100).TryReadCached(destination))
 
 	flipRecordByte(t, store, id, segment.HeaderSize+70_000)
-	require.False(t, store.TryGet(id, 70_000, destination))
+	require.False(t, findRange(store, id, 70_000, 100).TryReadCached(destination))
 	require.Zero(t, store.GetUsage().CorruptBlobs)
 }
 
@@ -125,14 +131,16 @@ func TestUnverifiedReadsDeclineWhatGetMustExplain(t *testing.T) {
 	requireDeclined := func(id model.BlobID, offset, length int) {
 		t.Helper()
 		require.False(t, isRangeCached(store, id, offset, length))
-		require.Nil(t, store.TryReadUnverified(id, offset, length), "first miss")
-		require.Nil(t, store.TryReadUnverified(id, offset, length), "repeated miss")
+		require.Nil(t, findRange(store, id, offset, length).TryReadUnverified(), "first miss")
+		require.Nil(t, findRange(store, id, offset, length).TryReadUnverified(), "repeated miss")
 	}
-	requireDeclined(generator.generateID(1), 0, 1)
-	requireDeclined(blob.Ref.ID, 1, len(blob.Data))
+	_, err := store.FindRange(generator.generateID(1), 0, 1)
+	requireCode(t, model.CodeBlobMissing, err)
+	_, err = store.FindRange(blob.Ref.ID, 1, len(blob.Data))
+	requireCode(t, model.CodeInvalidArgument, err)
 
 	flipRecordByte(t, store, blob.Ref.ID, segment.HeaderSize)
-	_, err := readWholeBlob(store, blob)
+	_, err = readWholeBlob(store, blob)
 	requireCode(t, model.CodeBlobCorrupt, err)
 	requireDeclined(blob.Ref.ID, 0, len(blob.Data))
 

@@ -1,0 +1,142 @@
+package blobstore
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/segment"
+)
+
+// maxQueuedWrites bounds the writes that wait for a commit. Their callers own and bound their bytes.
+const maxQueuedWrites = 1 << 15
+
+// WriteOptions describes the origin of a write.
+type WriteOptions struct {
+	// IsBackground marks a copy for which no client waits. It gets the part of each commit that the clients leave.
+	IsBackground bool
+	// Deadline and Caller are optional. The write is refused if it cannot be durable by Deadline, and is
+	// dropped if its caller has left before its commit.
+	Deadline time.Time
+	Caller   diskqueue.Caller
+}
+
+func (o *WriteOptions) isAbandoned(now time.Time) bool {
+	return (!o.Deadline.IsZero() && now.After(o.Deadline)) || (o.Caller != nil && o.Caller.IsCanceled())
+}
+
+// writeRequest is a queued record.
+type writeRequest struct {
+	WriteOptions
+	blob  Blob
+	table []byte
+	// source is set by compaction: the copy takes effect only if the catalog still refers to source.
+	source *segment.Entry
+	done   func(error)
+}
+
+// requestList holds requests in order of arrival, and the size of their records.
+type requestList struct {
+	requests []writeRequest
+	bytes    int
+}
+
+func (l *requestList) addRequest(request *writeRequest) {
+	l.requests, l.bytes = append(l.requests, *request), l.bytes+request.blob.GetRecordSize()
+}
+
+// moveRequests moves the oldest requests to batch, until they reach limitBytes or the batch is full.
+// It moves those without a caller to abandoned instead.
+func (l *requestList) moveRequests(batch, abandoned *requestList, limitBytes int64, now time.Time) {
+	count, startBytes := 0, batch.bytes
+	batch.requests = slices.Grow(batch.requests, len(l.requests))
+	for ; count < len(l.requests) && int64(batch.bytes-startBytes) < limitBytes; count++ {
+		request := &l.requests[count]
+		size := request.blob.GetRecordSize()
+		if request.isAbandoned(now) {
+			abandoned.addRequest(request)
+		} else if batch.bytes+size <= maxBatchBytes {
+			batch.addRequest(request)
+		} else {
+			break
+		}
+		l.bytes -= size
+	}
+	l.requests = slices.Delete(l.requests, 0, count)
+}
+
+// commitQueue collects the writes that share the next fsync.
+type commitQueue struct {
+	wakeup    chan struct{}
+	committer sync.WaitGroup
+
+	mutex               sync.Mutex
+	clients, background requestList
+	// clientsQueuedAt is when clients last stopped being empty.
+	clientsQueuedAt time.Time
+	batchCount      int
+	closed          bool
+}
+
+func (q *commitQueue) push(request writeRequest) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.closed {
+		return newClosedError()
+	}
+	list := &q.clients
+	if request.IsBackground {
+		list = &q.background
+	} else if len(list.requests) == 0 {
+		q.clientsQueuedAt = time.Now()
+	}
+	if len(list.requests) >= maxQueuedWrites {
+		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes",
+			len(list.requests), list.bytes)
+	}
+	list.addRequest(&request)
+	wait.Notify(q.wakeup)
+	return nil
+}
+
+// popBatch removes the requests of the next commit, and those in front of them whose callers have left.
+func (q *commitQueue) popBatch(maxBackgroundBytes int64) (batch, abandoned requestList) {
+	// Every backgroundPeriod-th batch starts with a background write, which full batches would otherwise starve.
+	const backgroundPeriod = 8
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	if q.batchCount++; q.batchCount%backgroundPeriod == 0 {
+		q.background.moveRequests(&batch, &abandoned, 1, now)
+	}
+	maxBackgroundBytes -= int64(batch.bytes)
+	q.clients.moveRequests(&batch, &abandoned, maxBatchBytes, now)
+	q.background.moveRequests(&batch, &abandoned, maxBackgroundBytes, now)
+	return batch, abandoned
+}
+
+// getBacklog returns the waiting writes, without IdleTime, and their number.
+func (q *commitQueue) getBacklog() (_ diskqueue.CommitBacklog, requestCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return diskqueue.CommitBacklog{
+		ClientBytes: int64(q.clients.bytes), BackgroundBytes: int64(q.background.bytes),
+		ClientWaitTime: time.Since(q.clientsQueuedAt),
+	}, len(q.clients.requests) + len(q.background.requests)
+}
+
+// close refuses further writes and waits for the commit goroutine. It reports whether the queue was open.
+func (q *commitQueue) close() bool {
+	q.mutex.Lock()
+	wasOpen := !q.closed
+	q.closed = true
+	q.mutex.Unlock()
+	if wasOpen {
+		close(q.wakeup)
+		q.committer.Wait()
+	}
+	return wasOpen
+}

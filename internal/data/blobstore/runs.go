@@ -1,0 +1,99 @@
+package blobstore
+
+// Background work reads neighbouring records in one run, with one seek.
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/base/uncached"
+	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/segment"
+)
+
+// beginCachedRead begins the operation of a read through the page cache. A hit must not teach the
+// queue that the disk is fast.
+func beginCachedRead(job *diskqueue.Job, file vfs.File, pages segment.Extent) {
+	if job != nil && isResident(file, pages) {
+		job.Finish()
+	} else {
+		job.BeginOperation(diskqueue.Read, pages.GetSize())
+	}
+}
+
+// selectRun returns the first of entries, and those after it that end within limitBytes of its start.
+// entries are in the order of the disk.
+func selectRun(entries []segment.Entry, limitBytes int64) []segment.Entry {
+	for index, e := range entries {
+		if first := entries[0]; index > 0 && (e.Segment != first.Segment ||
+			e.GetEndOffset()-int64(first.Offset) > limitBytes) {
+			return entries[:index]
+		}
+	}
+	return entries
+}
+
+// readRun reads a run from the medium, and calls visit for each of its records. A valid blob refers to
+// the returned buffer, which the caller releases. For an invalid one, a read of that blob finds the cause.
+func (s *Store) readRun(
+	class diskqueue.Class, run []segment.Entry, visit func(index int, blob Blob, isValid bool),
+) (content *buffer.Buffer) {
+	if len(run) == 0 {
+		return nil
+	}
+	start := int64(run[0].Offset)
+	size := run[len(run)-1].GetEndOffset() - start
+	err := s.directory.readMedium(run[0].Segment, func(medium *uncached.Reader) error {
+		return s.options.Queue.RunOperation(class, diskqueue.Read, size, func() (err error) {
+			content, err = medium.ReadBuffer(start, int(size))
+			return err
+		})
+	})
+	for index, e := range run {
+		var blob Blob
+		isValid := err == nil && e.GetEndOffset() <= start+size
+		if isValid {
+			blob, isValid = segment.DecodeRecord(content.Bytes[int64(e.Offset)-start:][:e.GetRecordSize()],
+				s.getAddress(e))
+		}
+		visit(index, blob, isValid && blob.Ref == e.GetRef())
+	}
+	return content
+}
+
+// SortByPosition returns the indexes of refs in the order in which the disk holds the blobs. Missing blobs come first.
+func (s *Store) SortByPosition(refs []model.BlobRef) []int {
+	indexes, entries := make([]int, len(refs)), make([]segment.Entry, len(refs))
+	for index, ref := range refs {
+		indexes[index] = index
+		entries[index], _ = s.findEntry(ref.ID)
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int {
+		return cmp.Or(cmp.Compare(entries[a].Segment, entries[b].Segment), cmp.Compare(entries[a].Offset,
+			entries[b].Offset))
+	})
+	return indexes
+}
+
+// GetWithLabel fills destination with a whole blob and returns its label, with one read as an operation
+// of job. The label is empty if only it is damaged, since the bytes may be the last intact ones.
+func (s *Store) GetWithLabel(job *diskqueue.Job, id model.BlobID, destination []byte) (label Blob, err error) {
+	err = s.readBlob(id, fromCache, func(file io.ReaderAt, e segment.Entry) (err error) {
+		record := buffer.Get(e.GetRecordSize())
+		defer record.Release()
+		beginCachedRead(job, file.(vfs.File), e.GetExtent())
+		label, err = s.readRecord(file, e, record.Bytes)
+		copy(destination, label.Data)
+		label.Data, label.Descriptor = nil, slices.Clone(label.Descriptor)
+		return err
+	})
+	if model.CodeOf(err) == model.CodeBlobCorrupt {
+		return Blob{}, s.Get(id, 0, destination)
+	}
+	return label, err
+}

@@ -1,0 +1,68 @@
+package diskqueue
+
+import "time"
+
+const (
+	// runTime is the transfer time of one piece of a long transfer, and so about the longest wait that
+	// the piece causes a client's read.
+	runTime = 16 * time.Millisecond
+	// commitLatencyGoal is the time within which a client's write should be durable.
+	commitLatencyGoal = 180 * time.Millisecond
+	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
+	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
+	commitSpacing = 12
+)
+
+// MaxRunBytes bounds the result of GetRunBytes, and so the memory of a piece.
+const MaxRunBytes = 8 << 20
+
+// GetRunBytes returns the size of the pieces into which a long transfer is cut.
+func (s *Scheduler) GetRunBytes(kind Kind) int64 {
+	const minRunBytes = 256 << 10
+	model := &s.models[kind]
+	// A piece takes at least as long as its positioning, or a slow disk would mostly seek.
+	return min(max(model.estimateBytes(max(runTime, model.estimateCost(0))), minRunBytes), MaxRunBytes)
+}
+
+// CommitBacklog describes the writes that wait for a commit.
+type CommitBacklog struct {
+	ClientBytes, BackgroundBytes int64
+	// ClientWaitTime is the age of the oldest client write, and IdleTime the time since the last commit began.
+	ClientWaitTime, IdleTime time.Duration
+}
+
+// CommitPlan is the decision on the next commit.
+type CommitPlan struct {
+	// Delay is the time for which the commit waits for further writes. It starts now unless Delay is positive.
+	Delay time.Duration
+	// MaxBackgroundBytes bounds the background writes that share the commit.
+	MaxBackgroundBytes int64
+}
+
+// PlanCommit trades the latency of writes for disk time: each commit costs a seek and a flush, whatever its size.
+func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitPlan {
+	shares := s.GetUtilization(now)
+	backgroundShare := max(1-shares[ClientRead], 1/float64(floorDivisors[Urgent]))
+	plan := CommitPlan{
+		MaxBackgroundBytes: s.models[Write].estimateBytes(scaleDuration(commitLatencyGoal/4, backgroundShare)),
+	}
+	fixedCost := s.EstimateCost(Write, 0) + s.EstimateCost(Sync, 0)
+	plan.Delay = scaleDuration(fixedCost, commitSpacing*(shares.GetTotal()-shares[Commit])) - backlog.IdleTime
+	if backlog.ClientBytes > 0 {
+		bytes := backlog.ClientBytes + min(backlog.BackgroundBytes, plan.MaxBackgroundBytes)
+		plan.Delay = min(plan.Delay, commitLatencyGoal-s.EstimateCommitTime(bytes)-backlog.ClientWaitTime)
+	}
+	if plan.Delay < negligibleDelay {
+		plan.Delay = 0
+	}
+	return plan
+}
+
+// EstimateCommitTime returns the duration of a commit that shares the disk with a backlog of reads.
+func (s *Scheduler) EstimateCommitTime(bytes int64) time.Duration {
+	return floorDivisors[Commit] * (s.EstimateCost(Write, bytes) + s.EstimateCost(Sync, 0))
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}

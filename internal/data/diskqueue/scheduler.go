@@ -1,0 +1,215 @@
+// Package diskqueue orders all I/O of one disk.
+//
+// The unit of cost is disk time, which is learned from completions, so the same constants serve an SSD and a
+// hard disk. The durations in this package are goals for the clients' latency, and describe no device.
+//
+// The device gets only as much work as it needs to stay busy. The next operation is, in this order:
+//
+//  1. One whose class would otherwise fall below its floor.
+//  2. The oldest client read. A read is refused or dropped if it would finish after its caller has left.
+//  3. The oldest operation of the first other class that has one, once the device is nearly idle.
+//
+// For example, a repair read of 20 ms has a floor of a tenth. It starts when no client read waits, or else
+// 180 ms after the previous one has finished. journal/disk-queue.md has the measurements.
+package diskqueue
+
+import (
+	"time"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// readWindow is the work in the device below which a client read joins it. The device can reorder
+	// that work, but it can no longer be cancelled or overtaken.
+	readWindow = 15 * time.Millisecond
+	// negligibleDelay is a wait that no client notices.
+	negligibleDelay = 2 * time.Millisecond
+	// maxActiveOperations bounds the threads that block in the kernel.
+	maxActiveOperations = 32
+	// maxQueuedReads bounds the memory of the queue (I9).
+	maxQueuedReads = 4096
+)
+
+// The reasons for which a client's read is not served. The caller tries another replica.
+var (
+	// ErrRedirected is no failure: the wait exceeds Operation.MaxQueueTime.
+	ErrRedirected   = model.Errorf(model.CodeOverloaded, "another replica has a shorter queue")
+	errQueueTooLong = model.Errorf(model.CodeOverloaded, "the disk's queue is longer than the caller waits")
+	errCallerLeft   = model.Errorf(model.CodeOverloaded, "the read was canceled or timed out in the disk's queue")
+)
+
+// Scheduler decides when each operation starts. It has no clock, lock or I/O: every method takes the time
+// since an arbitrary origin. Queue runs it in a process, and the simulation on a model of a disk.
+type Scheduler struct {
+	models  [kindCount]costModel
+	waiting [classCount]operationList
+	// servedAt holds, for each class, the expected end of the operation that it started last.
+	servedAt [classCount]time.Duration
+
+	// The active operations are those in the device. progressAt is the time of the last completion, or
+	// of the start that ended an idle period.
+	activeCount, activeReadCount int
+	activeCost, progressAt       time.Duration
+
+	load   loadMeter
+	health healthMeter
+}
+
+// NewScheduler returns the scheduler of an idle disk of unknown speed.
+func NewScheduler() *Scheduler {
+	s := &Scheduler{}
+	for kind := range s.models {
+		s.models[kind] = newCostModel()
+	}
+	return s
+}
+
+// EstimateCost returns the disk time of one operation.
+func (s *Scheduler) EstimateCost(kind Kind, bytes int64) time.Duration {
+	return s.models[kind].estimateCost(bytes)
+}
+
+// backlog is the work in front of a new client read.
+type backlog struct {
+	// activeUntil is the expected end of the active operations, or zero if there is none.
+	activeUntil, waitingCost time.Duration
+}
+
+// getQueueTime expects an overdue device to need as long again, so a stalled disk shows a growing queue.
+func (b backlog) getQueueTime(now time.Duration) time.Duration {
+	if b.activeUntil == 0 {
+		return b.waitingCost
+	}
+	return (b.activeUntil - now).Abs() + b.waitingCost
+}
+
+func (s *Scheduler) getBacklog() backlog {
+	result := backlog{waitingCost: s.waiting[ClientRead].cost + s.health.getExcessReadTime()}
+	if s.activeCount == 0 {
+		return result
+	}
+	result.activeUntil = s.progressAt + s.activeCost
+	for class := Commit; class < classCount; class++ {
+		first := s.waiting[class].getFirst()
+		if first != nil && s.getDueTime(first) <= result.activeUntil+result.waitingCost {
+			result.waitingCost += first.cost
+		}
+	}
+	return result
+}
+
+// GetQueueTime returns the expected wait of a client read that arrives now.
+func (s *Scheduler) GetQueueTime(now time.Duration) time.Duration {
+	return s.getBacklog().getQueueTime(now)
+}
+
+// SubmitOperation queues operation. It may call OnDispatch of any operation before it returns.
+func (s *Scheduler) SubmitOperation(now time.Duration, operation *Operation) {
+	operation.cost, operation.submittedAt = s.EstimateCost(operation.Kind, operation.Bytes), now
+	if err := s.checkAdmission(now, operation); err != nil {
+		operation.OnDispatch(err)
+	} else {
+		s.waiting[operation.Class].pushLast(operation)
+	}
+	s.dispatchOperations(now)
+}
+
+func (s *Scheduler) checkAdmission(now time.Duration, operation *Operation) error {
+	if operation.Class != ClientRead {
+		return nil
+	}
+	queueTime, queuedCount := s.GetQueueTime(now), len(s.waiting[ClientRead].operations)
+	// The other classes may take half of the disk's time while the read waits.
+	isLate := operation.Timeout != 0 && 2*queueTime+operation.cost > operation.Timeout
+	// The first read is always admitted, or a wrong estimate would never be corrected.
+	isFirst := queuedCount+s.activeReadCount == 0
+	switch {
+	case operation.MaxQueueTime > 0 && queueTime > operation.MaxQueueTime:
+		return ErrRedirected
+	case queuedCount >= maxQueuedReads || (isLate && !isFirst):
+		return errQueueTooLong
+	}
+	return nil
+}
+
+// CompleteOperation records the end of a dispatched operation, and dispatches further ones.
+//
+// The operation is charged the time since the previous completion. That is its service time on a device
+// that serves one request at a time, and its share of the busy time on any other.
+func (s *Scheduler) CompleteOperation(now time.Duration, operation *Operation) {
+	diskTime := now - s.progressAt
+	s.progressAt = now
+	s.models[operation.Kind].addSample(operation.Bytes, diskTime)
+	s.load.addDiskTime(now, operation.Class, diskTime)
+	s.health.addCompletion(operation, diskTime)
+	s.WithdrawOperation(now, operation)
+}
+
+// WithdrawOperation is CompleteOperation for a dispatched operation that has performed no I/O.
+func (s *Scheduler) WithdrawOperation(now time.Duration, operation *Operation) {
+	s.activeCount, s.activeCost = s.activeCount-1, s.activeCost-operation.cost
+	if operation.Class == ClientRead {
+		s.activeReadCount--
+	}
+	s.dispatchOperations(now)
+}
+
+func (s *Scheduler) dispatchOperations(now time.Duration) {
+	for {
+		s.dropAbandonedReads(now)
+		class, isFound := s.selectClass(now)
+		if !isFound {
+			return
+		}
+		operation := s.waiting[class].popFirst()
+		if s.activeCount == 0 {
+			s.progressAt = now
+		}
+		if class == ClientRead {
+			s.activeReadCount++
+		}
+		s.activeCount, s.activeCost = s.activeCount+1, s.activeCost+operation.cost
+		s.servedAt[class] = now + operation.cost
+		operation.OnDispatch(nil)
+	}
+}
+
+// dropAbandonedReads drops reads until the first one has a caller that will still wait for its result.
+func (s *Scheduler) dropAbandonedReads(now time.Duration) {
+	reads := &s.waiting[ClientRead]
+	for read := reads.getFirst(); read != nil; read = reads.getFirst() {
+		finishAt := now
+		if s.activeReadCount > 0 {
+			finishAt += s.activeCost + read.cost
+		}
+		isLate := read.Timeout != 0 && finishAt > read.submittedAt+read.Timeout
+		if !isLate && (read.Caller == nil || !read.Caller.IsCanceled()) {
+			return
+		}
+		reads.popFirst().OnDispatch(errCallerLeft)
+	}
+}
+
+// selectClass returns the class whose first operation starts now.
+func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
+	if s.activeCost >= readWindow || s.activeCount >= maxActiveOperations {
+		return 0, false
+	}
+	for class := Commit; class < classCount; class++ {
+		if first := s.waiting[class].getFirst(); first != nil && s.getDueTime(first) <= now {
+			return class, true
+		}
+	}
+	for class := range classCount {
+		if s.waiting[class].getFirst() != nil {
+			return class, class == ClientRead || s.activeCost < negligibleDelay
+		}
+	}
+	return 0, false
+}
+
+// getDueTime returns when the first operation of a class must start, for the class to get its floor.
+func (s *Scheduler) getDueTime(first *Operation) time.Duration {
+	return max(first.submittedAt, s.servedAt[first.Class]) + first.cost*(floorDivisors[first.Class]-1)
+}

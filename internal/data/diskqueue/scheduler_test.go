@@ -1,0 +1,240 @@
+package diskqueue
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/diskmodel"
+)
+
+const (
+	testDiskBytes  = 1 << 40
+	thumbnailBytes = 14_000
+	photoBytes     = 2_000_000
+)
+
+var solidStateProfile = diskmodel.Profile{
+	BytesPerSecond: 2e9, MinSeekTime: 80 * time.Microsecond, MaxSeekTime: 80 * time.Microsecond, QueueDepth: 1,
+}
+
+// modelFixture runs a Scheduler on the model of a disk and on a simulated clock.
+type modelFixture struct {
+	*Scheduler
+	disk   *diskmodel.Disk
+	random *rand.Rand
+	now    time.Duration
+	// completeRequest is nil while the disk is idle, and otherwise due at busyUntil.
+	completeRequest func()
+	busyUntil       time.Duration
+}
+
+func newModelFixture(profile diskmodel.Profile) *modelFixture {
+	f := &modelFixture{
+		Scheduler: NewScheduler(), disk: diskmodel.NewDisk(profile, testDiskBytes), random: rand.New(rand.NewPCG(1, 2)),
+	}
+	for range 10 {
+		f.offerReads(50, time.Second)
+		f.TakeSample(f.now)
+	}
+	f.runFor(time.Second)
+	return f
+}
+
+func (f *modelFixture) submitOperation(operation Operation, finish func(error)) {
+	operation.OnDispatch = func(err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		f.disk.SubmitRequest(diskmodel.Request{
+			Offset: f.random.Int64N(testDiskBytes), Length: operation.Bytes,
+			OnComplete: func() {
+				f.CompleteOperation(f.now, &operation)
+				finish(nil)
+			},
+		})
+	}
+	f.SubmitOperation(f.now, &operation)
+}
+
+func (f *modelFixture) runFor(duration time.Duration) {
+	end := f.now + duration
+	for {
+		if f.completeRequest == nil {
+			request, serviceTime, _ := f.disk.StartNext()
+			f.completeRequest, f.busyUntil = request.OnComplete, f.now+serviceTime
+		}
+		if f.completeRequest == nil || f.busyUntil > end {
+			f.now = end
+			return
+		}
+		complete := f.completeRequest
+		f.now, f.completeRequest = f.busyUntil, nil
+		complete()
+	}
+}
+
+type readResults struct {
+	servedCount, refusedCount int
+	maxLatency                time.Duration
+}
+
+// offerReads sends thumbnails and a tenth of photos at random times, with a timeout of one second.
+func (f *modelFixture) offerReads(readsPerSecond float64, duration time.Duration) *readResults {
+	results := &readResults{}
+	for end := f.now + duration; f.now < end; {
+		read, submittedAt := Operation{Bytes: thumbnailBytes, Timeout: time.Second}, f.now
+		if f.random.IntN(10) == 0 {
+			read.Bytes = photoBytes
+		}
+		f.submitOperation(read, func(err error) {
+			if err != nil {
+				results.refusedCount++
+				return
+			}
+			results.servedCount, results.maxLatency = results.servedCount+1, max(results.maxLatency, f.now-submittedAt)
+		})
+		f.runFor(scaleDuration(time.Second, f.random.ExpFloat64()/readsPerSecond))
+	}
+	return results
+}
+
+// startEndlessJob always has one photo waiting, and returns its count of completions.
+func (f *modelFixture) startEndlessJob(class Class) (completedCount *int) {
+	completedCount = new(-1)
+	var submitNext func(error)
+	submitNext = func(error) {
+		*completedCount++
+		f.submitOperation(Operation{Class: class, Bytes: photoBytes}, submitNext)
+	}
+	submitNext(nil)
+	return completedCount
+}
+
+// The simple disk serves a photo in 20 ms, and offerReads' mix at 123 reads a second.
+const (
+	photoSeconds = 0.020
+	readCapacity = 123
+)
+
+func TestCostsAreLearnedOnEachKindOfDisk(t *testing.T) {
+	for _, profile := range []diskmodel.Profile{diskmodel.Simple, solidStateProfile} {
+		f := newModelFixture(profile)
+		f.offerReads(50, 30*time.Second)
+		for _, bytes := range []int64{thumbnailBytes, photoBytes} {
+			expected := profile.MinSeekTime.Seconds() + float64(bytes)/profile.BytesPerSecond
+			require.InEpsilon(t, expected, f.EstimateCost(Read, bytes).Seconds(), 0.1, "%d bytes", bytes)
+		}
+	}
+}
+
+func TestOverloadKeepsTheThroughputAndEndsWithTheExcess(t *testing.T) {
+	for _, factor := range []float64{1.2, 5} {
+		f := newModelFixture(diskmodel.Simple)
+		overload := f.offerReads(factor*readCapacity, 30*time.Second)
+		require.Greater(t, float64(overload.servedCount), 0.95*readCapacity*30)
+		require.Less(t, overload.maxLatency, time.Second, "the disk served a read whose caller had left")
+		f.offerReads(0.6*readCapacity, 2*time.Second)
+		afterwards := f.offerReads(0.6*readCapacity, 30*time.Second)
+		require.Zero(t, afterwards.refusedCount)
+		require.Less(t, afterwards.maxLatency, 200*time.Millisecond)
+	}
+}
+
+func TestEachClassKeepsItsFloorInAnOverload(t *testing.T) {
+	for class := Commit; class < classCount; class++ {
+		f := newModelFixture(diskmodel.Simple)
+		completedCount := f.startEndlessJob(class)
+		f.offerReads(5*readCapacity, time.Minute)
+		require.InEpsilon(t, 1/float64(floorDivisors[class]), float64(*completedCount)*photoSeconds/60, 0.3, class)
+	}
+}
+
+func TestBackgroundWorkTakesTheIdleTime(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	repairCount, scrubCount := f.startEndlessJob(Repair), f.startEndlessJob(Routine)
+	reads := f.offerReads(0.3*readCapacity, time.Minute)
+	require.InDelta(t, 0.7, float64(*repairCount+*scrubCount)*photoSeconds/60, 0.03)
+	require.Zero(t, reads.refusedCount)
+	require.Less(t, reads.maxLatency, 100*time.Millisecond)
+	require.Greater(t, f.GetUtilization(f.now).GetTotal(), 0.95)
+}
+
+type canceledFlag bool
+
+func (c *canceledFlag) IsCanceled() bool { return bool(*c) }
+
+func TestCanceledAndRedirectedReadsNeverReachTheDisk(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	var isCanceled canceledFlag
+	var outcomes []error
+	recordOutcome := func(err error) { outcomes = append(outcomes, err) }
+	f.submitOperation(Operation{Bytes: 4 * photoBytes, MaxQueueTime: time.Millisecond}, recordOutcome)
+	f.submitOperation(Operation{Caller: &isCanceled}, recordOutcome)
+	f.submitOperation(Operation{MaxQueueTime: 10 * time.Millisecond}, recordOutcome)
+	isCanceled = true
+	f.runFor(time.Second)
+	require.Equal(t, []error{ErrRedirected, errCallerLeft, nil}, outcomes)
+}
+
+func TestStalledDiskReportsAGrowingQueueAndDropsExpiredReads(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.disk.Slowdown = 1e4
+	reads := f.offerReads(100, 3*time.Second)
+	require.Greater(t, f.GetQueueTime(f.now), 2*time.Second)
+	require.Greater(t, f.TakeSample(f.now).StallTime, 2*time.Second)
+	require.Greater(t, reads.refusedCount, 200)
+	require.Empty(t, f.waiting[ClientRead].operations)
+}
+
+func TestOnlyADiskThatIsSlowerThanItsPastIsSlow(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.offerReads(5*readCapacity, 5*time.Second)
+	f.runFor(time.Second)
+	require.False(t, f.TakeSample(f.now).IsSlowerBy(4), "an overloaded disk")
+	require.Zero(t, f.GetQueueTime(f.now))
+
+	f.disk.Slowdown = 10
+	f.offerReads(10, time.Second)
+	f.runFor(time.Second)
+	require.True(t, f.TakeSample(f.now).IsSlowerBy(4))
+	require.Greater(t, f.GetQueueTime(f.now), 20*time.Millisecond, "an idle disk that is slow")
+	for range 20 {
+		f.TakeSample(f.now)
+	}
+	require.Zero(t, f.GetQueueTime(f.now), "a disk that nobody has tried for 20 samples")
+}
+
+func TestCommitsWaitOnlyOnABusyDiskAndWithinTheLatencyGoal(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	for range 50 {
+		f.submitOperation(Operation{Class: Commit, Kind: Write, Bytes: thumbnailBytes}, func(error) {})
+		f.submitOperation(Operation{Class: Commit, Kind: Sync}, func(error) {})
+	}
+	f.runFor(10 * time.Second)
+	backlog := CommitBacklog{ClientBytes: thumbnailBytes}
+	idlePlan := f.PlanCommit(f.now, backlog)
+	require.Zero(t, idlePlan.Delay)
+
+	f.offerReads(0.7*readCapacity, 5*time.Second)
+	busyPlan := f.PlanCommit(f.now, backlog)
+	require.Greater(t, busyPlan.Delay, 50*time.Millisecond)
+	require.Less(t, busyPlan.Delay, commitLatencyGoal)
+	require.Less(t, busyPlan.MaxBackgroundBytes, idlePlan.MaxBackgroundBytes)
+	backlog.ClientWaitTime = commitLatencyGoal
+	require.Zero(t, f.PlanCommit(f.now, backlog).Delay)
+}
+
+func TestRateCapDelaysOnlyUnderTheSameLimit(t *testing.T) {
+	var limit RateCap
+	start := time.Unix(1e9, 0)
+	limit.ChargeBytes(start, 3000, 1000)
+	limit.ChargeBytes(start, 2000, 1000)
+	require.Equal(t, start.Add(5*time.Second), limit.GetReadyTime(1000))
+	require.Zero(t, limit.GetReadyTime(0))
+	limit.ChargeBytes(start, 3000, 0)
+	require.Equal(t, start, limit.GetReadyTime(0))
+}
