@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +46,10 @@ type directory struct {
 	// lockInode identifies the lock file, which is open and so keeps its number from being reused.
 	lockInode uint64
 	geometry  uncached.Geometry
+	// isReadOnly means that the file system is mounted read-only. No process can write it, so it needs no lock.
+	isReadOnly bool
+	// holesKeepSpace means that a hole frees no space until the rest of its extent is gone too.
+	holesKeepSpace bool
 	// queue is Options.Queue.
 	queue *diskqueue.Queue
 }
@@ -57,7 +62,10 @@ func openDirectory(fs vfs.FS, path string) (*directory, error) {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
-	if err != nil {
+	isReadOnly := errors.Is(err, syscall.EROFS)
+	if isReadOnly {
+		lock = io.NopCloser(nil)
+	} else if err != nil {
 		return nil, fmt.Errorf("lock data directory %s (is another process using it?): %w", path, err)
 	}
 	lockInfo, err := fs.Stat(fs.PathJoin(path, lockFileName))
@@ -68,7 +76,9 @@ func openDirectory(fs vfs.FS, path string) (*directory, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &directory{fs: fs, path: path, handle: handle, lock: lock, lockInode: getInode(lockInfo)}, nil
+	return &directory{
+		fs: fs, path: path, handle: handle, lock: lock, lockInode: getInode(lockInfo), isReadOnly: isReadOnly,
+	}, nil
 }
 
 // createDirectory creates path and its missing ancestors, and makes their entries durable.
@@ -92,7 +102,7 @@ func (d *directory) loadGeometry() error {
 	if err != nil {
 		return err
 	}
-	d.geometry = uncached.MeasureGeometry(file)
+	d.geometry, d.holesKeepSpace = uncached.MeasureGeometry(file), isOnBtrfs(file)
 	return file.Close()
 }
 

@@ -240,6 +240,9 @@ func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage se
 	} else if err != nil {
 		return noHole, err
 	}
+	if s.directory.holesKeepSpace {
+		return hole, nil // It counts as garbage, which compaction reclaims.
+	}
 	if seg.HasRecoveredErasures {
 		freedBytes = max(0, freedBytes-measureBlockBytes(file))
 	}

@@ -38,7 +38,8 @@ func mountLoopDisk(t *testing.T, sectorSize string, mkfs ...string) loopDisk {
 		return strings.TrimSpace(string(output))
 	}
 	disk := loopDisk{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: t.TempDir()}
-	runOrSkip("truncate", "--size", map[string]string{"mkfs.ext4": "32M", "mkfs.xfs": "2G"}[mkfs[0]], disk.imagePath)
+	imageSizes := map[string]string{"mkfs.ext4": "32M", "mkfs.xfs": "2G", "mkfs.btrfs": "1G"}
+	runOrSkip("truncate", "--size", imageSizes[mkfs[0]], disk.imagePath)
 	device := runOrSkip("losetup", "--find", "--show", "--sector-size", sectorSize, disk.imagePath)
 	defer runOrSkip("losetup", "--detach", device) // The kernel defers this until the unmount.
 	runOrSkip(append(mkfs, "-q", device)...)
@@ -150,4 +151,26 @@ func testEveryKindOfIO(t *testing.T, disk loopDisk) {
 	require.Zero(t, store.GetUsage().CorruptBlobs)
 	requireStored(t, store, kept...)
 	requireErased(t, store, deleted...)
+}
+
+func TestDeletingEverySecondPhotoReturnsItsSpaceOnBtrfs(t *testing.T) {
+	const photoCount, photoBytes = 40, 2 << 20
+	disk := mountLoopDisk(t, "512", "mkfs.btrfs")
+	store := disk.openStore()
+	measureFreeBytes := func() int64 {
+		require.NoError(t, unix.Syncfs(int(store.directory.handle.Fd())))
+		usage, err := store.directory.fs.GetDiskUsage(disk.directory)
+		require.NoError(t, err)
+		return int64(usage.AvailBytes)
+	}
+	blobs := putBlobs(t, store, newBlobGenerator(4), photoCount, photoBytes)
+	freeBytes := measureFreeBytes()
+	blobs = deleteAllButEvery(t, store, blobs, 2)
+	runUntilDone(t, store.EraseStep)
+	require.NoError(t, store.Close())
+
+	store = disk.openStore()
+	runUntilDone(t, store.CompactStep)
+	require.Greater(t, measureFreeBytes()-freeBytes, int64(0.9*photoCount/2*photoBytes))
+	requireStored(t, store, blobs...)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 
 	"photostore/internal/base/uncached"
 	"photostore/internal/data/catalog"
@@ -38,11 +39,9 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.catalog = catalog.New(s.identity.PartitionCount)
-	if err := s.removeStrayFiles(names, numbers); err != nil {
-		return err
-	}
-	// A killed process can leave directory entries that are visible but not durable.
-	if err := s.directory.sync(); err != nil {
+	if s.directory.isReadOnly {
+		_ = s.FailDisk(syscall.EROFS) // The store still serves reads, and so is a source for repair.
+	} else if err := s.removeStrayFiles(names, numbers); err != nil {
 		return err
 	}
 	if len(numbers) > 0 {
@@ -52,7 +51,10 @@ func (s *Store) recoverState() error {
 	}
 	s.loadScrubCursor()
 	s.reserveFileBytes = unknownReserveBytes
-	return s.CheckDisk()
+	if err := s.CheckDisk(); !s.directory.isReadOnly {
+		return err
+	}
+	return nil
 }
 
 // removeStrayFiles removes the index and deletion files of removed segments, whose numbers may be used again.
@@ -67,7 +69,8 @@ func (s *Store) removeStrayFiles(names []string, numbers []segment.Number) error
 			}
 		}
 	}
-	return nil
+	// A killed process can also leave directory entries that are visible but not durable.
+	return s.directory.sync()
 }
 
 // loadCatalog reads the segments' entries twice, first to size each partition and then to fill it.
@@ -158,7 +161,10 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 		entries = entries[:len(entries)-1]
 	}
 	if len(entries) > 0 {
-		seg.AllocatedBytes = min(getAllocatedBytes(info), entries[len(entries)-1].GetEndOffset())
+		seg.AllocatedBytes = entries[len(entries)-1].GetEndOffset()
+	}
+	if !d.holesKeepSpace {
+		seg.AllocatedBytes = min(seg.AllocatedBytes, getAllocatedBytes(info))
 	}
 	deletions, err := d.readFile(number.FormatFileName(segment.DeletionSuffix), l.content)
 	if isNotExist(err) {
@@ -182,19 +188,15 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 // earlier one failed, so only the medium tells which records exist.
 func (s *Store) rebuildIndexFile(seg *catalog.Segment, size int64) ([]segment.Entry, error) {
 	number := seg.Number
-	file, err := s.directory.openForWriting(number.FormatFileName(segment.RecordSuffix))
-	if err != nil {
-		return nil, err
+	if !s.directory.isReadOnly {
+		if err := s.directory.syncAndEvictSegment(number, size); err != nil {
+			return nil, err
+		}
 	}
-	defer file.Close()
-	if err := syncFile(file); err != nil {
-		return nil, err
-	}
-	uncached.EvictPages(file, 0, size)
 	var reader zeroFillingReader
 	var entries []segment.Entry
 	address := segment.Address{Disk: s.diskID, Segment: number}
-	err = s.directory.readMedium(number, func(medium *uncached.Reader) (err error) {
+	err := s.directory.readMedium(number, func(medium *uncached.Reader) (err error) {
 		reader.file = medium
 		entries, err = segment.Scan(io.NewSectionReader(&reader, 0, size), size, address)
 		return err
@@ -209,6 +211,9 @@ func (s *Store) rebuildIndexFile(seg *catalog.Segment, size int64) ([]segment.En
 		return entries, nil
 	}
 	s.options.Logger.Info("scanned segment without a valid index file", "segment", number, "records", len(entries))
+	if s.directory.isReadOnly {
+		return entries, nil
+	}
 	// The marker outlives this process, whose successor finds an index file and scans nothing.
 	if err := s.directory.markStrayBytes(number); err != nil {
 		s.options.Logger.Warn("cannot schedule the erasure of torn writes; the next start scans the segment",
@@ -217,4 +222,17 @@ func (s *Store) rebuildIndexFile(seg *catalog.Segment, size int64) ([]segment.En
 	}
 	s.writeIndexFile(number, entries)
 	return entries, nil
+}
+
+func (d *directory) syncAndEvictSegment(number segment.Number, size int64) error {
+	file, err := d.openForWriting(number.FormatFileName(segment.RecordSuffix))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := syncFile(file); err != nil {
+		return err
+	}
+	uncached.EvictPages(file, 0, size)
+	return nil
 }

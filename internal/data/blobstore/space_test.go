@@ -186,3 +186,21 @@ func TestLargeWritesWaitForErasureOnlyOnANearlyFullDisk(t *testing.T) {
 		require.False(t, store.isErasureBehind())
 	}
 }
+
+func TestOverwritesOfSmallBlobsNeverFillADiskWith80PercentLiveData(t *testing.T) {
+	const capacityBytes, blobBytes = 32 << 20, 20_000
+	options := Options{FS: vfs.NewMem(), ManualCommit: true, CapacityBytes: capacityBytes, minSegmentBytes: 1 << 20}
+	store, generator := openStore(t, options), newBlobGenerator(8)
+	blobs := putBlobs(t, store, generator, capacityBytes*8/10/blobBytes, blobBytes)
+	for range 100 {
+		for _, blob := range putBlobs(t, store, generator, 20, blobBytes) {
+			index := generator.IntN(len(blobs))
+			require.NoError(t, store.Delete(blobs[index].Ref.ID))
+			blobs[index] = blob
+		}
+		require.NoError(t, store.CheckDisk())
+		require.False(t, store.GetUsage().Full)
+		runUntilDone(t, store.CompactStep)
+	}
+	requireStored(t, store, blobs...)
+}

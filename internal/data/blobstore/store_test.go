@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -260,4 +262,23 @@ func TestIdentityFileKeepsTheFieldsOfItsOwner(t *testing.T) {
 	var actual extendedIdentity
 	require.NoError(t, openStore(t, options).DecodeIdentity(&actual))
 	require.Equal(t, expected, actual)
+}
+
+func TestReadOnlyDiskOpensAsFailedAndServesItsBlobs(t *testing.T) {
+	files, generator := vfs.NewCrashableMem(), newBlobGenerator(10)
+	store := openStore(t, Options{FS: files, minSegmentBytes: 100_000})
+	blobs := deleteAllButEvery(t, store, putBlobs(t, store, generator, 100, 5000), 2)
+	require.NoError(t, store.Sync())
+
+	readOnly := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	store = openStore(t, Options{FS: errorfs.Wrap(files.CrashClone(vfs.CrashCloneCfg{}), readOnly)})
+	require.ErrorContains(t, store.CheckDisk(), "read-only")
+	require.EqualValues(t, len(blobs), store.GetUsage().Blobs)
+	requireStored(t, store, blobs...)
+	requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(1)))
 }

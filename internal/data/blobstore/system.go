@@ -124,3 +124,8 @@ func writeBack(file vfs.File, pages segment.Extent) error {
 	}
 	return nil
 }
+
+func isOnBtrfs(file vfs.File) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Type == unix.BTRFS_SUPER_MAGIC
+}

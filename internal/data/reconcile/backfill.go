@@ -125,7 +125,8 @@ func (r *Reconciler) getBackfillDueTime() time.Time {
 
 // getCopyTime returns when the next step may copy blobs.
 func (r *Reconciler) getCopyTime() time.Time {
-	if readyAt := r.backfill.rateCap.GetReadyTime(r.settings.BackgroundBytesPerSecond); readyAt.After(r.backfill.copyAt) {
+	readyAt := r.backfill.rateCap.GetReadyTime(r.settings.BackgroundBytesPerSecond)
+	if readyAt.After(r.backfill.copyAt) {
 		return readyAt
 	}
 	return r.backfill.copyAt
