@@ -27,6 +27,7 @@ type commandLine struct {
 	Init    initCommand    `cmd:"" help:"Create a cluster on running, empty metadata nodes, and print its first access key."`
 	Data    dataCommand    `cmd:"" help:"Run a data node."`
 	Gateway gatewayCommand `cmd:"" help:"Run an S3 gateway."`
+	Mirror  mirrorCommand  `cmd:"" help:"Keep buckets current on another S3 store."`
 
 	Fsck  fsckCommand  `cmd:"" help:"Compare the index with what the disks hold, online."`
 	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`

@@ -91,6 +91,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 		age := time.Duration(backup.AgeSeconds) * time.Second
 		fmt.Fprintf(table, "Backup\t%s\n", selectText(backup.Exists, fmt.Sprint(age, " old"), "none"))
 	}
+	for _, mirror := range status.Mirrors {
+		fmt.Fprintf(table, "Mirror\t%s\n", formatMirror(mirror))
+	}
 	fmt.Fprintf(table, "Gateways\t%s\n", formatStateCounts(gateways))
 	fmt.Fprintf(table, "Requests\t%s\n", formatTraffic(status.Traffic))
 	if count := len(status.DataNodes); count > 0 && count <= maxStatusNodeCount {

@@ -156,6 +156,20 @@ groups:
         annotations:
           summary: The index has no backup from the last 14 hours.
           remedy: Enable photostore-backup.timer, or read "journalctl -u photostore-backup". See docs/recovery.md.
+      - alert: PhotostoreMirrorBehind
+        expr: min(photostore_mirror_lag_seconds > 0) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A mirror is {{ $value | humanizeDuration }} behind, or down."
+          remedy: Run "photostore status", which names the mirror and its last error. See docs/mirror.md.
+      - alert: PhotostoreMirrorIncomplete
+        expr: max(photostore_mirror_failed_changes + photostore_mirror_held_changes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A mirror cannot send {{ $value }} changes, or holds them back for an operator."
+          remedy: Run "photostore status", which names the cause and the next command. See docs/mirror.md.
       - alert: PhotostoreFrequentElections
         expr: max(increase(photostore_raft_leader_changes_total[30m])) > 10
         labels: {severity: warning}

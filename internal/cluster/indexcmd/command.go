@@ -91,6 +91,7 @@ type Command struct {
 	UpdateSettings  *UpdateSettings `cbor:"15,keyasint,omitempty"`
 	MapChange       *ring.Change    `cbor:"16,keyasint,omitempty"`
 	Maintenance     *Maintenance    `cbor:"17,keyasint,omitempty"`
+	UpdateMirror    *UpdateMirror   `cbor:"40,keyasint,omitempty"`
 	UpdateGateways  *UpdateGateways `cbor:"75,keyasint,omitempty"`
 	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
 	// UpgradeFormat raises the cluster's format. Only the leader proposes it.

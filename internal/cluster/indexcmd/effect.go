@@ -17,7 +17,8 @@ func (c *Command) GetEffect() Effect {
 	switch {
 	case c.Maintenance != nil:
 		return c.Maintenance.getEffect()
-	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil, c.MapChange != nil:
+	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil, c.MapChange != nil,
+		c.UpdateMirror != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}

@@ -64,6 +64,14 @@ func AppendETag(text []byte, digest [16]byte, partCount int) []byte {
 	return text
 }
 
+// DefaultContentType is the type of an object that was stored without one.
+const DefaultContentType = "binary/octet-stream"
+
+// ContentHeaderNames are the standard headers that are stored with an object.
+var ContentHeaderNames = []string{
+	"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires",
+}
+
 // Attributes are the properties that a client attaches to an object.
 type Attributes struct {
 	// Headers are the content headers and the user metadata, with lower-case names.

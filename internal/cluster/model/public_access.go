@@ -44,9 +44,18 @@ func (b *Bucket) CheckNewDocument(kind DocumentKind, document []byte) error {
 	return nil
 }
 
-// checkNotBlocked relies on DocumentPublicAccessBlock being stored as encoding/xml writes it.
+// IgnoresACLs reports whether the public ACLs of the bucket and of its objects grant nothing.
+func (b *Bucket) IgnoresACLs() bool {
+	return string(b.Documents[DocumentOwnership]) == BucketOwnerEnforced || b.hasBlockSetting("IgnorePublicAcls")
+}
+
+// hasBlockSetting relies on DocumentPublicAccessBlock being stored as encoding/xml writes it.
+func (b *Bucket) hasBlockSetting(setting string) bool {
+	return bytes.Contains(b.Documents[DocumentPublicAccessBlock], []byte("<"+setting+">true<"))
+}
+
 func (b *Bucket) checkNotBlocked(setting string) error {
-	if bytes.Contains(b.Documents[DocumentPublicAccessBlock], []byte("<"+setting+">true<")) {
+	if b.hasBlockSetting(setting) {
 		return Errorf(CodeAccessDenied, "the bucket %q has %s set", b.Name, setting)
 	}
 	return nil

@@ -56,6 +56,7 @@ type Status struct {
 	DataNodes []DataNodeStatus `json:"data_nodes"`
 	MetaNodes []MetaNodeStatus `json:"meta_nodes"`
 	Gateways  []GatewayStatus  `json:"gateways"`
+	Mirrors   []MirrorStatus   `json:"mirrors"`
 }
 
 // ServiceState says how one class of S3 requests is answered.

@@ -16,17 +16,12 @@ const (
 	maxMetadataSize = 2 << 10
 	// maxContentHeadersSize bounds the values of the content headers together.
 	maxContentHeadersSize = 6 << 10
-	defaultContentType    = "binary/octet-stream"
 )
-
-var contentHeaderNames = []string{
-	"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires",
-}
 
 // getContentHeaderName returns the canonical name of a standard header that is stored with an
 // object, or "" for any other name.
 func getContentHeaderName(name string) string {
-	for _, canonicalName := range contentHeaderNames {
+	for _, canonicalName := range model.ContentHeaderNames {
 		if len(name) == len(canonicalName) && strings.EqualFold(name, canonicalName) {
 			return canonicalName
 		}
@@ -125,7 +120,7 @@ func removeChunkedEncoding(encodings string) string {
 // setStoredHeaders returns an object's content headers and user metadata. Metadata that is not ASCII
 // is sent in RFC 2047 form, as in S3, because clients decode header bytes in different ways.
 func (r *response) setStoredHeaders(attributes *model.Attributes) {
-	contentType := defaultContentType
+	contentType := model.DefaultContentType
 	for _, header := range attributes.Headers {
 		switch name := getContentHeaderName(header.Name); name {
 		case "Content-Type":

@@ -13,11 +13,11 @@ import (
 
 // bucketSettings is the parsed form of a bucket's documents. The zero value grants nothing.
 type bucketSettings struct {
-	source       weak.Pointer[model.Bucket]
-	cors         cors.Configuration
-	block        publicAccessBlock
-	disablesACLs bool
-	// policy and isListable are the grants in effect: they omit what block and disablesACLs suspend.
+	source      weak.Pointer[model.Bucket]
+	cors        cors.Configuration
+	block       publicAccessBlock
+	ignoresACLs bool
+	// policy and isListable are the grants in effect: they omit what block and ignoresACLs suspend.
 	policy policy.Policy
 	// isListable is the bucket ACL public-read, which as in S3 grants listing and not reading.
 	isListable bool
@@ -27,23 +27,21 @@ type bucketSettings struct {
 func parseSettings(bucket *model.Bucket) *bucketSettings {
 	documents := bucket.Documents
 	settings := &bucketSettings{
-		source:       weak.Make(bucket),
-		cors:         cors.Load(documents[model.DocumentCORS]),
-		disablesACLs: bucket.CheckACLsEnabled() != nil,
+		source:      weak.Make(bucket),
+		cors:        cors.Load(documents[model.DocumentCORS]),
+		ignoresACLs: bucket.IgnoresACLs(),
 	}
 	_ = xml.Unmarshal(documents[model.DocumentPublicAccessBlock], &settings.block)
 	if !settings.block.RestrictPublicBuckets {
 		settings.policy, _ = policy.Parse(documents[model.DocumentPolicy], bucket.Name)
 	}
-	settings.isListable = documents[model.DocumentACL] != nil && !settings.ignoresACLs()
+	settings.isListable = documents[model.DocumentACL] != nil && !settings.ignoresACLs
 	return settings
 }
 
-func (s *bucketSettings) ignoresACLs() bool { return s.disablesACLs || s.block.IgnorePublicACLs }
-
 // hasPublicACL reports whether the object's ACL is public and in effect.
 func (s *bucketSettings) hasPublicACL(object *model.Object) bool {
-	return object.Attributes.IsPublic && !s.ignoresACLs()
+	return object.Attributes.IsPublic && !s.ignoresACLs
 }
 
 // allowsEveryone reports whether the bucket's ACL or policy permits access.

@@ -16,3 +16,6 @@ func (x *Index) ListDigests() (digests []model.Digest) {
 	})
 	return digests
 }
+
+// ListMirrors returns the newest report of each mirror. The caller must not modify them.
+func (x *Index) ListMirrors() []model.MirrorReport { return x.state.Load().Mirrors }

@@ -29,6 +29,9 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 	}
 	objectCommandCounts := map[string]int{}
 	for position := range batch.Commands {
+		if update := batch.Commands[position].UpdateMirror; update != nil && !update.Forget {
+			continue
+		}
 		if command := &batch.Commands[position]; isObjectCommand(command) {
 			objectCommandCounts[getOperationName(command)]++
 			continue
@@ -59,7 +62,7 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 // isObjectCommand reports whether command belongs to one object. A salvage or an undo commits millions
 // of those, and their keys must not outlive the objects, so only a sample of the batches is logged.
 func isObjectCommand(command *indexcmd.Command) bool {
-	return !command.GetEffect().IsGlobal && command.MapChange == nil
+	return !command.GetEffect().IsGlobal && command.MapChange == nil && command.UpdateMirror == nil
 }
 
 // describeCommand returns the name of the command's operation and its arguments. Commands can hold
@@ -77,6 +80,8 @@ func describeCommand(command *indexcmd.Command, placementMap *ring.Map) (action,
 			}
 		}
 		return action, strings.Join(assignments, " ")
+	case command.UpdateMirror != nil:
+		return action, fmt.Sprintf("forget=%q", command.UpdateMirror.Report.Name)
 	case command.UpdateGateways != nil:
 		return action, fmt.Sprint("forget=", command.UpdateGateways.Forget)
 	case command.CreateAccessKey != nil:

@@ -64,6 +64,7 @@ func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rp
 	status.Leader = n.group.GetStatus().LeaderName
 	status.MetaNodes = n.group.ListMembers()
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
+	status.Mirrors = controller.DescribeMirrors(time.Now(), n.index.ListMirrors())
 	controller.Summarize(status)
 	return status, nil
 }

@@ -22,6 +22,7 @@ const (
 	TableAccessKey    Table = 'K'
 	TableDataKey      Table = 'Y'
 	TableGateways     Table = 'G'
+	TableMirrors      Table = 'I'
 	TableNode         Table = 'N'
 	TablePartition    Table = 'P'
 	TableDigest       Table = 'D'

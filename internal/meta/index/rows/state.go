@@ -69,6 +69,8 @@ type State struct {
 	DataKeys DataKeySet
 	// Gateways is the one row of TableGateways, oldest first.
 	Gateways []model.GatewayID
+	// Mirrors is the one row of TableMirrors, in name order.
+	Mirrors []model.MirrorReport
 }
 
 // GetFloor returns the oldest generation that a new blob may have (invariant I4).
@@ -165,6 +167,9 @@ func LoadState(reader *Reader) *State {
 	loaded.DataKeys = loadDataKeys(reader)
 	if stored := DecodeRecord[[]model.GatewayID](reader, reader.Get(TableGateways.EncodePrefix())); stored != nil {
 		loaded.Gateways = *stored
+	}
+	if stored := DecodeRecord[[]model.MirrorReport](reader, reader.Get(TableMirrors.EncodePrefix())); stored != nil {
+		loaded.Mirrors = *stored
 	}
 	placementMap, err := ring.LoadMap(&ring.Delta{
 		Header:     loaded.MapHeader,

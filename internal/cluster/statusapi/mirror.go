@@ -1,0 +1,27 @@
+package statusapi
+
+// MirrorStatus describes a mirror as of its newest report.
+type MirrorStatus struct {
+	Name        string `json:"name"`
+	Destination string `json:"destination"`
+	// Directory is on the mirror's host.
+	Directory string `json:"dir"`
+	IsUp      bool   `json:"up"`
+	// LagSeconds bounds the age of the oldest change that is pending or unread. It includes the age of the report.
+	LagSeconds   float64 `json:"lag_seconds"`
+	PendingCount int64   `json:"pending_changes"`
+	FailedCount  int64   `json:"failed_changes"`
+	DelayedCount int64   `json:"delayed_deletes"`
+	HeldCount    int64   `json:"held_changes"`
+	// HoldReason is empty unless changes to existing objects wait for an operator.
+	HoldReason string `json:"hold_reason"`
+	// Scan is nil unless the mirror is comparing every key.
+	Scan      *MirrorScan `json:"scan"`
+	LastError string      `json:"last_error"`
+}
+
+// MirrorScan is the progress of a first copy, or of the comparison after a gap in the log.
+type MirrorScan struct {
+	DoneCount   int64 `json:"done"`
+	ObjectCount int64 `json:"objects"`
+}

@@ -1,0 +1,94 @@
+package mirror
+
+import (
+	"context"
+	"maps"
+	"mime"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"photostore/internal/cluster/model"
+)
+
+const allUsersURI = "http://acs.amazonaws.com/groups/global/AllUsers"
+
+// difference says how an object of the destination differs from that of the source.
+type difference struct {
+	isMissing bool
+	// inContent covers what only a PUT can change: the body, the content headers and the metadata.
+	inContent, inTags, inACL bool
+}
+
+// buildHeader returns the content headers and the metadata of object, as a download from the source has them.
+func buildHeader(object *model.Object) http.Header {
+	header := http.Header{"Content-Type": {model.DefaultContentType}}
+	for _, field := range object.Attributes.Headers {
+		header.Set(field.Name, field.Value)
+	}
+	return header
+}
+
+// normalizeHeader selects the stored fields. A store may return metadata in RFC 2047 form.
+func normalizeHeader(header http.Header) map[string]string {
+	fields := map[string]string{}
+	for name, values := range header {
+		if strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(model.ContentHeaderNames, name) {
+			fields[name] = strings.Join(values, ",")
+			if decoded, err := new(mime.WordDecoder).DecodeHeader(fields[name]); err == nil {
+				fields[name] = decoded
+			}
+		}
+	}
+	return fields
+}
+
+// headObject returns nil if the object does not exist.
+func (d *destination) headObject(ctx context.Context, target location) (http.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	output, err := d.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &target.bucket, Key: &target.key})
+	if getStatus(err) == http.StatusNotFound {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header, nil
+}
+
+func (d *destination) compareObject(
+	ctx context.Context, target location, object *model.Object,
+) (found difference, err error) {
+	header, err := d.headObject(ctx, target)
+	if header == nil {
+		return difference{isMissing: true}, err
+	}
+	if strings.Trim(header.Get("ETag"), `"`) != object.FormatETag() ||
+		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
+		return difference{inContent: true}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	// A store without tags or without ACLs cannot differ in them.
+	tags, err := d.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &target.bucket, Key: &target.key})
+	if err == nil {
+		found.inTags = encodeTags(tags.TagSet) != encodeTags(convertTags(object))
+	} else if getStatus(err) != http.StatusNotImplemented {
+		return found, err
+	}
+	acl, err := d.client.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key})
+	if err == nil {
+		found.inACL = object.Attributes.IsPublic != slices.ContainsFunc(acl.Grants, func(grant types.Grant) bool {
+			return grant.Grantee != nil && aws.ToString(grant.Grantee.URI) == allUsersURI
+		})
+	} else if getStatus(err) != http.StatusNotImplemented {
+		return found, err
+	}
+	return found, nil
+}

@@ -1,0 +1,153 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// requestTimeout bounds a request without a body, and the wait for the answer to any other.
+	requestTimeout = 20 * time.Second
+	// defaultRegion takes no location constraint.
+	defaultRegion = "us-east-1"
+)
+
+// DestinationConfig locates an S3 store and authenticates to it.
+type DestinationConfig struct {
+	// Endpoint is a URL without a path.
+	Endpoint, Region             string
+	AccessKeyID, SecretAccessKey string
+}
+
+// destination sends each request once, since the mirror must know of every write without an answer.
+type destination struct{ client *s3.Client }
+
+// location names an object of the destination.
+type location struct{ bucket, key string }
+
+func newDestination(config DestinationConfig, concurrency int) *destination {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 2*concurrency
+	transport.ResponseHeaderTimeout = requestTimeout
+	return &destination{s3.New(s3.Options{
+		BaseEndpoint: &config.Endpoint, Region: config.Region, UsePathStyle: true, Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, ""),
+		HTTPClient: &http.Client{
+			Transport:     transport,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
+	})}
+}
+
+// withUnsignedBody lets a body stream. Its Content-MD5 is signed.
+var withUnsignedBody = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+
+// getStatus returns zero unless err has an HTTP response.
+func getStatus(err error) int {
+	if failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse {
+		return failure.HTTPStatusCode()
+	}
+	return 0
+}
+
+// isRefusal reports whether a request has certainly had no effect.
+func isRefusal(err error) bool {
+	status := getStatus(err)
+	return status >= http.StatusMultipleChoices && status < http.StatusInternalServerError ||
+		status == http.StatusNotImplemented
+}
+
+// prepareBucket creates a missing bucket, with versioning if source has it.
+func (d *destination) prepareBucket(ctx context.Context, name string, source *model.Bucket) (isEmpty bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	page, err := d.listKeys(ctx, name, "", 1)
+	if getStatus(err) == http.StatusNotFound {
+		err = d.createBucket(ctx, name, source.Versioning == model.VersioningEnabled)
+	} else if err == nil && name == source.Name && d.hasBucket(ctx, source) {
+		return false, configurationError{fmt.Errorf("the destination bucket %s is the source bucket itself", name)}
+	}
+	if isRefusal(err) {
+		return false, configurationError{err}
+	}
+	return len(page.keys) == 0, err
+}
+
+// hasBucket recognizes source by its time of creation. An access key need not have the right to ask.
+func (d *destination) hasBucket(ctx context.Context, source *model.Bucket) bool {
+	output, err := d.client.ListBuckets(ctx, &s3.ListBucketsInput{})
+	return err == nil && slices.ContainsFunc(output.Buckets, func(bucket types.Bucket) bool {
+		return aws.ToString(bucket.Name) == source.Name &&
+			aws.ToTime(bucket.CreationDate).UnixMilli() == source.CreatedAt
+	})
+}
+
+func (d *destination) createBucket(ctx context.Context, name string, hasVersioning bool) error {
+	input := &s3.CreateBucketInput{Bucket: &name}
+	if region := d.client.Options().Region; region != defaultRegion {
+		input.CreateBucketConfiguration = &types.CreateBucketConfiguration{
+			LocationConstraint: types.BucketLocationConstraint(region),
+		}
+	}
+	_, err := d.client.CreateBucket(ctx, input)
+	if err == nil && hasVersioning {
+		_, err = d.client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+			Bucket:                  &name,
+			VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("create the destination bucket %s: %w", name, err)
+	}
+	return nil
+}
+
+func (d *destination) listKeys(ctx context.Context, bucket, after string, maxCount int32) (page keyPage, err error) {
+	input := &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: &maxCount, EncodingType: types.EncodingTypeUrl}
+	if after != "" {
+		input.StartAfter = &after
+	}
+	// A store may return a truncated page without a key.
+	for pages := s3.NewListObjectsV2Paginator(d.client, input); len(page.keys) == 0 && pages.HasMorePages(); {
+		pageCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		output, err := pages.NextPage(pageCtx)
+		cancel()
+		if err != nil {
+			return page, fmt.Errorf("list the destination bucket %s: %w", bucket, err)
+		}
+		for _, object := range output.Contents {
+			key := aws.ToString(object.Key)
+			if output.EncodingType == types.EncodingTypeUrl {
+				if key, err = url.QueryUnescape(key); err != nil {
+					return page, fmt.Errorf("decode a key of the destination bucket %s: %w", bucket, err)
+				}
+			}
+			if page.keys = append(page.keys, key); pages.HasMorePages() {
+				page.nextKey = key
+			}
+		}
+	}
+	return page, nil
+}
+
+func (d *destination) deleteObject(ctx context.Context, target location) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &target.bucket, Key: &target.key})
+	return err
+}

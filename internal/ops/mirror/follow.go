@@ -1,0 +1,181 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// readBuckets returns the mirrored buckets that exist, and the state of the first lookup.
+func (m *mirror) readBuckets(
+	ctx context.Context,
+) (buckets map[string]*model.Bucket, first *indexquery.State, err error) {
+	err = m.repeatUntilSuccess(ctx, func() error {
+		buckets, first = map[string]*model.Bucket{}, nil
+		for name := range m.Buckets {
+			resolution, err := m.Index.Resolve(ctx, "", name, "", model.LatestVersion)
+			if err != nil {
+				return fmt.Errorf("read the source bucket %s: %w", name, err)
+			}
+			if first == nil {
+				first = resolution.State
+			}
+			if resolution.Bucket != nil {
+				buckets[name] = resolution.Bucket
+			}
+		}
+		return nil
+	})
+	return buckets, first, err
+}
+
+// prepareBuckets makes the stored state match Config.Buckets. Only a new target needs the destination.
+func (m *mirror) prepareBuckets(ctx context.Context) error {
+	sources, sourceState, err := m.readBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	if sourceState.Format < model.Format3 {
+		return errors.New("a mirror needs every process of the source cluster to be upgraded to release 0.3.0")
+	}
+	stored, _ := m.queue.getState()
+	for name, targetName := range m.Buckets {
+		target := m.Destination.Endpoint + "/" + targetName
+		if stored.Buckets[name].Target == target {
+			continue
+		}
+		if sources[name] == nil {
+			return fmt.Errorf("the source has no bucket %q; `photostore bucket list` shows its buckets", name)
+		}
+		var isEmpty bool
+		err := m.repeatUntilSuccess(ctx, func() (err error) {
+			isEmpty, err = m.destination.prepareBucket(ctx, targetName, sources[name])
+			return err
+		})
+		if err == nil && !isEmpty {
+			err = m.beginHold(fmt.Sprintf("the destination bucket %s was not empty", targetName))
+		}
+		if err == nil {
+			err = m.queue.updateState(func(s *state, _ *update) {
+				s.Buckets[name] = bucketState{Target: target, Scan: scanCursor{Phase: phaseSource}}
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return m.queue.updateState(func(s *state, _ *update) {
+		maps.DeleteFunc(s.Buckets, func(name string, _ bucketState) bool { return m.Buckets[name] == "" })
+		m.recordBuckets(s, sources)
+		if s.FollowedAt == 0 {
+			s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, time.Now().UnixMilli()
+		}
+	})
+}
+
+// recordBuckets notes a bucket that was created again, and a change to the effect of its objects' ACLs.
+func (m *mirror) recordBuckets(s *state, sources map[string]*model.Bucket) {
+	for name, source := range sources {
+		s.editBucket(name, func(bucket *bucketState) {
+			if !slices.Contains(bucket.IDs, source.ID) {
+				bucket.IDs = append(slices.Clip(bucket.IDs), source.ID)
+			}
+			if ignoresACLs := m.ignoresACLs(source); ignoresACLs != bucket.IgnoresACLs {
+				bucket.IgnoresACLs = ignoresACLs
+				bucket.restartScan()
+			}
+		})
+	}
+}
+
+// ignoresACLs keeps the destination from publishing an object that the source's settings hide.
+func (m *mirror) ignoresACLs(source *model.Bucket) bool { return m.SkipsACLs || source.IgnoresACLs() }
+
+func (m *mirror) followLog(ctx context.Context) error {
+	for ctx.Err() == nil {
+		stored, _ := m.queue.getState()
+		startedAt := time.Now()
+		page, err := m.Log.ReadAfter(ctx, stored.Position)
+		switch isRestored := errors.Is(err, changelog.ErrOtherHistory); {
+		case isRestored || errors.Is(err, changelog.ErrTruncated):
+			m.Logger.Warn("the mirror cannot continue in the log, and compares every key again", "cause", err)
+			err = m.restartAtEndOfLog(ctx, isRestored)
+		case err != nil:
+			m.recordFailure(fmt.Errorf("read the source's log: %w", err))
+			err = wait.Sleep(ctx, changelog.PollInterval)
+		default:
+			if err = m.storePage(ctx, page, startedAt); err == nil && page.IsCurrent {
+				err = wait.Sleep(ctx, changelog.PollInterval)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt time.Time) error {
+	stored, _ := m.queue.getState()
+	if len(page.Entries) == 0 && requestedAt.Sub(time.UnixMilli(stored.FollowedAt)).Abs() < reportInterval/2 {
+		return nil
+	}
+	// The buckets are read after the page, so they include each one that it has created.
+	sources, _, err := m.readBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	changedKeys := changelog.ListChangedKeys(page.Entries)
+	return m.queue.updateState(func(s *state, u *update) {
+		m.recordBuckets(s, sources)
+		namesByID, isAdded := map[model.BucketID]string{}, map[objectName]bool{}
+		for name, bucket := range s.Buckets {
+			for _, id := range bucket.IDs {
+				namesByID[id] = name
+			}
+		}
+		for _, changed := range changedKeys {
+			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
+			if name.Bucket != "" && !isAdded[name] {
+				isAdded[name] = true
+				u.addTask(laneChanges, 0, task{Name: name, ChangedAfter: s.FollowedAt})
+			}
+		}
+		s.Position = page.End
+		if page.IsCurrent {
+			s.FollowedAt = requestedAt.UnixMilli()
+		}
+	})
+}
+
+// restartAtEndOfLog leaves the changes that the mirror has missed to a scan.
+func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
+	startedAt := time.Now()
+	sources, sourceState, err := m.readBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	if stored, _ := m.queue.getState(); isRestored || stored.Lineage != sourceState.Lineage {
+		if err := m.beginHold("the source was restored"); err != nil {
+			return err
+		}
+	}
+	return m.queue.updateState(func(s *state, _ *update) {
+		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
+		for name := range s.Buckets {
+			s.editBucket(name, func(bucket *bucketState) {
+				bucket.IDs = nil
+				bucket.restartScan()
+			})
+		}
+		m.recordBuckets(s, sources)
+	})
+}

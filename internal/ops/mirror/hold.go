@@ -1,0 +1,80 @@
+package mirror
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/fsync"
+)
+
+const (
+	// HeldKeysFile exists in the mirror's directory during a hold. It has a JSON line for each held change.
+	HeldKeysFile = "held.jsonl"
+	// acceptedFile is HeldKeysFile after AcceptSource.
+	acceptedFile = "accepted.jsonl"
+)
+
+// AcceptSource ends the hold of the mirror in directory, whether or not it is running.
+func AcceptSource(directory string) error {
+	err := os.Rename(filepath.Join(directory, HeldKeysFile), filepath.Join(directory, acceptedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("no mirror in %s holds changes back: it has no file %s", directory, HeldKeysFile)
+	}
+	return err
+}
+
+func (m *mirror) beginHold(reason string) error {
+	m.holdMutex.Lock()
+	defer m.holdMutex.Unlock()
+	m.Logger.Warn("the mirror changes no existing object until `photostore mirror accept`",
+		"reason", reason, "held_keys", filepath.Join(m.Directory, HeldKeysFile))
+	// The acceptance of an earlier hold must not end this one, even after a power loss.
+	if err := os.RemoveAll(filepath.Join(m.Directory, acceptedFile)); err != nil {
+		return err
+	}
+	if err := errors.Join(m.appendHeldKeys(nil), fsync.SyncDirectory(vfs.Default, m.Directory)); err != nil {
+		return err
+	}
+	return m.queue.updateState(func(s *state, _ *update) { s.HoldReason = reason })
+}
+
+// recordHeldChange tells the operator what the mirror would do to a key.
+func (m *mirror) recordHeldChange(name objectName, action string) error {
+	m.holdMutex.Lock()
+	defer m.holdMutex.Unlock()
+	if stored, _ := m.queue.getState(); stored.HoldReason == "" {
+		return nil
+	}
+	line, err := json.Marshal(map[string]string{"bucket": name.Bucket, "key": name.Key, "action": action})
+	return errors.Join(err, m.appendHeldKeys(append(line, '\n')))
+}
+
+func (m *mirror) appendHeldKeys(lines []byte) error {
+	file, err := os.OpenFile(filepath.Join(m.Directory, HeldKeysFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Close())
+}
+
+// endAcceptedHold releases laneHeld if the operator has called AcceptSource.
+func (m *mirror) endAcceptedHold() error {
+	m.holdMutex.Lock()
+	defer m.holdMutex.Unlock()
+	if stored, _ := m.queue.getState(); stored.HoldReason == "" {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(m.Directory, acceptedFile)); err != nil {
+		return m.appendHeldKeys(nil) // AcceptSource needs the file, which the operator may have moved.
+	}
+	m.Logger.Info("the operator has accepted the source, so the mirror applies the held changes")
+	return errors.Join(m.queue.updateState(func(s *state, _ *update) { s.HoldReason = "" }),
+		os.RemoveAll(filepath.Join(m.Directory, HeldKeysFile)))
+}

@@ -1,0 +1,152 @@
+// Package mirror keeps the current objects of some buckets equal on another S3 store.
+//
+// The mirror follows the metadata log, and adds a task for each changed key to a durable queue. A
+// task carries no change: its worker reads the key's current state from the source, and makes the
+// destination equal to it. So tasks may repeat and run in any order, given these rules:
+//
+//   - The log position advances in the write that stores its tasks, and a task is removed only when it is done.
+//   - A key has at most one write in flight.
+//   - A write without a definite answer may still take effect, so its key is compared again later.
+//   - Where the log does not reach, at the first start or after a gap, a scan compares every key.
+//   - While the destination may be newer than the source, the mirror holds back every change to an
+//     existing object until an operator accepts the source.
+//
+// The group never waits for a mirror, and the mirror keeps reading the log while the destination is down.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// The delay after a failure doubles between these bounds.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// errorLifetime is how long the status shows a failure, and the interval at which failures are logged.
+	errorLifetime = 10 * time.Second
+)
+
+// Index is the source's metadata. *metaclient.Client implements it and documents the methods.
+type Index interface {
+	Resolve(
+		ctx context.Context, accessKeyID, bucket, key string, version model.VersionID,
+	) (metaclient.Resolution, error)
+	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
+	Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error)
+}
+
+// Log is the source's log. *changelog.Reader implements it and documents the method.
+type Log interface {
+	ReadAfter(ctx context.Context, position model.Witness) (changelog.Page, error)
+}
+
+// OpenContent returns a range of the verified body of a source object.
+type OpenContent func(ctx context.Context, object *model.Object, offset, length int64) (io.ReadCloser, error)
+
+// Config configures a mirror.
+type Config struct {
+	Name string
+	// Directory holds the queue.
+	Directory   string
+	Index       Index
+	Log         Log
+	OpenContent OpenContent
+	Destination DestinationConfig
+	// Buckets maps the name of each source bucket to its name at the destination.
+	Buckets map[string]string
+	// DeleteDelay is how long the destination keeps an object that the source has deleted.
+	DeleteDelay time.Duration
+	// SkipsACLs makes every object private at the destination.
+	SkipsACLs bool
+	// Concurrency bounds the changed keys in flight. Other tasks get a quarter as many in each lane.
+	Concurrency int
+	Logger      *slog.Logger
+}
+
+type mirror struct {
+	Config
+	queue       *queue
+	destination *destination
+	keys        keyTable
+	// inheritedSequence is the sequence number of the last task that an earlier process has added.
+	inheritedSequence uint64
+	// probes lets all workers wait for one probe of an unreachable store.
+	probes singleflight.Group
+	// holdMutex orders the start and the end of a hold with the recording of held keys.
+	holdMutex   sync.Mutex
+	lastFailure atomic.Pointer[failure]
+	failureLog  rate.Sometimes
+}
+
+type failure struct {
+	message string
+	time    time.Time
+}
+
+// Run mirrors until ctx ends. It fails only for a wrong configuration or a failure of Config.Directory.
+func Run(ctx context.Context, config Config) (err error) {
+	m := &mirror{
+		Config: config, destination: newDestination(config.Destination, config.Concurrency),
+		failureLog: rate.Sometimes{Interval: errorLifetime},
+	}
+	if m.queue, err = openQueue(config.Directory, config.Logger); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.queue.database.Close()) }()
+	m.inheritedSequence = m.queue.counters.LastSequence
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := m.prepareBuckets(groupCtx); err != nil {
+			return err
+		}
+		group.Go(func() error { return m.runScans(groupCtx) })
+		group.Go(func() error { return m.runReports(groupCtx) })
+		for selected := range laneCount {
+			group.Go(func() error { return m.dispatchTasks(groupCtx, group, selected) })
+		}
+		return m.followLog(groupCtx)
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (m *mirror) recordFailure(err error) {
+	m.lastFailure.Store(&failure{err.Error(), time.Now()})
+	m.failureLog.Do(func() { m.Logger.Warn("the mirror will retry after a failure", "error", err) })
+}
+
+// repeatUntilSuccess fails only if ctx ends, or with the configurationError of action.
+func (m *mirror) repeatUntilSuccess(ctx context.Context, action func() error) error {
+	for backoff := (wait.Backoff{}); ; {
+		err := action()
+		if _, isPermanent := errors.AsType[configurationError](err); err == nil || isPermanent || ctx.Err() != nil {
+			return err
+		}
+		m.recordFailure(err)
+		if err := wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxRetryDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+// configurationError is a failure that no retry will cure.
+type configurationError struct{ error }

@@ -1,0 +1,260 @@
+package mirror
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/base/pebblelog"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+)
+
+// lane is a part of the queue with its own workers. The values are stored.
+type lane byte
+
+const (
+	// laneChanges has the keys of the log.
+	laneChanges lane = iota
+	// laneScan has the keys of listings.
+	laneScan
+	// laneRetries has the keys whose last attempt failed.
+	laneRetries
+	// laneRechecks has the keys that a write without a definite answer may still change.
+	laneRechecks
+	// laneDeletions has the deletions that wait for Config.DeleteDelay.
+	laneDeletions
+	// laneHeld has the changes that wait for an operator.
+	laneHeld
+	laneCount
+)
+
+// The first byte of the other rows.
+const (
+	rowState    = 'S'
+	rowCounters = 'C'
+	// rowDeletion maps a key to the time at which its newest delayed deletion is due.
+	rowDeletion = 'D'
+)
+
+// objectName names an object of the source.
+type objectName struct {
+	_           struct{} `cbor:",toarray"`
+	Bucket, Key string
+}
+
+func (n objectName) encodeDeletionKey() []byte {
+	return []byte(string(rowDeletion) + n.Bucket + "/" + n.Key)
+}
+
+// task asks for one key to be made equal. Its row's key is its lane, its due time and a sequence number.
+type task struct {
+	Name objectName `cbor:"1,keyasint"`
+	// ChangedAfter is zero unless the task is for a change in the log. It is in milliseconds since the Unix epoch.
+	ChangedAfter int64 `cbor:"2,keyasint,omitempty"`
+	FailureCount int   `cbor:"3,keyasint,omitempty"`
+	// IfAbsent means that there is nothing to do if the source has the key.
+	IfAbsent bool `cbor:"4,keyasint,omitempty"`
+}
+
+// storedTask is a task that the queue has handed out.
+type storedTask struct {
+	task
+	lane     lane
+	sequence uint64
+	rowKey   []byte
+}
+
+// counters are stored with every write, so that a start does not read a long queue.
+type counters struct {
+	_            struct{} `cbor:",toarray"`
+	LastSequence uint64
+	TaskCounts   [laneCount]int64
+}
+
+// queue is the durable state of a mirror. It is safe for concurrent use.
+type queue struct {
+	database *pebble.DB
+	wakeups  [laneCount]chan struct{}
+
+	mutex    sync.Mutex
+	state    state
+	counters counters
+	// No task of a lane precedes its floor. The tasks before its cursor have been handed out, and
+	// every new one follows it. Both spare the reads the tombstones of finished tasks.
+	floors, cursors [laneCount][]byte
+}
+
+func openQueue(directory string, logger *slog.Logger) (*queue, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	database, err := pebble.Open(filepath.Join(directory, "queue"),
+		&pebble.Options{Logger: pebblelog.Logger{Target: logger, Database: "queue"}})
+	if err != nil {
+		return nil, fmt.Errorf("open the queue in %s, which only one mirror may use: %w", directory, err)
+	}
+	q := &queue{database: database, state: state{Format: model.Format3}}
+	for selected := range laneCount {
+		q.wakeups[selected] = make(chan struct{}, 1)
+		q.floors[selected], q.cursors[selected] = encodeTaskKey(selected, 0, 0), encodeTaskKey(selected, 0, 0)
+	}
+	err = errors.Join(q.readRow([]byte{rowState}, &q.state), q.readRow([]byte{rowCounters}, &q.counters))
+	if err == nil && q.state.Format > model.NewestFormat {
+		err = fmt.Errorf("the queue in %s has format %d, which needs a newer release", directory, q.state.Format)
+	}
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return q, nil
+}
+
+func encodeTaskKey(selected lane, dueAt, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(selected)}, dueAt), sequence)
+}
+
+func decodeTaskKey(rowKey []byte) (dueAt, sequence uint64) {
+	return binary.BigEndian.Uint64(rowKey[1:]), binary.BigEndian.Uint64(rowKey[9:])
+}
+
+// readRow leaves value unchanged if the row does not exist.
+func (q *queue) readRow(rowKey []byte, value any) error {
+	encoded, closer, err := q.database.Get(rowKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return codec.Unmarshal(encoded, value)
+}
+
+func (q *queue) getState() (state, counters) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.state, q.counters
+}
+
+// update is one atomic write of the queue.
+type update struct {
+	queue    *queue
+	batch    *pebble.Batch
+	counters counters
+	err      error
+}
+
+func (u *update) setRow(rowKey []byte, value any) {
+	u.err = errors.Join(u.err, u.batch.Set(rowKey, codec.Marshal(value), nil))
+}
+
+func (u *update) deleteRow(rowKey []byte) { u.err = errors.Join(u.err, u.batch.Delete(rowKey, nil)) }
+
+// addTask makes a task without a delay independent of the clock.
+func (u *update) addTask(selected lane, delay time.Duration, added task) {
+	dueAt, _ := decodeTaskKey(u.queue.cursors[selected])
+	if delay > 0 {
+		dueAt = max(dueAt, uint64(time.Now().Add(delay).UnixMilli()))
+	}
+	u.counters.LastSequence++
+	u.counters.TaskCounts[selected]++
+	u.setRow(encodeTaskKey(selected, dueAt, u.counters.LastSequence), &added)
+	wait.Notify(u.queue.wakeups[selected])
+}
+
+func (u *update) removeTask(removed storedTask) {
+	u.counters.TaskCounts[removed.lane]--
+	u.deleteRow(removed.rowKey)
+}
+
+// updateTasks is not synced. A crash can only bring back tasks that were done or replaced.
+func (q *queue) updateTasks(edit func(*update)) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.commitUpdate(pebble.NoSync, edit)
+}
+
+// updateState is durable on return.
+func (q *queue) updateState(edit func(*state, *update)) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	edited := q.state
+	edited.Buckets = map[string]bucketState{}
+	maps.Copy(edited.Buckets, q.state.Buckets)
+	err := q.commitUpdate(pebble.Sync, func(u *update) {
+		edit(&edited, u)
+		u.setRow([]byte{rowState}, &edited)
+	})
+	if err == nil {
+		q.state = edited
+	}
+	return err
+}
+
+func (q *queue) commitUpdate(options *pebble.WriteOptions, edit func(*update)) error {
+	u := update{queue: q, batch: q.database.NewBatch(), counters: q.counters}
+	defer u.batch.Close()
+	edit(&u)
+	if u.setRow([]byte{rowCounters}, &u.counters); u.err == nil {
+		u.err = u.batch.Commit(options)
+	}
+	if u.err != nil {
+		return fmt.Errorf("write the mirror's queue: %w", u.err)
+	}
+	q.counters = u.counters
+	return nil
+}
+
+// takeDueTasks hands out each task once in the life of the process. The tasks stay stored.
+func (q *queue) takeDueTasks(selected lane, maxCount int) ([]storedTask, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	tasks, err := q.readDueTasks(selected, q.cursors[selected], maxCount)
+	if len(tasks) > 0 {
+		dueAt, sequence := decodeTaskKey(tasks[len(tasks)-1].rowKey)
+		q.cursors[selected] = encodeTaskKey(selected, dueAt, sequence+1)
+	}
+	return tasks, err
+}
+
+// findOldestChange returns a time, in milliseconds since the Unix epoch, before which every change has left
+// laneChanges.
+func (q *queue) findOldestChange() (int64, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	tasks, err := q.readDueTasks(laneChanges, q.floors[laneChanges], 1)
+	if len(tasks) == 0 {
+		q.floors[laneChanges] = q.cursors[laneChanges]
+		return q.state.FollowedAt, err
+	}
+	q.floors[laneChanges] = tasks[0].rowKey
+	return tasks[0].ChangedAfter, err
+}
+
+func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks []storedTask, err error) {
+	startTime, _ := decodeTaskKey(start)
+	end := encodeTaskKey(selected, max(startTime, uint64(time.Now().UnixMilli()))+1, 0)
+	rows, err := q.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return nil, err
+	}
+	for hasRow := rows.First(); hasRow && err == nil; hasRow = len(tasks) < maxCount && rows.Next() {
+		stored := storedTask{lane: selected, rowKey: slices.Clone(rows.Key())}
+		_, stored.sequence = decodeTaskKey(stored.rowKey)
+		err = codec.Unmarshal(rows.Value(), &stored.task)
+		tasks = append(tasks, stored)
+	}
+	if err = errors.Join(err, rows.Close()); err != nil {
+		return nil, fmt.Errorf("read the mirror's queue: %w", err)
+	}
+	return tasks, nil
+}

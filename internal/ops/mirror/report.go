@@ -1,0 +1,81 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	reportInterval      = time.Second
+	progressLogInterval = 5 * time.Second
+)
+
+// runReports stores the mirror's progress in the source's index, where the status finds it.
+func (m *mirror) runReports(ctx context.Context) error {
+	progressLog, wasScanning := rate.Sometimes{Interval: progressLogInterval}, false
+	for {
+		if err := m.endAcceptedHold(); err != nil {
+			return err
+		}
+		report, err := m.buildReport()
+		if err != nil {
+			return err
+		}
+		if report.IsScanning {
+			report.ObjectCount = max(report.ScannedCount, m.countObjects(ctx))
+			progressLog.Do(func() {
+				m.Logger.Info("comparing and copying", "done", report.ScannedCount, "objects", report.ObjectCount)
+			})
+		} else if wasScanning {
+			m.Logger.Info("compared every key", "failed", report.FailedCount, "held", report.HeldCount)
+		}
+		wasScanning = report.IsScanning
+		// Without a report, the status shows the mirror as down. The follower logs an unreachable source.
+		_, _ = m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report}})
+		if err := wait.Sleep(ctx, reportInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *mirror) buildReport() (model.MirrorReport, error) {
+	oldestChange, err := m.queue.findOldestChange()
+	stored, counts := m.queue.getState()
+	taskCounts := counts.TaskCounts
+	report := model.MirrorReport{
+		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,
+		PendingCount: taskCounts[laneChanges], FailedCount: taskCounts[laneRetries],
+		DelayedCount: taskCounts[laneDeletions], HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
+		IsScanning: taskCounts[laneScan] > 0,
+	}
+	for _, bucket := range stored.Buckets {
+		report.IsScanning = report.IsScanning || bucket.Scan.Phase != phaseDone
+		report.ScannedCount += bucket.Scan.ListedCount
+	}
+	report.ScannedCount = max(0, report.ScannedCount-taskCounts[laneScan])
+	if last := m.lastFailure.Load(); last != nil && (report.FailedCount > 0 || time.Since(last.time) < errorLifetime) {
+		words := strings.Fields(strings.ToValidUTF8(last.message, "?"))
+		report.LastError = fmt.Sprintf("%.400s", strings.Join(words, " "))
+	}
+	return report, err
+}
+
+// countObjects returns zero if the source does not answer, since it only scales the progress.
+func (m *mirror) countObjects(ctx context.Context) (count int64) {
+	result, _, _ := m.Index.Query(ctx, indexquery.Query{BucketUsage: true})
+	for _, usage := range result.BucketUsage {
+		if m.Buckets[usage.Name] != "" {
+			count += usage.Objects
+		}
+	}
+	return count
+}

@@ -1,0 +1,93 @@
+package mirror
+
+import (
+	"context"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// maxScanBacklog keeps a scan from copying a whole listing into the queue.
+	maxScanBacklog   = 10 * model.MaxListCount
+	scanPollInterval = 200 * time.Millisecond
+)
+
+// runScans adds a task for each key of a scanned bucket: those of the source, and then those of the destination.
+func (m *mirror) runScans(ctx context.Context) (err error) {
+	for err == nil {
+		stored, counts := m.queue.getState()
+		isIdle := true
+		for _, name := range stored.listBucketNames() {
+			cursor := stored.Buckets[name].Scan
+			if isIdle && cursor.Phase != phaseDone && counts.TaskCounts[laneScan] < maxScanBacklog {
+				isIdle, err = false, m.scanPage(ctx, name, cursor)
+			}
+		}
+		if isIdle {
+			err = wait.Sleep(ctx, scanPollInterval)
+		}
+	}
+	return err
+}
+
+// keyPage is a page of a listing. The next one starts after nextKey, which is empty on the last.
+type keyPage struct {
+	keys    []string
+	nextKey string
+}
+
+func (m *mirror) scanPage(ctx context.Context, name string, cursor scanCursor) error {
+	var page keyPage
+	err := m.repeatUntilSuccess(ctx, func() (err error) {
+		if cursor.Phase == phaseSource {
+			page, err = m.listSourceKeys(ctx, name, cursor.After)
+		} else {
+			page, err = m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	next := cursor
+	next.After = page.nextKey
+	if cursor.Phase == phaseSource {
+		next.ListedCount += int64(len(page.keys))
+	}
+	if page.nextKey == "" {
+		next.Phase = map[scanPhase]scanPhase{phaseSource: phaseDestination, phaseDestination: phaseDone}[cursor.Phase]
+	}
+	return m.queue.updateState(func(s *state, u *update) {
+		if s.Buckets[name].Scan != cursor {
+			return // The scan has been restarted.
+		}
+		for _, key := range page.keys {
+			u.addTask(laneScan, 0,
+				task{Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase == phaseDestination})
+		}
+		s.editBucket(name, func(bucket *bucketState) { bucket.Scan = next })
+	})
+}
+
+func (m *mirror) listSourceKeys(ctx context.Context, name, after string) (page keyPage, err error) {
+	resolution, err := m.Index.Resolve(ctx, "", name, "", model.LatestVersion)
+	if err != nil || resolution.Bucket == nil {
+		return page, err
+	}
+	result, _, err := m.Index.Query(ctx, indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{
+		Range: indexquery.ListRange{Bucket: resolution.Bucket.ID, After: after, Limit: model.MaxListCount},
+	}})
+	if err != nil {
+		return page, err
+	}
+	for _, object := range result.Objects.Objects {
+		page.keys = append(page.keys, object.Key)
+	}
+	if result.Objects.IsTruncated {
+		page.nextKey = result.Objects.NextKey
+	}
+	return page, nil
+}

@@ -1,0 +1,61 @@
+package mirror
+
+import (
+	"maps"
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// state is what a mirror stores besides its tasks.
+type state struct {
+	Format   model.Format  `cbor:"1,keyasint"`
+	Lineage  model.Lineage `cbor:"2,keyasint,omitempty"`
+	Position model.Witness `cbor:"3,keyasint,omitzero"`
+	// FollowedAt, in milliseconds since the Unix epoch, precedes every change after Position.
+	FollowedAt int64 `cbor:"4,keyasint,omitempty"`
+	// HoldReason is empty unless changes to existing objects wait for an operator.
+	HoldReason string `cbor:"5,keyasint,omitempty"`
+	// Buckets is keyed by the name at the source. A state that the queue has returned is immutable.
+	Buckets map[string]bucketState `cbor:"6,keyasint,omitempty"`
+}
+
+type bucketState struct {
+	// Target is the URL of the destination bucket.
+	Target string `cbor:"1,keyasint"`
+	// IDs has every creation of the source bucket that the mirror has seen, oldest first.
+	IDs         []model.BucketID `cbor:"2,keyasint,omitempty"`
+	IgnoresACLs bool             `cbor:"3,keyasint,omitempty"`
+	Scan        scanCursor       `cbor:"4,keyasint,omitzero"`
+}
+
+// scanPhase says whose keys a scan lists. The values are stored.
+type scanPhase uint8
+
+const (
+	phaseDone scanPhase = iota
+	phaseSource
+	phaseDestination
+)
+
+// scanCursor is the position of a scan. Every key up to After has a task or is done.
+type scanCursor struct {
+	Phase scanPhase `cbor:"1,keyasint,omitempty"`
+	After string    `cbor:"2,keyasint,omitempty"`
+	// ListedCount counts the keys of phaseSource.
+	ListedCount int64 `cbor:"3,keyasint,omitempty"`
+	// Number increases with each scan, so that a page of an earlier one is not taken for the next page.
+	Number int `cbor:"4,keyasint,omitempty"`
+}
+
+func (b *bucketState) restartScan() {
+	b.Scan = scanCursor{Phase: phaseSource, Number: b.Scan.Number + 1}
+}
+
+func (s *state) listBucketNames() []string { return slices.Sorted(maps.Keys(s.Buckets)) }
+
+func (s *state) editBucket(name string, edit func(*bucketState)) {
+	bucket := s.Buckets[name]
+	edit(&bucket)
+	s.Buckets[name] = bucket
+}

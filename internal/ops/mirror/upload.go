@@ -1,0 +1,210 @@
+package mirror
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// minUploadRate, in bytes a second, sets the timeout of a request with a body.
+	minUploadRate      = 16 << 10
+	maxConcurrentParts = 4
+	// completionTimeout allows for a store that assembles the parts before it answers.
+	completionTimeout = 15 * time.Minute
+)
+
+// sourceContent is the body of a source object.
+type sourceContent struct {
+	object *model.Object
+	open   OpenContent
+	// bytes bounds the blobs that are being read.
+	bytes *semaphore.Weighted
+}
+
+// streamRange passes a range of the body to consume. An HTTP transport can read a body after its
+// request has returned, so a pipe stands between it and the source's reader.
+func (c sourceContent) streamRange(
+	ctx context.Context, offset, length int64, consume func(context.Context, io.Reader) error,
+) error {
+	reservedSize := min(length, model.MaxContentSize)
+	if err := c.bytes.Acquire(ctx, reservedSize); err != nil {
+		return err
+	}
+	defer c.bytes.Release(reservedSize)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(length/minUploadRate)*time.Second)
+	defer cancel()
+	if length == 0 {
+		return consume(ctx, strings.NewReader(""))
+	}
+	source, err := c.open(ctx, c.object, offset, length)
+	if err != nil {
+		return fmt.Errorf("read the source: %w", err)
+	}
+	defer source.Close()
+	reader, writer := io.Pipe()
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	defer reader.Close()
+	copying.Go(func() {
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(err)
+	})
+	// The SDK would ignore the declared length of a *io.PipeReader.
+	return consume(ctx, struct{ io.Reader }{reader})
+}
+
+func convertTags(object *model.Object) []types.Tag {
+	tags := []types.Tag{}
+	for _, tag := range object.Attributes.Tags {
+		tags = append(tags, types.Tag{Key: &tag.Name, Value: &tag.Value})
+	}
+	return tags
+}
+
+// encodeTags returns the value of x-amz-tagging, in the order of the keys.
+func encodeTags(tags []types.Tag) string {
+	values := url.Values{}
+	for _, tag := range tags {
+		values.Set(aws.ToString(tag.Key), aws.ToString(tag.Value))
+	}
+	return strings.ReplaceAll(values.Encode(), "+", "%20")
+}
+
+// withAttributes sends the headers as they are stored. The SDK's fields would parse Expires.
+func withAttributes(object *model.Object) func(*s3.Options) {
+	header := buildHeader(object)
+	if len(object.Attributes.Tags) > 0 {
+		header.Set("X-Amz-Tagging", encodeTags(convertTags(object)))
+	}
+	if object.Attributes.IsPublic {
+		header.Set("X-Amz-Acl", string(types.ObjectCannedACLPublicRead))
+	}
+	return func(options *s3.Options) {
+		for name, values := range header {
+			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue(name, values[0]))
+		}
+	}
+}
+
+func (d *destination) putObject(ctx context.Context, target location, content sourceContent) error {
+	object := content.object
+	if object.PartCount > 0 {
+		return d.putMultipartObject(ctx, target, content)
+	}
+	return content.streamRange(ctx, 0, object.Size, func(ctx context.Context, body io.Reader) error {
+		_, err := d.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &target.bucket, Key: &target.key, Body: body, ContentLength: &object.Size,
+			ContentMD5: new(base64.StdEncoding.EncodeToString(object.MD5[:])),
+		}, withUnsignedBody, withAttributes(object))
+		return err
+	})
+}
+
+// putMultipartObject keeps the source's part sizes, and with them its ETag.
+func (d *destination) putMultipartObject(ctx context.Context, target location, content sourceContent) error {
+	upload, err := d.client.CreateMultipartUpload(ctx,
+		&s3.CreateMultipartUploadInput{Bucket: &target.bucket, Key: &target.key}, withAttributes(content.object))
+	if err != nil {
+		return err
+	}
+	parts, err := d.uploadParts(ctx,
+		s3.UploadPartInput{Bucket: &target.bucket, Key: &target.key, UploadId: upload.UploadId}, content)
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	defer cancel()
+	if err == nil {
+		_, err = d.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: &target.bucket, Key: &target.key, UploadId: upload.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+	}
+	if err != nil {
+		// If this fails too, the destination's expiry of uploads frees the parts.
+		_, _ = d.client.AbortMultipartUpload(ctx,
+			&s3.AbortMultipartUploadInput{Bucket: &target.bucket, Key: &target.key, UploadId: upload.UploadId})
+	}
+	return err
+}
+
+func (d *destination) uploadParts(
+	ctx context.Context, template s3.UploadPartInput, content sourceContent,
+) ([]types.CompletedPart, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentParts)
+	completed := make([]types.CompletedPart, len(content.object.Parts))
+	var nextOffset int64
+	for index, part := range content.object.Parts {
+		input, offset := template, nextOffset
+		input.PartNumber, input.ContentLength, nextOffset = new(int32(index+1)), &part.Size, offset+part.Size
+		group.Go(func() (err error) {
+			completed[index].PartNumber = input.PartNumber
+			completed[index].ETag, err = d.uploadPart(ctx, input, content, offset)
+			return err
+		})
+	}
+	return completed, group.Wait()
+}
+
+// uploadPart reads the part twice, because a manifest has no digest for it.
+func (d *destination) uploadPart(
+	ctx context.Context, input s3.UploadPartInput, content sourceContent, offset int64,
+) (etag *string, err error) {
+	digest := md5.New()
+	err = content.streamRange(ctx, offset, *input.ContentLength, func(_ context.Context, body io.Reader) error {
+		_, err := io.Copy(digest, body)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = content.streamRange(ctx, offset, *input.ContentLength, func(ctx context.Context, body io.Reader) error {
+		input.Body, input.ContentMD5 = body, new(base64.StdEncoding.EncodeToString(digest.Sum(nil)))
+		output, err := d.client.UploadPart(ctx, &input, withUnsignedBody)
+		if err == nil {
+			etag = output.ETag
+		}
+		return err
+	})
+	return etag, err
+}
+
+// updateObject sets the tags and the ACL in which the destination differs.
+func (d *destination) updateObject(ctx context.Context, target location, object *model.Object, found difference) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if found.inACL {
+		acl := types.ObjectCannedACLPrivate
+		if object.Attributes.IsPublic {
+			acl = types.ObjectCannedACLPublicRead
+		}
+		_, err := d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: &target.bucket, Key: &target.key, ACL: acl})
+		// MinIO reports every object as private, and has no other ACL.
+		if isUnsupported := object.Attributes.IsPublic && getStatus(err) == http.StatusNotImplemented; err != nil &&
+			!isUnsupported {
+			return err
+		}
+	}
+	if !found.inTags {
+		return nil
+	}
+	_, err := d.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{
+		Bucket: &target.bucket, Key: &target.key, Tagging: &types.Tagging{TagSet: convertTags(object)},
+	})
+	return err
+}

@@ -1,0 +1,194 @@
+package mirror
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/statusapi"
+	"photostore/test/harness"
+)
+
+// putVariedObjects stores every kind of content, attribute and key under prefix.
+func putVariedObjects(t *testing.T, bucket *harness.Bucket, prefix string) {
+	bucket.PutRandomObject(prefix+"empty", 0)
+	bucket.PutRandomObject(prefix+"large", 9<<20)
+	bucket.PutRandomObject(prefix+"järvi 1+1=2%&?#.jpg", 10)
+	_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: new(prefix + "described"), Body: strings.NewReader("hello"),
+		ACL: types.ObjectCannedACLPublicRead, Tagging: new("album=lake%20view&sum=1%2B1"),
+		Metadata: map[string]string{"camera": "a,b", "lens": "50 mm"}, Expires: new(time.Unix(2e9, 0)),
+		ContentType: new("image/png"), CacheControl: new("max-age=60"), ContentEncoding: new("br"),
+		ContentDisposition: new(`inline; filename="a b.png"`), ContentLanguage: new("fi"),
+	})
+	require.NoError(t, err)
+
+	key, parts := new(prefix+"multipart"), &types.CompletedMultipartUpload{}
+	upload, err := bucket.Client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &bucket.Name, Key: key, ContentType: new("video/mp4")})
+	require.NoError(t, err)
+	for index, size := range []int{5<<20 + 1, 7} {
+		number := new(int32(3 * (index + 1)))
+		part, err := bucket.Client.UploadPart(t.Context(), &s3.UploadPartInput{
+			Bucket: &bucket.Name, Key: key, UploadId: upload.UploadId, PartNumber: number,
+			Body: bytes.NewReader(bytes.Repeat([]byte{byte(index)}, size)),
+		})
+		require.NoError(t, err)
+		parts.Parts = append(parts.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
+	}
+	_, err = bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: &bucket.Name, Key: key, UploadId: upload.UploadId, MultipartUpload: parts,
+	})
+	require.NoError(t, err)
+}
+
+// changeAttributes swaps the ACLs and the tags of two objects of putVariedObjects.
+func changeAttributes(t *testing.T, bucket *harness.Bucket, prefix string) {
+	for key, acl := range map[string]types.ObjectCannedACL{"described": "private", "large": "public-read"} {
+		_, err := bucket.Client.PutObjectAcl(t.Context(),
+			&s3.PutObjectAclInput{Bucket: &bucket.Name, Key: new(prefix + key), ACL: acl})
+		require.NoError(t, err)
+	}
+	for key, tags := range map[string][]types.Tag{"described": {}, "large": {{Key: new("a"), Value: new("b")}}} {
+		_, err := bucket.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+			Bucket: &bucket.Name, Key: new(prefix + key), Tagging: &types.Tagging{TagSet: tags},
+		})
+		require.NoError(t, err)
+	}
+}
+
+func testFirstCopyAndChanges(t *testing.T, s *sites) *harness.Bucket {
+	bucket := s.source.CreateVersionedBucket("photos")
+	putVariedObjects(t, bucket, "old/")
+	s.startMirror("photos")
+	s.requireConvergence("photos")
+
+	putVariedObjects(t, bucket, "new/")
+	changeAttributes(t, bucket, "old/")
+	require.NoError(t, bucket.DeleteObject(t.Context(), "old/empty"))
+	bucket.PutRandomObject("old/multipart", 100)
+	s.requireConvergence("photos")
+	return bucket
+}
+
+// The second half follows "Fail over" in docs/mirror.md.
+func TestFirstCopyChangesAndFailover(t *testing.T) {
+	s, second := startSites(t, smallCluster)
+	var key map[string]any
+	require.NoError(t, json.Unmarshal([]byte(second.Run("key", "create", "--owner", "photos", "--json")), &key))
+	s.credentials = aws.Credentials{
+		AccessKeyID: key["access_key_id"].(string), SecretAccessKey: key["secret_access_key"].(string),
+	}
+	bucket := testFirstCopyAndChanges(t, s)
+	require.Contains(t, s.source.Run("status"), "second to "+s.endpoint)
+
+	second.Run("key", "revoke", s.credentials.AccessKeyID)
+	bucket.PutRandomObject("edited", 100)
+	bucket.PutRandomObject("unsent", 100)
+	promoted := second.OpenBucket("photos", "gateway-1")
+	edited := promoted.PutRandomObject("edited", 100)
+	promoted.PutRandomObject("after", 100)
+	s.source.WaitForStatus(func(status *statusapi.Status) error {
+		if mirror := status.Mirrors[0]; !strings.Contains(mirror.LastError, "InvalidAccessKeyId") {
+			return fmt.Errorf("the mirror is %+v", mirror)
+		}
+		return nil
+	})
+	s.killMirror()
+	s.source.Run("mirror", "forget", "second")
+	require.Empty(t, s.source.GetStatus().Mirrors)
+
+	back := connectSites(t, second, bucket.Client)
+	back.startMirror("photos")
+	back.requireHeldChanges(`"replace","bucket":"photos","key":"edited"`, `"delete","bucket":"photos","key":"unsent"`)
+	back.source.Run("mirror", "accept", "--dir", back.directory)
+	back.requireConvergence("photos")
+	bucket.RequireObject("edited", edited)
+}
+
+func TestMirrorToMinIO(t *testing.T) {
+	harness.SkipWithoutPrograms(t)
+	t.Parallel()
+	source := harness.StartCluster(t, smallCluster)
+	address, layout := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t)), source.GetLayout()
+	server := harness.NewCommand(t, []string{
+		"MINIO_ROOT_USER=" + layout.AccessKeyID, "MINIO_ROOT_PASSWORD=" + layout.SecretAccessKey,
+		"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
+	}, "minio", "server", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	s := connectSites(t, source,
+		source.NewS3Client("gateway-1", func(options *s3.Options) { options.BaseEndpoint = new("http://" + address) }))
+	s.lacksACLs = true
+	testFirstCopyAndChanges(t, s)
+}
+
+func TestBucketSettingThatHidesObjectsHidesTheirCopies(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket := s.source.CreateBucket("photos")
+	putVariedObjects(t, bucket, "")
+	s.startMirror("photos")
+	s.requireConvergence("photos")
+	_, err := bucket.Client.PutPublicAccessBlock(t.Context(), &s3.PutPublicAccessBlockInput{
+		Bucket:                         &bucket.Name,
+		PublicAccessBlockConfiguration: &types.PublicAccessBlockConfiguration{IgnorePublicAcls: new(true)},
+	})
+	require.NoError(t, err)
+	s.requireConvergence("photos")
+	require.Contains(t, s.describeBucket(s.destination, "photos")["described"], "public=false")
+}
+
+func TestDeleteIsDelayedAcrossARestart(t *testing.T) {
+	const delay = 4 * time.Second
+	s, second := startSites(t, smallCluster)
+	bucket, mirrored := s.source.CreateBucket("photos"), second.OpenBucket("photos", "gateway-1")
+	bucket.PutRandomObject("deleted", 100)
+	bucket.PutRandomObject("returned", 100)
+	s.startMirror("photos", "--delete-delay", delay.String())
+	s.requireConvergence("photos")
+
+	deletedAt := time.Now()
+	harness.DeleteKeys(t, bucket, []string{"deleted", "returned"})
+	s.waitForMirror(func(statusapi.MirrorStatus) bool { return true })
+	s.killMirror()
+	bucket.PutRandomObject("returned", 100)
+	s.startMirror("photos", "--delete-delay", delay.String())
+	waitUntilAbsent(t, mirrored, "deleted")
+	require.Greater(t, time.Since(deletedAt), delay)
+	s.requireConvergence("photos")
+}
+
+func waitUntilAbsent(t *testing.T, bucket *harness.Bucket, key string) {
+	harness.WaitUntil(t, func() error {
+		if _, err := bucket.GetObject(t.Context(), key); harness.GetErrorCode(err) != "NoSuchKey" {
+			return fmt.Errorf("the GET of %s has the error code %q", key, harness.GetErrorCode(err))
+		}
+		return nil
+	})
+}
+
+func TestWrongConfigurationIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	source := harness.StartCluster(t, smallCluster)
+	s := connectSites(t, source, source.CreateBucket("photos").Client)
+	requireRefusal := func(expected string, arguments ...string) {
+		result := harness.RunCommand(t, s.newMirrorCommand(arguments...))
+		require.NotZero(t, result.ExitCode)
+		require.Contains(t, result.Stderr, expected)
+	}
+	requireRefusal(`no bucket "missing"`, "missing")
+	requireRefusal("the source bucket itself", "photos")
+	requireRefusal("repeats", "photos=copy", "videos=copy")
+	requireRefusal("without credentials or a path", "photos", "--to", s.endpoint+"/copy")
+	s.credentials.SecretAccessKey = "wrong"
+	requireRefusal("SignatureDoesNotMatch", "photos=copy")
+	require.Contains(t, source.TryRun("mirror", "accept", "--dir", s.directory).Stderr, "holds changes back")
+}
