@@ -4,23 +4,35 @@
 
 disk_count=${DISK_COUNT:-6}
 disks_directory=$directory/disks
+ssds_directory=$directory/ssds
+photo_count=${PHOTOS:-600}
+sizes=${SIZES:-8KB-20KB:60,80KB-180KB:25,270KB-430KB:11,1MB-3MB:4}
 job_pids=()
+disks_pids=()
 
+# mount_disks DIRECTORY [FLAGS OF test/harddisks]
 mount_disks() {
   local program=${HARDDISKS:-$directory/harddisks} disk_flags
-  [ -n "${HARDDISKS:-}" ] || build_program ./test/harddisks "$program"
+  [ -e "$program" ] || build_program ./test/harddisks "$program"
   read -ra disk_flags <<<"${DISK_FLAGS:-}"
-  mkfifo "$directory/disks-ready"
-  taskset -c "$generator_cpus" setpriv --pdeathsig TERM "$program" "$disks_directory" --count $((disk_count + 1)) \
-    --size-mib "${DISK_SIZE_MIB:-4096}" "${disk_flags[@]}" >"$directory/disks-ready" &
-  disks_pid=$!
-  read -r <"$directory/disks-ready"
+  mkfifo "$1-ready"
+  taskset -c "$generator_cpus" setpriv --pdeathsig TERM "$program" "$1" --count $((disk_count + 1)) \
+    --size-mib "${DISK_SIZE_MIB:-4096}" "${disk_flags[@]}" "${@:2}" >"$1-ready" &
+  disks_pids+=($!)
+  read -r <"$1-ready"
 }
 
 unmount_disks() {
-  if [ -n "${disks_pid:-}" ] && kill "$disks_pid"; then
-    wait "$disks_pid"
-  fi
+  local pid
+  for pid in "${disks_pids[@]}"; do
+    kill "$pid" && wait "$pid"
+  done
+}
+
+# compute_flash_bytes prints FLASH_PERCENT of one disk's share of three replicas of the preloaded photos.
+compute_flash_bytes() {
+  tr , '\n' <<<"$sizes" | sed -E 's/:.*//; s/B//g; s/^[^-]*$/&-&/; s/-/\n/' | numfmt --from=auto |
+    jq -s "add / 2 * $photo_count * 3 / $disk_count * $FLASH_PERCENT / 100 | round"
 }
 
 # set_slowdown FACTOR [DISK_NUMBER] multiplies the service times of one disk or of all. 0 removes the delay.
@@ -36,9 +48,13 @@ stall_disk() {
   echo "$1" >"$disks_directory/control/disk-$2/stall"
 }
 
+# A script redefines sample_flash_counters to print further members of a JSON object, each with a comma.
+sample_flash_counters() { :; }
+
 sample_counters() {
-  while sleep 0.2; do
-    echo "{\"time\": $EPOCHREALTIME, \"disks\": [$(cat "$disks_directory"/control/*/counters | paste -sd,)]}"
+  while sleep 0.5; do
+    echo "{$(sample_flash_counters)" \
+      "\"time\": $EPOCHREALTIME, \"disks\": [$(cat "$disks_directory"/control/*/counters | paste -sd,)]}"
   done
 }
 
@@ -50,8 +66,7 @@ stop_jobs() {
 # measure_photo_feed [FLAGS OF photostore bench] preloads without the disks' delay, and measures with it.
 measure_photo_feed() {
   local report=${REPORT:-$directory/report.json}
-  preload_objects --seed $((RANDOM + 1)) --photos "${PHOTOS:-600}" --renditions \
-    --sizes "${SIZES:-8KB-20KB:60,80KB-180KB:25,270KB-430KB:11,1MB-3MB:4}"
+  preload_objects --seed $((RANDOM + 1)) --photos "$photo_count" --renditions --sizes "$sizes"
   set_slowdown 1
   sample_counters >"$directory/counters" &
   job_pids+=($!)

@@ -6,6 +6,7 @@ def round_tenths: . * 10 | round / 10;
 | [$samples[] | select(.time >= $start and .time <= $finish)] as $window
 | def list_rates($counter):
     [$window[0, -1].disks | map(.[$counter])] | transpose | map((.[1] - .[0]) / ($window[-1].time - $window[0].time));
+  def count($counter): $window[-1][$counter] - $window[0][$counter];
   .summary as $summary
 | $summary.operations as $operations
 | (($operations.put.succeeded // 0) / .result.elapsed_seconds) as $put_rate
@@ -18,5 +19,9 @@ def round_tenths: . * 10 | round / 10;
   + "\(list_rates("seeks") | add / $summary.throughput * 100 | round / 100) seeks/request, "
   + (if $put_rate > 0 then "\(list_rates("flushes") | add / $put_rate | round_tenths) flushes/PUT, " else "" end)
   + "MB/s a disk: \(list_rates("read_bytes") | add / $disk_count / 1e6 | round_tenths) read, "
-  + "\(list_rates("written_bytes") | add / $disk_count / 1e6 | round_tenths) written",
+  + "\(list_rates("written_bytes") | add / $disk_count / 1e6 | round_tenths) written"
+  + (if ($window[0].flash_size_bytes // 0) > 0 and count("flash_lookups_total") > 0 then
+      "; flash: \(100 * count("flash_hits_total") / count("flash_lookups_total") | round_tenths)% hits, "
+      + "written over \(count("flash_written_bytes_total") / $window[0].flash_size_bytes | round_tenths) times"
+    else "" end),
   (.highest_rate // empty | "highest rate: \(.) requests/s")

@@ -13,6 +13,8 @@
 #   HARDDISKS      binary of test/harddisks (default: built from this checkout)
 #   PHOTOS         number of preloaded photos, each 2.5 MB in four renditions (default: 600)
 #   SIZES          the renditions, with their shares of the reads
+#   FLASH_PERCENT  size of the flash caches, in percent of the preloaded replicas. Each lies on an emulated disk
+#                  without delay, which ssds_directory/control controls
 #   EVENT          shell commands that run beside the load, such as 'sleep 10; set_slowdown 10 3' or
 #                  'sleep 10; kill -KILL $(list_pids name data-3)'
 #   AFTERWARDS     shell commands that run after the load, such as '$photostore status' or 'sum_metrics backfill'
@@ -28,22 +30,35 @@ if [ -n "${PHOTOSTORE:-}" ] && [ -z "${GENERATOR:-}" ]; then
 fi
 
 prepare_cluster_directory() {
-  mkdir "$cluster_directory"
+  mkdir -p "$cluster_directory/flash"
   for number in $(seq $((disk_count + 1))); do
     mkdir "$disks_directory/disk-$number/data"
     ln -s "$disks_directory/disk-$number/data" "$cluster_directory/data-$number"
+    ln -s "$ssds_directory/disk-$number" "$cluster_directory/flash/data-$number"
   done
 }
 
 # sum_metrics PATTERN prints the sum over all running nodes of each metric whose name matches.
 sum_metrics() {
-  jq -r '.nodes[].monitor_address' "$cluster_directory/cluster.json" | while read -r address; do
-    curl -s --noproxy '*' --max-time 2 "http://$address/metrics" || true
-  done | awk -v pattern="$1" '/^photostore_/ && $1 ~ pattern && $1 !~ /_bucket/ { sums[substr($1, 12)] += $2 }
+  jq -r '.nodes[] | "url = http://\(.monitor_address)/metrics"' "$cluster_directory/cluster.json" |
+    { curl -s --noproxy '*' --max-time 2 --config - || true; } |
+    awk -v pattern="$1" '/^photostore_/ && $1 ~ pattern && $1 !~ /_bucket/ { sums[substr($1, 12)] += $2 }
     END { for (name in sums) print name, sums[name] }' | sort
 }
 
+sample_flash_counters() {
+  if [ -n "${FLASH_PERCENT:-}" ]; then
+    sum_metrics _flash_ | awk '{ printf "\"%s\": %s, ", $1, $2 }'
+  fi
+}
+
 trap 'stop_jobs; remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
-mount_disks
-start_cluster --data-nodes "$disk_count" --gc-grace 5s --repair-delay 5s --node-flag gateway:--cache-size=0
+mount_disks "$disks_directory"
+flash_flags=()
+if [ -n "${FLASH_PERCENT:-}" ]; then
+  mount_disks "$ssds_directory" --profile=reordering
+  flash_flags=(--flash-size "$(compute_flash_bytes)")
+fi
+start_cluster --data-nodes "$disk_count" --gc-grace 5s --repair-delay 5s --node-flag gateway:--cache-size=0 \
+  "${flash_flags[@]}"
 measure_photo_feed "$@"

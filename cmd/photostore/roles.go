@@ -102,15 +102,18 @@ func (c *metaCommand) Run(ctx context.Context) error {
 }
 
 type dataCommand struct {
-	Dir           string        `required:"" type:"path" help:"Directory of the blobs. Run one node for each disk."`
-	Listen        string        `env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes. The default is a free port on the interface that reaches --meta."`
-	Advertise     string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address, or for a wildcard address the interface that reaches --meta."`
-	Host          string        `env:"PHOTOSTORE_HOST" help:"Failure domain of nodes without a rack. The default is the host name."`
-	Rack          string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
-	Weight        uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
-	Capacity      byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`
-	Memory        byteSize      `default:"${default_data_memory}" help:"Most memory of the process, apart from 33 bytes for each stored blob."`
-	ScrubInterval time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
+	Dir             string        `required:"" type:"path" help:"Directory of the blobs. Run one node for each disk."`
+	Listen          string        `env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes. The default is a free port on the interface that reaches --meta."`
+	Advertise       string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address, or for a wildcard address the interface that reaches --meta."`
+	Host            string        `env:"PHOTOSTORE_HOST" help:"Failure domain of nodes without a rack. The default is the host name."`
+	Rack            string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
+	Weight          uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
+	Capacity        byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`
+	Memory          byteSize      `default:"${default_data_memory}" help:"Most memory of the process, apart from 33 bytes for each stored blob."`
+	FlashDir        string        `type:"path" env:"PHOTOSTORE_FLASH_DIR" placeholder:"DIR" help:"Directory on an SSD for a disposable cache of the disk. Each node needs its own."`
+	FlashSize       byteSize      `env:"PHOTOSTORE_FLASH_SIZE" placeholder:"SIZE" help:"Most bytes to cache in --flash-dir."`
+	FlashWriteLimit byteSize      `env:"PHOTOSTORE_FLASH_WRITE_LIMIT" placeholder:"SIZE" help:"Most bytes to write to --flash-dir in a day. The default is 1TiB."`
+	ScrubInterval   time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
 	clusterFlags
 	nodeFlags
 }
@@ -124,6 +127,9 @@ func (c *dataCommand) Run(ctx context.Context) error {
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
 			MetaAddresses: c.Meta, Credentials: node.credentials,
 			Host: cmp.Or(c.Host, node.hostName), Rack: c.Rack, Weight: c.Weight,
+			Flash: datanode.FlashConfig{
+				Directory: c.FlashDir, SizeBytes: int64(c.FlashSize), WriteLimit: int64(c.FlashWriteLimit),
+			},
 			CapacityBytes: int64(c.Capacity), ScrubInterval: c.ScrubInterval,
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit,
 			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,

@@ -285,7 +285,8 @@ func formatStateCounts(states []string) string {
 }
 
 func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
-	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE\tOF SHARE")
+	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE\tOF SHARE"+
+		"\tDISK BUSY\tFLASH")
 	for _, node := range nodes {
 		vnodes := fmt.Sprint(node.VnodeCount)
 		if node.RetainedVnodes > 0 {
@@ -299,7 +300,19 @@ func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
 		if node.IsUsageKnown {
 			usage = fmt.Sprintf("%d\t%s\t%s", node.BlobCount, formatBytes(node.BlobBytes), formatBytes(node.FreeBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Rack, "-"),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\t%s\t", node.Name, node.State, cmp.Or(node.Rack, "-"),
 			cmp.Or(node.Host, "-"), node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage, share)
+		fmt.Fprintf(table, "%.0f%%\t%s\n", 100*node.DiskUtilization, formatFlash(node.Flash))
 	}
+}
+
+func formatFlash(flash *statusapi.Flash) string {
+	switch {
+	case flash == nil:
+		return "-"
+	case flash.Error != "":
+		return "failed"
+	}
+	return fmt.Sprintf("%.0f%% hits, %s of %s",
+		100*flash.HitRate, formatBytes(flash.UsedBytes), formatBytes(flash.SizeBytes))
 }

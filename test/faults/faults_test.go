@@ -49,6 +49,8 @@ type run struct {
 	recorder  *harness.Recording
 	inspector *harness.Inspector
 	random    *rand.Rand
+	// flashRandom draws the faults of flash directories, independently of the other faults.
+	flashRandom *rand.Rand
 	// oldDisks holds a copy of each node's directory, for a later rollback.
 	oldDisks    map[string]string
 	faultCounts map[string]int
@@ -63,7 +65,9 @@ type run struct {
 func TestHistoryUnderFaults(t *testing.T) {
 	r := startRun(t, 7, 0)
 	r.recorder.WaitForService()
+	r.saveOldFlash()
 	for episode := range *episodesFlag {
+		r.damageRunningFlash()
 		r.runEpisode(episode%2 == 0)
 	}
 	r.finishRun()
@@ -92,10 +96,11 @@ func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
 	harness.ReserveProcessors(t)
 	r := &run{
 		t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{},
+		flashRandom: rand.New(rand.NewPCG(*seedFlag, 1)),
 	}
 	r.cluster = harness.CreateCluster(t, harness.Options{
 		MetaNodeCount: *metaNodesFlag, DataNodeCount: dataNodeCount, RackCount: rackCount, GatewayCount: 3,
-		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace,
+		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace, FlashBytes: flashBytes,
 		Arguments: map[string][]string{
 			"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"},
 		},

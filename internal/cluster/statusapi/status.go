@@ -231,6 +231,10 @@ type DataNodeStatus struct {
 	CapacityBytes  int64 `json:"capacity_bytes"`
 	FreeBytes      int64 `json:"free_bytes"`
 	CopiedBytes    int64 `json:"copied_bytes"`
+	// DiskUtilization is the share of the last second in which the disk was busy, from 0 to 1.
+	DiskUtilization float64 `json:"disk_utilization"`
+	// Flash is nil for a node without a flash cache, and for one that is down.
+	Flash *Flash `json:"flash,omitempty"`
 	// IsRetiring holds until the node is retired, whatever its health.
 	IsRetiring bool `json:"retiring"`
 	// IsCrashLooping means that the node has returned several times without becoming stable.

@@ -50,6 +50,10 @@ type NodeReport struct {
 	// DiskError, unless empty, is why the disk has failed. Its partitions are repaired at once.
 	DiskError string `cbor:"8,keyasint,omitempty"`
 
+	// DiskUtilization is the share of the last second in which the disk was busy. Flash is nil without a cache.
+	DiskUtilization float64          `cbor:"70,keyasint,omitempty"`
+	Flash           *statusapi.Flash `cbor:"71,keyasint,omitempty"`
+
 	// BacklogCount is the number of partitions that wait for backfill or for the deletion of
 	// copies that the node no longer holds, as of AssignmentEpoch.
 	BacklogCount int                 `cbor:"9,keyasint,omitempty"`

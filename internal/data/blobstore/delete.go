@@ -25,6 +25,9 @@ func (s *Store) Delete(ids ...model.BlobID) error {
 		if failure != nil {
 			return failure
 		}
+		if s.options.OnDelete != nil {
+			s.options.OnDelete(id)
+		}
 	}
 	s.reportDeletedBytes(recordBytes)
 	return nil

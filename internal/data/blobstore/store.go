@@ -57,6 +57,8 @@ type Options struct {
 	// OnCorrupt, if set, is called on the reading goroutine when a read finds that a stored blob has
 	// become corrupt. It must not block.
 	OnCorrupt func(model.BlobID)
+	// OnDelete, if set, is called by Delete after a blob has left the catalog. It must not block.
+	OnDelete func(model.BlobID)
 	// OnErasureDue, if set, is called by Delete when the deleted blobs take a notable share of the available
 	// space, which EraseStep would return. It must not block.
 	OnErasureDue func()

@@ -23,6 +23,7 @@ func (n *node) handlePut(
 	request *wire.PutBlobRequest, payload *buffer.Buffer, responder rpc.Responder[wire.PutBlobResponse],
 ) {
 	receivedAt := time.Now()
+	ref := model.BlobRef{ID: request.ID, Size: uint32(payload.Len()), CRC: request.CRC}
 	var reservedBytes int64
 	respond := func(err error) {
 		n.memory.writes.Release(reservedBytes)
@@ -32,6 +33,9 @@ func (n *node) handlePut(
 		}
 		responder.Respond(response, nil, err)
 		n.metrics.writes.record(time.Since(receivedAt), payload.Len(), err)
+		if err == nil && request.IsPreferredReader && n.flash != nil {
+			n.flash.OfferNewBlob(ref, payload)
+		}
 		payload.Release()
 	}
 	err := n.checkDiskID(request.DiskID)
@@ -46,8 +50,7 @@ func (n *node) handlePut(
 		return
 	}
 	blob := blobstore.Blob{
-		Ref:    model.BlobRef{ID: request.ID, Size: uint32(payload.Len()), CRC: request.CRC},
-		Bucket: request.Bucket, Key: request.Key, Descriptor: request.Descriptor,
+		Ref: ref, Bucket: request.Bucket, Key: request.Key, Descriptor: request.Descriptor,
 	}
 	if payload != nil {
 		blob.Data = payload.Bytes

@@ -25,6 +25,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/flashcache"
 	"photostore/internal/data/reconcile"
 )
 
@@ -53,6 +54,7 @@ type Config struct {
 	CapacityBytes int64
 	// MemoryBytes bounds the memory of the process, apart from the blob catalog. It defaults to DefaultMemoryBytes.
 	MemoryBytes int64
+	Flash       FlashConfig
 	// SetHeapLimit is debug.SetMemoryLimit if the node has its process to itself, and otherwise nil.
 	SetHeapLimit func(bytes int64) int64
 	// ScrubInterval defaults to DefaultScrubInterval.
@@ -78,6 +80,8 @@ type node struct {
 	health       diskHealthTracker
 	load         loadMeter
 
+	// flash is nil without a cache.
+	flash      *flashcache.Cache
 	membership *Membership
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError atomic.Pointer[error]
@@ -98,10 +102,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return errors.New("a data node needs the address of at least one metadata node")
 	}
 	config.FS = cmp.Or(config.FS, vfs.Default)
-	if err := checkMounted(config.Directory); err != nil {
+	if err := errors.Join(checkMounted(config.Directory), config.Flash.validate()); err != nil {
 		return err
 	}
-	memory, err := newMemoryBudget(cmp.Or(config.MemoryBytes, DefaultMemoryBytes))
+	memory, err := newMemoryBudget(cmp.Or(config.MemoryBytes, DefaultMemoryBytes), config.Flash.SizeBytes)
 	if err != nil {
 		return err
 	}
@@ -115,11 +119,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.store, err = blobstore.Open(blobstore.Options{
 		FS: config.FS, Directory: config.Directory, Logger: config.Logger, CapacityBytes: config.CapacityBytes,
 		Queue: n.queue, OnCorrupt: n.handleCorruption, OnErasureDue: func() { n.maintainer.RequestErasure() },
+		OnDelete: n.removeFromFlash,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
+	defer n.startFlash(&config)()
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for cluster traffic: %w", err)

@@ -19,5 +19,5 @@ func (n *node) handleEraseGarbage(
 	if err != nil {
 		return nil, err
 	}
-	return &wire.EraseGarbageResponse{CleanBelow: cleanBelow}, n.store.WaitUntilErased(ctx)
+	return &wire.EraseGarbageResponse{CleanBelow: cleanBelow}, n.waitUntilErased(ctx)
 }

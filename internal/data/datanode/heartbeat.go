@@ -56,6 +56,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 func (n *node) addHealth(report *wire.NodeReport) {
 	health := n.health.getHealth()
 	report.IsSlow = health.isSlow
+	report.DiskUtilization, report.Flash = n.queue.GetUtilization().GetTotal(), n.describeFlash()
 	if report.DiskError == "" && health.isStalled {
 		report.DiskError = "the disk has completed no request for " + (stalledSampleCount * sampleInterval).String()
 	}

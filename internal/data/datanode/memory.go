@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/flashcache"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	DefaultMemoryBytes = 1 << 30
 	// MinMemoryBytes gives each share of the budget room for two blobs of the largest size.
 	MinMemoryBytes = 256 << 20
+	// minSharedBytes is the least that a flash cache leaves to the shares.
+	minSharedBytes = MinMemoryBytes * 7 / 8
 
 	// The shares of the budget, as divisors. The rest is for the scrub and compaction, whose
 	// steps hold one blob, for the buffers' unused ends, and for the garbage collector.
@@ -31,25 +34,30 @@ const (
 	writeOverheadBytes = 1 << 10
 
 	// This does not compile unless the smallest share holds two blobs.
-	_ = uint(MinMemoryBytes/readShareDivisor - 2*model.MaxBlobSize)
+	_ = uint(minSharedBytes/readShareDivisor - 2*model.MaxBlobSize)
 )
 
 // memoryBudget bounds the memory of a data node, apart from the blob catalog (I9).
 type memoryBudget struct {
-	totalBytes int64
+	// totalBytes excludes flashBytes, the memory of the flash cache.
+	totalBytes, flashBytes int64
 	// writes covers a blob from its arrival until its acknowledgement. A write without room is refused.
 	writes *semaphore.Weighted
 	// reads covers the buffer of a read or of a peer's fetch until the response is queued. A read without room waits.
 	reads *semaphore.Weighted
 }
 
-func newMemoryBudget(totalBytes int64) (memoryBudget, error) {
+func newMemoryBudget(totalBytes, flashSizeBytes int64) (memoryBudget, error) {
 	if totalBytes < MinMemoryBytes {
 		return memoryBudget{}, fmt.Errorf("a data node needs a memory budget of at least %s, not %s",
 			humanize.IBytes(MinMemoryBytes), humanize.IBytes(uint64(max(0, totalBytes))))
 	}
+	// The cache takes up to half of a large budget, and an eighth of the smallest.
+	flashBytes := min(flashcache.EstimateMemory(flashSizeBytes), totalBytes/2, totalBytes-minSharedBytes)
+	totalBytes -= flashBytes
 	return memoryBudget{
 		totalBytes: totalBytes,
+		flashBytes: flashBytes,
 		writes:     semaphore.NewWeighted(totalBytes / writeShareDivisor),
 		reads:      semaphore.NewWeighted(totalBytes / readShareDivisor),
 	}, nil
@@ -69,5 +77,5 @@ func (b memoryBudget) getBackfillBytes() int64 { return b.totalBytes / backfillS
 
 // computeHeapLimit returns the garbage collector's limit while the catalog takes catalogBytes of the heap.
 func (b memoryBudget) computeHeapLimit(catalogBytes int64) int64 {
-	return b.totalBytes - b.totalBytes/runtimeShareDivisor + catalogBytes
+	return (b.totalBytes+b.flashBytes)/runtimeShareDivisor*(runtimeShareDivisor-1) + catalogBytes
 }

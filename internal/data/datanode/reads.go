@@ -1,6 +1,6 @@
 package datanode
 
-// A read takes one of three paths:
+// A read that the flash cache does not serve takes one of three paths:
 //
 //   - A small read whose pages are cached is answered on its connection's goroutine.
 //   - A MethodGetSealedBlob call is answered outside TLS, and the gateway verifies the bytes. If the
@@ -54,7 +54,9 @@ func (n *node) startRead(read readRequest) {
 		n.finishRead(read, nil, err)
 		return
 	}
-	n.readFromDisk(read)
+	if n.flash == nil || !n.tryReadFromFlash(read) {
+		n.readFromDisk(read)
+	}
 }
 
 // readFromDisk answers a checked read from the page cache or from the disk. It does not block.
@@ -127,6 +129,7 @@ func (n *node) readIntoBuffer(read readRequest, job *diskqueue.Job) {
 		if data := read.stored.TryReadUnverified(); data != nil {
 			job.Finish()
 			defer data.Release()
+			n.offerReadToFlash(read, data)
 			n.recordRead(read, data.Len(), nil)
 			read.responder.Respond(nil, &rpc.Payload{Buffer: data, BypassesTLS: true}, nil)
 			return
@@ -162,6 +165,9 @@ func (n *node) acquireDiskAndMemory(read readRequest, job *diskqueue.Job) error 
 
 // finishRead responds with err if it is not nil, and releases data.
 func (n *node) finishRead(read readRequest, data *buffer.Buffer, err error) {
+	if err == nil {
+		n.offerReadToFlash(read, data)
+	}
 	n.recordRead(read, data.Len(), err)
 	read.responder.Respond(nil, &rpc.Payload{Buffer: data}, err)
 	data.Release()

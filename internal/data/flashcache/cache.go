@@ -62,20 +62,6 @@ type Config struct {
 	openFile func(path string, flags int, mode fs.FileMode) (*os.File, error)
 }
 
-// Statistics describe a Cache. The counts begin with the process.
-type Statistics struct {
-	BlobCount, UsedBytes int64
-	// LookupCount includes HitCount, and the reads that failed or were late.
-	LookupCount, HitCount, HitBytes int64
-	WrittenBytes                    int64
-	// SkippedWriteCount counts the admitted blobs that exceeded the write limit or the queue.
-	SkippedWriteCount int64
-	// ErrorCount counts failed verifications and failed I/O.
-	ErrorCount int64
-	// Failure is why the cache is out of service, or nil.
-	Failure error
-}
-
 type queuedWrite struct {
 	ref  model.BlobRef
 	data *buffer.Buffer
@@ -98,12 +84,22 @@ type Cache struct {
 	// index is replaced only by the writer.
 	index      *policy.Index
 	statistics Statistics
+	recent     recentCounts
 	// unerased holds the records that have left the index and still have bytes on the flash.
 	unerased map[policy.RegionID][]policy.Record
 	// busySince is the start of the writer's current operation, or zero.
 	busySince        time.Time
 	queuedWriteBytes int64
 	reads            readState
+}
+
+// EstimateMemory returns the Config.MemoryBytes with which a cache of sizeBytes can be full of small blobs.
+func EstimateMemory(sizeBytes int64) int64 {
+	const baseBytes, smallBlobSize = 256 << 20, 4 << 10
+	if sizeBytes == 0 {
+		return 0
+	}
+	return baseBytes + sizeBytes/smallBlobSize*policy.BytesPerBlob
 }
 
 // Start returns a cache that loads its directory in the background, and tries again after every failure.
@@ -148,20 +144,6 @@ func (c *Cache) resetIndex(failure error) {
 	defer c.mutex.Unlock()
 	c.index, c.unerased, c.statistics.Failure = index, map[policy.RegionID][]policy.Record{}, failure
 	c.busySince = time.Time{}
-}
-
-// GetStatistics returns the current figures.
-func (c *Cache) GetStatistics() Statistics {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	statistics := c.statistics
-	statistics.BlobCount, statistics.UsedBytes = int64(c.index.CountBlobs()), c.index.CountBytes()
-	for _, startTime := range []time.Time{c.busySince, c.reads.lateSince} {
-		if !startTime.IsZero() && time.Since(startTime) >= stallTimeout {
-			statistics.Failure = errStalled
-		}
-	}
-	return statistics
 }
 
 // OfferNewBlob caches a blob that was just stored on the disk, if the limits allow. It may retain data.

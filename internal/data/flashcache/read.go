@@ -37,7 +37,7 @@ type Read struct {
 func (c *Cache) TryRead(read Read) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.statistics.LookupCount++
+	c.countLookup()
 	record, found := c.index.LookUpBlob(read.Ref.ID)
 	if !found || c.reads.lateCount >= maxLateReads || c.reads.activeCount >= maxActiveReads ||
 		c.reads.activeBytes+read.countBufferBytes() > c.getBufferBytes() {
@@ -60,13 +60,9 @@ func (c *Cache) performRead(read Read, record policy.Record) {
 	isLate := !timeout.Stop()
 	if err != nil {
 		c.reportBadRecord(record)
+	} else if !isLate {
+		c.countHit(read.Length)
 	}
-	c.mutex.Lock()
-	if !isLate && data != nil {
-		c.statistics.HitCount++
-		c.statistics.HitBytes += int64(read.Length)
-	}
-	c.mutex.Unlock()
 	if isLate {
 		c.addLateReads(-1)
 		data.Release()

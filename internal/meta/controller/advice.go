@@ -140,7 +140,8 @@ type nodeDiagnosis struct {
 
 // conditionOrder lists the conditions from the most to the least serious.
 var conditionOrder = []string{
-	"failed", "repairing", "crash loop", "down", "full", "blocked", "stalled", "slow", "nearly full", "dead", "retired",
+	"failed", "repairing", "crash loop", "down", "full", "blocked", "stalled", "slow", "flash", "nearly full",
+	"dead", "retired",
 }
 
 func adviseOnDataNodes(status *statusapi.Status) (all []statusapi.Advice) {
@@ -233,6 +234,9 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	case node.State == "slow":
 		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand,
 			false)
+	case node.Flash != nil && node.Flash.Error != "" && node.State == "up":
+		return diagnose("flash", "the flash cache has failed, so all reads go to the disk: "+node.Flash.Error,
+			"mount or replace the SSD; no data is at risk, and the cache returns by itself", "", false)
 	case isNearlyFull(node):
 		return diagnose("nearly full", fmt.Sprintf("less than %.0f%% of the disk is free", 100*minNodeFreeFraction),
 			"add data nodes, or lower its weight with photostore node weight", "", false)

@@ -93,6 +93,9 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		DiskError:         report.DiskError,
 		Blockers:          report.Blockers,
 	}
+	if !node.Health.IsDown {
+		described.DiskUtilization, described.Flash = report.DiskUtilization, report.Flash
+	}
 	described.IsErasing = node.State == ring.NodeRetired && !node.Health.IsDown &&
 		(report.NeedsErasure || !described.IsUsageKnown)
 	if c.summary.plan != nil {

@@ -50,6 +50,8 @@ type Options struct {
 	GCGrace     time.Duration `json:"gc_grace_ns"`
 	// HTTPS makes each gateway also serve HTTPS, with a self-signed certificate.
 	HTTPS bool `json:"https"`
+	// FlashBytes, unless zero, is the size of each data node's flash cache.
+	FlashBytes int64 `json:"flash_bytes,omitempty"`
 	// Arguments are appended to the command lines of nodes. A key is a role or a node name.
 	Arguments map[string][]string `json:"arguments,omitempty"`
 }

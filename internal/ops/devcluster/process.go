@@ -76,6 +76,9 @@ func waitUntil(ctx context.Context, timeout time.Duration, check func() (isDone 
 	}
 }
 
+// GetFlashDirectory returns the directory of a data node's flash cache.
+func (c *Cluster) GetFlashDirectory(name string) string { return c.getPath("flash/" + name) }
+
 func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 	arguments := []string{
 		string(node.Role), "--name", node.Name, "--listen", node.Address,
@@ -89,6 +92,10 @@ func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 	}
 	if node.Role == RoleData {
 		arguments = append(arguments, "--host", node.Name, "--rack="+node.Rack)
+	}
+	if node.Role == RoleData && layout.Options.FlashBytes > 0 {
+		arguments = append(arguments,
+			"--flash-dir", c.GetFlashDirectory(node.Name), "--flash-size", fmt.Sprint(layout.Options.FlashBytes))
 	}
 	if node.Role == RoleGateway {
 		// No load balancer needs time to notice the drain.

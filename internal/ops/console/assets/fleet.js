@@ -8,7 +8,9 @@ import {
  * The fields of statusapi.DataNodeStatus that the page shows.
  * @typedef {{id: number, name: string, state: string, rack: string, host: string, vnodes: number, target_vnodes: number,
  *   unconfirmed_vnodes: number, retained_vnodes: number, usage_known: boolean, blobs: number, bytes: number,
- *   assigned_bytes: number, share_bytes: number, capacity_bytes: number, free_bytes: number, disk_error?: string}} DataNode
+ *   assigned_bytes: number, share_bytes: number, capacity_bytes: number, free_bytes: number, disk_error?: string,
+ *   disk_utilization: number, flash?: Flash}} DataNode
+ * @typedef {{size_bytes: number, used_bytes: number, hit_rate: number, error?: string}} Flash
  * @typedef {{usable_bytes: number, free_bytes: number}} Space
  */
 
@@ -47,12 +49,20 @@ const getDisplayState = (node) => (node.state === "up" && node.unconfirmed_vnode
 const formatVnodes = (node) =>
   formatNumber(node.vnodes) + (node.retained_vnodes > 0 ? ` + ${formatNumber(node.retained_vnodes)} still needed` : "");
 
+/** @type {(share: number) => string} */
+const formatPercent = (share) => `${(100 * share).toFixed(0)}%`;
+
+/** @type {(flash: Flash) => string} */
+const formatFlash = (flash) => (flash.error ? `failed: ${flash.error}`
+  : `${formatPercent(flash.hit_rate)} hits, ${formatBytes(flash.used_bytes)} of ${formatBytes(flash.size_bytes)}`);
+
 /** @type {(node: DataNode) => string} */
 function describeNode(node) {
   const usage = node.usage_known
     ? `${formatCount(node.blobs, "blob")}, ${formatBytes(node.bytes)}, ${formatBytes(getFreeBytes(node))} free` : "usage unknown";
   return `${node.name} on ${node.host}: ${node.state}; ${usage}; vnodes: ${formatVnodes(node)}, ` +
     `target ${formatNumber(node.target_vnodes)}, ${node.unconfirmed_vnodes} to copy or verify` +
+    `; disk ${formatPercent(node.disk_utilization)} busy` + (node.flash ? `; flash ${formatFlash(node.flash)}` : "") +
     (node.disk_error ? `; disk error: ${node.disk_error}` : "");
 }
 
@@ -86,10 +96,12 @@ function renderTable() {
           node.rack || "–", node.host || "–", formatVnodes(node), formatNumber(node.target_vnodes),
           formatNumber(node.unconfirmed_vnodes), ...(node.usage_known ? usage : usage.fill("unknown")),
           node.share_bytes > 0 ? `${(100 * node.assigned_bytes / node.share_bytes).toFixed(1)}%` : "–",
+          formatPercent(node.disk_utilization), node.flash ? formatFlash(node.flash) : "–",
         ],
       };
     });
-  const headings = ["Name", "State", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free", "Of share"];
+  const headings = ["Name", "State", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free", "Of share",
+    "Disk busy", "Flash"];
   setChildren("nodes", ...createRows(headings, rows));
 }
 
