@@ -25,6 +25,8 @@ import (
 var limitRelations = []struct{ relation, purpose string }{
 	{"metaclient.requestTimeout < 5e9", "without a majority, a request is refused within 5 s (P4)"},
 	{"dataclient.readTimeout < 5e9", "without a holder, a read is refused within 5 s (P4)"},
+	{"dataclient.maxDiskWait < dataclient.readTimeout", "a busy disk refuses a read before the gateway gives up"},
+	{"model.MaxBlobSize <= objects.MinMemoryBytes / gateway.inFlightDivisor", "the largest blob can be in flight"},
 	{"dataclient.placementTimeout < 5e9", "without owners, a write is refused within 5 s (P4)"},
 	{"metaclient.requestTimeout < metanode.commitTimeout", "the leader waits as long as its client"},
 	{"consensus.peerStartTimeout < consensus.adminTimeout", "an absent new member is reported by its address"},
@@ -33,7 +35,8 @@ var limitRelations = []struct{ relation, purpose string }{
 	{"dataclient.hungFactor * dataclient.maxLateDelay < dataclient.readTimeout", "a read is hedged before it fails"},
 	{"2 * metaclient.maxBatchInterval < dataclient.minLateDelay", "a paced read is not taken for a late one"},
 	{"datanode.maxFetchDelay < datanode.fetchTimeout", "a throttled source answers in time"},
-	{"admission.MaxWait + dataclient.transferTimeout + metaclient.requestTimeout < gateway.drainTimeout",
+	{"admission.MaxWait + 2*admission.stallTimeout + dataclient.transferTimeout + metaclient.requestTimeout" +
+		" < gateway.drainTimeout",
 		"a stopping gateway finishes the writes that it has received"},
 	{"gateway.stallTimeout < gateway.idleTimeout", "a stalled request is closed before an idle connection"},
 	{"2 * wire.GatewayHeartbeatInterval < wire.GatewayTimeout", "one lost heartbeat marks no gateway down"},

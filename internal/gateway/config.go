@@ -33,6 +33,10 @@ const (
 	// grows its input buffer, and never shrinks it.
 	recordBufferBytes = 40 << 10
 
+	// 1/inFlightDivisor of the transfer memory may be in flight from the data nodes, and as much to them.
+	// The default of 128 MiB carries 2.7 GB/s at a latency of 50 ms, and is one second of a 1 Gbit/s link.
+	inFlightDivisor = 4
+
 	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
 	// That fills the batches, and bounds the time that an admitted request waits for the CPU.
 	requestsPerCore    = 128
@@ -59,7 +63,7 @@ type Config struct {
 	Credentials   *rpc.Credentials
 
 	Memory MemoryBudget
-	// MaxRequests bounds the reads, and separately the writes, on which the cluster works at once.
+	// MaxRequests bounds the reads, and separately the writes, that use the CPU or wait for the index.
 	// Zero selects the default for the number of cores.
 	MaxRequests int
 	// SpoolDirectory holds the bytes of slow clients. Empty means $TMPDIR or defaultSpoolDirectory,

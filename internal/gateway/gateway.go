@@ -50,11 +50,11 @@ func Run(ctx context.Context, config Config) error {
 	})
 	defer metadata.Close()
 	keys := keyring.New(metadata)
+	s3Server := newServer(config, spoolFile)
 	blobs := dataclient.New(dataclient.Config{
-		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys,
+		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, Link: s3Server.link,
 		CacheBytes: config.Memory.CacheBytes, Metrics: config.Metrics,
 	})
-	s3Server := newServer(config, spoolFile)
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
 	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)

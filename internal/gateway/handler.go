@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/spool"
@@ -30,8 +31,8 @@ func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 		accepted = encrypted.NetConn()
 	}
 	socket := accepted.(*clientSocket)
-	socket.identity.ComputeName = func() string { return s.handler.IdentifyRequest(socket.request) }
-	ctx := admission.WithIdentity(spool.WithOutput(context.Background(), socket), &socket.identity)
+	socket.admission.ComputeName = func() string { return s.handler.IdentifyRequest(socket.request) }
+	ctx := admission.WithRequest(spool.WithOutput(context.Background(), socket), &socket.admission)
 	return context.WithValue(ctx, socketKey{}, socket)
 }
 
@@ -63,18 +64,28 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			s.sockets.chargeRecordBuffer(socket)
 		}
 	}
-	var err error
-	socket.slot, err = gate.Acquire(ctx)
-	if err != nil {
+	if s.admitRequest(socket, request, gate) != nil {
 		writeSlowDown(writer)
 		return
 	}
 	s.handler.ServeRequest(writer, request, client)
-	summary := httpserver.Summarize(writer)
-	gate.RecordSize(summary.ReceivedSize + summary.SentSize)
 	if socket.FlushSpool() != nil {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func (s *server) admitRequest(socket *clientSocket, request *http.Request, gate *admission.Gate) error {
+	if size := request.ContentLength; size != 0 {
+		if size < 0 || size > model.MaxContentSize {
+			size = model.MaxContentSize
+		}
+		if err := s.link.AdmitUpload(request.Context(), size); err != nil {
+			return err
+		}
+	}
+	permit, err := gate.Acquire(request.Context(), 1)
+	socket.admission.Slot.SetPermit(permit, gate == s.readGate)
+	return err
 }
 
 func writeSlowDown(writer http.ResponseWriter) {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"photostore/internal/base/average"
 	"photostore/internal/base/wait"
 )
 
@@ -23,10 +24,10 @@ const (
 	// means that a core is usually idle.
 	saturatedDelay = 20 * time.Millisecond
 	recoveredDelay = time.Millisecond
-	// probeSmoothing is the reciprocal of one probe's weight. With maxProbeDelay it takes three
+	// probeWeight is one probe's share of the averages. With maxProbeDelay it takes three
 	// late probes to reach saturatedDelay, so one pause of the process does not.
-	probeSmoothing = 4
-	maxProbeDelay  = 2 * saturatedDelay
+	probeWeight   = 0.25
+	maxProbeDelay = 2 * saturatedDelay
 	// Below minBusyUtilization, other processes cause the delay, and larger batches would save too
 	// little CPU to shorten it.
 	minBusyUtilization = 0.25
@@ -36,7 +37,7 @@ const (
 //
 // Reading and refusing a small request costs over half as much CPU as serving it. Quick refusals
 // would therefore halve the throughput at 1.2 times the capacity. While the cores are saturated, the
-// gates pace their refusals: a waiting request costs no CPU, and keeps its connection from sending
+// gates defer their refusals: a waiting request costs no CPU, and keeps its connection from sending
 // another. journal/admission-control.md has the figures.
 //
 // On cores of its own, the process's CPU time shows saturation. If other processes take the cores,
@@ -48,8 +49,8 @@ type saturationDetector struct {
 }
 
 func (d *saturationDetector) recordProbe(delay time.Duration, utilization float64) {
-	d.meanDelay += (min(delay, maxProbeDelay) - d.meanDelay) / probeSmoothing
-	d.meanUtilization += (min(utilization, 1) - d.meanUtilization) / probeSmoothing
+	d.meanDelay = average.Move(d.meanDelay, min(delay, maxProbeDelay), probeWeight)
+	d.meanUtilization = average.Move(d.meanUtilization, min(utilization, 1), probeWeight)
 	if d.meanDelay >= saturatedDelay || d.meanUtilization >= saturatedUtilization {
 		d.isSaturated.Store(true)
 	} else if d.meanDelay <= recoveredDelay && d.meanUtilization <= recoveredUtilization {

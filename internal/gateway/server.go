@@ -11,6 +11,7 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/spool"
@@ -44,8 +45,9 @@ type server struct {
 
 	clock               clock
 	sockets             *socketTable
-	readGate, writeGate *admission.RequestGate
+	readGate, writeGate *admission.Gate
 	memory              *objects.Memory
+	link                *dataclient.Link
 	saturation          saturationDetector
 	pauses              pauseDetector
 	// reportSchedulingDelay does not block.
@@ -67,28 +69,16 @@ func newServer(config Config, spoolFile *spool.File) *server {
 		sockets: map[*clientSocket]socketMemory{},
 	}
 	s.metrics = newServerMetrics(config.Metrics, s)
-	newRequestGate := func(kind string, targetDelay time.Duration) *admission.RequestGate {
-		return admission.NewRequestGate(admission.Config{
+	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
+		return admission.NewGate(admission.Config{
 			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay,
-			Process: s, RecordRefusals: s.metrics.newRefusalRecorder(kind),
+			IsCPUSaturated: s.saturation.isSaturated.Load, RecordRefusals: s.metrics.newRefusalRecorder(kind),
 		})
 	}
 	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
 	s.memory = objects.NewMemory(config.Memory.TransferBytes, spoolFile, s.metrics.newRefusalRecorder("memory"))
+	s.link = dataclient.NewLink(config.Memory.TransferBytes/inFlightDivisor, s.metrics.newRefusalRecorder("link"))
 	return s
-}
-
-// IsSaturated implements admission.Process.
-func (s *server) IsSaturated() bool { return s.saturation.isSaturated.Load() }
-
-// GetRecentPause implements admission.Process.
-func (s *server) GetRecentPause() time.Duration {
-	now := s.clock.getUptime()
-	history := s.pauses.recordProgress(now)
-	if !history.hasStallBacklog(now) {
-		return 0
-	}
-	return history.stallEnd - history.stallStart
 }
 
 // openListeners opens the listeners, which serveUntilDrained closes.
@@ -152,7 +142,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	workers.Go(func() {
 		err := s.saturation.runProbes(workerCtx, s.clock, s.reportSchedulingDelay)
 		if err != nil {
-			s.config.Logger.Error("refusals will not be paced", "error", err)
+			s.config.Logger.Error("refusals will not be deferred", "error", err)
 		}
 	})
 	if s.certificates != nil {

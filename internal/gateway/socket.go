@@ -41,9 +41,8 @@ type clientSocket struct {
 	stall stallDetector
 
 	// The remaining fields belong to the current request.
-	request  *http.Request
-	identity admission.Identity
-	slot     admission.Permit
+	request   *http.Request
+	admission admission.Request
 	// requester is nil unless the request is a mutation.
 	requester *requester
 	// spooled, unless nil, has the bytes that precede any later write.
@@ -51,7 +50,7 @@ type clientSocket struct {
 }
 
 func (s *clientSocket) beginRequest(request *http.Request) {
-	s.request, s.identity.Name = request, ""
+	s.request, s.admission.Name = request, ""
 	s.readWait.resetWait()
 	s.writeWait.resetWait()
 	s.isInRequest.Store(true)
@@ -60,9 +59,9 @@ func (s *clientSocket) beginRequest(request *http.Request) {
 
 // endRequest discards what has not been flushed, which is only the case if the handler panicked.
 func (s *clientSocket) endRequest(now uptime) {
-	s.slot.Release()
+	s.admission.Slot.SetPermit(admission.Permit{}, true)
 	s.spooled.Close()
-	s.request, s.slot, s.requester, s.spooled = nil, admission.Permit{}, nil, nil
+	s.request, s.requester, s.spooled = nil, nil, nil
 	s.canSpool.Store(false)
 	s.isInRequest.Store(false)
 	s.readWait.resetWait()
@@ -73,8 +72,8 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	if s.request == nil {
 		return s.Conn.Read(data)
 	}
-	s.slot.Release()
-	defer s.slot.Restore()
+	s.admission.Slot.BeginWait()
+	defer s.admission.Slot.EndWait()
 	err := s.FlushSpool() // The client may be waiting for "100 Continue".
 	if err != nil {
 		return 0, err
@@ -92,7 +91,8 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 
 // Write moves the rest of data to the spool if the table interrupts it.
 func (s *clientSocket) Write(data []byte) (writtenSize int, err error) {
-	s.slot.Release()
+	s.admission.Slot.BeginWait()
+	defer s.admission.Slot.EndWait()
 	if s.spooled == nil {
 		writtenSize, err = s.sendBytes(data)
 	}
@@ -146,6 +146,8 @@ func (s *clientSocket) FlushSpool() error {
 	if s.spooled == nil {
 		return nil
 	}
+	s.admission.Slot.BeginWait()
+	defer s.admission.Slot.EndWait()
 	flushed := s.spooled
 	defer flushed.Close()
 	s.spooled = nil

@@ -164,13 +164,16 @@ func TestFloodingKeyAndForgedKeyLeaveAnotherKeyItsShare(t *testing.T) {
 			})
 		}
 	}
+	bucket.RequireObjects(photos)
+	// So few clients get refusals only once a stall has made them wait for too long.
+	cluster.Pause("meta-1")
 	harness.WaitUntil(t, func() error {
-		bucket.RequireObjects(photos)
 		if counts := countRefusals(cluster); counts[flooder.ID] < 100 || counts["(unverified)"] < 100 {
 			return fmt.Errorf("the refusals are %v", counts)
 		}
 		return nil
 	})
+	cluster.Resume("meta-1")
 	bucket.RequireObjects(photos)
 	assert.Len(t, countRefusals(cluster), 2)
 }

@@ -50,8 +50,8 @@ func TestShortStallBehindAStandingQueueCausesNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{Capacity: 4, TargetDelay: testTargetDelay})
 		tested := &service{gate: gate, holdTime: testTargetDelay / 4, nextBatch: make(chan struct{})}
-		time.AfterFunc(2*smallBacklogTolerance, func() { tested.stallFor(3 * testTargetDelay) })
-		runClosedLoop(t, 10, time.Now().Add(3*smallBacklogTolerance), func() error {
+		time.AfterFunc(2*stallTimeout, func() { tested.stallFor(3 * testTargetDelay) })
+		runClosedLoop(t, 10, time.Now().Add(3*stallTimeout), func() error {
 			permit, err := gate.Acquire(t.Context(), 1)
 			defer permit.Release()
 			tested.serveRequest(1)
@@ -65,7 +65,7 @@ func TestOverloadThatBeginsWithAPauseKeepsMostRequestsTimely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		process := &testProcess{pausedAt: start.Add(-time.Nanosecond), resumedAt: start.Add(150 * time.Millisecond)}
-		gate := NewGate(Config{Capacity: 10, TargetDelay: testTargetDelay, Process: process})
+		gate := NewGate(Config{Capacity: 10, TargetDelay: testTargetDelay, IsCPUSaturated: func() bool { return true }})
 		var timelyCount atomic.Int64
 		const duration, holdTime = 3 * time.Second, 5 * time.Millisecond
 		process.waitForPauseEnd()
@@ -81,4 +81,17 @@ func TestOverloadThatBeginsWithAPauseKeepsMostRequestsTimely(t *testing.T) {
 		})
 		assert.Greater(t, timelyCount.Load(), int64(10*duration/holdTime)/2)
 	})
+}
+
+func runClosedLoop(t *testing.T, clientCount int, deadline time.Time, sendRequest func() error) {
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for time.Now().Before(deadline) && !t.Failed() {
+				assert.NoError(t, sendRequest())
+			}
+		})
+	}
+	clients.Wait()
+	time.Sleep(2 * overloadInterval)
 }

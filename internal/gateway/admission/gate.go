@@ -11,24 +11,12 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// expiryInterval separates the checks of the queues while any exists.
-const expiryInterval = 10 * time.Millisecond
-
-// Process reports on the process in which a Gate runs. Its methods are called under the gate's lock.
-type Process interface {
-	// IsSaturated reports whether refusals take CPU that admitted requests need.
-	IsSaturated() bool
-	// GetRecentPause returns the length of a pause of the process whose requests are arriving now,
-	// or zero. A gate cannot observe such a stall, because its waiters were still in their sockets.
-	GetRecentPause() time.Duration
-}
-
-// idleProcess is never saturated or paused.
-type idleProcess struct{}
-
-func (idleProcess) IsSaturated() bool { return false }
-
-func (idleProcess) GetRecentPause() time.Duration { return 0 }
+const (
+	// expiryInterval separates the checks of the queues while any exists.
+	expiryInterval = 10 * time.Millisecond
+	// maxSmallWeight separates thumbnails from photos in a gate whose units are bytes.
+	maxSmallWeight = 256 << 10
+)
 
 // Config configures a Gate.
 type Config struct {
@@ -37,16 +25,13 @@ type Config struct {
 	Capacity int64
 	// TargetDelay is the longest wait in a queue during an overload.
 	TargetDelay time.Duration
-	// ShortQueueLength waiters of an access key may wait for shortDelayFactor times as long before
-	// they count as a backlog.
-	ShortQueueLength int
-	// Process may be nil.
-	Process Process
+	// IsCPUSaturated, unless nil, reports whether refusals take CPU that admitted requests need.
+	IsCPUSaturated func() bool
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)
 }
 
-// Gate is a weighted semaphore of fixed capacity, with one queue for each access key.
+// Gate is a weighted semaphore of fixed capacity, with queues for each access key.
 //
 // The capacity never adapts to latency. A unit is held for a client's transfer or a batch's round
 // trip, which a lower limit would not shorten (journal/admission-control.md). Instead:
@@ -54,6 +39,8 @@ type Config struct {
 //   - While nobody waits, acquiring and releasing are atomic operations on used.
 //   - Free units go to the waiting access key that holds the fewest. A key that floods the gateway
 //     therefore fills only its own queue.
+//   - A key's small transfers have their own queue, which holds few units. They overtake its large ones.
+//   - Transfers in progress precede new large ones.
 //   - Each queue decides which of its waiters is next, and which are refused. See queue.
 type Gate struct {
 	config     Config
@@ -65,46 +52,38 @@ type Gate struct {
 	waiterCount atomic.Int64
 
 	mutex  sync.Mutex
-	queues map[string]*queue
-	stalls stallClock
-	// refusedAt outlives the queues.
-	refusedAt time.Time
+	queues map[queueKey]*queue
 	// admissionCount orders the queues that hold equally many units.
 	admissionCount uint64
 	// expiryTimer is nil unless queues has an entry.
 	expiryTimer *time.Timer
 }
 
+type queueKey struct {
+	name    string
+	isSmall bool
+}
+
 // NewGate returns a gate with all units free.
 func NewGate(config Config) *Gate {
-	if config.Process == nil {
-		config.Process = idleProcess{}
+	if config.IsCPUSaturated == nil {
+		config.IsCPUSaturated = func() bool { return false }
 	}
 	return &Gate{
-		config: config, queues: map[string]*queue{},
+		config: config, queues: map[queueKey]*queue{},
 		errRefused: model.Errorf(model.CodeOverloaded,
 			"the gateway is at its limit of %d %s", config.Capacity, config.Resource),
 	}
 }
 
-// Acquire takes weight units, at most the capacity, for the Identity of ctx. It fails with
+// Acquire takes weight units, at most the capacity, for the Request of ctx. It fails with
 // model.CodeOverloaded.
 func (g *Gate) Acquire(ctx context.Context, weight int64) (Permit, error) {
 	permit, isAcquired := g.TryAcquire(weight)
 	if isAcquired {
 		return permit, nil
 	}
-	return g.waitInQueue(ctx, getQueueName(ctx), weight)
-}
-
-// Reacquire is Acquire for a transfer that was admitted before and released its units while it
-// waited for its client. It is refused only when ctx ends.
-func (g *Gate) Reacquire(ctx context.Context, weight int64) (Permit, error) {
-	permit, isAcquired := g.TryAcquire(weight)
-	if isAcquired {
-		return permit, nil
-	}
-	return g.waitInQueue(ctx, resumedQueueName, weight)
+	return g.waitInQueue(ctx, weight)
 }
 
 // TryAcquire takes weight units if they are free and nobody waits.
@@ -136,9 +115,12 @@ func (g *Gate) returnUnits(weight int64) {
 	}
 }
 
-func (g *Gate) waitInQueue(ctx context.Context, queueName string, weight int64) (Permit, error) {
+func (g *Gate) waitInQueue(ctx context.Context, weight int64) (Permit, error) {
+	slot := GetSlot(ctx)
+	slot.BeginWait()
+	defer slot.EndWait()
 	pending := &waiter{weight: weight, isAdmitted: make(chan bool, 1)}
-	joined := g.addWaiter(queueName, pending)
+	joined := g.addWaiter(queueKey{getQueueName(ctx), weight <= maxSmallWeight}, pending)
 	var isAdmitted bool
 	select {
 	case isAdmitted = <-pending.isAdmitted:
@@ -152,27 +134,22 @@ func (g *Gate) waitInQueue(ctx context.Context, queueName string, weight int64) 
 	return Permit{gate: g, queue: joined, weight: weight, isHeld: true}, nil
 }
 
-func (g *Gate) addWaiter(queueName string, pending *waiter) *queue {
+func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
-	joined := g.queues[queueName]
+	joined := g.queues[key]
 	if joined == nil {
-		joined = &queue{config: &g.config, neverRefuses: queueName == resumedQueueName}
-		g.queues[queueName] = joined
+		joined = &queue{targetDelay: g.config.TargetDelay, neverRefuses: key.name == inProgress}
+		g.queues[key] = joined
 	}
 	if g.expiryTimer == nil {
 		g.expiryTimer = time.AfterFunc(expiryInterval, g.expireWaiters)
 	}
-	if g.waiterCount.Add(1) == 1 {
-		g.stalls.progressAt = now
-	}
-	if joined.isShort(now) {
-		joined.beginBacklog(now, g.stalls.getStallTime(now)-min(g.config.Process.GetRecentPause(), MaxWait))
-	}
-	joined.addWaiter(pending, now)
+	g.waiterCount.Add(1)
+	pending.queuedAt, pending.element = now, joined.waiters.PushBack(pending)
 	g.admitWaiters(now)
-	g.refuseWaiters(queueName, joined, now)
+	g.refuseWaiters(key, joined, now)
 	return joined
 }
 
@@ -194,14 +171,12 @@ func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 func (g *Gate) admitWaiters(now time.Time) {
 	for g.waiterCount.Load() > 0 && g.used.Load() < g.config.Capacity {
 		chosen := g.chooseQueue()
-		next := chosen.chooseWaiter(now, g.stalls.getStallTime(now))
+		next := chosen.chooseWaiter(now, g.config.IsCPUSaturated())
 		if !g.takeUnits(next.weight) {
 			return
 		}
-		g.stalls.recordProgress(now)
 		g.admissionCount++
 		chosen.lastAdmission = g.admissionCount
-		chosen.recordAdmission()
 		chosen.heldWeight.Add(next.weight)
 		g.completeWaiter(chosen, next, true)
 	}
@@ -209,24 +184,25 @@ func (g *Gate) admitWaiters(now time.Time) {
 
 // chooseQueue returns the non-empty queue whose requests hold the fewest units.
 func (g *Gate) chooseQueue() (chosen *queue) {
-	for _, candidate := range g.queues {
-		if candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
+	largeInProgress := g.queues[queueKey{name: inProgress}]
+	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
+	for key, candidate := range g.queues {
+		isEligible := admitsNewLarge || key.isSmall || key.name == inProgress
+		if isEligible && candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate
 		}
 	}
 	return chosen
 }
 
-func (g *Gate) refuseWaiters(queueName string, checked *queue, now time.Time) {
-	state := gateState{g.stalls.getStallTime(now), g.config.Process.IsSaturated(), g.refusedAt}
+func (g *Gate) refuseWaiters(key queueKey, checked *queue, now time.Time) {
 	count := 0
-	for ; checked.shouldRefuseOldest(now, state); count++ {
-		g.refusedAt, state.refusedAt = now, now
-		checked.recordRefusal(now)
+	for ; checked.shouldRefuseOldest(now, g.config.IsCPUSaturated()); count++ {
+		checked.refusedAt = now
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}
 	if count > 0 && g.config.RecordRefusals != nil {
-		g.config.RecordRefusals(queueName, count)
+		g.config.RecordRefusals(key.name, count)
 	}
 }
 
@@ -235,10 +211,10 @@ func (g *Gate) expireWaiters() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
-	for name, checked := range g.queues {
-		g.refuseWaiters(name, checked, now)
+	for key, checked := range g.queues {
+		g.refuseWaiters(key, checked, now)
 		if checked.isUnused(now) {
-			delete(g.queues, name)
+			delete(g.queues, key)
 		}
 	}
 	g.admitWaiters(now)
@@ -271,8 +247,8 @@ func (p *Permit) Release() {
 	p.gate.returnUnits(p.weight)
 }
 
-// Restore takes the released units again without waiting, even beyond the capacity.
-func (p *Permit) Restore() {
+// restoreUnits takes the released units again without waiting, even beyond the capacity.
+func (p *Permit) restoreUnits() {
 	if p.isHeld || p.gate == nil {
 		return
 	}

@@ -51,7 +51,7 @@ func newRandomService(random *rand.Rand) *service {
 
 // getWaitLimit bounds the p99 wait of admitted requests. Units are not preempted, so after they
 // have all been taken at once, a wait is a part of the hold time.
-func (s *service) getWaitLimit() time.Duration { return max(overloadTolerance, s.holdTime/4) }
+func (s *service) getWaitLimit() time.Duration { return max(5*testTargetDelay, s.holdTime/4) }
 
 func (s *service) stallFor(duration time.Duration) {
 	s.mutex.Lock()
@@ -116,18 +116,7 @@ func (s *service) measureCapacity() float64 {
 
 // testProcess keeps the requests of its pause from reaching the gate.
 type testProcess struct {
-	isSaturated         bool
 	pausedAt, resumedAt time.Time
-}
-
-func (p *testProcess) IsSaturated() bool { return p.isSaturated }
-
-func (p *testProcess) GetRecentPause() time.Duration {
-	elapsed := time.Since(p.resumedAt)
-	if elapsed < 0 || elapsed > 250*time.Millisecond {
-		return 0
-	}
-	return p.resumedAt.Sub(p.pausedAt)
 }
 
 func (p *testProcess) waitForPauseEnd() {
@@ -157,7 +146,7 @@ type load struct {
 
 // sendRequests offers Poisson arrivals. A request holds its unit for costFactor service times.
 func (l *load) sendRequests(perSecond float64, duration time.Duration, costFactor int) {
-	ctx := WithIdentity(context.Background(), &Identity{Name: l.name})
+	ctx := WithRequest(context.Background(), &Request{Name: l.name})
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 		time.Sleep(time.Duration(l.random.ExpFloat64() / perSecond * float64(time.Second)))
 		holdFactor := 0.5 + l.random.Float64()
@@ -211,6 +200,7 @@ func (l *load) summarizeOutcomes(start, end time.Time) (result summary) {
 func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, capacity float64)) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				tested := newRandomService(random)
@@ -218,7 +208,7 @@ func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, c
 				t.Logf("batch %v, item %v, hold %v, capacity %.0f/s",
 					tested.batchTime, tested.itemTime, tested.holdTime, capacity)
 				check(t, &load{service: tested, name: "key", random: random}, capacity)
-				time.Sleep(2 * overloadMemory)
+				time.Sleep(2 * overloadInterval)
 				tested.gate.mutex.Lock()
 				defer tested.gate.mutex.Unlock()
 				assert.Zero(t, tested.gate.GetUtilization())
@@ -232,10 +222,13 @@ func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, c
 func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
 		factor := []float64{1.1, 1.5, 2, 5}[traffic.random.IntN(4)]
-		traffic.sendRequests(factor*capacity, 3*time.Second+2*traffic.service.holdTime, 1)
+		// The wait grows by (factor - 1) / factor seconds each second, until it shows the overload.
+		// A slight excess may not show it at all, and then only stallTimeout bounds the wait.
+		onset := time.Duration(2 * float64(stallTimeout) * min(factor/(factor-1), 3))
+		traffic.sendRequests(factor*capacity, onset+2*traffic.service.holdTime, 1)
 		if traffic.random.IntN(2) == 0 {
 			traffic.service.stallFor(3 * time.Second)
-			traffic.sendRequests(factor*capacity, 4*time.Second+2*traffic.service.holdTime, 1)
+			traffic.sendRequests(factor*capacity, 3*time.Second+onset+2*traffic.service.holdTime, 1)
 		}
 		start := time.Now()
 		traffic.sendRequests(factor*capacity, 6*time.Second, 1)
@@ -244,7 +237,10 @@ func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
 
 		during := traffic.summarizeOutcomes(start, end)
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity, "at %g times the capacity", factor)
-		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit(), "at %g times the capacity", factor)
+		assert.LessOrEqual(t, during.p99Wait, stallTimeout+expiryInterval, "at %g times the capacity", factor)
+		if factor >= 1.5 {
+			assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit(), "at %g times the capacity", factor)
+		}
 		if factor >= 2 {
 			assert.LessOrEqual(t, during.p99Wait, testTargetDelay+expiryInterval, "at %g times the capacity", factor)
 		}
@@ -285,7 +281,7 @@ func TestRefusalsEndWithinASecondOfALongStall(t *testing.T) {
 		assert.Zero(t, after.refusedCount)
 		assert.LessOrEqual(t, after.p99Wait, traffic.service.getWaitLimit())
 		longest := slices.MaxFunc(traffic.outcomes, func(a, b outcome) int { return cmp.Compare(a.wait, b.wait) })
-		assert.LessOrEqual(t, longest.wait, MaxWait+expiryInterval, "a stall gets refusals, not an unbounded wait")
+		assert.LessOrEqual(t, longest.wait, stallTimeout+expiryInterval, "a stall gets refusals, not an unbounded wait")
 	})
 }
 
@@ -317,51 +313,28 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	})
 }
 
-func TestSaturatedProcessKeepsGoodputAndPacesItsRefusals(t *testing.T) {
+func TestSaturatedProcessKeepsGoodputAndDefersItsRefusals(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		traffic.service.gate.config.Process = &testProcess{isSaturated: true}
-		traffic.sendRequests(3*capacity, maxSaturatedWait+time.Second, 1)
+		traffic.service.gate.config.IsCPUSaturated = func() bool { return true }
+		traffic.sendRequests(3*capacity, 2*MaxWait, 1)
 		start := time.Now()
 		traffic.sendRequests(3*capacity, 3*time.Second, 1)
 		during := traffic.summarizeOutcomes(start, time.Now())
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity)
 		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit())
 		assert.Positive(t, during.refusedCount)
-		admittedCount, earlyRefusalCount := 0, 0
-		for _, decided := range traffic.outcomes {
-			if !decided.isRefused {
-				admittedCount++
-			} else if decided.wait < maxSaturatedWait {
-				earlyRefusalCount++
-			}
-		}
-		assert.LessOrEqual(t, earlyRefusalCount, admittedCount/admissionsPerRefusal)
-	})
-}
-
-func TestSaturatedProcessRefusesASmallExcessQuickly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Config{Capacity: 50, TargetDelay: testTargetDelay, Process: &testProcess{isSaturated: true}})
-		tested := &service{gate: gate, holdTime: 10 * time.Millisecond, nextBatch: make(chan struct{})}
-		traffic, rate := &load{service: tested, name: "key", random: rand.New(rand.NewPCG(1, 1))},
-			1.06*tested.measureCapacity()
-		traffic.sendRequests(rate, 5*time.Second, 1)
-		start := time.Now()
-		traffic.sendRequests(rate, 2*time.Second, 1)
-		assert.Positive(t, traffic.summarizeOutcomes(start, time.Now()).refusedCount)
 		assert.False(t, slices.ContainsFunc(traffic.outcomes, func(decided outcome) bool {
-			return decided.decidedAt.After(start) && decided.wait > time.Second
+			return decided.isRefused && decided.wait < MaxWait
 		}))
-		time.Sleep(2 * overloadMemory)
 	})
 }
 
 func TestBurstThatSaturatesTheProcessCausesNoRefusal(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		traffic.service.gate.config.Process = &testProcess{isSaturated: true}
+		traffic.service.gate.config.IsCPUSaturated = func() bool { return true }
 		start := time.Now()
-		traffic.sendRequests(min(2*capacity, 0.4*maxBurstCount), 2*time.Second, 1)
-		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(maxSaturatedWait)).refusedCount)
+		traffic.sendRequests(2*capacity, 2*time.Second, 1)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
 	})
 }
 
@@ -371,7 +344,6 @@ func TestPauseOfTheProcessNearCapacityCausesNoRefusal(t *testing.T) {
 		pause := time.Duration(100+traffic.random.IntN(200)) * time.Millisecond
 		warmup := time.Second + traffic.service.holdTime
 		traffic.process = &testProcess{pausedAt: start.Add(warmup), resumedAt: start.Add(warmup + pause)}
-		traffic.service.gate.config.Process = traffic.process
 		traffic.sendRequests(rate, warmup+8*time.Second, 1)
 		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
 	})
@@ -404,15 +376,56 @@ func TestResumedTransferIsNotRefused(t *testing.T) {
 		gate := NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay})
 		held, _ := gate.TryAcquire(1)
 		time.AfterFunc(5*MaxWait, held.Release)
-		resumed, err := gate.Reacquire(t.Context(), 1)
+		resumed, err := gate.Acquire(WithTransferInProgress(t.Context()), 1)
 		require.NoError(t, err)
 		resumed.Release()
 	})
 }
 
+func TestThumbnailOvertakesWaitingPhotos(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const photoSize, holdTime = 2 << 20, 10 * time.Millisecond
+		gate := NewGate(Config{Capacity: 4 * photoSize, TargetDelay: time.Second})
+		var photos sync.WaitGroup
+		defer photos.Wait()
+		for range 200 {
+			photos.Go(func() {
+				permit, err := gate.Acquire(t.Context(), photoSize)
+				assert.NoError(t, err)
+				time.Sleep(holdTime)
+				permit.Release()
+			})
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		permit, err := gate.Acquire(t.Context(), 14_000)
+		require.NoError(t, err)
+		permit.Release()
+		assert.LessOrEqual(t, time.Since(startedAt), holdTime)
+	})
+}
+
+func TestRequestHoldsNoSlotWhileItWaitsAtAnotherGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots, memory := NewGate(Config{Capacity: 1}), NewGate(Config{Capacity: 1})
+		var request Request
+		request.Name = "key"
+		slot, _ := slots.TryAcquire(1)
+		request.Slot.SetPermit(slot, false)
+		held, _ := memory.TryAcquire(1)
+		time.AfterFunc(time.Second, func() {
+			assert.Zero(t, slots.GetUtilization())
+			held.Release()
+		})
+		_, err := memory.Acquire(WithRequest(t.Context(), &request), 1)
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, slots.GetUtilization())
+	})
+}
+
 func TestUncontendedRequestAllocatesNothingAndIsNotIdentified(t *testing.T) {
 	gate := NewGate(Config{Capacity: 1})
-	ctx := WithIdentity(t.Context(), &Identity{ComputeName: func() string { panic("identified") }})
+	ctx := WithRequest(t.Context(), &Request{ComputeName: func() string { panic("identified") }})
 	assert.Zero(t, testing.AllocsPerRun(100, func() {
 		permit, _ := gate.Acquire(ctx, 1)
 		permit.Release()

@@ -3,8 +3,10 @@
 package dataclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +42,8 @@ type Config struct {
 	Maps      MapSource
 	Transport *rpc.Client
 	Keys      KeySource
+	// Link may be nil, for no bound.
+	Link *Link
 	// CacheBytes bounds the blob cache. Zero turns it off.
 	CacheBytes int64
 	// Metrics may be nil.
@@ -51,6 +55,7 @@ type Client struct {
 	maps      MapSource
 	transport *rpc.Client
 	keys      KeySource
+	link      *Link
 	// cache is nil if it is turned off.
 	cache *blobCache
 	// origin is the zero of getTime.
@@ -65,6 +70,7 @@ type Client struct {
 func New(config Config) *Client {
 	client := &Client{maps: config.Maps, transport: config.Transport, keys: config.Keys, origin: time.Now()}
 	client.NodeSelector = NewNodeSelector(newSystemRandomness(), config.Transport.CheckRoute, config.Metrics)
+	client.link = cmp.Or(config.Link, NewLink(math.MaxInt64, nil))
 	if config.CacheBytes > 0 {
 		client.cache = newBlobCache(config.CacheBytes, promauto.With(config.Metrics))
 	}

@@ -7,10 +7,11 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/admission"
 )
 
 const (
-	// maxDiskWait is how long a read may take at a data node.
+	// maxDiskWait is how long the first read of a download may take at a data node.
 	maxDiskWait = 2 * time.Second
 	// readTimeout bounds the wait for holders that complete nothing.
 	readTimeout = 4 * time.Second
@@ -59,6 +60,9 @@ func selectExtent(whole *buffer.Buffer, offset, length int) Extent {
 func (c *Client) ReadBlob(
 	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int,
 ) (Extent, error) {
+	slot := admission.GetSlot(ctx)
+	slot.BeginWait()
+	defer slot.EndWait()
 	if c.cache != nil {
 		// A range loads its whole blob with a probability proportional to its length, so that hot
 		// blobs enter the cache and cold ones cost little more than their ranges.
@@ -68,7 +72,8 @@ func (c *Client) ReadBlob(
 			// Other requests may wait for this fetch, so it outlives its own request.
 			return c.fetchRange(context.WithoutCancel(ctx), blob, seal, 0, size)
 		})
-		if err != nil {
+		// A download in progress does not share the refusal of another request's fetch.
+		if err != nil && (model.CodeOf(err) != model.CodeOverloaded || !admission.IsTransferInProgress(ctx)) {
 			return Extent{}, err
 		}
 		if whole != nil {
@@ -95,8 +100,13 @@ func (c *Client) fetchRange(
 	if err != nil {
 		return nil, err
 	}
+	permit, diskWait, err := c.link.admitRead(ctx, read.span.Length)
+	if err != nil {
+		return nil, err
+	}
+	defer permit.Release()
 	read.startedAt, read.canRedirect = c.getTime(), c.maps.GetState().Format >= model.Format3
-	read.diskDeadline = read.startedAt + maxDiskWait
+	read.diskDeadline = read.startedAt + diskWait
 	for round := 1; ; round++ {
 		data, readErr := c.readFromHolders(ctx, placementMap, &read)
 		if readErr == nil {

@@ -11,6 +11,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/gateway/admission"
 )
 
 // Label identifies the object to which a blob belongs.
@@ -47,6 +48,14 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	if _, err := c.getMap(ctx); err != nil {
 		return StoredBlob{}, err
 	}
+	slot := admission.GetSlot(ctx)
+	slot.BeginWait()
+	defer slot.EndWait()
+	permit, err := acquireForTransfer(ctx, c.link.writes, data.Len())
+	if err != nil {
+		return StoredBlob{}, err
+	}
+	defer permit.Release()
 	blob := model.BlobRef{Size: uint32(data.Len()), CRC: model.ComputeCRC(data.Bytes)}
 	write := &blobWrite{
 		ctx:     ctx,

@@ -97,7 +97,7 @@ func (m *Memory) reserveBlob(ctx context.Context, blobSize int64, isResumed bool
 	if isResumed {
 		ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
 		defer cancel()
-		reserved.permits[0], err = m.gate.Reacquire(ctx, blobSize)
+		reserved.permits[0], err = m.gate.Acquire(admission.WithTransferInProgress(ctx), blobSize)
 	} else {
 		reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/spool"
 )
@@ -25,6 +26,7 @@ type Reader struct {
 	nextIndex       int
 	offset          int64
 	unrequestedSize int64
+	hasRequested    bool
 	// fetches are in the order of the object.
 	fetches []chan fetchOutcome
 	current dataclient.Extent
@@ -109,20 +111,28 @@ type blobRange struct {
 	blob           model.BlobRef
 	seal           model.Seal
 	offset, length int
+	// isFirst marks the only range that an overload may refuse, because no response has begun.
+	isFirst bool
 }
 
 // takeNextRange returns the range to read from the first unrequested blob, and passes that blob.
 func (r *Reader) takeNextRange() blobRange {
 	next := blobRange{
 		blob: r.object.Blobs[r.nextIndex], seal: r.object.Seals.GetSeal(r.nextIndex), offset: int(r.offset),
+		isFirst: !r.hasRequested,
 	}
+	r.hasRequested = true
 	next.length = int(min(int64(next.seal.GetContentSize(next.blob))-r.offset, r.unrequestedSize))
 	r.nextIndex, r.offset, r.unrequestedSize = r.nextIndex+1, 0, r.unrequestedSize-int64(next.length)
 	return next
 }
 
 func (r *Reader) readRange(selected blobRange) (dataclient.Extent, error) {
-	return r.blobs.ReadBlob(r.ctx, selected.blob, selected.seal, selected.offset, selected.length)
+	ctx := r.ctx
+	if !selected.isFirst {
+		ctx = admission.WithTransferInProgress(ctx)
+	}
+	return r.blobs.ReadBlob(ctx, selected.blob, selected.seal, selected.offset, selected.length)
 }
 
 // advanceBlob replaces the current blob with the next, or sets r.err.
