@@ -180,7 +180,7 @@ func (s *Store) removeSegment(seg *catalog.Segment) error {
 // copyRecords copies the next records of the current compaction through the commit queue.
 func (s *Store) copyRecords() (Progress, error) {
 	c := s.compaction
-	limitBytes := s.options.Queue.GetRunBytes(diskqueue.Read)
+	limitBytes := s.options.Queue.GetRunBytes()
 	if s.GetUsage().Full {
 		limitBytes = fullDiskStepBytes
 		if err := s.freeCopiedPrefix(c); err != nil {

@@ -37,7 +37,7 @@ func (s *Store) ScrubStep() (Progress, error) {
 			return e.Offset < cursor.Offset
 		})
 	}
-	limitBytes := min(s.options.Queue.GetRunBytes(diskqueue.Read), s.GetUsage().FileBytes/minStepCount)
+	limitBytes := min(s.options.Queue.GetRunBytes(), s.GetUsage().FileBytes/minStepCount)
 	run := selectRun(cursor.remaining, limitBytes)
 	var progress Progress
 	var err error

@@ -74,7 +74,7 @@ func (s *Store) appendBatch(batch []writeRequest) ([]segment.Entry, int64, error
 	defer content.Release()
 	address := segment.Address{Disk: s.diskID, Segment: w.segment.Number}
 	parts, entries := layout.encodeBatch(batch, content.Bytes, address, w.entries)
-	if err := s.writeBatch(job, file, parts, &layout); err != nil {
+	if err := writeBatch(job, file, parts, &layout); err != nil {
 		// A header of this write could survive in the padding between later records. A scan would
 		// give it an extent that overlaps them, and its deletion would deallocate their bytes.
 		w.sizeLimit, w.hasFailedWrite = 0, true
@@ -92,38 +92,16 @@ func (s *Store) appendBatch(batch []writeRequest) ([]segment.Entry, int64, error
 	return added, writtenBytes, nil
 }
 
-// writeBatch writes parts, and leaves job in the operation that covers their fsync. It cuts a direct write
-// into pieces, between which the disk serves reads. A buffered write reaches the disk only in its fsync.
-func (s *Store) writeBatch(job *diskqueue.Job, file vfs.File, parts [][]byte, layout *batchLayout) error {
-	totalBytes := layout.writeEnd - layout.start
-	if !layout.isDirect {
-		job.BeginOperation(diskqueue.Sync, totalBytes)
-		return uncached.WriteParts(file, parts, layout.start)
+// writeBatch writes parts, and leaves job in the operation that covers their fsync. A buffered write
+// reaches the disk only in that fsync.
+func writeBatch(job *diskqueue.Job, file vfs.File, parts [][]byte, layout *batchLayout) error {
+	if layout.isDirect {
+		job.BeginOperation(diskqueue.Write, layout.writeEnd-layout.start)
+		defer job.BeginOperation(diskqueue.Sync, 0)
+	} else {
+		job.BeginOperation(diskqueue.Sync, layout.writeEnd-layout.start)
 	}
-	pieceCount := totalBytes/s.options.Queue.GetRunBytes(diskqueue.Write) + 1
-	pieceBytes := s.directory.geometry.AlignUp(totalBytes/pieceCount + 1)
-	for offset := layout.start; offset < layout.writeEnd; offset += pieceBytes {
-		var piece [][]byte
-		piece, parts = splitParts(parts, int(pieceBytes))
-		job.BeginOperation(diskqueue.Write, min(pieceBytes, layout.writeEnd-offset))
-		if err := uncached.WriteParts(file, piece, offset); err != nil {
-			return err
-		}
-	}
-	job.BeginOperation(diskqueue.Sync, 0)
-	return nil
-}
-
-// splitParts cuts the concatenation of parts after size bytes. It modifies parts, but not their bytes.
-func splitParts(parts [][]byte, size int) (prefix, suffix [][]byte) {
-	for len(parts) > 0 && size > 0 {
-		length := min(size, len(parts[0]))
-		prefix, parts[0], size = append(prefix, parts[0][:length]), parts[0][length:], size-length
-		if len(parts[0]) == 0 {
-			parts = parts[1:]
-		}
-	}
-	return prefix, parts
+	return uncached.WriteParts(file, parts, layout.start)
 }
 
 // getWriteBuffer returns the memory for one write. The caller holds commitMutex until it has released it.

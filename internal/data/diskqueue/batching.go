@@ -3,23 +3,24 @@ package diskqueue
 import "time"
 
 const (
-	// runTime is the transfer time of one piece of a long transfer, and so about the longest wait that
+	// runTime is the transfer time of one piece of a background read, and so about the longest wait that
 	// the piece causes a client's read.
 	runTime = 16 * time.Millisecond
-	// commitLatencyGoal is the time within which a client's write should be durable.
-	commitLatencyGoal = 180 * time.Millisecond
+	// commitLatencyGoal is the time within which a client's write should be durable, apart from
+	// the reads that overtake it.
+	commitLatencyGoal = 160 * time.Millisecond
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
-	commitSpacing = 12
+	commitSpacing = 20
 )
 
 // MaxRunBytes bounds the result of GetRunBytes, and so the memory of a piece.
 const MaxRunBytes = 8 << 20
 
-// GetRunBytes returns the size of the pieces into which a long transfer is cut.
-func (s *Scheduler) GetRunBytes(kind Kind) int64 {
+// GetRunBytes returns the size of the pieces into which a background read is cut.
+func (s *Scheduler) GetRunBytes() int64 {
 	const minRunBytes = 256 << 10
-	model := &s.models[kind]
+	model := &s.models[Read]
 	// A piece takes at least as long as its positioning, or a slow disk would mostly seek.
 	return min(max(model.estimateBytes(max(runTime, model.estimateCost(0))), minRunBytes), MaxRunBytes)
 }
@@ -50,7 +51,8 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	plan.Delay = scaleDuration(fixedCost, commitSpacing*(shares.GetTotal()-shares[Commit])) - backlog.IdleTime
 	if backlog.ClientBytes > 0 {
 		bytes := backlog.ClientBytes + min(backlog.BackgroundBytes, plan.MaxBackgroundBytes)
-		plan.Delay = min(plan.Delay, commitLatencyGoal-s.EstimateCommitTime(bytes)-backlog.ClientWaitTime)
+		cost := s.EstimateCost(Write, bytes) + s.EstimateCost(Sync, 0)
+		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
 	}
 	if plan.Delay < negligibleDelay {
 		plan.Delay = 0

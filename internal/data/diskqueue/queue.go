@@ -80,13 +80,13 @@ func (q *Queue) TakeSample() Sample {
 }
 
 // GetRunBytes calls Scheduler.GetRunBytes.
-func (q *Queue) GetRunBytes(kind Kind) int64 {
+func (q *Queue) GetRunBytes() int64 {
 	if q == nil {
 		return MaxRunBytes
 	}
 	q.lockScheduler()
 	defer q.unlockScheduler()
-	return q.scheduler.GetRunBytes(kind)
+	return q.scheduler.GetRunBytes()
 }
 
 // PlanCommit calls Scheduler.PlanCommit.

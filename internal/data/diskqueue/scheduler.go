@@ -22,7 +22,9 @@ import (
 const (
 	// readWindow is the work in the device below which a client read joins it. The device can reorder
 	// that work, but it can no longer be cancelled or overtaken.
-	readWindow = 15 * time.Millisecond
+	readWindow = 10 * time.Millisecond
+	// maxCommitWait bounds the time for which reads overtake a commit, unless commits exceed their floor.
+	maxCommitWait = 15 * time.Millisecond
 	// negligibleDelay is a wait that no client notices.
 	negligibleDelay = 2 * time.Millisecond
 	// maxActiveOperations bounds the threads that block in the kernel.
@@ -211,5 +213,9 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 
 // getDueTime returns when the first operation of a class must start, for the class to get its floor.
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
+	// A commit has already waited for further writes, so it gets its share in advance.
+	if first.Class == Commit && s.load.shares[Commit]*float64(floorDivisors[Commit]) < 1 {
+		return first.submittedAt + min(first.cost, maxCommitWait)
+	}
 	return max(first.submittedAt, s.servedAt[first.Class]) + first.cost*(floorDivisors[first.Class]-1)
 }
