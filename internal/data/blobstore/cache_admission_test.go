@@ -9,6 +9,7 @@ import (
 )
 
 func TestBlobThatMeetsTheFillLimitIsAdmittedAtALaterMiss(t *testing.T) {
+	t.Parallel()
 	var admission cacheAdmission
 	for index := range maxConcurrentFills {
 		id := model.BlobID{byte(index)}

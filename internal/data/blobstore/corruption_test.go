@@ -16,6 +16,7 @@ import (
 )
 
 func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
+	t.Parallel()
 	var reported []model.BlobID
 	store := openStore(t, Options{
 		FS: vfs.NewMem(), OnCorrupt: func(id model.BlobID) { reported = append(reported, id) },
@@ -40,6 +41,7 @@ func TestCorruptBlockIsNeverServedAndPutRepairsIt(t *testing.T) {
 }
 
 func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	seenDigests := map[model.Digest]bool{}
 	blobs := putBlobs(t, store, newBlobGenerator(4), 50*testPartitionCount, 50)
@@ -56,6 +58,7 @@ func TestDigestDiffersWithSeveralCorruptBlobs(t *testing.T) {
 }
 
 func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	blob := putBlobs(t, store, newBlobGenerator(2), 1, 50)[0]
 	for offset := range blob.GetRecordSize() {
@@ -68,6 +71,7 @@ func TestVerifyDetectsEveryFlippedByte(t *testing.T) {
 }
 
 func TestScrubFindsCorruptionAndRemovedSegments(t *testing.T) {
+	t.Parallel()
 	store, generator := openStore(t, Options{FS: vfs.NewMem()}), newBlobGenerator(3)
 	requireStored(t, store, putBlobs(t, store, generator, 10, 100)...)
 	store.sealSegment(store.catalog.Segments[1])
@@ -82,6 +86,7 @@ func TestScrubFindsCorruptionAndRemovedSegments(t *testing.T) {
 }
 
 func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewCrashableMem()
 	store := openStore(t, Options{FS: fs})
 	blobs := putBlobs(t, store, newBlobGenerator(4), 20, 5000)
@@ -98,6 +103,7 @@ func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
 }
 
 func TestRecoveryOfTruncatedSegment(t *testing.T) {
+	t.Parallel()
 	for _, keepIndexFile := range []bool{false, true} {
 		options, generator := Options{Directory: t.TempDir()}, newBlobGenerator(5)
 		store := openStore(t, options)
@@ -119,6 +125,7 @@ func TestRecoveryOfTruncatedSegment(t *testing.T) {
 }
 
 func TestCorruptIndexFileIsRebuilt(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		store := openStore(t, options)
 		blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(6), 12, 300_000), 2)
@@ -134,6 +141,7 @@ func TestCorruptIndexFileIsRebuilt(t *testing.T) {
 }
 
 func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
+	t.Parallel()
 	fs, generator := vfs.NewCrashableMem(), newBlobGenerator(7)
 	store := openStore(t, Options{FS: fs})
 	inner := putBlobs(t, store, generator, 1, 100)[0]
@@ -151,6 +159,7 @@ func TestRecoveryIgnoresRecordsInsideBlobs(t *testing.T) {
 }
 
 func TestAuditorChecksFilesAndNotOnlyTheIndex(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, Options{Directory: t.TempDir()})
 	blobs := putBlobs(t, store, newBlobGenerator(9), 3, 5000)
 	requireStored(t, store, blobs...)
@@ -168,6 +177,7 @@ func TestAuditorChecksFilesAndNotOnlyTheIndex(t *testing.T) {
 }
 
 func TestRemovedActiveSegmentIsReportedAndTakesNoMoreWrites(t *testing.T) {
+	t.Parallel()
 	options, generator := Options{Directory: t.TempDir()}, newBlobGenerator(10)
 	store := openStore(t, options)
 	putBlobs(t, store, generator, 3, 100)
@@ -210,6 +220,7 @@ func (f badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewCrashableMem()
 	store := openStore(t, Options{FS: fs})
 	blobs := putBlobs(t, store, newBlobGenerator(4), 20, 50_000)
@@ -230,6 +241,7 @@ func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
 }
 
 func TestCorruptFlagSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	options := Options{FS: vfs.NewMem()}
 	store := openStore(t, options)
 	id := putBlobs(t, store, newBlobGenerator(11), 5, 100)[2].Ref.ID
@@ -243,6 +255,7 @@ func TestCorruptFlagSurvivesARestart(t *testing.T) {
 }
 
 func TestOnlyDamageMarksACopyCorrupt(t *testing.T) {
+	t.Parallel()
 	for cause, expected := range map[syscall.Errno]struct{ isCorrupt, isDiskFailed bool }{
 		syscall.EIO: {isCorrupt: true}, syscall.EAGAIN: {}, syscall.ENOMEM: {}, syscall.EACCES: {isDiskFailed: true},
 	} {

@@ -148,6 +148,7 @@ func (c *crashSimulation) runRandomOperation() {
 }
 
 func TestCrashesLoseNoAcknowledgedBlobAndRestoreNoSyncedDeletion(t *testing.T) {
+	t.Parallel()
 	var copiedBytes int64
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {

@@ -56,6 +56,7 @@ func deleteBlobs(t *testing.T, store *Store, blobs []Blob) {
 }
 
 func TestDeletedBlobsLeaveNoBytesInAnyFile(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		store := openStore(t, options)
 		kept, deleted := putMixedBlobs(t, store)
@@ -73,6 +74,7 @@ func TestDeletedBlobsLeaveNoBytesInAnyFile(t *testing.T) {
 
 // This is also the state of a directory whose previous program erased nothing.
 func TestRestartErasesTheEarlierDeletions(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		store := openStore(t, options)
 		kept, deleted := putMixedBlobs(t, store)
@@ -89,6 +91,7 @@ func TestRestartErasesTheEarlierDeletions(t *testing.T) {
 }
 
 func TestTornWriteIsErasedAfterTwoCrashes(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewCrashableMem()
 	store := openStore(t, Options{FS: fs})
 	blobs := putBlobs(t, store, newBlobGenerator(3), 5, 5000)
@@ -103,6 +106,7 @@ func TestTornWriteIsErasedAfterTwoCrashes(t *testing.T) {
 }
 
 func TestReplacedRecordOnABadSectorDoesNotFailTheDisk(t *testing.T) {
+	t.Parallel()
 	fs := badPageFS{FS: vfs.NewMem(), offset: 60_000}
 	store := openStore(t, Options{FS: fs})
 	blobs := putBlobs(t, store, newBlobGenerator(4), 10, 40_000)
@@ -115,6 +119,7 @@ func TestReplacedRecordOnABadSectorDoesNotFailTheDisk(t *testing.T) {
 
 // A copy-on-write file system without free space refuses to overwrite a segment.
 func TestCompactionProceedsWhenErasureHasNoSpace(t *testing.T) {
+	t.Parallel()
 	isOverwriteRefused := false
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isOverwriteRefused && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path,
@@ -156,6 +161,7 @@ func (f partialWriteFile) WriteAt(content []byte, offset int64) (int, error) {
 }
 
 func TestMarkerDoesNotCoverAPartlyAppendedDeletion(t *testing.T) {
+	t.Parallel()
 	files := vfs.NewCrashableMem()
 	fs := &partialWriteFS{FS: files}
 	store := openStore(t, Options{FS: fs, ManualCommit: true})

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
@@ -53,6 +54,7 @@ func openStore(t testing.TB, options Options) *Store {
 	if options.Directory == "" {
 		options.Directory = "/node/data"
 	}
+	options.Queue = diskqueue.New()
 	store, err := Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })

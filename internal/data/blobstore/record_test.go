@@ -12,6 +12,7 @@ import (
 )
 
 func TestDescriptorsSurviveCompactionScanAndIndexFile(t *testing.T) {
+	t.Parallel()
 	fs, generator := vfs.NewCrashableMem(), newBlobGenerator(1)
 	store := openStore(t, Options{FS: fs})
 	var blobs []Blob
@@ -30,6 +31,7 @@ func TestDescriptorsSurviveCompactionScanAndIndexFile(t *testing.T) {
 }
 
 func TestDirectoryKeepsVersion1UntilTheFirstDescriptor(t *testing.T) {
+	t.Parallel()
 	store, generator := openStore(t, Options{FS: vfs.NewMem()}), newBlobGenerator(2)
 	for index, descriptor := range []string{"", "descriptor"} {
 		blob := generator.generateBlob(10)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
+	t.Parallel()
 	for name, shape := range map[string]struct{ count, size int }{"small": {3000, 4096}, "large": {32, 512 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			runOnEachFileSystem(t, func(t *testing.T, options Options) {
@@ -43,6 +44,7 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 }
 
 func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		// The store ends up full, so compaction also deallocates the prefix that it has copied.
 		options.CapacityBytes = 2 << 20
@@ -76,6 +78,7 @@ func fillStore(t *testing.T, store *Store, generator blobGenerator) (blobs []Blo
 }
 
 func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		options.CapacityBytes = 4 << 20
 		store, generator := openStore(t, options), newBlobGenerator(3)
@@ -97,6 +100,7 @@ func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
 }
 
 func TestWritesStopAtTheFileSystemHeadroom(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewMem()
 	store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(4)
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 20, AvailBytes: 6 << 20})
@@ -106,6 +110,7 @@ func TestWritesStopAtTheFileSystemHeadroom(t *testing.T) {
 
 // After another program has filled the file system, only the reserve file can make room.
 func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
+	t.Parallel()
 	var outOfSpace atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpRemove && op.Path == "/data/"+reserveFileName {
@@ -132,6 +137,7 @@ func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
 }
 
 func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []error{syscall.EIO, syscall.ENOSPC} {
 		var failNextSync atomic.Bool
 		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -153,6 +159,7 @@ func TestSyncErrorFailsTheDiskPermanently(t *testing.T) {
 }
 
 func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
+	t.Parallel()
 	var failNextWrite atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, segment.RecordSuffix) &&
@@ -171,6 +178,7 @@ func TestNoRecordFollowsAFailedWriteInItsSegment(t *testing.T) {
 }
 
 func TestLargeWritesWaitForErasureOnlyOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
 	for capacityBytes, isWaitExpected := range map[int64]bool{10 << 20: true, 1 << 30: false} {
 		store := openStore(t, Options{FS: vfs.NewMem(), ManualCommit: true, CapacityBytes: capacityBytes})
 		generator := newBlobGenerator(0)
@@ -188,6 +196,7 @@ func TestLargeWritesWaitForErasureOnlyOnANearlyFullDisk(t *testing.T) {
 }
 
 func TestOverwritesOfSmallBlobsNeverFillADiskWith80PercentLiveData(t *testing.T) {
+	t.Parallel()
 	const capacityBytes, blobBytes = 32 << 20, 20_000
 	options := Options{FS: vfs.NewMem(), ManualCommit: true, CapacityBytes: capacityBytes, minSegmentBytes: 1 << 20}
 	store, generator := openStore(t, options), newBlobGenerator(8)

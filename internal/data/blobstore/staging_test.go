@@ -13,6 +13,7 @@ import (
 )
 
 func TestReusedStagingBufferHoldsTheLargestRecordAndLeaksNoBytes(t *testing.T) {
+	t.Parallel()
 	store, generator := openStore(t, Options{Directory: t.TempDir()}), newBlobGenerator(0)
 	largest := generator.generateBlob(model.MaxBlobSize)
 	largest.Descriptor = bytes.Repeat([]byte{1}, model.MaxDescriptorSize)
@@ -27,6 +28,7 @@ func TestReusedStagingBufferHoldsTheLargestRecordAndLeaksNoBytes(t *testing.T) {
 }
 
 func TestBatchOfBorrowedAndCopiedBlobsSurvivesAScan(t *testing.T) {
+	t.Parallel()
 	options, generator := Options{Directory: t.TempDir(), ManualCommit: true}, newBlobGenerator(1)
 	store := openStore(t, options)
 	// This leaves bytes other than zero in the whole staging buffer.

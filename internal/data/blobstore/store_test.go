@@ -20,6 +20,7 @@ import (
 )
 
 func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		store, generator := openStore(t, options), newBlobGenerator(1)
 		var blobs []Blob
@@ -59,6 +60,7 @@ func TestBlobsAndRangesReadBackAfterRestart(t *testing.T) {
 }
 
 func TestPutRejectsInvalidBlobs(t *testing.T) {
+	t.Parallel()
 	store, generator := openStore(t, Options{FS: vfs.NewMem()}), newBlobGenerator(2)
 	stored := putBlobs(t, store, generator, 1, 100)[0]
 	for name, testCase := range map[string]struct {
@@ -90,6 +92,7 @@ func TestPutRejectsInvalidBlobs(t *testing.T) {
 }
 
 func TestWriteQueueIsBounded(t *testing.T) {
+	t.Parallel()
 	store, generator := openStore(t, Options{FS: vfs.NewMem(), ManualCommit: true}), newBlobGenerator(3)
 	resultCounts := map[model.Code]int{}
 	for range maxQueuedWrites + 5 {
@@ -101,6 +104,7 @@ func TestWriteQueueIsBounded(t *testing.T) {
 }
 
 func TestListAndDigestsFollowGenerations(t *testing.T) {
+	t.Parallel()
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(4), 3000, 10), 3)
 	slices.SortFunc(blobs, func(a, b Blob) int { return a.Ref.ID.Compare(b.Ref.ID) })
@@ -127,6 +131,7 @@ func TestListAndDigestsFollowGenerations(t *testing.T) {
 }
 
 func TestIdentityIsDurableAndBoundToOneCluster(t *testing.T) {
+	t.Parallel()
 	fs := vfs.NewCrashableMem()
 	store, err := Open(Options{FS: fs, Directory: "/node/data"})
 	require.NoError(t, err)
@@ -152,6 +157,7 @@ func TestIdentityIsDurableAndBoundToOneCluster(t *testing.T) {
 }
 
 func TestOpenRefusesSegmentsWithoutValidIdentity(t *testing.T) {
+	t.Parallel()
 	for expectedMessage, modify := range map[string]func(*testing.T, *Store){
 		"does not exist": func(t *testing.T, s *Store) { require.NoError(t, s.directory.removeFile(identityFileName)) },
 		"checksum":       func(t *testing.T, s *Store) { flipFileByte(t, s, identityFileName, 3) },
@@ -171,6 +177,7 @@ func TestOpenRefusesSegmentsWithoutValidIdentity(t *testing.T) {
 }
 
 func TestWipedDirectoryFailsTheDisk(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	store := openStore(t, Options{Directory: directory})
 	require.NoError(t, store.CheckDisk())
@@ -181,6 +188,7 @@ func TestWipedDirectoryFailsTheDisk(t *testing.T) {
 }
 
 func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
+	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {
 		options.minSegmentBytes = 512 << 10
 		options.OnCorrupt = func(id model.BlobID) { t.Errorf("blob %s was reported as corrupt", id) }
@@ -229,6 +237,7 @@ func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
 }
 
 func TestReadsWorkWithMoreSegmentsThanOpenReaders(t *testing.T) {
+	t.Parallel()
 	store, generator := openStore(t, Options{FS: vfs.NewMem(), minSegmentBytes: 1, ManualCommit: true}),
 		newBlobGenerator(8)
 	var blobs []Blob
@@ -240,6 +249,7 @@ func TestReadsWorkWithMoreSegmentsThanOpenReaders(t *testing.T) {
 }
 
 func TestDirectoryReplacedByACopyFailsTheDisk(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir() + "/data"
 	store := openStore(t, Options{Directory: directory})
 	require.NoError(t, os.Rename(directory, directory+".old"))
@@ -248,6 +258,7 @@ func TestDirectoryReplacedByACopyFailsTheDisk(t *testing.T) {
 }
 
 func TestIdentityFileKeepsTheFieldsOfItsOwner(t *testing.T) {
+	t.Parallel()
 	type extendedIdentity struct {
 		Identity
 		Cursor int `cbor:"3,keyasint"`
@@ -265,6 +276,7 @@ func TestIdentityFileKeepsTheFieldsOfItsOwner(t *testing.T) {
 }
 
 func TestReadOnlyDiskOpensAsFailedAndServesItsBlobs(t *testing.T) {
+	t.Parallel()
 	files, generator := vfs.NewCrashableMem(), newBlobGenerator(10)
 	store := openStore(t, Options{FS: files, minSegmentBytes: 100_000})
 	blobs := deleteAllButEvery(t, store, putBlobs(t, store, generator, 100, 5000), 2)

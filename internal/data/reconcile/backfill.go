@@ -23,6 +23,8 @@ const (
 	// The delay before another attempt to copy a partition doubles between these bounds.
 	minBackfillRetryDelay = 250 * time.Millisecond
 	maxBackfillRetryDelay = 30 * time.Second
+	// maxBusyRetryDelay replaces maxBackfillRetryDelay while every blob has a source.
+	maxBusyRetryDelay = time.Second
 	// minSearchDelay lets the nodes that a restored map lacks register before all nodes are searched.
 	minSearchDelay = 5 * time.Second
 )
@@ -231,7 +233,6 @@ func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available
 func (r *Reconciler) recordPull(p *pull) {
 	task, id := p.task, p.ref.ID
 	if p.isStored {
-		task.backoff.Reset()
 		return
 	}
 	if p.hasBusySource || model.CodeOf(p.err) == model.CodeOverloaded {
@@ -275,13 +276,15 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 	case next != nil:
 		task.advance(*next)
 	case task.firstFailure != nil:
-		minDelay := minBackfillRetryDelay
+		minDelay, maxDelay := minBackfillRetryDelay, maxBackfillRetryDelay
 		// Collection is off after a restore, whose map does not know where blobs have moved since.
 		task.includesOtherNodes = !r.settings.CollectionEnabled
 		if task.includesOtherNodes {
 			minDelay = minSearchDelay
+		} else if !task.lacksSource {
+			maxDelay = maxBusyRetryDelay
 		}
-		task.retryAt = r.Clock().Add(task.backoff.Advance(minDelay, maxBackfillRetryDelay))
+		task.retryAt = r.Clock().Add(task.backoff.Advance(minDelay, maxDelay))
 		task.from, task.firstFailure = *task.firstFailure, nil
 	default:
 		if len(b.confirmations) == 0 {

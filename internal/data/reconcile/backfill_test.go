@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
 )
 
 func (f *fixture) isConfirmed(id model.NodeID, ref model.BlobRef) bool {
@@ -176,4 +177,32 @@ func TestRepairPrecedesRebalancing(t *testing.T) {
 	f.moveAll(1, 3)
 	f.runFor(2 * time.Second)
 	require.Equal(t, []model.PartitionID{3}, f.getNode(3).store.ListPartitions())
+}
+
+func TestBusySourceBesideADeadOneBlocksNothing(t *testing.T) {
+	f := newFixture(t, 3)
+	f.writeBlobs(40, 100)
+	f.passGrace()
+	f.getNode(1).isUnreachable, f.getNode(2).isBusy = true, true
+	f.moveAll(2, 3)
+	f.runFor(10 * time.Second)
+	require.Empty(t, f.getNode(3).reconciler.GetProgress().Blockers)
+	require.Equal(t, testPartitionCount, f.getNode(3).reconciler.GetProgress().BacklogCount)
+
+	f.getNode(2).isBusy = false
+	f.runFor(maxBusyRetryDelay + time.Second)
+	require.EqualValues(t, 40, f.getNode(3).store.GetUsage().Blobs)
+}
+
+func TestWitnessIsSavedWithoutAStep(t *testing.T) {
+	f := newFixture(t, 2)
+	f.runFor(2 * checkpointInterval)
+	node := f.getNode(1)
+	f.state.Index += 10
+	node.reconciler.ObserveHeartbeat(&wire.HeartbeatReply{State: f.state, Settings: f.settings})
+	node.reconciler.SaveWitness()
+	var saved Checkpoint
+	require.NoError(t, node.store.DecodeIdentity(&saved))
+	require.Equal(t, f.state.Index, saved.HighestIndex)
+	require.Equal(t, checkpointInterval, node.reconciler.SaveWitness())
 }

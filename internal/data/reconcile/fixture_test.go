@@ -50,12 +50,12 @@ type fixture struct {
 }
 
 type testNode struct {
-	id            model.NodeID
-	fs            *vfs.MemFS
-	store         *blobstore.Store
-	reconciler    *Reconciler
-	epoch         model.Epoch
-	isUnreachable bool
+	id                    model.NodeID
+	fs                    *vfs.MemFS
+	store                 *blobstore.Store
+	reconciler            *Reconciler
+	epoch                 model.Epoch
+	isUnreachable, isBusy bool
 	// editPayload, if set, changes the bytes that the node sends to a peer.
 	editPayload func([]byte)
 }
@@ -347,6 +347,10 @@ func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(Fetc
 		node := f.getNode(f.placementMap.FindNodeByDisk(request.DiskID).ID)
 		if node.isUnreachable {
 			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeUnavailable, "connection refused")})
+			continue
+		}
+		if node.isBusy {
+			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeOverloaded, "busy with other copies")})
 			continue
 		}
 		response, payload, err := ServeFetch(context.Background(), node.store, nil, &request)
