@@ -69,8 +69,9 @@ type StoredBlob struct {
 
 // writeAttempt sends a blob, under one ID, to the owners of one partition.
 type writeAttempt struct {
-	stored StoredBlob
-	calls  []nodeCall
+	stored          StoredBlob
+	calls           []nodeCall
+	preferredReader model.NodeID
 	// hedgeDeadline is when the attempt is next considered for a hedge.
 	hedgeDeadline time.Duration
 	hasFailed     bool
@@ -210,6 +211,7 @@ func (p *WritePlan) addAttempt(
 		hedgeDeadline: now + tracker.getSizeClass(int(p.blob.Size)).getLateDelay(),
 	}
 	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
+	attempt.preferredReader = placementMap.GetPreferredReader(attempt.stored.Ref.ID)
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
 		calls[index] = WriteCall{attempt, &attempt.calls[index]}
