@@ -53,10 +53,10 @@ var limitRelations = []struct{ relation, purpose string }{
 	{"replica.MaxProposalBytes + replica.maxMessageBytes < rpc.MaxMessageSize", "every entry can be replicated"},
 	{"replica.MaxProposalBytes <= replica.maxPendingProposalBytes", "the largest proposal is admitted"},
 	{"replica.maxInflightBytes + replica.maxApplyingBytes <= raftlog.maxTailBytes", "replication reads no disk"},
-	{"lifecycle.MaxSize <= index.maxLifecycleDocumentSize", "an accepted lifecycle document can be stored"},
-	{"cors.MaxSize <= index.maxDocumentSize", "an accepted CORS document can be stored"},
-	{"2 * index.maxLifecycleDocumentSize < replica.MaxProposalBytes", "a document and its rules are one proposal"},
-	{"index.maxDocumentBytesPerRead < rpc.MaxMessageSize", "the buckets of a read are one message"},
+	{"lifecycle.MaxSize <= apply.MaxLifecycleDocumentSize", "an accepted lifecycle document can be stored"},
+	{"cors.MaxSize <= apply.MaxDocumentSize", "an accepted CORS document can be stored"},
+	{"2 * apply.MaxLifecycleDocumentSize < replica.MaxProposalBytes", "a document and its rules are one proposal"},
+	{"query.MaxDocumentBytesPerRead < rpc.MaxMessageSize", "the buckets of a read are one message"},
 }
 
 func TestTimeoutsAndLimitsKeepTheirRelations(t *testing.T) {

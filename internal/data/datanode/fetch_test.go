@@ -52,8 +52,9 @@ func TestFetchesInFlightAreBoundedByTheirBytes(t *testing.T) {
 			func(_ *wire.FetchBlobsRequest, _ *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse]) {
 				receivedCount.Add(1)
 				responder.LowerPriority()
-				responder.Respond(&wire.FetchBlobsResponse{}, &rpc.Payload{Buffer: buffer.Wrap(make([]byte,
-					fetchSize))}, nil)
+				responder.Respond(&wire.FetchBlobsResponse{},
+					&rpc.Payload{Buffer: buffer.Wrap(make([]byte,
+						fetchSize))}, nil)
 			})
 	})
 
