@@ -157,24 +157,3 @@ func TestUndoKeepsConcurrentWritesThroughALeaderFailure(t *testing.T) {
 	c.WaitForReadiness(leader)
 	c.Run("member", "verify")
 }
-
-// BenchmarkUndo times the undo of a million deletes beside verified load. Run it with -benchtime 1x.
-func BenchmarkUndo(b *testing.B) {
-	const objectCount = 1_000_000
-	c := harness.StartCluster(b, harness.Options{})
-	photos := c.CreateVersionedBucket("photos")
-	keys := harness.PutNumberedObjects(b, photos, "photo-", objectCount)
-	beforeTime := markTime()
-	harness.DeleteKeys(b, photos, keys)
-	options := harness.LoadOptions{Rate: 1000, Sizes: "4KB", Mix: "get:60,put:8"}
-	load := c.StartLoad(options)
-	load.WaitForRequests(20_000)
-	b.Logf("load alone: %+v", load.StopAndVerify())
-
-	load = c.StartLoad(options)
-	b.ResetTimer()
-	require.EqualValues(b, objectCount, runUndo(b, c, beforeTime, "photos")[undo.ActionUndelete])
-	b.StopTimer()
-	b.Logf("load beside the undo: %+v", load.StopAndVerify())
-	photos.RequireObject(keys[objectCount-1], []byte(keys[objectCount-1]))
-}

@@ -1,0 +1,30 @@
+# Proof that deleted data is gone
+
+## Problem
+
+Just after every version of an account had been deleted, `photostore_data_unerased_bytes` was 0 on all nodes, while grep found the keys in 12 segment files
+and 6 metadata files. That gauge covers only the last stage. The only proof was grep on every disk.
+
+## Options for the data nodes
+
+| Option | Verdict |
+|---|---|
+| List every disk and look for orphans, as fsck does | Not built. It takes hours for the target workload |
+| Compare each node's position in the deletion log with the time | Rejected on paper. A node moves that position past an expired log before its comparison has ended, so a restart in between would give a false proof |
+| Make each node compare its digests now, and then erase | Chosen (a392531, ce74479) |
+
+The index records when each of the last 64 generations ended, and how far deletions had been purged by then. That turns the operator's time into a generation.
+An older time uses the oldest record, which only asks for more.
+
+## Wrong guesses
+
+- A backup that is newer than the deletion is not free of it. It copies a member's files, which keep the deleted rows until that member's pass. Members now keep the
+  times of their passes, and a backup must have begun after all of them.
+- `photostore_index_erased_until_seconds` could be an hour too late, because the record of a completed multipart upload keeps its key for that long. It now stops at the oldest such record.
+
+## Limit
+
+A version that a delete marker hid before the given time, and that expired after it, is not noticed while its blobs are in the grace period. The index does not keep
+when a removed version was hidden. The command therefore counts from a version's removal, and says so.
+
+On a virtual machine with 8 cores and six data nodes, one check of a bucket with a million keys and 7 million versions and markers took 24 s.

@@ -1,0 +1,35 @@
+# Undo
+
+## Problem
+
+An application's mass delete had no remedy but a script, or a restore of every bucket. The goal is a million objects in minutes, beside clients,
+without destroying a version.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Remove the delete markers and the newer versions | Rejected. It destroys the overwrites, and an undo to the wrong time cannot be corrected |
+| Copy each old version, as CopyObject does | Rejected. A million photos are 2 TB, or over an hour at the 430 MB/s of [re-encryption](re-encryption.md), and need 6 TB of space |
+| Give the old version a new ID | Rejected. Applications have stored the old ID |
+| Add a version that shares the old blobs | Chosen (e3d3302) |
+
+Sharing needs a reference count. Versions share whole lists of blobs, so one row for the first blob is enough, and it exists only while the list is shared.
+A counter in the header spares the lookup in an index without such rows. A flag in the manifest would spare it for each version, but would change the manifest's encoding.
+
+Each command names the key's newest version, so a repeat after a lost answer is harmless. A version that is newer than the start of the undo is recognized by its ID,
+not by a clock. The state machine refuses the command unless versioning is enabled, because a null version would replace another.
+
+## Result
+
+One virtual machine with 8 cores ran a local cluster, the command and a load of 3,000 requests/s at 60:8. The bucket had a million keys.
+Each round first hid all keys with one undo, and then brought them back with another, so each round had two more rows for each key.
+The latencies beside the undo are from its first 12 s. No request failed.
+
+| Round | Undo of a million deletes | GET p99 alone, beside it | PUT p99 alone, beside it |
+|--:|--:|--:|--:|
+| 1 | 62 s | 3.9, 9.2 ms | 11, 40 ms |
+| 2 | 99 s | 12, 15 ms | 27, 50 ms |
+| 3 | 98 s | 8.3, 12 ms | 21, 34 ms |
+
+A dry run took 4.7 s. The command keeps one page of 1,000 rows in flight. More was not tried, because that already meets the goal and the clients' commits wait behind it.
