@@ -20,6 +20,7 @@ import (
 const vnodeCount = 3 * partitionCount
 
 func TestJoinCopiesOnlyTheNewShareInBoundedSteps(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.addNodes(ringtest.NewRegistrations(7, 7))
 	f.runFor(time.Second)
@@ -35,6 +36,7 @@ func TestJoinCopiesOnlyTheNewShareInBoundedSteps(t *testing.T) {
 }
 
 func TestShortOutageCopiesNothing(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.stopNodes(1)
 	f.runFor(repairDelay - time.Second)
@@ -50,6 +52,7 @@ func TestShortOutageCopiesNothing(t *testing.T) {
 }
 
 func TestDeadNodeIsRepairedByAllPeersDespiteLeaderChanges(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 8))
 	f.stopNodes(1)
 	for range 4 {
@@ -68,6 +71,7 @@ func TestDeadNodeIsRepairedByAllPeersDespiteLeaderChanges(t *testing.T) {
 }
 
 func TestWipedAndFailedDisksAreRepairedWithoutDelay(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.view.Settings.RepairDelay = 24 * time.Hour
 	f.expectedCopyCount = 2
@@ -85,6 +89,7 @@ func TestWipedAndFailedDisksAreRepairedWithoutDelay(t *testing.T) {
 }
 
 func TestWritesContinueWhileAnyThreeNodesAreLive(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		registrations []ring.Registration
 		stopped       []int
@@ -114,6 +119,7 @@ func TestWritesContinueWhileAnyThreeNodesAreLive(t *testing.T) {
 }
 
 func TestDeadRackIsRepairedAndTheSpreadRestored(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, newRackedRegistrations(6, 3))
 	f.stopNodes(1, 4)
 	f.runFor(repairDelay)
@@ -131,6 +137,7 @@ func TestDeadRackIsRepairedAndTheSpreadRestored(t *testing.T) {
 }
 
 func TestFullRackTakesNoWritesAndOthersDo(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, newRackedRegistrations(6, 3))
 	f.getNode(1).report.IsFull, f.getNode(4).report.IsFull = true, true
 	f.runFor(2 * repairDelay)
@@ -145,6 +152,7 @@ func TestFullRackTakesNoWritesAndOthersDo(t *testing.T) {
 }
 
 func TestRepairDoesNotWaitForADownReceiver(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 8))
 	f.view.Settings.RepairDelay = 24 * time.Hour
 	f.stopNodes(2)
@@ -159,6 +167,7 @@ func TestRepairDoesNotWaitForADownReceiver(t *testing.T) {
 }
 
 func TestRepairPrecedesRebalancing(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.addNodes(ringtest.NewRegistrations(7, 9))
 	f.runFor(2500 * time.Millisecond)
@@ -170,6 +179,7 @@ func TestRepairPrecedesRebalancing(t *testing.T) {
 }
 
 func TestShortOutageDoesNotDelayRebalancing(t *testing.T) {
+	t.Parallel()
 	measureJoin := func(stopped ...int) time.Duration {
 		f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 		f.view.Settings.RepairDelay = 24 * time.Hour
@@ -184,6 +194,7 @@ func TestShortOutageDoesNotDelayRebalancing(t *testing.T) {
 }
 
 func TestRetiringADownNodeRepairsItAtOnce(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.view.Settings.RepairDelay = 24 * time.Hour
 	f.stopNodes(1)
@@ -196,6 +207,7 @@ func TestRetiringADownNodeRepairsItAtOnce(t *testing.T) {
 }
 
 func TestStalledMoveIsNamedAndFreesItsWindow(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.addNodes(ringtest.NewRegistrations(7, 7))
 	f.getNode(7).isStuck = true
@@ -210,6 +222,7 @@ func TestStalledMoveIsNamedAndFreesItsWindow(t *testing.T) {
 }
 
 func TestPauseStartsNoRebalancing(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.view.Settings.BackgroundPaused = true
 	f.addNodes(ringtest.NewRegistrations(7, 7))
@@ -221,6 +234,7 @@ func TestPauseStartsNoRebalancing(t *testing.T) {
 }
 
 func TestCopiedBytesSurviveALeaderChangeAndAForgottenNode(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	for _, id := range []model.NodeID{1, 2} {
 		f.applyChange(ring.Change{Retire: []model.NodeID{id}})
@@ -238,6 +252,7 @@ func TestCopiedBytesSurviveALeaderChangeAndAForgottenNode(t *testing.T) {
 }
 
 func TestPreviewMatchesRetirement(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.runStep()
 	change := ring.Change{Retire: []model.NodeID{1}}
@@ -256,6 +271,7 @@ func TestPreviewMatchesRetirement(t *testing.T) {
 }
 
 func TestPartlyAssignedNewClusterLacksNoCopyAndIsUnsettled(t *testing.T) {
+	t.Parallel()
 	placementMap := ringtest.NewMap(t, partitionCount, 3, ringtest.NewRegistrations(1, 3))
 	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, 0, 1, 2, 3))
 	view := controller.View{Map: placementMap, ReadUsage: func() []model.Digest { return nil }}
@@ -266,6 +282,7 @@ func TestPartlyAssignedNewClusterLacksNoCopyAndIsUnsettled(t *testing.T) {
 }
 
 func TestNewLeaderIsNotSafeBeforeTheNodesReport(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.controller = controller.New()
 	require.Equal(t, statusapi.SafetyUnknown, f.getStatus().Safety)
@@ -274,11 +291,13 @@ func TestNewLeaderIsNotSafeBeforeTheNodesReport(t *testing.T) {
 }
 
 func TestPausedLeaderMarksNoNodeDown(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	require.Nil(t, f.controller.Step(f.now.Add(time.Hour), f.view))
 }
 
 func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
 	_, err := f.controller.HandleHeartbeat(f.view,
 		&wire.HeartbeatRequest{Cluster: 2, Registration: ringtest.NewRegistration(4)})
@@ -287,8 +306,10 @@ func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
 }
 
 func TestRandomEventsKeepThreeCopiesAndConverge(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			registrations := newRackedRegistrations(40, 1+random.IntN(4))
 			f := newFleet(t, 64, registrations[:4+random.IntN(6)])
@@ -377,6 +398,7 @@ func BenchmarkThousandNodes(b *testing.B) {
 }
 
 func TestNodesThatJoinInASeriesShareOnePlan(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 30))
 	for number := 31; number <= 40; number++ {
 		f.addNodes(ringtest.NewRegistrations(number, number))

@@ -30,6 +30,7 @@ func (f *fakeFleet) scalePartitions(node model.NodeID, ownFactor, otherFactor fl
 }
 
 func TestDriftIsShownAndCorrectedAndThenNothingIsCopied(t *testing.T) {
+	t.Parallel()
 	f := newFleetWithManyBlobs(t)
 	f.scalePartitions(1, 0.8, 1)
 	status := f.getStatus()
@@ -49,6 +50,7 @@ func TestDriftIsShownAndCorrectedAndThenNothingIsCopied(t *testing.T) {
 }
 
 func TestDriftOfAnOutageWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
 	f := newFleetWithManyBlobs(t)
 	f.stopNodes(1)
 	f.runFor(3 * time.Second)
@@ -60,6 +62,7 @@ func TestDriftOfAnOutageWaitsForItsEnd(t *testing.T) {
 }
 
 func TestFullNodeBelowItsShareKeepsTheClusterUnsettled(t *testing.T) {
+	t.Parallel()
 	f := newFleetWithManyBlobs(t)
 	f.getNode(1).report.IsFull = true
 	f.runStep()
@@ -75,6 +78,7 @@ func TestFullNodeBelowItsShareKeepsTheClusterUnsettled(t *testing.T) {
 }
 
 func TestFastUploadsPostponeMovesUntilTheSteeringTimeout(t *testing.T) {
+	t.Parallel()
 	f := newFleetWithManyBlobs(t)
 	f.scalePartitions(1, 0.94, 1)
 	uploadWithoutSteering := func(seconds int) {
@@ -92,6 +96,7 @@ func TestFastUploadsPostponeMovesUntilTheSteeringTimeout(t *testing.T) {
 }
 
 func TestClusterIsNotSettledWhileFormerOwnersDelete(t *testing.T) {
+	t.Parallel()
 	f := newFleetWithManyBlobs(t)
 	f.getNode(1).report.BacklogCount = 1
 	f.runStep()

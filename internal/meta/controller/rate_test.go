@@ -8,6 +8,7 @@ import (
 )
 
 func TestFirstRateLeavesOutTheSecondInWhichCopyingBegan(t *testing.T) {
+	t.Parallel()
 	var estimator rateEstimator
 	var rates []int64
 	for second, total := range []int64{0, 0, 5, 105, 205, 305} {

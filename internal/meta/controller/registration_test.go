@@ -11,6 +11,7 @@ import (
 )
 
 func TestDelayedHeartbeatOfAKilledProcessChangesNothing(t *testing.T) {
+	t.Parallel()
 	for name, supersede := range map[string]func(*fakeFleet){
 		"restart": func(f *fakeFleet) { f.restartNodes(1) },
 		"new disk": func(f *fakeFleet) {
@@ -37,6 +38,7 @@ func TestDelayedHeartbeatOfAKilledProcessChangesNothing(t *testing.T) {
 }
 
 func TestHeartbeatDuringItsSuccessorsRegistrationChangesNothing(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	killed := *f.getNode(1)
 	killed.registration.StartID = 100

@@ -30,6 +30,7 @@ func (f *fakeFleet) countPartitionsByLiveCopies() []int {
 }
 
 func TestLossOfThreeNodesStaysConfinedAndIsNamed(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 2048, ringtest.NewRegistrations(1, 6))
 	f.stopNodes(1, 2, 3)
 	lostCount := f.countPartitionsByLiveCopies()[0]
@@ -71,6 +72,7 @@ func (f *fakeFleet) hasAllVerifiedCopies() bool {
 }
 
 func TestDeadSubstituteIsRepairedWhileARackIsFull(t *testing.T) {
+	t.Parallel()
 	f, substituteNumber := newFleetWithFullRack(t)
 	f.stopNodes(substituteNumber)
 	f.runFor(2 * repairDelay)
@@ -78,6 +80,7 @@ func TestDeadSubstituteIsRepairedWhileARackIsFull(t *testing.T) {
 }
 
 func TestRepairLeavesAReceiverThatBecomesFull(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	receiver := f.getNode(2)
 	receiver.isStuck = true
@@ -91,6 +94,7 @@ func TestRepairLeavesAReceiverThatBecomesFull(t *testing.T) {
 }
 
 func TestRestartedSubstituteIsVerifiedWhileARackIsFull(t *testing.T) {
+	t.Parallel()
 	f, substituteNumber := newFleetWithFullRack(t)
 	f.restartNodes(substituteNumber)
 	f.runFor(2 * controller.StepInterval) // A registration takes two heartbeats.
@@ -99,6 +103,7 @@ func TestRestartedSubstituteIsVerifiedWhileARackIsFull(t *testing.T) {
 }
 
 func TestRestartedNodeIsFullFromItsRegistration(t *testing.T) {
+	t.Parallel()
 	for name, downtime := range map[string]time.Duration{"seen as down": 3 * time.Second, "never seen as down": 0} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
@@ -117,6 +122,7 @@ func TestRestartedNodeIsFullFromItsRegistration(t *testing.T) {
 }
 
 func TestSubstituteRetiresWhileARackIsFull(t *testing.T) {
+	t.Parallel()
 	f, substituteNumber := newFleetWithFullRack(t)
 	id := f.getNodeID(substituteNumber)
 	f.applyChange(ring.Change{Retire: []model.NodeID{id}})
@@ -124,6 +130,7 @@ func TestSubstituteRetiresWhileARackIsFull(t *testing.T) {
 }
 
 func TestCrashLoopDoesNotPostponeRepair(t *testing.T) {
+	t.Parallel()
 	for name, downtime := range map[string]time.Duration{"seen as down": 3 * time.Second, "never seen as down": 0} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
@@ -148,6 +155,7 @@ func TestCrashLoopDoesNotPostponeRepair(t *testing.T) {
 }
 
 func TestSeparateOutagesEachGetTheRepairDelay(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.view.Settings.RepairDelay = 5 * time.Minute
 	for range 4 {
@@ -161,6 +169,7 @@ func TestSeparateOutagesEachGetTheRepairDelay(t *testing.T) {
 }
 
 func TestMovementIsBlockedOnlyWhenNothingCanAdvance(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.view.Settings.RepairDelay = time.Hour
 	f.addNodes(ringtest.NewRegistrations(7, 7))
@@ -180,6 +189,7 @@ func TestMovementIsBlockedOnlyWhenNothingCanAdvance(t *testing.T) {
 }
 
 func TestAdviceCommandNamesEveryNodeAndQuotesIt(t *testing.T) {
+	t.Parallel()
 	registrations := ringtest.NewRegistrations(1, 12)
 	registrations[0].Name, registrations[1].Name = "it's $(x)", "-f"
 	f := newFleet(t, partitionCount, registrations)

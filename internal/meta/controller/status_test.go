@@ -15,6 +15,7 @@ import (
 func (f *fakeFleet) formatAdvice() string { return fmt.Sprint(f.getStatus().Advice) }
 
 func TestServiceFollowsTheGatewaysResults(t *testing.T) {
+	t.Parallel()
 	status := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3)).getStatus()
 	for errorRate, expected := range map[float64]statusapi.ServiceState{
 		0: statusapi.ServiceWorking, 5: statusapi.ServicePartial, 100: statusapi.ServiceRefused,
@@ -30,6 +31,7 @@ func TestServiceFollowsTheGatewaysResults(t *testing.T) {
 }
 
 func TestSpaceIsWhatTheFailureDomainsAllow(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, newRackedRegistrations(4, 4))
 	setFreeSpace := func(gibibytes ...int64) {
 		for index, capacity := range []int64{100, 100, 100, 900} {
@@ -51,6 +53,7 @@ func TestSpaceIsWhatTheFailureDomainsAllow(t *testing.T) {
 }
 
 func TestRemainingBytesFallWhileAVnodeIsCopied(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
 	f.addNodes(ringtest.NewRegistrations(4, 4))
 	f.getNode(4).isStuck = true
@@ -61,6 +64,7 @@ func TestRemainingBytesFallWhileAVnodeIsCopied(t *testing.T) {
 }
 
 func TestMissingOrOldBackupIsNamed(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
 	f.runStep()
 	require.Contains(t, f.formatAdvice(), "no backup of the index exists")

@@ -12,6 +12,7 @@ import (
 )
 
 func TestLargeFleetIsEvenAfterAJoin(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{330, 1000} {
 		placementMap, _ := executePlan(t, ringtest.NewMap(t, 65536, 3, ringtest.NewRegistrations(1, nodeCount*10/11)))
 		placementMap, _ = executePlan(t, ringtest.ApplyChange(t, placementMap, ring.Change{

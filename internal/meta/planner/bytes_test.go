@@ -67,6 +67,7 @@ func requireEvenBytes(t testing.TB, placementMap *ring.Map, usage planner.Usage)
 }
 
 func TestGrowthWithUnequalPartitionsCopiesOnlyTheNewShare(t *testing.T) {
+	t.Parallel()
 	for _, rackCount := range []int{1, 3, 10} {
 		for _, sigma := range []float64{0, 0.3, 1} {
 			usage := drawUsage(rand.New(rand.NewPCG(1, 1)), 65536, sigma)
@@ -84,8 +85,10 @@ func TestGrowthWithUnequalPartitionsCopiesOnlyTheNewShare(t *testing.T) {
 }
 
 func TestRandomClustersReachEvenBytes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			replicaCount := []int{1, 2, 3, 3, 3, 5}[random.IntN(6)]
 			nodeCount, rackCount := replicaCount+1+random.IntN(20), 1+random.IntN(6)
@@ -140,12 +143,14 @@ func newDriftedMap(t *testing.T, nodeCount int, factor float64) (*ring.Map, plan
 }
 
 func TestSmallDriftCopiesNothing(t *testing.T) {
+	t.Parallel()
 	placementMap, usage := newDriftedMap(t, 12, 0.98)
 	require.Greater(t, measureMaxDeviation(placementMap, usage), 0.014)
 	requireEvenBytes(t, placementMap, usage)
 }
 
 func TestDeviationThatNoMoveCorrectsIsNoDrift(t *testing.T) {
+	t.Parallel()
 	placementMap, usage := newDriftedMap(t, 12, 1)
 	usage[0].Bytes *= 100_000
 	placementMap, _ = executeBytePlan(t, placementMap, usage)
@@ -156,6 +161,7 @@ func TestDeviationThatNoMoveCorrectsIsNoDrift(t *testing.T) {
 }
 
 func TestFullNodeBelowItsShareReceivesNothing(t *testing.T) {
+	t.Parallel()
 	placementMap, usage := newDriftedMap(t, 12, 0.5)
 	placementMap = ringtest.ApplyChange(t, placementMap, newHealthChange(1, ring.Health{IsFull: true}))
 	_, movedFraction := executeBytePlan(t, placementMap, usage)
@@ -163,6 +169,7 @@ func TestFullNodeBelowItsShareReceivesNothing(t *testing.T) {
 }
 
 func TestRepairDoesNotWaitForANewDisk(t *testing.T) {
+	t.Parallel()
 	placementMap, usage := newDriftedMap(t, 200, 1)
 	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Register: ringtest.NewRegistrations(201, 220)})
 	placementMap = ringtest.ApplyChange(t, placementMap, newHealthChange(1, ring.Health{IsDown: true, IsDead: true}))
@@ -179,6 +186,7 @@ func TestRepairDoesNotWaitForANewDisk(t *testing.T) {
 }
 
 func TestReturningNodeTakesBackWhatIsNotYetCopied(t *testing.T) {
+	t.Parallel()
 	placementMap, usage := newDriftedMap(t, 12, 1)
 	placementMap = ringtest.ApplyChange(t, placementMap, newHealthChange(1, ring.Health{IsDown: true, IsDead: true}))
 	plan := planner.ComputePlan(placementMap, usage)
@@ -214,6 +222,7 @@ func measureWriteRatios(placementMap *ring.Map, usage planner.Usage) map[model.N
 }
 
 func TestSteeringIsBoundedAndAllowsForVnodeCounts(t *testing.T) {
+	t.Parallel()
 	placementMap, usage := newDriftedMap(t, 12, 0.98)
 	require.InDelta(t, 1.08, measureWriteRatios(placementMap, usage)[1], 0.02)
 

@@ -89,6 +89,7 @@ func addRacks(registrations []ring.Registration, rackCount int) []ring.Registrat
 }
 
 func TestGrowthFrom300To330MovesOnlyTheNewShare(t *testing.T) {
+	t.Parallel()
 	for _, rackCount := range []int{1, 3, 10} {
 		placementMap, _ := executePlan(t,
 			ringtest.NewMap(t, 65536, 3, addRacks(ringtest.NewRegistrations(1, 300), rackCount)))
@@ -104,6 +105,7 @@ func TestGrowthFrom300To330MovesOnlyTheNewShare(t *testing.T) {
 }
 
 func TestYearOfChurnDoesNotDrift(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	placementMap, _ := executePlan(t, ringtest.NewMap(t, 16384, 3, addRacks(ringtest.NewRegistrations(1, 300), 10)))
 	for month := range 12 {
@@ -130,8 +132,10 @@ func TestYearOfChurnDoesNotDrift(t *testing.T) {
 }
 
 func TestRandomClustersConverge(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			replicaCount := []int{1, 2, 3, 3, 3, 5}[random.IntN(6)]
 			nodeCount := max(replicaCount, int(3*math.Pow(1000.0/3, math.Pow(random.Float64(), 2))))
@@ -162,6 +166,7 @@ func TestRandomClustersConverge(t *testing.T) {
 }
 
 func TestTargetsFollowWeightsUpToTheDomainLimit(t *testing.T) {
+	t.Parallel()
 	registrations := ringtest.NewRegistrations(1, 5)
 	for index, host := range []string{"a", "a", "b", "c", "d"} {
 		registrations[index].Host, registrations[index].Weight = host, []uint32{3000, 1000, 100, 100, 200}[index]
@@ -171,10 +176,12 @@ func TestTargetsFollowWeightsUpToTheDomainLimit(t *testing.T) {
 }
 
 func TestNoPlanWithFewerThanNMembers(t *testing.T) {
+	t.Parallel()
 	require.Nil(t, planner.ComputePlan(ringtest.NewMap(t, 16, 3, ringtest.NewRegistrations(1, 2)), nil))
 }
 
 func TestEveryPeerSharesInARepair(t *testing.T) {
+	t.Parallel()
 	placementMap, _ := executePlan(t, ringtest.NewMap(t, 4096, 3, ringtest.NewRegistrations(1, 3)))
 	for number := 4; number <= 30; number++ {
 		placementMap, _ = executePlan(t,
