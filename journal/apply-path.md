@@ -1,5 +1,8 @@
 # The serial path of a commit
 
+**Superseded in part:** the segments, decoding once and the table write buffer [were deleted](index-packages.md#deleted-mechanisms), and the sorted writes were
+[measured alone](sorted-writes.md).
+
 ## Problem
 
 A group with 100 million objects reached 58,000 commits/s, against a goal of 100,000. Apply is serial and took 16 µs for each commit. The goal needs

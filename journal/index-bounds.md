@@ -24,6 +24,8 @@ memory, where it changes no result. A read that still meets 16,384 tombstones ha
 Only the listing itself used to start their compaction. Now one deletion in 4,096 is checked in the background. A listing directly
 after the last delete still meets the newest tombstones, since compacting at once would flush the memtable continuously.
 
+**Superseded:** the listing gaps below [were deleted](index-packages.md#deleted-mechanisms).
+
 So a member now also remembers the key ranges that hold only tombstones, and a listing seeks past them (`storage_gaps.go`). Range tombstones were
 rejected before, because they skip nothing in their own level. Counting the rows of small ranges would be exact, but needs a structure for each view.
 Returning a short page is allowed by S3, but a client of ListObjects continues from the last key, and an empty page has none.

@@ -21,6 +21,7 @@ func findSlotCollision(bucket model.BucketID, key string) string {
 }
 
 func TestOldKnownIndexConflictsOnlyWithChangesToItsOwnKey(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	deleted, knownIndex := findSlotCollision(bucket, "copy"), f.GetState().Index
@@ -37,6 +38,7 @@ func TestOldKnownIndexConflictsOnlyWithChangesToItsOwnKey(t *testing.T) {
 }
 
 func TestDelayedCommandHasItsOwnKnownIndex(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownIndex := f.GetState().Index
@@ -52,6 +54,7 @@ func TestDelayedCommandHasItsOwnKnownIndex(t *testing.T) {
 }
 
 func TestEarlierCommandOfABatchHidesNoConflict(t *testing.T) {
+	t.Parallel()
 	for _, versioning := range []model.Versioning{model.VersioningOff, model.VersioningEnabled} {
 		f := newFixture(t, 1)
 		bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: versioning})
@@ -75,6 +78,7 @@ func TestEarlierCommandOfABatchHidesNoConflict(t *testing.T) {
 }
 
 func TestLateDeleteBucketConflictsWithRepeatedCreateBucket(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownIndex := f.GetState().Index
@@ -85,6 +89,7 @@ func TestLateDeleteBucketConflictsWithRepeatedCreateBucket(t *testing.T) {
 }
 
 func TestSlowGatewayClockExpiresNothingEarly(t *testing.T) {
+	t.Parallel()
 	for name, downtime := range map[string]time.Duration{"running": 0, "after a long stop": 100 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)

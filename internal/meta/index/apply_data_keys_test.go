@@ -15,6 +15,7 @@ func buildAddKey(key model.DataKey, ifFirst bool) indexcmd.Command {
 }
 
 func TestNewestDataKeySealsAndNoneIsReplaced(t *testing.T) {
+	t.Parallel()
 	newFixtureWithFormat(t, 1, model.Format1).
 		requireRejection(model.CodeInvalidRequest, buildAddKey(model.GenerateDataKey(), true))
 
@@ -35,6 +36,7 @@ func TestNewestDataKeySealsAndNoneIsReplaced(t *testing.T) {
 }
 
 func TestManifestNeedsItsDataKeyInTheIndex(t *testing.T) {
+	t.Parallel()
 	f, key := newFixture(t, 1), model.GenerateDataKey()
 	put := f.buildPut(f.createBucket(model.Bucket{Name: "sealed"}), "key")
 	object := &put.PutObject.Object

@@ -15,6 +15,7 @@ import (
 
 // Members of two releases compare checksums of all rows, so even an empty new field is a difference.
 func TestFormat1StoresNoNewTableOrField(t *testing.T) {
+	t.Parallel()
 	const format1Tables, lastHeaderField, lastResultField = "HBKNPDSRCbdeovnutps", 16, 2
 	findLastField := func(encoded []byte) int {
 		var fields map[int]any

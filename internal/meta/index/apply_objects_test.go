@@ -10,6 +10,7 @@ import (
 )
 
 func TestSelfCopyTakesTheTagsThatItsSourceHasAtCommit(t *testing.T) {
+	t.Parallel()
 	tags := []model.Pair{{Name: "state", Value: "new"}}
 	for name, versioning := range map[string]model.Versioning{
 		"rewrite": model.VersioningOff, "new version": model.VersioningEnabled,
@@ -43,6 +44,7 @@ func TestSelfCopyTakesTheTagsThatItsSourceHasAtCommit(t *testing.T) {
 }
 
 func TestIDKeyIsSetOnceAndOnlyInFormat2(t *testing.T) {
+	t.Parallel()
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	setSecret := func(first byte) model.IDKey {
 		f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{SetIDSecret: &[16]byte{first}}})

@@ -14,6 +14,7 @@ import (
 )
 
 func TestTwoRestoresOfOneBackupAssignDistinctIDs(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
 	backupDirectories := []string{"/first", "/second"}
@@ -32,6 +33,7 @@ func TestTwoRestoresOfOneBackupAssignDistinctIDs(t *testing.T) {
 }
 
 func TestRestoredIndexAnswersOnlyAdmittedLookupsUntilItIsOpened(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	require.NoError(t, f.StartLineage(f.GetPosition()))
 	listAnsweredKeys := func() (ids []string) {
@@ -52,6 +54,7 @@ func TestRestoredIndexAnswersOnlyAdmittedLookupsUntilItIsOpened(t *testing.T) {
 }
 
 func TestClosedIndexExpiresNothing(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	rules := []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos", Lifecycle: rules}), "photo"))
@@ -64,6 +67,7 @@ func TestClosedIndexExpiresNothing(t *testing.T) {
 }
 
 func TestBlobsOfTheBackupSkipTheGracePeriodAndStayInTheDeletionLog(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "pending"))

@@ -26,6 +26,7 @@ func (f *fixture) restart() {
 }
 
 func TestLateMutationsConflict(t *testing.T) {
+	t.Parallel()
 	for _, versioning := range []model.Versioning{model.VersioningOff, model.VersioningEnabled} {
 		f := newFixture(t, 1)
 		bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: versioning})
@@ -55,6 +56,7 @@ func TestLateMutationsConflict(t *testing.T) {
 }
 
 func TestLateMutationsCannotUndoAnUploadOrAPart(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownIndex := f.GetState().Index
@@ -78,6 +80,7 @@ func TestLateMutationsCannotUndoAnUploadOrAPart(t *testing.T) {
 }
 
 func TestBatchesOfOneApplyConflict(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	next := f.GetState().Index + 1
@@ -92,6 +95,7 @@ func TestBatchesOfOneApplyConflict(t *testing.T) {
 }
 
 func TestDeletedBucketStaysDeleted(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	knownIndex := f.GetState().Index
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
@@ -112,6 +116,7 @@ func TestDeletedBucketStaysDeleted(t *testing.T) {
 }
 
 func TestBatchIsAppliedOnce(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	buildSessionBatch := func(sequence, ackedSequence uint64, command indexcmd.Command) indexcmd.Batch {
@@ -137,6 +142,7 @@ func TestBatchIsAppliedOnce(t *testing.T) {
 }
 
 func TestBlobEntersTheIndexOnce(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	var puts []indexcmd.Command
@@ -157,6 +163,7 @@ func TestBlobEntersTheIndexOnce(t *testing.T) {
 }
 
 func TestStalePlacementIsRejected(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	belowFloor := f.buildPut(bucket, "a")
@@ -173,6 +180,7 @@ func TestStalePlacementIsRejected(t *testing.T) {
 }
 
 func TestFullIndexTakesOnlyDeletes(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "a"))
@@ -182,6 +190,7 @@ func TestFullIndexTakesOnlyDeletes(t *testing.T) {
 }
 
 func TestInvalidCommandsChangeNothing(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	modifyPut := func(modify func(*indexcmd.PutObject)) indexcmd.Command {

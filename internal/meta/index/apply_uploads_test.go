@@ -44,6 +44,7 @@ func (f *fixture) buildComplete(ref indexcmd.UploadRef) indexcmd.Command {
 }
 
 func TestRepeatedCompleteHasNoEffect(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	ref := f.createUpload(bucket, model.Upload{Key: "a"})
@@ -70,6 +71,7 @@ func TestRepeatedCompleteHasNoEffect(t *testing.T) {
 }
 
 func TestOnlyBlobsOfTheSameUploadAreLinked(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	own, other := f.createUpload(bucket, model.Upload{Key: "a", IsInternal: true}), f.createUpload(bucket, model.Upload{

@@ -37,6 +37,7 @@ func (f *fixture) computeUsageByListing(bucket model.BucketID) (usage indexquery
 }
 
 func TestUpgradeCountsEachVersionOnceWhileClientsWrite(t *testing.T) {
+	t.Parallel()
 	const keyCount = apply.RowsPerUsageStep
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	plain := f.createBucket(model.Bucket{Name: "plain"})

@@ -29,6 +29,7 @@ func (f *fixture) buildReplacement(bucket model.BucketID, object *model.Object) 
 
 // Audit fails if a blob is released while a version has it, or stays after the last one.
 func TestSharedBlobsAreReleasedWithTheirLastVersion(t *testing.T) {
+	t.Parallel()
 	f, random := newFixture(t, 1), rand.New(rand.NewPCG(1, 2))
 	names := []string{"versioned", "unversioned"}
 	buckets := []model.BucketID{
@@ -68,6 +69,7 @@ func TestSharedBlobsAreReleasedWithTheirLastVersion(t *testing.T) {
 }
 
 func TestLinkVersionKeepsAPrivateKeyPrivate(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
 	put := f.buildPut(bucket, "photo")
@@ -82,6 +84,7 @@ func TestLinkVersionKeepsAPrivateKeyPrivate(t *testing.T) {
 }
 
 func TestReplaceBlobsChangesOnlyTheBlobsOfAnUnchangedVersion(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "photo"))
@@ -103,6 +106,7 @@ func TestReplaceBlobsChangesOnlyTheBlobsOfAnUnchangedVersion(t *testing.T) {
 }
 
 func TestFormat2HasNoCommandsThatShareOrReplaceBlobs(t *testing.T) {
+	t.Parallel()
 	f := newFixtureWithFormat(t, 1, model.Format2)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	version := f.requireCommit(f.buildPut(bucket, "photo")).Version
@@ -112,6 +116,7 @@ func TestFormat2HasNoCommandsThatShareOrReplaceBlobs(t *testing.T) {
 }
 
 func TestLinkVersionWithinABucketNeverReplacesTheNullVersion(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningSuspended})
 	version := f.requireCommit(f.buildPut(bucket, "photo")).Version

@@ -27,6 +27,7 @@ func (f *fixture) countApplySteps(commands []indexcmd.Command) (stepCount int) {
 }
 
 func TestDeletingVersionsNewestFirstTakesLinearWork(t *testing.T) {
+	t.Parallel()
 	const versionCount = 2000
 	for _, kind := range []string{"objects", "delete markers"} {
 		t.Run(kind, func(t *testing.T) {
@@ -63,6 +64,7 @@ func buildLifecycleUpdate(bucket model.BucketID, size int) indexcmd.Command {
 }
 
 func TestLargeLifecycleDocumentsAreStoredButNotListed(t *testing.T) {
+	t.Parallel()
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireRejection(model.CodeInvalidArgument, buildLifecycleUpdate(bucket, apply.MaxDocumentSize+1))
@@ -80,6 +82,7 @@ func TestLargeLifecycleDocumentsAreStoredButNotListed(t *testing.T) {
 }
 
 func TestBatchStopsWhenLargeManifestsHaveSpentItsBudget(t *testing.T) {
+	t.Parallel()
 	const blobCount = apply.MaxWorkPerBatch / 16
 	for format, expectedCount := range map[model.Format]int{model.Format1: 100, model.Format2: 17} {
 		f := newFixtureWithFormat(t, 1, format)

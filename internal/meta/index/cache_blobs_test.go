@@ -10,6 +10,7 @@ import (
 )
 
 func TestBlobFilterCoversTheCurrentGenerationAfterAStart(t *testing.T) {
+	t.Parallel()
 	const blobCount = 2048
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})

@@ -53,6 +53,7 @@ func (f *fixture) countRows(source rows.Table) (rowCount int) {
 
 // The restarts interrupt copies after each number of chunks, and the filter is rebuilt between them.
 func TestRestartLoadsAKeyFilterWithEveryKey(t *testing.T) {
+	t.Parallel()
 	const keysPerRestart, restartCount = 2500, 32
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
@@ -76,6 +77,7 @@ func TestRestartLoadsAKeyFilterWithEveryKey(t *testing.T) {
 }
 
 func TestStoredKeyFilterFollowsTheCacheSize(t *testing.T) {
+	t.Parallel()
 	const keyCount, smallCacheBytes = 100, 128 << 10
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
@@ -95,6 +97,7 @@ func TestStoredKeyFilterFollowsTheCacheSize(t *testing.T) {
 }
 
 func TestFormat1StoresNoKeyFilter(t *testing.T) {
+	t.Parallel()
 	f := newFixtureWithFormat(t, 1, model.Format1)
 	f.waitForStoredKeyFilter()
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
@@ -103,6 +106,7 @@ func TestFormat1StoresNoKeyFilter(t *testing.T) {
 }
 
 func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	filterBytes := int64(f.getMaxFilterWordCount() * wordBytes)
 	// Pebble keeps one flushed memtable for reuse.
@@ -111,6 +115,7 @@ func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {
 }
 
 func TestUnusableStoredKeyFilterIsRebuilt(t *testing.T) {
+	t.Parallel()
 	const keyCount = 100
 	for name, damageFilter := range map[string]func(*fixture) error{
 		"missing chunk": func(f *fixture) error {

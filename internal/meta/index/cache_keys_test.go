@@ -31,6 +31,7 @@ func (f *fixture) waitForKeyFilter() *keyFilter {
 }
 
 func TestRebuiltKeyFilterHasEveryKeyAndDropsDeletedOnes(t *testing.T) {
+	t.Parallel()
 	const deletedCount, keyCount = 1000, minSpareKeyCount + 2*keysPerScanStep
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
@@ -71,6 +72,7 @@ func (f *fixture) rebuildKeyFilter() {
 }
 
 func TestKeyFilterHasTheKeysOfAnInstalledCheckpoint(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "a"))
@@ -86,6 +88,7 @@ func TestKeyFilterHasTheKeysOfAnInstalledCheckpoint(t *testing.T) {
 }
 
 func TestKeyFilterHasAVersionThatBecomesCurrentAgain(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
 	version := f.requireCommit(f.buildPut(bucket, "a")).Version
@@ -141,6 +144,7 @@ func newColdFixture(t *testing.T) (*fixture, model.BucketID, *tableReads) {
 }
 
 func TestNewKeysNeedNoTableRead(t *testing.T) {
+	t.Parallel()
 	const newKeyCount = 100
 	f, bucket, reads := newColdFixture(t)
 	var batch apply.DecodedBatch
@@ -154,6 +158,7 @@ func TestNewKeysNeedNoTableRead(t *testing.T) {
 }
 
 func TestColdLookupsOfOneBatchOverlap(t *testing.T) {
+	t.Parallel()
 	const lookupCount = 16
 	f, _, reads := newColdFixture(t)
 	lookups := make([]indexquery.ResolveQuery, lookupCount)
@@ -171,6 +176,7 @@ func TestColdLookupsOfOneBatchOverlap(t *testing.T) {
 }
 
 func TestConcurrentBatchesShareTheirWorkers(t *testing.T) {
+	t.Parallel()
 	const batchCount, lookupCount = 16, 2 * minWorkerSlotCount
 	f, _, reads := newColdFixture(t)
 	reads.delay.Store(int64(20 * time.Millisecond))
@@ -207,6 +213,7 @@ func (l *scanFailureLog) Write(line []byte) (int, error) {
 }
 
 func TestKeyScanIsLoggedAndResumedAfterAReadError(t *testing.T) {
+	t.Parallel()
 	f, bucket, reads := newColdFixture(t)
 	log := &scanFailureLog{failed: make(chan struct{})}
 	f.config.Logger = slog.New(slog.NewTextHandler(log, nil))

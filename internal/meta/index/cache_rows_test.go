@@ -12,6 +12,7 @@ import (
 
 // Readers of several recent views fill and read a cache of two sets, while a writer changes rows.
 func TestRowCacheAnswersForTheReadersView(t *testing.T) {
+	t.Parallel()
 	const keyCount, viewCount = 40, 3000
 	random := rand.New(rand.NewPCG(1, 2))
 	cache := newRowCache(2 * cacheSetBytes)
@@ -37,6 +38,7 @@ func TestRowCacheAnswersForTheReadersView(t *testing.T) {
 }
 
 func TestWrittenRowsAreCachedAndKeepTheHotRows(t *testing.T) {
+	t.Parallel()
 	const hotCount, writtenCount = 5, 200
 	cache, value := newRowCache(cacheSetBytes), make([]byte, 100)
 	for key := range byte(hotCount) {
@@ -54,6 +56,7 @@ func TestWrittenRowsAreCachedAndKeepTheHotRows(t *testing.T) {
 }
 
 func TestRowsThatAreReadOnceDoNotEvictAHotRow(t *testing.T) {
+	t.Parallel()
 	cache, value := newRowCache(cacheSetBytes), make([]byte, 100)
 	cache.fill([]byte("hot"), value, 1)
 	for number := range 100 {

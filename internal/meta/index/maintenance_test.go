@@ -19,6 +19,7 @@ import (
 const day = 24 * time.Hour
 
 func TestGenerationsFollowMonotonicTime(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	const termCount, termDuration, planInterval = 50, 300 * time.Millisecond, 100 * time.Millisecond
 	for range termCount {
@@ -35,6 +36,7 @@ func TestGenerationsFollowMonotonicTime(t *testing.T) {
 }
 
 func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.commitMany(3*rows.BlobsPerPurge, func(int) indexcmd.Command { return f.buildPut(bucket, "a") })
@@ -72,6 +74,7 @@ func TestReleasedBlobsReachTheDeletionLogAfterTheGracePeriod(t *testing.T) {
 }
 
 func TestDigestCoversTheBlobsBeforeAGeneration(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	for range 3 {
@@ -95,6 +98,7 @@ func (f *fixture) countVersions(bucket model.BucketID, prefix string) int {
 }
 
 func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos",
 		Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
@@ -125,6 +129,7 @@ func TestLifecycleRulesExpireVersionsAndUploads(t *testing.T) {
 }
 
 func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{
 		Name: "photos", Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}},
@@ -146,6 +151,7 @@ func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
 }
 
 func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "a"))
@@ -158,6 +164,7 @@ func TestExpiryLosesAgainstANewerWrite(t *testing.T) {
 }
 
 func TestOneScanExpiresEveryVersionOfAKey(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos",
 		Versioning: model.VersioningEnabled, Lifecycle: []model.LifecycleRule{
@@ -175,6 +182,7 @@ func TestOneScanExpiresEveryVersionOfAKey(t *testing.T) {
 }
 
 func TestLifecycleScanOutlastsLeadershipTerms(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: []model.LifecycleRule{
 		{IsEnabled: true, Prefix: "a", ExpirationDate: 1},

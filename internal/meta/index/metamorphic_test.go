@@ -42,6 +42,7 @@ var replayVariants = map[string]replayVariant{
 }
 
 func TestOneLogGivesEqualResultsWithEachCacheFilterAndGroupSize(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -56,6 +57,7 @@ func TestOneLogGivesEqualResultsWithEachCacheFilterAndGroupSize(t *testing.T) {
 			}
 			for _, name := range slices.Sorted(maps.Keys(replayVariants)) {
 				t.Run(name, func(t *testing.T) {
+					t.Parallel()
 					original := *f
 					original.TB, original.random = t, rand.New(rand.NewPCG(seed, 1))
 					original.replayWithFaults(replayVariants[name])

@@ -215,6 +215,7 @@ func (f *fixture) listManifestBlobs() (blobs []model.BlobRef) {
 }
 
 func TestIndexMatchesTheReference(t *testing.T) {
+	t.Parallel()
 	const seedCount = 12
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestCachedLookupDeclinesAMissAndAnInstallation(t *testing.T) {
+	t.Parallel()
 	f, _, _ := newColdFixture(t)
 	f.rowCache = newRowCache(cacheSetBytes)
 	lookups := []indexquery.ResolveQuery{{Bucket: "photos", Key: formatKey(2)}, {Bucket: "photos", Key: formatKey(4)}}

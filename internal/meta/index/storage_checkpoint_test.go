@@ -27,6 +27,7 @@ func computeTestChecksum(t testing.TB, index *Index) uint64 {
 }
 
 func TestInstallReplacesTheStateDurably(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "before"))
@@ -46,6 +47,7 @@ func TestInstallReplacesTheStateDurably(t *testing.T) {
 }
 
 func TestSyncMakesAppliedEntriesDurable(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
 	require.NoError(t, f.Sync())
@@ -54,6 +56,7 @@ func TestSyncMakesAppliedEntriesDurable(t *testing.T) {
 }
 
 func TestStartLineageDisablesCollectionAndRefusesOldBatches(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	lastVersion := f.requireCommit(f.buildPut(bucket, "a")).Version
@@ -68,6 +71,7 @@ func TestStartLineageDisablesCollectionAndRefusesOldBatches(t *testing.T) {
 
 // Each log entry writes one version, so a view's version must follow from its log index.
 func TestReadsMatchTheirStateDuringApplyAndInstall(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	offset := uint64(f.requireCommit(f.buildPut(bucket, "a")).Version) - uint64(f.GetState().Index)
@@ -103,6 +107,7 @@ func TestReadsMatchTheirStateDuringApplyAndInstall(t *testing.T) {
 }
 
 func TestVerifyCheckpointFindsDamageInEveryFile(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(f.buildPut(bucket, "in a table"))

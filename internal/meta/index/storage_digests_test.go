@@ -15,6 +15,7 @@ import (
 
 // The log has an upgrade, late blobs, purges, and partitions that skip generations.
 func TestDigestsMatchTheBlobs(t *testing.T) {
+	t.Parallel()
 	const generationCount = 3 * model.GenerationsPerGrace
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -70,6 +71,7 @@ func (f *fixture) compareDigests() {
 }
 
 func TestDigestRowIsWrittenOnceInAGeneration(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	putObjects := func() (storedRows []rows.DigestRow) {

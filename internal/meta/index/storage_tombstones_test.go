@@ -39,6 +39,7 @@ func (f *fixture) countTombstones(bucket model.BucketID, isListing bool) (tombst
 }
 
 func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
+	t.Parallel()
 	const deletedCount = maxStepsPerSpan + 1
 	f, bucket := newTombstoneFixture(t, deletedCount)
 	f.compactionSampler.isRunning = true // No sample is checked.
@@ -51,6 +52,7 @@ func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
 }
 
 func TestMassDeletionIsCompactedWithoutAListing(t *testing.T) {
+	t.Parallel()
 	const deletedCount = 4 * maxStepsPerSpan
 	f, bucket := newTombstoneFixture(t, deletedCount)
 	order := f.random.Perm(deletedCount)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestFailedApplyStoresNothing(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
 	unsupported := model.Proposal{Data: codec.Marshal(indexcmd.Batch{Version: int(model.NewestFormat) + 1})}
@@ -32,6 +33,7 @@ func TestFailedApplyStoresNothing(t *testing.T) {
 }
 
 func TestRangeDeletionKeepsItsOrderAmongWrites(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	listNumbers := func(reader *rows.Reader) (numbers []uint64) {
 		for key := range reader.ScanPrefix(rows.TableDeletion.EncodePrefix()) {
@@ -54,6 +56,7 @@ func TestRangeDeletionKeepsItsOrderAmongWrites(t *testing.T) {
 }
 
 func TestApplyIgnoresAPrefetchedBatchOfAnotherLog(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	forked := codec.Marshal(f.buildBatch(f.buildPut(bucket, "forked")))
