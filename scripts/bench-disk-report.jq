@@ -10,6 +10,7 @@ def round_tenths: . * 10 | round / 10;
   .summary as $summary
 | $summary.operations as $operations
 | (($operations.put.succeeded // 0) / .result.elapsed_seconds) as $put_rate
+| (($operations.get.succeeded // 0) / .result.elapsed_seconds * count("time")) as $get_count
 | (.result.errors[:2][]? | "failure \(.)"),
   "\($summary.throughput | round) requests/s \(if $summary.passed then "within" else "over" end) the limits, "
   + "\($summary.failed) failed; p50/p99 ms: "
@@ -20,8 +21,8 @@ def round_tenths: . * 10 | round / 10;
   + (if $put_rate > 0 then "\(list_rates("flushes") | add / $put_rate | round_tenths) flushes/PUT, " else "" end)
   + "MB/s a disk: \(list_rates("read_bytes") | add / $disk_count / 1e6 | round_tenths) read, "
   + "\(list_rates("written_bytes") | add / $disk_count / 1e6 | round_tenths) written"
-  + (if ($window[0].flash_size_bytes // 0) > 0 and count("flash_lookups_total") > 0 then
-      "; flash: \(100 * count("flash_hits_total") / count("flash_lookups_total") | round_tenths)% hits, "
+  + (if ($window[0].flash_size_bytes // 0) > 0 and $get_count > 0 then
+      "; flash: \(100 * count("flash_hits_total") / $get_count | round)% of the GETs, "
       + "written over \(count("flash_written_bytes_total") / $window[0].flash_size_bytes | round_tenths) times"
     else "" end),
   (.highest_rate // empty | "highest rate: \(.) requests/s")

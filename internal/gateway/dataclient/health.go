@@ -34,6 +34,8 @@ const (
 	// After a late call, a node is avoided for latePenaltyFactor times as long as the call was overdue.
 	latePenaltyFactor = 4
 	maxLatePenalty    = 2 * time.Second
+	// A node with a cache rarely has maxLateRunLength misses without a hit between them.
+	maxLateRunLength = 4
 
 	// sizeClassCount covers the powers of two from smallestClassSize to model.MaxBlobSize.
 	sizeClassCount    = 9
@@ -71,7 +73,9 @@ type nodeHealth struct {
 	disk         *diskQueue
 	pendingCount atomic.Int32
 	lateCount    atomic.Int32
-	succeededAt  atomic.Int64
+	// lateRunLength counts the calls that have become late since the last timely answer.
+	lateRunLength atomic.Int32
+	succeededAt   atomic.Int64
 	// The node is avoided until these times, after a failed call and after a late one.
 	failedUntil, lateUntil atomic.Int64
 }
@@ -137,6 +141,12 @@ func (h *nodeHealth) isFailing(now time.Duration) bool {
 	return h.lateCount.Load() > 0 || int64(now) < h.failedUntil.Load()
 }
 
+// mayHaveOnlyMissedCache reports whether cache misses explain the node's late calls. Avoiding such a node
+// would turn its hits into misses on other nodes, which would then be avoided too.
+func (h *nodeHealth) mayHaveOnlyMissedCache(now time.Duration) bool {
+	return h.lateRunLength.Load() < maxLateRunLength && int64(now) >= h.failedUntil.Load()
+}
+
 func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, size int, now time.Duration) {
 	call.node, call.health, call.class = node, t.getHealth(node.ID), t.getSizeClass(size)
 	call.startedAt, call.lateDelay = now, call.class.getLateDelay()
@@ -147,6 +157,7 @@ func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, size int, now
 func (t *healthTracker) markLate(call *nodeCall) bool {
 	if call.state.CompareAndSwap(callPending, callLate) {
 		call.health.lateCount.Add(1)
+		call.health.lateRunLength.Add(1)
 	}
 	if call.isFinished() {
 		return false
@@ -188,6 +199,8 @@ func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
 	if wasLate {
 		penalty := min(latePenaltyFactor*(now-call.startedAt-call.lateDelay), maxLatePenalty)
 		health.lateUntil.Store(max(health.lateUntil.Load(), int64(now+penalty)))
+	} else {
+		health.lateRunLength.Store(0)
 	}
 	switch {
 	case err == nil:

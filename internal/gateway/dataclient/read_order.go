@@ -14,6 +14,8 @@ const (
 	maxRedirects = 3
 	// A redirect must save redirectGainFactor times its own round trip.
 	redirectGainFactor = 2
+	// Random arrivals alone leave up to pendingCallSlack calls pending on a node.
+	pendingCallSlack = 4
 )
 
 // readOrder decides which holder of a blob a read asks next. It performs no I/O and reads no clock.
@@ -38,9 +40,11 @@ type readOrder struct {
 func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, id model.BlobID, now time.Duration) {
 	holders, confirmedCount := placementMap.AppendReadOrder(o.storage[:0], placementMap.LocateBlob(id))
 	o.selector, o.unasked = selector, holders
-	unsuspectedCount := 0
+	preferred, unsuspectedCount := placementMap.GetPreferredReader(id), 0
 	for index, node := range holders {
-		if node.Health.IsDown || node.Health.IsSlow || o.getHealth(node).isSuspect(now) {
+		health := o.getHealth(node)
+		isSuspect := health.isSuspect(now) && (node.ID != preferred || !health.mayHaveOnlyMissedCache(now))
+		if node.Health.IsDown || node.Health.IsSlow || isSuspect {
 			continue
 		}
 		moveElement(holders, index, unsuspectedCount)
@@ -55,7 +59,6 @@ func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, 
 	healthy := holders[:o.healthyCount]
 	moveElement(healthy, selector.random.DrawIndex(len(healthy)), 0)
 	o.sortByQueueTime(now)
-	preferred := placementMap.GetPreferredReader(id)
 	index := slices.IndexFunc(healthy, func(node *ring.Node) bool { return node.ID == preferred })
 	if index > 0 && !o.isCongested(healthy[index], healthy[0], now) {
 		moveElement(healthy, index, 0)
@@ -80,7 +83,7 @@ func (o *readOrder) estimateQueueTime(node *ring.Node, now time.Duration) time.D
 // isCongested reports whether node has over twice as many pending calls as other although its disk is
 // idle. Its CPU or its link is then the limit, as with a hot blob, and no redirect would relieve it.
 func (o *readOrder) isCongested(node, other *ring.Node, now time.Duration) bool {
-	return o.getHealth(node).pendingCount.Load() > 2*(o.getHealth(other).pendingCount.Load()+1) &&
+	return o.getHealth(node).pendingCount.Load() > 2*(o.getHealth(other).pendingCount.Load()+pendingCallSlack) &&
 		o.estimateQueueTime(node, now) == 0
 }
 

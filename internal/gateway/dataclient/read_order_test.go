@@ -40,6 +40,29 @@ func TestReadJoinsTheShortestQueueUnlessThePreferredReaderHasCachedTheBlob(t *te
 	})
 }
 
+func TestPreferredReaderIsAvoidedOnlyAfterARunOfLateCalls(t *testing.T) {
+	placementMap, id := startFakeCluster(t, testReplicaCount).GetMap(), model.BlobID{15: 1}
+	selector := NewNodeSelector(newSystemRandomness(), func(string) {}, nil)
+	startRead := func() *nodeCall {
+		var order readOrder
+		order.listHolders(selector, placementMap, id, 0)
+		node, _ := order.takeNext(0)
+		call := &nodeCall{}
+		selector.reads.beginCall(call, node, 1, 0)
+		return call
+	}
+	for index := range 10 + maxLateRunLength {
+		miss := startRead()
+		require.Equal(t, placementMap.GetPreferredReader(id), miss.node.ID)
+		selector.reads.markLate(miss)
+		if index < 10 {
+			selector.reads.endCall(startRead(), 0, nil)
+			selector.reads.endCall(miss, time.Second, nil)
+		}
+	}
+	require.NotEqual(t, placementMap.GetPreferredReader(id), startRead().node.ID)
+}
+
 func TestOwnersArePreferredForEqualSharesOfTheBlobs(t *testing.T) {
 	const blobCount = 30_000
 	placementMap, counts := startFakeCluster(t, testReplicaCount).GetMap(), map[model.NodeID]int{}
