@@ -24,7 +24,7 @@ const (
 )
 
 // laneLimits bound the work of one lane.
-type laneLimits struct{ tasks, workers, bytes *semaphore.Weighted }
+type laneLimits struct{ tasks, bytes *semaphore.Weighted }
 
 // loadedTask is a task that counts against the limits of its lane.
 type loadedTask struct {
@@ -81,9 +81,18 @@ func (m *mirror) dispatchTasks(ctx context.Context, group *errgroup.Group, selec
 	if selected != laneChanges {
 		workerCount, byteCount = max(1, workerCount/backgroundDivisor), byteCount/backgroundDivisor
 	}
-	limits := &laneLimits{
-		tasks:   semaphore.NewWeighted(maxLoadedTasks),
-		workers: semaphore.NewWeighted(workerCount), bytes: semaphore.NewWeighted(byteCount),
+	limits := &laneLimits{tasks: semaphore.NewWeighted(maxLoadedTasks), bytes: semaphore.NewWeighted(byteCount)}
+	names := make(chan objectName)
+	defer close(names)
+	for range workerCount {
+		group.Go(func() error {
+			for name := range names {
+				if err := m.serveKey(ctx, name); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	for loadedCount := 0; ; {
 		tasks, err := m.awaitTasks(ctx, selected)
@@ -94,20 +103,17 @@ func (m *mirror) dispatchTasks(ctx context.Context, group *errgroup.Group, selec
 			if err := limits.tasks.Acquire(ctx, 1); err != nil {
 				return err
 			}
-			if err := limits.workers.Acquire(ctx, 1); err != nil {
-				return err
-			}
 			// A lane is loaded in order, so what an earlier process had loaded is now at its head.
 			wasInterrupted := stored.sequence <= m.inheritedSequence && loadedCount < maxLoadedTasks
 			loadedCount++
 			if !m.keys.addTask(loadedTask{stored, limits, wasInterrupted}) {
-				limits.workers.Release(1)
 				continue
 			}
-			group.Go(func() error {
-				defer limits.workers.Release(1)
-				return m.serveKey(ctx, stored.Name)
-			})
+			select {
+			case names <- stored.Name:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 	}
 }

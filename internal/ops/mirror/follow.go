@@ -65,7 +65,10 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		}
 		if err == nil {
 			err = m.queue.updateState(func(s *state, _ *update) {
-				s.Buckets[name] = bucketState{Target: target, Scan: scanCursor{Phase: phaseSource}}
+				s.Buckets[name] = bucketState{
+					Target: target, IgnoresACLs: m.ignoresACLs(sources[name]),
+					Scan: scanCursor{Phase: phaseSource, IsFirstCopy: isEmpty},
+				}
 			})
 		}
 		if err != nil {
@@ -108,6 +111,7 @@ func (m *mirror) followLog(ctx context.Context) error {
 		case isRestored || errors.Is(err, changelog.ErrTruncated):
 			m.Logger.Warn("the mirror cannot continue in the log, and compares every key again", "cause", err)
 			err = m.restartAtEndOfLog(ctx, isRestored)
+		case ctx.Err() != nil:
 		case err != nil:
 			m.recordFailure(fmt.Errorf("read the source's log: %w", err))
 			err = wait.Sleep(ctx, changelog.PollInterval)

@@ -65,6 +65,8 @@ type task struct {
 	FailureCount int   `cbor:"3,keyasint,omitempty"`
 	// IfAbsent means that there is nothing to do if the source has the key.
 	IfAbsent bool `cbor:"4,keyasint,omitempty"`
+	// IsFirstCopy means that the destination is not expected to have the key.
+	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

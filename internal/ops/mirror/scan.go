@@ -57,16 +57,22 @@ func (m *mirror) scanPage(ctx context.Context, name string, cursor scanCursor) e
 	if cursor.Phase == phaseSource {
 		next.ListedCount += int64(len(page.keys))
 	}
-	if page.nextKey == "" {
-		next.Phase = map[scanPhase]scanPhase{phaseSource: phaseDestination, phaseDestination: phaseDone}[cursor.Phase]
+	switch {
+	case page.nextKey != "":
+	case cursor.Phase == phaseSource && !cursor.IsFirstCopy:
+		next.Phase = phaseDestination
+	default:
+		next.Phase = phaseDone
 	}
 	return m.queue.updateState(func(s *state, u *update) {
 		if s.Buckets[name].Scan != cursor {
 			return // The scan has been restarted.
 		}
 		for _, key := range page.keys {
-			u.addTask(laneScan, 0,
-				task{Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase == phaseDestination})
+			u.addTask(laneScan, 0, task{
+				Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase == phaseDestination,
+				IsFirstCopy: cursor.IsFirstCopy,
+			})
 		}
 		s.editBucket(name, func(bucket *bucketState) { bucket.Scan = next })
 	})

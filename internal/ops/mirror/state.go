@@ -46,6 +46,8 @@ type scanCursor struct {
 	ListedCount int64 `cbor:"3,keyasint,omitempty"`
 	// Number increases with each scan, so that a page of an earlier one is not taken for the next page.
 	Number int `cbor:"4,keyasint,omitempty"`
+	// IsFirstCopy means that the destination bucket was empty when the scan began.
+	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (b *bucketState) restartScan() {

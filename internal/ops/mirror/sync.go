@@ -66,7 +66,8 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 		if loaded.lane != laneChanges || loaded.sequence > syncedSequence {
 			isNeeded, failureCount = true, max(failureCount, loaded.FailureCount)
 			s.hasChanged = s.hasChanged || loaded.ChangedAfter != 0
-			s.mayBeEqual = s.mayBeEqual || loaded.lane != laneChanges || loaded.wasInterrupted
+			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
+				loaded.wasInterrupted
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
 		}
 	}
@@ -155,8 +156,10 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return 0, errOtherLineage
 	}
 	var deletionDueAt int64
-	if err := s.queue.readRow(s.name.encodeDeletionKey(), &deletionDueAt); err != nil {
-		return 0, err
+	if s.DeleteDelay > 0 || s.ifAbsent {
+		if err := s.queue.readRow(s.name.encodeDeletionKey(), &deletionDueAt); err != nil {
+			return 0, err
+		}
 	}
 	s.isDeletionDue = deletionDueAt != 0 && deletionDueAt <= time.Now().UnixMilli()
 
