@@ -5,7 +5,8 @@
 //
 // The device gets only as much work as it needs to stay busy. The next operation is, in this order:
 //
-//  1. One whose class would otherwise fall below its floor.
+//  1. A commit, or an operation whose class would otherwise fall below its floor. Only the client reads
+//     that arrived before it became due precede it, and only while they are few.
 //  2. The oldest client read. A read is refused or dropped if it would finish after its caller has left.
 //  3. The oldest operation of the first other class that has one, once the device is nearly idle.
 //
@@ -23,8 +24,8 @@ const (
 	// readWindow is the work in the device below which a client read joins it. The device can reorder
 	// that work, but it can no longer be cancelled or overtaken.
 	readWindow = 10 * time.Millisecond
-	// maxCommitWait bounds the time for which reads overtake a commit, unless commits exceed their floor.
-	maxCommitWait = 15 * time.Millisecond
+	// maxShortQueueTime is the cost of the waiting reads above which they have missed their latency goal anyway.
+	maxShortQueueTime = 50 * time.Millisecond
 	// negligibleDelay is a wait that no client notices.
 	negligibleDelay = 2 * time.Millisecond
 	// maxActiveOperations bounds the threads that block in the kernel.
@@ -94,7 +95,7 @@ func (s *Scheduler) getBacklog() backlog {
 	result.activeUntil = s.progressAt + s.activeCost
 	for class := Commit; class < classCount; class++ {
 		first := s.waiting[class].getFirst()
-		if first != nil && s.getDueTime(first) <= result.activeUntil+result.waitingCost {
+		if first != nil && s.getDueTime(first) <= result.activeUntil {
 			result.waitingCost += first.cost
 		}
 	}
@@ -198,8 +199,13 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 	if s.activeCost >= readWindow || s.activeCount >= maxActiveOperations {
 		return 0, false
 	}
+	// In a short queue, a read is not overtaken by work that became due after it was admitted.
+	dueBefore := now
+	if reads := &s.waiting[ClientRead]; reads.getFirst() != nil && reads.cost < maxShortQueueTime {
+		dueBefore = reads.getFirst().submittedAt
+	}
 	for class := Commit; class < classCount; class++ {
-		if first := s.waiting[class].getFirst(); first != nil && s.getDueTime(first) <= now {
+		if first := s.waiting[class].getFirst(); first != nil && s.getDueTime(first) <= dueBefore {
 			return class, true
 		}
 	}
@@ -215,7 +221,7 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
 	// A commit has already waited for further writes, so it gets its share in advance.
 	if first.Class == Commit && s.load.shares[Commit]*float64(floorDivisors[Commit]) < 1 {
-		return first.submittedAt + min(first.cost, maxCommitWait)
+		return first.submittedAt
 	}
 	return max(first.submittedAt, s.servedAt[first.Class]) + first.cost*(floorDivisors[first.Class]-1)
 }
