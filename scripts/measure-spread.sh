@@ -7,7 +7,7 @@
 #
 # Environment, besides that of bench-functions.sh:
 #   DISK_COUNT  data nodes on hard disks (default: 6)
-#   NODE_COUNT  all data nodes (default: 12)
+#   DATA_NODES  all data nodes (default: 12)
 #   UPLOADS     the uploads end within a second after this count (default: 12000)
 #   EVENT       shell commands that run beside the uploads, as in bench-hard-disks.sh
 #   AFTERWARDS  shell commands that run after them
@@ -38,8 +38,8 @@ print_spread() {
 }
 
 trap 'stop_jobs; remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
-mount_disks
-start_cluster --data-nodes "${NODE_COUNT:-12}" --gc-grace 10s --node-flag data:--weight=1
+mount_disks "$disks_directory"
+start_cluster --data-nodes "${DATA_NODES:-12}" --gc-grace 10s --node-flag data:--weight=1
 set_slowdown 1
 eval "${EVENT:-}" >&2 &
 job_pids+=($!)
