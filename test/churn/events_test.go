@@ -40,6 +40,9 @@ func (f *modelFleet) scheduleEvents(duration time.Duration) (events []event) {
 		at := longStep + time.Duration(batch)*batchInterval
 		diskTerabytes := firstDiskTerabytes + yearlyTerabytes*int((at+year/2)/year)
 		schedule(at, func() {
+			if batch%12 == 0 {
+				f.t.Logf("%.1f years have passed", float64(at)/float64(year))
+			}
 			f.removeDrainedDisks()
 			f.addHosts(countBatch(batch, monthlyJoinFraction), diskTerabytes)
 		})
