@@ -55,8 +55,9 @@ func (w *segmentWriter) planWrite(batch []writeRequest, fileSystem uncached.Geom
 	if layout.isDirect {
 		layout.recordsEnd, layout.writeEnd = fileSystem.AlignUp(end), fileSystem.AlignUp(end)
 	} else if zeroFill && end > w.fileSize && end-layout.start < minDirectBytes {
-		// The zeros never exceed the records, so a nearly empty store stays small.
-		layout.writeEnd = segment.RoundUp(end+min(w.offset, maxZeroFillBytes), pageSize)
+		// The zeros never exceed the recent small records. A nearly empty store so stays small, and a
+		// mix of sizes does not write zeros that only the next photo overwrites.
+		layout.writeEnd = segment.RoundUp(end+min(w.offset-w.directEnd, maxZeroFillBytes), pageSize)
 	}
 	return layout
 }

@@ -20,6 +20,7 @@ const (
 	lockFileName              = "lock"
 	identityFileName          = "identity"
 	temporaryIdentityFileName = "identity.new"
+	progressFileName          = "progress"
 	reserveFileName           = "reserve"
 	scrubFileName             = "scrub"
 )

@@ -49,6 +49,8 @@ func (d *directory) isLeftover(name string) bool {
 	case name == scrubFileName || isIndexFile:
 		_, err := d.readChecksummedFile(name, nil)
 		return err == nil || info.Size() == 0
+	case name == progressFileName:
+		return info.Size()%pageSize == 0 && info.Size() <= progressSlotCount*pageSize
 	case isDeletionFile:
 		return info.Size()%segment.DeletionSize == 0
 	}

@@ -58,10 +58,13 @@ func (s *Store) GetIdentity() Identity {
 	return s.identity
 }
 
-// DecodeIdentity fills record, which is a pointer, with what SaveIdentity has stored.
+// DecodeIdentity fills record, which is a pointer, with what SaveIdentity or SaveProgress stored last.
 func (s *Store) DecodeIdentity(record IdentityRecord) error {
 	s.identityMutex.Lock()
 	defer s.identityMutex.Unlock()
+	if s.progress.supersedes(s.identityRecord) {
+		return codec.Unmarshal(s.progress.Record, record)
+	}
 	return codec.Unmarshal(s.identityRecord, record)
 }
 

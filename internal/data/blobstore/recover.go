@@ -50,6 +50,7 @@ func (s *Store) recoverState() error {
 		}
 	}
 	s.loadScrubCursor()
+	s.loadProgress()
 	s.reserveFileBytes = unknownReserveBytes
 	if err := s.CheckDisk(); !s.directory.isReadOnly {
 		return err

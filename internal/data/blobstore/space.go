@@ -215,3 +215,11 @@ func (s *Store) resizeReserveFile(size int64) error {
 	}
 	return errors.Join(err, file.Close())
 }
+
+// ShouldDeferReclaim reports whether deletions should wait for each other: each batch costs several
+// flushes, which matters on a busy disk that does not need the space yet.
+func (s *Store) ShouldDeferReclaim() bool {
+	const busyUtilization = 0.5
+	return s.options.Queue != nil && s.options.Queue.GetUtilization().GetTotal() > busyUtilization &&
+		s.getReclaimClass(diskqueue.Routine) != diskqueue.Urgent
+}

@@ -79,9 +79,10 @@ type Store struct {
 
 	admission cacheAdmission
 
-	// identityMutex serializes the uses of the identity file, and guards identityRecord.
+	// identityMutex serializes the uses of the identity and progress files, and guards their contents.
 	identityMutex  sync.Mutex
 	identityRecord []byte
+	progress       progressSlot
 	// directoryVersion changes only under both commitMutex and identityMutex.
 	directoryVersion int
 

@@ -294,3 +294,27 @@ func TestReadOnlyDiskOpensAsFailedAndServesItsBlobs(t *testing.T) {
 	requireStored(t, store, blobs...)
 	requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(1)))
 }
+
+func TestProgressSurvivesACrashAndATornWrite(t *testing.T) {
+	t.Parallel()
+	type extendedIdentity struct {
+		Identity
+		Cursor int `cbor:"3,keyasint"`
+	}
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: fs})
+	readCursorAfterCrash := func() int {
+		var actual extendedIdentity
+		require.NoError(t, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}).DecodeIdentity(&actual))
+		return actual.Cursor
+	}
+	for cursor := 1; cursor <= 3; cursor++ {
+		require.NoError(t, store.SaveProgress(extendedIdentity{store.GetIdentity(), cursor}))
+		require.Equal(t, cursor, readCursorAfterCrash())
+	}
+	flipFileByte(t, store, progressFileName, pageSize+10)
+	require.Equal(t, 2, readCursorAfterCrash())
+	require.NoError(t, store.SaveIdentity(extendedIdentity{store.GetIdentity(), 4}))
+	require.Equal(t, 4, readCursorAfterCrash())
+	requireCode(t, model.CodeInvalidArgument, store.SaveProgress(extendedIdentity{Cursor: 5}))
+}

@@ -42,8 +42,10 @@ type segmentWriter struct {
 	directFile vfs.File
 	// offset is the end of the records, and fileSize the end of the zeros after them.
 	offset, fileSize int64
-	sizeLimit        int64
-	entries          []segment.Entry
+	// directEnd is the end of the last direct write.
+	directEnd int64
+	sizeLimit int64
+	entries   []segment.Entry
 	// hasFailedWrite withholds the index file, so that the next start looks for that write's bytes.
 	hasFailedWrite bool
 }
@@ -89,6 +91,9 @@ func (s *Store) appendBatch(batch []writeRequest) ([]segment.Entry, int64, error
 	}
 	added, writtenBytes := entries[len(w.entries):], layout.recordsEnd-w.offset
 	w.entries, w.offset, w.fileSize = entries, layout.recordsEnd, max(w.fileSize, layout.writeEnd)
+	if layout.isDirect {
+		w.directEnd = w.offset
+	}
 	return added, writtenBytes, nil
 }
 

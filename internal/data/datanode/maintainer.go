@@ -123,7 +123,7 @@ func (m *Maintainer) Step() time.Duration {
 // eraseDeletedBlobs does one step of erasure if it is due, and reports whether more steps follow.
 func (m *Maintainer) eraseDeletedBlobs(now time.Time) bool {
 	if m.isErasureRequested.Swap(false) {
-		m.eraseAt = now
+		m.eraseAt, m.compactAt = now, now
 	}
 	if now.Before(m.eraseAt) {
 		return false
@@ -155,6 +155,9 @@ func (m *Maintainer) runCompactionStep(now time.Time) (int64, error) {
 	progress, err := m.Store.CompactStep()
 	if progress.Done {
 		m.compactAt = now.Add(maintenanceInterval)
+		if m.Store.ShouldDeferReclaim() && m.compactAt.Before(m.eraseAt) {
+			m.compactAt = m.eraseAt // A step of compaction first erases.
+		}
 	}
 	m.compactedBytes.Add(float64(progress.Bytes))
 	return progress.Bytes, err

@@ -13,6 +13,13 @@ import (
 // saved witness can have in a crash: a rollback of the index by less is not detected by this disk.
 const checkpointInterval = time.Second
 
+const (
+	// busyCheckpointInterval replaces checkpointInterval for the progress of collection on a busy disk.
+	busyCheckpointInterval = 10 * time.Second
+	// identityInterval bounds the progress that the loss of the progress file undoes.
+	identityInterval = time.Minute
+)
+
 // Checkpoint is how far a disk has followed the index. The store keeps it in its identity file.
 type Checkpoint struct {
 	blobstore.Identity
@@ -62,8 +69,11 @@ func (r *Reconciler) ReportSalvage(lineage model.Lineage) {
 }
 
 func (r *Reconciler) getCheckpointDueTime() time.Time {
-	if saved := r.GetSavedCheckpoint(); r.checkpoint.withoutWitness() == saved.withoutWitness() {
+	switch saved := r.GetSavedCheckpoint(); {
+	case r.checkpoint.withoutWitness() == saved.withoutWitness():
 		return dueNever
+	case r.checkpoint.withoutProgress() == saved.withoutProgress() && r.isCheckpointDeferred:
+		return r.checkpointAt.Add(busyCheckpointInterval - checkpointInterval)
 	}
 	return r.checkpointAt
 }
@@ -74,7 +84,7 @@ func (r *Reconciler) SaveCheckpoint() error {
 	if r.assignment == nil || r.checkpoint == r.GetSavedCheckpoint() {
 		return nil
 	}
-	r.checkpointAt = r.Clock().Add(checkpointInterval)
+	r.checkpointAt, r.isCheckpointDeferred = r.Clock().Add(checkpointInterval), r.Store.ShouldDeferReclaim()
 	// A backfill changes CopiedBytes every second, and must not wait for an erasure each time.
 	saved := r.GetSavedCheckpoint()
 	saved.CopiedBytes = r.checkpoint.CopiedBytes
@@ -89,6 +99,12 @@ func (r *Reconciler) SaveCheckpoint() error {
 func (c Checkpoint) withoutWitness() Checkpoint {
 	c.HighestIndex, c.Witness = 0, model.Witness{}
 	return c
+}
+
+// withoutProgress clears the fields that change all the time.
+func (c Checkpoint) withoutProgress() Checkpoint {
+	c.SweptFloor, c.DeletionCursor, c.CopiedBytes = 0, 0, 0
+	return c.withoutWitness()
 }
 
 // SaveWitness stores the newest log position that the node has seen, if that is due, and returns the
@@ -128,7 +144,16 @@ func (r *Reconciler) storeCheckpoint(checkpoint Checkpoint) error {
 // writeCheckpoint stores checkpoint with the newest witness. The caller holds saveMutex.
 func (r *Reconciler) writeCheckpoint(checkpoint Checkpoint) error {
 	checkpoint, r.savedAt = r.addNewestWitness(checkpoint), r.Clock()
-	if err := r.Store.SaveIdentity(checkpoint); err != nil {
+	r.mutex.Lock()
+	// The releases of earlier formats read only the identity file.
+	isProgress := r.events.state.Format >= model.Format3 && r.savedAt.Sub(r.identitySavedAt) < identityInterval &&
+		checkpoint.withoutProgress() == r.savedCheckpoint.withoutProgress()
+	r.mutex.Unlock()
+	save := r.Store.SaveProgress
+	if !isProgress {
+		save, r.identitySavedAt = r.Store.SaveIdentity, r.savedAt
+	}
+	if err := save(checkpoint); err != nil {
 		return err
 	}
 	r.mutex.Lock()

@@ -90,9 +90,9 @@ type Reconciler struct {
 	wakeup  chan struct{}
 	window  stepWindow
 
-	// saveMutex serializes the writes of the checkpoint, and guards savedAt.
-	saveMutex sync.Mutex
-	savedAt   time.Time
+	// saveMutex serializes the writes of the checkpoint, and guards their times.
+	saveMutex                sync.Mutex
+	savedAt, identitySavedAt time.Time
 
 	// mutex guards events, progress, savedCheckpoint and viewState.
 	mutex           sync.Mutex
@@ -110,6 +110,8 @@ type Reconciler struct {
 	// checkpoint is savedCheckpoint with the progress that has not been saved yet.
 	checkpoint   Checkpoint
 	checkpointAt time.Time
+	// isCheckpointDeferred means that the disk was busy at the last checkpoint.
+	isCheckpointDeferred bool
 	// losses are the partitions whose confirmation has to be revoked.
 	losses     map[model.PartitionID]struct{}
 	backfill   backfillState
