@@ -84,7 +84,8 @@ type node struct {
 	flash      *flashcache.Cache
 	membership *Membership
 	// heartbeatError is the outcome of the last heartbeat.
-	heartbeatError atomic.Pointer[error]
+	heartbeatError  atomic.Pointer[error]
+	queuedReadCount atomic.Int32
 	// handlers tracks the goroutines that the inline handlers start.
 	handlers sync.WaitGroup
 	memory   memoryBudget

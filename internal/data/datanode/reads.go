@@ -23,8 +23,13 @@ import (
 	"photostore/internal/data/diskqueue"
 )
 
-// defaultReadTimeout is the timeout of a gateway of release 0.2.0, whose calls carry none.
-const defaultReadTimeout = 4 * time.Second
+const (
+	// defaultQueueTimeout bounds the wait for the disk of a call without a deadline. It is the timeout of a
+	// gateway of release 0.2.0.
+	defaultQueueTimeout = 4 * time.Second
+	// maxQueuedReads bounds the reads that wait for the disk or for memory (I9).
+	maxQueuedReads = 4096
+)
 
 type readRequest struct {
 	*wire.GetBlobRequest
@@ -93,7 +98,14 @@ func (n *node) tryReadInline(read readRequest) bool {
 
 // startQueuedRead is a function of its own, so that only its reads are moved to the heap.
 func (n *node) startQueuedRead(read readRequest) {
+	if n.queuedReadCount.Add(1) > maxQueuedReads {
+		n.queuedReadCount.Add(-1)
+		n.finishRead(read, nil, model.Errorf(model.CodeOverloaded, "data node %s has %d queued reads",
+			n.registration.Name, maxQueuedReads))
+		return
+	}
 	n.handlers.Go(func() {
+		defer n.queuedReadCount.Add(-1)
 		var pages blobstore.FileRange
 		isCached := false
 		if read.Length >= wire.BulkPayloadSize {
@@ -144,20 +156,27 @@ func (n *node) readIntoBuffer(read readRequest, job *diskqueue.Job) {
 // acquireDiskAndMemory takes the memory last, so that all waiting reads are in the disk's queue. It never
 // waits for memory while it occupies the disk.
 func (n *node) acquireDiskAndMemory(read readRequest, job *diskqueue.Job) error {
-	size := int64(read.Length)
-	deadline := cmp.Or(read.responder.GetDeadline(), read.receivedAt.Add(defaultReadTimeout))
-	err := job.BeginClientRead(size, deadline, read.MaxQueueTime, read.responder)
+	size, deadline := int64(read.Length), read.responder.GetDeadline()
+	acquireDisk := func() error {
+		queueDeadline := cmp.Or(deadline, time.Now().Add(defaultQueueTimeout))
+		return job.BeginClientRead(size, queueDeadline, read.MaxQueueTime, read.responder)
+	}
+	err := acquireDisk()
 	if err != nil || n.memory.reads.TryAcquire(size) {
 		return err
 	}
 	job.Withdraw()
-	ctx, cancel := context.WithDeadline(read.responder.Context(), deadline)
-	defer cancel()
+	ctx := read.responder.Context()
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
 	if n.memory.reads.Acquire(ctx, size) != nil {
 		return model.Errorf(model.CodeOverloaded, "data node %s has no memory for another read of %d bytes",
 			n.registration.Name, size)
 	}
-	if err = job.BeginClientRead(size, deadline, read.MaxQueueTime, read.responder); err != nil {
+	if err = acquireDisk(); err != nil {
 		n.memory.reads.Release(size)
 	}
 	return err

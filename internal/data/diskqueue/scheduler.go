@@ -30,8 +30,6 @@ const (
 	negligibleDelay = 2 * time.Millisecond
 	// maxActiveOperations bounds the threads that block in the kernel.
 	maxActiveOperations = 32
-	// maxQueuedReads bounds the memory of the queue (I9).
-	maxQueuedReads = 4096
 )
 
 // The reasons for which a client's read is not served. The caller tries another replica.
@@ -130,7 +128,7 @@ func (s *Scheduler) checkAdmission(now time.Duration, operation *Operation) erro
 	switch {
 	case operation.MaxQueueTime > 0 && queueTime > operation.MaxQueueTime:
 		return ErrRedirected
-	case queuedCount >= maxQueuedReads || (isLate && !isFirst):
+	case isLate && !isFirst:
 		return errQueueTooLong
 	}
 	return nil
