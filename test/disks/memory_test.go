@@ -71,9 +71,11 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	writes.Wait()
 	require.Positive(t, storedCount.Load())
 	harness.WaitUntil(t, func() error {
-		if served := cluster.ReadMetric("data-1",
-			"photostore_data_request_bytes_total"); served < slowPeerCount*readsPerPeer*model.MaxBlobSize {
-			return fmt.Errorf("the node has handled %.0f bytes", served)
+		// The node drops the waiting reads of a peer whose connection it has closed.
+		answeredCount := cluster.ReadMetric("data-1", "photostore_data_request_bytes_total")/model.MaxBlobSize +
+			cluster.ReadMetric("data-1", "photostore_data_request_errors_total")
+		if answeredCount < 1+slowPeerCount*readsPerPeer+writerCount*writesPerWriter {
+			return fmt.Errorf("the node has answered %.0f requests", answeredCount)
 		}
 		return nil
 	})
