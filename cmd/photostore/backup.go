@@ -2,23 +2,28 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/archive"
 	"photostore/internal/meta/consensus/checkpoint"
-	"photostore/internal/meta/index"
 )
 
 type backupCommand struct {
 	adminFlags
-	Directory  string `arg:"" type:"path" help:"Empty or new directory for the backup. It will hold the secret access keys and the data keys."`
-	Keep       uint16 `placeholder:"COUNT" help:"Write to a new subdirectory that is named by the time, and then remove all but the newest COUNT of those."`
-	AllowStale bool   `help:"Copy the first --meta node that answers, even without a majority. The newest writes may be missing."`
+	Directory          string        `arg:"" type:"path" help:"Directory for the backup. It will hold the secret access keys and the data keys."`
+	Follow             bool          `help:"Run until stopped, and keep checkpoints and the log in the directory, at most a second behind."`
+	Retention          time.Duration `default:"24h" help:"With --follow, how far back restore --until can go."`
+	CheckpointInterval time.Duration `default:"6h" help:"With --follow, the time between two full copies of the index."`
+	EncryptTo          string        `type:"existingfile" placeholder:"FILE" help:"Encrypt to this public key from photostore recovery-key."`
+	Keep               uint16        `placeholder:"COUNT" help:"Write to a new subdirectory that is named by the time, and then remove all but the newest COUNT of those."`
+	AllowStale         bool          `help:"Copy the first --meta node that answers, even without a majority. The newest writes may be missing."`
 }
 
 type backupSummary struct {
@@ -28,12 +33,57 @@ type backupSummary struct {
 	Bytes     int64          `json:"bytes"`
 }
 
+func (c *backupCommand) Validate() error {
+	switch {
+	case c.Follow && (c.Keep > 0 || c.AllowStale):
+		return errors.New("--follow excludes --keep and --allow-stale; --retention sets what it keeps")
+	case c.Retention < 0:
+		return fmt.Errorf("--retention is %v, expected at least 0s", c.Retention)
+	case c.CheckpointInterval < time.Second:
+		return fmt.Errorf("--checkpoint-interval is %v, expected at least 1s", c.CheckpointInterval)
+	}
+	return nil
+}
+
 func (c *backupCommand) Run(ctx context.Context) error {
+	publicKey, _, err := readKeyFile(c.EncryptTo, archive.ParsePublicKey)
+	if err != nil {
+		return err
+	}
 	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	writer := archive.BackupWriter{Transport: client.GetTransport(), Operator: getOperator(), PublicKey: publicKey}
+	if c.Follow {
+		return c.followLog(ctx, writer)
+	}
+	return c.writeSingleBackup(ctx, client, writer)
+}
+
+func (c *backupCommand) followLog(ctx context.Context, writer archive.BackupWriter) error {
+	credentials, err := c.loadCredentials()
+	if err != nil {
+		return err
+	}
+	// The log has its own connections, so it never waits behind a checkpoint. The client names no operator,
+	// because its periodic reports are no admin actions.
+	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials})
+	defer client.Close()
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	if c.JSON {
+		handler = slog.NewJSONHandler(os.Stderr, nil)
+	}
+	return archive.Follow(ctx, archive.FollowConfig{
+		Directory: c.Directory, Client: client, Writer: writer, Logger: slog.New(handler),
+		Retention: c.Retention, CheckpointInterval: c.CheckpointInterval,
+	})
+}
+
+func (c *backupCommand) writeSingleBackup(
+	ctx context.Context, client *metaclient.Client, writer archive.BackupWriter,
+) (err error) {
 	addresses := c.Meta
 	if !c.AllowStale {
 		state, err := client.RefreshState(ctx)
@@ -42,12 +92,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 		addresses = state.Members
 	}
-	receiver := checkpoint.Receiver{
-		FS: vfs.Default, Client: client.GetTransport(), Verifier: index.CheckpointVerifier{}, Operator: getOperator(),
-	}
 	var backup *checkpoint.Backup
 	writeBackup := func(directory string) (err error) {
-		backup, err = receiver.WriteBackup(ctx, addresses, directory, !c.AllowStale)
+		backup, err = writer.WriteBackup(ctx, addresses, directory, !c.AllowStale)
 		return err
 	}
 	directory := c.Directory

@@ -26,6 +26,7 @@ type finishRestoreCommand struct {
 	searchFlags
 	Force          bool   `help:"Continue although the data nodes that do not answer may hold every copy of some objects."`
 	Report         string `type:"path" placeholder:"FILE" help:"Append a line for each salvaged upload and each dropped version: its outcome, a tab and BUCKET/KEY."`
+	SkipCopyBack   bool   `help:"Leave the newer uploads in their salvaged buckets, as after restore --until, where they may be the mistake."`
 	DiscardUploads int64  `placeholder:"COUNT" help:"Give up the uploads that cannot be salvaged, if there are exactly this many."`
 }
 
@@ -90,10 +91,12 @@ func (c *finishRestoreCommand) runSteps(
 	if err := checkSalvageReport(report.Salvage, c.Force, c.DiscardUploads); err != nil {
 		return err
 	}
-	if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing); err != nil {
-		return err
+	if !c.SkipCopyBack {
+		if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing); err != nil {
+			return err
+		}
+		writeCopyBackReport(output, report.CopyBack)
 	}
-	writeCopyBackReport(output, report.CopyBack)
 	if status.Settings.NeedsSalvage {
 		report.Dropped, err = runDropLost(ctx, client, salvage.DropOptions{
 			IgnoresUnreachableNodes: c.Force, OnVersion: func(version fsck.LostVersion) {

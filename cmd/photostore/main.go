@@ -43,7 +43,8 @@ type commandLine struct {
 	DataKey    dataKeyCommand    `cmd:"" help:"List, rotate and verify the keys that encrypt objects at rest."`
 
 	Member        memberCommand        `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
-	Backup        backupCommand        `cmd:"" help:"Write a consistent copy of the index to a directory."`
+	Backup        backupCommand        `cmd:"" help:"Write a consistent copy of the index to a directory, once or continuously."`
+	RecoveryKey   recoveryKeyCommand   `cmd:"" help:"Generate the key to which backups are encrypted."`
 	Restore       restoreCommand       `cmd:"" help:"Create the metadata group from a backup."`
 	FinishRestore finishRestoreCommand `cmd:"" help:"After a restore, salvage and copy back newer uploads, drop objects without bytes, and turn collection on."`
 	Open          openCommand          `cmd:"" help:"Let clients into a restored cluster."`

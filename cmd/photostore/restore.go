@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/archive"
 	"photostore/internal/meta/consensus"
 )
 
@@ -36,7 +37,7 @@ func checkMemberFormats(ctx context.Context, transport *rpc.Client, addresses []
 }
 
 // reportNewLineage opens the cluster if the flags say so, and prints the members and the next step.
-func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
+func (f *lineageFlags) reportNewLineage(ctx context.Context, nextCommand string) error {
 	client, err := f.connect()
 	if err != nil {
 		return err
@@ -57,7 +58,7 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	}
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
 		formatTime(time.UnixMilli(result.Restores.GetLastPoint().Time)), selectText(f.Open, "open", "closed"))
-	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")
+	fmt.Printf("Next, make sure that every data node is running, and run `photostore %s`.\n", nextCommand)
 	return nil
 }
 
@@ -65,10 +66,20 @@ func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 
 type restoreCommand struct {
 	lineageFlags
-	Directory string `arg:"" type:"path" help:"The backup, on the host of the first --meta node. All --meta nodes must be running and empty."`
+	Directory   string   `arg:"" type:"path" help:"The backup, on the host of the first --meta node. All --meta nodes must be running and empty."`
+	Until       pastTime `placeholder:"TIME" help:"Replay a directory of backup --follow only up to this time, such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
+	RecoveryKey string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
+	DryRun      bool     `help:"Build the index in a temporary directory on this host, list the objects without bytes, and change nothing."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	recoveryKey, recoveryKeyText, err := readKeyFile(c.RecoveryKey, archive.ParseRecoveryKey)
+	if err != nil {
+		return err
+	}
+	if c.DryRun {
+		return c.previewRestore(ctx, recoveryKey)
+	}
 	credentials, err := c.loadCredentials()
 	if err != nil {
 		return err
@@ -78,10 +89,32 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err := checkMemberFormats(ctx, transport, c.Meta); err != nil {
 		return err
 	}
-	request := &wire.RestoreRequest{Addresses: c.Meta, Directory: c.Directory}
+	request := &wire.RestoreRequest{
+		Addresses: c.Meta, Directory: c.Directory, RecoveryKey: wire.SecretText(recoveryKeyText),
+	}
+	if !c.Until.IsZero() {
+		request.Until = new(c.Until.UnixMicro())
+	}
 	method := wire.MethodRestore.WithOperator(getOperator())
 	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
 		return err
 	}
-	return c.reportNewLineage(ctx)
+	if c.Until.IsZero() {
+		return c.reportNewLineage(ctx, "finish-restore")
+	}
+	if err := c.reportLosses(ctx); err != nil {
+		return fmt.Errorf("the index is restored and closed, but the search for objects without bytes failed: %w", err)
+	}
+	return c.reportNewLineage(ctx, "finish-restore --skip-copy-back")
+}
+
+// reportLosses runs before anything is dropped or opened, so the operator can still choose another time.
+func (c *restoreCommand) reportLosses(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	_, err = printLosses(ctx, client, c.getReportOutput())
+	return err
 }

@@ -155,7 +155,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The index has no backup from the last 14 hours.
-          remedy: Enable photostore-backup.timer, or read "journalctl -u photostore-backup". See docs/recovery.md.
+          remedy: Enable photostore-backup.service, or read "journalctl -u photostore-backup". See docs/recovery.md.
+      # Only "backup --follow" changes the timestamp that often.
+      - alert: PhotostoreArchiveBehind
+        expr: >-
+          time() - max(photostore_index_last_backup_timestamp_seconds) > 180
+          and max(changes(photostore_index_last_backup_timestamp_seconds[14h])) > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The continuous backup of the index is more than 5 minutes behind.
+          remedy: Read "journalctl -u photostore-backup". See docs/recovery.md.
       - alert: PhotostoreMirrorBehind
         expr: min(photostore_mirror_lag_seconds > 0) > 60
         for: 5m

@@ -79,8 +79,8 @@ func (r *Reader) ReadAfter(ctx context.Context, position model.Witness) (Page, e
 	failures := errors.New("no metadata node provided its log")
 	for _, address := range addresses {
 		page, err := r.readFromMember(ctx, address, position)
-		if err == nil {
-			return page, nil
+		if err == nil || errors.Is(err, ErrOtherHistory) {
+			return page, err
 		}
 		failures = errors.Join(failures, err)
 	}

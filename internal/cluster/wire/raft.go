@@ -210,4 +210,12 @@ type ReadCheckpointRequest struct {
 type RestoreRequest struct {
 	Addresses []string `cbor:"1,keyasint"`
 	Directory string   `cbor:"2,keyasint"`
+	// Until, unless nil, ends the replay of an archive. It is in microseconds since the Unix epoch.
+	Until       *int64     `cbor:"45,keyasint"`
+	RecoveryKey SecretText `cbor:"46,keyasint,omitempty"`
 }
+
+// SecretText is a string that does not appear in logs.
+type SecretText string
+
+func (SecretText) String() string { return "(hidden)" }

@@ -40,8 +40,15 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 	return result, err
 }
 
-// Restore is Bootstrap with the backup in directory as the first state.
-func (n *Node) Restore(ctx context.Context, addresses []string, directory string) error {
+// StageFunc writes the state that request names to stagedDirectory, as a checkpoint. It may create
+// scratchDirectory, which is on the same file system and is deleted at the next start.
+type StageFunc func(
+	ctx context.Context, request *wire.RestoreRequest, scratchDirectory, stagedDirectory string,
+) (model.AppliedPosition, error)
+
+// Restore is Bootstrap with a backup as the first state.
+func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) error {
+	addresses := request.Addresses
 	// Copying the backup can take an hour, so the members are checked before it as well as after.
 	if _, err := n.collectPeerReports(ctx, addresses); err != nil {
 		return err
@@ -51,7 +58,8 @@ func (n *Node) Restore(ctx context.Context, addresses []string, directory string
 	}
 	defer n.stagedMutex.Unlock()
 	var backup replica.Record
-	position, err := checkpoint.StageBackup(ctx, n.config.FS, directory, n.storage.GetStagedDirectory())
+	scratchDirectory := n.config.FS.PathJoin(n.config.Directory, "checkpoints", "restore")
+	position, err := n.config.StageBackup(ctx, request, scratchDirectory, n.storage.GetStagedDirectory())
 	if err == nil {
 		err = checkpoint.Verify(ctx, n.config.Verifier, n.config.FS, n.storage.GetStagedDirectory(), position.Index)
 	}

@@ -16,6 +16,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replicatest"
 )
@@ -95,6 +96,11 @@ func (g *testGroup) start(m *testMember) {
 		require.NoError(g.t, err)
 		config.StateMachine = m.machine
 	}
+	config.StageBackup = func(
+		ctx context.Context, request *wire.RestoreRequest, _, stagedDirectory string,
+	) (model.AppliedPosition, error) {
+		return checkpoint.StageBackup(ctx, config.FS, request.Directory, stagedDirectory)
+	}
 	m.Node, err = Open(config)
 	require.NoError(g.t, err)
 	go func() { _ = config.Server.Serve(listener) }()
@@ -172,4 +178,8 @@ func (g *testGroup) readValues(m *testMember) []string {
 	g.t.Helper()
 	g.waitUntil(m.config.Name+" answers reads", func() bool { return m.ReadBarrier(g.t.Context()) == nil })
 	return m.machine.GetValues()
+}
+
+func (g *testGroup) restoreBackup(ctx context.Context, directory string) error {
+	return g.members[0].Restore(ctx, &wire.RestoreRequest{Addresses: g.listAddresses(), Directory: directory})
 }

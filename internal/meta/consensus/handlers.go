@@ -109,7 +109,7 @@ func (n *Node) handleReadLog(ctx context.Context, after *model.Witness) (page *w
 }
 
 func (n *Node) handleRestore(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {
-	return nil, n.Restore(ctx, request.Addresses, request.Directory)
+	return nil, n.Restore(ctx, request)
 }
 
 func (n *Node) handleResolveFork(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {

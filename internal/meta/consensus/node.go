@@ -49,7 +49,8 @@ type Config struct {
 	FS           vfs.FS
 	StateMachine StateMachine
 	// Verifier verifies a checkpoint of StateMachine.
-	Verifier checkpoint.Verifier
+	Verifier    checkpoint.Verifier
+	StageBackup StageFunc
 	// Server gets the raft.* methods. The caller starts it after Open and closes it after Close.
 	Server      *rpc.Server
 	Credentials *rpc.Credentials

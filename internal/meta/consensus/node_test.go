@@ -191,11 +191,11 @@ func TestBackupAndRestore(t *testing.T) {
 	_, err := receiver.WriteBackup(t.Context(), g.listAddresses(), "backup", true)
 	require.NoError(t, err)
 	g.commit("after")
-	require.ErrorContains(t, g.members[0].Restore(t.Context(), g.listAddresses(), "backup"), "need empty nodes")
+	require.ErrorContains(t, g.restoreBackup(t.Context(), "backup"), "need empty nodes")
 
-	require.ErrorContains(t, target.members[0].Restore(t.Context(), target.listAddresses(), "absent"),
+	require.ErrorContains(t, target.restoreBackup(t.Context(), "absent"),
 		"not a complete backup")
-	require.NoError(t, target.members[0].Restore(t.Context(), target.listAddresses(), "backup"))
+	require.NoError(t, target.restoreBackup(t.Context(), "backup"))
 	for _, m := range target.members {
 		// A witness from the old group is ahead of the new log, and must block nothing.
 		m.ObserveWitness(g.waitForLeader().GetStatus().Witness)

@@ -9,7 +9,7 @@ import (
 	"photostore/internal/cluster/statusapi"
 )
 
-// maxBackupAge allows for one missed run of photostore-backup.timer, as the alert PhotostoreBackupTooOld does.
+// maxBackupAge allows for single backups that are six hours apart, as the alert PhotostoreBackupTooOld does.
 const maxBackupAge = 14 * time.Hour
 
 func describeBackup(now time.Time, settings model.Settings) *statusapi.Backup {

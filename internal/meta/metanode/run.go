@@ -109,6 +109,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
 		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable,
+		StageBackup:  n.newStageFunc(memory.cacheBytes),
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
 		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})

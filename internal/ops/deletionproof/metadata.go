@@ -21,6 +21,9 @@ import (
 // backupManifestName is the file that records when a backup began (docs/formats.md).
 const backupManifestName = "backup.json"
 
+// archiveRecordName is as old as its archive, and holds nothing of the index.
+const archiveRecordName = "archive.json"
+
 func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err error) {
 	status, err := metaclient.CallLeader(ctx, c.index, wire.MethodGetStatus, &rpc.Empty{})
 	if err != nil {
@@ -77,7 +80,7 @@ func (c *checker) findErasureTime(ctx context.Context, member statusapi.MetaNode
 // unfinished backups and archived logs, and the time in a manifest survives a copy.
 func findOldestBackupFile(directory string) (oldestPath string, oldestTime time.Time, err error) {
 	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || entry.Name() == archiveRecordName {
 			return err
 		}
 		path := filepath.Join(directory, name)

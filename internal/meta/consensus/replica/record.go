@@ -49,7 +49,8 @@ func DecodeRecord(position model.AppliedPosition) (Record, error) {
 	return record, nil
 }
 
-func (r Record) encodePosition() model.AppliedPosition {
+// EncodePosition is the inverse of DecodeRecord.
+func (r Record) EncodePosition() model.AppliedPosition {
 	r.Version = recordVersion
 	return model.AppliedPosition{Index: model.LogIndex(r.Applied.Index), Record: codec.Marshal(r)}
 }

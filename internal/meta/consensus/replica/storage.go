@@ -242,7 +242,7 @@ func (o *Output) ListProposals(first, last uint64) (proposals []model.Proposal) 
 }
 
 func (s *Storage) applyProposals(proposals []model.Proposal, result *ApplyResult) error {
-	results, err := s.machine.Apply(proposals, result.record.encodePosition())
+	results, err := s.machine.Apply(proposals, result.record.EncodePosition())
 	if err != nil {
 		return err
 	}
@@ -350,7 +350,7 @@ func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPo
 	if err := s.log.Append(raftlog.State{ID: record.buildConfState().GetVoters()[0]}, nil, true); err != nil {
 		return err
 	}
-	if err := writeState(record.encodePosition()); err != nil {
+	if err := writeState(record.EncodePosition()); err != nil {
 		return err
 	}
 	if err := s.machine.Sync(); err != nil {

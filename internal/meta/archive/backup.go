@@ -1,0 +1,35 @@
+package archive
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/index"
+)
+
+// BackupWriter writes single backups, which are also the checkpoints of an archive.
+type BackupWriter struct {
+	Transport *rpc.Client
+	// Operator is logged by the member that provides the backup.
+	Operator string
+	// PublicKey is nil for a backup that is not encrypted.
+	PublicKey *PublicKey
+}
+
+// WriteBackup is checkpoint.Receiver.WriteBackup.
+func (w BackupWriter) WriteBackup(
+	ctx context.Context, addresses []string, directory string, mustBeCurrent bool,
+) (_ *checkpoint.Backup, err error) {
+	receiver := checkpoint.Receiver{
+		FS: vfs.Default, Client: w.Transport, Verifier: index.CheckpointVerifier{}, Operator: w.Operator,
+	}
+	if w.PublicKey != nil {
+		if receiver.FS, err = newEncryptingFS(directory, w.PublicKey); err != nil {
+			return nil, err
+		}
+	}
+	return receiver.WriteBackup(ctx, addresses, directory, mustBeCurrent)
+}

@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/consensus/replica"
+)
+
+const (
+	minCheckpointRetryDelay = 200 * time.Millisecond
+	// retentionInterval is the longest time between two removals of expired files, and between two attempts
+	// at a checkpoint.
+	retentionInterval = time.Minute
+)
+
+// runCheckpoints adds a checkpoint to current in each interval, and removes the expired files of all chains.
+func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
+	if count := len(current.checkpoints); count > 0 {
+		f.checkpointAt.Store(current.checkpoints[count-1].createdAt.UnixMilli())
+	}
+	var backoff wait.Backoff
+	wait.RunSteps(ctx, nil, func() time.Duration {
+		if err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention)); err != nil {
+			f.Logger.Warn("cannot remove the expired files", "error", err)
+		}
+		// The absolute value keeps a clock that was wrong from postponing the checkpoint.
+		if delay := f.CheckpointInterval - time.Since(time.UnixMilli(f.checkpointAt.Load())).Abs(); delay > 0 {
+			return min(delay, retentionInterval)
+		}
+		if err := f.addCheckpoint(ctx, current); err != nil && ctx.Err() == nil {
+			f.Logger.Warn("a checkpoint failed and will be repeated", "error", err)
+			return backoff.Advance(minCheckpointRetryDelay, retentionInterval)
+		}
+		backoff.Reset()
+		return 0
+	})
+}
+
+func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error) {
+	partialDirectory := filepath.Join(f.Directory, partialName)
+	if err := os.RemoveAll(partialDirectory); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(partialDirectory)) }()
+	state, err := f.Client.RefreshState(ctx)
+	if err != nil {
+		return err
+	}
+	// Every commit waits for the leader, so the followers come first.
+	addresses, ranks := slices.Clone(state.Members), map[string]int{state.Leader: 1}
+	slices.SortStableFunc(addresses, func(a, b string) int { return ranks[a] - ranks[b] })
+	backup, err := f.Writer.WriteBackup(ctx, addresses, partialDirectory, true)
+	if err != nil {
+		return err
+	}
+	record, err := replica.DecodeRecord(model.AppliedPosition{Index: backup.Index, Record: backup.Record})
+	if err != nil {
+		return err
+	} else if record.Group != current.Group {
+		return changelog.ErrOtherHistory
+	}
+	directory := joinNumberedPath(current.directory, checkpointPrefix, uint64(backup.Index))
+	// Without a new log entry, the checkpoint exists already.
+	if err := os.Rename(partialDirectory, directory); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	if err := fsync.SyncDirectory(vfs.Default, current.directory); err != nil {
+		return err
+	}
+	f.checkpointAt.Store(backup.CreatedAt.UnixMilli())
+	f.Logger.Info("wrote a checkpoint; the archive can be restored", "log_index", backup.Index)
+	return nil
+}
+
+// removeExpiredFiles keeps the newest checkpoint that was created by cutoff, and everything after it.
+func removeExpiredFiles(archiveDirectory string, cutoff time.Time) error {
+	chains, err := loadChains(archiveDirectory)
+	if err != nil {
+		return err
+	}
+	removedDirectory := filepath.Join(archiveDirectory, removedName)
+	for _, path := range listExpiredPaths(chains, cutoff) {
+		// The rename keeps a crash from leaving a part of a directory under its name.
+		if err := errors.Join(os.RemoveAll(removedDirectory), os.Rename(path, removedDirectory)); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(removedDirectory)
+}
+
+// listExpiredPaths returns the paths in an order in which the archive stays valid after each removal.
+func listExpiredPaths(chains []*chain, cutoff time.Time) (paths []string) {
+	for chainIndex, keptChain := range slices.Backward(chains) {
+		for checkpointIndex, kept := range slices.Backward(keptChain.checkpoints) {
+			if kept.createdAt.After(cutoff) {
+				continue
+			}
+			for _, expired := range chains[:chainIndex] {
+				paths = append(paths, expired.directory)
+			}
+			for _, expired := range keptChain.checkpoints[:checkpointIndex] {
+				paths = append(paths, expired.directory)
+			}
+			for starts := keptChain.segmentStarts; len(starts) > 1 && starts[1] <= kept.index; starts = starts[1:] {
+				paths = append(paths, joinNumberedPath(keptChain.directory, segmentPrefix, starts[0]))
+			}
+			return paths
+		}
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// reportInterval is how often the archive's progress is recorded in the index, for the alert on its age.
+	reportInterval  = time.Minute
+	warningInterval = 10 * time.Second
+	// maxTruncatedReads keeps a timeout of the members that have the entries from ending a chain.
+	maxTruncatedReads = 5
+)
+
+// FollowConfig configures Follow.
+type FollowConfig struct {
+	Directory string
+	Client    *metaclient.Client
+	Writer    BackupWriter
+	// Retention is how far into the past the archive can restore.
+	Retention          time.Duration
+	CheckpointInterval time.Duration
+	Logger             *slog.Logger
+}
+
+type follower struct {
+	FollowConfig
+	record   archiveRecord
+	warnings rate.Sometimes
+	// currentAt is a time by which the log has every acknowledged change. checkpointAt is the creation of
+	// the chain's newest checkpoint. Both are in milliseconds since the Unix epoch, or zero.
+	currentAt, checkpointAt atomic.Int64
+}
+
+// Follow keeps the archive current until ctx ends or its disk fails. It outlasts any failure of the cluster.
+func Follow(ctx context.Context, config FollowConfig) error {
+	if _, err := os.Stat(filepath.Join(config.Directory, backupManifestName)); err == nil {
+		return fmt.Errorf("%s holds a single backup; give the archive a directory of its own", config.Directory)
+	}
+	if err := os.MkdirAll(config.Directory, directoryMode); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(config.Directory, "lock"))
+	if err != nil {
+		return fmt.Errorf("lock %s, which only one process may write: %w", config.Directory, err)
+	}
+	defer lock.Close()
+	f := &follower{FollowConfig: config, warnings: rate.Sometimes{Interval: warningInterval}}
+	current, err := f.openNewestChain(ctx)
+	for err == nil {
+		if err = f.followChain(ctx, current); isChainEnd(err) {
+			f.Logger.Warn("starting again from a new checkpoint", "cause", err)
+			current, err = f.startChain(ctx)
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func isChainEnd(err error) bool {
+	return errors.Is(err, changelog.ErrOtherHistory) || errors.Is(err, changelog.ErrTruncated)
+}
+
+func (f *follower) openNewestChain(ctx context.Context) (*chain, error) {
+	err := readRecord(filepath.Join(f.Directory, archiveRecordName), &f.record)
+	if errors.Is(err, fs.ErrNotExist) {
+		// Chains that have lost the record must not be overwritten.
+		numbers, err := listNumbers(f.Directory, chainPrefix)
+		if err := errors.Join(err, fsync.SyncDirectory(vfs.Default, filepath.Dir(f.Directory))); err != nil {
+			return nil, err
+		}
+		f.record.NewestChain = slices.Max(append(numbers, 0))
+		return f.startChain(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	if _, err := f.waitForState(ctx); err != nil {
+		return nil, err
+	}
+	return loadChain(f.Directory, f.record.NewestChain)
+}
+
+func (f *follower) waitForState(ctx context.Context) (indexquery.State, error) {
+	for {
+		state, err := f.Client.RefreshState(ctx)
+		if err == nil && f.record.Cluster != 0 && state.Cluster != f.record.Cluster {
+			return state, fmt.Errorf("%s is the archive of cluster %016x, and the metadata nodes belong to %016x",
+				f.Directory, f.record.Cluster, state.Cluster)
+		} else if err == nil {
+			return state, nil
+		}
+		if err := f.pauseAfterFailure(ctx, err); err != nil {
+			return state, err
+		}
+	}
+}
+
+func (f *follower) pauseAfterFailure(ctx context.Context, failure error) error {
+	if ctx.Err() == nil {
+		f.warnings.Do(func() { f.Logger.Warn("cannot read from the metadata nodes; retrying", "error", failure) })
+	}
+	return wait.Sleep(ctx, changelog.PollInterval)
+}
+
+func (f *follower) startChain(ctx context.Context) (*chain, error) {
+	state, err := f.waitForState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f.record = archiveRecord{Cluster: state.Cluster, NewestChain: f.record.NewestChain + 1}
+	return createChain(f.Directory, f.record, state.Witness, time.Now().UTC())
+}
+
+// createChain creates record.NewestChain, whose log begins after start.
+func createChain(archiveDirectory string, record archiveRecord, start model.Witness, now time.Time) (*chain, error) {
+	created := &chain{
+		directory: joinNumberedPath(archiveDirectory, chainPrefix, record.NewestChain),
+		chainRecord: chainRecord{
+			StartedAt: now, UpdatedAt: now, Group: start.Group, EndTerm: start.Term, EndIndex: start.Index,
+		},
+	}
+	if err := os.MkdirAll(created.directory, directoryMode); err != nil {
+		return nil, err
+	}
+	if err := writeRecord(filepath.Join(created.directory, chainRecordName), created.chainRecord); err != nil {
+		return nil, err
+	}
+	return created, writeRecord(filepath.Join(archiveDirectory, archiveRecordName), record)
+}
+
+// followChain copies the log, and meanwhile takes checkpoints. It always returns an error.
+func (f *follower) followChain(ctx context.Context, current *chain) error {
+	f.currentAt.Store(0)
+	f.checkpointAt.Store(0)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() { f.runCheckpoints(ctx, current) })
+	workers.Go(func() { f.runReports(ctx) })
+	f.Logger.Info("archiving the log", "directory", current.directory, "after_index", current.EndIndex,
+		"encrypted", f.Writer.PublicKey != nil)
+	writer := &logWriter{chainRecord: current.chainRecord, directory: current.directory, publicKey: f.Writer.PublicKey}
+	defer writer.closeSegment()
+	return f.copyLog(ctx, writer)
+}
+
+func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
+	reader := changelog.NewReader(f.Client)
+	ticker := time.NewTicker(changelog.PollInterval)
+	defer ticker.Stop()
+	for truncatedCount := 0; ; {
+		requestedAt := time.Now()
+		page, err := reader.ReadAfter(ctx, writer.getEnd())
+		if errors.Is(err, changelog.ErrTruncated) {
+			truncatedCount++
+		}
+		if errors.Is(err, changelog.ErrOtherHistory) || truncatedCount == maxTruncatedReads {
+			return err
+		} else if err != nil {
+			if err := f.pauseAfterFailure(ctx, err); err != nil {
+				return err
+			}
+			continue
+		}
+		truncatedCount = 0
+		if len(page.Entries) > 0 {
+			if err := writer.appendPage(page, time.Now(), min(maxSegmentAge, f.CheckpointInterval)); err != nil {
+				return err
+			}
+		}
+		if page.IsCurrent {
+			f.currentAt.Store(requestedAt.UnixMilli())
+			<-ticker.C
+		}
+	}
+}
+
+// runReports records up to when the archive can restore the index. It records nothing while checkpoints
+// are overdue, because the log then grows without a bound.
+func (f *follower) runReports(ctx context.Context) {
+	wait.RunSteps(ctx, nil, func() time.Duration {
+		currentAt, checkpointAge := f.currentAt.Load(), time.Since(time.UnixMilli(f.checkpointAt.Load()))
+		isRestorable := currentAt != 0 && checkpointAge < f.Retention+2*f.CheckpointInterval
+		if !isRestorable || f.Client.GetState().Format < model.Format2 {
+			return changelog.PollInterval
+		}
+		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: currentAt}}
+		if _, err := f.Client.Commit(ctx, command); err != nil {
+			return time.Second // copyLog warns of a cluster that does not answer.
+		}
+		return reportInterval
+	})
+}

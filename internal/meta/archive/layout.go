@@ -1,0 +1,199 @@
+// Package archive keeps checkpoints of the index and the committed log between them in a directory, and
+// rebuilds the index from that directory.
+//
+// An archive is a series of chains. A chain is a gapless run of one Raft group's log, with the checkpoints
+// that lie in it. A new chain begins when the index was restored, or when the follower has fallen behind
+// the members' logs. docs/formats.md describes the files.
+package archive
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/consensus/checkpoint"
+)
+
+const (
+	formatVersion = 1
+
+	archiveRecordName = "archive.json"
+	chainRecordName   = "chain.json"
+	// backupManifestName is the file by which package checkpoint marks a complete backup.
+	backupManifestName = "backup.json"
+	chainPrefix        = "chain-"
+	checkpointPrefix   = "checkpoint-"
+	segmentPrefix      = "log-"
+	// partialName holds a checkpoint that is being written, and removedName a directory that is being deleted.
+	partialName = "partial"
+	removedName = "removed"
+
+	// The files hold access keys and data keys, unless they are encrypted.
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// archiveRecord names the newest chain, so that its absence is noticed.
+type archiveRecord struct {
+	Cluster     model.ClusterID `json:"cluster,string"`
+	NewestChain uint64          `json:"newest_chain"`
+}
+
+// chainRecord commits a chain's log: the entries up to End are durable, and later bytes are ignored.
+type chainRecord struct {
+	StartedAt time.Time `json:"started_at"`
+	// UpdatedAt is when End was stored.
+	UpdatedAt time.Time      `json:"updated_at"`
+	Group     uint64         `json:"group,string"`
+	EndTerm   uint64         `json:"end_term,string"`
+	EndIndex  model.LogIndex `json:"end_index"`
+}
+
+func (r *chainRecord) getEnd() model.Witness {
+	return model.Witness{Group: r.Group, Term: r.EndTerm, Index: r.EndIndex}
+}
+
+// storedRecord is the content of a JSON file.
+type storedRecord struct {
+	Version int             `json:"version"`
+	Record  json.RawMessage `json:"record"`
+	CRC32C  uint32          `json:"crc32c"`
+}
+
+func writeRecord(path string, record any) error {
+	encoded, err := json.Marshal(record)
+	if err == nil {
+		encoded, err = json.Marshal(storedRecord{formatVersion, encoded, crc32.Checksum(encoded, castagnoliTable)})
+	}
+	if err != nil {
+		return err
+	}
+	directory := filepath.Dir(path)
+	if err := renameio.WriteFile(path, encoded, fileMode, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return fsync.SyncDirectory(vfs.Default, directory)
+}
+
+func readRecord(path string, record any) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("the archive is incomplete: %w", err)
+	}
+	var stored storedRecord
+	switch err := json.Unmarshal(encoded, &stored); {
+	case err != nil:
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	case stored.Version != formatVersion:
+		return fmt.Errorf("%s has format version %d, expected %d", path, stored.Version, formatVersion)
+	case crc32.Checksum(stored.Record, castagnoliTable) != stored.CRC32C:
+		return fmt.Errorf("%s is damaged: its checksum does not match", path)
+	}
+	return json.Unmarshal(stored.Record, record)
+}
+
+// chain describes the files of one chain. Both lists are in log order.
+type chain struct {
+	chainRecord
+	directory   string
+	checkpoints []storedCheckpoint
+	// segmentStarts has the log index of the first entry of each segment.
+	segmentStarts []uint64
+}
+
+type storedCheckpoint struct {
+	directory string
+	index     uint64
+	// createdAt precedes the checkpoint, which has every write that was acknowledged by then.
+	createdAt time.Time
+}
+
+func joinNumberedPath(directory, prefix string, number uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("%s%012d", prefix, number))
+}
+
+// listNumbers is the inverse of joinNumberedPath. The numbers are in ascending order.
+func listNumbers(directory, prefix string) (numbers []uint64, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		digits, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
+		if number, err := strconv.ParseUint(digits, 10, 64); hasPrefix && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func loadChain(archiveDirectory string, number uint64) (*chain, error) {
+	loaded := &chain{directory: joinNumberedPath(archiveDirectory, chainPrefix, number)}
+	if err := readRecord(filepath.Join(loaded.directory, chainRecordName), &loaded.chainRecord); err != nil {
+		return nil, err
+	}
+	indexes, err := listNumbers(loaded.directory, checkpointPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		directory := joinNumberedPath(loaded.directory, checkpointPrefix, index)
+		createdAt, err := readCreationTime(directory)
+		if err != nil {
+			return nil, err
+		}
+		loaded.checkpoints = append(loaded.checkpoints, storedCheckpoint{directory, index, createdAt})
+	}
+	loaded.segmentStarts, err = listNumbers(loaded.directory, segmentPrefix)
+	return loaded, err
+}
+
+// loadChains returns all chains, oldest first.
+func loadChains(archiveDirectory string) (chains []*chain, err error) {
+	var record archiveRecord
+	if err := readRecord(filepath.Join(archiveDirectory, archiveRecordName), &record); err != nil {
+		return nil, err
+	}
+	numbers, err := listNumbers(archiveDirectory, chainPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for number := slices.Min(append(numbers, record.NewestChain)); number <= record.NewestChain; number++ {
+		loaded, err := loadChain(archiveDirectory, number)
+		if err != nil {
+			return nil, err
+		}
+		chains = append(chains, loaded)
+	}
+	return chains, nil
+}
+
+func readCreationTime(backupDirectory string) (time.Time, error) {
+	var manifest checkpoint.Backup
+	encoded, err := os.ReadFile(filepath.Join(backupDirectory, backupManifestName))
+	if err == nil {
+		err = json.Unmarshal(encoded, &manifest)
+	}
+	if err != nil {
+		return time.Time{}, fmt.Errorf("%s is damaged: %w", backupDirectory, err)
+	}
+	return manifest.CreatedAt, nil
+}
+
+// isArchive tells an archive, even an incomplete one, from a single backup.
+func isArchive(directory string) bool {
+	numbers, _ := listNumbers(directory, chainPrefix) // Reading the backup reports the error.
+	_, err := os.Stat(filepath.Join(directory, archiveRecordName))
+	return err == nil || len(numbers) > 0
+}

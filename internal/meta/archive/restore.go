@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/index"
+)
+
+// Source names one state of the index in an archive or a single backup.
+type Source struct {
+	Directory string
+	// Until is zero for the newest state.
+	Until time.Time
+	// RecoveryKey may be nil if nothing is encrypted.
+	RecoveryKey *RecoveryKey
+	// OnProgress receives the counts of the replayed and of all log entries.
+	OnProgress func(replayedCount, totalCount uint64)
+}
+
+// Stage writes the state to stagedDirectory as a checkpoint. It replays a log in the index of config, which is
+// on the same file system, and removes that index.
+func (s Source) Stage(
+	ctx context.Context, config index.Config, stagedDirectory string,
+) (position model.AppliedPosition, err error) {
+	if !isArchive(s.Directory) && s.Until.IsZero() {
+		return s.stageBackup(ctx, s.Directory, stagedDirectory)
+	}
+	if err := checkpoint.Discard(vfs.Default, stagedDirectory); err != nil {
+		return position, err
+	}
+	err = s.UseIndex(ctx, config, func(rebuilt *index.Index) (err error) {
+		position, err = rebuilt.Checkpoint(stagedDirectory)
+		return err
+	})
+	return position, err
+}
+
+// UseIndex builds the state in config.Directory, passes it to use, and removes that directory.
+func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*index.Index) error) (err error) {
+	plan := replayPlan{checkpoint: storedCheckpoint{directory: s.Directory}}
+	if isArchive(s.Directory) {
+		if plan, err = planReplay(s); err != nil {
+			return err
+		}
+	} else if !s.Until.IsZero() {
+		return fmt.Errorf("--until needs a directory of `backup --follow`, and %s is none", s.Directory)
+	}
+	if err := os.RemoveAll(config.Directory); err != nil {
+		return err
+	}
+	rebuilt, err := index.Open(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, rebuilt.Close(), os.RemoveAll(config.Directory)) }()
+	stagedDirectory := filepath.Join(config.Directory, "staged")
+	if _, err := s.stageBackup(ctx, plan.checkpoint.directory, stagedDirectory); err != nil {
+		return fmt.Errorf("%s: %w", plan.checkpoint.directory, err)
+	}
+	if err := rebuilt.Install(stagedDirectory); err != nil {
+		return err
+	}
+	if plan.chain != nil {
+		if err := s.replayLog(ctx, plan, rebuilt); err != nil {
+			return err
+		}
+	}
+	return use(rebuilt)
+}
+
+func (s Source) stageBackup(ctx context.Context, directory, stagedDirectory string) (model.AppliedPosition, error) {
+	fileSystem := encryptedFS{FS: vfs.Default, backupDirectory: directory, recoveryKey: s.RecoveryKey}
+	return checkpoint.StageBackup(ctx, fileSystem, directory, stagedDirectory)
+}
+
+// replayLog ignores the changes of the member list, because a restore replaces it.
+func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.Index) error {
+	record, err := replica.DecodeRecord(rebuilt.GetPosition())
+	if err != nil {
+		return err
+	}
+	forkErr := fmt.Errorf("the archive has forked: %s belongs to another log", plan.checkpoint.directory)
+	if record.Group != plan.chain.Group || record.Applied.Index != plan.checkpoint.index {
+		return forkErr
+	}
+	applyEntries := func(previous model.Witness, entries []wire.LogEntry) error {
+		var proposals []model.Proposal
+		previousID, appliedIndex := previous.GetEntryID(), record.Applied.Index
+		for _, entry := range entries {
+			if entry.ID.Index > record.Applied.Index && entry.ID.Index <= plan.lastIndex {
+				if previousID != record.Applied {
+					return forkErr
+				}
+				record.Applied = entry.ID
+				if len(entry.Proposal) > 0 {
+					proposals = append(proposals,
+						model.Proposal{Index: model.LogIndex(entry.ID.Index), Data: entry.Proposal})
+				}
+			}
+			previousID = entry.ID
+		}
+		if record.Applied.Index > appliedIndex {
+			if _, err := rebuilt.Apply(proposals, record.EncodePosition()); err != nil {
+				return err
+			}
+			s.OnProgress(record.Applied.Index-plan.checkpoint.index, plan.lastIndex-plan.checkpoint.index)
+		}
+		if record.Applied.Index >= plan.lastIndex {
+			return errScanStopped
+		}
+		return ctx.Err()
+	}
+	scanner := logScanner{chain: plan.chain, recoveryKey: s.RecoveryKey, visit: applyEntries}
+	return scanner.scanFrom(plan.checkpoint.index)
+}
