@@ -13,6 +13,10 @@ import (
 // BulkPayloadSize is the payload size from which a foreground blob call belongs in rpc.LaneBulk.
 const BulkPayloadSize = 64 << 10
 
+// PutBlobTimeout is the time from a blob's first MethodPutBlob call to the deadline of all its calls. A data
+// node can thus tell from a deadline how long the client has waited already.
+const PutBlobTimeout = 10 * time.Second
+
 var (
 	// MethodPutBlob stores the request's payload, and answers once it is durable. It fails with
 	// CodeWrongCluster for another disk ID, CodeStalePlacement for a generation below the floor,

@@ -22,6 +22,8 @@ type WriteOptions struct {
 	// dropped if its caller has left before its commit.
 	Deadline time.Time
 	Caller   diskqueue.Caller
+	// Age is how long the client has waited before this call, as for a hedge. It shortens the commit's delay.
+	Age time.Duration
 }
 
 func (o *WriteOptions) isAbandoned(now time.Time) bool {
@@ -75,7 +77,7 @@ type commitQueue struct {
 
 	mutex               sync.Mutex
 	clients, background requestList
-	// clientsQueuedAt is when clients last stopped being empty.
+	// clientsQueuedAt is when the oldest write of clients began.
 	clientsQueuedAt time.Time
 	batchCount      int
 	closed          bool
@@ -87,11 +89,11 @@ func (q *commitQueue) push(request writeRequest) error {
 	if q.closed {
 		return newClosedError()
 	}
-	list := &q.clients
+	list, startedAt := &q.clients, time.Now().Add(-request.Age)
 	if request.IsBackground {
 		list = &q.background
-	} else if len(list.requests) == 0 {
-		q.clientsQueuedAt = time.Now()
+	} else if len(list.requests) == 0 || startedAt.Before(q.clientsQueuedAt) {
+		q.clientsQueuedAt = startedAt
 	}
 	if len(list.requests) >= maxQueuedWrites {
 		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes",

@@ -56,6 +56,9 @@ func (n *node) handlePut(
 		blob.Data = payload.Bytes
 	}
 	options := blobstore.WriteOptions{Deadline: responder.GetDeadline(), Caller: responder}
+	if !options.Deadline.IsZero() {
+		options.Age = max(wire.PutBlobTimeout-options.Deadline.Sub(receivedAt), 0)
+	}
 	if n.keys.hasKeyFor(blob.Descriptor) {
 		n.storeBlob(blob, options, respond)
 		return

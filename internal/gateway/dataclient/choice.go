@@ -87,10 +87,9 @@ func NewNodeSelector(
 func (s *NodeSelector) choosePartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, blobSize int,
 ) (chosen *ring.Partition, suspectCount int) {
-	// A queue of half the late delay would probably make the write late.
-	maxQueueTime := s.writes.getSizeClass(blobSize).getLateDelay() / 2
+	maxQueueTime := s.writes.getSizeClass(blobSize).getLongQueueTime()
 	chosen, suspectCount = s.drawPartition(placementMap, excluded, func(health *nodeHealth) bool {
-		return health.isSuspect(now) || health.disk.estimateQueueTime(now) > maxQueueTime
+		return health.isSuspect(now) || health.disk.mayExceed(now, maxQueueTime)
 	})
 	if chosen == nil || blobSize < wire.BulkPayloadSize {
 		return chosen, suspectCount
@@ -101,7 +100,7 @@ func (s *NodeSelector) choosePartition(
 	}
 	for range queueComparisonCount - 1 {
 		candidate, count := s.drawPartition(placementMap, excluded, func(health *nodeHealth) bool {
-			return health.isFailing(now) || health.disk.estimateQueueTime(now) > maxQueueTime
+			return health.isFailing(now) || health.disk.mayExceed(now, maxQueueTime)
 		})
 		if candidate == nil || count > suspectCount {
 			continue

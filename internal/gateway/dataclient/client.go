@@ -25,7 +25,7 @@ const (
 	// retryDelay separates attempts that can only succeed after a change to the map or to a node.
 	retryDelay = 25 * time.Millisecond
 	// transferTimeout bounds the read or write of one blob.
-	transferTimeout = 10 * time.Second
+	transferTimeout = wire.PutBlobTimeout
 )
 
 // MapSource provides the placement map and the write generation. *metaclient.Client implements it.

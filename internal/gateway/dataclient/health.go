@@ -22,8 +22,10 @@ const (
 	lateFactor   = 3
 	minLateDelay = 10 * time.Millisecond
 	maxLateDelay = 1500 * time.Millisecond
-	// lateChecksPerDelay is how often in that delay a call that is late already is considered for a hedge.
-	lateChecksPerDelay = 2
+	// lateChecksPerDelay is how often in that delay a call is considered for a hedge.
+	lateChecksPerDelay = 16
+	// A write avoids a disk whose queue takes more than 1/longQueueDivisor of that delay.
+	longQueueDivisor = 6
 	// A node is hung once it has completed no call for hungFactor times that delay. minHungDelay covers a
 	// pause of either process.
 	hungFactor   = 2
@@ -80,14 +82,6 @@ type nodeHealth struct {
 	failedUntil, lateUntil atomic.Int64
 }
 
-// diskQueue is the queue of a node's disk, as of the node's latest answer.
-type diskQueue struct{ emptyAt atomic.Int64 }
-
-// estimateQueueTime assumes that no request has joined the queue since the answer.
-func (q *diskQueue) estimateQueueTime(now time.Duration) time.Duration {
-	return max(time.Duration(q.emptyAt.Load())-now, 0)
-}
-
 // The states of a nodeCall.
 const (
 	callPending int32 = iota
@@ -130,6 +124,14 @@ func (c *sizeClass) getLateDelay() time.Duration {
 		return minHungDelay
 	}
 	return min(max(lateFactor*latency, minLateDelay), maxLateDelay)
+}
+
+func (c *sizeClass) getCheckInterval() time.Duration {
+	return max(c.getLateDelay()/lateChecksPerDelay, minLateDelay)
+}
+
+func (c *sizeClass) getLongQueueTime() time.Duration {
+	return max(c.getLateDelay()/longQueueDivisor, minLateDelay)
 }
 
 func (h *nodeHealth) isSuspect(now time.Duration) bool {
@@ -191,11 +193,12 @@ func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
 	wasLate := call.state.Swap(callFinished) == callLate
 	if wasLate {
 		defer health.lateCount.Add(-1)
+		health.disk.lateReadStartedAt.CompareAndSwap(int64(call.startedAt), 0)
 	}
 	if errors.Is(err, rpc.ErrWithdrawn) || errors.Is(err, rpc.ErrRerouted) {
 		return // Neither says anything about the node.
 	}
-	health.disk.emptyAt.Store(int64(now + call.queueTime))
+	health.disk.recordReport(now, call.queueTime)
 	if wasLate {
 		penalty := min(latePenaltyFactor*(now-call.startedAt-call.lateDelay), maxLatePenalty)
 		health.lateUntil.Store(max(health.lateUntil.Load(), int64(now+penalty)))

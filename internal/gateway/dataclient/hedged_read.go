@@ -60,7 +60,7 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[*readCall], isLate bo
 		if h.hasTimedOut(now) {
 			return 0, fmt.Errorf("no holder answered within %s", (now - h.read.startedAt).Round(time.Second))
 		}
-		shouldAskNext = tracker.markLate(&h.newest.nodeCall) && shouldAskNext &&
+		shouldAskNext = h.markNewestLate() && shouldAskNext &&
 			tracker.allowHedge(h.newest.class, h.newest.isNodeHung(now))
 	}
 	switch {
@@ -73,9 +73,20 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[*readCall], isLate bo
 	case h.pendingCount == 0:
 		return 0, h.lastErr
 	default:
-		return h.newest.lateDelay / lateChecksPerDelay, nil
+		return h.newest.class.getCheckInterval(), nil
 	}
 	return h.newest.lateDelay, nil
+}
+
+// markNewestLate reports whether the newest call is unfinished.
+func (h *hedgedRead) markNewestLate() bool {
+	call := &h.newest.nodeCall
+	call.health.disk.lateReadStartedAt.CompareAndSwap(0, int64(call.startedAt))
+	isUnfinished := h.client.reads.markLate(call)
+	if !isUnfinished {
+		call.health.disk.lateReadStartedAt.CompareAndSwap(int64(call.startedAt), 0)
+	}
+	return isUnfinished
 }
 
 // hasTimedOut lets a read outlast readTimeout while a node that it waits for completes other calls. Its

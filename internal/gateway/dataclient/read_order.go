@@ -44,7 +44,7 @@ func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, 
 	for index, node := range holders {
 		health := o.getHealth(node)
 		isSuspect := health.isSuspect(now) && (node.ID != preferred || !health.mayHaveOnlyMissedCache(now))
-		if node.Health.IsDown || node.Health.IsSlow || isSuspect {
+		if node.Health.IsDown || isSuspect {
 			continue
 		}
 		moveElement(holders, index, unsuspectedCount)

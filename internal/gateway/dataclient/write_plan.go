@@ -33,8 +33,8 @@ const (
 // An attempt is in one of these states:
 //
 //   - Active: some owners have not answered. It can win until an owner fails.
-//   - Late: active, and past its hedgeDeadline. Another attempt starts beside it if a partition
-//     without suspect owners exists and the hedge budget allows, so saturation is not multiplied.
+//   - Late: active, and an owner is overdue or has a long disk queue. Another attempt starts beside it if
+//     a partition without suspect owners exists and the hedge budget allows, so saturation is not multiplied.
 //   - Blocked: late, and an owner is down or hung. Another attempt starts regardless of the
 //     budget, in any partition that avoids the late owners.
 //   - Failed: an owner has returned an error. When no attempt is active, the next one starts at once,
@@ -156,13 +156,14 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if now < newest.hedgeDeadline {
 		return nil
 	}
-	newest.hedgeDeadline = now + newest.calls[0].lateDelay/lateChecksPerDelay
+	newest.hedgeDeadline = now + newest.calls[0].class.getCheckInterval()
 	isBlocked := newest.isBlocked(now, placementMap)
 	var lateNodes []model.NodeID
+	isNewestLate := false
 	for _, attempt := range p.active {
 		for index := range attempt.calls {
-			if call := &attempt.calls[index]; p.selector.writes.markLate(call) {
-				lateNodes = append(lateNodes, call.node.ID)
+			if call := &attempt.calls[index]; isWriteLate(call, now) && p.selector.writes.markLate(call) {
+				lateNodes, isNewestLate = append(lateNodes, call.node.ID), attempt == newest
 			}
 		}
 	}
@@ -170,7 +171,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if isBlocked {
 		attemptLimit = maxBlockedAttempts
 	}
-	if len(lateNodes) == 0 || len(p.active) >= attemptLimit {
+	if !isNewestLate || len(p.active) >= attemptLimit {
 		return nil
 	}
 	partition, suspectCount := p.selector.choosePartition(now, placementMap, lateNodes, int(p.blob.Size))
@@ -179,6 +180,10 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 		return nil
 	}
 	return partition
+}
+
+func isWriteLate(call *nodeCall, now time.Duration) bool {
+	return now-call.startedAt >= call.lateDelay || call.health.disk.mayExceed(now, call.class.getLongQueueTime())
 }
 
 // isBlocked reports whether an unfinished call goes to a node that is down or hung.
@@ -208,7 +213,7 @@ func (p *WritePlan) addAttempt(
 			},
 		},
 		calls:         make([]nodeCall, len(partition.Owners)),
-		hedgeDeadline: now + tracker.getSizeClass(int(p.blob.Size)).getLateDelay(),
+		hedgeDeadline: now + tracker.getSizeClass(int(p.blob.Size)).getCheckInterval(),
 	}
 	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
 	attempt.preferredReader = placementMap.GetPreferredReader(attempt.stored.Ref.ID)

@@ -130,3 +130,21 @@ func TestWritesGetPastAFrozenDiskAmongSaturatedOnes(t *testing.T) {
 		assert.Less(t, m.maxLatency, 45*commitDuration)
 	}
 }
+
+func TestWriteIsHedgedBeforeItIsOverdueIfReadsFindItsDiskStalled(t *testing.T) {
+	const usualLatency, stallTime = 150 * time.Millisecond, 100 * time.Millisecond
+	placementMap := startFakeCluster(t, 6).GetMap()
+	selector := NewNodeSelector(newSystemRandomness(), func(string) {}, nil)
+	selector.writes.getSizeClass(1).latency.AddTimeWeightedSample(usualLatency)
+	plan := selector.PlanWrite(0, model.BlobRef{Size: 1})
+	stalled := plan.Advance(0, placementMap, 1).Calls[0].GetNode().ID
+	assert.Empty(t, plan.Advance(stallTime, placementMap, 1).Calls)
+
+	selector.reads.getHealth(stalled).disk.recordReport(stallTime, stallTime)
+	assert.Less(t, plan.GetWakeTime(), usualLatency)
+	hedge := plan.Advance(plan.GetWakeTime(), placementMap, 1).Calls
+	assert.Len(t, hedge, testReplicaCount)
+	for _, call := range hedge {
+		assert.NotEqual(t, stalled, call.GetNode().ID)
+	}
+}
