@@ -18,10 +18,9 @@ const (
 	checkpointsName  = "checkpoints"
 	verificationName = "verification"
 
-	// The log grows for a member that is behind up to a tenth of the disk, and at most to
-	// maxLogBytes, which is over an hour of the peak write rate.
+	// The log grows for a member that is behind up to a tenth of the disk. It must outlast the copy of a
+	// snapshot, whose duration grows with the index and so with the disk.
 	logDiskDivisor = 10
-	maxLogBytes    = 32 << 30
 
 	// The reserve keeps deletes and compactions working after new objects are refused. It is 2% of
 	// the disk, within these bounds.
@@ -67,7 +66,7 @@ func (n *Node) truncateLog(usage vfs.DiskUsage, isDiskLow bool) error {
 	if err != nil {
 		return err
 	}
-	maxBytes := min(usage.TotalBytes/logDiskDivisor, maxLogBytes)
+	maxBytes := usage.TotalBytes / logDiskDivisor
 	if isDiskLow {
 		maxBytes = 0
 	}

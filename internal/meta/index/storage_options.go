@@ -1,7 +1,9 @@
 package index
 
 import (
+	"math"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,7 +47,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       40,
 		LBaseMaxBytes:               8 * memTableBytes,
-		MaxOpenFiles:                16 << 10,
+		MaxOpenFiles:                getMaxOpenTableCount(),
 		FlushDelayDeleteRange:       time.Minute,
 		CompactionConcurrencyRange: func() (int, int) {
 			return 1, max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)
@@ -66,4 +68,12 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	// The key filter does their work, in one memory access.
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
+}
+
+// getMaxOpenTableCount leaves a quarter of the process's descriptors to connections and the Raft log. A
+// terabyte has 30,000 tables, and a lookup in one that is not open takes four more reads.
+func getMaxOpenTableCount() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // After a failure, zero selects Pebble's default.
+	return int(min(limit.Cur, math.MaxInt32) / 4 * 3)
 }
