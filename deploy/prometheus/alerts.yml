@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has failed. Repair starts by itself."
           remedy: Replace the disk, and start the node on the empty directory.
+      - alert: PhotostoreFlashFailed
+        expr: avg_over_time(photostore_flash_failed[5m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "The flash cache of {{ $labels.instance }} has failed, so all its reads go to the disk."
+          remedy: Mount or replace the SSD. photostore status names the error. No data is at risk.
       - alert: PhotostoreRepeatedCorruption
         expr: increase(photostore_data_corruptions_total[1d]) > 10
         labels: {severity: warning}

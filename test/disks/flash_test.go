@@ -2,6 +2,7 @@ package disks_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -112,17 +113,28 @@ func TestDeletedBytesLeaveTheFlashAndItsFailureIsReported(t *testing.T) {
 	require.NoError(t, os.Remove(directory))
 	require.NoError(t, os.Rename(directory+".detached", directory))
 	cluster.Resume("data-1")
-	paths, err := filepath.Glob(filepath.Join(cluster.Dev.GetFlashDirectory("*"), "*.blobs"))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	harness.WaitUntil(t, func() error {
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			if len(bytes.Trim(content, "\x00")) > 0 {
-				return fmt.Errorf("%s still holds bytes", path)
-			}
+	harness.WaitUntil(t, func() error { return checkFlashErased(cluster, "*") })
+}
+
+func checkFlashErased(cluster *harness.Cluster, namePattern string) error {
+	paths, err := filepath.Glob(filepath.Join(cluster.Dev.GetFlashDirectory(namePattern), "*.blobs"))
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err != nil || len(bytes.Trim(content, "\x00")) > 0 {
+			return errors.Join(fmt.Errorf("%s still holds bytes", path), err)
 		}
-		return nil
-	})
+	}
+	return err
+}
+
+func TestFormerFlashAndTheFlashOfAFailedDiskAreErased(t *testing.T) {
+	cluster, _, _ := startWarmFlashCluster(t)
+	require.Error(t, checkFlashErased(cluster, "data-1"))
+	require.Error(t, checkFlashErased(cluster, "data-2"))
+	cluster.Kill("data-1")
+	cluster.SetArguments("data-1", "--flash-dir", cluster.Dev.GetFlashDirectory("other"))
+	cluster.Start("data-1")
+	cluster.Pause("data-2")
+	require.NoError(t, os.RemoveAll(cluster.Dev.GetNodeDirectory("data-2")))
+	cluster.Resume("data-2")
+	harness.WaitUntil(t, func() error { return checkFlashErased(cluster, "data-[12]") })
 }

@@ -81,8 +81,9 @@ type node struct {
 	load         loadMeter
 
 	// flash is nil without a cache.
-	flash      *flashcache.Cache
-	membership *Membership
+	flash       *flashcache.Cache
+	formerFlash formerFlash
+	membership  *Membership
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError  atomic.Pointer[error]
 	queuedReadCount atomic.Int32
@@ -197,6 +198,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
+		n.eraseFormerFlash,
 	} {
 		background.Go(func() { run(ctx) })
 	}

@@ -2,14 +2,12 @@ package datanode
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/data/flashcache"
@@ -39,6 +37,7 @@ func (c FlashConfig) validate() error {
 
 // startFlash sets n.flash if a cache is configured.
 func (n *node) startFlash(config *Config) (stop func()) {
+	n.formerFlash = newFormerFlash(config)
 	if config.Flash.Directory == "" {
 		return func() {}
 	}
@@ -79,20 +78,6 @@ func (n *node) offerReadToFlash(read readRequest, data *buffer.Buffer) {
 	if n.flash != nil && read.Length == read.stored.GetRef().Size {
 		n.flash.OfferOldBlob(read.stored.GetRef(), data)
 	}
-}
-
-func (n *node) removeFromFlash(id model.BlobID) {
-	if n.flash != nil {
-		n.flash.RemoveBlob(id)
-	}
-}
-
-// waitUntilErased covers the disk and the flash.
-func (n *node) waitUntilErased(ctx context.Context) error {
-	if err := n.store.WaitUntilErased(ctx); err != nil || n.flash == nil {
-		return err
-	}
-	return n.flash.WaitUntilErased(ctx)
 }
 
 func (n *node) describeFlash() *statusapi.Flash {

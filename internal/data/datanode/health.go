@@ -91,5 +91,6 @@ func (n *node) sampleRequests(ctx context.Context) {
 func (n *node) checkDisk(ctx context.Context) {
 	wait.Repeat(ctx, sampleInterval, func() {
 		_ = n.store.CheckDisk() // Usage reports the outcome.
+		n.discardFlashOfFailedDisk()
 	})
 }

@@ -57,6 +57,7 @@ func (n *node) addHealth(report *wire.NodeReport) {
 	health := n.health.getHealth()
 	report.IsSlow = health.isSlow
 	report.DiskUtilization, report.Flash = n.queue.GetUtilization().GetTotal(), n.describeFlash()
+	report.NeedsErasure = report.NeedsErasure || n.isFlashErasing()
 	if report.DiskError == "" && health.isStalled {
 		report.DiskError = "the disk has completed no request for " + (stalledSampleCount * sampleInterval).String()
 	}

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -78,6 +79,7 @@ type Cache struct {
 	checkRequests   chan struct{}
 	stopWriter      context.CancelFunc
 	writerStopped   chan struct{}
+	isDiscarded     atomic.Bool
 
 	// mutex guards the fields below. No I/O happens under it.
 	mutex sync.Mutex
@@ -188,6 +190,9 @@ func (c *Cache) RemoveBlob(id model.BlobID) {
 		c.unerased[record.Region] = append(c.unerased[record.Region], record)
 	}
 }
+
+// DiscardAll removes every blob within erasureInterval, and keeps the cache empty from then on.
+func (c *Cache) DiscardAll() { c.isDiscarded.Store(true) }
 
 // WaitUntilErased returns once the flash holds no bytes of the blobs that were removed before the call.
 // It returns an error if the flash has failed.

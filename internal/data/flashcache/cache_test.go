@@ -77,7 +77,9 @@ func TestDeletedBytesLeaveTheFlash(t *testing.T) {
 	for name, deleteAndWait := range map[string]func(*fixture, []testBlob){
 		"within the interval": func(f *fixture, blobs []testBlob) {
 			f.deleteBlobs(blobs)
+			require.True(f.t, f.GetStatistics().IsErasing)
 			advanceClock(erasureInterval)
+			require.False(f.t, f.GetStatistics().IsErasing)
 		},
 		"on request": func(f *fixture, blobs []testBlob) {
 			f.deleteBlobs(blobs)
@@ -102,6 +104,17 @@ func TestDeletedBytesLeaveTheFlash(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDiscardedCacheStaysEmpty(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs := f.putBlobs(20, 3000)
+		f.countHits(slices.Repeat(blobs[:1], 10))
+		f.DiscardAll()
+		advanceClock(erasureInterval)
+		f.putBlobs(1, 3000)
+		require.Empty(t, f.readAllFiles())
+	})
 }
 
 func invertByte(content []byte) []byte {

@@ -173,6 +173,27 @@ func (d directory) eraseRecords(records []policy.Record) error {
 // syncRemovals makes the removal of regions durable.
 func (d directory) syncRemovals() error { return d.useFile(d.path, os.O_RDONLY, (*os.File).Sync) }
 
+// EraseDirectory removes the regions of a cache that is no longer used. It leaves the directory of a running
+// cache alone, since that cache removes the regions of other disks itself.
+func EraseDirectory(path string) error {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nodedir.CheckMounted(path)
+	}
+	d := directory{path: path, openFile: os.OpenFile}
+	lock, err := d.acquireLock()
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	regions, err := d.listRegions()
+	for index := 0; index < len(regions) && err == nil; index++ {
+		err = d.removeRegion(regions[index])
+	}
+	return errors.Join(err, d.syncRemovals())
+}
+
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

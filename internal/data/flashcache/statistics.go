@@ -22,6 +22,8 @@ type Statistics struct {
 	SkippedWriteCount int64
 	// ErrorCount counts failed verifications and failed I/O.
 	ErrorCount int64
+	// IsErasing means that removed blobs may still have bytes on the flash.
+	IsErasing bool
 	// Failure is why the cache is out of service, or nil.
 	Failure error
 }
@@ -51,6 +53,7 @@ func (c *Cache) GetStatistics() Statistics {
 	s := c.statistics
 	s.SizeBytes, s.UsedBytes, s.BlobCount = c.config.SizeBytes, c.index.CountBytes(), int64(c.index.CountBlobs())
 	s.RecentHitRate = min(c.recent.hitCount/max(c.recent.lookupCount, 1), 1)
+	s.IsErasing = s.IsErasing || len(c.unerased) > 0 || s.Failure != nil
 	if errors.Is(s.Failure, errLoading) {
 		s.Failure = nil
 	}

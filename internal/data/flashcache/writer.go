@@ -161,7 +161,7 @@ func (c *Cache) appendBlob(ref model.BlobRef, data []byte) error {
 	c.mutex.Lock()
 	record, isAbsent := c.index.AllocateRecord(ref.ID, computeRecordLength(ref))
 	c.mutex.Unlock()
-	if !isAbsent {
+	if !isAbsent || c.isDiscarded.Load() {
 		return nil
 	}
 	err := c.directory.writeRecord(record, ref, data)
@@ -233,13 +233,26 @@ func (c *Cache) eraseRemovedBlobs(lock *os.File) error {
 	c.mutex.Lock()
 	unerased := c.unerased
 	c.unerased, c.busySince = map[policy.RegionID][]policy.Record{}, time.Now()
+	c.statistics.IsErasing = len(unerased) > 0
 	c.mutex.Unlock()
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.statistics.IsErasing = false
+	}()
 	if err := c.directory.checkLock(lock); err != nil {
 		return err
 	}
 	for _, records := range unerased {
 		c.setBusySince(time.Now())
 		if err := c.directory.eraseRecords(records); err != nil {
+			return err
+		}
+	}
+	for hasRegions := c.isDiscarded.Load(); hasRegions; {
+		var err error
+		c.setBusySince(time.Now())
+		if hasRegions, err = c.evictRegion(); err != nil {
 			return err
 		}
 	}
