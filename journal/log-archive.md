@@ -1,0 +1,38 @@
+# An archive of the log
+
+## Problem
+
+Backups were six hours apart. A restore brought back deleted photos without their bytes, revoked keys and old ACLs, and every backup held
+all secrets in the clear.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Source of the log | A Raft learner. It would hold back log truncation, and need a whole index | Any member serves its applied entries after a read barrier, and keeps no state for the reader |
+| End of the log | Scanning for the last valid frame. That cannot tell a torn write from a truncated copy | `chain.json` commits the end after each append, for two more syncs. A restart begins a new segment, so nothing is ever repaired |
+| A gap and a restore | Separate handling | Both begin a new chain. The log is followed at once, while the chain's first checkpoint is copied |
+| Encryption | Copy, verify, then encrypt. Plaintext would reach the backup disk | The age format, to the recovery key and to a key in memory, with which the copy is verified |
+| The time of an entry | The follower's clock, which is wrong while it catches up. The gateways' clocks alone, of which one fast one would end the replay hours early | The leader's clock selects the second, and the gateways' clocks the entry in it |
+| Where to replay | In the command. That needs a second copy of the index, readable by the node's user | In a second index on the node, which becomes the staged checkpoint by hard links. `--dry-run` runs the same code locally |
+
+## Measurements
+
+A local cluster with default settings on a shared machine of 32 cores, at a load average of about 70, with 16,000 PUTs/s of 1 KiB and encryption on.
+The lag is the time from a member's applying an entry until `chain.json` covers it, sampled every 20 ms for 9 s.
+
+| Run | Median | Maximum |
+|---|--:|--:|
+| No fault | 74 ms | 146 ms |
+| No fault | 78 ms | 157 ms |
+| One member frozen for 2 s | 87 ms | 538 ms |
+
+The follower used 3.3 s of CPU for 528,709 writes, which is 6 µs each, and 49 MB of memory. The log took 137 bytes for each write.
+After all metadata disks were removed, `restore` rebuilt all 528,709 objects in 12 s.
+
+## What went wrong
+
+- The first test passed with an empty index, whose checkpoint has no table. With one, every encrypted checkpoint failed its verification:
+  the age reader returns `io.EOF` with a read that ends exactly at the end of the file, and Pebble takes that for a failure.
+- After `--until`, the usual copy back of newer uploads would repeat a mistaken overwrite. The command therefore prints
+  `finish-restore --skip-copy-back` as the next step.
