@@ -11,7 +11,7 @@ const (
 	commitLatencyGoal = 160 * time.Millisecond
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
-	commitSpacing = 20
+	commitSpacing = 30
 )
 
 // MaxRunBytes bounds the result of GetRunBytes, and so the memory of a piece.
@@ -48,7 +48,10 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 		MaxBackgroundBytes: s.models[Write].estimateBytes(scaleDuration(commitLatencyGoal/4, backgroundShare)),
 	}
 	fixedCost := s.EstimateCost(Write, 0) + s.EstimateCost(Sync, 0)
-	plan.Delay = scaleDuration(fixedCost, commitSpacing*(shares.GetTotal()-shares[Commit])) - backlog.IdleTime
+	// Saved time is worth most near saturation, and nothing if only commits use the disk.
+	busyShare := shares.GetTotal()
+	plan.Delay = scaleDuration(fixedCost, commitSpacing*(busyShare-shares[Commit])*busyShare*busyShare)
+	plan.Delay -= backlog.IdleTime
 	if backlog.ClientBytes > 0 {
 		bytes := backlog.ClientBytes + min(backlog.BackgroundBytes, plan.MaxBackgroundBytes)
 		cost := s.EstimateCost(Write, bytes) + s.EstimateCost(Sync, 0)

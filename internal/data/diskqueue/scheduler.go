@@ -24,6 +24,9 @@ const (
 	// readWindow is the work in the device below which a client read joins it. The device can reorder
 	// that work, but it can no longer be cancelled or overtaken.
 	readWindow = 10 * time.Millisecond
+	// Between commits, the window grows with the waiting reads up to maxReadWindow, so that the device can
+	// shorten its seeks.
+	maxReadWindow = 50 * time.Millisecond
 	// maxShortQueueTime is the cost of the waiting reads above which they have missed their latency goal anyway.
 	maxShortQueueTime = 50 * time.Millisecond
 	// negligibleDelay is a wait that no client notices.
@@ -194,7 +197,11 @@ func (s *Scheduler) dropAbandonedReads(now time.Duration) {
 
 // selectClass returns the class whose first operation starts now.
 func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
-	if s.activeCost >= readWindow || s.activeCount >= maxActiveOperations {
+	window := readWindow
+	if s.activeCount == s.activeReadCount && s.waiting[Commit].getFirst() == nil {
+		window = min(max(s.waiting[ClientRead].cost, readWindow), maxReadWindow)
+	}
+	if s.activeCost >= window || s.activeCount >= maxActiveOperations {
 		return 0, false
 	}
 	// In a short queue, a read is not overtaken by work that became due after it was admitted.
