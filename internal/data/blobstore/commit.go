@@ -144,7 +144,7 @@ func (s *Store) waitForErasure() {
 
 // isErasureBehind reports whether large writes are about to fill a disk whose space is mostly in pending erasures.
 func (s *Store) isErasureBehind() bool {
-	if backlog, _ := s.queue.getBacklog(); backlog.ClientBytes+backlog.BackgroundBytes < minDirectBytes {
+	if backlog, _ := s.queue.getBacklog(); backlog.ClientBytes < minDirectBytes {
 		return false
 	}
 	usage := s.GetUsage()

@@ -44,9 +44,9 @@ type CommitPlan struct {
 func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitPlan {
 	shares := s.GetUtilization(now)
 	backgroundShare := max(1-shares[ClientRead], 1/float64(floorDivisors[Urgent]))
-	plan := CommitPlan{
-		MaxBackgroundBytes: s.models[Write].estimateBytes(scaleDuration(commitLatencyGoal/4, backgroundShare)),
-	}
+	sharedBytes := s.models[Write].estimateBytes(scaleDuration(commitLatencyGoal/4, backgroundShare))
+	plan := CommitPlan{MaxBackgroundBytes: max(sharedBytes-backlog.ClientBytes,
+		sharedBytes/int64(floorDivisors[Urgent]))}
 	fixedCost := s.EstimateCost(Write, 0) + s.EstimateCost(Sync, 0)
 	// Saved time is worth most near saturation, and nothing if only commits use the disk.
 	busyShare := shares.GetTotal()

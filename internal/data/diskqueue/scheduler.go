@@ -197,11 +197,7 @@ func (s *Scheduler) dropAbandonedReads(now time.Duration) {
 
 // selectClass returns the class whose first operation starts now.
 func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
-	window := readWindow
-	if s.activeCount == s.activeReadCount && s.waiting[Commit].getFirst() == nil {
-		window = min(max(s.waiting[ClientRead].cost, readWindow), maxReadWindow)
-	}
-	if s.activeCost >= window || s.activeCount >= maxActiveOperations {
+	if s.activeCost >= s.getWindow(now) || s.activeCount >= maxActiveOperations {
 		return 0, false
 	}
 	// In a short queue, a read is not overtaken by work that became due after it was admitted.
@@ -222,10 +218,26 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 	return 0, false
 }
 
+// getWindow returns the work in the device from which nothing more starts. It exceeds readWindow only for
+// a backlog of reads, and only until other work is due.
+func (s *Scheduler) getWindow(now time.Duration) time.Duration {
+	if s.activeCount > s.activeReadCount || now < s.servedAt[Commit]+readWindow {
+		return readWindow
+	}
+	window := min(s.waiting[ClientRead].cost, maxReadWindow)
+	for class := Commit; class < classCount; class++ {
+		if first := s.waiting[class].getFirst(); first != nil {
+			window = min(window, s.getDueTime(first)-now)
+		}
+	}
+	return max(window, readWindow)
+}
+
 // getDueTime returns when the first operation of a class must start, for the class to get its floor.
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
-	// A commit has already waited for further writes, so it gets its share in advance.
-	if first.Class == Commit && s.load.shares[Commit]*float64(floorDivisors[Commit]) < 1 {
+	// A commit has already waited for further writes. It yields only to a backlog of reads, down to its floor.
+	exceedsFloor := s.load.shares[Commit]*float64(floorDivisors[Commit]) >= 1
+	if first.Class == Commit && (!exceedsFloor || s.waiting[ClientRead].cost < maxShortQueueTime) {
 		return first.submittedAt
 	}
 	return max(first.submittedAt, s.servedAt[first.Class]) + first.cost*(floorDivisors[first.Class]-1)
