@@ -8,7 +8,7 @@ const (
 	runTime = 16 * time.Millisecond
 	// commitLatencyGoal is the time within which a client's write should be durable, apart from
 	// the reads that overtake it.
-	commitLatencyGoal = 160 * time.Millisecond
+	commitLatencyGoal = 145 * time.Millisecond
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
 	commitSpacing = 30
