@@ -34,6 +34,8 @@ with a p99 of 155 and 147 ms, against 123 and 132 at rest.
 
 ## Result
 
+The shares of time are superseded by [one queue for each disk](disk-queue.md). The limits on the network stay.
+
 With 4,096 partitions, so that a node has about as many vnodes as in a large cluster.
 
 | Event | MB/s | Of the free bandwidth | GET p99, ms | At rest, ms |

@@ -48,6 +48,8 @@ has it and every holder again answers that it is missing. An unreachable holder 
 
 ## The budget
 
+Superseded by [one queue for each disk](disk-queue.md).
+
 A rate in bytes needs to know the disk, and is wrong for small blobs. The budget hands out time: an activity rests in
 proportion to its last step. Copying in, copying out and maintenance rest separately. With a common rest, a node's wait for
 its source would lengthen its own rest and delay its peers in turn, because in a repair every node is both.

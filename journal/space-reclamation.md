@@ -104,3 +104,12 @@ writes waits for up to 200 ms. One run each, with a node that joins after two th
 | 84% | 50 | Yes | 8,906 | 0 |
 
 The disk took 1,211 to 1,315 MB/s in these runs. The probe, deleting its own old files, took 1,132 to 1,837 after two of them.
+
+## Compaction began too late
+
+A segment needed 30% garbage until the disk was full. Above about 70% live data, evenly spread garbage fills the disk first: at 79%, 7% of the PUTs of 50 KB failed.
+A lower fixed threshold would copy more on every disk. The threshold now falls to 5% once the disk has more garbage than available space, and the segment with the
+most garbage still goes first. At twice the earlier rate of overwrites, none of 11,187 PUTs failed.
+
+btrfs frees an extent only when all of it is unreferenced, so deleting every second photo returned no space, while the store counted each hole as freed.
+Holes on btrfs now count as garbage, and compaction returns over 90% of the space in the same test.
