@@ -152,12 +152,14 @@ func (t *Table) findRoute(ctx context.Context, address string, candidates []stri
 	startPing := func(relay string, answers chan<- string) {
 		t.transport.StartPing(ctx, relay, address, func() { answers <- relay })
 	}
+	// On a congested link the ping can be lost while other connections still receive.
+	receivedBytes := t.transport.CountReceivedBytes(address)
 	awaitDirectAnswer := func() bool {
 		select {
 		case <-directAnswers:
 			return true
 		case <-time.After(directPingLead):
-			return false
+			return t.transport.CountReceivedBytes(address) > receivedBytes
 		}
 	}
 	startPing("", directAnswers)
