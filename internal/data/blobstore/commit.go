@@ -11,9 +11,6 @@ import (
 const (
 	// maxBatchBytes bounds one write and its fsync.
 	maxBatchBytes = segment.MaxRecordSize
-	// An fsync costs far more CPU than a small record, so overlapping small writes share one in each
-	// commitInterval. journal/segment-writes.md has the measurements.
-	commitInterval = time.Millisecond
 	// Below lowSpaceBytes, each commit of large writes waits up to maxErasureDelay for the erasure.
 	lowSpaceBytes       = 16 * maxBatchBytes
 	maxErasureDelay     = 200 * time.Millisecond
@@ -105,9 +102,10 @@ func (s *Store) queueWrite(request writeRequest) error {
 	return s.queue.push(request)
 }
 
-// runCommitLoop commits when the disk's queue says so, and overlapping small writes at most once in commitInterval.
+// runCommitLoop commits when the disk's queue says so, and spaces the commits of overlapping small writes.
 func (s *Store) runCommitLoop() {
 	var startTime time.Time
+	var pacer commitPacer
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for isOpen := true; isOpen; {
@@ -128,9 +126,8 @@ func (s *Store) runCommitLoop() {
 		}
 		s.waitForErasure()
 		startTime = time.Now()
-		if s.commitNextBatch(plan.MaxBackgroundBytes) {
-			time.Sleep(commitInterval - time.Since(startTime))
-		}
+		committed, remaining := s.commitNextBatch(plan.MaxBackgroundBytes)
+		time.Sleep(pacer.computeInterval(startTime, committed, remaining) - time.Since(startTime))
 	}
 }
 
@@ -166,8 +163,8 @@ func (s *Store) EnsureCommit() {
 	}
 }
 
-// commitNextBatch reports whether the batch and the writes that arrived during it are several small ones.
-func (s *Store) commitNextBatch(maxBackgroundBytes int64) (hasSmallOverlappingWrites bool) {
+// commitNextBatch returns the sizes of the batch and of the writes that wait after it.
+func (s *Store) commitNextBatch(maxBackgroundBytes int64) (committed, remaining queueSize) {
 	s.commitMutex.Lock()
 	batch, abandoned := s.queue.popBatch(maxBackgroundBytes)
 	var err error
@@ -182,8 +179,8 @@ func (s *Store) commitNextBatch(maxBackgroundBytes int64) (hasSmallOverlappingWr
 	for index := range abandoned.requests {
 		abandoned.requests[index].done(errWriteAbandoned)
 	}
-	return len(batch.requests)+queuedCount > 1 &&
-		int64(batch.bytes)+backlog.ClientBytes+backlog.BackgroundBytes < minDirectBytes
+	return queueSize{len(batch.requests), batch.bytes},
+		queueSize{queuedCount, int(backlog.ClientBytes + backlog.BackgroundBytes)}
 }
 
 // commitBatch makes the batch durable and then visible. The caller holds commitMutex.
