@@ -147,7 +147,7 @@ type gatewayCommand struct {
 	CacheSize      *byteSize     `placeholder:"SIZE" help:"Size of the blob cache. 0 turns it off. The default is a quarter of --memory."`
 	TransferMemory byteSize      `placeholder:"SIZE" help:"Memory for blobs in transfer. The default is a quarter of --memory."`
 	MaxConnections int           `placeholder:"N" help:"Most client connections. The default is 8192 for each GiB of --memory."`
-	MaxRequests    int           `placeholder:"N" help:"Most reads, and separately most writes, in progress. Large objects count up to 32 times. The default is 128 for each core, up to 1,024."`
+	MaxRequests    int           `placeholder:"N" help:"Most reads, and separately most writes, that use the CPU or wait for the index. The default is 128 for each core, up to 1,024."`
 	SpoolDir       string        `placeholder:"DIR" help:"Directory on a disk for the encrypted bytes of slow clients. The default is $$TMPDIR or /var/tmp."`
 	SpoolSize      byteSize      `default:"${default_spool_size}" help:"Most bytes in --spool-dir, and at most half of its free space. 0 turns spooling off."`
 	RequestLog     string        `type:"path" env:"PHOTOSTORE_REQUEST_LOG" placeholder:"FILE" help:"File for the JSON log of every mutation and its access key. The default is standard output."`
