@@ -170,9 +170,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.GetRuntimeLimit())
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gateway.GCPercent)
-	}
 	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
 		var requestLog io.Writer = os.Stdout
 		if c.RequestLog != "" {
