@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -15,7 +14,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	smithyendpoints "github.com/aws/smithy-go/endpoints"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"photostore/internal/cluster/model"
@@ -46,8 +44,7 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 2*concurrency
 	transport.ResponseHeaderTimeout = requestTimeout
 	return &destination{s3.New(s3.Options{
-		BaseEndpoint: &config.Endpoint, EndpointResolverV2: &cachingResolver{}, UsePathStyle: true,
-		Region: config.Region, Retryer: aws.NopRetryer{},
+		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
 		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, ""),
 		HTTPClient: &http.Client{
 			Transport:     transport,
@@ -55,23 +52,6 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 		},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
 	})}
-}
-
-// cachingResolver evaluates the SDK's endpoint rules once for each bucket. They would take a tenth of the CPU.
-type cachingResolver struct{ endpointsByBucket sync.Map }
-
-func (r *cachingResolver) ResolveEndpoint(
-	ctx context.Context, parameters s3.EndpointParameters,
-) (smithyendpoints.Endpoint, error) {
-	bucket := aws.ToString(parameters.Bucket)
-	if cached, isCached := r.endpointsByBucket.Load(bucket); isCached {
-		return cached.(smithyendpoints.Endpoint), nil
-	}
-	endpoint, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, parameters)
-	if err == nil {
-		r.endpointsByBucket.Store(bucket, endpoint)
-	}
-	return endpoint, err
 }
 
 // withUnsignedBody lets a body stream. Its Content-MD5 is signed.
