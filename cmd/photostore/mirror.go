@@ -21,6 +21,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/gateway/s3"
+	"photostore/internal/meta/archive"
 	"photostore/internal/ops/mirror"
 )
 
@@ -40,6 +41,8 @@ type mirrorRunCommand struct {
 	DeleteDelay time.Duration `help:"Time for which the destination keeps an object that the source has deleted."`
 	SkipACLs    bool          `name:"skip-acls" help:"Make every object private, for a destination that refuses public ACLs."`
 	Concurrency int           `default:"2048" help:"Most changed objects in flight. It needs to exceed the write rate times the latency of a PUT to the destination."`
+	Archive     string        `type:"existingdir" placeholder:"DIRECTORY" help:"Directory of photostore backup --follow. After a long stop, the mirror reads the missed changes there instead of comparing every object."`
+	RecoveryKey string        `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the archive is encrypted."`
 	clusterFlags
 	nodeFlags
 }
@@ -80,6 +83,15 @@ func (c *mirrorRunCommand) buildConfig() (config mirror.Config, err error) {
 		return config, fmt.Errorf("--concurrency is %d, expected 1 to %d", c.Concurrency, maxMirrorConcurrency)
 	case c.DeleteDelay < 0:
 		return config, fmt.Errorf("--delete-delay is %v, expected zero or more", c.DeleteDelay)
+	}
+	if c.Archive != "" {
+		recoveryKey, _, err := readKeyFile(c.RecoveryKey, archive.ParseRecoveryKey)
+		if err != nil {
+			return config, err
+		}
+		config.ReadArchive = func(position model.Witness, visit func(changelog.Page) error) error {
+			return archive.ReadLogAfter(c.Archive, recoveryKey, position, visit)
+		}
 	}
 	config.Buckets, err = c.parseBuckets()
 	return config, err

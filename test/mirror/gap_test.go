@@ -5,6 +5,9 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +17,7 @@ import (
 
 	"photostore/internal/cluster/changelog"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/archive"
 	"photostore/internal/ops/mirror"
 	"photostore/test/harness"
 )
@@ -31,20 +35,34 @@ func (l *truncatedLog) ReadAfter(ctx context.Context, position model.Witness) (c
 	return l.Reader.ReadAfter(ctx, position)
 }
 
-func TestGapInTheLogIsClosedWithoutCopyingEqualObjects(t *testing.T) {
+func TestGapInTheLogIsClosedByAComparison(t *testing.T) { testGap(t, false) }
+
+func TestGapInTheLogIsClosedFromTheArchive(t *testing.T) { testGap(t, true) }
+
+func testGap(t *testing.T, hasArchive bool) {
 	s, second := startSites(t, smallCluster)
 	bucket, mirrored := s.source.CreateVersionedBucket("photos"), second.OpenBucket("photos", "gateway-1")
 	putVariedObjects(t, bucket, "")
 	bucket.PutRandomObject("edited", 100)
+	client, archiveDirectory := s.source.ConnectMetadata(), filepath.Join(t.TempDir(), "archive")
+	if hasArchive {
+		follower := s.source.NewCommand(s.source.Dev.Executable, "backup", "--follow", archiveDirectory)
+		follower.Stderr = t.Output()
+		require.NoError(t, follower.Start())
+		t.Cleanup(func() { _ = follower.Wait() })
+		harness.WaitUntil(t, func() error {
+			_, err := os.Stat(filepath.Join(archiveDirectory, "archive.json"))
+			return err
+		})
+	}
 	s.startMirror("photos")
 	s.requireConvergence("photos")
 	s.killMirror()
-	versionCount := len(harness.ListVersions(t, mirrored))
 	changeAttributes(t, bucket, "")
 	bucket.PutRandomObject("edited", 100)
 	require.NoError(t, bucket.DeleteObject(t.Context(), "järvi 1+1=2%&?#.jpg"))
 
-	client := s.source.ConnectMetadata()
+	var log strings.Builder
 	config := mirror.Config{
 		Name: "second", Directory: s.directory, Index: client, Log: &truncatedLog{Reader: changelog.NewReader(client)},
 		OpenContent: func(ctx context.Context, object *model.Object, offset, length int64) (io.ReadCloser, error) {
@@ -56,11 +74,35 @@ func TestGapInTheLogIsClosedWithoutCopyingEqualObjects(t *testing.T) {
 			AccessKeyID: s.credentials.AccessKeyID, SecretAccessKey: s.credentials.SecretAccessKey,
 		},
 		Buckets: map[string]string{"photos": "photos"}, Concurrency: 8,
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Logger: slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), &log), nil)),
+	}
+	if hasArchive {
+		waitForArchive(t, bucket, changelog.NewReader(client), archiveDirectory)
+		config.ReadArchive = func(position model.Witness, visit func(changelog.Page) error) error {
+			return archive.ReadLogAfter(archiveDirectory, nil, position, visit)
+		}
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { assert.NoError(t, mirror.Run(t.Context(), config)) })
+	ctx, stopMirror := context.WithCancel(t.Context())
+	running.Go(func() { assert.NoError(t, mirror.Run(ctx, config)) })
 	s.requireConvergence("photos")
-	require.Len(t, harness.ListVersions(t, mirrored), versionCount+1)
+	stopMirror()
+	running.Wait()
+	versionCounts := map[string]int{}
+	for _, version := range harness.ListVersions(t, mirrored) {
+		versionCounts[*version.Key]++
+	}
+	require.Subset(t, versionCounts, map[string]int{"edited": 2, "empty": 1, "large": 1, "multipart": 1})
+	require.Equal(t, !hasArchive, strings.Contains(log.String(), "compares every key again"))
+}
+
+// waitForArchive returns once the archive has an entry that was committed after the call.
+func waitForArchive(t *testing.T, bucket *harness.Bucket, log *changelog.Reader, directory string) {
+	end, err := log.FindEnd(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, bucket.DeleteObject(t.Context(), "missing"))
+	harness.WaitUntil(t, func() error {
+		return archive.ReadLogAfter(directory, nil, end, func(changelog.Page) error { return nil })
+	})
 }

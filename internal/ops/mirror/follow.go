@@ -108,6 +108,8 @@ func (m *mirror) followLog(ctx context.Context) error {
 		startedAt := time.Now()
 		page, err := m.Log.ReadAfter(ctx, stored.Position)
 		switch isRestored := errors.Is(err, changelog.ErrOtherHistory); {
+		case !isRestored && errors.Is(err, changelog.ErrTruncated) && m.replayArchive(ctx, stored.Position):
+			continue
 		case isRestored || errors.Is(err, changelog.ErrTruncated):
 			m.Logger.Warn("the mirror cannot continue in the log, and compares every key again", "cause", err)
 			err = m.restartAtEndOfLog(ctx, isRestored)
@@ -125,6 +127,17 @@ func (m *mirror) followLog(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// replayArchive reports whether it has advanced from position.
+func (m *mirror) replayArchive(ctx context.Context, position model.Witness) bool {
+	if m.ReadArchive == nil {
+		return false
+	}
+	err := m.ReadArchive(position, func(page changelog.Page) error { return m.storePage(ctx, page, time.Now()) })
+	stored, _ := m.queue.getState()
+	m.Logger.Info("read the log from the archive", "entries", stored.Position.Index-position.Index, "error", err)
+	return stored.Position != position
 }
 
 func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt time.Time) error {

@@ -64,9 +64,11 @@ type OpenContent func(ctx context.Context, object *model.Object, offset, length 
 type Config struct {
 	Name string
 	// Directory holds the queue.
-	Directory   string
-	Index       Index
-	Log         Log
+	Directory string
+	Index     Index
+	Log       Log
+	// ReadArchive, unless nil, passes the archived log after position to visit.
+	ReadArchive func(position model.Witness, visit func(changelog.Page) error) error
 	OpenContent OpenContent
 	Destination DestinationConfig
 	// Buckets maps the name of each source bucket to its name at the destination.
