@@ -63,7 +63,7 @@ The block table stores running checksums, so a write computes the block checksum
 
 ## A longer interval for a busy store
 
-Deleted in f7c2e12: it acted only above 5,000 writes a second on one disk, and the sizing plans for 80.
+Deleted in f7c2e12, because the sizing plans for 80 writes a second on a disk. Restored in 0009029: small objects on six nodes exceed 5,000.
 
 At 16,000 PUTs/s of about 5 KB, six nodes spent 64 to 67 µs of CPU on each replica. Most of it was context switches: each commit blocks
 several times, and each blocking call makes the Go runtime's monitor poll. Three alternating runs of 2 s on 16 cores:

@@ -56,7 +56,7 @@ type Sample struct {
 	OperationCount int
 	// DiskTime is what the operations took, and UsualDiskTime what they take at the disk's usual speed.
 	DiskTime, UsualDiskTime time.Duration
-	// StallTime is the time for which the device has had work and has completed none.
+	// StallTime is the time for which the device has had work and has completed none, or only client reads.
 	StallTime time.Duration
 }
 
@@ -106,7 +106,7 @@ func (s *Scheduler) TakeSample(now time.Duration) Sample {
 	}
 	m.sample, m.isUsed = Sample{}, [kindCount]bool{}
 	if s.activeCount > 0 {
-		sample.StallTime = now - s.progressAt
+		sample.StallTime = max(now-s.progressAt, s.getOthersStallTime(now))
 	}
 	s.dispatchOperations(now) // A stalled disk has no other event that drops its expired reads.
 	return sample

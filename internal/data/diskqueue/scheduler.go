@@ -29,6 +29,8 @@ const (
 	maxReadWindow = 50 * time.Millisecond
 	// maxShortQueueTime is the cost of the waiting reads above which they have missed their latency goal anyway.
 	maxShortQueueTime = 50 * time.Millisecond
+	// hangTimeout is the time without progress after which other operations no longer hold reads back.
+	hangTimeout = time.Second
 	// negligibleDelay is a wait that no client notices.
 	negligibleDelay = 2 * time.Millisecond
 	// maxActiveOperations bounds the threads that block in the kernel.
@@ -53,8 +55,10 @@ type Scheduler struct {
 
 	// The active operations are those in the device. progressAt is the time of the last completion, or
 	// of the start that ended an idle period.
-	activeCount, activeReadCount int
-	activeCost, progressAt       time.Duration
+	activeCount, activeReadCount           int
+	activeCost, activeReadCost, progressAt time.Duration
+	// othersProgressAt is progressAt for the operations other than client reads.
+	othersProgressAt time.Duration
 
 	load   loadMeter
 	health healthMeter
@@ -154,7 +158,9 @@ func (s *Scheduler) CompleteOperation(now time.Duration, operation *Operation) {
 func (s *Scheduler) WithdrawOperation(now time.Duration, operation *Operation) {
 	s.activeCount, s.activeCost = s.activeCount-1, s.activeCost-operation.cost
 	if operation.Class == ClientRead {
-		s.activeReadCount--
+		s.activeReadCount, s.activeReadCost = s.activeReadCount-1, s.activeReadCost-operation.cost
+	} else {
+		s.othersProgressAt = now
 	}
 	s.dispatchOperations(now)
 }
@@ -171,7 +177,9 @@ func (s *Scheduler) dispatchOperations(now time.Duration) {
 			s.progressAt = now
 		}
 		if class == ClientRead {
-			s.activeReadCount++
+			s.activeReadCount, s.activeReadCost = s.activeReadCount+1, s.activeReadCost+operation.cost
+		} else if s.activeCount == s.activeReadCount {
+			s.othersProgressAt = now
 		}
 		s.activeCount, s.activeCost = s.activeCount+1, s.activeCost+operation.cost
 		s.servedAt[class] = now + operation.cost
@@ -197,6 +205,10 @@ func (s *Scheduler) dropAbandonedReads(now time.Duration) {
 
 // selectClass returns the class whose first operation starts now.
 func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
+	if s.getOthersStallTime(now) > hangTimeout {
+		hasRoom := s.activeReadCost < readWindow && s.activeReadCount < maxActiveOperations
+		return ClientRead, hasRoom && s.waiting[ClientRead].getFirst() != nil
+	}
 	if s.activeCost >= s.getWindow(now) || s.activeCount >= maxActiveOperations {
 		return 0, false
 	}
@@ -216,6 +228,14 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 		}
 	}
 	return 0, false
+}
+
+// getOthersStallTime returns for how long operations other than client reads have been active without a completion.
+func (s *Scheduler) getOthersStallTime(now time.Duration) time.Duration {
+	if s.activeCount == s.activeReadCount {
+		return 0
+	}
+	return now - s.othersProgressAt
 }
 
 // getWindow returns the work in the device from which nothing more starts. It exceeds readWindow only for

@@ -238,3 +238,14 @@ func TestRateCapDelaysOnlyUnderTheSameLimit(t *testing.T) {
 	limit.ChargeBytes(start, 3000, 0)
 	require.Equal(t, start, limit.GetReadyTime(0))
 }
+
+// A frozen file system blocks writes and still serves reads.
+func TestHungCommitIsAStallAndBlocksNoReads(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.SubmitOperation(f.now, &Operation{Class: Commit, Bytes: photoBytes, OnDispatch: func(error) {}})
+	f.runFor(2 * hangTimeout)
+	reads := f.offerReads(50, 3*time.Second)
+	require.Zero(t, reads.refusedCount)
+	require.Greater(t, reads.servedCount, 100)
+	require.Greater(t, f.TakeSample(f.now).StallTime, 3*time.Second)
+}
