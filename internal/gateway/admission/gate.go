@@ -31,9 +31,9 @@ type Config struct {
 	RecordRefusals func(queueName string, count int)
 }
 
-// Gate is a weighted semaphore of fixed capacity, with queues for each access key.
+// Gate is a weighted semaphore with queues for each access key.
 //
-// The capacity never adapts to latency. A unit is held for a client's transfer or a batch's round
+// The capacity never falls. A unit is held for a client's transfer or a batch's round
 // trip, which a lower limit would not shorten (journal/admission-control.md). Instead:
 //
 //   - While nobody waits, acquiring and releasing are atomic operations on used.
@@ -43,10 +43,9 @@ type Config struct {
 //   - Transfers in progress precede new large ones.
 //   - Each queue decides which of its waiters is next, and which are refused. See queue.
 type Gate struct {
-	config     Config
-	errRefused error
+	config Config
 
-	used atomic.Int64
+	capacity, used atomic.Int64
 	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
 	// decrements used and then reads it, so at least one of them admits the waiter.
 	waiterCount atomic.Int64
@@ -69,10 +68,18 @@ func NewGate(config Config) *Gate {
 	if config.IsCPUSaturated == nil {
 		config.IsCPUSaturated = func() bool { return false }
 	}
-	return &Gate{
-		config: config, queues: map[queueKey]*queue{},
-		errRefused: model.Errorf(model.CodeOverloaded,
-			"the gateway is at its limit of %d %s", config.Capacity, config.Resource),
+	gate := &Gate{config: config, queues: map[queueKey]*queue{}}
+	gate.capacity.Store(config.Capacity)
+	return gate
+}
+
+// RaiseCapacity does nothing unless capacity exceeds the present one.
+func (g *Gate) RaiseCapacity(capacity int64) {
+	if capacity > g.capacity.Load() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.capacity.Store(max(capacity, g.capacity.Load()))
+		g.admitWaiters(time.Now())
 	}
 }
 
@@ -95,10 +102,10 @@ func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
 }
 
 // GetUtilization returns the share of the capacity that is in use.
-func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.config.Capacity) }
+func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.capacity.Load()) }
 
 func (g *Gate) takeUnits(weight int64) bool {
-	for used := g.used.Load(); used+weight <= g.config.Capacity; used = g.used.Load() {
+	for used := g.used.Load(); used+weight <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
 			return true
 		}
@@ -129,7 +136,8 @@ func (g *Gate) waitInQueue(ctx context.Context, weight int64) (Permit, error) {
 		isAdmitted = <-pending.isAdmitted
 	}
 	if !isAdmitted {
-		return Permit{}, g.errRefused
+		return Permit{}, model.Errorf(model.CodeOverloaded,
+			"the gateway is at its limit of %d %s", g.capacity.Load(), g.config.Resource)
 	}
 	return Permit{gate: g, queue: joined, weight: weight, isHeld: true}, nil
 }
@@ -169,7 +177,7 @@ func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 }
 
 func (g *Gate) admitWaiters(now time.Time) {
-	for g.waiterCount.Load() > 0 && g.used.Load() < g.config.Capacity {
+	for g.waiterCount.Load() > 0 && g.used.Load() < g.capacity.Load() {
 		chosen := g.chooseQueue()
 		next := chosen.chooseWaiter(now, g.config.IsCPUSaturated())
 		if !g.takeUnits(next.weight) {

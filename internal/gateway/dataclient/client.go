@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,7 +69,7 @@ type Client struct {
 func New(config Config) *Client {
 	client := &Client{maps: config.Maps, transport: config.Transport, keys: config.Keys, origin: time.Now()}
 	client.NodeSelector = NewNodeSelector(newSystemRandomness(), config.Transport.CheckRoute, config.Metrics)
-	client.link = cmp.Or(config.Link, NewLink(math.MaxInt64, nil))
+	client.link = cmp.Or(config.Link, newUnboundedLink())
 	if config.CacheBytes > 0 {
 		client.cache = newBlobCache(config.CacheBytes, promauto.With(config.Metrics))
 	}

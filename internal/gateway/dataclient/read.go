@@ -110,6 +110,7 @@ func (c *Client) fetchRange(
 	for round := 1; ; round++ {
 		data, readErr := c.readFromHolders(ctx, placementMap, &read)
 		if readErr == nil {
+			c.link.reads.recordTransfer(c.getTime(), read.span.Length)
 			return data, nil
 		}
 		if model.CodeOf(readErr) == model.CodeOverloaded {

@@ -51,7 +51,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	slot := admission.GetSlot(ctx)
 	slot.BeginWait()
 	defer slot.EndWait()
-	permit, err := acquireForTransfer(ctx, c.link.writes, data.Len())
+	permit, err := c.link.writes.acquireForTransfer(ctx, data.Len())
 	if err != nil {
 		return StoredBlob{}, err
 	}
@@ -73,6 +73,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	if err != nil {
 		return StoredBlob{}, describeRunError(ctx, err)
 	}
+	c.link.writes.recordTransfer(c.getTime(), data.Len())
 	return *winner, nil
 }
 
