@@ -25,7 +25,7 @@ const (
 	// lateChecksPerDelay is how often in that delay a call is considered for a hedge.
 	lateChecksPerDelay = 16
 	// A write avoids a disk whose queue takes more than 1/longQueueDivisor of that delay.
-	longQueueDivisor = 6
+	longQueueDivisor = 4
 	// A node is hung once it has completed no call for hungFactor times that delay. minHungDelay covers a
 	// pause of either process.
 	hungFactor   = 2

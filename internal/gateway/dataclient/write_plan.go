@@ -242,7 +242,9 @@ func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.
 		return false
 	}
 	proof := &attempt.stored.Placement
-	call.recordLatency(now)
+	if len(proof.Acks) == 0 {
+		call.recordLatency(now) // Otherwise the slowest disks would define what is usual.
+	}
 	proof.Acks = append(proof.Acks, ack)
 	if len(proof.Acks) == len(attempt.calls) {
 		p.winner = attempt

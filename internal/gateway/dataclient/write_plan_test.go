@@ -132,7 +132,7 @@ func TestWritesGetPastAFrozenDiskAmongSaturatedOnes(t *testing.T) {
 }
 
 func TestWriteIsHedgedBeforeItIsOverdueIfReadsFindItsDiskStalled(t *testing.T) {
-	const usualLatency, stallTime = 150 * time.Millisecond, 100 * time.Millisecond
+	const usualLatency, stallTime = 150 * time.Millisecond, 120 * time.Millisecond
 	placementMap := startFakeCluster(t, 6).GetMap()
 	selector := NewNodeSelector(newSystemRandomness(), func(string) {}, nil)
 	selector.writes.getSizeClass(1).latency.AddTimeWeightedSample(usualLatency)
