@@ -51,6 +51,14 @@ func computeDecay(age time.Duration) float64 {
 // GetUtilization returns the use of the disk in about the last second.
 func (s *Scheduler) GetUtilization(now time.Duration) Utilization { return s.load.getShares(now) }
 
+// isMissHarmful reports whether reads that bypass the queue would delay others. While nearly all reads hit
+// the page cache they would not, and the cost of a read then rests on too few samples to be trusted.
+func (s *Scheduler) isMissHarmful() bool {
+	const minReadShare = 0.05
+	return s.load.shares[ClientRead] >= minReadShare &&
+		(s.waiting[ClientRead].cost > 0 || s.EstimateCost(Read, 0) >= negligibleDelay)
+}
+
 // Sample describes the operations that have completed since the previous sample.
 type Sample struct {
 	OperationCount int

@@ -14,7 +14,8 @@ import (
 type Queue struct {
 	origin time.Time
 	// These are copies of the scheduler's state, which every response reads.
-	activeUntil, waitingCost, smallReadCost atomic.Int64
+	activeUntil, waitingCost atomic.Int64
+	isMissHarmful            atomic.Bool
 
 	mutex     sync.Mutex
 	scheduler *Scheduler
@@ -33,7 +34,7 @@ func (q *Queue) unlockScheduler() {
 	current := q.scheduler.getBacklog()
 	q.activeUntil.Store(int64(current.activeUntil))
 	q.waitingCost.Store(int64(current.waitingCost))
-	q.smallReadCost.Store(int64(q.scheduler.EstimateCost(Read, 0)))
+	q.isMissHarmful.Store(q.scheduler.isMissHarmful())
 	q.mutex.Unlock()
 }
 
@@ -48,7 +49,7 @@ func (q *Queue) GetQueueTime() time.Duration {
 
 // IsMissHarmless reports whether a small read that bypasses the queue would delay nobody. It takes no lock.
 func (q *Queue) IsMissHarmless() bool {
-	return q == nil || (q.waitingCost.Load() == 0 && time.Duration(q.smallReadCost.Load()) < negligibleDelay)
+	return q == nil || !q.isMissHarmful.Load()
 }
 
 // EstimateReadTime returns the disk time of one read.

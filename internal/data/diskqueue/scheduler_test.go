@@ -249,3 +249,12 @@ func TestHungCommitIsAStallAndBlocksNoReads(t *testing.T) {
 	require.Greater(t, reads.servedCount, 100)
 	require.Greater(t, f.TakeSample(f.now).StallTime, 3*time.Second)
 }
+
+func TestMissIsHarmfulOnlyWhileReadsUseASlowDisk(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	require.True(t, f.isMissHarmful())
+	f.startEndlessJob(Commit)
+	f.runFor(5 * time.Second)
+	require.False(t, f.isMissHarmful())
+	require.False(t, newModelFixture(solidStateProfile).isMissHarmful())
+}
