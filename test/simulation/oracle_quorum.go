@@ -102,7 +102,7 @@ func (s *simulation) runAllRounds(
 	if answerer.running == nil || len(lookups) == 0 {
 		return
 	}
-	nodes, members := []*metaNode{answerer}, []quorumread.Member{{Address: answerer.name, IsPreferred: true}}
+	nodes, members := []*metaNode{answerer}, []quorumread.Member{{Address: answerer.name, Share: 1}}
 	for _, node := range s.metaNodes {
 		if node.running != nil {
 			nodes, members = append(nodes, node), append(members, quorumread.Member{Address: node.name})

@@ -165,11 +165,11 @@ func (r *quorumReader) endOverlapDelay() {
 func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pendingWork) {
 	state := r.core.state.Load()
 	members, knownIndex := r.tracker.ListMembers(now, state.Members)
-	if !slices.ContainsFunc(members, func(member quorumread.Member) bool { return member.IsPreferred }) {
+	if !slices.ContainsFunc(members, func(member quorumread.Member) bool { return member.Share > 0 }) {
 		work.decided = append(work.decided, next.waiters...)
 		return
 	}
-	r.tracker.ExemptLeader(members, state.Leader)
+	quorumread.ExemptLeader(members, state.Leader)
 	var calls []*quorumread.Call
 	next.round, calls = quorumread.StartRound(next.queries, members, state.Witness, knownIndex)
 	next.byQuery, next.sentAt, next.isInFlight = nil, now, true

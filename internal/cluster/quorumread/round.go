@@ -21,9 +21,10 @@ type Call struct {
 	Address string
 	Request Request
 	// positions has the index in the round of each of Request.Lookups.
-	positions []int
-	response  *Response
-	hasEnded  bool
+	positions   []int
+	response    *Response
+	hasEnded    bool
+	isCongested bool
 }
 
 // Round decides a set of lookups that have all begun. Each gets exactly one Outcome.
@@ -36,20 +37,23 @@ type Round struct {
 	undecidedCount          int
 	hasHedged               bool
 	hedgeAddress            string
-	isHedgeMemberCurrent    bool
+	isHedgeMemberSuitable   bool
 }
 
 // Member is the destination of one request of a Round.
 type Member struct {
 	Address string
-	// IsPreferred is unset for a member that is slow, behind or exempt. It then gets no lookups.
-	IsPreferred bool
+	// Share is the fraction of its keys that the member answers for. It is zero while the member is
+	// silent, behind or exempt.
+	Share float64
+	// IsCongested is set for a member that cannot serve its own keys, and so should get no hedge.
+	IsCongested bool
 	// IsSkipped is set for a member that gets no request at all.
 	IsSkipped bool
 }
 
 // StartRound returns the round and the calls to send. members has the same order in every gateway,
-// and at least one is preferred. knownIndex is one that the preferred members have likely applied.
+// and at least one has a share. knownIndex is one that those members have likely applied.
 func StartRound(
 	lookups []indexquery.ResolveQuery, members []Member, witness model.Witness, knownIndex model.LogIndex,
 ) (*Round, []*Call) {
@@ -58,13 +62,10 @@ func StartRound(
 	}
 	slots := make([]Slot, len(lookups))
 	calls := make([]Call, len(members))
-	var preferredCalls []*Call
 	for index, member := range members {
 		calls[index] = Call{
 			Address: member.Address, Request: Request{Witness: witness, Slots: slots, KnownIndex: knownIndex},
-		}
-		if member.IsPreferred {
-			preferredCalls = append(preferredCalls, &calls[index])
+			isCongested: member.IsCongested,
 		}
 		if !member.IsSkipped {
 			round.probeCalls = append(round.probeCalls, &calls[index])
@@ -72,18 +73,13 @@ func StartRound(
 	}
 	for position, lookup := range lookups {
 		slots[position] = ComputeSlot(lookup.Key)
-		// Only the keys of a member that is not preferred move, so the others' caches stay warm.
-		index, rest := int(slots[position])%len(members), int(slots[position])/len(members)
-		call := &calls[index]
-		if !members[index].IsPreferred {
-			call = preferredCalls[rest%len(preferredCalls)]
-		}
+		call := &calls[selectMember(members, slots[position])]
 		if call.positions == nil {
 			call.positions = make([]int, 0, len(lookups)-position)
 		}
 		call.positions = append(call.positions, position)
 	}
-	for _, call := range preferredCalls {
+	for _, call := range round.probeCalls {
 		call.copyLookups(lookups)
 	}
 	round.answerCalls = slices.Clip(round.probeCalls)
@@ -114,9 +110,9 @@ func (r *Round) RecordResponse(ended *Call, response *Response) (outcomes []Outc
 	ended.hasEnded = true
 	if response != nil && len(response.Results) == len(ended.positions) {
 		ended.response = response
-		isCurrent := response.Applied.Index >= ended.Request.KnownIndex
-		if r.hedgeAddress == "" || (isCurrent && !r.isHedgeMemberCurrent) {
-			r.hedgeAddress, r.isHedgeMemberCurrent = ended.Address, isCurrent
+		isSuitable := response.Applied.Index >= ended.Request.KnownIndex && !ended.isCongested
+		if r.hedgeAddress == "" || (isSuitable && !r.isHedgeMemberSuitable) {
+			r.hedgeAddress, r.isHedgeMemberSuitable = ended.Address, isSuitable
 		}
 	}
 	for _, call := range r.answerCalls {
@@ -192,8 +188,8 @@ func (r *Round) NeedsHedge() bool {
 
 func (r *Round) canHedge() bool { return !r.IsFinished() && !r.hasHedged && r.HasMajority() }
 
-// Hedge asks the fastest member that is not behind for the undecided lookups. The probes remain
-// valid for its answers. It returns nil if there is nothing to ask, or no majority has responded.
+// Hedge asks the fastest member that is neither behind nor congested for the undecided lookups. The probes
+// remain valid for its answers. It returns nil if there is nothing to ask, or no majority has responded.
 func (r *Round) Hedge() *Call {
 	if !r.canHedge() {
 		return nil

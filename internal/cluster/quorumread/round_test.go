@@ -56,8 +56,9 @@ func newDelete(key string) indexcmd.Command {
 func startLookups(memberCount int, keys ...string) (*Round, []*Call) {
 	members := make([]Member, memberCount)
 	for index := range members {
-		members[index] = Member{Address: fmt.Sprint(index), IsPreferred: index == 0}
+		members[index] = Member{Address: fmt.Sprint(index)}
 	}
+	members[0].Share = 1
 	var lookups []indexquery.ResolveQuery
 	for _, key := range keys {
 		lookups = append(lookups, indexquery.ResolveQuery{Key: key})
@@ -147,9 +148,9 @@ func TestOnlyTheKeysOfAnAvoidedMemberMove(t *testing.T) {
 	for index := range 1000 {
 		lookups = append(lookups, indexquery.ResolveQuery{Key: fmt.Sprint(index)})
 	}
-	members := []Member{{IsPreferred: true}, {IsPreferred: true}, {IsPreferred: true}}
+	members := []Member{{Share: 1}, {Share: 1}, {Share: 1}}
 	_, before := StartRound(lookups, members, model.Witness{}, 0)
-	members[2].IsPreferred = false
+	members[2].Share = 0
 	_, after := StartRound(lookups, members, model.Witness{}, 0)
 	for index := range 2 {
 		require.InDelta(t, 333, len(before[index].positions), 60)
@@ -183,7 +184,7 @@ func TestTrackerPrefersTheMembersThatKeepUp(t *testing.T) {
 		}
 	}
 	for index, member := range members {
-		require.Equal(t, index < 4, member.IsPreferred, member.Address)
+		require.Equal(t, index < 4, member.Share > 0, member.Address)
 		require.Equal(t, member.Address == "frozen", member.IsSkipped, member.Address)
 	}
 }

@@ -20,9 +20,6 @@ const (
 	lagInterval = 50 * time.Millisecond
 	// maxPendingCalls bounds the requests that a frozen member finds when it resumes.
 	maxPendingCalls = 32
-	// The leader gets no lookups while minMembersToExemptLeader members serve, and minPreferredFollowers keep up.
-	minMembersToExemptLeader = 5
-	minPreferredFollowers    = 2
 
 	// minHedgeDelay is the least time for which a member's answers are awaited after a majority has responded.
 	minHedgeDelay = 3 * time.Millisecond
@@ -47,6 +44,7 @@ type memberRecord struct {
 	latency      average.Latency
 	applied      model.LogIndex
 	isServing    bool
+	share        float64
 	pendingCount int
 	// silentSince is the later of the last response and the start of the oldest pending call.
 	silentSince time.Duration
@@ -74,56 +72,46 @@ func (t *Tracker) getRecord(address string) *memberRecord {
 		if t.members == nil {
 			t.members = map[string]*memberRecord{}
 		}
-		t.members[address] = &memberRecord{}
+		t.members[address] = &memberRecord{share: 1}
 	}
 	return t.members[address]
 }
 
 // ListMembers returns the arguments of StartRound for the members at addresses.
 func (t *Tracker) ListMembers(now time.Duration, addresses []string) (members []Member, knownIndex model.LogIndex) {
-	if now-t.sampledAt >= lagInterval && len(addresses) > 0 {
+	isSampleDue := now-t.sampledAt >= lagInterval && len(addresses) > 0
+	if isSampleDue {
 		t.sampleMajority(now, addresses)
 	}
 	slowLatency := slowFactor*t.majorityLatency + slowMargin
 	members, knownIndex = make([]Member, len(addresses)), math.MaxUint64
+	var largestShare float64
 	for index, address := range addresses {
 		record := t.getRecord(address)
 		isSilent := record.pendingCount > 0 && now-record.silentSince > slowLatency
-		keepsUp := record.isServing && !isSilent &&
-			record.latency.Get() <= slowLatency && record.applied >= t.majorityIndexes[0]
 		isSkipped := record.pendingCount >= maxPendingCalls
-		members[index] = Member{Address: address, IsSkipped: isSkipped, IsPreferred: keepsUp && !isSkipped}
-		if members[index].IsPreferred {
+		keepsUp := record.isServing && !isSilent && !isSkipped &&
+			record.latency.Get() <= slowLatency && record.applied >= t.majorityIndexes[0]
+		if isSampleDue {
+			record.adjustShare(keepsUp, t.majorityLatency)
+		}
+		members[index] = Member{Address: address, IsSkipped: isSkipped, IsCongested: record.share < minHedgedShare}
+		if keepsUp {
+			members[index].Share, largestShare = record.share, max(largestShare, record.share)
 			knownIndex = min(knownIndex, record.applied)
 		}
 	}
-	if knownIndex != math.MaxUint64 {
-		return members, knownIndex
-	}
 	for index := range members {
-		members[index].IsPreferred = !members[index].IsSkipped
-	}
-	return members, 0
-}
-
-// ExemptLeader changes the result of ListMembers so that the leader of a large group only sends probes.
-// Every commit waits for the leader's apply, which lookups from a disk would slow down.
-func (t *Tracker) ExemptLeader(members []Member, leaderAddress string) {
-	var leader *Member
-	servingCount, preferredFollowerCount := 0, 0
-	for index, member := range members {
-		if t.getRecord(member.Address).isServing && !member.IsSkipped {
-			servingCount++
-		}
-		if member.Address == leaderAddress {
-			leader = &members[index]
-		} else if member.IsPreferred {
-			preferredFollowerCount++
+		if member := &members[index]; largestShare > 0 {
+			member.Share /= largestShare
+		} else if !member.IsSkipped {
+			member.Share = 1
 		}
 	}
-	if leader != nil && servingCount >= minMembersToExemptLeader && preferredFollowerCount >= minPreferredFollowers {
-		leader.IsPreferred = false
+	if largestShare == 0 {
+		knownIndex = 0
 	}
+	return members, knownIndex
 }
 
 func (t *Tracker) sampleMajority(now time.Duration, addresses []string) {
