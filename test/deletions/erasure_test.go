@@ -3,6 +3,7 @@ package deletions
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -56,17 +57,25 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	t.Parallel()
 	const key = "Qz7kX2wVb9Lm4RtY"
 	c := harness.StartCluster(t, harness.Options{
-		DataNodeCount: 4, GatewayCount: 1, PartitionCount: 16, GCGrace: gcGrace,
+		DataNodeCount: 4, GatewayCount: 1, PartitionCount: 16, GCGrace: gcGrace, FlashBytes: 16 << 20,
 		Arguments: map[string][]string{"meta": {"--erasure-interval=1s"}},
 	})
 	photos, versioned, backups := c.CreateBucket("photos"), c.CreateVersionedBucket("versioned"), t.TempDir()
 	keys := harness.PutNumberedObjects(t, photos, key, 20)
 	versioned.PutRandomObject(key, 300_000)
 	c.Run("backup", "--keep=1", backups)
-	directories := []string{backups}
+	directories := []string{backups, filepath.Dir(c.Dev.GetFlashDirectory("data-1"))}
 	for _, name := range c.ListNames(harness.RoleMeta, harness.RoleData) {
-		directories = append(directories, filepath.Join(c.Dev.Directory, name))
+		directories = append(directories, c.Dev.GetNodeDirectory(name))
 	}
+	pattern := photos.PutRandomObject(keys[0], 20_000)[1000:][:32]
+	ciphertext := string(c.ReadStoredBytes(c.FindBytes(c.ListHolders(pattern)[0], pattern)[0], len(pattern)))
+	harness.WaitUntil(t, func() error {
+		if len(listFilesContaining(t, ciphertext, directories[1:2])) == 0 {
+			return errors.New("no flash cache holds the blob")
+		}
+		return nil
+	})
 	load := c.StartLoad(harness.LoadOptions{Rate: 50, Sizes: "4KB", Retries: 5})
 	leader := c.GetStatus().Leader
 	c.Kill(leader, "data-1")
@@ -89,6 +98,7 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	c.Start(leader, "data-1")
 	waitForHolders(t, c, deletedAt, nil, "--no-backups")
 	require.Empty(t, listFilesContaining(t, key, directories[1:]))
+	require.Empty(t, listFilesContaining(t, ciphertext, directories))
 	require.Len(t, listHolders(t, c, deletedAt, "--backups", backups), 1)
 	c.Run("backup", "--keep=1", backups)
 	require.Empty(t, listHolders(t, c, deletedAt, "--backups", backups))
