@@ -24,6 +24,12 @@ A small PUT is stored before the index evaluates its precondition. A replay woul
 Descriptors now record `If-Match` and `If-None-Match`, and the replay evaluates them. An upload that failed for another reason cannot be recognized,
 so the version that it replaces moves to `replaced-BUCKET`.
 
+A failed attempt can also outlive its successful retry and the DELETE after it, and the first version brought such a photo back. An upload now stays if the index
+has had a later one of its key, or if it precedes the backup by more than a minute.
+
+After `restore --until`, the later uploads may be the mistake. That was first a flag of `finish-restore`, but the status, and the run for a late disk, named the
+command without it. The index now records the kind of the restore.
+
 ## Moving or copying
 
 | Option | Verdict |

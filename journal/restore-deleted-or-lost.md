@@ -13,11 +13,13 @@ unconfirmed, and they stayed so for a grace period after a script had deleted th
 | Option | Verdict |
 |---|---|
 | Purge nothing from the index until the salvage is over | Rejected on paper. A blob without any copy blocks its partition until it is purged, and `collection on` waits for that partition |
-| Ignore every blob below the backup's floor | [Rejected earlier](salvage.md), because it hides the uploads of another lineage. It is right if the descriptor's lineage is compared too |
+| Ignore every blob below the backup's floor | [Rejected earlier](salvage.md), because it hides the uploads of another lineage. Comparing the descriptor's lineage corrects that |
 | Keep the deletion log until the salvage is over | Chosen, together with the second (a326726) |
 
-The deletion log covers the blobs of the last grace period before the backup, and those of format 1, which have no lineage. The restore points cover
-a disk that returns after the log has been trimmed. The same script now passes at its first attempt, and salvages nothing.
+With the deletion log, the same script passes at its first attempt, and salvages nothing. The floor is needed only for a disk that returns after the log has been trimmed.
+
+The first version used the floor in every run, which was wrong. Both branches of a forked log have one lineage, so a kept branch that had run for a grace period hid the
+uploads of the discarded one. The floor now counts only for a late disk, and only after the restore of a backup.
 
 A hedged write leaves a duplicate, which salvage recognized by the salt in the manifest. If a client deleted the object during the search, the duplicate
 looked lost. The search now also reads the indexed blobs of the backup's last generations, so the two records meet whatever happens to the manifest.

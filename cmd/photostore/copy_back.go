@@ -23,7 +23,7 @@ var outcomeDescriptions = []struct {
 	{salvage.OutcomeCopiedPrivate, "return without their public ACL, because they may have been taken down"},
 	{salvage.OutcomePublic, "stay, because a bucket policy would publish them and they may have been taken down"},
 	{salvage.OutcomeAbsent, "stay, because clients may have deleted them since the restore (see --absent-keys)"},
-	{salvage.OutcomeOlder, "stay, because they are not known to be newer than the current version"},
+	{salvage.OutcomeOlder, "stay, because they may have failed or been replaced before the backup"},
 	{salvage.OutcomePrecondition, "stay, because their If-Match or If-None-Match does not hold"},
 	{salvage.OutcomeChanged, "stay, because their keys have been written since the restore"},
 }

@@ -10,7 +10,9 @@ import (
 	"os"
 	"slices"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
@@ -26,7 +28,6 @@ type finishRestoreCommand struct {
 	searchFlags
 	Force          bool   `help:"Continue although the data nodes that do not answer may hold every copy of some objects."`
 	Report         string `type:"path" placeholder:"FILE" help:"Append a line for each salvaged upload and each dropped version: its outcome, a tab and BUCKET/KEY."`
-	SkipCopyBack   bool   `help:"Leave the newer uploads in their salvaged buckets, as after restore --until, where they may be the mistake."`
 	DiscardUploads int64  `placeholder:"COUNT" help:"Give up the uploads that cannot be salvaged, if there are exactly this many."`
 }
 
@@ -91,7 +92,14 @@ func (c *finishRestoreCommand) runSteps(
 	if err := checkSalvageReport(report.Salvage, c.Force, c.DiscardUploads); err != nil {
 		return err
 	}
-	if !c.SkipCopyBack {
+	result, _, err := client.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return err
+	}
+	if result.Settings.RestoreKind == model.RestoreRollback {
+		fmt.Fprintln(output, "These uploads stay there, because they may be the mistake that --until took back.\n"+
+			"Delete those that are, and then run `photostore copy-back`.")
+	} else {
 		if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing); err != nil {
 			return err
 		}

@@ -158,7 +158,7 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.reportNewLineage(ctx, "finish-restore")
+	return c.reportNewLineage(ctx)
 }
 
 // planResolution returns the addresses of the named member and of the others, if it is safe to

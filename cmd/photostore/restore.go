@@ -37,7 +37,7 @@ func checkMemberFormats(ctx context.Context, transport *rpc.Client, addresses []
 }
 
 // reportNewLineage opens the cluster if the flags say so, and prints the members and the next step.
-func (f *lineageFlags) reportNewLineage(ctx context.Context, nextCommand string) error {
+func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	client, err := f.connect()
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context, nextCommand string)
 	}
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
 		formatTime(time.UnixMilli(result.Restores.GetLastPoint().Time)), selectText(f.Open, "open", "closed"))
-	fmt.Printf("Next, make sure that every data node is running, and run `photostore %s`.\n", nextCommand)
+	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")
 	return nil
 }
 
@@ -99,22 +99,27 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
 		return err
 	}
-	if c.Until.IsZero() {
-		return c.reportNewLineage(ctx, "finish-restore")
+	if err := c.recordRestore(ctx); err != nil {
+		return fmt.Errorf("the index is restored and closed, but: %w", err)
 	}
-	if err := c.reportLosses(ctx); err != nil {
-		return fmt.Errorf("the index is restored and closed, but the search for objects without bytes failed: %w", err)
-	}
-	return c.reportNewLineage(ctx, "finish-restore --skip-copy-back")
+	return c.reportNewLineage(ctx)
 }
 
-// reportLosses runs before anything is dropped or opened, so the operator can still choose another time.
-func (c *restoreCommand) reportLosses(ctx context.Context) error {
+// recordRestore stores the kind of the restore. After a rollback it lists the objects without bytes before
+// anything is dropped or opened, so the operator can still choose another time.
+func (c *restoreCommand) recordRestore(ctx context.Context) error {
 	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	update := &indexcmd.UpdateSettings{RestoreKind: new(model.RestoreBackup)}
+	if !c.Until.IsZero() {
+		update.RestoreKind = new(model.RestoreRollback)
+	}
+	if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil || c.Until.IsZero() {
+		return err
+	}
 	_, err = printLosses(ctx, client, c.getReportOutput())
 	return err
 }

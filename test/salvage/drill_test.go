@@ -15,6 +15,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
 	"photostore/internal/ops/indexread"
@@ -269,4 +271,47 @@ func TestEveryAcknowledgedUploadReturnsThroughFaultsInTheDrill(t *testing.T) {
 	c.Run("open")
 	c.WaitForCleanFsck("--deep")
 	load.ReadBack()
+}
+
+// The first small PUT after a rotation is stored twice, and only its second blob is committed.
+func TestFailedAttemptDoesNotBringBackAnObjectThatTheBackupHasDeleted(t *testing.T) {
+	c := startCluster(t, 3)
+	c.Run("collection", "off")
+	client := c.ConnectMetadata()
+	for range 5 {
+		_, err := client.Commit(t.Context(),
+			indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: model.GenerateDataKey()}})
+		require.NoError(t, err)
+		c.photos.PutRandomObject("photo", 100)
+	}
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+	backup := c.takeBackup()
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.Run("finish-restore")
+	c.Run("open")
+	require.Equal(t, http.StatusNotFound, c.getSignedStatus(c.photos, "photo"))
+}
+
+// The branch that is kept runs without the data nodes until its floor has passed the other branch's uploads.
+func TestUploadsOfADiscardedBranchReturnWhateverTheirAge(t *testing.T) {
+	c := startCluster(t, 3)
+	c.Terminate("meta-1")
+	oldDisk := c.SnapshotDisk("meta-1")
+	c.Start("meta-1")
+	c.WaitForReadiness(c.listAllNames()...)
+	discarded := c.photos.PutRandomObjects("photo", 3, 100)
+	c.WaitForGracePeriods(1) // The data nodes learn of this branch from their heartbeats.
+	c.Terminate(c.ListNames(harness.RoleData, harness.RoleGateway)...)
+	c.RollBackDisk("meta-1", oldDisk)
+	c.Start("meta-1")
+	c.WaitForReadiness("meta-1")
+	c.WaitForGracePeriods(3)
+	c.Start(c.ListNames(harness.RoleData, harness.RoleGateway)...)
+	c.waitForFence()
+	c.Run("member", "resolve", "meta-1")
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.photos.RequireObjects(discarded)
 }

@@ -147,12 +147,7 @@ func TestWritesOfADiscardedHistoryAreSalvaged(t *testing.T) {
 
 	c.RollBackDisk("meta-1", oldDisk)
 	c.Start("meta-1")
-	harness.WaitUntil(t, func() error {
-		if history := c.TryRun("member", "history").Stdout; !strings.Contains(history, "fenced") {
-			return fmt.Errorf("no member is fenced: %s", history)
-		}
-		return nil
-	})
+	c.waitForFence()
 	c.Run("member", "resolve", "--open", "meta-1")
 	c.WaitUntilSettled()
 	c.WaitForReadiness("gateway-1")
@@ -160,6 +155,15 @@ func TestWritesOfADiscardedHistoryAreSalvaged(t *testing.T) {
 	c.runSalvage(0)
 	c.photos.RequireObjects(kept)
 	c.openBucket("salvaged-photos").RequireObjects(discarded)
+}
+
+func (c *testCluster) waitForFence() {
+	harness.WaitUntil(c.t, func() error {
+		if history := c.TryRun("member", "history").Stdout; !strings.Contains(history, "fenced") {
+			return fmt.Errorf("no member is fenced: %s", history)
+		}
+		return nil
+	})
 }
 
 // useAccessKey makes later S3 clients use the key in the JSON output of a command.

@@ -30,9 +30,23 @@ type Settings struct {
 	MovementVnodes int `cbor:"22,keyasint,omitempty"`
 	// IsClosed is set by a restore, whose index may have revoked access keys and outdated ACLs. S3
 	// requests are refused until an operator clears it, except those of AdmittedAccessKey.
-	IsClosed          bool   `cbor:"55,keyasint,omitempty"`
-	AdmittedAccessKey string `cbor:"56,keyasint,omitempty"`
+	IsClosed          bool        `cbor:"55,keyasint,omitempty"`
+	AdmittedAccessKey string      `cbor:"56,keyasint,omitempty"`
+	RestoreKind       RestoreKind `cbor:"57,keyasint,omitempty"`
 }
+
+// RestoreKind says how the current lineage began. The values are stored.
+type RestoreKind uint8
+
+// The kinds of restore.
+const (
+	// RestoreUnknown includes the resolution of a fork, after which the index may lack writes of any age.
+	RestoreUnknown RestoreKind = iota
+	// RestoreBackup means that the index has every write up to the time of a backup.
+	RestoreBackup
+	// RestoreRollback is RestoreBackup at a time that the operator chose, so the later writes may be mistakes.
+	RestoreRollback
+)
 
 // NeedsSalvage reports whether the data disks may hold uploads that a restore took from the index.
 func (s Settings) NeedsSalvage(lineage Lineage) bool {

@@ -3,6 +3,7 @@ package deletionproof
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -76,34 +77,43 @@ func (c *checker) findErasureTime(ctx context.Context, member statusapi.MetaNode
 	return 0, fmt.Errorf("it has erased up to %s; %s", formatTime((*passes)[len(*passes)-1].ErasedUntil), schedule)
 }
 
-// findOldestBackupFile returns an empty path if directory has no file. A file's modification time covers
-// unfinished backups and archived logs, and the time in a manifest survives a copy.
+// findOldestBackupFile returns an empty path if directory has no file.
 func findOldestBackupFile(directory string) (oldestPath string, oldestTime time.Time, err error) {
 	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || entry.Name() == archiveRecordName {
-			return err
+		path, createdAt := filepath.Join(directory, name), time.Time{}
+		if err == nil && !entry.IsDir() && entry.Name() != archiveRecordName {
+			createdAt, err = readCreationTime(path)
 		}
-		path := filepath.Join(directory, name)
-		info, err := os.Stat(path)
-		if err != nil || info.Size() == 0 {
-			return err
+		if !createdAt.IsZero() && (oldestPath == "" || createdAt.Before(oldestTime)) {
+			oldestPath, oldestTime = path, createdAt
 		}
-		manifest := struct {
-			CreatedAt time.Time `json:"created_at"`
-		}{info.ModTime()}
-		if entry.Name() == backupManifestName {
-			encoded, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			if err := json.Unmarshal(encoded, &manifest); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
+		if errors.Is(err, fs.ErrNotExist) && name != "." {
+			return nil // A running backup has removed the file.
 		}
-		if oldestPath == "" || manifest.CreatedAt.Before(oldestTime) {
-			oldestPath, oldestTime = path, manifest.CreatedAt
-		}
-		return nil
+		return err
 	})
 	return oldestPath, oldestTime, err
+}
+
+// readCreationTime returns the zero time for an empty file. The modification time covers unfinished
+// backups and archived logs, and the time in a manifest survives a copy.
+func readCreationTime(path string) (time.Time, error) {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
+		return time.Time{}, err
+	}
+	if info.Name() != backupManifestName {
+		return info.ModTime(), nil
+	}
+	var manifest struct {
+		CreatedAt time.Time `json:"created_at"`
+	}
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &manifest)
+	}
+	if err != nil {
+		return time.Time{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest.CreatedAt, nil
 }

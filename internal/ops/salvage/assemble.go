@@ -37,8 +37,11 @@ func (p *piece) isLost(lineage model.Lineage) bool {
 	if p.descriptor == nil {
 		return slices.ContainsFunc(p.records, func(r record) bool { return !r.IsIndexed })
 	}
-	return p.descriptor.Lineage != lineage &&
-		!slices.ContainsFunc(p.records, func(r record) bool { return r.IsIndexed })
+	return p.descriptor.Lineage != lineage && !p.isIndexed()
+}
+
+func (p *piece) isIndexed() bool {
+	return slices.ContainsFunc(p.records, func(r record) bool { return r.IsIndexed })
 }
 
 // upload is what salvage writes as one version: a whole object, or a fragment of one blob.
@@ -52,6 +55,8 @@ type upload struct {
 	position string
 	// writtenAt is seal.Descriptor.WrittenAt, or zero for format 1.
 	writtenAt int64
+	// isSuperseded means that the index has had a later upload of the key, such as a retry of this one.
+	isSuperseded bool
 }
 
 func (u *upload) getSize() (size int64) {
@@ -103,11 +108,23 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	slices.SortFunc(uploads, func(a, b *upload) int {
 		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id))
 	})
+	markSupersededUploads(uploads)
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
 	uploads = slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
 		return !slices.ContainsFunc(u.pieces, func(p *piece) bool { return p.isLost(lineage) })
 	})
 	return slices.CompactFunc(uploads, func(a, b *upload) bool { return a.id == b.id })
+}
+
+// markSupersededUploads takes the uploads oldest first.
+func markSupersededUploads(uploads []*upload) {
+	hasLaterIndexedObject := false
+	for _, found := range slices.Backward(uploads) {
+		found.isSuperseded = hasLaterIndexedObject
+		if found.last != nil && !found.last.IsSalvageCopy && found.pieces[len(found.pieces)-1].isIndexed() {
+			hasLaterIndexedObject = true
+		}
+	}
 }
 
 // newObject gives the copy of an earlier salvage the identity and the time of the client's upload.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,6 +57,7 @@ type copier struct {
 	index          *metaclient.Client
 	buckets        *bucketCache
 	lastRestoredID uint64
+	completeUntil  time.Time
 
 	mutex  sync.Mutex
 	report CopyBackReport
@@ -77,6 +79,13 @@ func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOpt
 		CopyBackOptions: options, index: index, buckets: newBucketCache(index),
 		lastRestoredID: history.Restores.GetLastPoint().LastID,
 		report:         CopyBackReport{UploadCounts: map[Outcome]int64{}, CreatedBuckets: []string{}},
+	}
+	settings, _, err := index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return nil, err
+	}
+	if settings.Settings.RestoreKind != model.RestoreUnknown {
+		c.completeUntil = time.UnixMilli(history.Restores.GetLastPoint().Time)
 	}
 	if err := c.publishConfirmedKeys(ctx); err != nil {
 		return nil, err
@@ -167,6 +176,7 @@ func (c *copier) readTarget(ctx context.Context, name ObjectName) (bucket *model
 		}
 	}
 	target.lastRestoredID, target.isConfirmed = c.lastRestoredID, c.ConfirmedKeys[name]
+	target.completeUntil = c.completeUntil
 	target.isPublicByPolicy = c.IsPublicByPolicy(bucket, name.Key)
 	target.mayBeDeleted = !c.index.GetState().IsClosed && bucket.Creator != recreatedBucketCreator &&
 		!c.IncludesAbsentKeys

@@ -25,7 +25,7 @@ const (
 	OutcomePublic Outcome = "public"
 	// OutcomeAbsent means that the bucket lacks the key, and a client may have deleted it since the restore.
 	OutcomeAbsent Outcome = "absent"
-	// OutcomeOlder means that the upload is not known to be newer than the key's newest version.
+	// OutcomeOlder means that the upload is not known to be newer than the backup and the key's other uploads.
 	OutcomeOlder Outcome = "older"
 	// OutcomePrecondition means that the upload's If-Match or If-None-Match does not hold.
 	OutcomePrecondition Outcome = "precondition"
@@ -34,12 +34,18 @@ const (
 // IsCopied reports whether the upload is back in its bucket.
 func (o Outcome) IsCopied() bool { return o == OutcomeCopied || o == OutcomeCopiedPrivate }
 
+// maxCommitDelay exceeds the time from the write of an upload's last blob to its commit, plus the difference
+// between two clocks. An upload that precedes the backup by more, and that the backup lacks, has failed.
+const maxCommitDelay = time.Minute
+
 // targetKey is a key of an original bucket, to which salvaged uploads may return.
 type targetKey struct {
 	// versions are newest first.
 	versions []*model.Object
 	// lastRestoredID is the highest version that the backup can have had.
 	lastRestoredID uint64
+	// completeUntil is the time up to which the index has every commit. It is zero if that is unknown.
+	completeUntil time.Time
 	// isConfirmed means that the operator has stated that the key should have its last upload.
 	isConfirmed bool
 	// mayBeDeleted means that a DELETE since the restore would have left no trace.
@@ -99,7 +105,9 @@ func findObstacle(upload, newest *model.Object, isReplaying bool, target targetK
 		return OutcomeChanged
 	case target.isConfirmed:
 		return ""
-	case newest != nil && !isReplaying && writtenAt.UnixMilli() < newest.ModifiedAt:
+	case newest != nil && !isReplaying && writtenAt.UnixMilli() < newest.ModifiedAt,
+		!writtenAt.IsZero() && writtenAt.Add(maxCommitDelay).Before(target.completeUntil),
+		findHeader(upload, supersededHeader) != "":
 		return OutcomeOlder
 	case ifAbsent && exists, ifMatch != "" && (!exists || (ifMatch != "*" && ifMatch != getOriginalETag(newest))):
 		return OutcomePrecondition

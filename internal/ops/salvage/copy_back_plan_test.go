@@ -69,6 +69,11 @@ func TestPlanCopies(t *testing.T) {
 			versions{upload, creation}, targetKey{}, []copyStep{linked, {outcome: OutcomePrecondition}},
 		},
 		"matching update": {versions{update}, targetKey{versions: versions{restored}}, []copyStep{linked}},
+		"failed long before the backup": {
+			versions{upload, later},
+			targetKey{completeUntil: time.UnixMilli(6500).Add(maxCommitDelay)},
+			[]copyStep{{outcome: OutcomeOlder}, linked},
+		},
 		"interrupted run": {
 			versions{upload, later},
 			targetKey{versions: versions{{Version: lastRestoredID + 1, Blobs: upload.Blobs}}},

@@ -12,6 +12,18 @@ import (
 // kind is salvaged. The index gives two proofs of a deletion: its deletion log names the blob, or it
 // has seen every commit of the blob's lineage and generation.
 
+// selectTrustedPoints returns the points for hasSeenGeneration. Both branches of a forked log have the same
+// lineage, so a point proves nothing after a fork. It is used only for a disk that returns after the restore
+// of a backup has been finished, when the deletion log may have been trimmed.
+func selectTrustedPoints(
+	points []indexquery.RestorePoint, settings *model.Settings, lineage model.Lineage,
+) []indexquery.RestorePoint {
+	if settings.RestoreKind == model.RestoreUnknown || settings.NeedsSalvage(lineage) {
+		return nil
+	}
+	return points[max(0, len(points)-1):]
+}
+
 // hasSeenGeneration reports whether the index contains every commit of a blob with this lineage and generation.
 func hasSeenGeneration(points []indexquery.RestorePoint, lineage model.Lineage, generation model.Generation) bool {
 	return slices.ContainsFunc(points, func(point indexquery.RestorePoint) bool {

@@ -20,6 +20,7 @@ const (
 	etagHeader        = metadataPrefix + "etag"
 	ifMatchHeader     = metadataPrefix + "if-match"
 	ifNoneMatchHeader = metadataPrefix + "if-none-match"
+	supersededHeader  = metadataPrefix + "superseded"
 	aclHeader         = metadataPrefix + "acl"
 	publicACL         = "public-read"
 )
@@ -90,6 +91,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	}
 	if u.writtenAt != 0 {
 		addHeader(writtenAtHeader, time.UnixMicro(u.writtenAt).UTC().Format(time.RFC3339Nano))
+	}
+	if u.isSuperseded {
+		addHeader(supersededHeader, "true")
 	}
 	addHeader(bucketHeader, originalBucketName)
 	addHeader(idHeader, u.id)

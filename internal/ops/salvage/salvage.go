@@ -100,11 +100,12 @@ var errFormatLacksDataKeys = errors.New(
 
 type salvager struct {
 	Options
-	index        *metaclient.Client
-	buckets      *bucketCache
-	placementMap *ring.Map
-	history      *indexquery.RestoreHistory
-	keys         map[model.DataKeyID]*model.DataKey
+	index         *metaclient.Client
+	buckets       *bucketCache
+	placementMap  *ring.Map
+	history       *indexquery.RestoreHistory
+	trustedPoints []indexquery.RestorePoint
+	keys          map[model.DataKeyID]*model.DataKey
 
 	mutex          sync.Mutex
 	reachableNodes map[model.NodeID]*ring.Node
@@ -187,7 +188,12 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.history = result.Restores
-	result, state, err := s.index.Query(ctx, indexquery.Query{DataKeys: true})
+	result, state, err := s.index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return err
+	}
+	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
+	result, state, err = s.index.Query(ctx, indexquery.Query{DataKeys: true})
 	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
 	for _, key := range result.DataKeys {
 		s.keys[key.ID] = &key
@@ -205,7 +211,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
-	pieces, failures := collectPieces(records, indexedVersions, s.keys, s.history.Points)
+	pieces, failures := collectPieces(records, indexedVersions, s.keys, s.trustedPoints)
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}

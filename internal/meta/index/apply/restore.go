@@ -28,6 +28,7 @@ func (t *Transaction) StartLineage(now int64) {
 	})
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
+	t.Settings.RestoreKind = model.RestoreUnknown
 	if t.PlacementMap != nil {
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
@@ -52,6 +53,7 @@ func (t *Transaction) updateClosure(command *indexcmd.UpdateSettings) {
 	if t.Format >= model.Format3 {
 		assignIfSet(&t.Settings.AdmittedAccessKey, command.AdmittedAccessKey)
 	}
+	assignIfSet(&t.Settings.RestoreKind, command.RestoreKind)
 	if command.Open {
 		t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, ""
 	}
