@@ -35,4 +35,4 @@ After all metadata disks were removed, `restore` rebuilt all 528,709 objects in 
 - The first test passed with an empty index, whose checkpoint has no table. With one, every encrypted checkpoint failed its verification:
   the age reader returns `io.EOF` with a read that ends exactly at the end of the file, and Pebble takes that for a failure.
 - After `--until`, the usual copy back of newer uploads would repeat a mistaken overwrite. The command therefore prints
-  `finish-restore --skip-copy-back` as the next step.
+  `finish-restore --skip-copy-back` as the next step. That flag is superseded: [the index now records the kind of the restore](restore-copy-back.md).
