@@ -24,7 +24,7 @@ not by a clock. The state machine refuses the command unless versioning is enabl
 
 One virtual machine with 8 cores ran a local cluster, the command and a load of 3,000 requests/s at 60:8. The bucket had a million keys.
 Each round first hid all keys with one undo, and then brought them back with another, so each round had two more rows for each key.
-The latencies beside the undo are from its first 12 s. No request failed.
+The load ran only during the first 12 s of each undo. No request failed.
 
 | Round | Undo of a million deletes | GET p99 alone, beside it | PUT p99 alone, beside it |
 |--:|--:|--:|--:|
