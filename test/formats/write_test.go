@@ -58,11 +58,15 @@ func writeArchive(t *testing.T, size archiveSize, path string) {
 
 	cluster.StartAll()
 	cluster.WaitUntilSettled()
+	logArchive := filepath.Join(staging, backupDirectory)
+	follower := cluster.StartBackupFollower(logArchive)
+	cluster.WaitUntilArchived(logArchive)
 	require.NoError(t,
 		plain.PutObject(t.Context(), "unflushed", generateContent("unflushed", size.listPlainObjects()["unflushed"])))
 	plain.PutRandomObject("deleted", 100)
 	require.NoError(t, plain.DeleteObject(t.Context(), "deleted"))
-	cluster.Run("backup", filepath.Join(staging, backupDirectory))
+	cluster.WaitUntilArchived(logArchive)
+	require.NoError(t, errors.Join(follower.Process.Signal(os.Interrupt), follower.Wait()))
 	cluster.KillAll()
 
 	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData) {

@@ -18,7 +18,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/model"
 	"photostore/test/harness"
 )
 
@@ -42,47 +41,12 @@ func startArchivedCluster(t *testing.T, metaNodeCount int) *archivedCluster {
 	}
 	c.Run("recovery-key", c.recoveryKey)
 	c.startFollower()
-	c.waitUntilArchived()
+	c.WaitUntilArchived(c.directory)
 	return c
 }
 
 func (c *archivedCluster) startFollower() {
-	follower := c.NewCommand(harness.GetBinary(c.t),
-		"backup", "--follow", "--encrypt-to", c.recoveryKey+".pub", c.directory)
-	follower.Stderr = c.t.Output()
-	require.NoError(c.t, follower.Start())
-	c.follower = follower
-	c.t.Cleanup(func() { _ = follower.Wait() }) // The end of the test kills it.
-}
-
-// waitUntilArchived returns once the archive can restore every change so far.
-func (c *archivedCluster) waitUntilArchived() {
-	var expected model.Witness
-	client := c.ConnectMetadata()
-	harness.WaitUntil(c.t, func() error {
-		state, err := client.RefreshState(c.t.Context())
-		expected = state.Witness
-		return err
-	})
-	harness.WaitUntil(c.t, func() error {
-		checkpoints, err := filepath.Glob(filepath.Join(c.directory, "chain-*", "checkpoint-*"))
-		require.NoError(c.t, err)
-		var stored struct {
-			Record struct {
-				Group    uint64         `json:"group,string"`
-				EndIndex model.LogIndex `json:"end_index"`
-			}
-		}
-		if len(checkpoints) > 0 {
-			encoded, err := os.ReadFile(filepath.Join(checkpoints[len(checkpoints)-1], "..", "chain.json"))
-			require.NoError(c.t, err)
-			require.NoError(c.t, json.Unmarshal(encoded, &stored))
-		}
-		if stored.Record.Group != expected.Group || stored.Record.EndIndex < expected.Index {
-			return fmt.Errorf("the archive ends at %+v, expected %+v", stored.Record, expected)
-		}
-		return nil
-	})
+	c.follower = c.StartBackupFollower(c.directory, "--encrypt-to", c.recoveryKey+".pub")
 }
 
 func (c *archivedCluster) wipeMetadata() {
@@ -188,7 +152,7 @@ func TestRestoredIndexIsAPrefixOfTheHistory(t *testing.T) {
 		c.startFollower()
 	}
 	archivedBefore := time.Now()
-	c.waitUntilArchived()
+	c.WaitUntilArchived(c.directory)
 	waitForMutations()
 	isStopped.Store(true)
 	c.wipeMetadata()
@@ -231,7 +195,7 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	c.Run("collection", "off")
 	require.NoError(t, c.bucket.DeleteObject(t.Context(), "kept-photo-0"))
 	c.bucket.PutRandomObject("kept-photo-1", 10)
-	c.waitUntilArchived()
+	c.WaitUntilArchived(c.directory)
 	c.requireEncrypted("kept-photo-", c.GetLayout().SecretAccessKey)
 
 	const expectedLoss = "no bytes: photos/collected, version null\n1 of the 4 versions"
@@ -247,7 +211,7 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 
 	// The follower has outlasted the restore, and archives the new history.
 	kept["new"] = c.bucket.PutRandomObject("new", 1000)
-	c.waitUntilArchived()
+	c.WaitUntilArchived(c.directory)
 	require.NoError(t, c.follower.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, c.follower.Wait())
 	c.wipeMetadata()
