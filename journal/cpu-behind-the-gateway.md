@@ -72,7 +72,7 @@ In an open loop of 70,000 requests/s the cores suffice, and pacing stays off: 2,
 
 On a shared machine, closed loops of 64 clients, and of 64 and 256 clients that only PUT, had the same rates with and without pacing, within 5%. With 256 clients
 of the main job the windows were too noisy to tell. `test/roundtrips` gave 3.28 round trips for a GET and 4.48 for a PUT, in one run at a load of 15.
-The effect of pacing alone on the highest open-loop rate was not measured.
+Pacing was later [measured alone](pacing-alone.md).
 
 ## Roofline, and what is left
 

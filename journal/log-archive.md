@@ -30,6 +30,10 @@ The lag is the time from a member's applying an entry until `chain.json` covers 
 The follower used 3.3 s of CPU for 528,709 writes, which is 6 µs each, and 49 MB of memory. The log took 137 bytes for each write.
 After all metadata disks were removed, `restore` rebuilt all 528,709 objects in 12 s.
 
+The cost to the main job is below what could be measured. In twelve alternating windows of a closed loop on that machine, a cluster with a follower served
+39,600 requests/s on average and one without 39,200, with a standard error of about 3%. Six pairs on 16 cores of a noisy virtual machine gave 97,200
+against 99,800, with single pairs from -17% to +42%. The follower's own CPU time is 0.7 µs for each request of that mix.
+
 ## What went wrong
 
 - The first test passed with an empty index, whose checkpoint has no table. With one, every encrypted checkpoint failed its verification:

@@ -35,6 +35,8 @@ func newMetaClient(owner *process) *metaClient {
 	c.Core = metaclient.NewCore(metaclient.CoreConfig{
 		Environment: clientEnvironment{c}, Session: owner.random.Uint64() | 1, HasQuorumReads: true,
 	})
+	// Half of the processes are short of CPU, and pace their rounds and commits.
+	c.AdaptPacing(drawElement(&owner.scheduler, 0, 0, 300*time.Microsecond, time.Millisecond))
 	return c
 }
 

@@ -74,7 +74,7 @@ func (e clientEnvironment) HandleState(state *indexquery.State) {
 func (e clientEnvironment) SignalCommitWork() {
 	if !e.isDispatchPending {
 		e.isDispatchPending = true
-		e.runAfter(e.drawDuration(0, maxDispatchDelay), e.dispatchBatches)
+		e.runAfter(e.drawDuration(0, max(maxDispatchDelay, e.GetCommitInterval())), e.dispatchBatches)
 	}
 }
 

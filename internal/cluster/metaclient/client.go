@@ -100,7 +100,7 @@ func New(config Config) *Client {
 	c.transport.UseRelays(c.listRelays)
 	c.currentMap.Store(&cachedMap{})
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
-	c.commitPipeline.getMinInterval = func() time.Duration { return c.getPacing().CommitInterval }
+	c.commitPipeline.getMinInterval = c.GetCommitInterval
 	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
 	c.mapRefreshes.pipeline = newPipeline(0, 1)

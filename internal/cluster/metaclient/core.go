@@ -69,7 +69,7 @@ type Core struct {
 	quorumReader *quorumReader
 	// gatewayCount is the last quorumread.Response.ClientCount.
 	gatewayCount atomic.Int64
-	// batchInterval is set by adaptPacing.
+	// batchInterval is set by AdaptPacing.
 	batchInterval atomic.Int64
 
 	session   uint64

@@ -29,11 +29,11 @@ const (
 
 // SetSchedulingDelay reports how long a runnable goroutine of this process now waits for a core.
 func (c *Client) SetSchedulingDelay(delay time.Duration) {
-	c.transport.SetSendInterval(c.adaptPacing(delay))
+	c.transport.SetSendInterval(c.AdaptPacing(delay))
 }
 
-// adaptPacing is the part of Client.SetSchedulingDelay for rounds and commits. It returns the batch interval.
-func (c *Core) adaptPacing(schedulingDelay time.Duration) time.Duration {
+// AdaptPacing is the part of Client.SetSchedulingDelay for rounds and commits. It returns the batch interval.
+func (c *Core) AdaptPacing(schedulingDelay time.Duration) time.Duration {
 	interval := min(batchIntervalFactor*schedulingDelay, maxBatchInterval)
 	if interval < minBatchInterval {
 		interval = 0
@@ -41,6 +41,9 @@ func (c *Core) adaptPacing(schedulingDelay time.Duration) time.Duration {
 	c.batchInterval.Store(int64(interval))
 	return interval
 }
+
+// GetCommitInterval returns the least time from a batch of commands that is not full to the next.
+func (c *Core) GetCommitInterval() time.Duration { return c.getPacing().CommitInterval }
 
 // getPacing returns the longer of the intervals that this process and the metadata nodes need.
 func (c *Core) getPacing() quorumread.Pacing {

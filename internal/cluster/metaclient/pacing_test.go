@@ -40,7 +40,7 @@ func TestRoundsAreSpacedInProportionToTheSchedulingDelay(t *testing.T) {
 			member := instantMember{roundCount: new(atomic.Int32)}
 			core := NewCore(CoreConfig{Environment: member, Session: 1, HasQuorumReads: true})
 			core.ObserveState(indexquery.State{Members: []string{"member"}})
-			core.adaptPacing(schedulingDelay)
+			core.AdaptPacing(schedulingDelay)
 			var last *PendingLookup
 			for number := range lookupCount {
 				time.Sleep(lookupInterval)
