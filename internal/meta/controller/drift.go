@@ -12,7 +12,8 @@ import (
 // Gateways avoid slow and absent nodes, and clients delete unevenly, so the bytes drift from the plan.
 // Steering corrects that without copying, and is always at work. A deviation beyond planner.MaxDeviation
 // shows that it was too weak, and a new plan follows unless the uploads are fast enough to close the gap
-// within steeringTimeout, as in a cluster that is still nearly empty.
+// within steeringTimeout, as in a cluster that is still nearly empty. It also waits that long while the gap
+// widens: gateways are then avoiding slow nodes, and moves would leave fewer partitions without one.
 const (
 	measurementInterval = wire.GatewayHeartbeatInterval
 	steeringTimeout     = 30 * time.Second
@@ -23,6 +24,8 @@ type driftMeasurement struct {
 	takenAt    time.Time
 	plan       *planner.Plan
 	totalBytes int64
+	// gap is in proportion to the bytes by which the worst member differs from its share.
+	gap float64
 	// steeringDeadline is zero unless a new plan is due.
 	steeringDeadline time.Time
 }
@@ -44,6 +47,7 @@ func (c *Controller) correctDrift(now time.Time, view View) {
 	usage := view.ReadUsage()
 	balance := plan.MeasureBalance(placementMap, usage)
 	c.drift = driftMeasurement{takenAt: now, plan: plan, totalBytes: balance.TotalBytes}
+	c.drift.gap = balance.Drift * float64(balance.TotalBytes)
 	if plan != previous.plan || balance.TotalBytes != previous.totalBytes {
 		c.writeWeights.Store(new(plan.ComputeWriteWeights(balance)))
 	}
@@ -54,6 +58,9 @@ func (c *Controller) correctDrift(now time.Time, view View) {
 	c.drift.steeringDeadline = previous.steeringDeadline
 	if previous.steeringDeadline.IsZero() {
 		c.drift.steeringDeadline = now.Add(steeringTimeout)
+	}
+	if c.drift.gap > previous.gap && now.Before(c.drift.steeringDeadline) {
+		return
 	}
 	growth := float64(balance.TotalBytes-previous.totalBytes) / float64(balance.TotalBytes)
 	expectedGrowth := max(0, growth) * c.drift.steeringDeadline.Sub(now).Seconds() / now.Sub(previous.takenAt).Seconds()

@@ -36,7 +36,7 @@ func TestDriftIsShownAndCorrectedAndThenNothingIsCopied(t *testing.T) {
 	status := f.getStatus()
 	require.False(t, status.IsSettled)
 	require.Equal(t, "data-1", status.Spread.EmptiestNode)
-	f.runFor(time.Second)
+	f.runFor(2 * time.Second)
 	require.Equal(t, statusapi.CorrectionMoving, f.getStatus().Spread.Correction)
 	f.requireBalanced()
 	status = f.getStatus()
@@ -92,6 +92,18 @@ func TestFastUploadsPostponeMovesUntilTheSteeringTimeout(t *testing.T) {
 	require.Equal(t, statusapi.CorrectionSteering, f.getStatus().Spread.Correction)
 	require.Greater(t, f.controller.GetWriteWeights().GetWeight(1), 1.1)
 	uploadWithoutSteering(12)
+	require.Positive(t, f.countCopiedVnodes())
+}
+
+func TestMovesWaitForTheEndOfABurstThatAvoidsANode(t *testing.T) {
+	t.Parallel()
+	f := newFleetWithManyBlobs(t)
+	for range 10 {
+		f.scalePartitions(1, 1, 1.03)
+		f.runFor(time.Second)
+	}
+	require.Zero(t, f.countCopiedVnodes())
+	f.runFor(3 * time.Second)
 	require.Positive(t, f.countCopiedVnodes())
 }
 
