@@ -133,7 +133,8 @@ func TestRestoreOfTheSourceDestroysNothingWithoutTheOperator(t *testing.T) {
 		s.killMirror()
 		s.startMirror("photos")
 		newer["after"] = bucket.PutRandomObject("after", 100)
-		s.waitForMirror(func(mirror statusapi.MirrorStatus) bool { return mirror.FailedCount == 0 })
+		bucket.PutRandomObject("edited", 100)
+		s.requireHeldChanges(`"key":"edited"`, `"key":"added"`)
 		mirrored.RequireObjects(newer)
 
 		s.source.Run("mirror", "accept", "--dir", s.directory)

@@ -56,7 +56,7 @@ func startSites(t *testing.T, sourceOptions harness.Options) (s *sites, second *
 func (s *sites) newMirrorCommand(arguments ...string) *exec.Cmd {
 	command := s.source.NewCommand(s.source.Dev.Executable,
 		append([]string{"mirror", "--name", "second", "--dir", s.directory, "--to", s.endpoint}, arguments...)...)
-	command.Env = append(command.Env,
+	command.Env = append(command.Env, "GORACE=halt_on_error=1",
 		"AWS_ACCESS_KEY_ID="+s.credentials.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+s.credentials.SecretAccessKey)
 	return command
 }

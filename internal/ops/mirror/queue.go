@@ -45,6 +45,8 @@ const (
 	rowCounters = 'C'
 	// rowDeletion maps a key to the time at which its newest delayed deletion is due.
 	rowDeletion = 'D'
+	// rowHeld marks a key that has its one task in laneHeld.
+	rowHeld = 'H'
 )
 
 // objectName names an object of the source.
@@ -53,8 +55,8 @@ type objectName struct {
 	Bucket, Key string
 }
 
-func (n objectName) encodeDeletionKey() []byte {
-	return []byte(string(rowDeletion) + n.Bucket + "/" + n.Key)
+func (n objectName) encodeRowKey(kind byte) []byte {
+	return append([]byte{kind}, n.Bucket+"/"+n.Key...)
 }
 
 // task asks for one key to be made equal. Its row's key is its lane, its due time and a sequence number.

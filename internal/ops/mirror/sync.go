@@ -54,6 +54,8 @@ type keySync struct {
 	mayHaveLateWrite bool
 	// isDeletionDue means that the key has a rowDeletion whose time has come.
 	isDeletionDue bool
+	// hasHeldTask means that one of the tasks is from laneHeld.
+	hasHeldTask bool
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
@@ -63,6 +65,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted
+		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
 		if loaded.lane != laneChanges || loaded.sequence > syncedSequence {
 			isNeeded, failureCount = true, max(failureCount, loaded.FailureCount)
 			s.hasChanged = s.hasChanged || loaded.ChangedAfter != 0
@@ -97,6 +100,9 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 			u.addTask(laneRechecks, delay, task{Name: s.name})
 		}
 	}
+	if s.hasHeldTask {
+		u.deleteRow(s.name.encodeRowKey(rowHeld))
+	}
 	switch {
 	case err != nil:
 		retry := task{Name: s.name, FailureCount: failureCount + 1}
@@ -105,12 +111,13 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 	case result == outcomeHeld:
+		u.setRow(s.name.encodeRowKey(rowHeld), true)
 		u.addTask(laneHeld, 0, task{Name: s.name})
 	case result == outcomeDeletionDelayed:
-		u.setRow(s.name.encodeDeletionKey(), time.Now().Add(s.DeleteDelay).UnixMilli())
+		u.setRow(s.name.encodeRowKey(rowDeletion), time.Now().Add(s.DeleteDelay).UnixMilli())
 		u.addTask(laneDeletions, s.DeleteDelay, task{Name: s.name, IfAbsent: true})
 	case s.isDeletionDue:
-		u.deleteRow(s.name.encodeDeletionKey())
+		u.deleteRow(s.name.encodeRowKey(rowDeletion))
 	}
 }
 
@@ -157,7 +164,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	}
 	var deletionDueAt int64
 	if s.DeleteDelay > 0 || s.ifAbsent {
-		if err := s.queue.readRow(s.name.encodeDeletionKey(), &deletionDueAt); err != nil {
+		if err := s.queue.readRow(s.name.encodeRowKey(rowDeletion), &deletionDueAt); err != nil {
 			return 0, err
 		}
 	}
@@ -193,7 +200,7 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 	case found == difference{}:
 		return outcomeEqual, nil
 	case isHolding && !found.isMissing:
-		return outcomeHeld, s.recordHeldChange(s.name, "replace")
+		return s.holdChange("replace")
 	case !found.isMissing && !found.inContent:
 		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
 	}
@@ -210,9 +217,17 @@ func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, er
 		}
 	}
 	if isHolding {
-		return outcomeHeld, s.recordHeldChange(s.name, "delete")
+		return s.holdChange("delete")
 	}
 	return outcomeEqual, s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
+}
+
+func (s *keySync) holdChange(action string) (outcome, error) {
+	var isHeld bool
+	if err := s.queue.readRow(s.name.encodeRowKey(rowHeld), &isHeld); err != nil || (isHeld && !s.hasHeldTask) {
+		return outcomeSkipped, err
+	}
+	return outcomeHeld, s.recordHeldChange(s.name, action)
 }
 
 // recordWrite takes and returns the error of a write to the destination.
