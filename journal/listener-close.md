@@ -20,3 +20,4 @@ A rolling restart of two gateways passed, and so did 24 restarts under 32 client
 | `SO_BINDTOIFINDEX` with an index that no interface has | Needs no privilege since Linux 5.7. A handshake in progress has its own socket, so it completes. Chosen |
 
 A connection that starts during the close is now refused at once. With the filter it waited for the proxy's connect timeout.
+Three runs each of `TestNginx` and `TestHAProxy` without privileges, which restart both gateways under load, had no failed request.

@@ -97,3 +97,5 @@ A PUT of up to 256 KiB keeps a copy of its body while its lookup runs, and kept 
 clients missed it, because they used large photos and presigned URLs. 1,600 stalled uploads of 256 KiB took a gateway with `--memory=512MiB`
 to 593 MiB. The copies now share 32 MiB, and a request that finds no room waits for its lookup first: 255 MiB. Releasing a copy when its
 lookup ends would need a second goroutine, because the handler's is blocked on the client.
+
+The eviction of slow clients at a limit was later [replaced](finishing-slow-transfers.md) by the refusal of new transfers.

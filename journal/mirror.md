@@ -1,0 +1,47 @@
+# A mirror to a second site
+
+## Problem
+
+The only advice against the loss of a site was `rclone sync`. One pass over two billion photos lists for about 36 hours, and it copies an
+accidental mass delete too. The goal was a copy on any S3 store that is at most 5 s behind at 8,000 writes a second, and that no client waits for.
+
+## Options
+
+These were decided by argument. Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What to send | Replay each command of the log | The order of all retries would matter, and after an outage the bytes of old versions are gone |
+| | Send the current state of each changed key | Chosen. Tasks can repeat and merge |
+| Where a backlog waits | In the metadata log | Members keep about a minute of it at the peak, and must never wait for a mirror |
+| | In the log archive | It is encrypted to a key that should stay off the cluster. Kept as `--archive`, for a start after the mirror itself was down |
+| | In the mirror's own queue of keys | Chosen |
+| A write without an answer | Conditional writes | Not every store has them, and a late `If-None-Match` PUT still succeeds after a delete |
+| | Compare the key again later | Chosen, also for every task that a crashed process may have begun |
+| Comparing objects | A digest in the copy's metadata | It changes the metadata, and can exceed its limit |
+| | The ETag, headers, tags and ACL | Chosen. Multipart objects keep their part sizes, so their ETags are equal too |
+| Consent after a restore | A flag | Left in a unit file, it would consent to every later restore |
+| | A command that ends one hold | Chosen |
+| The lag in the status | A heartbeat in the leader's memory | A dead mirror would vanish at the next election |
+| | One small commit a second | Chosen |
+
+## Results
+
+Three machines of 8 cores ran the source, the mirror with the load generator, and the destination, which was 80 ms away. Each cluster had one
+metadata node, three data nodes and a gateway, and the mirror used HTTP. The objects had 1 to 4 KiB.
+
+| Case | Result |
+|---|---|
+| A first copy of 100,000 objects | 21 s. A scan has 512 workers, so the round trip limits it |
+| 8,000 PUTs a second for 40 s, three runs | The highest lag in the status was 1.6, 2.1 and 2.2 s. The mirror used 4.3 cores and 470 MB |
+| `kill -9` for 5 s at 4,000 PUTs and deletes a second | It was current 3 s after its start. Both listings of 520,296 keys, sizes and digests were equal |
+| The destination frozen for 30 s at that rate | It had queued over 110,000 changes, and was current 16 s later. Both sites had 1,316,961 objects |
+
+An outage of a day was not run. The queue stores its counters, so neither a start nor a report reads a long backlog.
+
+## What went wrong
+
+- The mirror takes about 550 µs of CPU for each object. A profile put a tenth of it in the SDK's endpoint rules. A resolver of our own (not kept) lost the
+  setting that stops the signer from escaping a path twice, so keys with spaces got 403. A cache of the SDK's result (851400c) passed the tests, and
+  crashed in its first second on real machines, because the SDK writes to that result. It was removed in 7f9aa75. The tests now stop the mirror at a data race.
+- Each comparison of a held key added another held task, so the count in the status grew. A row now marks a held key.
