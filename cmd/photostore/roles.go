@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"photostore/internal/base/descriptors"
+	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
+	"photostore/internal/base/timerslack"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
@@ -44,6 +46,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	// A node outlives the reader of its log. By default, its next log line would end it with SIGPIPE.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	descriptors.ReserveTable()
+	timerslack.RaiseSlack()
 	var node nodeEnvironment
 	node.hostName, err = os.Hostname()
 	if err != nil {
@@ -91,6 +94,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
+		hugepages.AdviseHeap(int64(c.Memory))
 		metanode.ReserveProcessorsForDiskReads()
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
@@ -123,6 +127,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runNode(c.secretFlags, datanode.FormatDefaultNameSuffix(c.Dir), func(node nodeEnvironment) error {
+		hugepages.AdviseHeap(int64(c.Memory))
 		return datanode.Run(ctx, datanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
 			MetaAddresses: c.Meta, Credentials: node.credentials,
@@ -168,6 +173,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	budget.TransferBytes = cmp.Or(int64(c.TransferMemory), budget.TransferBytes)
 	budget.MaxConnections = cmp.Or(c.MaxConnections, budget.MaxConnections)
 	if os.Getenv("GOMEMLIMIT") == "" {
+		hugepages.AdviseHeap(budget.GetRuntimeLimit())
 		debug.SetMemoryLimit(budget.GetRuntimeLimit())
 	}
 	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
