@@ -176,6 +176,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		hugepages.AdviseHeap(budget.GetRuntimeLimit())
 		debug.SetMemoryLimit(budget.GetRuntimeLimit())
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gateway.GCPercent)
+	}
 	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
 		var requestLog io.Writer = os.Stdout
 		if c.RequestLog != "" {

@@ -129,6 +129,10 @@ func (b MemoryBudget) GetTotalBytes() int64 {
 	return b.CacheBytes + b.TransferBytes + int64(b.MaxConnections)*connectionBytes + b.otherBytes
 }
 
+// GCPercent is the value for debug.SetGCPercent. It lets garbage use the part of the budget that
+// nothing else does, since each collection delays requests. GetRuntimeLimit bounds the sum.
+const GCPercent = 400
+
 // GetRuntimeLimit returns the value for debug.SetMemoryLimit, without which garbage would exceed
 // the budget. The rest of the total is for the program's code and the runtime's overshoot.
 func (b MemoryBudget) GetRuntimeLimit() int64 { return b.GetTotalBytes() / 16 * 15 }

@@ -35,6 +35,7 @@ type connection struct {
 	state    atomic.Int32
 	recorder headerRecorder
 	reader   *bufio.Reader
+	parser   parser
 	memory   requestMemory
 	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
 	idleDeadlineSetAt time.Time
@@ -88,7 +89,7 @@ func (c *connection) serveRequests() {
 		c.server.Handler.ServeHTTP(&c.response, request)
 		unreadSize := c.response.body.getUnreadSize()
 		isReusable := c.response.finish()
-		c.memory.releaseCharge()
+		c.releaseRequestMemory()
 		if !isReusable || c.discardBody(unreadSize) != nil {
 			c.lingerBeforeClose()
 			return
@@ -142,7 +143,7 @@ func (c *connection) refuseRequest(status int, cause error) {
 	c.response.begin(&http.Request{ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, Close: true})
 	http.Error(&c.response, cause.Error(), status)
 	c.response.finish()
-	c.memory.releaseCharge()
+	c.releaseRequestMemory()
 	c.lingerBeforeClose()
 }
 

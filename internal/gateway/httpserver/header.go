@@ -55,7 +55,13 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 	if err := c.memory.chargeText(received); err != nil {
 		return nil, http.StatusServiceUnavailable, err
 	}
-	if !isComplete {
+	if isComplete {
+		request := c.parser.parseRequest(string(received[:lastLineEnd+len("\r\n")]), c.reader)
+		if request != nil {
+			_, _ = c.reader.Discard(len(received)) // These bytes are buffered.
+			return request, 0, nil
+		}
+	} else {
 		c.setReadTimeout(c.server.HeaderTimeout)
 		c.recorder.maxSize, c.recorder.recorded = c.server.MaxHeaderSize, bytes.Clone(received)
 	}

@@ -44,11 +44,13 @@ func (m *requestMemory) chargeText(text []byte) error {
 
 func (m *requestMemory) isCharged() bool { return m.size > unchargedMemory && m.account != nil }
 
-func (m *requestMemory) releaseCharge() {
-	if m.isCharged() {
-		m.account.SetRequestMemory(0)
+// releaseRequestMemory ends the charge, and drops the references to what it was for.
+func (c *connection) releaseRequestMemory() {
+	if c.memory.isCharged() {
+		c.parser = parser{}
+		c.memory.account.SetRequestMemory(0)
 	}
-	m.size = 0
+	c.memory.size = 0
 }
 
 // ChargeText charges the request for the parsed form of text, until the handler returns. It takes the

@@ -1,4 +1,5 @@
-// Package httpserver is an HTTP/1.1 connection loop for an http.Handler. net/http parses the requests.
+// Package httpserver is an HTTP/1.1 connection loop for an http.Handler. It parses the usual
+// request itself (see parser), and leaves the others and their bodies to net/http.
 //
 // It replaces http.Server, which for every request starts a goroutine to watch the socket, derives
 // contexts, resets timers, copies the header and splits the response over several system calls.

@@ -43,23 +43,30 @@ type fetchOutcome struct {
 // has been read and verified on return, so an unreadable object of one blob fails here. The caller
 // closes the reader.
 func (s *Store) OpenReader(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
-	return s.openReader(ctx, object, offset, length, false)
+	return s.OpenReaderInto(ctx, new(Reader), object, offset, length)
+}
+
+// OpenReaderInto is OpenReader without an allocation: it returns reader, which must not be open, or nil.
+func (s *Store) OpenReaderInto(
+	ctx context.Context, reader *Reader, object *model.Object, offset, length int64,
+) (*Reader, error) {
+	return s.openReader(ctx, reader, object, offset, length, false)
 }
 
 // OpenCopySource is OpenReader for the payload of Put or PutPart. It reserves the memory of both sides
 // at once: copies that each held one side and waited for the other would deadlock.
 func (s *Store) OpenCopySource(ctx context.Context, object *model.Object, offset, length int64) (*Reader, error) {
-	return s.openReader(ctx, object, offset, length, true)
+	return s.openReader(ctx, new(Reader), object, offset, length, true)
 }
 
 func (s *Store) openReader(
-	ctx context.Context, object *model.Object, offset, length int64, isCopySource bool,
+	ctx context.Context, reader *Reader, object *model.Object, offset, length int64, isCopySource bool,
 ) (*Reader, error) {
 	if offset < 0 || length < 0 || length > object.Size-offset {
 		return nil, model.Errorf(model.CodeInvalidArgument,
 			"%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
 	}
-	reader := &Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length, isCopySource: isCopySource}
+	*reader = Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length, isCopySource: isCopySource}
 	if length == 0 {
 		return reader, nil
 	}

@@ -128,8 +128,8 @@ func (h *Handler) getObject(r *request) error {
 	var reader *objects.Reader
 	if r.Method == http.MethodGet && selected.length > 0 {
 		// The first blob is verified before the status line (invariant I7).
-		reader, err = h.objects.OpenReader(
-			r.Context(), r.object, selected.offset, selected.length)
+		reader, err = h.objects.OpenReaderInto(
+			r.Context(), &r.readerStorage, r.object, selected.offset, selected.length)
 		if err != nil {
 			return err
 		}

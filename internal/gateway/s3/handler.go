@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -107,7 +108,8 @@ func NewHandler(config Config) *Handler {
 
 // ServeRequest answers one request. Its changes are committed on behalf of requester (invariant I6).
 func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Request, requester metaclient.Requester) {
-	r := &request{Request: httpRequest, response: response{writer: writer}, requester: requester, index: h.index}
+	r := requestPool.Get().(*request)
+	r.Request, r.writer, r.requester, r.index = httpRequest, writer, requester, h.index
 	r.requestID = formatRequestID(rand.Uint64())
 	r.setHeader("x-amz-request-id", r.requestID)
 	defer h.releaseRequest(r)
@@ -122,11 +124,16 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 	}
 }
 
+// requestPool holds zeroed requests. Unlike new memory, one that was just released is in the core's cache.
+var requestPool = sync.Pool{New: func() any { return new(request) }}
+
 func (h *Handler) releaseRequest(r *request) {
 	if r.documentSize > 0 {
 		h.documentMemory.Release(r.documentSize)
 	}
 	r.Body.Close() // The verifier may have buffered it.
+	*r = request{}
+	requestPool.Put(r)
 }
 
 func (h *Handler) serveRequest(r *request) (err error) {
@@ -145,7 +152,7 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	r.signature, err = sigv4.ParseRequest(r.Request)
+	r.signature, err = sigv4.ParseRequestInto(&r.signatureStorage, r.Request)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/sigv4"
 )
@@ -61,6 +62,10 @@ type request struct {
 	loggedDeletions []logSubject
 	// loggedEffect is the result of describeDeletion, and loggedACL the canned ACL that was set.
 	loggedEffect, loggedACL string
+
+	// These spare signature and the reader of a download their allocations.
+	signatureStorage sigv4.Signature
+	readerStorage    objects.Reader
 }
 
 // parseTarget takes the bucket, key and query from the URL. The path is never cleaned.

@@ -71,6 +71,11 @@ type Signature struct {
 // ParseRequest returns the signature in the Authorization header or the query string of request,
 // or nil if the request is anonymous.
 func ParseRequest(request *http.Request) (*Signature, error) {
+	return ParseRequestInto(new(Signature), request)
+}
+
+// ParseRequestInto is ParseRequest without an allocation: it returns signature or nil.
+func ParseRequestInto(signature *Signature, request *http.Request) (*Signature, error) {
 	query, err := ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, err
@@ -83,7 +88,7 @@ func ParseRequest(request *http.Request) (*Signature, error) {
 		return nil, nil
 	}
 
-	signature := &Signature{query: query, IsPresigned: !hasHeader}
+	*signature = Signature{query: query, IsPresigned: !hasHeader}
 	switch {
 	case hasHeader && (hasQueryV4 || hasQueryV2), hasQueryV4 && hasQueryV2:
 		err = model.Errorf(model.CodeInvalidArgument,
