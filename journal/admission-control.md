@@ -1,5 +1,7 @@
 # Admission control in the gateway
 
+The queue and the weights described here are superseded by [gateway-queues.md](gateway-queues.md).
+
 ## Problem
 
 Two requirements conflict. A leader failover stalls every request for over a second and must cause no

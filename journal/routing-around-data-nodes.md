@@ -1,5 +1,7 @@
 # Routing around failed and late data nodes
 
+The thresholds and the choice of a replica described here are superseded by [replica-choice.md](replica-choice.md).
+
 ## Problem
 
 A write needs all N owners, so with 6 nodes one frozen node blocks half of all writes and a sixth of

@@ -1,0 +1,46 @@
+# One rule for a gateway's queues
+
+This supersedes the queue and the weights of [admission-control.md](admission-control.md). The limits still never fall with latency.
+
+## Problem
+
+A request held its slot while it waited for a disk, and a photo weighed 31 slots. A gateway therefore admitted 32 photos. It served
+about 610 of 850 GETs a second from 28 emulated hard disks that were half idle, and an overload of photos failed 14% of the thumbnails in its
+own cache. The queue had fifteen constants and five regimes, and needed a stall clock and the pause detector to tell a stall from an overload.
+
+## Design
+
+A slot now covers only the CPU and the index. [Bytes in flight](bytes-in-flight.md) have their own limit, and the disks their own queue.
+Transfers of up to 256 KiB have a separate queue for memory and for the link. It holds few bytes, so the existing rule of fair shares serves it first.
+
+In a first-in, first-out queue below its capacity, no wait exceeds the stall that caused it. A wait of 2 s therefore shows an overload, and
+nothing has to observe stalls. From that first refusal on, the timeout is the target delay, until nothing has been refused for 0.5 s.
+
+## Options
+
+These are results of `gate_test.go`, which runs 16 random services in virtual time.
+
+| Option | Outcome |
+|---|---|
+| Serve the newest first whenever the oldest is late (code not kept) | After a long stall, the p99 wait was 685 to 1,003 ms in three seeds, against a bound of 500 ms |
+| End an overload after 1 s without a refusal (code not kept) | Four seeds refused 39 to 100 requests more than a second after a stall |
+| Serve the newest first only while the CPU is saturated, and end after 0.5 s (chosen) | No refusal below the capacity, and at least 90% of the capacity at 1.1 to 5 times it |
+
+The price is a later reaction. At L times the capacity, the wait reaches 2 s after 2L / (L − 1) seconds: 2.5 s at five times and 12 s at 1.2 times.
+The former queue began to refuse after 1 to 4 s. At 1.1 times the capacity the overload can also lapse, and the p99 wait was then up to 2 s instead of
+under 0.5 s. The test's bound for that factor was raised accordingly. A saturated CPU no longer refuses a small excess quickly.
+
+## Results
+
+Single runs on emulated hard disks, on a shared machine. The clients make three attempts with backoff, and never drop their backlog.
+The data nodes have their own queue in all rows.
+
+| Scenario | Result |
+|---|---|
+| 850 GETs of 2 MB a second, 28 disks, one gateway | All served, with the disks 60% busy |
+| 900 photos and 2,100 cached thumbnails a second, six disks | The disks are 95% busy and serve 377 photos a second. No thumbnail fails, and their p99 is 6 ms |
+| 1,000 thumbnails a second on three disks | 480 a second complete with the disks 94% busy, including every PUT |
+| 600 photos a second at 60:8 on six disks | 171 a second complete with the disks 90% busy. PUTs are 23% of them |
+| 30 objects of 20 MB a second on six disks | 20 a second complete with the disks 74 to 85% busy, including every PUT. No download is aborted |
+
+In each row, the latency of GETs was normal in the first whole interval of 5 s after the clients' backlog had drained.
