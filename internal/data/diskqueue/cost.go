@@ -1,6 +1,10 @@
 package diskqueue
 
-import "time"
+import (
+	"time"
+
+	"photostore/internal/base/average"
+)
 
 const (
 	// costSmoothing is the reciprocal of a completion's weight in a costModel.
@@ -47,6 +51,6 @@ func (m *costModel) addSample(bytes int64, actual time.Duration) {
 // followModel moves m towards recent, as the mean of at most maxSampleCount calls.
 func (m *costModel) followModel(recent *costModel, maxSampleCount int) {
 	m.sampleCount = min(m.sampleCount+1, maxSampleCount)
-	m.positioningNanoseconds += (recent.positioningNanoseconds - m.positioningNanoseconds) / float64(m.sampleCount)
-	m.nanosecondsPerByte += (recent.nanosecondsPerByte - m.nanosecondsPerByte) / float64(m.sampleCount)
+	m.positioningNanoseconds = average.Move(m.positioningNanoseconds, recent.positioningNanoseconds, 1/float64(m.sampleCount))
+	m.nanosecondsPerByte = average.Move(m.nanosecondsPerByte, recent.nanosecondsPerByte, 1/float64(m.sampleCount))
 }

@@ -3,6 +3,8 @@ package diskqueue
 import (
 	"math"
 	"time"
+
+	"photostore/internal/base/average"
 )
 
 const (
@@ -88,8 +90,8 @@ func (m *healthMeter) addCompletion(operation *Operation, diskTime time.Duration
 		m.sample.DiskTime += diskTime
 		usualTime := baseline.estimateCost(operation.Bytes)
 		m.sample.UsualDiskTime += usualTime
-		m.recentTime += (min(diskTime, maxSlowdown*usualTime) - m.recentTime) / slowdownSmoothing
-		m.recentUsualTime += (usualTime - m.recentUsualTime) / slowdownSmoothing
+		m.recentTime = average.Move(m.recentTime, min(diskTime, maxSlowdown*usualTime), 1.0/slowdownSmoothing)
+		m.recentUsualTime = average.Move(m.recentUsualTime, usualTime, 1.0/slowdownSmoothing)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"photostore/internal/base/average"
 )
 
 const (
@@ -75,7 +77,7 @@ func (w *stepWindow) observeSample(hasClients bool, roundTrip time.Duration) {
 	}
 	// At the smallest window, the round trip is as near to the baseline as this node can observe.
 	if roundTrip > 0 && (!isCopying || w.blobCount == minWindowBlobs) {
-		w.baseline += (roundTrip - w.baseline) / baselineSmoothing
+		w.baseline = average.Move(w.baseline, roundTrip, 1.0/baselineSmoothing)
 	}
 }
 
