@@ -97,7 +97,7 @@ One minute of PUTs and DELETEs in equal numbers, after a preload and the 60:8 mi
 
 ## Where the CPU time goes
 
-Since f7c2e12, the timer slack and the huge pages of the heap come from the settings in `deploy/`, and their code is deleted.
+f7c2e12 replaced the code for the timer slack and the huge pages by host settings. It was [restored](small-gains-add-up.md).
 
 The 23 ms above came from a busy host. On an idle guest with VAES and without AVX-512, that version takes 18 to 20 ms. Each variant below had a new cluster and 2 s of load,
 in three alternating rounds. The disk fell to its slow state in many runs, so only the CPU time compares.
