@@ -15,6 +15,8 @@ That describes every phone. With a limit of 1,000 connections, 850 phones comple
 
 With 1,300 phones the gateway now completed 51 to 56 transfers a second, reset none, and wasted under 3 MB/s (one run of 50 s, on a shared machine).
 A fast client's photo is refused like any other new transfer meanwhile, and a new connection waited up to 1.2 s to be accepted.
+With a spool of 1 GiB as the limit and 2,500 phones, it completed 74 to 83 transfers a second and reset none (one run). Release 0.2.0 had
+reset 14,362 in 80 s at that limit.
 
 A blocked write says nothing about a slow reader, because the socket buffer hides its progress. So a stall is read from the kernel's byte
 counters: less than 1 KiB/s for 5 s. The price is that a stalled client now holds a scarce resource for 6 s instead of 1 s.

@@ -59,7 +59,7 @@ In the main job the metadata nodes took 20 µs and the data nodes 18, at 115,800
 
 | Option | Result | Verdict |
 |---|---|---|
-| Pooling a request's state, its signature and its reader, and encoding the response's fields at once | 900 bytes less garbage for each GET. Pair (shared), together with the next row: 0.984, 0.976 and 1.001. Windows (shared): 78.4 µs against 78.3 | Kept, because collections become rarer |
+| Pooling a request's state, its signature and its reader, and encoding the response's fields at once | 900 bytes less garbage for each GET. Pair (shared), together with the next row: 0.984, 0.976 and 1.001. Windows (shared): 78.4 µs against 78.3 | Kept, because collections become rarer. The pool was later [deleted](gateway-deletions.md) |
 | Verifying the signature before the lookup, while the header is in the core's cache | Windows (shared): 78.4 µs against 79.3 without it, and 77.8 with neither change | Removed again |
 | Prefetching the stack, the connection and the header after each wake-up, in assembly | Pairs: 0.986, 0.979 and 0.988, and 0.964 for HEAD | Rejected: 2% for unsafe code in three packages |
 | Filling the blob cache on a PUT | Windows: 104,100/s against 104,200/s, and 79.7 µs against 79.1 | Rejected. It would also hide a lost blob from a test that reads it back |
@@ -103,7 +103,7 @@ because a client keeps those that it opened in the last backlog.
 |---|---|---|
 | `GODEBUG=gcshrinkstackoff=1` | Pair: marking took 8 to 13 ms against 12 to 18 ms. Shrinking is 7% of marking in a profile | Rejected: a program cannot set it for itself, and a stack would never shrink |
 | Less garbage, here and in the lookups | 4.5 KB for each request before, and 3.1 KB after | Kept |
-| Parking: a connection that is idle for 2 s gives up its goroutine and its buffer, and waits in an epoll set | Pair (shared) with 8,000 idle connections each: marking took 39 to 96 ms of CPU against 132 to 214 ms, and the live heap was 140 MB smaller | Kept |
+| Parking: a connection that is idle for 2 s gives up its goroutine and its buffer, and waits in an epoll set | Pair (shared) with 8,000 idle connections each: marking took 39 to 96 ms of CPU against 132 to 214 ms, and the live heap was 140 MB smaller | Kept in 0.2.0, and [deleted](gateway-deletions.md) afterwards |
 
 Parking by itself, at 118,000/s for 13 s on separate cores, in three alternating runs:
 

@@ -61,7 +61,7 @@ One `curl` took an object of 512 MiB at 1.3 to 1.6 GB/s, and at 0.7 to 0.8 over 
 
 - A range reserved its whole blob, so a gateway served 64 ranges of a large object at a time. A range of up to 256 KiB is now copied out of a cached blob, and reserves only
   itself. Ranges of 4 KiB went from 25,499 to 36,794/s with 256 connections; on an object of 2 MiB, which was not limited, from 23,981 to 30,771, so much of that is noise.
-- HTTPS wrote each record of 16 KiB with one system call. Joining them gave 1,190, 1,674 and 1,890/s against 1,067, 1,175 and 1,780, at equal gateway CPU. That is within the noise.
+- HTTPS wrote each record of 16 KiB with one system call. Joining them gave 1,190, 1,674 and 1,890/s against 1,067, 1,175 and 1,780, at equal gateway CPU. That is within the noise, so it was [deleted](gateway-deletions.md) after 0.2.0.
 
 ## Beside the peers
 
