@@ -47,6 +47,7 @@ func (n *node) startFlash(config *Config) (stop func()) {
 		Disk:       n.store.GetIdentity().DiskID, StatBlob: n.store.Stat, Logger: n.logger,
 		EstimateReadTime: func(byteCount int) time.Duration { return n.queue.EstimateReadTime(int64(byteCount)) },
 	})
+	n.queue.DisableCommitDelay()
 	n.flash.RegisterMetrics(config.Metrics)
 	return n.flash.Close
 }

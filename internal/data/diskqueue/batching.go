@@ -57,7 +57,7 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 		cost := s.EstimateCost(Write, bytes) + s.EstimateCost(Sync, 0)
 		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
 	}
-	if plan.Delay < negligibleDelay {
+	if plan.Delay < negligibleDelay || (s.commitsAtOnce && backlog.ClientBytes > 0) {
 		plan.Delay = 0
 	}
 	return plan

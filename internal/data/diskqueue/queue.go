@@ -66,6 +66,10 @@ func (q *Queue) EstimateCommitTime(bytes int64) time.Duration {
 	return q.scheduler.EstimateCommitTime(bytes)
 }
 
+// DisableCommitDelay commits the clients' writes without waiting for further ones. Behind a flash cache, few reads
+// would gain from the saved time, and the writes reach their latency limit first. Call it before any write.
+func (q *Queue) DisableCommitDelay() { q.scheduler.commitsAtOnce = true }
+
 // GetUtilization calls Scheduler.GetUtilization.
 func (q *Queue) GetUtilization() Utilization {
 	now := q.lockScheduler()

@@ -60,6 +60,9 @@ type Scheduler struct {
 	// othersProgressAt is progressAt for the operations other than client reads.
 	othersProgressAt time.Duration
 
+	// commitsAtOnce is set by Queue.DisableCommitDelay.
+	commitsAtOnce bool
+
 	load   loadMeter
 	health healthMeter
 }

@@ -258,3 +258,15 @@ func TestMissIsHarmfulOnlyWhileReadsUseASlowDisk(t *testing.T) {
 	require.False(t, f.isMissHarmful())
 	require.False(t, newModelFixture(solidStateProfile).isMissHarmful())
 }
+
+func TestDisabledCommitDelayAppliesOnlyToClientWrites(t *testing.T) {
+	queue := New()
+	for range 100 {
+		queue.scheduler.models[Sync].addSample(0, 15*time.Millisecond)
+	}
+	queue.scheduler.load.addDiskTime(0, Repair, 3*time.Second)
+	require.Positive(t, queue.scheduler.PlanCommit(0, CommitBacklog{ClientBytes: 1}).Delay)
+	queue.DisableCommitDelay()
+	require.Zero(t, queue.scheduler.PlanCommit(0, CommitBacklog{ClientBytes: 1}).Delay)
+	require.Positive(t, queue.scheduler.PlanCommit(0, CommitBacklog{BackgroundBytes: 1}).Delay)
+}
