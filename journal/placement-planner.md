@@ -1,5 +1,7 @@
 # Placement planner
 
+Its verdict on equal vnode counts now applies only to clusters with few blobs. [Even bytes](even-bytes.md) supersedes it for the others.
+
 ## Problem
 
 Thirty of 300 nodes change each month, and the fullest node sets the usable capacity of the fleet.
