@@ -122,6 +122,9 @@ type MemberReport struct {
 	MajorityChecksum StateChecksum `cbor:"45,keyasint,omitzero"`
 	// DiffersFromMajority is set if the node knows that its index differs from the majority's.
 	DiffersFromMajority bool `cbor:"46,keyasint,omitempty"`
+	// RetainedIndex is the index after which a leader keeps its log for other members. It is nil for a
+	// follower, and before release 0.3.0.
+	RetainedIndex *uint64 `cbor:"50,keyasint,omitempty"`
 }
 
 // StateChecksum is the checksum of a member's state after the log entry at Index.

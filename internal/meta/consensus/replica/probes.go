@@ -103,6 +103,9 @@ func (c *Core) GetReport() wire.MemberReport {
 		IsCorrupt:           c.health.isCorrupt,
 		DiscardedID:         c.chooseDiscardedMember(),
 	}
+	if report.IsLeader {
+		report.RetainedIndex = new(c.GetRetainedIndex())
+	}
 	if len(c.fork.conflicts) > 0 || c.state.Fence.IsSet() {
 		report.LastWrite = c.findLastWrite()
 	}
@@ -156,5 +159,6 @@ func (c *Core) learnFromReport(report wire.MemberReport) {
 	// A leader sends no MsgAppResp, so report.Applied is the only record of its durable log.
 	c.noteAcknowledgement(report.ID, report.Applied)
 	c.notePeerLog(report.ID, report.LastEntry, report.IsStalled)
+	c.noteRetainedIndex(report)
 	c.compareChecksum(report)
 }

@@ -35,6 +35,8 @@ type snapshotState struct {
 	olderOfferCount int
 	// installCount is the number of snapshots that were installed since the start.
 	installCount int
+	// leaderRetainedIndex is from the last report of a leader. Until the first, the whole log is kept.
+	leaderRetainedIndex uint64
 }
 
 func (c *Core) repeatSnapshotOffers() {
@@ -122,18 +124,27 @@ func (c *Core) completeInstall(record Record) {
 	c.storeDivergence(false)
 }
 
-// GetRetainedIndex returns the index after which other members may still need this member's log.
+// GetRetainedIndex returns the index after which other members may still need this member's log. A follower
+// keeps what its leader keeps, or an election would make a member download its snapshot again.
 func (c *Core) GetRetainedIndex() uint64 {
-	retainedIndex := uint64(math.MaxUint64)
 	if c.role != raft.StateLeader {
-		return retainedIndex
+		return c.snapshot.leaderRetainedIndex
 	}
+	retainedIndex := uint64(math.MaxUint64)
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != c.state.ID && c.now-max(c.getPeer(id).heardAt, c.election.leaderSince) < retentionTicks {
 			retainedIndex = min(retainedIndex, progress.Match)
 		}
 	})
 	return retainedIndex
+}
+
+func (c *Core) noteRetainedIndex(report wire.MemberReport) {
+	if report.RetainedIndex != nil {
+		c.snapshot.leaderRetainedIndex = *report.RetainedIndex
+	} else if report.IsLeader {
+		c.snapshot.leaderRetainedIndex = math.MaxUint64
+	}
 }
 
 // IsUsingStagedDirectory reports whether a checkpoint is being fetched, held or installed.

@@ -124,3 +124,24 @@ func TestCheckpointIsReleasedOnceTheLogHasPassedIt(t *testing.T) {
 	c.requireConverged()
 	require.False(t, follower.core.IsUsingStagedDirectory())
 }
+
+func TestNextLeaderStillHasTheLogThatALaggingMemberNeeds(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, lagging, successor := c.waitForLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	truncateSuccessorLog := func() {
+		c.runTicks(2 * ticksPerSecond)
+		require.NoError(t, successor.storage.TruncateLog(successor.core.GetRetainedIndex(), 256, 1<<20))
+	}
+	c.crash(lagging)
+	c.commit(30)
+	truncateSuccessorLog()
+	c.crash(leader)
+	c.start(lagging)
+	c.commit(1)
+	c.start(leader)
+	c.requireConverged()
+	require.Zero(t, lagging.core.GetStatus().InstallCount)
+
+	truncateSuccessorLog()
+	require.Less(t, successor.storage.GetLogSize(), uint64(512))
+}
