@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -66,6 +68,7 @@ func mountDevices(directory string, devices []*device, profile diskmodel.Profile
 		return nil, err
 	}
 	mountOptions := fuse.MountOptions{DirectMountStrict: true, DisableSplice: true, MaxWrite: 1 << 20}
+	mountOptions.Logger = log.New(io.Discard, "", 0) // It would report the lazy unmount as an aborted connection.
 	if profile.QueueDepth > 1 {
 		// Without asynchronous direct I/O, a loop device sends its requests one at a time and in order.
 		mountOptions.ExtraCapabilities, mountOptions.MaxBackground = fuse.CAP_ASYNC_DIO, 1<<15
