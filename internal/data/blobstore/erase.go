@@ -109,9 +109,6 @@ type segmentErasure struct {
 	segment    *catalog.Segment
 	extents    []segment.Extent
 	totalBytes int64
-	// file is nil if another program has removed the segment. overwritten lists its dirty pages.
-	file        vfs.File
-	overwritten []segment.Extent
 }
 
 // selectErasures returns the work of one step, in the order of the disk.
@@ -140,16 +137,8 @@ func (s *Store) runErasures(erasures []*segmentErasure) error {
 	files := s.directory.newFileBatch(s.getReclaimClass(diskqueue.Repair))
 	defer files.close()
 	for _, erasure := range erasures {
-		if err := s.eraseInCache(files, erasure); err != nil {
+		if err := s.eraseExtents(files, erasure); err != nil {
 			return err
-		}
-	}
-	for _, erasure := range erasures {
-		for _, pages := range erasure.overwritten {
-			files.job.BeginOperation(diskqueue.Write, pages.GetSize())
-			if err := writeBack(erasure.file, pages); err != nil {
-				return err
-			}
 		}
 	}
 	if err := files.syncFiles(); err != nil {
@@ -178,8 +167,8 @@ func (s *Store) recordErasure(erasure *segmentErasure) (isComplete bool) {
 	return !seg.NeedsErasure()
 }
 
-// eraseInCache punches the holes, and overwrites the rest of the extents in the page cache.
-func (s *Store) eraseInCache(files *fileBatch, erasure *segmentErasure) (err error) {
+// eraseExtents punches the holes, and overwrites the rest of the extents. It syncs nothing.
+func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) error {
 	seg := erasure.segment
 	if seg.HasRecoveredErasures {
 		files.job.BeginOperation(diskqueue.Other, 0)
@@ -187,24 +176,25 @@ func (s *Store) eraseInCache(files *fileBatch, erasure *segmentErasure) (err err
 			return err
 		}
 	}
-	if erasure.file, err = files.openSegment(seg.Number); erasure.file == nil {
+	file, err := files.openSegment(seg.Number)
+	if file == nil {
 		return err
 	}
 	for _, erased := range segment.MergeExtents(slices.Clone(erasure.extents)) {
 		if seg.HasRecoveredErasures {
 			// The cache may hold zeros that a failed write-back never stored.
-			uncached.EvictPages(erasure.file, erased.Start, erased.End)
+			uncached.EvictPages(file, erased.Start, erased.End)
 		}
 		hole := segment.Extent{Start: erased.End, End: erased.End}
 		if erased.GetSize() >= minHoleBytes {
 			files.job.BeginOperation(diskqueue.Other, 0)
-			if hole, err = s.deallocateBlocks(seg, erasure.file, erased); err != nil {
+			if hole, err = s.deallocateBlocks(seg, file, erased); err != nil {
 				return err
 			}
 		}
 		for _, edge := range []segment.Extent{{Start: erased.Start, End: hole.Start}, {Start: hole.End,
 			End: erased.End}} {
-			if err := erasure.overwriteWithZeros(files.job, edge); err != nil {
+			if err := overwriteWithZeros(files.job, file, edge); err != nil {
 				return err
 			}
 		}
@@ -254,24 +244,28 @@ func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage se
 
 // overwriteWithZeros writes only where a page is readable and not zero. It therefore fills no hole,
 // extends no file, and does not fail on the bad sector for which a record was replaced.
-func (e *segmentErasure) overwriteWithZeros(job *diskqueue.Job, erased segment.Extent) error {
+func overwriteWithZeros(job *diskqueue.Job, file vfs.File, erased segment.Extent) error {
 	const chunkBytes = 1 << 20
 	content := buffer.Get(int(min(erased.GetSize(), chunkBytes)))
 	defer content.Release()
 	for start := erased.Start; start < erased.End; start += chunkBytes {
 		chunk := content.Bytes[:min(erased.End-start, chunkBytes)]
-		beginCachedRead(job, e.file, segment.Extent{Start: start, End: start + int64(len(chunk))})
-		length, err := (&zeroFillingReader{file: e.file}).ReadAt(chunk, start)
+		beginCachedRead(job, file, segment.Extent{Start: start, End: start + int64(len(chunk))})
+		length, err := (&zeroFillingReader{file: file}).ReadAt(chunk, start)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		for _, run := range findNonzeroPages(chunk[:length], start) {
 			zeros := chunk[run.Start-start : run.End-start]
 			clear(zeros)
-			if _, err := e.file.WriteAt(zeros, run.Start); err != nil {
+			if _, err := file.WriteAt(zeros, run.Start); err != nil {
 				return err
 			}
-			e.overwritten = append(e.overwritten, run)
+			// Dirty pages that accumulated would reach the disk in one burst, with the fsync of a commit.
+			job.BeginOperation(diskqueue.Write, run.GetSize())
+			if err := writeBack(file, run); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
