@@ -52,8 +52,10 @@ A lasting load above what the slow disks can take has no such remedy, since even
 | Even vnodes, as before, two years | 0.975 to 1.019 | 1.150 | 1.08 |
 
 A wrong guess: steering was expected to save copies there, and saves none. That fleet replaces itself in two years, and each join or retirement corrects the drift on its way.
-For the same reason even vnodes drift only to 2.5%. Steering is for a fleet that fills without such churn. Ten real nodes in unequal racks filled to 98.6% and stayed near 1% without a copy, but that run
-has no control without steering, so **its gain by itself is not established**.
+For the same reason even vnodes drift only to 2.5%.
+
+Steering pays in a fleet that fills without such churn. In a variant with 90 disks, three years, no joins or faults, and a third of the disks avoided in 10% of the draws,
+moves alone copied 9.4 to 10.1 TB over three seeds, and the spread was 0.982 to 1.013. With steering nothing was copied, and it was 0.988 to 1.007. That variant's code was not kept.
 
 ## The threshold
 
