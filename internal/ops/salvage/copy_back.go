@@ -135,6 +135,9 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 		Key:    key,
 	}
 	bucket, target, err := c.readTarget(ctx, name)
+	if err == nil && len(uploads) > 1 {
+		target.replacedVersions, err = c.readReplacedVersions(ctx, name)
+	}
 	if err != nil {
 		return err
 	}
@@ -181,6 +184,14 @@ func (c *copier) readTarget(ctx context.Context, name ObjectName) (bucket *model
 	target.mayBeDeleted = !c.index.GetState().IsClosed && bucket.Creator != recreatedBucketCreator &&
 		!c.IncludesAbsentKeys
 	return bucket, target, nil
+}
+
+func (c *copier) readReplacedVersions(ctx context.Context, name ObjectName) ([]*model.Object, error) {
+	archive, err := c.buckets.findBucket(ctx, formatBucketName(replacedBucketPrefix, name.Bucket))
+	if err != nil {
+		return nil, err
+	}
+	return indexread.ReadKey(ctx, c.index, archive, name.Key)
 }
 
 func (c *copier) linkUploads(

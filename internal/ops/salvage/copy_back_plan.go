@@ -42,6 +42,8 @@ const maxCommitDelay = time.Minute
 type targetKey struct {
 	// versions are newest first.
 	versions []*model.Object
+	// replacedVersions are those that CopyBack has overwritten. They are read only for a key with several uploads.
+	replacedVersions []*model.Object
 	// lastRestoredID is the highest version that the backup can have had.
 	lastRestoredID uint64
 	// completeUntil is the time up to which the index has every commit. It is zero if that is unknown.
@@ -66,10 +68,11 @@ func planCopies(uploads []*model.Object, target targetKey) []copyStep {
 	if len(target.versions) > 0 {
 		newest = target.versions[0]
 	}
-	// An interrupted run has linked the uploads up to the one that is now the newest version.
+	// An interrupted run has linked or skipped the uploads up to the one that is now the newest version.
 	linkedCount := 1 + slices.IndexFunc(uploads, func(upload *model.Object) bool { return sharesBlobs(upload, newest) })
 	isReplaying := linkedCount > 0
 	isPublic := newest != nil && newest.Attributes.IsPublic
+	keptVersions := slices.Concat(target.versions, target.replacedVersions)
 	for index, upload := range uploads {
 		step := &steps[index]
 		if index >= linkedCount {
@@ -78,6 +81,9 @@ func planCopies(uploads []*model.Object, target targetKey) []copyStep {
 			}
 			step.needsLink, newest, isReplaying = true, upload, true
 			isPublic = hadPublicACL(upload) && (isPublic || target.isConfirmed)
+		} else if !slices.ContainsFunc(keptVersions, func(v *model.Object) bool { return sharesBlobs(upload, v) }) {
+			step.outcome = OutcomeOlder
+			continue
 		}
 		step.outcome = OutcomeCopied
 		if hadPublicACL(upload) && !isPublic {

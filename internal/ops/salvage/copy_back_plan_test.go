@@ -79,6 +79,19 @@ func TestPlanCopies(t *testing.T) {
 			targetKey{versions: versions{{Version: lastRestoredID + 1, Blobs: upload.Blobs}}},
 			[]copyStep{{outcome: OutcomeCopied}, linked},
 		},
+		"interrupted run that skipped an upload": {
+			versions{upload, later},
+			targetKey{versions: versions{{Version: lastRestoredID + 1, Blobs: later.Blobs}}},
+			[]copyStep{{outcome: OutcomeOlder}, {outcome: OutcomeCopied}},
+		},
+		"interrupted run that replaced an upload": {
+			versions{upload, later},
+			targetKey{
+				versions:         versions{{Version: lastRestoredID + 2, Blobs: later.Blobs}},
+				replacedVersions: versions{{Blobs: upload.Blobs}},
+			},
+			[]copyStep{{outcome: OutcomeCopied}, {outcome: OutcomeCopied}},
+		},
 	} {
 		test.target.lastRestoredID = lastRestoredID
 		require.Equal(t, test.expected, planCopies(test.uploads, test.target), name)

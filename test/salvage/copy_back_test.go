@@ -1,0 +1,45 @@
+package salvage
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+func TestInterruptedCopyBackKeepsTheUploadThatItSkipped(t *testing.T) {
+	c := startCluster(t, 3)
+	ctx, bucket := t.Context(), c.CreateVersionedBucket("versioned")
+	c.putText(bucket, "photo", "original", "")
+	backup := c.takeBackup()
+	// The restore takes the DELETE back, so the condition of the next upload no longer holds.
+	require.NoError(t, bucket.DeleteObject(ctx, "photo"))
+	_, err := bucket.Client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: new("photo"), Body: strings.NewReader("skipped"), IfNoneMatch: new("*"),
+	})
+	require.NoError(t, err)
+	c.putText(bucket, "photo", "newest", "")
+	c.restoreBackup(backup)
+	c.runSalvage(0)
+
+	// This is the only commit of a run that is interrupted before it writes its receipts.
+	index := c.ConnectMetadata()
+	source, err := index.Resolve(ctx, "", "salvaged-versioned", "photo", model.LatestVersion)
+	require.NoError(t, err)
+	target, err := index.Resolve(ctx, "", bucket.Name, "photo", model.LatestVersion)
+	require.NoError(t, err)
+	_, err = index.Commit(ctx, indexcmd.Command{LinkVersion: &indexcmd.LinkVersion{
+		Target:       indexcmd.ObjectKey{Bucket: target.Bucket.ID, Key: "photo"},
+		SourceBucket: source.Bucket.ID, SourceVersion: source.Object.Version, IfNewest: target.Object.Version,
+	}})
+	require.NoError(t, err)
+
+	c.Run("finish-restore")
+	bucket.RequireObject("photo", []byte("newest"))
+	require.Len(t, listVersionKeys(t, bucket), 2)
+	c.openBucket("salvaged-versioned").RequireObject("photo", []byte("skipped"))
+}
