@@ -16,6 +16,7 @@ These figures are from 930 disks and 0.1 years, with three failed disks.
 
 The first rule was a wrong guess: during a join, every old disk is 3% above its new share, so none had room. The chosen one copied 1.46 PB instead of 1.44 PB,
 because an old disk takes a repair and gives another vnode to a new disk. Over five years its mean is 71 minutes, as the vnodes grow from 76 to 160 GB.
+Giving every vacancy to the emptiest node instead took 175 minutes, and some vnode lacked a copy for 515 hours instead of 134. It copied 0.6% less.
 The former planner had 133 minutes over the first two years.
 
 ## A rack that returns
