@@ -26,11 +26,9 @@ const TickInterval = 50 * time.Millisecond
 const (
 	ticksPerSecond = int(time.Second / TickInterval)
 
-	// A member that is behind gets maxInflightBytes at once. The leader reads them from its disk under the
-	// core's lock, and they queue on its link, so every commit waits for them.
-	maxMessageBytes     = 128 << 10
+	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 1024
-	maxInflightBytes    = 1 << 20
+	maxInflightBytes    = 8 << 20
 	// maxApplyingBytes bounds one transaction, which takes about 25 times as much memory, and must end
 	// well within stallTicks on a cold disk.
 	maxApplyingBytes = 2 << 20
