@@ -60,7 +60,7 @@ func (s *Store) syncDeletions() error {
 }
 
 func (s *Store) syncDeletionBatch(segments []*catalog.Segment) error {
-	files := s.directory.newFileBatch(s.getReclaimClass(diskqueue.Repair))
+	files := s.directory.newFileBatch(s.getErasureClass())
 	defer files.close()
 	deletions := make([][]segment.Entry, len(segments))
 	for index, seg := range segments {

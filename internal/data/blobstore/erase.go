@@ -104,6 +104,20 @@ func (s *Store) runErasureStep() (hadWork bool, err error) {
 	return true, s.runErasures(erasures)
 }
 
+// getErasureClass raises the floor once the deleted records no longer fit one step.
+func (s *Store) getErasureClass() diskqueue.Class {
+	recordCount := 0
+	s.mutex.RLock()
+	for _, seg := range s.catalog.ChangedSegments {
+		recordCount += len(seg.UnsyncedDeletions) + len(seg.PendingErasures)
+	}
+	s.mutex.RUnlock()
+	if recordCount > maxErasuresPerStep {
+		return s.getReclaimClass(diskqueue.Repair)
+	}
+	return s.getReclaimClass(diskqueue.Erasure)
+}
+
 // segmentErasure is one step's part of a segment's PendingErasures.
 type segmentErasure struct {
 	segment    *catalog.Segment
@@ -134,7 +148,7 @@ func (s *Store) selectErasures() (erasures []*segmentErasure) {
 
 // runErasures erases the extents durably, and records that. The caller holds maintenanceMutex.
 func (s *Store) runErasures(erasures []*segmentErasure) error {
-	files := s.directory.newFileBatch(s.getReclaimClass(diskqueue.Repair))
+	files := s.directory.newFileBatch(s.getErasureClass())
 	defer files.close()
 	for _, erasure := range erasures {
 		if err := s.eraseExtents(files, erasure); err != nil {

@@ -64,7 +64,8 @@ func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, queue 
 		Name: "photostore_background_share", Help: "Share of the disk's time that background work takes.",
 	}, func() float64 {
 		shares := queue.GetUtilization()
-		return shares[diskqueue.Urgent] + shares[diskqueue.Repair] + shares[diskqueue.Routine]
+		return shares[diskqueue.Urgent] + shares[diskqueue.Erasure] +
+			shares[diskqueue.Repair] + shares[diskqueue.Routine]
 	})
 	for class := range queue.GetUtilization() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{

@@ -51,6 +51,7 @@ func (m *costModel) addSample(bytes int64, actual time.Duration) {
 // followModel moves m towards recent, as the mean of at most maxSampleCount calls.
 func (m *costModel) followModel(recent *costModel, maxSampleCount int) {
 	m.sampleCount = min(m.sampleCount+1, maxSampleCount)
-	m.positioningNanoseconds = average.Move(m.positioningNanoseconds, recent.positioningNanoseconds, 1/float64(m.sampleCount))
+	m.positioningNanoseconds = average.Move(m.positioningNanoseconds, recent.positioningNanoseconds,
+		1/float64(m.sampleCount))
 	m.nanosecondsPerByte = average.Move(m.nanosecondsPerByte, recent.nanosecondsPerByte, 1/float64(m.sampleCount))
 }

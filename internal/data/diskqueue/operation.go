@@ -12,7 +12,10 @@ const (
 	Commit
 	// Urgent copies a partition that has lost several replicas, or frees space on a nearly full disk.
 	Urgent
-	// Repair copies a partition that has lost one replica, erases deleted blobs or answers an audit.
+	// Erasure erases a short backlog of deleted blobs. It ends soon, so it precedes Repair, but its bursts
+	// must not take time from clients.
+	Erasure
+	// Repair copies a partition that has lost one replica, erases a long backlog or answers an audit.
 	Repair
 	// Routine is rebalancing, the scrub and compaction.
 	Routine
@@ -20,11 +23,11 @@ const (
 )
 
 // floorDivisors holds the reciprocal of the share of the disk's time that a class gets under any load.
-var floorDivisors = [classCount]time.Duration{Commit: 2, Urgent: 4, Repair: 10, Routine: 25}
+var floorDivisors = [classCount]time.Duration{Commit: 2, Urgent: 4, Erasure: 50, Repair: 10, Routine: 25}
 
 // String returns the class's label in metrics.
 func (c Class) String() string {
-	return [classCount]string{"read", "commit", "urgent", "repair", "routine"}[c]
+	return [classCount]string{"read", "commit", "urgent", "erasure", "repair", "routine"}[c]
 }
 
 // Kind selects the cost model of an operation.
