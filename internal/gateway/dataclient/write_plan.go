@@ -182,8 +182,11 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	return partition
 }
 
+// isWriteLate tolerates a longer queue than the choice of a partition does, because the queue of a healthy
+// disk includes the call's own commit.
 func isWriteLate(call *nodeCall, now time.Duration) bool {
-	return now-call.startedAt >= call.lateDelay || call.health.disk.mayExceed(now, call.class.getLongQueueTime())
+	return now-call.startedAt >= call.lateDelay ||
+		call.health.disk.mayExceed(now, max(call.class.getLongQueueTime(), minHungDelay))
 }
 
 // isBlocked reports whether an unfinished call goes to a node that is down or hung.
