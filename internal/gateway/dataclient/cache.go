@@ -19,13 +19,11 @@ var errFetchPanicked = model.Errorf(model.CodeInternal, "the request that was fe
 // blobCache holds the verified and decrypted content of blobs. It needs no invalidation, because a
 // blob is immutable and every request looks its manifest up first.
 //
-// A large blob's entry keeps the pooled buffer into which the blob was received, and eviction returns
-// that buffer to the pool, so a miss costs no copy and makes no garbage. Small blobs share an entry
-// (see cache_slab.go). Eviction follows SIEVE (Zhang et al., NSDI 2024): a hit only sets a flag, and
-// a blob that is read once leaves soon.
+// An entry keeps the pooled buffer into which its blob was received, and eviction returns that buffer
+// to the pool, so a miss costs no copy and makes no garbage. Eviction follows SIEVE (Zhang et al.,
+// NSDI 2024): a hit only sets a flag, and a blob that is read once leaves soon.
 type blobCache struct {
 	capacity     int64
-	slabSize     int
 	hits, misses prometheus.Counter
 
 	mutex   sync.RWMutex
@@ -36,22 +34,13 @@ type blobCache struct {
 	// candidate for eviction, or the sentinel.
 	queue cacheEntry
 	hand  *cacheEntry
-
-	slotLocations  map[model.BlobID]slotLocation
-	slabs          map[uint64]*cacheEntry
-	lastSlabNumber uint64
-	// openSlab receives new blobs, and survivorSlab those that eviction retains. Either may be nil.
-	openSlab, survivorSlab *cacheEntry
 }
 
-// cacheEntry is one large blob, or a slab if slabNumber is not zero.
 type cacheEntry struct {
 	id           model.BlobID
 	data         *buffer.Buffer
 	isVisited    atomic.Bool
 	older, newer *cacheEntry
-	slabNumber   uint64
-	slots        []slabSlot
 }
 
 // blobLoad is a fetch that concurrent misses share.
@@ -71,8 +60,6 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 	cache := &blobCache{
 		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
 		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
-		slotLocations: map[model.BlobID]slotLocation{}, slabs: map[uint64]*cacheEntry{},
-		slabSize: int(min(capacity/minSlabCount, maxSlabSize)),
 	}
 	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
@@ -124,12 +111,8 @@ func (c *blobCache) getBlob(
 	return load.data, load.err
 }
 
-// findBlob returns a reference to a blob or to its copy, or nil. The caller holds either lock.
+// findBlob returns a reference to a blob, or nil. The caller holds either lock.
 func (c *blobCache) findBlob(id model.BlobID) *buffer.Buffer {
-	if copied := c.copyFromSlab(id); copied != nil {
-		c.hits.Inc()
-		return copied
-	}
 	entry := c.entries[id]
 	if entry == nil {
 		return nil
@@ -150,11 +133,7 @@ func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
 	for range load.waiterCount {
 		load.data.Retain()
 	}
-	size := computeEntrySize(load.data)
-	switch {
-	case size <= int64(c.slabSize/minSlotCount):
-		c.insertIntoSlab(id, load.data.Bytes)
-	case size <= c.capacity:
+	if size := computeEntrySize(load.data); size <= c.capacity {
 		c.evictUntilFree(size)
 		entry := &cacheEntry{id: id, data: load.data.Retain()}
 		c.entries[id] = entry
@@ -167,12 +146,7 @@ func (c *blobCache) evictUntilFree(size int64) {
 	for c.size+size > c.capacity {
 		entry := c.hand
 		c.hand = entry.newer
-		switch {
-		case entry == &c.queue:
-			c.survivorSlab = nil // It must stay behind the hand.
-		case entry.slabNumber != 0:
-			c.sweepSlab(entry)
-		case !entry.isVisited.Swap(false):
+		if entry != &c.queue && !entry.isVisited.Swap(false) {
 			delete(c.entries, entry.id)
 			c.unlinkEntry(entry)
 		}
