@@ -30,9 +30,9 @@ The figure is the ratio of their CPU times. Two equal gateways gave 1.004. "Shar
 
 | Option | Result | Verdict |
 |---|---|---|
-| [A parser for the usual request](http-server.md), response headers without a map, the fast paths of package `time`, no read lock for the signing key | 111 µs before; 99, 94 and 88 µs after, not paired. In the profile, reading fell from 7.2 to 3.2% and parsing the signature from 2.4 to 1.7% | Kept. The parser was later [deleted](gateway-deletions.md) |
+| [A parser for the usual request](http-server.md), response headers without a map, the fast paths of package `time`, no read lock for the signing key | 111 µs before; 99, 94 and 88 µs after, not paired. In the profile, reading fell from 7.2 to 3.2% and parsing the signature from 2.4 to 1.7% | Kept. The parser was later [deleted](gateway-deletions.md) and [restored](small-gains-add-up.md) |
 | Huge pages for the heap | Pairs: 0.902, and 0.958 (shared) | Kept. [An earlier trial](cpu-per-request.md) rejected them, with unpaired runs on a cold guest |
-| `GOGC=400` within the memory limit | Pairs without huge pages: 0.973 (shared), and 1.054, since a new process faults more pages in. With them: 0.981 | Kept in 0.2.0, and later [deleted](gateway-deletions.md) |
+| `GOGC=400` within the memory limit | Pairs without huge pages: 0.973 (shared), and 1.054, since a new process faults more pages in. With them: 0.981 | Kept in 0.2.0, and later [deleted](gateway-deletions.md) and [restored](small-gains-add-up.md) |
 | Raw system calls on client sockets | Pairs: 0.999, and 0.973 and 1.017 (shared) | No measurable gain |
 | The same on the connections to other nodes | Pair: 0.976 (shared) | Kept. Both use one type |
 | Profile-guided optimization | Pairs: 1.025 and 0.992 (shared). The first build takes a minute | Rejected again |
@@ -93,6 +93,8 @@ so a few hundred connections do all the marking at once. Pacing cannot change th
 objects today, and could be a pointer-free index into large slabs.
 
 ## Slabs halve the marking
+
+The slabs were [deleted](small-gains-add-up.md) after release 0.2.0.
 
 Blobs under 64 KiB now share slabs of 1 MiB with a pointer-free index, and a hit copies its blob out (`dataclient/cache_slab.go`). Eviction is still SIEVE,
 for each blob. Pinning a slab would spare the copy, but a slow client could then hold 1 MiB for a blob of 4 KiB.

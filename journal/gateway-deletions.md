@@ -14,9 +14,9 @@ cores that ran nothing else. The servers had 16 cores and their directories in m
 | Binary | Runs | Median | Verdict |
 |---|---|--:|---|
 | Unchanged | 100.8; 115.1; 109.0; 123.9 | 112.0 | |
-| Without our own HTTP parser | 99.6; 108.5; 115.8; 115.9 | 112.1 | Deleted in 3d2e192 |
-| Without the pool of request states | 102.9; 114.2; 117.7; 119.8 | 116.0 | Deleted in 3d2e192 |
-| With `GOGC=100` instead of 400 | 110.2; 112.9; 122.2; 125.6 | 117.5 | Deleted in 3d2e192 |
+| Without our own HTTP parser | 99.6; 108.5; 115.8; 115.9 | 112.1 | Deleted in 3d2e192, and then [restored](small-gains-add-up.md) |
+| Without the pool of request states | 102.9; 114.2; 117.7; 119.8 | 116.0 | Deleted in 3d2e192, and then [restored](small-gains-add-up.md) |
+| With `GOGC=100` instead of 400 | 110.2; 112.9; 122.2; 125.6 | 117.5 | Deleted in 3d2e192, and then [restored](small-gains-add-up.md) |
 
 The runs drifted upward by a fifth, the order within a round was fixed, and each run drew its own seed. So the table shows that no mechanism
 gains beyond the noise, but could hide a gain of a few percent.

@@ -43,4 +43,7 @@ The data nodes have their own queue in all rows.
 | 600 photos a second at 60:8 on six disks | 171 a second complete with the disks 90% busy. PUTs are 23% of them |
 | 30 objects of 20 MB a second on six disks | 20 a second complete with the disks 74 to 85% busy, including every PUT. No download is aborted |
 
-In each row, the latency of GETs was normal in the first whole interval of 5 s after the clients' backlog had drained.
+A gateway on one core of a virtual machine completed 9,100 small requests a second when offered 13,000, and 10,100 when offered 45,000. One attempt failed, PUTs kept
+their share, and the GET p99 was 10 ms in the first 3 s after the backlog had drained. The first 3 s, which opened 8,000 connections, reached only 5,100.
+
+In each row of the table, the median latency of GETs was normal in the first whole interval of 5 s after the clients' backlog had drained.

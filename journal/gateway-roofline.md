@@ -59,7 +59,7 @@ In the main job the metadata nodes took 20 µs and the data nodes 18, at 115,800
 
 | Option | Result | Verdict |
 |---|---|---|
-| Pooling a request's state, its signature and its reader, and encoding the response's fields at once | 900 bytes less garbage for each GET. Pair (shared), together with the next row: 0.984, 0.976 and 1.001. Windows (shared): 78.4 µs against 78.3 | Kept, because collections become rarer. The pool was later [deleted](gateway-deletions.md) |
+| Pooling a request's state, its signature and its reader, and encoding the response's fields at once | 900 bytes less garbage for each GET. Pair (shared), together with the next row: 0.984, 0.976 and 1.001. Windows (shared): 78.4 µs against 78.3 | Kept, because collections become rarer. The pool was later [deleted](gateway-deletions.md) and [restored](small-gains-add-up.md) |
 | Verifying the signature before the lookup, while the header is in the core's cache | Windows (shared): 78.4 µs against 79.3 without it, and 77.8 with neither change | Removed again |
 | Prefetching the stack, the connection and the header after each wake-up, in assembly | Pairs: 0.986, 0.979 and 0.988, and 0.964 for HEAD | Rejected: 2% for unsafe code in three packages |
 | Filling the blob cache on a PUT | Windows: 104,100/s against 104,200/s, and 79.7 µs against 79.1 | Rejected. It would also hide a lost blob from a test that reads it back |

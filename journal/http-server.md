@@ -18,7 +18,7 @@ would be closer to `httpserver`. That was not built: it would tie every S3 opera
 
 ## A parser of our own
 
-This parser was [deleted](gateway-deletions.md) after release 0.2.0.
+This parser was [deleted](gateway-deletions.md) after release 0.2.0, and then [restored](small-gains-add-up.md).
 
 The earlier entry kept `http.ReadRequest`, because a mistake in framing lets one request hide another. It took 7.2% of a gateway's CPU and made
 about 40% of its allocations. `parser` keeps the argument and removes the cost: it accepts only a subset that has one reading, refuses nothing,
