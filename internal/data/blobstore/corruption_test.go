@@ -85,6 +85,21 @@ func TestScrubFindsCorruptionAndRemovedSegments(t *testing.T) {
 	require.EqualValues(t, 11, store.GetUsage().CorruptBlobs)
 }
 
+func TestScrubCountsNoRecordThatWasDeletedDuringThePass(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	blobs := putBlobs(t, store, newBlobGenerator(3), 320, 100)
+	for isStarted := false; !isStarted; {
+		progress, err := store.ScrubStep()
+		require.NoError(t, err)
+		isStarted = progress.Bytes > 0
+	}
+	deleteAllButEvery(t, store, blobs, 10)
+	scrubbedBytes := runUntilDone(t, store.ScrubStep)
+	require.Positive(t, scrubbedBytes)
+	require.LessOrEqual(t, scrubbedBytes, store.catalog.LiveBytes)
+}
+
 func TestRecoveryKeepsRecordsAfterCorruptOnes(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewCrashableMem()

@@ -37,6 +37,9 @@ func (s *Store) ScrubStep() (Progress, error) {
 			return e.Offset < cursor.Offset
 		})
 	}
+	for len(cursor.remaining) > 0 && !s.containsRecord(cursor.remaining[0]) {
+		cursor.remaining = cursor.remaining[1:]
+	}
 	limitBytes := min(s.options.Queue.GetRunBytes(), s.GetUsage().FileBytes/minStepCount)
 	run := selectRun(cursor.remaining, limitBytes)
 	var progress Progress
@@ -50,7 +53,10 @@ func (s *Store) ScrubStep() (Progress, error) {
 				err = checkErr
 			}
 		}
-		progress.Bytes += int64(run[index].GetRecordSize())
+		// The caller paces a pass by the live bytes, so a deleted record must not count.
+		if s.containsRecord(run[index]) {
+			progress.Bytes += int64(run[index].GetRecordSize())
+		}
 	}).Release()
 	if err != nil {
 		return Progress{}, err
@@ -69,6 +75,12 @@ func (s *Store) ScrubStep() (Progress, error) {
 		}
 	}
 	return progress, nil
+}
+
+func (s *Store) containsRecord(e segment.Entry) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.catalog.ContainsRecord(e)
 }
 
 // findNextSegment returns the first segment after previous, or wraps around to zero.
