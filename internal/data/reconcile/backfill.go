@@ -57,6 +57,8 @@ type backfillTask struct {
 type backfillState struct {
 	// tasks has an entry for each DutyBackfill of the assignment, also after it is done.
 	tasks map[model.PartitionID]*backfillTask
+	// isConfirmed has an entry for each DutyConfirmed of the assignment.
+	isConfirmed map[model.PartitionID]bool
 	// queue holds the tasks that are not done, most urgent first.
 	queue         []*backfillTask
 	confirmations []ring.Confirmation
@@ -66,6 +68,26 @@ type backfillState struct {
 	copyAt time.Time
 	// peerRetryAt says until when a peer that failed is left out.
 	peerRetryAt map[model.NodeID]time.Time
+}
+
+// planSkippedComparisons runs before planBackfill. The leader confirms an empty partition without a backfill,
+// which would have found the orphans that a crash has left below SweptFloor.
+func (r *Reconciler) planSkippedComparisons() {
+	b, oldest := &r.backfill, map[model.PartitionID]model.Generation{}
+	wasConfirmed := b.isConfirmed
+	b.isConfirmed = make(map[model.PartitionID]bool, len(wasConfirmed))
+	for _, assigned := range r.assignment.Partitions {
+		if assigned.Duty != ring.DutyConfirmed {
+			continue
+		}
+		id := assigned.Partition
+		b.isConfirmed[id] = true
+		isCompared := wasConfirmed[id] || (b.tasks[id] != nil && b.tasks[id].isDone)
+		if !isCompared && r.hasBlobs(id, 0, r.checkpoint.SweptFloor) {
+			oldest[id] = 0
+		}
+	}
+	r.planLateWrites(oldest)
 }
 
 // planBackfill matches the tasks to a new assignment. A task starts again when Since changes.

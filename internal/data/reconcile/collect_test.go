@@ -64,6 +64,17 @@ func TestLateWriteIsCollected(t *testing.T) {
 	f.requireConverged()
 }
 
+func TestOrphanIsCollectedIfTheLeaderConfirmsItsEmptyPartitionAfterARestart(t *testing.T) {
+	f := newFixture(t, 2)
+	f.passGrace()
+	late := model.BlobRef{ID: model.NewBlobID(f.state.Floor-4, 1, testPartitionCount, [12]byte{9})}
+	f.storeBlob(1, blobstore.Blob{Ref: late})
+	f.restartNode(1, f.copyDisk(1))
+	f.move(1, 1, 2)
+	f.runFor(time.Second)
+	f.requireConverged()
+}
+
 // In each case the index claims that every partition is empty, and must not be believed.
 func TestUntrustworthyViewDeletesNothing(t *testing.T) {
 	cases := map[string]func(results []indexquery.QueryResult, state *indexquery.State) error{

@@ -275,6 +275,7 @@ func (r *Reconciler) adoptEvents() {
 			r.backfill = backfillState{peerRetryAt: map[model.NodeID]time.Time{}}
 		}
 		r.areKeysErased = r.areKeysErased && !isNewLineage && previous.Node.Version == node.Version
+		r.planSkippedComparisons()
 		r.planBackfill()
 		r.collection.hasNewAssignment = true
 	}
