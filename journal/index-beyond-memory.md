@@ -1,5 +1,8 @@
 # An index that exceeds memory
 
+**Superseded in part:** see [lookup shares](lookup-shares.md) for the exemption of the leader, [the snapshot transfer](snapshot-transfer.md), and
+[the deleted mechanisms](index-packages.md#deleted-mechanisms).
+
 ## Problem
 
 The planned index is five times a member's memory, and every earlier figure came from the page cache. The goals were 120,000 lookups/s with

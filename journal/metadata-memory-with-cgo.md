@@ -22,3 +22,6 @@ block, so the arenas together grew to about twice the cache.
 ## Decision
 
 The first two changes stay (8131284, 49bca2d). The heap limit follows the size of the key filter, which takes its memory from Pebble's share but lives in the Go heap.
+
+Five members with 8 cores and `--memory 1200MiB` then peaked at 1,093 MiB under 120,000 lookups/s and 16,000 commits/s, with the latency of a build without cgo.
+On the busy machine with 32 cores, the lookup p99 was 77 to 171 ms with one arena and 4 ms before. Those runs did not alternate, so contention for the arena is not ruled out there.
