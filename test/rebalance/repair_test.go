@@ -33,10 +33,7 @@ func TestDeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 	status := cluster.WaitUntilSettled()
 	require.Zero(t, findNode(t, status, "data-1").VnodeCount)
 	for _, name := range cluster.ListNames(harness.RoleData)[1:] {
-		node := findNode(t, status, name)
-		// A node that has its share without a copy was a fifth above it before, and has no room.
-		hadItsShare := float64(node.AssignedBytes) >= 0.98*float64(node.ShareBytes)
-		require.True(t, node.CopiedBytes > 0 || hadItsShare, "%s took no part in the repair", name)
+		require.Positive(t, findNode(t, status, name).CopiedBytes, "%s took no part in the repair", name)
 	}
 	load.StopAndVerify()
 	requireBalanced(t, cluster)
