@@ -45,3 +45,5 @@ An outage of a day was not run. The queue stores its counters, so neither a star
   setting that stops the signer from escaping a path twice, so keys with spaces got 403. A cache of the SDK's result (851400c) passed the tests, and
   crashed in its first second on real machines, because the SDK writes to that result. It was removed in 7f9aa75. The tests now stop the mirror at a data race.
 - Each comparison of a held key added another held task, so the count in the status grew. A row now marks a held key.
+- With `--delete-delay`, a delete was delayed before it was held. `held.jsonl` then lacked exactly the objects of which the destination had the only copy,
+  and they were deleted a day after the operator had accepted that list. The hold now comes first.

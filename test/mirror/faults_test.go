@@ -142,3 +142,18 @@ func TestRestoreOfTheSourceDestroysNothingWithoutTheOperator(t *testing.T) {
 		s.requireConvergence("photos")
 	}
 }
+
+func TestDeleteIsHeldBeforeItIsDelayed(t *testing.T) {
+	s, second := startSites(t, smallCluster)
+	s.source.CreateBucket("photos")
+	mirrored := second.CreateBucket("photos")
+	objects := map[string][]byte{"only-copy": mirrored.PutRandomObject("only-copy", 100)}
+	s.startMirror("photos", "--delete-delay", "24h")
+	s.requireHeldChanges(`"delete","bucket":"photos","key":"only-copy"`)
+
+	s.source.Run("mirror", "accept", "--dir", s.directory)
+	s.waitForMirror(func(mirror statusapi.MirrorStatus) bool {
+		return mirror.HeldCount == 0 && mirror.DelayedCount == 1
+	})
+	mirrored.RequireObjects(objects)
+}

@@ -112,6 +112,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 	case result == outcomeHeld:
 		u.setRow(s.name.encodeRowKey(rowHeld), true)
+		u.deleteRow(s.name.encodeRowKey(rowDeletion))
 		u.addTask(laneHeld, 0, task{Name: s.name})
 	case result == outcomeDeletionDelayed:
 		u.setRow(s.name.encodeRowKey(rowDeletion), time.Now().Add(s.DeleteDelay).UnixMilli())
@@ -178,6 +179,8 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		object := *resolution.Object
 		object.Attributes.IsPublic = object.Attributes.IsPublic && !s.ignoresACLs(resolution.Bucket)
 		return s.syncObject(ctx, &object, isHolding)
+	case isHolding:
+		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
 	case s.DeleteDelay > 0 && (s.hasChanged || deletionDueAt == 0):
 		return outcomeDeletionDelayed, nil
 	case s.DeleteDelay > 0 && !s.isDeletionDue:
