@@ -111,6 +111,9 @@ func findObstacle(upload, newest *model.Object, isReplaying bool, target targetK
 		return OutcomeChanged
 	case target.isConfirmed:
 		return ""
+	case uint64(upload.Version) <= target.lastRestoredID:
+		// The backup has it from an earlier salvage, so it precedes deletes of which the backup has no record.
+		return OutcomeOlder
 	case newest != nil && !isReplaying && writtenAt.UnixMilli() < newest.ModifiedAt,
 		!writtenAt.IsZero() && writtenAt.Add(maxCommitDelay).Before(target.completeUntil),
 		findHeader(upload, supersededHeader) != "":

@@ -15,6 +15,7 @@ const lastRestoredID, backupTime = 100, 5000
 func buildUpload(writtenAt int64, headers ...model.Pair) *model.Object {
 	timeHeader := model.Pair{Name: writtenAtHeader, Value: time.UnixMilli(writtenAt).Format(time.RFC3339Nano)}
 	return &model.Object{
+		Version:    lastRestoredID + 1,
 		Blobs:      []model.BlobRef{{CRC: uint32(writtenAt)}},
 		Attributes: model.Attributes{Headers: append(headers, timeHeader)},
 	}
@@ -29,6 +30,8 @@ func TestPlanCopies(t *testing.T) {
 	publicUpload := buildUpload(8000, model.Pair{Name: aclHeader, Value: publicACL})
 	creation := buildUpload(8000, model.Pair{Name: ifNoneMatchHeader, Value: "*"})
 	update := buildUpload(8000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()})
+	salvagedEarlier := buildUpload(6000)
+	salvagedEarlier.Version = lastRestoredID
 	linked, linkedPrivate := copyStep{OutcomeCopied, true}, copyStep{OutcomeCopiedPrivate, true}
 	type versions = []*model.Object
 	for name, test := range map[string]struct {
@@ -64,6 +67,12 @@ func TestPlanCopies(t *testing.T) {
 			versions{buildUpload(backupTime - 1), upload},
 			targetKey{versions: versions{restored}},
 			[]copyStep{{outcome: OutcomeOlder}, linked},
+		},
+		"salvaged before the backup": {
+			versions{salvagedEarlier, later}, targetKey{}, []copyStep{{outcome: OutcomeOlder}, linked},
+		},
+		"salvaged before the backup and confirmed": {
+			versions{salvagedEarlier}, targetKey{isConfirmed: true}, []copyStep{linked},
 		},
 		"refused creation": {
 			versions{upload, creation}, targetKey{}, []copyStep{linked, {outcome: OutcomePrecondition}},
