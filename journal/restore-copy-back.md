@@ -28,7 +28,11 @@ A failed attempt can also outlive its successful retry and the DELETE after it, 
 has had a later one of its key, or if it precedes the backup by more than a minute.
 
 After `restore --until`, the later uploads may be the mistake. That was first a flag of `finish-restore`, but the status, and the run for a late disk, named the
-command without it. The index now records the kind of the restore.
+command without it. The index now records the kind of the restore. The command first committed that itself, after all members had downloaded the index.
+An interruption in between lost it, and `finish-restore` copied the mistake back. The metadata node now stores it with the first state of the lineage.
+
+The uploads that an operator had left in `salvaged-BUCKET` were planned again after the next restore. In a drill with two restores within a minute, 105 of 418 keys
+got a rejected or deleted upload back, and after a fork no time limit applied. An upload whose salvaged version is already in the backup now stays.
 
 ## Moving or copying
 

@@ -99,27 +99,22 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
 		return err
 	}
-	if err := c.recordRestore(ctx); err != nil {
-		return fmt.Errorf("the index is restored and closed, but: %w", err)
+	if !c.Until.IsZero() {
+		if err := c.reportLosses(ctx); err != nil {
+			return fmt.Errorf("the index is restored and closed, but: %w", err)
+		}
 	}
 	return c.reportNewLineage(ctx)
 }
 
-// recordRestore stores the kind of the restore. After a rollback it lists the objects without bytes before
-// anything is dropped or opened, so the operator can still choose another time.
-func (c *restoreCommand) recordRestore(ctx context.Context) error {
+// reportLosses lists the objects without bytes before anything is dropped or opened, so the operator can
+// still choose another time.
+func (c *restoreCommand) reportLosses(ctx context.Context) error {
 	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	update := &indexcmd.UpdateSettings{RestoreKind: new(model.RestoreBackup)}
-	if !c.Until.IsZero() {
-		update.RestoreKind = new(model.RestoreRollback)
-	}
-	if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil || c.Until.IsZero() {
-		return err
-	}
 	_, err = printLosses(ctx, client, c.getReportOutput())
 	return err
 }

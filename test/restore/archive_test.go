@@ -18,6 +18,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
 	"photostore/test/harness"
 )
 
@@ -218,6 +220,33 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	c.restoreArchive("--open")
 	c.WaitForReadiness("gateway-1")
 	c.bucket.RequireObjects(kept)
+}
+
+func TestInterruptedRestoreUntilDoesNotCopyTheMistakeBack(t *testing.T) {
+	t.Parallel()
+	c := startArchivedCluster(t, 1)
+	original := c.bucket.PutRandomObject("photo", 1000)
+	c.bucket.PutRandomObject("other", 1000)
+	until := time.Now().UnixMicro()
+	c.bucket.PutRandomObject("photo", 10)
+	c.WaitUntilArchived(c.directory)
+	c.wipeMetadata()
+
+	// This is the only call of a command that is interrupted while the other members download the index.
+	recoveryKey, err := os.ReadFile(c.recoveryKey)
+	require.NoError(t, err)
+	address := c.GetNode("meta-1").Address
+	_, err = consensus.CallStartingNode(t.Context(), c.ConnectMetadata().GetTransport(), wire.MethodRestore, address,
+		&wire.RestoreRequest{
+			Addresses: []string{address}, Directory: c.directory, Until: &until,
+			RecoveryKey: wire.SecretText(recoveryKey),
+		}, time.Minute)
+	require.NoError(t, err)
+
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.bucket.RequireObject("photo", original)
 }
 
 func (c *archivedCluster) requireEncrypted(secrets ...string) {

@@ -310,8 +310,6 @@ type UpdateSettings struct {
 	// Open clears model.Settings.IsClosed. AdmittedAccessKey needs model.Format3 and a closed cluster.
 	Open              bool    `cbor:"55,keyasint,omitempty"`
 	AdmittedAccessKey *string `cbor:"56,keyasint,omitempty"`
-	// RestoreKind is ignored unless the cluster is closed.
-	RestoreKind *model.RestoreKind `cbor:"57,keyasint,omitempty"`
 }
 
 // Validate returns the reason why the cluster cannot be created, or nil.

@@ -75,7 +75,11 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) error 
 		return err
 	}
 	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, backup.Applied) }
-	return n.createGroup(ctx, begin, n.storage.RestoreGroup)
+	kind := model.RestoreBackup
+	if request.Until != nil {
+		kind = model.RestoreRollback
+	}
+	return n.createGroup(ctx, begin, func(record replica.Record) error { return n.storage.RestoreGroup(record, kind) })
 }
 
 // resolveFork is Restore with this member's own state. peerAddresses names the other members.

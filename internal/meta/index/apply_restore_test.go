@@ -26,7 +26,8 @@ func TestTwoRestoresOfOneBackupAssignDistinctIDs(t *testing.T) {
 	for _, directory := range backupDirectories {
 		time.Sleep(2 * time.Millisecond) // A lineage is a time in milliseconds.
 		require.NoError(t, f.Install(directory))
-		require.NoError(t, f.StartLineage(model.AppliedPosition{Index: f.GetPosition().Index + 1}))
+		position := model.AppliedPosition{Index: f.GetPosition().Index + 1}
+		require.NoError(t, f.StartLineage(position, model.RestoreBackup))
 		versions = append(versions, f.requireCommit(f.buildPut(bucket, "photo")).Version)
 	}
 	require.Less(t, versions[0], versions[1])
@@ -35,7 +36,7 @@ func TestTwoRestoresOfOneBackupAssignDistinctIDs(t *testing.T) {
 func TestRestoredIndexAnswersOnlyAdmittedLookupsUntilItIsOpened(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	require.NoError(t, f.StartLineage(f.GetPosition()))
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
 	listAnsweredKeys := func() (ids []string) {
 		for _, id := range []string{"", "root", "other"} {
 			query := &indexquery.ResolveQuery{Bucket: "photos", AccessKeyID: id, IncludeConfig: true}
@@ -58,7 +59,7 @@ func TestClosedIndexExpiresNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	rules := []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 1}}
 	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos", Lifecycle: rules}), "photo"))
-	require.NoError(t, f.StartLineage(f.GetPosition()))
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
 	f.advanceTime(72*time.Hour, time.Hour)
 	require.NotNil(t, f.resolveObject("photos", "photo", model.LatestVersion))
 	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{Open: true}})
@@ -73,7 +74,7 @@ func TestBlobsOfTheBackupSkipTheGracePeriodAndStayInTheDeletionLog(t *testing.T)
 	f.requireCommit(f.buildPut(bucket, "pending"))
 	f.requireCommit(f.buildPut(bucket, "old"))
 	f.requireCommit(buildDelete(bucket, "pending", model.LatestVersion))
-	require.NoError(t, f.StartLineage(f.GetPosition()))
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
 	firstGeneration, newPut := f.GetState().Generation, f.buildPut(bucket, "new")
 	f.requireCommit(newPut)
 	f.requireCommit(buildDelete(bucket, "old", model.LatestVersion))

@@ -168,12 +168,12 @@ func (x *Index) Install(directory string) error {
 
 // StartLineage implements consensus.StateMachine. The new lineage is at least the current Unix
 // time in milliseconds, so that restoring one backup twice gives two lineages.
-func (x *Index) StartLineage(position model.AppliedPosition) error {
+func (x *Index) StartLineage(position model.AppliedPosition, kind model.RestoreKind) error {
 	// Rows record log indexes, and one from the future would conflict with every command (I6).
 	if applied := x.GetPosition().Index; position.Index < applied {
 		return fmt.Errorf("start a lineage at log index %d: the backup has applied index %d", position.Index, applied)
 	}
-	err := x.runTransaction(position, func(t *apply.Transaction) { t.StartLineage(time.Now().UnixMilli()) })
+	err := x.runTransaction(position, func(t *apply.Transaction) { t.StartLineage(time.Now().UnixMilli(), kind) })
 	if err != nil {
 		return err
 	}

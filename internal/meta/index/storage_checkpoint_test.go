@@ -61,8 +61,8 @@ func TestStartLineageDisablesCollectionAndRefusesOldBatches(t *testing.T) {
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	lastVersion := f.requireCommit(f.buildPut(bucket, "a")).Version
 	oldBatch := f.buildBatch(f.buildPut(bucket, "b"))
-	require.Error(t, f.StartLineage(model.AppliedPosition{Index: 1}))
-	require.NoError(t, f.StartLineage(f.GetPosition()))
+	require.Error(t, f.StartLineage(model.AppliedPosition{Index: 1}, model.RestoreBackup))
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
 
 	require.False(t, f.GetSettings().CollectionEnabled)
 	require.Equal(t, model.CodeWrongCluster, getCode(f.applyBatch(oldBatch).Error))

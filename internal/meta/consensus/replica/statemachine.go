@@ -33,7 +33,7 @@ type StateMachine interface {
 
 	// StartLineage is called after the Install of a backup. It stores position, and atomically
 	// starts a new lineage with garbage collection off (invariant I10).
-	StartLineage(position model.AppliedPosition) error
+	StartLineage(position model.AppliedPosition, kind model.RestoreKind) error
 
 	// PrepareChecksum pins the current state and returns a function that computes its checksum and
 	// releases it. The function is called exactly once, concurrently with later calls of Apply,

@@ -311,12 +311,12 @@ func (s *Storage) CreateGroup(record Record, firstProposal []byte) (result []byt
 
 // RestoreGroup makes the backup in the staged directory the first state of a new group.
 // record comes from Core.BeginBootstrap.
-func (s *Storage) RestoreGroup(record Record) error {
+func (s *Storage) RestoreGroup(record Record, kind model.RestoreKind) error {
 	return s.storeFirstState(record, func(position model.AppliedPosition) error {
 		if err := s.machine.Install(s.stagedDirectory); err != nil {
 			return err
 		}
-		return s.machine.StartLineage(position)
+		return s.machine.StartLineage(position, kind)
 	})
 }
 
@@ -340,7 +340,9 @@ func (s *Storage) StartLineage(record Record) error {
 		}
 		next += uint64(len(entries))
 	}
-	return s.storeFirstState(record, s.machine.StartLineage)
+	return s.storeFirstState(record, func(position model.AppliedPosition) error {
+		return s.machine.StartLineage(position, model.RestoreUnknown)
+	})
 }
 
 // storeFirstState syncs the ID of the sole voter before the state that names it.

@@ -88,7 +88,7 @@ func (m *Machine) Install(directory string) error {
 }
 
 // StartLineage implements replica.StateMachine.
-func (m *Machine) StartLineage(position model.AppliedPosition) error {
+func (m *Machine) StartLineage(position model.AppliedPosition, _ model.RestoreKind) error {
 	m.mutex.Lock()
 	m.state.Position = position
 	m.state.Lineage++

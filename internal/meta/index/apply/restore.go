@@ -20,7 +20,7 @@ const (
 
 // StartLineage turns a backup into the first state of a new lineage. now is in milliseconds since the
 // Unix epoch.
-func (t *Transaction) StartLineage(now int64) {
+func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	kept := t.RestorePoints[max(0, len(t.RestorePoints)+1-maxRestorePointCount):]
 	t.RestorePoints = append(slices.Clone(kept), indexquery.RestorePoint{
 		Lineage: t.Lineage, Floor: t.GetFloor(), Generation: t.Generation, LastID: t.LastID,
@@ -28,7 +28,7 @@ func (t *Transaction) StartLineage(now int64) {
 	})
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
-	t.Settings.RestoreKind = model.RestoreUnknown
+	t.Settings.RestoreKind = kind
 	if t.PlacementMap != nil {
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
@@ -53,7 +53,6 @@ func (t *Transaction) updateClosure(command *indexcmd.UpdateSettings) {
 	if t.Format >= model.Format3 {
 		assignIfSet(&t.Settings.AdmittedAccessKey, command.AdmittedAccessKey)
 	}
-	assignIfSet(&t.Settings.RestoreKind, command.RestoreKind)
 	if command.Open {
 		t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, ""
 	}
