@@ -250,6 +250,21 @@ func TestTimeBetweenTwoChainsIsRefused(t *testing.T) {
 	f.requireRefusal("does not hold the state", getTestTime(4600))
 }
 
+func TestDamagedChainDoesNotPreventRestoringALaterOne(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runSeconds(2)
+	require.NoError(t, os.Truncate(filepath.Join(f.writer.directory, chainRecordName), 10))
+	f.startChain(2)
+	f.addCheckpoint()
+	f.runSeconds(2)
+	f.requireRestoredIndex(9, time.Time{})
+	f.requireRestoredIndex(7, getTestTime(3000))
+	f.requireRefusal("chain-000000000001/chain.json is damaged", getTestTime(1000))
+
+	require.NoError(t, os.Truncate(filepath.Join(f.writer.directory, chainRecordName), 10))
+	f.requireRefusal("chain-000000000002/chain.json is damaged", time.Time{})
+}
+
 func TestRetentionKeepsWhatTheCutoffNeeds(t *testing.T) {
 	f := newFixture(t, 7)
 	f.runSeconds(1)

@@ -159,7 +159,7 @@ func loadChain(archiveDirectory string, number uint64) (*chain, error) {
 	return loaded, err
 }
 
-// loadChains returns all chains, oldest first.
+// loadChains returns all chains, oldest first. With the error of one chain, it returns those after it.
 func loadChains(archiveDirectory string) (chains []*chain, err error) {
 	var record archiveRecord
 	if err := readRecord(filepath.Join(archiveDirectory, archiveRecordName), &record); err != nil {
@@ -169,12 +169,13 @@ func loadChains(archiveDirectory string) (chains []*chain, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for number := slices.Min(append(numbers, record.NewestChain)); number <= record.NewestChain; number++ {
-		loaded, err := loadChain(archiveDirectory, number)
+	oldestNumber := slices.Min(append(numbers, record.NewestChain))
+	for offset := range record.NewestChain - oldestNumber + 1 {
+		loaded, err := loadChain(archiveDirectory, record.NewestChain-offset)
 		if err != nil {
-			return nil, err
+			return chains, err
 		}
-		chains = append(chains, loaded)
+		chains = slices.Insert(chains, 0, loaded)
 	}
 	return chains, nil
 }

@@ -22,7 +22,8 @@ type replayPlan struct {
 // planReplay reads the log that the plan needs, so that damage is found before the checkpoint is copied.
 func planReplay(source Source) (replayPlan, error) {
 	chains, err := loadChains(source.Directory)
-	if err != nil {
+	hasNeededChain := len(chains) > 0 && (source.Until.IsZero() || !chains[0].StartedAt.After(source.Until))
+	if err != nil && !hasNeededChain {
 		return replayPlan{}, err
 	}
 	selected, err := selectChain(chains, source.Until)
