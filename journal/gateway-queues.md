@@ -26,9 +26,10 @@ These are results of `gate_test.go`, which runs 16 random services in virtual ti
 | End an overload after 1 s without a refusal (code not kept) | Four seeds refused 39 to 100 requests more than a second after a stall |
 | Serve the newest first only while the CPU is saturated, and end after 0.5 s (chosen) | No refusal below the capacity, and at least 90% of the capacity at 1.1 to 5 times it |
 
-The price is a later reaction. At L times the capacity, the wait reaches 2 s after 2L / (L − 1) seconds: 2.5 s at five times and 12 s at 1.2 times.
+The price is a regression: the reaction is later. At L times the capacity, the wait reaches 2 s after 2L / (L − 1) seconds: 2.5 s at five times and 12 s at 1.2 times.
 The former queue began to refuse after 1 to 4 s. At 1.1 times the capacity the overload can also lapse, and the p99 wait was then up to 2 s instead of
-under 0.5 s. The test's bound for that factor was raised accordingly. A saturated CPU no longer refuses a small excess quickly.
+under 0.5 s. The test's bound for that factor was raised accordingly, and its warm-up from 3 s to between 5 and 12 s.
+A saturated CPU no longer refuses a small excess quickly, and the test of that was deleted.
 
 ## Results
 
