@@ -68,6 +68,37 @@ replicas that lacked those blobs, and became late there. Single runs with 10% fl
 A redirected miss is looked up twice, so 92% of the lookups are about 97% of the GETs. The shipped rule (5c0291f) avoids the preferred reader after four late calls
 without a timely answer between them, and served 97% of the GETs from flash.
 
+## Why the rates fall short
+
+The goals were 1,200 requests/s with 2% flash and 1,700 with 10%. [The measured rates](../docs/performance.md#hard-disks-with-flash) reach the latency limits at about 650 and 950.
+The disks do complete 1,500 requests/s with 10%, at a GET p99 of 46 ms, but the PUT p99 is then 360 to 510 ms.
+
+A trace of one disk at 1,200 requests/s with 10% flash accounts for its time:
+
+| Work | Share of the time |
+|---|--:|
+| Transferring the written blobs | 29% |
+| Seeks to those writes | 9% |
+| Small writes, mostly the XFS log and erasure, with their seeks | 15% |
+| Flushes | 12% |
+| Reads, for misses and erasure | 14% |
+
+A commit extends its file, so it costs a seek, a flush, a seek to the log and a second flush: 21 ms before its first byte. A PUT waits for the running commit and its own, on the slowest
+of three disks. With 2% flash a sixth of the GETs miss, and the GET p99 is a large miss behind a commit. Omitting the deletes did not make 880 requests/s pass there.
+
+| Change, with 10% flash | PUT p99 before, ms | After, ms | Verdict |
+|---|--:|--:|---|
+| A shorter wait for further writes, at 1,300/s, three runs | 338 to 387 | 276 to 291 | Replaced by the next row, and not committed |
+| No wait and no yielding to reads, at 1,300/s, one run on a busy machine | 362 | 213 | A node with a cache does not wait (add7711). A quiet machine did not show it to be better than the shorter wait |
+| No hedge of a write unless an owner is down or hung, at 1,250/s, three runs | 301 to 725 | 213 to 242 | Open, and not committed |
+| A floor of 75 ms on the queue time that makes a write late, at 1,200/s, one run on a busy machine | 442 | 477 | Rejected: the hedges did not fall |
+
+The third row passed in all three runs, so it is the next step. Gateways hedge about a tenth of the PUTs on healthy disks, and the disks write 11% more. Those hedges
+also keep the PUT p99 within its limit beside a [slow disk](replica-choice.md), so they need a better trigger and cannot just be deleted.
+These figures precede 5262b48, which spreads out the erasure.
+
+Machines with 8 cores were a wrong choice for these rates: they saturated while their emulated disks were 56 to 80% busy.
+
 ## Erasure
 
 A review found three ways in which deleted bytes could stay: the disk fails and deletes nothing more, the node restarts with another flash directory, or a
