@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 
@@ -133,8 +134,23 @@ func countRefusals(cluster *harness.Cluster) map[string]float64 {
 }
 
 func TestFloodingKeyAndForgedKeyLeaveAnotherKeyItsShare(t *testing.T) {
-	cluster, bucket := startSmallCluster(t, harness.Options{}, "--max-requests=3")
-	photos := bucket.PutRandomObjects("photo-", 200, 10)
+	t.Parallel()
+	cluster := harness.CreateCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0", "--max-requests=3"}},
+	})
+	// Three slots then serve at most 30 requests a second, so 400 clients are an overload on any machine.
+	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
+		for _, node := range layout.Nodes {
+			if node.Name == "meta-1" {
+				layout.Options.Arguments[node.Name] = harness.DelayNode(t, node.Role, node.Address, 50*time.Millisecond)
+			}
+		}
+		return nil
+	}))
+	cluster.StartAll()
+	bucket := cluster.CreateBucket("photos")
+	photos := bucket.PutRandomObjects("photo-", 4, 10)
 	var flooder struct {
 		ID     string `json:"access_key_id"`
 		Secret string `json:"secret_access_key"`
@@ -164,16 +180,13 @@ func TestFloodingKeyAndForgedKeyLeaveAnotherKeyItsShare(t *testing.T) {
 			})
 		}
 	}
-	bucket.RequireObjects(photos)
-	// So few clients get refusals only once a stall has made them wait for too long.
-	cluster.Pause("meta-1")
 	harness.WaitUntil(t, func() error {
+		bucket.RequireObjects(photos)
 		if counts := countRefusals(cluster); counts[flooder.ID] < 100 || counts["(unverified)"] < 100 {
 			return fmt.Errorf("the refusals are %v", counts)
 		}
 		return nil
 	})
-	cluster.Resume("meta-1")
 	bucket.RequireObjects(photos)
 	assert.Len(t, countRefusals(cluster), 2)
 }
