@@ -95,7 +95,7 @@ of three disks. With 2% flash a sixth of the GETs miss, and the GET p99 is a lar
 
 The third row passed in all three runs, so it is the next step. Gateways hedge about a tenth of the PUTs on healthy disks, and the disks write 11% more. Those hedges
 also keep the PUT p99 within its limit beside a [slow disk](replica-choice.md), so they need a better trigger and cannot just be deleted.
-These figures precede 5262b48, which spreads out the erasure.
+These figures precede 5262b48, which spreads out the erasure. After it, one run on a busy machine passed at 1,250 requests/s with 10% flash, and one with 2% had a GET p99 of 53 ms at 800.
 
 Machines with 8 cores were a wrong choice for these rates: they saturated while their emulated disks were 56 to 80% busy.
 
