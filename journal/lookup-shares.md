@@ -43,6 +43,11 @@ about once a second. These approaches did not remove the tail:
 | A build with cgo, whose blocks are not garbage | 24 and 36 ms, against 25 and 39 without. One run each | Releases stay without cgo |
 | 1 MiB of log in flight for a lagging member instead of 8 (f431c11, reverted by b9c828a) | Worst second of commits on one busy machine: 26; 27; 21 ms against 20; 147; 66. The seconds before the event varied more than that | No |
 
+The later runs, which give the manual's figures for the steady state and for snapshots, still had the limit of 1 MiB.
+
+A run at half the rate is void. The commit benchmark before it had filled the disks to their reserve, so every commit was refused. That benchmark had also left four followers millions of
+commits behind, because nothing slows a leader for its followers' apply loops. After the restart of the whole group, the lookup p99 stayed above 300 ms for 90 s.
+
 ## Decision
 
 Shares stay (cc49ae2), because they lower the steady lookup p99 by about 40%. The leader fills up to 3, the least sum at which a group of three uses all its members. That raised the median commit p99 from 58 to 77 ms
