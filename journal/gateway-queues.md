@@ -13,8 +13,8 @@ own cache. The queue had fifteen constants and five regimes, and needed a stall 
 A slot now covers only the CPU and the index. [Bytes in flight](bytes-in-flight.md) have their own limit, and the disks their own queue.
 Transfers of up to 256 KiB have a separate queue for memory and for the link. It holds few bytes, so the existing rule of fair shares serves it first.
 
-In a first-in, first-out queue below its capacity, no wait exceeds the stall that caused it. A wait of 2 s therefore shows an overload, and
-nothing has to observe stalls. From that first refusal on, the timeout is the target delay, until nothing has been refused for 0.5 s.
+In a first-in, first-out queue below its capacity, no wait exceeds the stall that caused it. A wait of 2 s therefore shows an overload.
+From that first refusal on, the timeout is the target delay, until nothing has been refused for 0.5 s.
 
 ## Options
 
@@ -30,6 +30,18 @@ The price is a regression: the reaction is later. At L times the capacity, the w
 The former queue began to refuse after 1 to 4 s. At 1.1 times the capacity the overload can also lapse, and the p99 wait was then up to 2 s instead of
 under 0.5 s. The test's bound for that factor was raised accordingly, and its warm-up from 3 s to between 5 and 12 s.
 A saturated CPU no longer refuses a small excess quickly, and the test of that was deleted.
+
+### Noticing a slight overload
+
+A second rule undid the first of those regressions, and the test has its former warm-up and bounds again. A backlog that is 2 s old also shows an
+overload, unless a stall explains it. Any gap between two admissions counts as a stall, so neither a pause detector nor the client has to report one.
+
+| Option | Outcome with the former test |
+|---|---|
+| Every gap, counted as at most 2 s, may take 20 times as long to drain (code not kept) | 7 of 16 seeds failed, because an idle gate counted as stalled |
+| Only gaps from 0.1 to 2 s count (chosen) | All seeds pass, also in the tests of elections and pauses |
+
+The results below precede this rule.
 
 ## Results
 

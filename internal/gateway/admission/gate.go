@@ -43,12 +43,15 @@ type Config struct {
 //   - Transfers in progress precede new large ones.
 //   - Each queue decides which of its waiters is next, and which are refused. See queue.
 type Gate struct {
-	config Config
+	config    Config
+	createdAt time.Time
 
 	capacity, used atomic.Int64
 	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
 	// decrements used and then reads it, so at least one of them admits the waiter.
 	waiterCount atomic.Int64
+
+	stalls stallTracker
 
 	mutex  sync.Mutex
 	queues map[queueKey]*queue
@@ -68,7 +71,7 @@ func NewGate(config Config) *Gate {
 	if config.IsCPUSaturated == nil {
 		config.IsCPUSaturated = func() bool { return false }
 	}
-	gate := &Gate{config: config, queues: map[queueKey]*queue{}}
+	gate := &Gate{config: config, createdAt: time.Now(), queues: map[queueKey]*queue{}}
 	gate.capacity.Store(config.Capacity)
 	return gate
 }
@@ -107,6 +110,7 @@ func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float6
 func (g *Gate) takeUnits(weight int64) bool {
 	for used := g.used.Load(); used+weight <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
+			g.stalls.recordAdmission(time.Since(g.createdAt))
 			return true
 		}
 	}
@@ -204,9 +208,10 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 }
 
 func (g *Gate) refuseWaiters(key queueKey, checked *queue, now time.Time) {
-	count := 0
-	for ; checked.shouldRefuseOldest(now, g.config.IsCPUSaturated()); count++ {
+	count, drainDeadline := 0, g.createdAt.Add(g.stalls.getDrainDeadline())
+	for ; checked.shouldRefuseOldest(now, drainDeadline, g.config.IsCPUSaturated()); count++ {
 		checked.refusedAt = now
+		g.stalls.recordRefusal()
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}
 	if count > 0 && g.config.RecordRefusals != nil {

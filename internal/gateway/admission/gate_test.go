@@ -222,13 +222,10 @@ func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, c
 func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
 		factor := []float64{1.1, 1.5, 2, 5}[traffic.random.IntN(4)]
-		// The wait grows by (factor - 1) / factor seconds each second, until it shows the overload.
-		// A slight excess may not show it at all, and then only stallTimeout bounds the wait.
-		onset := time.Duration(2 * float64(stallTimeout) * min(factor/(factor-1), 3))
-		traffic.sendRequests(factor*capacity, onset+2*traffic.service.holdTime, 1)
+		traffic.sendRequests(factor*capacity, 3*time.Second+2*traffic.service.holdTime, 1)
 		if traffic.random.IntN(2) == 0 {
 			traffic.service.stallFor(3 * time.Second)
-			traffic.sendRequests(factor*capacity, 3*time.Second+onset+2*traffic.service.holdTime, 1)
+			traffic.sendRequests(factor*capacity, 4*time.Second+2*traffic.service.holdTime, 1)
 		}
 		start := time.Now()
 		traffic.sendRequests(factor*capacity, 6*time.Second, 1)
@@ -237,10 +234,7 @@ func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
 
 		during := traffic.summarizeOutcomes(start, end)
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity, "at %g times the capacity", factor)
-		assert.LessOrEqual(t, during.p99Wait, stallTimeout+expiryInterval, "at %g times the capacity", factor)
-		if factor >= 1.5 {
-			assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit(), "at %g times the capacity", factor)
-		}
+		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit(), "at %g times the capacity", factor)
 		if factor >= 2 {
 			assert.LessOrEqual(t, during.p99Wait, testTargetDelay+expiryInterval, "at %g times the capacity", factor)
 		}

@@ -21,11 +21,11 @@ const (
 //
 // A stall or a burst must cause no refusal, which needs a long queue. An overload must not slow the
 // admitted requests, which needs a short one. Below the capacity no wait grows beyond the stall that
-// caused it, so the first refusal after stallTimeout shows an overload. The timeout is then
-// Config.TargetDelay, until the refusals stop.
+// caused it, and the backlog drains. An overload therefore shows as a wait of stallTimeout, or as a
+// backlog of that age which no stall explains. The timeout is then Config.TargetDelay, until the refusals stop.
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560 waiters,
-// which are gone after 1.9 s. At 3,000/s the oldest waiter reaches 2 s, and from then on all that have
+// which are gone after 1.9 s. At 3,000/s the backlog is soon 2 s old, and from then on all that have
 // waited for TargetDelay are refused. When the rate falls to 700/s, the queue is empty within
 // TargetDelay, and the refusals end: no limit has to recover.
 type queue struct {
@@ -38,6 +38,8 @@ type queue struct {
 	// waiters is in order of arrival.
 	waiters   list.List
 	refusedAt time.Time
+	// shortAt is when the oldest waiter was last seen within targetDelay.
+	shortAt time.Time
 }
 
 type waiter struct {
@@ -52,11 +54,11 @@ func (q *queue) getOldest() *waiter { return q.waiters.Front().Value.(*waiter) }
 
 func (q *queue) isOverloaded(now time.Time) bool { return now.Sub(q.refusedAt) < overloadInterval }
 
-func (q *queue) getTimeout(now time.Time, isCPUSaturated bool) time.Duration {
+func (q *queue) getTimeout(now, drainDeadline time.Time, isCPUSaturated bool) time.Duration {
 	switch {
 	case isCPUSaturated:
 		return MaxWait
-	case q.isOverloaded(now):
+	case q.isOverloaded(now), now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline):
 		return q.targetDelay
 	}
 	return stallTimeout
@@ -74,9 +76,15 @@ func (q *queue) chooseWaiter(now time.Time, isCPUSaturated bool) *waiter {
 	return q.getOldest()
 }
 
-func (q *queue) shouldRefuseOldest(now time.Time, isCPUSaturated bool) bool {
-	return q.waiters.Len() > 0 && !q.neverRefuses &&
-		now.Sub(q.getOldest().queuedAt) >= q.getTimeout(now, isCPUSaturated)
+func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated bool) bool {
+	if q.waiters.Len() == 0 || q.neverRefuses {
+		return false
+	}
+	wait := now.Sub(q.getOldest().queuedAt)
+	if wait <= q.targetDelay {
+		q.shortAt = now
+	}
+	return wait >= q.getTimeout(now, drainDeadline, isCPUSaturated)
 }
 
 // precedes reports whether q is served before other. Queues that hold equally much take turns.
