@@ -72,15 +72,19 @@ func isRefusal(err error) bool {
 		status == http.StatusNotImplemented
 }
 
-// prepareBucket creates a missing bucket, with versioning if source has it.
+// prepareBucket creates a missing bucket, with versioning if source has it. An empty bucket gets versioning
+// too, because an earlier attempt may have failed between the two requests.
 func (d *destination) prepareBucket(ctx context.Context, name string, source *model.Bucket) (isEmpty bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	page, err := d.listKeys(ctx, name, "", 1)
+	hasVersioning := source.Versioning == model.VersioningEnabled
 	if getStatus(err) == http.StatusNotFound {
-		err = d.createBucket(ctx, name, source.Versioning == model.VersioningEnabled)
+		err = d.createBucket(ctx, name, hasVersioning)
 	} else if err == nil && name == source.Name && d.hasBucket(ctx, source) {
 		return false, configurationError{fmt.Errorf("the destination bucket %s is the source bucket itself", name)}
+	} else if err == nil && hasVersioning && len(page.keys) == 0 {
+		err = d.completeCreation(ctx, name)
 	}
 	if isRefusal(err) {
 		return false, configurationError{err}
@@ -104,15 +108,37 @@ func (d *destination) createBucket(ctx context.Context, name string, hasVersioni
 			LocationConstraint: types.BucketLocationConstraint(region),
 		}
 	}
-	_, err := d.client.CreateBucket(ctx, input)
-	if err == nil && hasVersioning {
-		_, err = d.client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
-			Bucket:                  &name,
-			VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-		})
-	}
-	if err != nil {
+	if _, err := d.client.CreateBucket(ctx, input); err != nil {
 		return fmt.Errorf("create the destination bucket %s: %w", name, err)
+	}
+	if hasVersioning {
+		return d.enableVersioning(ctx, name)
+	}
+	return nil
+}
+
+// completeCreation enables versioning, unless the bucket's owner has configured it, the access key may not
+// read that configuration, or the store has no versioning.
+func (d *destination) completeCreation(ctx context.Context, name string) error {
+	output, err := d.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &name})
+	if isRefusal(err) || err == nil && output.Status != "" {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read the versioning of the destination bucket %s: %w", name, err)
+	}
+	if err := d.enableVersioning(ctx, name); getStatus(err) != http.StatusNotImplemented {
+		return err
+	}
+	return nil
+}
+
+func (d *destination) enableVersioning(ctx context.Context, name string) error {
+	_, err := d.client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket:                  &name,
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	if err != nil {
+		return fmt.Errorf("enable versioning of the destination bucket %s: %w", name, err)
 	}
 	return nil
 }

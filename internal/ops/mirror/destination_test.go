@@ -1,0 +1,55 @@
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+// mockBucket is an empty S3 bucket. Its first PutBucketVersioning fails with failureStatus.
+type mockBucket struct {
+	failureStatus                    int
+	exists, hasFailed, hasVersioning atomic.Bool
+}
+
+func (b *mockBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	isPut, isVersioning := request.Method == http.MethodPut, request.URL.Query().Has("versioning")
+	switch {
+	case isPut && !isVersioning:
+		b.exists.Store(true)
+	case !b.exists.Load():
+		writer.WriteHeader(http.StatusNotFound)
+	case isPut && !b.hasFailed.Swap(true):
+		writer.WriteHeader(b.failureStatus)
+	case isPut:
+		b.hasVersioning.Store(true)
+	case isVersioning:
+		fmt.Fprint(writer, "<VersioningConfiguration/>")
+	default:
+		fmt.Fprint(writer, "<ListBucketResult/>")
+	}
+}
+
+func TestRetryEnablesVersioningOfACreatedBucket(t *testing.T) {
+	for _, failureStatus := range []int{http.StatusServiceUnavailable, http.StatusForbidden} {
+		bucket := &mockBucket{failureStatus: failureStatus}
+		server := httptest.NewServer(bucket)
+		t.Cleanup(server.Close)
+		config := DestinationConfig{Endpoint: server.URL, Region: defaultRegion, AccessKeyID: "a", SecretAccessKey: "b"}
+		source := &model.Bucket{Name: "photos", Versioning: model.VersioningEnabled}
+		_, err := newDestination(config, 1).prepareBucket(t.Context(), "copy", source)
+		require.ErrorContains(t, err, "PutBucketVersioning")
+
+		// The retry may come from another process.
+		isEmpty, err := newDestination(config, 1).prepareBucket(t.Context(), "copy", source)
+		require.NoError(t, err)
+		require.True(t, isEmpty)
+		require.True(t, bucket.hasVersioning.Load(), "versioning is off after status %d", failureStatus)
+	}
+}
