@@ -96,8 +96,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		request.Until = new(c.Until.UnixMicro())
 	}
 	method := wire.MethodRestore.WithOperator(getOperator())
-	if _, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout); err != nil {
+	response, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout)
+	if err != nil {
 		return err
+	}
+	if response.LogEndedAt != 0 {
+		c.printEarlyEnd(time.UnixMilli(response.LogEndedAt))
 	}
 	if !c.Until.IsZero() {
 		if err := c.reportLosses(ctx); err != nil {
@@ -105,6 +109,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.reportNewLineage(ctx)
+}
+
+func (c *restoreCommand) printEarlyEnd(endedAt time.Time) {
+	fmt.Fprintf(c.getReportOutput(),
+		"The archived log ends at %s and does not reach --until %s. The restored index lacks any later change.\n",
+		formatTime(endedAt), formatTime(c.Until.Time))
 }
 
 // reportLosses lists the objects without bytes before anything is dropped or opened, so the operator can

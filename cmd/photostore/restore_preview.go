@@ -74,7 +74,7 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 	}
 	printProgress := newProgressPrinter()
 	source := archive.Source{
-		Directory: c.Directory, Until: c.Until.Time, RecoveryKey: recoveryKey,
+		Directory: c.Directory, Until: c.Until.Time, RecoveryKey: recoveryKey, OnEarlyEnd: c.printEarlyEnd,
 		OnProgress: func(replayedCount, totalCount uint64) {
 			printProgress("replayed %d of %d log entries", replayedCount, totalCount)
 		},

@@ -214,8 +214,7 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	// The follower has outlasted the restore, and archives the new history.
 	kept["new"] = c.bucket.PutRandomObject("new", 1000)
 	c.WaitUntilArchived(c.directory)
-	require.NoError(t, c.follower.Process.Signal(syscall.SIGTERM))
-	require.NoError(t, c.follower.Wait())
+	c.stopFollower()
 	c.wipeMetadata()
 	c.restoreArchive("--open")
 	c.WaitForReadiness("gateway-1")
@@ -247,6 +246,55 @@ func TestInterruptedRestoreUntilDoesNotCopyTheMistakeBack(t *testing.T) {
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")
 	c.bucket.RequireObject("photo", original)
+}
+
+func (c *archivedCluster) stopFollower() {
+	require.NoError(c.t, c.follower.Process.Signal(syscall.SIGTERM))
+	require.NoError(c.t, c.follower.Wait())
+}
+
+func TestFollowerContinuesADamagedArchive(t *testing.T) {
+	t.Parallel()
+	c := startArchivedCluster(t, 1)
+	expected := map[string][]byte{}
+	for _, pattern := range []string{"chain-*/checkpoint-*/backup.json", "chain-*/chain.json"} {
+		c.stopFollower()
+		paths, err := filepath.Glob(filepath.Join(c.directory, pattern))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		require.NoError(t, os.Truncate(paths[0], 10))
+		key := filepath.Base(pattern)
+		expected[key] = c.bucket.PutRandomObject(key, 1000)
+		c.startFollower()
+		harness.WaitUntil(t, func() error {
+			checkpoints, err := filepath.Glob(filepath.Join(c.directory, "chain-*", "checkpoint-*"))
+			if expectedCount := len(expected) + 1; len(checkpoints) != expectedCount {
+				return fmt.Errorf("the archive has %d checkpoints, expected %d", len(checkpoints), expectedCount)
+			}
+			return err
+		})
+	}
+	c.WaitUntilArchived(c.directory)
+	c.wipeMetadata()
+	c.restoreArchive("--open")
+	c.WaitForReadiness("gateway-1")
+	c.bucket.RequireObjects(expected)
+}
+
+func TestRestoreReportsThatTheArchiveEndsBeforeTheGivenTime(t *testing.T) {
+	t.Parallel()
+	c := startArchivedCluster(t, 1)
+	const expected = "The archived log ends at "
+	coveredUntil := "--until=" + time.Now().Format(time.RFC3339Nano)
+	c.bucket.PutRandomObject("photo", 1000)
+	c.WaitUntilArchived(c.directory)
+	c.stopFollower()
+	lateUntil := "--until=" + time.Now().Format(time.RFC3339Nano)
+	require.NotContains(t, c.restoreArchive("--dry-run"), expected)
+	require.NotContains(t, c.restoreArchive(coveredUntil, "--dry-run"), expected)
+	require.Contains(t, c.restoreArchive(lateUntil, "--dry-run"), expected)
+	c.wipeMetadata()
+	require.Contains(t, c.restoreArchive(lateUntil), expected)
 }
 
 func (c *archivedCluster) requireEncrypted(secrets ...string) {

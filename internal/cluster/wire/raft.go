@@ -46,7 +46,7 @@ var (
 	// MethodRequestChecksum returns the index at which every member computes its state checksum.
 	MethodRequestChecksum = rpc.Method[rpc.Empty, model.LogIndex]{Name: "raft.checksum"}
 	// MethodRestore creates a group from a backup. It is sent to one of the empty metadata nodes.
-	MethodRestore = rpc.Method[RestoreRequest, rpc.Empty]{Name: "raft.restore"}
+	MethodRestore = rpc.Method[RestoreRequest, RestoreResponse]{Name: "raft.restore"}
 	// MethodDiscardState makes a member without a leader an empty node.
 	MethodDiscardState = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.discard"}
 	// MethodResolveFork creates a group with a new lineage from the receiver's own state. It takes
@@ -216,6 +216,13 @@ type RestoreRequest struct {
 	// Until, unless nil, ends the replay of an archive. It is in microseconds since the Unix epoch.
 	Until       *int64     `cbor:"45,keyasint"`
 	RecoveryKey SecretText `cbor:"46,keyasint,omitempty"`
+}
+
+// RestoreResponse describes a completed restore.
+type RestoreResponse struct {
+	// LogEndedAt is when the archived log ends, in milliseconds since the Unix epoch. It is zero unless the
+	// request has Until and the log has no entry after that time.
+	LogEndedAt int64 `cbor:"1,keyasint,omitempty"`
 }
 
 // SecretText is a string that does not appear in logs.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/minio/crc64nvme"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/base/codec"
@@ -131,7 +132,9 @@ func readFile(t *testing.T, path string) []byte {
 
 // restoreIndex returns the restored log index, and requires the rows that the original had there.
 func (f *fixture) restoreIndex(directory string, until time.Time) (restored model.LogIndex, err error) {
-	source := Source{Directory: directory, Until: until, OnProgress: func(_, _ uint64) {}}
+	source := Source{
+		Directory: directory, Until: until, OnProgress: func(_, _ uint64) {}, OnEarlyEnd: func(time.Time) {},
+	}
 	config := index.Config{Directory: f.t.TempDir(), CacheBytes: testCacheBytes}
 	err = source.UseIndex(f.t.Context(), config, func(rebuilt *index.Index) error {
 		restored = rebuilt.GetPosition().Index
@@ -285,6 +288,44 @@ func TestRetentionKeepsWhatTheCutoffNeeds(t *testing.T) {
 	}
 	require.Equal(t,
 		[]string{"checkpoint-000000000019", "checkpoint-000000000027", "log-000000000016", "log-000000000022"}, paths)
+}
+
+func (f *fixture) truncateManifest(checkpointIndex uint64) (checkpointDirectory string) {
+	checkpointDirectory = joinNumberedPath(f.writer.directory, checkpointPrefix, checkpointIndex)
+	require.NoError(f.t, os.Truncate(filepath.Join(checkpointDirectory, backupManifestName), 10))
+	return checkpointDirectory
+}
+
+func TestRestoreSkipsACheckpointWithADamagedManifest(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runSeconds(2)
+	f.addCheckpoint()
+	f.runSeconds(2)
+	f.truncateManifest(5)
+	f.requireRestoredIndex(9, time.Time{})
+	f.requireRefusal(f.truncateManifest(1)+" is damaged", time.Time{})
+}
+
+func TestRetentionRemovesDamagedFilesWhenTheyExpire(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runSeconds(1)
+	damagedChain := f.writer.directory
+	require.NoError(t, os.Truncate(filepath.Join(damagedChain, chainRecordName), 10))
+	f.startChain(2)
+	f.addCheckpoint()
+	damagedCheckpoint := f.truncateManifest(3)
+	f.runSeconds(4)
+	f.addCheckpoint()
+
+	err := removeExpiredFiles(f.directory, getTestTime(4000))
+	for _, directory := range []string{damagedChain, damagedCheckpoint} {
+		assert.ErrorContains(t, err, directory)
+		require.DirExists(t, directory)
+	}
+	require.NoError(t, removeExpiredFiles(f.directory, getTestTime(5000)))
+	require.NoDirExists(t, damagedChain)
+	require.NoDirExists(t, damagedCheckpoint)
+	f.requireRestoredIndex(11, time.Time{})
 }
 
 func TestFrameOpensOnlyWithItsRecoveryKey(t *testing.T) {

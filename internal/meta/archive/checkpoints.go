@@ -26,13 +26,15 @@ const (
 
 // runCheckpoints adds a checkpoint to current in each interval, and removes the expired files of all chains.
 func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
-	if count := len(current.checkpoints); count > 0 {
+	if err := current.getDamage(); err != nil {
+		f.Logger.Error("a checkpoint is damaged; writing a new one", "error", err)
+	} else if count := len(current.checkpoints); count > 0 {
 		f.checkpointAt.Store(current.checkpoints[count-1].createdAt.UnixMilli())
 	}
 	var backoff wait.Backoff
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		if err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention)); err != nil {
-			f.Logger.Warn("cannot remove the expired files", "error", err)
+			f.Logger.Warn("the archive has damaged or expired files", "error", err)
 		}
 		// The absolute value keeps a clock that was wrong from postponing the checkpoint.
 		if delay := f.CheckpointInterval - time.Since(time.UnixMilli(f.checkpointAt.Load())).Abs(); delay > 0 {
@@ -71,7 +73,12 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 		return changelog.ErrOtherHistory
 	}
 	directory := joinNumberedPath(current.directory, checkpointPrefix, uint64(backup.Index))
-	// Without a new log entry, the checkpoint exists already.
+	// Without a new log entry, the checkpoint exists already. It is replaced only if it is damaged.
+	if _, err := readCreationTime(directory); err != nil {
+		if err := os.RemoveAll(directory); err != nil {
+			return err
+		}
+	}
 	if err := os.Rename(partialDirectory, directory); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
@@ -84,39 +91,62 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 }
 
 // removeExpiredFiles keeps the newest checkpoint that was created by cutoff, and everything after it.
+// Damaged files expire like the others. The error also names those that have not expired yet.
 func removeExpiredFiles(archiveDirectory string, cutoff time.Time) error {
-	chains, err := loadChains(archiveDirectory)
+	chainNumbers, err := listNumbers(archiveDirectory, chainPrefix)
 	if err != nil {
 		return err
 	}
+	paths, damage := listExpiredPaths(archiveDirectory, chainNumbers, cutoff)
 	removedDirectory := filepath.Join(archiveDirectory, removedName)
-	for _, path := range listExpiredPaths(chains, cutoff) {
+	for _, path := range paths {
 		// The rename keeps a crash from leaving a part of a directory under its name.
 		if err := errors.Join(os.RemoveAll(removedDirectory), os.Rename(path, removedDirectory)); err != nil {
 			return err
 		}
 	}
-	return os.RemoveAll(removedDirectory)
+	return errors.Join(os.RemoveAll(removedDirectory), damage)
 }
 
-// listExpiredPaths returns the paths in an order in which the archive stays valid after each removal.
-func listExpiredPaths(chains []*chain, cutoff time.Time) (paths []string) {
-	for chainIndex, keptChain := range slices.Backward(chains) {
-		for checkpointIndex, kept := range slices.Backward(keptChain.checkpoints) {
+// listExpiredPaths returns the paths in an order in which the archive stays valid after each removal, and
+// the damage of the other files. It does not read an expired chain.
+func listExpiredPaths(archiveDirectory string, chainNumbers []uint64, cutoff time.Time) (paths []string, damage error) {
+	for chainIndex, number := range slices.Backward(chainNumbers) {
+		keptChain, err := loadChain(archiveDirectory, number)
+		if err != nil {
+			damage = errors.Join(damage, err)
+			continue
+		}
+		for _, kept := range slices.Backward(keptChain.checkpoints) {
 			if kept.createdAt.After(cutoff) {
 				continue
 			}
-			for _, expired := range chains[:chainIndex] {
-				paths = append(paths, expired.directory)
+			for _, expiredNumber := range chainNumbers[:chainIndex] {
+				paths = append(paths, joinNumberedPath(archiveDirectory, chainPrefix, expiredNumber))
 			}
-			for _, expired := range keptChain.checkpoints[:checkpointIndex] {
-				paths = append(paths, expired.directory)
+			for _, damaged := range keptChain.damagedCheckpoints {
+				if damaged.index < kept.index {
+					paths = append(paths, damaged.directory)
+				} else {
+					damage = errors.Join(damage, damaged.err)
+				}
 			}
-			for starts := keptChain.segmentStarts; len(starts) > 1 && starts[1] <= kept.index; starts = starts[1:] {
-				paths = append(paths, joinNumberedPath(keptChain.directory, segmentPrefix, starts[0]))
-			}
-			return paths
+			return append(paths, keptChain.listPathsBefore(kept)...), damage
+		}
+		damage = errors.Join(damage, keptChain.getDamage())
+	}
+	return nil, damage
+}
+
+// listPathsBefore returns the intact checkpoints and the segments that a restore from kept does not need.
+func (c *chain) listPathsBefore(kept storedCheckpoint) (paths []string) {
+	for _, earlier := range c.checkpoints {
+		if earlier.index < kept.index {
+			paths = append(paths, earlier.directory)
 		}
 	}
-	return nil
+	for starts := c.segmentStarts; len(starts) > 1 && starts[1] <= kept.index; starts = starts[1:] {
+		paths = append(paths, joinNumberedPath(c.directory, segmentPrefix, starts[0]))
+	}
+	return paths
 }

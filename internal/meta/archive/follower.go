@@ -100,7 +100,12 @@ func (f *follower) openNewestChain(ctx context.Context) (*chain, error) {
 	if _, err := f.waitForState(ctx); err != nil {
 		return nil, err
 	}
-	return loadChain(f.Directory, f.record.NewestChain)
+	newest, err := loadChain(f.Directory, f.record.NewestChain)
+	if err != nil {
+		f.Logger.Error("cannot continue the newest chain; starting again from a new checkpoint", "error", err)
+		return f.startChain(ctx)
+	}
+	return newest, nil
 }
 
 func (f *follower) waitForState(ctx context.Context) (indexquery.State, error) {

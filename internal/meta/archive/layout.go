@@ -8,6 +8,7 @@ package archive
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -105,11 +106,13 @@ func readRecord(path string, record any) error {
 	return json.Unmarshal(stored.Record, record)
 }
 
-// chain describes the files of one chain. Both lists are in log order.
+// chain describes the files of one chain. The lists are in log order.
 type chain struct {
 	chainRecord
 	directory   string
 	checkpoints []storedCheckpoint
+	// damagedCheckpoints have an unreadable manifest. An earlier checkpoint and the log replace them.
+	damagedCheckpoints []damagedCheckpoint
 	// segmentStarts has the log index of the first entry of each segment.
 	segmentStarts []uint64
 }
@@ -119,6 +122,20 @@ type storedCheckpoint struct {
 	index     uint64
 	// createdAt precedes the checkpoint, which has every write that was acknowledged by then.
 	createdAt time.Time
+}
+
+type damagedCheckpoint struct {
+	directory string
+	index     uint64
+	err       error
+}
+
+// getDamage returns nil if the manifest of every checkpoint is readable.
+func (c *chain) getDamage() (err error) {
+	for _, damaged := range c.damagedCheckpoints {
+		err = errors.Join(err, damaged.err)
+	}
+	return err
 }
 
 func joinNumberedPath(directory, prefix string, number uint64) string {
@@ -151,7 +168,8 @@ func loadChain(archiveDirectory string, number uint64) (*chain, error) {
 		directory := joinNumberedPath(loaded.directory, checkpointPrefix, index)
 		createdAt, err := readCreationTime(directory)
 		if err != nil {
-			return nil, err
+			loaded.damagedCheckpoints = append(loaded.damagedCheckpoints, damagedCheckpoint{directory, index, err})
+			continue
 		}
 		loaded.checkpoints = append(loaded.checkpoints, storedCheckpoint{directory, index, createdAt})
 	}

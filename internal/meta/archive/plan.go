@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,8 @@ type replayPlan struct {
 	chain      *chain
 	checkpoint storedCheckpoint
 	lastIndex  uint64
+	// endsEarly is set if the chain has no entry after Source.Until, so it may lack some before that time.
+	endsEarly bool
 }
 
 // planReplay reads the log that the plan needs, so that damage is found before the checkpoint is copied.
@@ -40,16 +43,18 @@ func planReplay(source Source) (replayPlan, error) {
 			return replayPlan{}, finder.addRemedy(err)
 		}
 		if finder.firstLateIndex == 0 {
-			return replayPlan{selected, candidate, uint64(selected.EndIndex)}, nil
+			return replayPlan{selected, candidate, uint64(selected.EndIndex), !source.Until.IsZero()}, nil
 		} else if finder.firstLateIndex > candidate.index {
-			return replayPlan{selected, candidate, finder.firstLateIndex - 1}, nil
+			return replayPlan{selected, candidate, finder.firstLateIndex - 1, false}, nil
 		}
 	}
 	if source.Until.IsZero() {
-		return replayPlan{}, fmt.Errorf("the archive is incomplete: %s has no checkpoint; %s",
+		err = fmt.Errorf("the archive is incomplete: %s has no checkpoint; %s",
 			selected.directory, describeRanges(chains))
+	} else {
+		err = newUncoveredTimeError(chains, source.Until)
 	}
-	return replayPlan{}, newUncoveredTimeError(chains, source.Until)
+	return replayPlan{}, errors.Join(selected.getDamage(), err)
 }
 
 func selectChain(chains []*chain, until time.Time) (*chain, error) {

@@ -26,6 +26,8 @@ type Source struct {
 	RecoveryKey *RecoveryKey
 	// OnProgress receives the counts of the replayed and of all log entries.
 	OnProgress func(replayedCount, totalCount uint64)
+	// OnEarlyEnd receives the time at which the log ends, if it has no entry after Until.
+	OnEarlyEnd func(endedAt time.Time)
 }
 
 // Stage writes the state to stagedDirectory as a checkpoint. It replays a log in the index of config, which is
@@ -55,6 +57,9 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 		}
 	} else if !s.Until.IsZero() {
 		return fmt.Errorf("--until needs a directory of `backup --follow`, and %s is none", s.Directory)
+	}
+	if plan.endsEarly {
+		s.OnEarlyEnd(plan.chain.UpdatedAt)
 	}
 	if err := os.RemoveAll(config.Directory); err != nil {
 		return err

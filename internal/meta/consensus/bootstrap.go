@@ -44,22 +44,23 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 // scratchDirectory, which is on the same file system and is deleted at the next start.
 type StageFunc func(
 	ctx context.Context, request *wire.RestoreRequest, scratchDirectory, stagedDirectory string,
-) (model.AppliedPosition, error)
+) (model.AppliedPosition, wire.RestoreResponse, error)
 
 // Restore is Bootstrap with a backup as the first state.
-func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) error {
+func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	addresses := request.Addresses
 	// Copying the backup can take an hour, so the members are checked before it as well as after.
 	if _, err := n.collectPeerReports(ctx, addresses); err != nil {
-		return err
+		return nil, err
 	}
 	if !n.stagedMutex.TryLock() {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s is already restoring a backup", n.config.Name)
+		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s is already restoring a backup",
+			n.config.Name)
 	}
 	defer n.stagedMutex.Unlock()
 	var backup replica.Record
 	scratchDirectory := n.config.FS.PathJoin(n.config.Directory, "checkpoints", "restore")
-	position, err := n.config.StageBackup(ctx, request, scratchDirectory, n.storage.GetStagedDirectory())
+	position, response, err := n.config.StageBackup(ctx, request, scratchDirectory, n.storage.GetStagedDirectory())
 	if err == nil {
 		err = checkpoint.Verify(ctx, n.config.Verifier, n.config.FS, n.storage.GetStagedDirectory(), position.Index)
 	}
@@ -67,19 +68,20 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) error 
 		backup, err = replica.DecodeRecord(position)
 	}
 	if err != nil {
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %w",
+		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %w",
 			n.config.Name, err)
 	}
 	peers, err := n.collectPeerReports(ctx, addresses)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, backup.Applied) }
 	kind := model.RestoreBackup
 	if request.Until != nil {
 		kind = model.RestoreRollback
 	}
-	return n.createGroup(ctx, begin, func(record replica.Record) error { return n.storage.RestoreGroup(record, kind) })
+	storeState := func(record replica.Record) error { return n.storage.RestoreGroup(record, kind) }
+	return &response, n.createGroup(ctx, begin, storeState)
 }
 
 // resolveFork is Restore with this member's own state. peerAddresses names the other members.

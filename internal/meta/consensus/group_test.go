@@ -98,8 +98,9 @@ func (g *testGroup) start(m *testMember) {
 	}
 	config.StageBackup = func(
 		ctx context.Context, request *wire.RestoreRequest, _, stagedDirectory string,
-	) (model.AppliedPosition, error) {
-		return checkpoint.StageBackup(ctx, config.FS, request.Directory, stagedDirectory)
+	) (model.AppliedPosition, wire.RestoreResponse, error) {
+		position, err := checkpoint.StageBackup(ctx, config.FS, request.Directory, stagedDirectory)
+		return position, wire.RestoreResponse{}, err
 	}
 	m.Node, err = Open(config)
 	require.NoError(g.t, err)
@@ -181,5 +182,6 @@ func (g *testGroup) readValues(m *testMember) []string {
 }
 
 func (g *testGroup) restoreBackup(ctx context.Context, directory string) error {
-	return g.members[0].Restore(ctx, &wire.RestoreRequest{Addresses: g.listAddresses(), Directory: directory})
+	_, err := g.members[0].Restore(ctx, &wire.RestoreRequest{Addresses: g.listAddresses(), Directory: directory})
+	return err
 }

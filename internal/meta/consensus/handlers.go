@@ -36,7 +36,7 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 
 	wire.MethodListMembers.Handle(server, withAdminTimeout(n.listConfirmedMembers))
 	wire.MethodRequestChecksum.Handle(server, withAdminTimeout(n.requestChecksum))
-	handleAdminAction(n, wire.MethodRestore, "Restore", n.handleRestore)
+	handleAdminAction(n, wire.MethodRestore, "Restore", n.Restore)
 	handleAdminAction(n, wire.MethodResolveFork, "ResolveFork", n.handleResolveFork)
 	handleAdminAction(n, wire.MethodDiscardState, "DiscardState", withAdminTimeout(n.discardState))
 	handleAdminAction(n, wire.MethodAddMember, "AddMember", withAdminTimeout(n.addMember))
@@ -106,10 +106,6 @@ func (n *Node) handleReadLog(ctx context.Context, after *model.Witness) (page *w
 		return err
 	})
 	return page, err
-}
-
-func (n *Node) handleRestore(ctx context.Context, request *wire.RestoreRequest) (*rpc.Empty, error) {
-	return nil, n.Restore(ctx, request)
 }
 
 func (n *Node) handleResolveFork(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {

@@ -19,20 +19,22 @@ const replayLogInterval = 10 * time.Second
 func (n *node) newStageFunc(cacheBytes int64) consensus.StageFunc {
 	return func(
 		ctx context.Context, request *wire.RestoreRequest, scratchDirectory, stagedDirectory string,
-	) (position model.AppliedPosition, err error) {
+	) (position model.AppliedPosition, response wire.RestoreResponse, err error) {
 		progressLog := rate.Sometimes{Interval: replayLogInterval}
 		source := archive.Source{Directory: request.Directory, OnProgress: func(replayedCount, totalCount uint64) {
 			progressLog.Do(func() { n.logger.Info("replaying the log", "done", replayedCount, "entries", totalCount) })
 		}}
+		source.OnEarlyEnd = func(endedAt time.Time) { response.LogEndedAt = endedAt.UnixMilli() }
 		if request.Until != nil {
 			source.Until = time.UnixMicro(*request.Until)
 		}
 		if request.RecoveryKey != "" {
 			if source.RecoveryKey, err = archive.ParseRecoveryKey(string(request.RecoveryKey)); err != nil {
-				return position, err
+				return position, response, err
 			}
 		}
 		config := index.Config{Directory: scratchDirectory, CacheBytes: cacheBytes, Logger: n.logger}
-		return source.Stage(ctx, config, stagedDirectory)
+		position, err = source.Stage(ctx, config, stagedDirectory)
+		return position, response, err
 	}
 }
