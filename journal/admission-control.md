@@ -9,70 +9,7 @@ error, which needs a long queue. At twice the capacity the excess must get a qui
 must stay fast, which needs no queue and a low concurrency limit. The right limit depends on the
 object sizes and the disks.
 
-The first design below adapted its limit to latency, and failed. [Fixed limits](#second-design-fixed-limits) replaced it.
-
-## First design: an adaptive limit
-
-`admission.Gate` queues by default. It sheds load only when the queue delay stays above a target
-while work is completing; a gap in completions counts as a stall and extends the time allowed to drain.
-During an overload it has no queue, and it lowers its limit until the latency, estimated by Little's
-law, meets the target. The open question was when to stop lowering if the unloaded latency already
-exceeds the target.
-
-### Options
-
-The simulation is the "unreachable target" case of `gate_test.go`, as a share of the service's peak
-throughput. The cluster run sends uncached GETs of 256 KiB to six data nodes confined to one core, for
-9 s at twice the rate that 32 clients had just reached. Goodput counts answers within 50 ms. One run
-each, on a shared machine whose load average fell from 62 to 17, which favours the later rows.
-
-| When to stop lowering | Simulation | Peak goodput | Goodput at twice the rate |
-|---|---|--:|--:|
-| The rate is below 85% of a decaying peak | 63% | not run | not run |
-| A decrease lost 15% of the rate: tolerate twice that latency | 98% | 1,959 | 127 |
-| A decrease lost 20%: tolerate 1.5 times more | 20%, stuck at the lowest limit | 1,925 | 1,243 |
-| The same, and raise the target at the lowest limit | below 90% in 21 of 30 runs | 2,279 | 1,265 |
-| The same, and undo the costly decrease | below 90% in 7 of 60 runs | 2,795 | 1,853 |
-| The same, with slower decay of the tolerance | below 90% in 2 of 200 runs | 2,095 | 1,156 |
-| Ignore the rate; raise the target only at the lowest limit | above 90% in 200 runs | 2,016 | 976 |
-| The same, once earlier work has finished (kept) | above 90% in 120 runs | 2,847 | 2,863 |
-
-The wrong guess was that a drop in the rate shows that the limit is too low. A real cluster's rate
-varies by tens of percent from one second to the next, so noise looks the same, and the best option in
-simulation was the worst on processes. The last step mattered because requests admitted under the old
-limit kept the latency high, which then passed for the unloaded latency.
-
-In the last run, the first two seconds were slow (p99 of 819 and 412 ms), because the gate first treats
-an overload as a burst. The later seconds had a p99 of 59 to 75 ms and at least 2,884 timely answers.
-The gateway's peak resident size was 110 MiB, and a run at half the rate directly afterwards had no error.
-
-### Overload of the gateway's own CPU
-
-With every server on 4 cores and small objects, twice the closed-loop rate gave a goodput of 6,633 a
-second against a peak of 8,987, and the p99 of refusals was 112 ms. That run used the second option,
-at a load average near 100. Requests then wait in the Go scheduler before the gate sees them, and a
-refusal costs the same socket reads and writes as an answer.
-
-On 16 quiet cores, 140,900/s against a highest rate of 70,450/s gave a goodput of 46,600/s. The series showed why: the read
-gate refused two thirds of the GETs while the write gate admitted every PUT, and a PUT costs four times the CPU of a GET.
-Each row below is one run at 160,000/s on a new cluster.
-
-| Variant | Goodput in each second, thousands |
-|---|---|
-| Unchanged: shed after 500 ms, limit steps of 0.7 and 1.15 | 0, 0, 4, 49, 56 |
-| Refuse a write whenever a read would be refused | 0, 17, 59, 64, 70 |
-| The same, and shed after 150 ms | 23, 61, 71, 79, 68 |
-| The same, and steps of 0.85 and 1.08 | 51, 69, 80, 84, 90 |
-| The same, with 0.7 of the latency target (while profiling) | 26, 70, 73, 75, 73 |
-| The same, with half of the latency target | 30, 56, 55, 58, 62 |
-| Half of the target, without refusing writes | 2, 30, 28, 26, 24 |
-
-A lower target was a wrong guess: it shrinks the batches behind the gate, and refusals became no faster. The fourth row is kept, but with
-250 ms instead of 150, because by calculation the backlog of a 100 ms gap at 70% utilization stays above the target for 200 ms.
-That gave 78,200/s at 125,300/s offered.
-
-The first version also refused writes while reads were merely stalled, which a gateway test caught. Writes are now refused only
-while reads are completing. The figures precede that correction.
+[The first design](adaptive-request-limit.md) adapted its limit to latency, and failed. [Fixed limits](#second-design-fixed-limits) replaced it.
 
 ## Second design: fixed limits
 
@@ -101,62 +38,6 @@ last 250 ms. For the same reason a key that starts beside a flood gets its share
 
 Fair shares count held units and not admissions, since one listing may cost a hundred lookups. The signature is checked against the cached secret
 before a request queues, and only then. Trusting the key that a connection last used would be cheaper, but a proxy shares connections among keys.
-
-### Refusals are not free
-
-Real processes, one run each, on 32 cores shared with other work at a load average of 30 to 70. The gateway has one core, and the workload is the
-default of `photostore bench` with 4,096 connections. The figures are successful requests a second.
-
-| Variant | Closed loop of 128 | 10,000 offered | 13,000 | 30,000 to 32,000 |
-|---|--:|--:|--:|--:|
-| Adaptive limit | 7,961 | 7,565 | 1,753 | not run |
-| Fixed limits, quick refusals | 6,119 and 6,490 | 2,580 | 593 | 507 |
-| The same, refusals deferred for 2 s while the CPU is saturated | 8,264 | not run | 7,831 | 5,230 |
-
-The wrong guess was that the queue's policy decides. The core refused only 15,000 requests a second when it did nothing else, so a refusal costs half of a served
-request, and the data nodes' answers wait behind thousands of readable client sockets. No policy that answers each request quickly can keep its goodput at five times the capacity.
-A deferred refusal costs nothing while it waits, and holds back a client whose connections are limited. That client then queues on its own side, so `bench`, which measures from
-the intended start, reports no goodput. By the gateway's own histogram, 91 to 94% of the admitted GETs took less than 50 ms.
-
-A fixed budget of quick refusals would need no detector, but would also hold back clients of a gateway with idle cores. The length of Go's run queue does not show the backlog, which is in
-the kernel. A pipe that passes through the same poller does.
-
-The deferral was 8 s. With 2 s, a gateway under the race detector on two cores refused 440 of a burst of 4,000 requests that it was still draining.
-
-### Pacing refusals
-
-A deferral of 8 s is no quick 503, and it applied even to an excess of 1%. If a refusal costs r answers, quick refusals at L times the capacity leave (1 − L·r) ÷ (1 − r) of the throughput.
-Keeping 90% at L = 5 needs r below 0.025. A profile shows mostly the socket calls that an answer needs too, and the throughput below implies r near 0.7. So a gateway whose own cores
-are the limit must choose between quick refusals and throughput. One that waits for the cluster need not.
-
-`scripts/bench-capacity.sh gateway`, one run each, at a load average near 50. The figures are shares of a closed loop of 128, about 10,500 a second. A flood is a closed loop of 4,096.
-
-| Variant | 120% offered | 200% | Flood | Flood's GET p50 |
-|---|--:|--:|--:|--:|
-| Quick refusals | 52% | 26% | 34% | 82 ms |
-| Every refusal after 8 s, while the pipe is slow | 87% | 77% | 78% | 28 ms |
-| A delay that grows while the pipe waits for over 8 ms, and decays otherwise (*) | 62% | 55% | 38% | 61 ms |
-| The same with 3 ms (*) | 43% | 70% | 63% | 26 ms |
-| Every refusal after 1 s, while the pipe is slow (*) | 65% | 68% | 87% | 348 ms |
-| One refusal for eight admissions, while the CPU time or the pipe shows saturation (chosen) | 80% | 77% | 83% | 34 ms |
-
-(*) These gateways had been moved to their core after their start, and kept six threads. That was a mistake of the script, but it also showed that the pipe alone is a poor signal: its wait stayed below 8 ms while
-refusals halved the throughput, and it recovered under a deferral, which then ended and refused thousands of waiters at once. The adaptive delay is the commit before "Pace refusals while the gateway's cores are saturated".
-
-On 32 quiet cores, again one run each, with a closed loop of 15,800 to 17,100 a second:
-
-| Variant | 120% offered | 200% | Flood | Flood, within the latency limits |
-|---|--:|--:|--:|--:|
-| Quick refusals | 37% | 20% | 20% | 9% |
-| Every refusal after 8 s | 69% | 70% | 78% | 76% |
-| Pacing | 79% | 82% | 94% | 90% |
-
-With all servers on 16 cores and a closed loop of 95,000, a flood gave 115,000 a second, of which 102,000 were timely. An open loop at 200% gave 119,000, and hardly any was timely from its intended start,
-because the generator's 4,096 connections were all in use. Quick refusals did not change that. With photos of 2 MB, on the busy machine, 200% kept the throughput, but a flood had a GET p50 of 672 ms.
-A likely cause is that the transfer memory admits 256 photos at once.
-
-Pacing keeps at least the throughput of the deferral, and refuses an excess of up to an eighth without a growing wait. The first 8,192 waiters of a backlog count as a burst, which keeps the case above.
-No variant gives a pooled client timely answers once all of its connections are held, since it then queues on its own side.
 
 ### Pauses of the gateway
 
@@ -221,13 +102,6 @@ with a load average of 100 to 127. In the last three runs of the first series mo
 | Before | 1,544, 1,615, 1,577, 3,163, 20,658 | 90, 0, 0, 0, 0 |
 | After | 0, 0, 898, 1,351, 10,353 | 0, 0, 0, 0, 0 |
 
-### The p99 after a flood
-
-Half of the capacity had a p99 of 430 ms right after a flood. The flood was a wrong guess: without one it was 375, 319 and 522 ms. That row starts a new generator without a warmup. Linux doubles
-a process's descriptor table on demand, and with several threads each doubling waits for an RCU grace period: a loop of `dup` stalls for 14 to 36 ms at 256, 512 and so on. Requests pile up meanwhile,
-need more connections, and cause the next doubling. A gateway's `accept` stalls in the same way. Every node and the generator now grow the table at their start. The p99 is then 9, 9 and 8 ms,
-and 7, 7 and 8 ms right after five times the capacity.
-
 ### Where an open loop queues
 
 In the generator. Its 4,096 connections were all held, and it sent the oldest due request first, so every request was late before it left. In an overload with `--queue-timeout 5ms` and 14,000 connections,
@@ -281,3 +155,9 @@ The limit of the rate times 12 ms lowered the timely answers from 13,000 to 8,50
 one of 512 has 55 to 61 ms at 14,900. That is the time in the cluster alone, to which the gate adds up to 15 ms and the generator 5. Meeting 50 ms costs 40% of the throughput, and refuses work that the cluster can serve. The limit stays fixed.
 
 [Slow clients](slow-clients.md) have their own entry.
+
+## Related entries
+
+- [An adaptive request limit](adaptive-request-limit.md)
+- [The cost of refusals](refusal-pacing.md)
+- [Growing the descriptor table at the start](descriptor-table.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 0.1.0 passed 191,600 simulated seeds and 14 million recorded operations. A later audit still found seven ways to lose
+Release 0.1.0 passed 191,600 simulated seeds and 14 million recorded operations. Reading the code and running further faults still found seven ways to lose
 objects or to report SAFE falsely. The checks had four gaps:
 
 - Every schedule stayed within the bounds of P1, so that its history had to be linearizable. None had a restore, a full rack, a

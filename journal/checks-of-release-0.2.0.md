@@ -65,7 +65,7 @@ repeated. That schedule was found by reading and not reproduced. The 102,400 see
 The commits from 56121a6 to aab6a13 changed the index's apply path, listings and filters, the hedging loops, the layout of large writes
 and the gateway's connections.
 
-### Second review
+### A second reading of the code
 
 Reading them found no wrong answer, loss or leak, and each changed fault test as strict as before. Three experiments tested what the histories seldom reach:
 

@@ -35,7 +35,7 @@ No machine was near its CPU limit, yet the first run missed the limit. Runs of 1
 
 **The median is messages.** A batch takes about 10 ms here, so with delays of 2 and 4 ms each gateway sent a batch at every expiry. The leader
 used 4.5 of 8 cores at half the target, and only 5.0 at the whole. Fewer batches lowered the median in both pairs. Groups of three keep the
-former delays, because the main job was measured with them and there was no time to repeat it.
+former delays, because the main job was measured with them.
 
 **The tail follows CPU steal, and a wrong guess.** With equal load and no CPU steal in the last samples, the gateways' mean GET latencies ranged from 12 to 26 ms. The guess was that
 some had moved to a follower, whose reads cost two more hops in a group of five, so lookups now prefer the leader. The range remained 12 to 29 ms, and this time it followed

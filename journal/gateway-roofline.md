@@ -69,52 +69,6 @@ In the main job the metadata nodes took 20 µs and the data nodes 18, at 115,800
 
 I expected the first three to gain 15 µs, because the profile shows their samples on first touches of memory. They gained about 2.
 
-## Sharing 16 cores among 11 processes
-
-Five windows each, in a closed loop of 2,000 clients with `--max-requests 4096`. With fewer clients, whatever adds latency lowers the rate, however much CPU it saves.
-
-| Layout, with `GOMAXPROCS` for gateway, meta and data | 1,000 requests/s | Median | Gateway, meta, data µs |
-|---|---|--:|---|
-| All on 16 cores; 8, 5, 2 (the default) | 106, 104, 98, 99, 108 | 104 | 79, 32, 25 |
-| The same with 5, 2, 1 | 101, 114, 103, 94, 100 | 102 | 77, 32, 23 |
-| The default with `SCHED_BATCH` | 102, 112, 111, 106, 102 | 107 | 81, 28, 20 |
-| The default with 1 ms between writes to a peer, 2 ms between lookups and 6 ms between commits | 116, 109, 88, 113, 118 | 114 | 75, 27, 22 |
-| Five cores for each gateway and six for the rest; 5, 5, 2 | 128, 113, 122, 112, 118 | 119 | 77, 25, 22 |
-| The same with 5, 2, 1 | 130, 102, 121, 119, 121 | 122 | 75, 25, 20 |
-| Six cores for each gateway and four for the rest; 6, 2, 1 | 103, 83, 83, 85, 89 | 86 | 92, 22, 22 |
-| Eleven cores for both gateways and five for the rest; 8, 5, 2 | 115, 97, 89, 104, 100 | 101 | 89, 21, 24 |
-
-Separate cores gain 15%, but only with the split that suits the workload. So `photostore dev` does not pin, and the benchmark scripts take `GATEWAY_CPUS`.
-[Pacing](cpu-behind-the-gateway.md) gains 9% without that knowledge, and now follows the load.
-
-## The tail
-
-At 112,000/s on separate cores, the median GET took 3 to 10 ms in every second. The p99 was 13 to 53 ms in most, and 65 to 1,122 ms in seven of twenty,
-nearly all within two seconds after a gateway's collection. Each gateway collected every 6.4 s:
-
-1. Marking took 20 to 26 ms, in which the heap grew by 1 MB: every goroutine that allocates first scans 64 KiB, so no request proceeds.
-2. Sweeping then took 7% of the CPU for 0.4 s, and growing the shrunken stacks 1% (shared). That is half of what was spare.
-3. The backlog's wait passed 30 ms, the [admission queue](admission-control.md) turned to the newest first, and the oldest waited until it had drained.
-
-Marking takes about 40 µs of CPU for each connection: 40% in its stack of 17 frames, and most of the rest in its two dozen objects. Most connections are idle,
-because a client keeps those that it opened in the last backlog.
-
-| Option | Result | Verdict |
-|---|---|---|
-| `GODEBUG=gcshrinkstackoff=1` | Pair: marking took 8 to 13 ms against 12 to 18 ms. Shrinking is 7% of marking in a profile | Rejected: a program cannot set it for itself, and a stack would never shrink |
-| Less garbage, here and in the lookups | 4.5 KB for each request before, and 3.1 KB after | Kept |
-| Parking: a connection that is idle for 2 s gives up its goroutine and its buffer, and waits in an epoll set | Pair (shared) with 8,000 idle connections each: marking took 39 to 96 ms of CPU against 132 to 214 ms, and the live heap was 140 MB smaller | Kept in 0.2.0, and [deleted](gateway-deletions.md) afterwards |
-
-Parking by itself, at 118,000/s for 13 s on separate cores, in three alternating runs:
-
-| | Without | With |
-|---|---|---|
-| Marking, median and range of 18 collections, ms | 25.5 (15 to 30) | 17 (12 to 27) |
-| GET p99, ms | 205; 191; 77 | 268; 186; 53 |
-| Time that the guest's CPUs waited for the host, s | 4.3; 2.8; 0.5 | 13.3 (with three profiles); 0.9; 0.3 |
-
-Marking is shorter, but the p99 shows no gain at this rate: a backlog every few seconds keeps most connections from being idle for 2 s.
-
 ## Result
 
 One search each, before parking, with steps of 2 s and a confirmation of 8 s: 95,200/s on shared cores, where 114,200/s missed its confirmation with 1.1% of slow
@@ -133,3 +87,8 @@ The first of those was then measured: 45 ms instead of 30. Highest rates with st
 
 The first guest suggested a gain, and the second showed none, so 30 ms stays. Separate cores were no better than shared ones. In the first round on each guest its CPUs waited
 for the host for 94 to 118 s, and otherwise for at most 2.5 s. On a third guest, where they waited for 91 to 219 s, one search gave 86,713 and two were stopped below 96,000.
+
+## Related entries
+
+- [Pinning processes to cores](core-layout.md)
+- [Parking idle connections](connection-parking.md)

@@ -19,27 +19,6 @@ version would fix only that order: a marker that is added and removed again pays
 the next version would need a migration of every history. So each member remembers a gap of tombstones for each affected key, in
 memory, where it changes no result. A read that still meets 16,384 tombstones has them compacted.
 
-## Tombstones before a listing
-
-Only the listing itself used to start their compaction. Now one deletion in 4,096 is checked in the background. A listing directly
-after the last delete still meets the newest tombstones, since compacting at once would flush the memtable continuously.
-
-**Superseded:** the listing gaps below [were deleted](index-packages.md#deleted-mechanisms).
-
-So a member now also remembers the key ranges that hold only tombstones, and a listing seeks past them (`storage_gaps.go`). Range tombstones were
-rejected before, because they skip nothing in their own level. Counting the rows of small ranges would be exact, but needs a structure for each view.
-Returning a short page is allowed by S3, but a client of ListObjects continues from the last key, and an empty page has none.
-
-| First page, directly after the last of a million deletes | Before | Gaps from sampled deletes | Also joined by each delete |
-|---|--:|--:|--:|
-| In order | 47 ms | 0.9; 1.2 ms | 1.0 ms |
-| Behind delete markers | | 1.2; 1.2 ms | 0.8 ms |
-| At random | 65 ms | 6; 10; 35 ms | 1.2; 1.6; 2.1 ms |
-| At random, with the page's keys spread among the deleted ones | | 15; 18; 14 ms | 9 ms |
-
-An ordinary first page took 0.5 to 0.6 ms. The machine was loaded, and the 35 and 14 ms had a delay of 20 ms before the page. The guess that sampling would suffice was wrong for random order: the searches
-fell behind the deletes and left thousands of gaps. The last row needs a seek for each key, through the memtable. After 5 s it was compacted and took 2.8 ms.
-
 ## LIST against the peers
 
 `bench --mix list --concurrency 64 --photos 3000`, which checks each page, in alternating runs of 3 s with the servers on 16 cores of a loaded machine:
@@ -80,28 +59,6 @@ deleted ones, with 950 buckets and access keys, and on ten times that. It leaves
 
 On a cluster, deleting the versions of one key newest first took 7.5 s for 100,000 and 74 s for a million. GETs of another bucket had a p99 of 10 and 5 ms, and the leader stayed.
 
-## Lifecycle scan
-
-`BenchmarkLifecycleScan` gives 0.65 µs a version with one rule, and 6.2 µs with 1,000, from a warm cache. A step was 2,000 versions
-every 100 ms, so waiting set the rate. A step of 20,000 takes 13 ms of the leader, off the apply loop, which is 2.8 hours for two
-billion versions by calculation.
-
-Three runs of the main job at 40,000 requests/s on an idle guest, in phases of 2.5 s, beside a bucket of empty objects:
-
-| That bucket's rule | Versions a second | GET p99, ms | PUT p99, ms |
-|---|--:|--:|--:|
-| None | | 6.6; 6.2; 7.4 | 13.2; 14.3; 13.2 |
-| Selects nothing | 158,897; 157,978; 157,304 | 6.9; 6.3; 6.9 | 12.8; 12.8; 12.8 |
-| Selects everything | 32,458; 32,035; 34,648 | 7.3; 8.2; 7.6 | 17.9; 19.7; 17.8 |
-
-Two billion versions therefore take 3.5 hours to scan, and each tenth of them that expires adds up to 1.7 hours. With 10 million photos that were evicted from the page cache
-and a cache of 128 MiB (`metabench run --expiry-days`), the scan read 176,000 a second. In a second run, while the machine was overloaded, it read 116,000.
-With over 100 million objects and memory for a fifth of them it read 229,000, at a commit p99 of 36 to 50 ms at 16,000 commits/s. That run followed a cold start whose backlog spoiled the lookup latencies.
-
-Expiries and deletes of old versions read their rows on the apply loop, one after another. From a cold disk, a step of 200 took 48 to 62 ms. With those reads in the parallel prefetch it takes 15 to 26 ms.
-
-The check for tombstones used to count live rows too. With the larger step it would have compacted every span, so it no longer does.
-
 ## Counters
 
 Counts in `model.Bucket` would invalidate every gateway's configuration with each write, so they have their own table. An upgraded
@@ -113,3 +70,8 @@ apply loop, but needs every change since that snapshot, and would start again wi
 The new header field for the ID key was declared as a CBOR array with `omitzero`. The library never omits an array, so in format 1 a
 new member stored a header that differed from an old member's, and `member verify` reported it in a mixed group. The field is now a
 map, and `TestFormat1StoresNoNewTableOrField` checks the header, the tables and the results.
+
+## Related entries
+
+- [Listings after a mass deletion](listing-gaps.md)
+- [The speed of the lifecycle scan](lifecycle-scan.md)

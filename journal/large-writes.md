@@ -37,26 +37,9 @@ Go's heap has no huge pages where the kernel's setting is `madvise`. Chosen: eac
 That copy costs about 0.3 ms a replica. It was [removed later](#where-the-cpu-time-goes), once the heap had huge pages.
 A batch also holds four photos now; the sealed size had reduced it to three.
 
-## Sealed payloads outside TLS
-
-A sealed blob was encrypted again for each replica, and decrypted by each. Sending it with only its CRC is unsafe: whoever can change packets can
-keep a CRC, and all replicas would acknowledge bytes that never open. Data nodes cannot check the blocks' own tags without decrypting them.
-
-| For 2 MiB on one core | ms |
-|---|--:|
-| MD5 | 3.5 |
-| SHA-256 | 1.7 |
-| AES-GCM | 0.89 |
-| GMAC, which is AES-GCM with the payload as additional data | 0.62 |
-| CRC-32C | 0.10 |
-
-Chosen: the gateway computes one GMAC under a random key, and sends key and tag inside TLS. Six passes of AES-GCM and six copies become four passes of GMAC.
-The payload travels on the same TCP connection between two TLS records, so lanes, budgets, liveness and firewalls are unchanged. A faster keyed hash could save
-up to 2 ms more, but none that is a standard has a faster implementation in Go. An observer sees ciphertext, whose key also needs the salt that stays inside TLS.
-
 ## What else was tried
 
-CPU of all servers for a PUT, in ms, in three alternating runs of 1.8 s, with both changes above:
+CPU of all servers for a PUT, in ms, in three alternating runs of 1.8 s, with huge pages and [payloads outside TLS](payloads-outside-tls.md):
 
 | Variant | All servers | Gateways' system time |
 |---|---|---|
@@ -93,7 +76,7 @@ On a quieter host the same design, without the single system call, made 477, 497
 
 One minute of PUTs and DELETEs in equal numbers, after a preload and the 60:8 mix, with a grace period of 3 s, the scrub, and a node that joined: the disks of 6 GB were
 74% to 85% full when sampled. They took 1,271 MB/s and discarded 1,146. The probe, deleting its own old files, took 2,241 before and 2,091 after. Of 13,331 PUTs, 2,137 were refused.
-[Erasure had fallen behind](space-reclamation.md#erasure-fell-behind-the-deletions).
+[Erasure had fallen behind](record-erasure.md#erasure-fell-behind-the-deletions).
 
 ## Where the CPU time goes
 
@@ -109,7 +92,7 @@ in three alternating rounds. The disk fell to its slow state in many runs, so on
 | A timer slack of 300 µs | 17.5; 16.1; 15.8 | Chosen. The data nodes' context switches fall from 54 to 33 |
 | `vmsplice` and `splice` instead of three copies into sockets | 17.7; 16.0; 15.7 | Rejected, see below |
 | A low-water mark of 2 MiB, and MD5 in slices of 512 KiB | 18.5; 17.4; 16.7 | Within the noise |
-| The shortest of four queues | 17.7; 17.4; 17.1 | Chosen for [its fewer hedges](#hedges-and-uneven-queues) |
+| The shortest of four queues | 17.7; 17.4; 17.1 | Chosen for [its fewer hedges](write-hedges.md#hedges-and-uneven-queues) |
 | No hedge before three times the mean latency | 18.3; 18.2; 17.5 | No gain |
 
 A second guest, with binaries built without cgo:
@@ -154,42 +137,6 @@ The generator does not sign its payloads; SHA-256 would add 1.7 ms. Fast clients
 The timer slack also applies to small objects. At 60:8 with 512 clients, a request cost 137, 135 and 141 µs without it, and 124, 132 and 136 with it.
 Eight clients made 6,394, 6,882 and 6,569 requests/s without it, and 6,700, 6,503 and 6,726 with it.
 
-## Hedges and uneven queues
-
-For one minute after other load, with the disk in its slow state, the cluster wrote 451 to 494 MB/s in 11 of 15 intervals, and more in the others. The probe wrote 444 to 545
-before and 452 to 511 after. So the disk was saturated, but 7% of its writes were hedges, although no node was faulty. Three rules caused them, and also the uneven
-writes after a start:
-
-1. Random partitions give queues of random length. A node whose queue was three times another's counted as late.
-2. A commit of the slow disk takes 100 ms, in which its node answers nothing. That counted as unresponsive, and such hedges have no budget.
-3. A late node was avoided for up to 2 s. Three of six nodes then took every write, became late, and changed roles with the others.
-
-`write_plan_test.go` models six disks and two gateways on a simulated clock. Blobs stored of a possible 1,600, and hedges:
-
-| Rules for bulk writes | Clients | Commits of 15 ms | Commits of 105 ms |
-|---|--:|---|---|
-| Before | 64 | 1,442; 26 | 1,201; 373 |
-| The shortest of four queues | 64 | 1,416; 60 | 1,557; 4 |
-| And silence only beyond the mean latency | 64 | 1,416; 60 | 1,571; 4 |
-| And no hedge into a saturated partition (dropped: no gain beside the next row) | 64 | 1,432; 3 | 1,582; 2 |
-| And no lateness while every owner has a full commit queued | 64 | 1,545; 0 | 1,602; 0 |
-| The same without the shortest queue | 64 | 1,348; 35 | 1,313; 174 |
-| The same without the longer silence | 64 | 1,545; 0 | 1,225; 321 |
-| The three rules | 24 | 1,351; 33 | 1,274; 243 |
-| And no penalty for past lateness while saturated (chosen) | 24 | 1,507; 38 | 1,541; 67 |
-
-With a frozen disk among saturated ones, the longest write took 604 ms before and 549 after, at commits of 15 ms.
-
-Real processes on a shared machine, with a cgroup that caps the data nodes at 450 MB/s, or 71.5 PUTs/s. One run of 12 to 14 s each:
-
-| | Clients | PUTs/s | Hedges | Fewest and most blobs on a node |
-|---|--:|--:|--:|---|
-| Before | 64 | 60 | 149 | 439; 514 |
-| The three rules | 64; 64; 43; 40 | 67; 71; 69; 68 | 71; 5; 49; 55 | 372; 564 in the first, 194; 659 in the last |
-| All four | 40; 36 | 71; 72 | 4; 3 | 519; 533 and 522; 538 |
-
-In the run with 194 blobs, the node's long queue had also made it `slow`, which lasts 10 s. That state still follows the absolute latency of 500 ms, so an overload near that value can single out a healthy node.
-
 ## Mixed originals beside MinIO
 
 Originals of 512 KiB to 40 MiB, 45 GETs and 15 ranges to 8 PUTs, 64 clients, no gateway cache, an idle guest. Three alternating runs of 1.5 s on new clusters, and of 2 s in the slow state:
@@ -209,3 +156,8 @@ PUTs are 15% of the bytes, so three copies write 0.46 bytes for each byte served
 
 On the fast disk, PUTs alone wrote 2,250 to 3,065 MB/s in runs of 2 s, against 3,340 to 3,890 for the probe on another guest. The lower runs had reached the slow state.
 Churn for 15 s on disks that were 84% full, with a scrub and a join, wrote 1,701 MB/s and refused nothing; the probe with deletions then took 2,400.
+
+## Related entries
+
+- [Writing sealed payloads outside TLS](payloads-outside-tls.md)
+- [Hedged writes on saturated disks](write-hedges.md)

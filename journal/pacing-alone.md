@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Pacing by the scheduling delay](cpu-behind-the-gateway.md#pacing-by-the-scheduling-delay) had been measured only in four windows of a closed loop.
+[Pacing by the scheduling delay](call-pacing.md#pacing-by-the-scheduling-delay) had been measured only in four windows of a closed loop.
 It stays only if it gains 5% by itself. The comparison is one binary with and without the call that sets the intervals, on the main job with small objects.
 
 ## Measurements

@@ -60,4 +60,4 @@ A precondition in the commit would cover all sizes, but needs a new stored comma
 | A hand-written binary encoding of rounds | 16 µs instead of 25 for ten lookups, under 1% of a request |
 
 With dozens of gateways the intervals do matter: see [the fleet](fleet.md#with-quorum-reads). They also do
-[when the cores are saturated](cpu-behind-the-gateway.md#pacing-by-the-scheduling-delay), which 50,000 requests/s did not achieve.
+[when the cores are saturated](call-pacing.md#pacing-by-the-scheduling-delay), which 50,000 requests/s did not achieve.
