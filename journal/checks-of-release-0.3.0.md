@@ -1,0 +1,58 @@
+# Checking release 0.3.0
+
+The problem: the data node's commits, deletions and erasures were rewritten to save flushes, and a restore got new steps. This check
+looked for lost data in both. [guarantees.md](../docs/guarantees.md) has the promises.
+
+## Power loss
+
+Four virtual machines of 2 cores ran 3 metadata nodes and 8 data nodes on ext4, with a repair delay of 8 s and a grace period of 15 s.
+Each data node had a flash cache, and half of the caches kept their unsynced writes. A fifth machine ran 2 gateways without a cache,
+the history recorder, and `bench` with objects of 4 KiB to 12 MiB. The three runs used the same disks, one after the other.
+
+| Commit | Load | Power losses of all hosts | Of one host | Checked operations | `bench` succeeded | Failed | Keys read back | Copies in `fsck --deep` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 685549e | 230 s | 6 | 3 | 92,674 | 13,694 | 197 | 4,416 | 39,513 |
+| b9c828a, with gateways of 685549e | 200 s | 7 | 1 | 90,640 | 4,967 | 123 | 1,740 | 100,191 |
+| 79adc23 | 170 s | 4 | 4 | 93,135 | 6,221 | 486 | 933 | 132,042 |
+
+No answer was wrong, every key read back, `fsck --deep` found no fault, and the members' indexes were equal. Each run cut the power
+once within 7 s of a restart. The first also cut it while the disks were limited to 200 IOPS. The second retired a node, and a second
+generator deleted about 10,000 small objects so that segments were compacted. The retired node kept no segment, key or byte of flash.
+
+Only the third run checks P6: `bench` had no failure while one host was down, and all others fell within about 6 s of a loss of all hosts.
+
+As a control, a build without the commit's fsync left 1,058 dangling objects after one power loss, and the read-back failed. These machines
+keep direct writes and tear no block, so they do not test the flush after a large write.
+
+## Simulation
+
+| Commit | Seeds | Seeds of each disaster and schedule | Faults | Checked operations | Failed seeds |
+|---|--:|--:|--:|--:|--:|
+| 685549e | 82,000 above 7000000 | 1,212 | 1,991,574 | 13,829,083 | 3 |
+| 8d5889c, with the fixes | 106,800 above 8000000 | 1,572 | 2,589,045 | 18,027,114 | 0 |
+| bd8cdf4 | 11,200 above 9000000 | 144 | Not summed | Not summed | 1 |
+
+Each of 24 processes began 20,000 seeds after the previous one. No failed seed lost data or gave a wrong answer.
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 7081453 | The scrub counted records that were deleted during its pass, but earned credit only for live bytes. A corrupt copy stayed undetected for 30 intervals | 6dcb991 counts only live records |
+| 7062126, 7181204 | A crash left an orphan below the swept floor. The leader confirmed its empty partition, so no backfill compared it, and it stayed until the periodic audit | 8d5889c compares such a partition once. An audit after every start was rejected on paper, because unread deletions would make it list every partition |
+| 9280387 | A node returned just after the cluster had settled, and a move made the index refuse the placement of the simulation's last PUT | None. The refusal is right (I1). The simulation makes one attempt where a gateway makes eight, so this seed still fails |
+
+## Review
+
+Reading the blob store, the reconciler and the key store found no loss. Reading the restore found one. A repeated `copy-back` took every
+upload below the last linked one for copied, and deleted it from the salvage bucket. An upload that the interrupted run had skipped was then
+in no bucket. bf21454 fixes that, and `TestInterruptedCopyBackKeepsTheUploadThatItSkipped` fails without it.
+
+| Test that had become weaker | Outcome |
+|---|---|
+| `TestDeadNodeIsReplacedAfterTheDelay` | 79adc23 restores it. Before 3c19100, a node above its share got no part of a repair. With a repair delay of 9 s that rule fails 11 of 12 runs, and the present one none of 24 |
+| `TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause` | It hid p99 waits of 1.1 to 1.7 s at 1.1 times the capacity. 6abe49a fixes the gate and restores the bound |
+| `TestFloodingKeyAndForgedKeyLeaveAnotherKeyItsShare` | With f0e223e, the other key reads during the refusals again |
+| `TestSaturatedProcessRefusesASmallExcessQuickly` | It was deleted with the paced refusals. A gateway without spare CPU time now refuses only after 8 s |
+| `TestSeedsThatOnceFailed` | It passes without the fix for seed 5013773, probably because the simulated disk draws random numbers. The index's own test of that fix remains |
+
+One risk was found by reading and not reproduced. If one blob of a large object is only on disks that the backup does not know and that are
+not running, `finish-restore` drops the version, and collection deletes its other blobs. The manual requires those nodes to run.
