@@ -6,10 +6,11 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 exit_status=0
 go test "$@" ./cmd/... ./internal/... || exit_status=1
-# The simulation runs one goroutine at a time, so the race detector would only slow it down.
+# The simulations run one goroutine at a time, so the race detector would only slow them down.
 if [[ " $* " != *" -race "* ]]; then
-	go test "$@" ./test/simulation || exit_status=1
+	go test "$@" ./test/simulation ./test/churn || exit_status=1
 fi
 # On two cores, a package's clusters wait for those of the other packages.
-go list ./test/... | grep --invert-match '/test/simulation$' | xargs go test -timeout=40m "$@" || exit_status=1
+go list ./test/... | grep --invert-match --extended-regexp '/test/(simulation|churn)$' |
+	xargs go test -timeout=40m "$@" || exit_status=1
 exit $exit_status

@@ -180,11 +180,18 @@ func (c *Cluster) WaitForCleanFsck(arguments ...string) (report FsckReport) {
 }
 
 // ReadMetric returns the sum over all labels of a node's counter or gauge, or 0 if it has none.
-func (c *Cluster) ReadMetric(name, metricName string) float64 {
+// With labelValues, only the series that have all of those values count.
+func (c *Cluster) ReadMetric(name, metricName string, labelValues ...string) float64 {
 	c.t.Helper()
 	total := 0.0
 	for _, metric := range c.ScrapeMetrics(name)[metricName].GetMetric() {
-		total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		isMissing := func(value string) bool {
+			return !slices.ContainsFunc(metric.GetLabel(),
+				func(label *dto.LabelPair) bool { return label.GetValue() == value })
+		}
+		if !slices.ContainsFunc(labelValues, isMissing) {
+			total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
 	}
 	return total
 }
