@@ -73,7 +73,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 
 | Decision | Verdict | Gain by itself | Source | Commit |
 |---|---|---|---|---|
-| [The blob catalog](blob-index.md) | Each partition has a sorted array. | The other options were not built. | - | 445b728 |
+| [The blob catalog](blob-index.md) | Each partition has a sorted array. | The other options were not built. | `data/catalog` | 445b728 |
 | [Segment writes](segment-writes.md) | Small records overwrite zeros, and large ones use direct I/O. | Small writes double, and large ones take 5.6 times less CPU. | `data/blobstore` | 445b728 |
 | [Returning space](space-reclamation.md) | Large records become holes, and small ones are compacted. | Holes free photos ten times as fast as copying. | `data/blobstore/compact.go` | 445b728 |
 | [Verifying the medium](medium-reads.md) | The scrub and the scan bypass the page cache. | - | `base/uncached` | 60526a7 |
@@ -195,3 +195,4 @@ These entries record series of runs and readings of the code.
 - [A gateway's CPU for each request, and its latency near saturation](gateway-cpu.md)
 - [Throughput with 2 MiB objects](large-objects.md)
 - [The figures of release 0.1.0](performance-0.1.0.md)
+- [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)

@@ -1,8 +1,7 @@
 # Checking release 0.2.0
 
 The problem: the speed work changed the transport, the HTTP parser, the segment writer and the index's caches after the fault
-tests had last run at length. A second round of speed work followed, and then [the final check](#the-final-check), whose totals
-[guarantees.md](../docs/guarantees.md#results) has.
+tests had last run at length. A second round of speed work followed, and then [the final check](#the-final-check), whose [totals](#totals) are below.
 
 ## Review
 
@@ -124,3 +123,19 @@ machines and was slower from its start, at a quarter of the recorder's rate over
 | Settings during a request | The client did not wait for `100 Continue`, which probably let the test end during a callback. Later the store's own delay gave the documented 503 of I6 | Wait for it, and repeat after that 503 |
 | The console's advice | Nodes were named in the order of their registration | They are sorted |
 | A disk wiped under a running node | The node created a file during the removal of its directory | Repeat the removal |
+
+## Totals
+
+Checked operations are those with a definite answer. Commit 3ef67f4 is aab6a13 with a fix of I6, which one simulation seed had failed.
+No other run below failed. The simulation and the power losses used virtual machines, and the others one shared 32-core machine.
+
+| Run | Commit | Faults | Checked operations |
+|---|---|--:|--:|
+| `test/simulation`, 102,400 seeds from 5000000 | 3ef67f4 | 2,491,415 | 17,568,064 |
+| Its 7 disasters and 10 scripted schedules, 1,600 seeds each | 3ef67f4 | | |
+| All 29 faults on real processes, 7 seeds with `-groups=8` | aab6a13 | 388 | 1,720,441 |
+| The requests in those runs that had to succeed. The longest took 4.0 s | | | 259,354 |
+| 2 more seeds | 3ef67f4 | 113 | 802,763 |
+| `test/upgrade` | 3ef67f4 | | 64,258 |
+| 12 virtual machines, with objects of up to 12 MiB: 20 power losses (7 of all servers at once), a partition and slow disks. Then `fsck --deep` | aab6a13 | 22 | 216,137 |
+| The same with 10 power losses (5 of all servers) and slow disks | 3ef67f4 | 11 | 33,525 |

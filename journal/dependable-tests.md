@@ -29,3 +29,11 @@ Its balancer checked `/readyz` before every request, so it never needed the dela
 
 A lower bound on a duration does not depend on the machine's load. A second test gives the gateway a delay of an hour, and requires
 that it serves new connections while it is not ready.
+
+## Cores for each cluster
+
+Four cores for each cluster, and longer timeouts in functional tests, were considered and not built. Once [arrival times](arrival-times.md) had removed
+the needless refusals, the tests passed at load averages of 50 to 90. A cluster therefore keeps its budget of two cores, and the shipped timeouts.
+
+One test did fail by load, under the race detector. The data node's memory test waited for 577 answers in the node's metrics, and saw 571.
+The transport refuses a write for lack of memory before those metrics see it; on two cores it refused 35 in two runs. The test now counts only the reads, as it first did.

@@ -1,0 +1,50 @@
+# Release 0.3.0 beside 0.2.0
+
+[The manual](../docs/performance.md) has the runs. Small objects were measured on bd8cdf4, and hard disks on c6198af.
+
+## Small objects are slower
+
+In the two pairs that the host did not disturb, the highest rate was 11 and 8% below that of 17cd21c, and a closed loop 4.5 and 5% below.
+In the first pair, 17cd21c waited 22 s for the host's CPUs and was the slower one. The cause is not identified, and no profile was taken.
+
+[An earlier single pair](small-gains-add-up.md) was level. Since then the slabs of the blob cache were deleted again (dce06e6), and each admission reads
+the clock (6abe49a). The disk queue and the leader's table of arrival times are the other new costs of a request.
+
+## Flash on f50fbb5
+
+These runs precede the last changes to commits and write hedges. Up to four clusters shared the machine.
+
+| Flash | Requests/s | Condition | GETs from flash | GET p99, ms | PUT p99, ms | Runs within the limits |
+|--:|--:|---|--:|--:|--:|--:|
+| None | 200 | Release 0.2.0, with 1,800 photos | | 47 to 49 | 181 to 209 | 3 |
+| 2% | 650 | | 83% | 44 to 54 | 169 to 248 | 1 |
+| 4% | 880 | | 92% | 44 to 51 | 211 to 262 | 2 |
+| 10% | 950 | | 98% | 39 to 47 | 234 to 276 | 2 |
+| 10% | 1,100 | | 98% | 41 to 44 | 219 to 291 | 1 |
+| 10% | 880 | A node joins | 97% | 40 to 45 | 243 to 260 | 2 |
+| 10% | 880 | A node is killed and restarts | 95% | 44 to 47 | 197 to 297 | 1 |
+| 10% | 880 | A node is lost and being repaired | 91% | 54 to 68 | 307 to 379 | 0 |
+| 10% | 660 | The same | 90% | 47 to 50 | 226 to 253 | 2 |
+| 2% | 650 | The reordering profile | 84% | 59 to 63 | 249 to 272 | 0 |
+| 10% | 950 | The reordering profile | 98% | 43 to 47 | 260 to 283 | 0 |
+| 10% | 220 | Only photos of 2 MB, with a GET limit of 150 ms | 58% | 63 to 64 | 257 to 315 | 0 |
+| 40% | 330 | The same | 95% | 41 to 58 | 218 to 317 | 1 |
+
+During those 16 s, a cache of 2% was written over four times, and one of 10% once. The preload had already written over the latter three times.
+
+## Small objects as published with 0.2.0
+
+`scripts/bench-main-job.sh --step-duration 2s`, with 50,000 objects of about 5 KB. The peers have 1,000 objects, and a confirmation of 5 s instead of 10.
+
+| Store | Highest rate | Closed loop of 256 |
+|---|---|--:|
+| **photostore** | 113,782; **119,610**; 120,218 | |
+| Version 0.1.0 | 67,506; 66,759; 77,970 | |
+| photostore, beside the peers on a busy host | 86,713; twice stopped below 96,000 | 72,302 |
+| SeaweedFS | 5,463; 4,577; 4,662 | 5,861 |
+| MinIO | 2,695; 3,017; once stopped below 2,562 | 2,375 |
+| Garage | Stopped below 682 to 1,199 | 1,532 |
+
+"Stopped" searches reached their time limit. Three further runs of photostore on another guest gave 94,045, 121,671 and 142,607. In single closed loops of an earlier build, wrk
+(`scripts/bench-wrk.sh 1024 6`) reached 111,700/s with a p99 of 40 ms, HTTPS 92% of HTTP's rate, and equal PUTs and DELETEs 44,900/s.
+On a busy machine, listings reached 2,579 pages/s, against 328 for SeaweedFS without fsync.
