@@ -33,3 +33,14 @@ So the number of listings being read is bounded too. The peak stayed at 435 to 4
 
 They were removed. The counter that enabled them was never reset by a read that hung, so every connection that delivered a small read
 then blocked, with its writes. Their gain had been within the noise (`transport.md`).
+
+## The executable's pages
+
+In release 0.3.0, 35 MiB of the executable are resident. That exceeded the eighth of the smallest budget that lay outside the heap limit, and the test failed.
+
+| Option | Peak resident size with a budget of 256 MiB |
+|---|---|
+| Unchanged | 248 to 261 MiB, and 4 of 12 runs failed |
+| A heap limit of 192 MiB instead of 224 (code not kept) | 222 to 252 MiB in 36 runs |
+| A heap limit of 176 MiB (code not kept) | 211 to 249 MiB in 18 runs. It was a wrong guess, since the shares alone are 184 MiB |
+| Subtract 40 MiB before the budget is divided (chosen) | 215 to 234 MiB in 36 runs |

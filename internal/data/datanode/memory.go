@@ -16,7 +16,9 @@ const (
 	// MinMemoryBytes gives each share of the budget room for two blobs of the largest size.
 	MinMemoryBytes = 256 << 20
 	// minSharedBytes is the least that a flash cache leaves to the shares.
-	minSharedBytes = MinMemoryBytes * 7 / 8
+	minSharedBytes = 194 << 20
+	// programBytes is for the resident pages of the executable, which do not shrink with the budget.
+	programBytes = 40 << 20
 
 	// The shares of the budget, as divisors. The rest is for the scrub and compaction, whose
 	// steps hold one blob, for the buffers' unused ends, and for the garbage collector.
@@ -39,7 +41,7 @@ const (
 
 // memoryBudget bounds the memory of a data node, apart from the blob catalog (I9).
 type memoryBudget struct {
-	// totalBytes excludes flashBytes, the memory of the flash cache.
+	// totalBytes excludes programBytes and flashBytes, the memory of the flash cache.
 	totalBytes, flashBytes int64
 	// writes covers a blob from its arrival until its acknowledgement. A write without room is refused.
 	writes *semaphore.Weighted
@@ -52,7 +54,8 @@ func newMemoryBudget(totalBytes, flashSizeBytes int64) (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("a data node needs a memory budget of at least %s, not %s",
 			humanize.IBytes(MinMemoryBytes), humanize.IBytes(uint64(max(0, totalBytes))))
 	}
-	// The cache takes up to half of a large budget, and an eighth of the smallest.
+	totalBytes -= programBytes
+	// The cache takes up to half of a large budget, and a tenth of the smallest.
 	flashBytes := min(flashcache.EstimateMemory(flashSizeBytes), totalBytes/2, totalBytes-minSharedBytes)
 	totalBytes -= flashBytes
 	return memoryBudget{
