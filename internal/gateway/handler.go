@@ -64,6 +64,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			s.sockets.chargeRecordBuffer(socket)
 		}
 	}
+	gate.RecordArrival(s.clock.origin.Add(startedAt))
 	if s.admitRequest(socket, request, gate) != nil {
 		writeSlowDown(writer)
 		return

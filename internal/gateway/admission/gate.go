@@ -86,6 +86,10 @@ func (g *Gate) RaiseCapacity(capacity int64) {
 	}
 }
 
+// RecordArrival may precede Acquire. The gate then gives the backlog of a paused process or client time to drain.
+// It takes the caller's time, so that a request that need not wait reads no clock.
+func (g *Gate) RecordArrival(now time.Time) { g.stalls.recordArrival(now.Sub(g.createdAt)) }
+
 // Acquire takes weight units, at most the capacity, for the Request of ctx. It fails with
 // model.CodeOverloaded.
 func (g *Gate) Acquire(ctx context.Context, weight int64) (Permit, error) {
@@ -104,13 +108,15 @@ func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
 	return Permit{gate: g, weight: weight, isHeld: true}, true
 }
 
+// IsFull reports whether a request would have to wait. It writes to no shared memory.
+func (g *Gate) IsFull() bool { return g.waiterCount.Load() > 0 || g.used.Load() >= g.capacity.Load() }
+
 // GetUtilization returns the share of the capacity that is in use.
 func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.capacity.Load()) }
 
 func (g *Gate) takeUnits(weight int64) bool {
 	for used := g.used.Load(); used+weight <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
-			g.stalls.recordAdmission(time.Since(g.createdAt))
 			return true
 		}
 	}
@@ -158,7 +164,9 @@ func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 	if g.expiryTimer == nil {
 		g.expiryTimer = time.AfterFunc(expiryInterval, g.expireWaiters)
 	}
-	g.waiterCount.Add(1)
+	if g.waiterCount.Add(1) == 1 {
+		g.stalls.progressAt = now.Sub(g.createdAt)
+	}
 	pending.queuedAt, pending.element = now, joined.waiters.PushBack(pending)
 	g.admitWaiters(now)
 	g.refuseWaiters(key, joined, now)
@@ -187,6 +195,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 		if !g.takeUnits(next.weight) {
 			return
 		}
+		g.stalls.recordAdmission(now.Sub(g.createdAt))
 		g.admissionCount++
 		chosen.lastAdmission = g.admissionCount
 		chosen.heldWeight.Add(next.weight)

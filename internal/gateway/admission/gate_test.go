@@ -157,6 +157,7 @@ func (l *load) sendRequests(perSecond float64, duration time.Duration, costFacto
 				defer func() { <-l.connections }()
 			}
 			startedAt := time.Now()
+			l.service.gate.RecordArrival(startedAt)
 			permit, err := l.service.gate.Acquire(ctx, 1)
 			defer permit.Release()
 			l.mutex.Lock()
@@ -427,8 +428,9 @@ func TestUncontendedRequestAllocatesNothingAndIsNotIdentified(t *testing.T) {
 }
 
 func BenchmarkUncontendedRequest(b *testing.B) {
-	gate := NewGate(Config{Capacity: 1})
+	gate, now := NewGate(Config{Capacity: 1}), time.Now()
 	for b.Loop() {
+		gate.RecordArrival(now)
 		permit, _ := gate.Acquire(b.Context(), 1)
 		permit.Release()
 	}

@@ -69,6 +69,9 @@ func (d *linkDirection) recordTransfer(now time.Duration, size int) {
 // AdmitUpload waits until the link has room for a blob of size bytes, and reserves nothing. It precedes
 // the receipt of a body, whose blobs are then written without a refusal.
 func (l *Link) AdmitUpload(ctx context.Context, size int64) error {
+	if !l.writes.IsFull() {
+		return nil
+	}
 	permit, err := l.writes.Acquire(ctx, size)
 	permit.Release()
 	return err
