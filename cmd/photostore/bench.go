@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"photostore/internal/base/descriptors"
@@ -58,6 +59,7 @@ type benchWorkloadFlags struct {
 type benchLoadFlags struct {
 	Rate         float64       `xor:"loop" placeholder:"N" help:"Run an open loop at N requests per second."`
 	Concurrency  int           `xor:"loop" placeholder:"N" help:"Run a closed loop with N clients."`
+	Overloads    []float64     `placeholder:"FACTOR" help:"Take the rate of --concurrency as the capacity, and offer these multiples of it from clients that retry as the AWS SDKs do."`
 	QueueTimeout time.Duration `placeholder:"DURATION" help:"Longest wait for a connection in an open loop, after which a request fails unsent. The default is --timeout."`
 	Ramp         time.Duration `help:"Time over which the clients of a closed loop start."`
 	LinkRates    string        `placeholder:"SIZE[-SIZE]" help:"Bytes per second of each connection, such as 8KB-200KB for phones. Raise --timeout to match."`
@@ -95,6 +97,9 @@ func (c *benchRunCommand) Validate() error {
 	if len(c.Verification.ReadBackFile) > 0 && !c.Verification.ReadBack && !c.Verification.ReadBackOnly {
 		return errors.New("--read-back-file needs --read-back or --read-back-only")
 	}
+	if factors := c.Load.Overloads; len(factors) > 0 && (c.Load.Concurrency <= 0 || !(slices.Min(factors) > 0)) {
+		return errors.New("--overloads needs positive factors and --concurrency")
+	}
 	if c.Load.StartAt != 0 && c.isSearch() {
 		return errors.New("--start-at needs --rate or --concurrency")
 	}
@@ -129,6 +134,9 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	}
 	if err != nil || c.Workload.PreloadOnly {
 		return err
+	}
+	if len(c.Load.Overloads) > 0 {
+		return c.measureOverloads(ctx, generator)
 	}
 	result, err := c.sendLoad(ctx, generator)
 	if err != nil {
@@ -174,12 +182,16 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 	})
 }
 
-func (c *benchRunCommand) sendLoad(ctx context.Context, generator *bench.Generator) (*bench.Result, error) {
-	load := bench.Load{
+func (c *benchRunCommand) buildLoad() bench.Load {
+	return bench.Load{
 		Rate: c.Load.Rate, Concurrency: c.Load.Concurrency, Warmup: c.Load.Warmup, Duration: c.Load.Duration,
 		Ramp: c.Load.Ramp, LinkRates: c.Load.LinkRates, MaxQueueDelay: c.Load.QueueTimeout,
 		Limits: bench.Limits{Read: c.Load.ReadLimit, Write: c.Load.WriteLimit}, ServerPIDs: c.Load.ServerPIDs,
 	}
+}
+
+func (c *benchRunCommand) sendLoad(ctx context.Context, generator *bench.Generator) (*bench.Result, error) {
+	load := c.buildLoad()
 	if c.isSearch() {
 		return generator.Search(ctx, load, c.Load.StepDuration, printSearchStep)
 	}

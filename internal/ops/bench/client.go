@@ -96,6 +96,8 @@ type client struct {
 	payloads     payloadSource
 	requestCount atomic.Uint64
 	bufferPool   sync.Pool
+	// sdk, unless nil, replaces Target.Retries.
+	sdk *sdkClient
 }
 
 func newClient(target *Target, largestObjectSize int64) (*client, error) {
@@ -123,6 +125,12 @@ func newClient(target *Target, largestObjectSize int64) (*client, error) {
 	return c, nil
 }
 
+func (c *client) closeConnections() {
+	for _, server := range c.endpoints {
+		server.closeConnections()
+	}
+}
+
 // sendRequest performs the request, with retries.
 func (c *client) sendRequest(call *request) error {
 	buffers := c.bufferPool.Get().(*requestBuffers)
@@ -130,6 +138,9 @@ func (c *client) sendRequest(call *request) error {
 	sequence := c.requestCount.Add(1)
 	if c.target.PrefersIdleEndpoints {
 		sequence = c.findIdlestEndpoint(sequence)
+	}
+	if c.sdk != nil {
+		return c.sdk.sendRequest(call, buffers, sequence)
 	}
 	for retry := 0; ; retry++ {
 		err := c.sendToEndpoint(c.endpoints[(sequence+uint64(retry))%uint64(len(c.endpoints))], call, buffers)

@@ -51,11 +51,7 @@ func NewGenerator(target Target, workload Workload) (*Generator, error) {
 func (g *Generator) GetSuccessCount() int64 { return g.successCount.Load() }
 
 // Close closes the idle connections.
-func (g *Generator) Close() {
-	for _, server := range g.client.endpoints {
-		server.closeConnections()
-	}
-}
+func (g *Generator) Close() { g.client.closeConnections() }
 
 // Shard selects the preloaded objects whose index is Index modulo Count.
 type Shard struct{ Index, Count int }

@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Offers 0.9 to 5 times a cluster's capacity, at 60 GETs to 8 PUTs, and prints a table for each run.
+# docs/bench.md explains its columns.
+#
+# Usage: scripts/bench-overload.sh BOTTLENECK [FLAGS OF photostore bench]
+#
+#   cpu    small objects, and a local cluster whose one gateway has one CPU
+#   disks  a photo feed, and a local cluster on emulated hard disks. See bench-hard-disks.sh for the requirements
+#   link   a photo feed, and a running cluster whose gateway has a slow link. S3_ENDPOINTS, AWS_ACCESS_KEY_ID and
+#          AWS_SECRET_ACCESS_KEY select it. A run stores about 100 times the bytes that the link carries in a second
+#
+# The flags override the script's. Environment, besides that of bench-functions.sh:
+#   RUN_COUNT  number of runs (default: 3)
+#   FACTORS    multiples of the capacity, comma-separated (default: 0.9,1.2,2.5,5)
+set -euo pipefail
+bottleneck=${1:?expected a BOTTLENECK; see the header of this script}
+shift
+source "$(dirname "$0")/bench-functions.sh"
+source "$(dirname "$0")/bench-disk-functions.sh"
+
+measure_overloads() {
+  run_generator --overloads "${FACTORS:-0.9,1.2,2.5,5}" --timeout 30s --warmup 2s "$@"
+}
+
+measure_feed() {
+  measure_overloads --photos "$photo_count" --renditions --sizes "$sizes" --keys newest:2,library:1 --duration 20s "$@"
+}
+
+measure_cpu() {
+  GATEWAY_CPUS=${server_cpus%%,*} server_cpus=${server_cpus#*,} start_cluster --gateways 1
+  measure_overloads --photos 20000 --concurrency 128 --duration 8s "$@"
+}
+
+measure_disks() {
+  local number directory_flags=()
+  [ -e "$disks_directory" ] || DISK_SIZE_MIB=${DISK_SIZE_MIB:-8192} mount_disks "$disks_directory"
+  set_slowdown 0
+  remove_cluster
+  for number in $(seq "$disk_count"); do
+    rm -rf "$disks_directory/disk-$number/data"
+    directory_flags+=(--node-flag "data-$number:--dir=$disks_directory/disk-$number/data")
+  done
+  # With uniform keys, the gateways' small caches serve little more than the probe's thumbnail.
+  start_cluster --data-nodes "$disk_count" --node-flag gateway:--cache-size=32MiB "${directory_flags[@]}"
+  measure_feed --concurrency 128 --seed 1 "$@" --preload-only
+  set_slowdown 1
+  measure_feed --concurrency 128 --seed 1 --keys library "$@" --skip-preload
+}
+
+measure_link() { measure_feed --concurrency 48 "$@"; }
+
+trap 'remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
+for _ in $(seq "${RUN_COUNT:-3}"); do
+  "measure_$bottleneck" "$@"
+done
