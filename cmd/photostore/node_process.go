@@ -23,7 +23,7 @@ func (f *nodeFlags) newLogger(nodeName string) *slog.Logger {
 		}
 		return slog.New(handler).With("node", nodeName)
 	}
-	return newLoggerOf(logwriter.New(os.Stderr, func(lineCount int64) {
+	return newLoggerOf(logwriter.New(os.Stderr, func(lineCount int) {
 		newLoggerOf(os.Stderr).Error("dropped log lines while standard error was blocked", "count", lineCount)
 	}))
 }

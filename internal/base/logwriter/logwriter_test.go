@@ -25,19 +25,20 @@ func TestLineIsWrittenBeforeWriteReturns(t *testing.T) {
 func TestBlockedDestinationDelaysOneLineAndReportsTheGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, destination := io.Pipe()
-		writer := New(destination, func(lineCount int64) { fmt.Fprintln(destination, "dropped", lineCount) })
+		writer := New(destination, func(lineCount int) { fmt.Fprintln(destination, "dropped", lineCount) })
 		defer writer.Close()
-		const keptCount = 1 + maxQueuedLines
+		const lineSize = 256
+		const keptCount = 1 + maxQueuedBytes/lineSize
 		startedAt := time.Now()
 		for index := range keptCount + 7 {
-			fmt.Fprintln(writer, index)
+			fmt.Fprintf(writer, "%*d\n", lineSize-1, index)
 		}
 		require.Equal(t, writeTimeout, time.Since(startedAt))
 
 		lines := bufio.NewScanner(reader)
 		for index := range keptCount {
 			require.True(t, lines.Scan())
-			require.Equal(t, fmt.Sprint(index), lines.Text())
+			require.Equal(t, fmt.Sprint(index), strings.TrimSpace(lines.Text()))
 		}
 		require.True(t, lines.Scan())
 		require.Equal(t, "dropped 7", lines.Text())

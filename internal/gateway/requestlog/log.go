@@ -14,11 +14,12 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/logwriter"
 )
 
 const (
@@ -45,33 +46,27 @@ const (
 
 // Log is safe for concurrent use.
 type Log struct {
-	nodeName                string
-	destination             io.Writer
-	logger                  *slog.Logger
-	encoders                [2]slog.Handler
-	droppedTotal            prometheus.Counter
-	wakeUp, closing, closed chan struct{}
-
-	mutex   sync.Mutex
-	pending []byte
-	// droppedCount counts the lines dropped since pending was last taken.
-	droppedCount int
+	nodeName     string
+	destination  io.Writer
+	logger       *slog.Logger
+	encoders     [2]slog.Handler
+	droppedTotal prometheus.Counter
+	queue        *logwriter.Queue
 }
 
 // New starts a log. logger receives the errors of destination. metrics may be nil.
 func New(destination io.Writer, nodeName string, logger *slog.Logger, metrics prometheus.Registerer) *Log {
 	l := &Log{
 		destination: destination, nodeName: nodeName, logger: logger,
-		wakeUp: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}),
 		droppedTotal: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "photostore_gateway_request_log_dropped_lines_total",
 			Help: "Lines of the request log that were dropped because its destination stalled or failed.",
 		}),
 	}
+	l.queue = logwriter.NewQueue(l.writeBatch)
 	l.encoders[LowPriority] = l.newEncoder(lineWriter{l, maxPendingSize / 2})
 	l.encoders[HighPriority] = l.newEncoder(lineWriter{l, maxPendingSize})
 	l.AddLine(HighPriority, "log opened")
-	go l.writeBatches()
 	return l
 }
 
@@ -92,9 +87,14 @@ func encodeLine(encoder slog.Handler, message string, attributes ...slog.Attr) {
 
 // Close writes the buffered lines, and gives up after closeTimeout.
 func (l *Log) Close() {
-	close(l.closing)
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		<-l.queue.Close()
+		l.writeMarker("log closed")
+	}()
 	select {
-	case <-l.closed:
+	case <-closed:
 	case <-time.After(closeTimeout):
 		l.logger.Error("the request log's destination did not take the last lines", "timeout", closeTimeout)
 	}
@@ -107,45 +107,19 @@ type lineWriter struct {
 }
 
 func (w lineWriter) Write(line []byte) (int, error) {
-	l := w.log
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.pending) == 0 {
-		select {
-		case l.wakeUp <- struct{}{}:
-		default:
-		}
-	}
-	if len(l.pending)+len(line) <= w.maxSize {
-		l.pending = append(l.pending, line...)
-	} else {
-		l.droppedCount++
-		l.droppedTotal.Inc()
+	if w.log.queue.AddLine(line, w.maxSize) == nil {
+		w.log.droppedTotal.Inc()
 	}
 	return len(line), nil
 }
 
-func (l *Log) writeBatches() {
-	defer close(l.closed)
-	var batch []byte
-	for isClosing := false; !isClosing; time.Sleep(batchInterval) {
-		select {
-		case <-l.wakeUp:
-		case <-l.closing:
-			isClosing = true
-		}
-		l.mutex.Lock()
-		droppedCount := l.droppedCount
-		batch, l.pending, l.droppedCount = l.pending, batch[:0], 0
-		l.mutex.Unlock()
-
-		l.writeLines(batch)
-		if droppedCount > 0 {
-			l.writeMarker("lines dropped", slog.Int("count", droppedCount))
-			l.logger.Error("dropped lines of the request log", "count", droppedCount)
-		}
+func (l *Log) writeBatch(lines []byte, droppedCount int) {
+	l.writeLines(lines)
+	if droppedCount > 0 {
+		l.writeMarker("lines dropped", slog.Int("count", droppedCount))
+		l.logger.Error("dropped lines of the request log", "count", droppedCount)
 	}
-	l.writeMarker("log closed")
+	time.Sleep(batchInterval)
 }
 
 // writeMarker writes a line that bypasses the buffer, and so is never dropped.
