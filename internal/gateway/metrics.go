@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/telemetry"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/httpserver"
 )
@@ -78,10 +79,7 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_cpu_saturated", Help: "1 while the gateway's cores are fully used.",
 	}, func() float64 {
-		if observed.saturation.isSaturated.Load() {
-			return 1
-		}
-		return 0
+		return telemetry.EncodeFlag(observed.saturation.isSaturated.Load())
 	})
 	return metrics
 }

@@ -70,3 +70,11 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 
 // Close stops the server.
 func (s *Server) Close() error { return s.server.Close() }
+
+// EncodeFlag returns the value of a gauge that reports a condition: 1 if isSet, and otherwise 0.
+func EncodeFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/diskqueue"
@@ -55,10 +56,7 @@ func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, queue 
 	addGauge("photostore_data_available_bytes", "Space left for new blobs.",
 		func(usage blobstore.Usage) int64 { return usage.AvailableBytes })
 	addGauge("photostore_data_disk_failed", "1 if the disk has failed.", func(usage blobstore.Usage) int64 {
-		if usage.Failure != nil {
-			return 1
-		}
-		return 0
+		return int64(telemetry.EncodeFlag(usage.Failure != nil))
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_background_share", Help: "Share of the disk's time that background work takes.",

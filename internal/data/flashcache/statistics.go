@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/telemetry"
 )
 
 // recentLookupCount is the number of lookups after which the counts behind RecentHitRate are halved.
@@ -82,10 +84,7 @@ func (c *Cache) RegisterMetrics(registerer prometheus.Registerer) {
 		func(s Statistics) int64 { return s.UsedBytes })
 	addGauge("photostore_flash_blobs", "Blobs in the flash cache.", func(s Statistics) int64 { return s.BlobCount })
 	addGauge("photostore_flash_failed", "1 while the flash cache is out of service.", func(s Statistics) int64 {
-		if s.Failure != nil {
-			return 1
-		}
-		return 0
+		return int64(telemetry.EncodeFlag(s.Failure != nil))
 	})
 	addCounter("photostore_flash_lookups_total", "Reads that were looked up in the flash cache.",
 		func(s Statistics) int64 { return s.LookupCount })

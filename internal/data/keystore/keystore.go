@@ -204,13 +204,18 @@ func (s *Store) writeFile(file keyFile, content []byte) error {
 		return err
 	}
 	_, err = handle.Write(content)
-	if err == nil {
-		err = markSyncError(handle.Sync())
-	}
-	if err := errors.Join(err, handle.Close()); err != nil {
+	if err := syncAndClose(handle, err); err != nil {
 		return err
 	}
 	return s.fs.Rename(temporaryPath, s.fs.PathJoin(s.directory, file.formatName()))
+}
+
+// syncAndClose skips the sync if writeErr is not nil, and includes writeErr in its result.
+func syncAndClose(handle vfs.File, writeErr error) error {
+	if writeErr == nil {
+		writeErr = markSyncError(handle.Sync())
+	}
+	return errors.Join(writeErr, handle.Close())
 }
 
 // EraseKeys overwrites and removes the files of the keys that selectKeys returns. From before that
@@ -243,10 +248,7 @@ func (s *Store) eraseFile(path string) error {
 		return err
 	}
 	_, err = handle.WriteAt(make([]byte, maxFileSize), 0)
-	if err == nil {
-		err = markSyncError(handle.Sync())
-	}
-	if err := errors.Join(err, handle.Close()); err != nil {
+	if err := syncAndClose(handle, err); err != nil {
 		return err
 	}
 	return s.fs.Remove(path)

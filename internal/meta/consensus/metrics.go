@@ -3,6 +3,8 @@ package consensus
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/telemetry"
 )
 
 type metrics struct {
@@ -18,10 +20,7 @@ func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
 	}
 	addFlag := func(name, help string, isSet func(Status) bool) {
 		addGauge(name, help, func(status Status) float64 {
-			if isSet(status) {
-				return 1
-			}
-			return 0
+			return telemetry.EncodeFlag(isSet(status))
 		})
 	}
 	addFlag("is_leader", "1 if this member leads the group.", func(s Status) bool { return s.IsLeader })

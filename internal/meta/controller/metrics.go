@@ -4,6 +4,8 @@ import (
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"photostore/internal/base/telemetry"
 )
 
 // NewCollector returns the cluster-wide metrics, which only the leader exports. getRunner returns
@@ -19,13 +21,7 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 				prometheus.GaugeValue, value)
 		}
 		status := runner.BuildStatus()
-		emitFlag := func(name, help string, isSet bool) {
-			value := 0.0
-			if isSet {
-				value = 1
-			}
-			emit(name, help, value, nil)
-		}
+		emitFlag := func(name, help string, isSet bool) { emit(name, help, telemetry.EncodeFlag(isSet), nil) }
 		emitFlag("settled", "1 if no move or repair is planned or running.", status.IsSettled)
 		emitFlag("collection_enabled", "1 if data nodes may delete garbage.", status.Settings.CollectionEnabled)
 		emit("epoch", "Epoch of the placement map.", float64(status.Epoch), nil)
