@@ -101,6 +101,9 @@ func (s *simulation) checkDisks() error {
 		if record == nil || record.StartID != node.running.registration.StartID {
 			return fmt.Errorf("%s is not registered", node.name)
 		}
+		if record.Health.IsDown {
+			return fmt.Errorf("%s is running, and the map still shows it as down", node.name)
+		}
 		if record.Health.IsFull {
 			return fmt.Errorf("%s has room again, and the map still shows it as full", node.name)
 		}

@@ -32,6 +32,7 @@ func ListSchedules() []Scenario {
 		{"longer-fork", (*simulation).runLongerFork},
 		{"lost-write", (*simulation).runLostWrite},
 		{"overtaken-delete", (*simulation).runOvertakenDelete},
+		{"expiry-before-late-delete", (*simulation).runExpiryBeforeLateDelete},
 		{"forgotten-result", (*simulation).runForgottenResult},
 	}
 }

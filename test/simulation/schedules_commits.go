@@ -37,6 +37,22 @@ func (s *simulation) runOvertakenDelete() {
 	requireState(model.CodeOf(s.commitDelete(request)) == model.CodeUnavailable, "the DELETE is refused")
 }
 
+// runExpiryBeforeLateDelete: the version that has overtaken an abandoned DELETE expires in the DELETE's own
+// batch. That removes the only row with the version's log index, and the DELETE must still conflict (I6).
+func (s *simulation) runExpiryBeforeLateDelete() {
+	s.formGroup(3)
+	request := s.operator.beginMutation(formatKey(0))
+	request.isBehindProxy, request.abandonedAt = true, s.now+metaclient.MaxUndetectedDelay+time.Millisecond
+	s.runUntil(request.abandonedAt + time.Millisecond)
+	s.putObjects(0, 0)
+	later := s.oracle.findObject(request.key, s.oracle.lastIndex)
+	s.operator.startTask(func() { s.operator.expireObject(later) })
+	err := s.commitDelete(request)
+	requireState(s.result.PathCounts[pathBatchShared] == 1 && s.result.PathCounts[pathVersionExpired] == 1,
+		"the version expires in the batch of the DELETE")
+	requireState(model.CodeOf(err) == model.CodeUnavailable, "the DELETE is refused")
+}
+
 // runForgottenResult: a DELETE is applied, and its responses are lost until the index refuses the
 // batch as too old. The client must not take that refusal to mean that the DELETE had no effect (I2).
 func (s *simulation) runForgottenResult() {

@@ -78,17 +78,6 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for name, seed := range map[string]uint64{
-		"the leader's address is unknown":           3018024,
-		"only the removed member knows its removal": 3023396,
-		"an expiry precedes a late PUT in a batch":  5013773,
-	} {
-		_, err := simulation.Run(seed, getTrace(t))
-		assert.NoError(t, err, name)
-	}
-}
-
 func TestSeedGivesSameTrace(t *testing.T) {
 	var seedsByTraceHash sync.Map
 	runSeeds(*replayCount, func(seed uint64) {

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
@@ -117,4 +118,19 @@ func TestRemovedMemberDoesNotFenceItself(t *testing.T) {
 	c.start(formerPeers...)
 	c.runTicks(5 * ticksPerSecond)
 	require.False(t, removed.core.GetStatus().IsFenced)
+}
+
+// A power loss takes the commit index of the removal from the voters, so they count four voters again. Two of
+// those cannot vote: the removed member has a new ID, and another has lost its disk.
+func TestVotersThatForgotARemovalElectALeader(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	removed, wiped := c.listFollowers()[0], c.listFollowers()[1]
+	removedID := removed.core.GetReport().ID
+	require.NoError(t, c.removeMember(removed.name))
+	c.waitUntil("the removed node has a new ID", func() bool { return removed.core.GetReport().ID != removedID })
+	c.runTicks(1)
+	c.crash(c.members...)
+	wiped.disk = vfs.NewCrashableMem()
+	c.start(c.members...)
+	c.commit(1)
 }
