@@ -22,6 +22,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [A paused gateway](pause-detection.md) | It refuses the mutations that waited for it. | - | `gateway/pause.go` | 6808721 |
 | [Raising the format](format-upgrade.md) | The leader raises it once no older process calls. | - | `meta/metanode/upgrade.go` | d2931b7 |
 | [Arrival times decide the conflicts of I6](arrival-times.md) | Kept | 503 for one key through 12 gateways: 58 of 738 to 0 of 3,613 (one run) | `cluster/arrivals/table.go` | 58faec3 |
+| [A large write that a later one overtakes](backdated-writes.md) | It is backdated unless a request has seen its absence. | 503 for an overtaken copy: 12 of 12 to 0 of 12 | `meta/index/apply/backdating.go` | - |
 | [A member whose index differs](divergent-member.md) | Kept | - | `meta/consensus/replica/checksum.go` | b5ba4b7, b248cf6 |
 | [Pacing, measured alone](pacing-alone.md) | Kept | +10% in a closed loop (12 of 12 pairs); highest open-loop rate unresolved | `cluster/metaclient/pacing.go` | 17cd21c |
 

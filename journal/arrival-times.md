@@ -44,4 +44,4 @@ One run each on a shared machine, with 12 gateways. The figures are requests or 
   hold, so only the last 80 MiB count.
 
 A copy that takes over 250 ms still gets 503 if a request for its key arrives after that and commits first. Behind a proxy, that is
-exactly what a client that gave up and moved on looks like.
+exactly what a client that gave up and moved on looks like. That verdict is superseded: see [backdated writes](backdated-writes.md).

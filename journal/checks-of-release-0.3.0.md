@@ -38,7 +38,7 @@ Each of 24 processes began 20,000 seeds after the previous one. No failed seed l
 |---|---|---|
 | 7081453 | The scrub counted records that were deleted during its pass, but earned credit only for live bytes. A corrupt copy stayed undetected for 30 intervals | 6dcb991 counts only live records |
 | 7062126, 7181204 | A crash left an orphan below the swept floor. The leader confirmed its empty partition, so no backfill compared it, and it stayed until the periodic audit | 8d5889c compares such a partition once. An audit after every start was rejected on paper, because unread deletions would make it list every partition |
-| 9280387 | A node returned just after the cluster had settled, and a move made the index refuse the placement of the simulation's last PUT | None. The refusal is right (I1). The simulation makes one attempt where a gateway makes eight, so this seed still fails |
+| 9280387 | A node returned just after the cluster had settled, and a move made the index refuse the placement of the simulation's last PUT | The refusal is right (I1), and the check of convergence was too weak: it passed while a running node was still shown as down. It now requires that node to be up. The PUT keeps its single attempt, and the seed passes |
 
 ## Review
 
@@ -52,7 +52,7 @@ in no bucket. bf21454 fixes that, and `TestInterruptedCopyBackKeepsTheUploadThat
 | `TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause` | It hid p99 waits of 1.1 to 1.7 s at 1.1 times the capacity. 6abe49a fixes the gate and restores the bound |
 | `TestFloodingKeyAndForgedKeyLeaveAnotherKeyItsShare` | With f0e223e, the other key reads during the refusals again |
 | `TestSaturatedProcessRefusesASmallExcessQuickly` | It was deleted with the paced refusals. A gateway without spare CPU time now refuses only after 8 s |
-| `TestSeedsThatOnceFailed` | It passes without the fix for seed 5013773, probably because the simulated disk draws random numbers. The index's own test of that fix remains |
+| `TestSeedsThatOnceFailed` | It passes without the fix for seed 5013773, probably because the simulated disk draws random numbers. Three directed tests replace it, and `test/plantedbugs` shows that each fails without its fix |
 
 One risk was found by reading and not reproduced. If one blob of a large object is only on disks that the backup does not know and that are
 not running, `finish-restore` drops the version, and collection deletes its other blobs. The manual requires those nodes to run.

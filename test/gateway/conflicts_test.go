@@ -72,3 +72,42 @@ func TestMutationThatCanUndoNothingIsNotRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestOvertakenLargePutTakesEffectBeforeTheLaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	bucket, client := cluster.CreateBucket("photos"), cluster.ConnectMetadata()
+	resolution, err := client.Resolve(t.Context(), "", bucket.Name, "", model.LatestVersion)
+	require.NoError(t, err)
+	countVersions := func(key string) int {
+		page, err := bucket.Client.ListObjectVersions(t.Context(),
+			&s3.ListObjectVersionsInput{Bucket: &bucket.Name, Prefix: &key})
+		require.NoError(t, err)
+		return len(page.Versions)
+	}
+	commitOvertakenPut := func(key string, isListed bool) error {
+		requester := waitingRequester{time.Now()}
+		created, err := client.CommitFor(t.Context(), requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+			Bucket: resolution.Bucket.ID, Upload: model.Upload{Key: key, IsInternal: true},
+		}})
+		require.NoError(t, err)
+		time.Sleep(2 * metaclient.MaxUndetectedDelay)
+		defer bucket.RequireObject(key, bucket.PutRandomObject(key, 100))
+		if isListed {
+			require.Equal(t, 1, countVersions(key))
+		}
+		_, err = client.CommitFor(t.Context(), requester, indexcmd.Command{PutObject: &indexcmd.PutObject{
+			Bucket: resolution.Bucket.ID, Object: model.Object{Key: key}, Upload: created.Upload,
+		}})
+		return err
+	}
+
+	require.NoError(t, commitOvertakenPut("unversioned", true))
+	require.NoError(t, buildVersioning("Enabled")(t.Context(), bucket.Client, &bucket.Name))
+	require.NoError(t, commitOvertakenPut("versioned", false))
+	require.Equal(t, 2, countVersions("versioned"))
+
+	// Promise P2: the listing has shown that nothing precedes the later version.
+	require.ErrorContains(t, commitOvertakenPut("listed", true), "would undo a newer one")
+	require.Equal(t, 1, countVersions("listed"))
+}

@@ -119,6 +119,12 @@ var bugs = []bug{
 	{"status is not checked again after the probe", replicaPath, "getStatus().QuorumReadID != response.MemberID", "false",
 		checkSchedule("discard-during-read")},
 
+	// Membership.
+	{"voters forget a removal", "meta/consensus/replica/probes.go", "c.commitReportedMembership(report)", "",
+		checkUnitTest("meta/consensus/replica", "TestVotersThatForgotARemovalElectALeader")},
+	{"unknown address is probed", "meta/consensus/replica/probes.go", `address != "" {`, "true {",
+		checkUnitTest("meta/consensus/replica", "TestLeaderThatHasLeftTheMemberListIsNotProbed")},
+
 	// Commits and blob writes.
 	{"departed client's command is sent", batchPath, "err := pending.checkClient()", "var err error", checkSeeds(undoneWrite)},
 	{"delayed command carries the newest index", delayPath, "min(known.index, newest.Index)", "newest.Index", checkSeeds(undoneWrite)},
@@ -128,6 +134,10 @@ var bugs = []bug{
 		checkSeeds(undoneWrite)},
 	{"leader records no arrival", "cluster/arrivals/table.go", "range timing.Arrivals", "range timing.Arrivals[:0]",
 		checkSeeds(undoneWrite)},
+	{"earlier command of a batch hides a conflict", "meta/index/apply/conflicts.go",
+		"case t.Format < model.Format2:", "default:", checkSchedule("expiry-before-late-delete")},
+	{"listing lets a version be backdated into it", "meta/index/query/list.go", "uint64(newest.Version) > id", "false",
+		checkUnitTest("meta/index", "TestListingNamesTheUploadsThatCouldChangeItsOrder")},
 	{"refusal of a repeated batch is final", batchPath, "case attempts.isRepeated:", "case false:",
 		checkSchedule("forgotten-result")},
 	{"timeout of a sent batch is a refusal", "cluster/metaclient/leader.go", "if a.isRepeated {", "if false {", checkSeeds(wrongRefusal)},

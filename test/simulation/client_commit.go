@@ -98,6 +98,7 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 	}
 	requests := make([]*mutation, len(built.Commands))
 	for position, command := range built.Commands {
+		command.IsBackdated = false // The core has set it.
 		requests[position] = c.requests[command]
 	}
 	c.oracle.mutations[batchID{built.Session, built.Sequence}] = requests

@@ -104,6 +104,14 @@ func (g *gateway) listObjects(hasAllVersions bool) []indexquery.ListedObject {
 		return nil
 	}
 	g.oracle.checkListing(state.Index, hasAllVersions, results[0].Objects.Objects)
+	for _, upload := range results[0].Objects.OvertakenUploads {
+		if _, err := g.commitCommand(indexcmd.Command{ForbidBackdating: &upload}, nil); err != nil {
+			return nil
+		}
+	}
+	if hasAllVersions {
+		g.oracle.observeDeliveredListing(state.Index)
+	}
 	return results[0].Objects.Objects
 }
 

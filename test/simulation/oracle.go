@@ -52,6 +52,8 @@ type oracle struct {
 	disks   map[model.DiskID]*dataDisk
 	// parts holds the blob of each part of the multipart uploads.
 	parts map[partID]model.BlobRef
+	// uploadIndexes holds the log index that created each upload.
+	uploadIndexes map[model.UploadID]model.LogIndex
 
 	// isBeyondBounds is set by a disaster, after which the log and the model of keys and blobs no longer
 	// apply. The oracle then checks only the status, and that protectedBlobs keep their copies.
@@ -73,7 +75,8 @@ func newOracle(s *simulation) *oracle {
 	reference, err := index.Open(index.Config{Directory: "reference", FS: vfs.NewMem(), CacheBytes: indexCacheBytes})
 	requireSuccess(err, "open the reference index")
 	return &oracle{
-		simulation: s, reference: reference, leadersByTerm: map[uint64]string{}, checksums: map[uint64][]uint64{},
+		uploadIndexes: map[model.UploadID]model.LogIndex{},
+		simulation:    s, reference: reference, leadersByTerm: map[uint64]string{}, checksums: map[uint64][]uint64{},
 		mutations: map[batchID][]*mutation{}, firstResults: map[batchID][]byte{}, keys: map[string]*keyHistory{},
 		contents: map[model.BlobID][]byte{}, blobs: map[model.BlobID]*blobRecord{}, disks: map[model.DiskID]*dataDisk{},
 		parts: map[partID]model.BlobRef{}, configs: []configState{{}},
@@ -204,7 +207,13 @@ func (o *oracle) observeCommand(command *indexcmd.Command, result indexcmd.Comma
 		blobs := command.PutObject.Object.Blobs
 		o.stageBlob(blobs[len(blobs)-1].ID, command.PutObject.Upload, command.PutObject.Placement)
 		o.linkBlobs(blobs, command.PutObject.Upload)
-		o.addVersion(request, command.PutObject.Object, result.Version)
+		if command.IsBackdated {
+			o.backdateVersion(request, command.PutObject, result.Version)
+		} else {
+			o.addVersion(request, command.PutObject.Object, result.Version)
+		}
+	case command.CreateUpload != nil:
+		o.uploadIndexes[result.Upload] = o.lastIndex
 	case command.DeleteObject != nil:
 		o.deleteObject(request, command.DeleteObject.Version, result.Version)
 	case command.PutPart != nil:

@@ -32,6 +32,11 @@ type keyHistory struct {
 	states []keyState
 	// lastInvokedAt is the latest invocation among the applied mutations.
 	lastInvokedAt time.Duration
+	// precedingInvocations has the value of lastInvokedAt before each version was added.
+	precedingInvocations map[model.VersionID]time.Duration
+	// lastWriteIndex is the log index of the last applied mutation that was not backdated.
+	lastWriteIndex      model.LogIndex
+	newestListedVersion model.VersionID
 }
 
 func (o *oracle) findKeyState(key string, logIndex model.LogIndex) keyState {
@@ -63,6 +68,59 @@ func (o *oracle) addVersion(request *mutation, object model.Object, version mode
 	o.applyMutation(request, &object, func(*model.Object) bool { return !o.isVersioned })
 }
 
+// backdateVersion requires a position for the PUT among the changes after the creation of its upload (P2), and
+// before those whose requests began after it was abandoned (I6).
+func (o *oracle) backdateVersion(request *mutation, command *indexcmd.PutObject, version model.VersionID) {
+	o.countPath(pathBackdated)
+	history := o.keys[request.key]
+	if history == nil || history.lastWriteIndex < o.uploadIndexes[command.Upload] {
+		reportViolation("P2: a PUT of %s was backdated without a later write or delete", request.key)
+	}
+	markApplied(request)
+	if !o.isVersioned {
+		o.doomBlobs(command.Object.Blobs)
+		return
+	}
+	object, versions := command.Object, slices.Clone(o.listVersions(request.key, o.lastIndex))
+	object.Version = version
+	position := slices.IndexFunc(versions, func(other *model.Object) bool { return other.Version > version })
+	switch {
+	case position < 0 || history.newestListedVersion > version:
+		reportViolation("P2: version %d of %s was backdated to a position that a reader has seen", version, request.key)
+	case request.abandonedAt < history.precedingInvocations[versions[position].Version]:
+		reportViolation("I6: a PUT of %s that was abandoned at %v follows a later mutation",
+			request.key, request.abandonedAt)
+	}
+	history.states = append(history.states, keyState{o.lastIndex, slices.Insert(versions, position, &object)})
+}
+
+func markApplied(request *mutation) {
+	switch {
+	case request.isApplied:
+		reportViolation("I2: a mutation of %s took effect twice", request.key)
+	case request.isRefused:
+		reportViolation("P2: a mutation of %s took effect after it was refused", request.key)
+	}
+	request.isApplied = true
+}
+
+// observeDeliveredListing requires that no version was backdated into a listing from logIndex (P2).
+func (o *oracle) observeDeliveredListing(logIndex model.LogIndex) {
+	for key, history := range o.keys {
+		listed := o.listVersions(key, logIndex)
+		if o.isBeyondBounds || len(listed) == 0 {
+			continue
+		}
+		newest := listed[len(listed)-1].Version
+		history.newestListedVersion = max(history.newestListedVersion, newest)
+		for _, object := range o.listVersions(key, o.lastIndex) {
+			if object.Version < newest && !slices.Contains(listed, object) {
+				reportViolation("P2: a listing lacks version %d of %s, and has version %d", object.Version, key, newest)
+			}
+		}
+	}
+}
+
 // deleteObject removes version, or else adds marker if the bucket has versioning.
 func (o *oracle) deleteObject(request *mutation, version, marker model.VersionID) {
 	if version == model.LatestVersion && o.isVersioned {
@@ -81,19 +139,18 @@ func (o *oracle) deleteObject(request *mutation, version, marker model.VersionID
 func (o *oracle) applyMutation(request *mutation, added *model.Object, isRemoved func(*model.Object) bool) {
 	history := o.keys[request.key]
 	if history == nil {
-		history = &keyHistory{}
+		history = &keyHistory{precedingInvocations: map[model.VersionID]time.Duration{}}
 		o.keys[request.key] = history
 	}
-	switch {
-	case request.isApplied:
-		reportViolation("I2: a mutation of %s took effect twice", request.key)
-	case request.isRefused:
-		reportViolation("P2: a mutation of %s took effect after it was refused", request.key)
-	case request.abandonedAt < history.lastInvokedAt:
+	markApplied(request)
+	if request.abandonedAt < history.lastInvokedAt {
 		reportViolation("I6: a mutation of %s that was abandoned at %v undid one that began at %v",
 			request.key, request.abandonedAt, history.lastInvokedAt)
 	}
-	request.isApplied, history.lastInvokedAt = true, max(history.lastInvokedAt, request.invokedAt)
+	if added != nil {
+		history.precedingInvocations[added.Version] = history.lastInvokedAt
+	}
+	history.lastWriteIndex, history.lastInvokedAt = o.lastIndex, max(history.lastInvokedAt, request.invokedAt)
 	o.changeVersions(request.key, added, isRemoved)
 }
 

@@ -64,6 +64,7 @@ const (
 	pathBatchShared
 	pathDelayedConflict
 	pathAbandonedDropped
+	pathBackdated
 	pathLaterAttemptWon
 	pathCount
 )
@@ -115,6 +116,7 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathBatchShared:             {name: "batch shared by several commands"},
 	pathDelayedConflict:         {name: "delayed mutation refused after a conflict"},
 	pathAbandonedDropped:        {name: "abandoned mutation dropped"},
+	pathBackdated:               {name: "overtaken PUT backdated"},
 	pathLaterAttemptWon:         {name: "blob stored by a hedge or a retry"},
 }
 

@@ -100,6 +100,11 @@ type Command struct {
 
 	LinkVersion  *LinkVersion  `cbor:"55,keyasint,omitempty"`
 	ReplaceBlobs *ReplaceBlobs `cbor:"56,keyasint,omitempty"`
+
+	// IsBackdated may accompany a PutObject that has an upload. It then takes effect just before a later write or
+	// delete of its key, or fails with model.CodeConflict. Both fields need model.Format3.
+	IsBackdated      bool       `cbor:"85,keyasint,omitempty"`
+	ForbidBackdating *UploadRef `cbor:"86,keyasint,omitempty"`
 }
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing that a query reads.

@@ -121,6 +121,8 @@ type ObjectPage struct {
 	IsTruncated    bool            `cbor:"3,keyasint,omitempty"`
 	NextKey        string          `cbor:"4,keyasint,omitempty"`
 	NextVersion    model.VersionID `cbor:"5,keyasint,omitempty"`
+	// OvertakenUploads could still be backdated to versions that belong on this page.
+	OvertakenUploads []indexcmd.UploadRef `cbor:"6,keyasint,omitempty"`
 }
 
 // ListUploadsQuery lists the multipart uploads in progress by key, oldest first.

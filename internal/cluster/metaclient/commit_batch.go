@@ -98,7 +98,7 @@ func (c *Core) completeProposals(
 			retries = append(retries, pending)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
 			pending.complete(outcome)
-		case pending.recordConflict(reading):
+		case pending.recordConflict(reading), pending.startBackdating(c.GetState().Format):
 			c.conflicts.Inc()
 			retries = append(retries, pending)
 		default:

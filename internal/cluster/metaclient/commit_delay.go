@@ -25,6 +25,7 @@ import (
 //  4. A request that reached this client before the deadline is not a later one. If only such requests
 //     have changed the key, the command's log index moves past them. See ownWrites. Unlike the
 //     leader's records, that knowledge outlasts an election.
+//  5. After a final conflict, a PUT of several blobs asks to take effect before the request that overtook it.
 //
 // Example: PUT A arrives at 0 ms and its replicas stall. The client gives up at 500 ms, and its DELETE
 // commits at log index 90. A is ready at 1,000 ms. At 250 ms the gateway knew index 80, so A carries
@@ -119,7 +120,7 @@ type ownWrites struct {
 // getSpanKey returns the key of a command whose only conflicts are changes to that key and its bucket.
 func getSpanKey(command *indexcmd.Command) (indexcmd.ObjectKey, bool) {
 	key, hasKey := command.GetObjectKey()
-	return key, hasKey && command.CompleteUpload == nil
+	return key, hasKey && command.CompleteUpload == nil && !command.IsBackdated
 }
 
 // recordBatch takes the results of proposals, which were applied at position.

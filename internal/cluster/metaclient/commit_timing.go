@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/arrivals"
+	"photostore/internal/cluster/model"
 )
 
 // maxDelayedClaims is how often a delayed command is sent again with a claim. A claim can fail without a
@@ -43,4 +44,14 @@ func (p *Proposal) recordConflict(reading *clockReading) (isRepeated bool) {
 		p.delayedConflictCount++
 	}
 	return !p.isDelayed || (reading != nil && p.delayedConflictCount <= maxDelayedClaims)
+}
+
+// startBackdating follows a final conflict, and reports whether the command is sent once more.
+func (p *Proposal) startBackdating(format model.Format) (isRepeated bool) {
+	put := p.command.PutObject
+	if put == nil || put.Upload == 0 || p.command.IsBackdated || format < model.Format3 {
+		return false
+	}
+	p.command.IsBackdated, p.conflictReading, p.delayedConflictCount = true, nil, maxDelayedClaims
+	return true
 }

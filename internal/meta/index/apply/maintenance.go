@@ -38,6 +38,7 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		}
 	case command.ExpireVersion != nil:
 		expiry := command.ExpireVersion
+		t.recordDependentChange(expiry.Target)
 		// A conflict means that the rule has to be evaluated again, which the next scan does.
 		_, _ = t.deleteObject(&indexcmd.DeleteObject{Target: expiry.Target, Version: expiry.Version}, expiry.KnownIndex)
 	default:

@@ -14,22 +14,28 @@ func (t *Transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 	if err != nil {
 		return result, err
 	}
-	if object.IsDeleteMarker {
-		return result, model.Errorf(model.CodeInvalidArgument, "PutObject cannot write a delete marker")
-	}
-	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
-		return result, err
-	}
-	if err := t.checkWriteCondition(command.Condition, key); err != nil {
-		return result, err
-	}
-	if err := t.applySelfCopy(key, command.Source, &object.Attributes); err != nil {
+	if err := t.checkPut(command, key); err != nil {
 		return result, err
 	}
 	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
 		return result, err
 	}
+	t.recordCondition(key, command.Condition, command.Source.Version)
 	return t.addVersion(key, object), nil
+}
+
+// checkPut also completes the attributes of a copy within key.
+func (t *Transaction) checkPut(command *indexcmd.PutObject, key keyState) error {
+	if command.Object.IsDeleteMarker {
+		return model.Errorf(model.CodeInvalidArgument, "PutObject cannot write a delete marker")
+	}
+	if err := key.bucket.CheckNewACL(command.Object.Attributes.IsPublic); err != nil {
+		return err
+	}
+	if err := t.checkWriteCondition(command.Condition, key); err != nil {
+		return err
+	}
+	return t.applySelfCopy(key, command.Source, &command.Object.Attributes)
 }
 
 // linkUploadedBlobs hands its blobs over to object, and ends their internal upload unless uploadID is zero.
@@ -213,6 +219,7 @@ func (t *Transaction) deleteObject(
 	}
 	// A delete that finds nothing is a change too: a late write must not land after it.
 	t.recordKeyChange(key.ObjectKey)
+	t.recordCondition(key, command.Condition, command.Version)
 	switch {
 	case addsMarker && (row != nil || !isConditional):
 		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil
@@ -269,6 +276,7 @@ func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result index
 		row.Attributes.IsPublic = *command.IsPublic
 	}
 	t.storeEditedVersion(key, row)
+	t.forbidBackdatingAfter(key.ObjectKey, row.Version)
 	t.recordKeyChange(key.ObjectKey)
 	return describeVersion(&row.Object), nil
 }
@@ -307,5 +315,6 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	replaced := *key.current
 	replaced.Blobs = nil
 	key.current = &replaced
+	t.recordDependentChange(key.ObjectKey)
 	return t.addVersion(key, &object), nil
 }

@@ -210,6 +210,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 	switch {
 	case t.isBatchFull():
 		err = errBatchFull
+	case command.PutObject != nil && command.IsBackdated && t.Format >= model.Format3:
+		return t.backdateObject(command.PutObject)
 	case command.PutObject != nil:
 		return t.putObject(command.PutObject)
 	case command.DeleteObject != nil:
@@ -232,6 +234,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.stageBlob(command.StageBlob)
 	case command.AbortUpload != nil:
 		err = t.abortUpload(*command.AbortUpload)
+	case command.ForbidBackdating != nil && t.Format >= model.Format3:
+		err = t.forbidBackdating(*command.ForbidBackdating)
 	case command.CreateBucket != nil:
 		err = t.createBucket(*command.CreateBucket)
 	case command.UpdateBucket != nil:

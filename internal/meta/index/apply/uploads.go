@@ -31,9 +31,12 @@ func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result index
 	}
 	upload := command.Upload
 	upload.ID, upload.CreatedAt, upload.Completed = model.UploadID(t.assignID()), t.batch.time, nil
-	t.storeUpload(&rows.Upload{Bucket: command.Bucket, Upload: upload})
+	row := &rows.Upload{Bucket: command.Bucket, Upload: upload}
+	t.storeUpload(row)
 	if !upload.IsInternal {
 		t.recordUploadChange(uploadScope{bucket: command.Bucket})
+	} else if t.Format >= model.Format3 {
+		t.allowBackdating(row.GetRef())
 	}
 	return indexcmd.CommandResult{Upload: upload.ID}, nil
 }
@@ -136,6 +139,7 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	}
 	t.removeUpload(upload)
 	object.Key, object.PartCount, object.IsDeleteMarker = key.Key, len(object.Parts), false
+	t.recordCondition(key, command.Condition, model.LatestVersion)
 	result = t.addVersion(key, &object)
 	result.IsSealed = len(object.Seals) > 0 && object.IsSealed()
 	object.Blobs, object.Seals = nil, nil
@@ -196,4 +200,7 @@ func (t *Transaction) removeUpload(upload *rows.Upload) {
 		t.deleteRow(key)
 	}
 	t.deleteRow(upload.EncodeKey())
+	if upload.Upload.IsInternal {
+		t.deleteRow(encodeBackdatableKey(upload.GetRef()))
+	}
 }

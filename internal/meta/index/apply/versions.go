@@ -29,6 +29,7 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 		return result, model.Errorf(model.CodeInvalidRequest,
 			"bucket %q does not have versioning enabled", key.bucket.Name)
 	}
+	t.recordDependentChange(key.ObjectKey)
 	if command.SourceVersion == 0 {
 		t.recordKeyChange(key.ObjectKey)
 		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil

@@ -165,6 +165,10 @@ func (a *auditor) auditUploads() {
 			delete(blobCounts, id)
 		}
 	}
+	for key := range a.ScanPrefix(rows.TableBackdatable.EncodePrefix()) {
+		a.check(a.Get(append(rows.TableUnlistedUpload.EncodePrefix(), key[1:]...)) != nil,
+			"an ended upload of key %q is still backdatable", rows.DecodeObjectKey(key).Key)
+	}
 	a.check(len(blobCounts) == 0, "%d ended uploads still have parts or staged blobs", len(blobCounts))
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -94,7 +95,40 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 	if query.AllVersions {
 		page.NextVersion = model.VersionID(end.nextID)
 	}
+	if query.AllVersions && bucket.Versioning != model.VersioningOff {
+		page.OvertakenUploads = v.listOvertakenUploads(bucket, query, page.Objects)
+	}
 	return page, nil
+}
+
+// listOvertakenUploads returns the backdatable uploads that are older than the newest version of their
+// key, for the keys of objects and the key in which the page starts.
+func (v *View) listOvertakenUploads(
+	bucket *model.Bucket, query *indexquery.ListObjectsQuery, objects []indexquery.ListedObject,
+) (uploads []indexcmd.UploadRef) {
+	cursor := v.openTableCursor(rows.TableBackdatable, bucket.ID, query.Range.Prefix)
+	defer cursor.close()
+	addUploads := func(key string) {
+		if cursor.IsValid() && cursor.GetKey() < key {
+			cursor.SeekKey(key)
+		}
+		for ; cursor.IsValid() && cursor.GetKey() == key; cursor.Advance() {
+			target, rowKey := indexcmd.ObjectKey{Bucket: bucket.ID, Key: key}, cursor.iterator.Key()
+			id := binary.BigEndian.Uint64(rowKey[len(rowKey)-8:])
+			newest := v.FindVersion(bucket, key, v.ReadCurrent(target), model.LatestVersion)
+			if newest != nil && uint64(newest.Version) > id {
+				uploads = append(uploads, indexcmd.UploadRef{Target: target, ID: model.UploadID(id)})
+			}
+		}
+	}
+	cursor.SeekKey(query.Range.After)
+	if query.AfterVersion != 0 {
+		addUploads(query.Range.After)
+	}
+	for index := range objects {
+		addUploads(objects[index].Key)
+	}
+	return uploads
 }
 
 func (v *View) listUploads(query *indexquery.ListUploadsQuery) (*indexquery.UploadPage, error) {

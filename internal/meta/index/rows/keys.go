@@ -54,6 +54,8 @@ const (
 	TableUnlistedUpload Table = 't'
 	TablePart           Table = 'p'
 	TableStaged         Table = 's'
+	// TableBackdatable has the log index that created each internal upload that may still be backdated.
+	TableBackdatable Table = 'r'
 
 	// FirstLocalTable and the later tables differ between members. They hold the key filter. The chunks
 	// come last, so that a flush without one does not overlap them.

@@ -1,0 +1,126 @@
+package apply
+
+import (
+	"encoding/binary"
+	"math"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// A large PUT or copy can take so long that a later request for its key commits first. Invariant I6 then
+// forbids it to become the newest version. It is still linearizable (promise P2) if it is backdated: it
+// takes effect just before a write or delete that committed after its internal upload was created.
+//
+// That is legal unless somebody has seen that it did not take effect then. Two kinds of request can see
+// it: a change that has a condition or acts on an existing version, and a listing of the key's versions.
+// Both remove the upload's row in rows.TableBackdatable before they are answered.
+//
+// Example: a copy creates upload 7, and a PUT commits version 8. The copy is backdated. With versioning it
+// becomes the noncurrent version 7. Without, version 8 has replaced it, so its blobs are released.
+
+var errNotBackdatable = model.Errorf(model.CodeConflict, "no later write or delete of the key can follow this one")
+
+func encodeBackdatableKey(upload indexcmd.UploadRef) []byte {
+	return rows.TableBackdatable.EncodeSuffixedKey(upload.Target, uint64(upload.ID))
+}
+
+func (t *Transaction) allowBackdating(upload indexcmd.UploadRef) {
+	t.setRow(encodeBackdatableKey(upload), binary.AppendUvarint(nil, uint64(t.batch.index)))
+}
+
+// forbidBackdating fails if the upload has ended, since it may then have been backdated already.
+func (t *Transaction) forbidBackdating(upload indexcmd.UploadRef) error {
+	_, err := t.findActiveUpload(upload)
+	if err == nil {
+		t.deleteRow(encodeBackdatableKey(upload))
+	}
+	return err
+}
+
+// recordDependentChange precedes a change of target that depends on its versions.
+func (t *Transaction) recordDependentChange(target indexcmd.ObjectKey) {
+	t.forbidBackdatingAfter(target, 0)
+}
+
+// forbidBackdatingAfter applies to the uploads of target that are newer than version.
+func (t *Transaction) forbidBackdatingAfter(target indexcmd.ObjectKey, version model.VersionID) {
+	end := rows.ComputePrefixEnd(rows.TableBackdatable.EncodeEscapedKey(target))
+	for rowKey := range t.ScanRange(rows.TableBackdatable.EncodeSuffixedKey(target, uint64(version)), end) {
+		t.deleteRow(rowKey)
+	}
+}
+
+// recordCondition precedes a client's write or delete of key. See dependsOnKey.
+func (t *Transaction) recordCondition(key keyState, condition indexcmd.Condition, namedVersion model.VersionID) {
+	if dependsOnKey(condition, namedVersion, key.bucket.Versioning != model.VersioningEnabled) {
+		t.recordDependentChange(key.ObjectKey)
+	}
+}
+
+func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexcmd.CommandResult, err error) {
+	object := &command.Object
+	key, err := t.openKey(indexcmd.ObjectKey{Bucket: command.Bucket, Key: object.Key}, math.MaxInt64)
+	if err != nil {
+		return result, err
+	}
+	// A command that fails has no effect, so the present state may decide that.
+	if err := t.checkPut(command, key); err != nil {
+		return result, err
+	}
+	successor := t.findSuccessor(key, command.Upload)
+	if successor == nil || dependsOnKey(command.Condition, command.Source.Version, successor.IsNullVersion) {
+		return result, errNotBackdatable
+	}
+	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
+		return result, err
+	}
+	object.Version = model.VersionID(command.Upload)
+	object.IsNullVersion, object.ModifiedAt = successor.IsNullVersion, successor.ModifiedAt
+	if object.IsNullVersion {
+		t.scheduleBlobDeletion(object.Blobs...)
+	} else {
+		t.insertHistoryRow(key.ObjectKey, &rows.Version{Object: *object, WrittenIndex: successor.WrittenIndex})
+		// An expiry that was planned without this version could remove the delete marker above it.
+		t.recordKeyChange(key.ObjectKey)
+	}
+	return describeVersion(object), nil
+}
+
+// dependsOnKey reports whether a write of the null version, or of another, depends on the key's versions.
+// namedVersion is the one that the command deletes or copies, or model.LatestVersion.
+func dependsOnKey(condition indexcmd.Condition, namedVersion model.VersionID, isNullVersion bool) bool {
+	condition.IfReversible = condition.IfReversible && isNullVersion
+	return condition != indexcmd.Condition{} || namedVersion != model.LatestVersion
+}
+
+// findSuccessor returns the version in front of which upload can be backdated, or nil. A delete without
+// versioning leaves no version, so it is returned as a null delete marker.
+func (t *Transaction) findSuccessor(key keyState, upload model.UploadID) *rows.Version {
+	value := t.Get(encodeBackdatableKey(indexcmd.UploadRef{Target: key.ObjectKey, ID: upload}))
+	if value == nil {
+		return nil
+	}
+	createdIndex, _ := t.DecodeUvarint(value)
+	var oldestValue []byte
+	for _, value := range t.ScanRange(rows.TableHistory.EncodeEscapedKey(key.ObjectKey),
+		rows.EncodeHistoryKey(key.ObjectKey, model.VersionID(upload))) {
+		oldestValue = append(oldestValue[:0], value...)
+		t.batch.work++
+	}
+	switch {
+	case oldestValue != nil:
+		return t.DecodeVersion(key.Key, oldestValue, rows.TableHistory)
+	case key.current != nil && key.current.Version > model.VersionID(upload):
+		return key.current
+	case key.current != nil || key.bucket.Versioning != model.VersioningOff:
+		return nil
+	}
+	// Before RecentChangesStart, a change may belong to another key.
+	exactIndex := max(model.LogIndex(createdIndex), t.RecentChangesStart)
+	if t.findChangeAfter(rows.HashChange(key.Bucket, key.Key), exactIndex) == 0 {
+		return nil
+	}
+	return &rows.Version{Object: model.Object{IsNullVersion: true, IsDeleteMarker: true, ModifiedAt: t.batch.time}}
+}

@@ -1,0 +1,158 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/indextest"
+)
+
+// overtakenPut is a key with one version, and a PUT of that key whose upload has begun.
+type overtakenPut struct {
+	*fixture
+	bucket     model.BucketID
+	oldVersion model.VersionID
+	upload     indexcmd.UploadRef
+	command    indexcmd.Command
+}
+
+func beginOvertakenPut(t *testing.T, versioning model.Versioning) *overtakenPut {
+	p := &overtakenPut{fixture: newFixture(t, 1)}
+	p.bucket = p.createBucket(model.Bucket{Name: "photos", Versioning: versioning})
+	p.oldVersion = p.putVersion(indexcmd.Condition{})
+	p.beginUpload()
+	t.Cleanup(func() { require.NoError(t, indextest.Audit(p.Index)) })
+	return p
+}
+
+func (p *overtakenPut) beginUpload() {
+	p.upload.Target = indexcmd.ObjectKey{Bucket: p.bucket, Key: "video"}
+	p.upload.ID = p.requireCommit(indexcmd.Command{
+		CreateUpload: &indexcmd.CreateUpload{Bucket: p.bucket, Upload: model.Upload{Key: "video", IsInternal: true}},
+	}).Upload
+	p.command = p.buildPut(p.bucket, "video")
+	p.command.PutObject.Upload, p.command.IsBackdated = p.upload.ID, true
+}
+
+func (p *overtakenPut) putVersion(condition indexcmd.Condition) model.VersionID {
+	command := p.buildPut(p.bucket, "video")
+	command.PutObject.Condition = condition
+	return p.requireCommit(command).Version
+}
+
+func (p *overtakenPut) deleteVersion(version model.VersionID, condition indexcmd.Condition) model.VersionID {
+	command := buildDelete(p.bucket, "video", version)
+	command.DeleteObject.Condition = condition
+	return p.requireCommit(command).Version
+}
+
+func (p *overtakenPut) expireVersion(version model.VersionID, knownIndex model.LogIndex) {
+	p.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{
+		ExpireVersion: &indexcmd.ExpireVersion{Target: p.upload.Target, Version: version, KnownIndex: knownIndex},
+	}})
+}
+
+func (p *overtakenPut) removeTags() {
+	p.requireCommit(indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: p.upload.Target, SetTags: true}})
+}
+
+func (p *overtakenPut) listVersions() (versions []model.VersionID, overtaken []indexcmd.UploadRef) {
+	page := p.query(indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{
+		Range: indexquery.ListRange{Bucket: p.bucket, Limit: 10}, AllVersions: true,
+	}}).Objects
+	for _, object := range page.Objects {
+		versions = append(versions, object.Version)
+	}
+	return versions, page.OvertakenUploads
+}
+
+func TestBackdatedPutLeavesTheLaterChangesInEffect(t *testing.T) {
+	t.Parallel()
+	var always indexcmd.Condition
+	for name, overtake := range map[string]func(*overtakenPut){
+		"put":            func(p *overtakenPut) { p.putVersion(always) },
+		"delete":         func(p *overtakenPut) { p.deleteVersion(model.LatestVersion, always) },
+		"put and delete": func(p *overtakenPut) { p.putVersion(always); p.deleteVersion(model.LatestVersion, always) },
+		"put and tags":   func(p *overtakenPut) { p.putVersion(always); p.removeTags() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, versioning := range []model.Versioning{
+				model.VersioningOff, model.VersioningEnabled, model.VersioningSuspended,
+			} {
+				p := beginOvertakenPut(t, versioning)
+				overtake(p)
+				expectedObject := p.resolveObject("photos", "video", model.LatestVersion)
+				expected, _ := p.listVersions()
+				version := p.requireCommit(p.command).Version
+				if versioning == model.VersioningEnabled {
+					expected = append(expected[:len(expected)-1], version, p.oldVersion)
+					require.Equal(t, p.command.PutObject.Object.MD5, p.resolveObject("photos", "video", version).MD5)
+				}
+				actual, _ := p.listVersions()
+				require.Equal(t, expected, actual)
+				require.Equal(t, expectedObject, p.resolveObject("photos", "video", model.LatestVersion))
+			}
+		})
+	}
+}
+
+func TestPutIsNotBackdatedIfNoOrderExplainsIt(t *testing.T) {
+	t.Parallel()
+	always, ifPresent := indexcmd.Condition{}, indexcmd.Condition{IfMatch: "*"}
+	for name, prepare := range map[string]func(*overtakenPut){
+		"no later change":    func(*overtakenPut) {},
+		"earlier delete":     func(p *overtakenPut) { p.deleteVersion(model.LatestVersion, always); p.beginUpload() },
+		"tags":               func(p *overtakenPut) { p.removeTags(); p.putVersion(always) },
+		"conditional put":    func(p *overtakenPut) { p.putVersion(ifPresent) },
+		"conditional delete": func(p *overtakenPut) { p.deleteVersion(model.LatestVersion, ifPresent) },
+		"expiry":             func(p *overtakenPut) { p.expireVersion(model.LatestVersion, p.GetState().Index) },
+		"delete of a version": func(p *overtakenPut) {
+			p.deleteVersion(p.oldVersion, always)
+			p.putVersion(always)
+		},
+		"own condition": func(p *overtakenPut) {
+			p.deleteVersion(model.LatestVersion, always)
+			p.command.PutObject.Condition.IfAbsent = true
+		},
+		"listing": func(p *overtakenPut) {
+			p.putVersion(always)
+			p.requireCommit(indexcmd.Command{ForbidBackdating: &p.upload})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, versioning := range []model.Versioning{model.VersioningOff, model.VersioningEnabled} {
+				p := beginOvertakenPut(t, versioning)
+				prepare(p)
+				p.requireRejection(model.CodeConflict, p.command)
+			}
+		})
+	}
+}
+
+func TestListingNamesTheUploadsThatCouldChangeItsOrder(t *testing.T) {
+	t.Parallel()
+	p := beginOvertakenPut(t, model.VersioningEnabled)
+	_, overtaken := p.listVersions()
+	require.Empty(t, overtaken)
+
+	p.putVersion(indexcmd.Condition{IfReversible: true})
+	_, overtaken = p.listVersions()
+	require.Equal(t, []indexcmd.UploadRef{p.upload}, overtaken)
+
+	p.requireCommit(p.command)
+	p.requireRejection(model.CodeNoSuchUpload, indexcmd.Command{ForbidBackdating: &p.upload})
+}
+
+func TestPlannedExpiryOfADeleteMarkerRevealsNoBackdatedVersion(t *testing.T) {
+	t.Parallel()
+	p := beginOvertakenPut(t, model.VersioningEnabled)
+	marker := p.deleteVersion(model.LatestVersion, indexcmd.Condition{})
+	knownIndex := p.GetState().Index
+	p.requireCommit(p.command)
+	p.expireVersion(marker, knownIndex)
+	require.True(t, p.resolveObject("photos", "video", model.LatestVersion).IsDeleteMarker)
+}
