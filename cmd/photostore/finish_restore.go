@@ -85,11 +85,7 @@ func (c *finishRestoreCommand) runSteps(
 	if err := waitForFormat3(ctx, client); err != nil {
 		return err
 	}
-	if report.Salvage, err = c.runSalvage(ctx, client, newObjectStore(client)); err != nil {
-		return err
-	}
-	writeSalvageReport(output, report.Salvage)
-	if err := checkSalvageReport(report.Salvage, c.Force, c.DiscardUploads); err != nil {
+	if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {
 		return err
 	}
 	result, _, err := client.Query(ctx, indexquery.Query{Settings: true})
@@ -116,6 +112,12 @@ func (c *finishRestoreCommand) runSteps(
 		}
 		fmt.Fprintf(output, "Dropped %d versions and %d unfinished uploads whose bytes are on no disk.\n",
 			report.Dropped.VersionCount, report.Dropped.UploadCount)
+		if report.Dropped.RemainingBlobCount > 0 {
+			fmt.Fprintln(output, "Some of them lack only a part of their bytes, which a late disk may have.")
+			if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {
+				return err
+			}
+		}
 	} else if !status.Settings.CollectionEnabled {
 		return errors.New("the late disks are salvaged, but an operator has turned collection off; " +
 			"run `photostore collection on`")
@@ -130,6 +132,17 @@ func (c *finishRestoreCommand) runSteps(
 	}
 	fmt.Fprintln(output, "Garbage collection is on.")
 	return nil
+}
+
+func (c *finishRestoreCommand) salvageUploads(
+	ctx context.Context, client *metaclient.Client, output io.Writer,
+) (*salvage.Report, error) {
+	report, err := c.runSalvage(ctx, client, newObjectStore(client))
+	if err != nil {
+		return nil, err
+	}
+	writeSalvageReport(output, report)
+	return report, checkSalvageReport(report, c.Force, c.DiscardUploads)
 }
 
 // waitForDataNodes returns a status for which every running data node has had time to report.

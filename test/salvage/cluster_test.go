@@ -36,12 +36,14 @@ func startCluster(t *testing.T, dataNodeCount int) *testCluster {
 }
 
 func startClusterWithMembers(t *testing.T, metaNodeCount, dataNodeCount int) *testCluster {
+	return startClusterWithOptions(t, harness.Options{MetaNodeCount: metaNodeCount, DataNodeCount: dataNodeCount})
+}
+
+func startClusterWithOptions(t *testing.T, options harness.Options) *testCluster {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{
-		MetaNodeCount: metaNodeCount, DataNodeCount: dataNodeCount,
-		GatewayCount: 1, PartitionCount: 16, GCGrace: 4 * time.Second,
-		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
-	})
+	options.GatewayCount, options.PartitionCount, options.GCGrace = 1, 16, 4*time.Second
+	options.Arguments = map[string][]string{"gateway": {"--cache-size=0"}}
+	cluster := harness.StartCluster(t, options)
 	return &testCluster{Cluster: cluster, t: t, photos: cluster.CreateBucket("photos")}
 }
 
@@ -69,12 +71,22 @@ func (c *testCluster) restoreBackup(directory string) {
 	c.WaitForReadiness("gateway-1")
 }
 
+// runDrill loses the index, and runs the three commands of a restore.
+func (c *testCluster) runDrill(backup string) {
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+}
+
 // adoptDisks loses the index, and creates an empty one for the running data nodes with the given names.
 func (c *testCluster) adoptDisks(names ...string) {
 	c.wipeMembers()
 	var output string
 	harness.WaitUntil(c.t, func() error {
-		result := c.TryRun("init", "--json", "--gc-grace=4s", "--adopt", c.GetNode(names[0]).Address)
+		result := c.TryRun("init", "--json", "--gc-grace=4s", "--adopt", c.GetNode(names[0]).Address,
+			fmt.Sprint("--replicas=", c.GetLayout().Options.ReplicaCount))
 		output = result.Stdout
 		if result.ExitCode != 0 {
 			return fmt.Errorf("%+v", result)

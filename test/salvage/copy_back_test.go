@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/test/harness"
 )
 
 func TestInterruptedCopyBackKeepsTheUploadThatItSkipped(t *testing.T) {
@@ -42,4 +43,36 @@ func TestInterruptedCopyBackKeepsTheUploadThatItSkipped(t *testing.T) {
 	bucket.RequireObject("photo", []byte("newest"))
 	require.Len(t, listVersionKeys(t, bucket), 2)
 	c.openBucket("salvaged-versioned").RequireObject("photo", []byte("skipped"))
+}
+
+func TestSalvagedVersionThatWasRemovedByIDDoesNotReturn(t *testing.T) {
+	c := startCluster(t, 3)
+	backup := c.takeBackup()
+	c.photos.PutRandomObject("mistake", 100)
+	c.restoreBackup(backup)
+	c.runSalvage(0)
+	salvaged := c.openBucket("salvaged-photos")
+	_, err := salvaged.Client.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+		Bucket: &salvaged.Name, Key: new("mistake"), VersionId: harness.ListVersions(t, salvaged)[0].VersionId,
+	})
+	require.NoError(t, err)
+
+	c.runDrill(c.takeBackup())
+	require.Empty(t, listVersionKeys(t, c.photos))
+	require.Empty(t, listVersionKeys(t, salvaged))
+}
+
+// The index refuses the second upload after its blob has been stored, as it does after a timeout.
+func TestRefusedUploadDoesNotUndoALaterDelete(t *testing.T) {
+	c := startCluster(t, 3)
+	c.Run("collection", "off")
+	c.putText(c.photos, "photo", "original", "")
+	_, err := c.photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &c.photos.Name, Key: new("photo"), Body: strings.NewReader("refused"), IfNoneMatch: new("*"),
+	})
+	require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+
+	c.runDrill(c.takeBackup())
+	require.Empty(t, listVersionKeys(t, c.photos))
 }

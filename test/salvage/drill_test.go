@@ -221,7 +221,7 @@ func TestDroppedObjectsReturnWithTheDisksThatTheBackupDidNotKnow(t *testing.T) {
 
 	c.startLateDisks(newNames...)
 	c.Run("finish-restore")
-	c.Run("copy-back", "--absent-keys")
+	c.copyBackKeys(objects)
 	c.photos.RequireObjects(objects)
 }
 

@@ -31,6 +31,9 @@ type Query struct {
 	LastID bool `cbor:"58,keyasint,omitempty"`
 	// OldestCompletion asks when the oldest multipart upload that still has a record was completed.
 	OldestCompletion bool `cbor:"59,keyasint,omitempty"`
+	// LastChange asks for a log index after which the key has been neither deleted nor updated in place.
+	// With a zero bucket ID, the key is the name of a bucket.
+	LastChange *indexcmd.ObjectKey `cbor:"70,keyasint,omitempty"`
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -62,6 +65,7 @@ type QueryResult struct {
 	UnlinkedBlobs *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
 	Restores      *RestoreHistory   `cbor:"55,keyasint,omitempty"`
 	LastID        uint64            `cbor:"58,keyasint,omitempty"`
+	LastChange    model.LogIndex    `cbor:"70,keyasint,omitempty"`
 	// OldestCompletion is in milliseconds since the Unix epoch, or zero for none.
 	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.

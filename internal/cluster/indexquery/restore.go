@@ -13,6 +13,8 @@ type RestorePoint struct {
 	LastID uint64 `cbor:"4,keyasint,omitempty"`
 	// Time is the cluster's clock in milliseconds since the Unix epoch.
 	Time int64 `cbor:"5,keyasint,omitempty"`
+	// Index is the log index at which the next lineage began.
+	Index model.LogIndex `cbor:"6,keyasint,omitempty"`
 }
 
 // RestoreHistory tells salvage which of the blobs that the index lacks it has deleted on purpose.

@@ -48,7 +48,8 @@ func allocateBlob(contentSize int) *buffer.Buffer {
 func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (err error) {
 	s.label = dataclient.Label{Bucket: bucket, Key: key}
 	s.common.Transfer = rand.Uint64()
-	s.common.Lineage = store.index.GetState().Lineage
+	state := store.index.GetState()
+	s.common.Lineage, s.common.KnownIndex = state.Lineage, state.Index
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
 	return err
 }

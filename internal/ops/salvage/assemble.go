@@ -40,6 +40,11 @@ func (p *piece) isLost(lineage model.Lineage) bool {
 	return p.descriptor.Lineage != lineage && !p.isIndexed()
 }
 
+// hasSiblings reports whether the piece's upload has further blobs.
+func (p *piece) hasSiblings() bool {
+	return p.descriptor != nil && (p.descriptor.Upload != 0 || p.descriptor.Index > 0 || p.descriptor.Summary == nil)
+}
+
 func (p *piece) isIndexed() bool {
 	return slices.ContainsFunc(p.records, func(r record) bool { return r.IsIndexed })
 }
@@ -55,8 +60,14 @@ type upload struct {
 	position string
 	// writtenAt is seal.Descriptor.WrittenAt, or zero for format 1.
 	writtenAt int64
-	// isSuperseded means that the index has had a later upload of the key, such as a retry of this one.
+	// isSuperseded means that the index has had a later change to the key, such as a retry or a DELETE.
 	isSuperseded bool
+	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
+	hasLostSibling bool
+}
+
+func hasLostPiece(pieces []*piece, lineage model.Lineage) bool {
+	return slices.ContainsFunc(pieces, func(p *piece) bool { return p.isLost(lineage) })
 }
 
 func (u *upload) getSize() (size int64) {
@@ -99,11 +110,11 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		case written.isWhole():
 			uploads = append(uploads, newObject(last, written))
 		default:
-			uploads = append(uploads, splitIntoFragments(written)...)
+			uploads = append(uploads, splitIntoFragments(written, lineage)...)
 		}
 	}
 	for _, written := range multipartUploads {
-		uploads = append(uploads, assembleMultipart(written)...)
+		uploads = append(uploads, assembleMultipart(written, lineage)...)
 	}
 	slices.SortFunc(uploads, func(a, b *upload) int {
 		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id))
@@ -111,7 +122,7 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	markSupersededUploads(uploads)
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
 	uploads = slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
-		return !slices.ContainsFunc(u.pieces, func(p *piece) bool { return p.isLost(lineage) })
+		return !u.hasLostSibling && !hasLostPiece(u.pieces, lineage)
 	})
 	return slices.CompactFunc(uploads, func(a, b *upload) bool { return a.id == b.id })
 }
@@ -142,28 +153,20 @@ func newObject(last *seal.Descriptor, pieces []*piece) *upload {
 	return object
 }
 
-func splitIntoFragments(written transfer) (fragments []*upload) {
-	for _, found := range written {
-		descriptor := found.descriptor
-		position := fmt.Sprintf("request-%016x-offset-%012d",
-			descriptor.Transfer, int64(descriptor.Index)*model.MaxContentSize)
-		if descriptor.Upload != 0 {
-			position = fmt.Sprintf("upload-%016x-part-%05d-%s",
-				uint64(descriptor.Upload), descriptor.PartNumber, position)
-		}
-		if found.getSize() > 0 {
-			id := fmt.Sprintf("%016x-%d", descriptor.Transfer, descriptor.Index)
-			fragments = append(fragments, &upload{
-				id: id, pieces: []*piece{found}, position: position, writtenAt: descriptor.WrittenAt,
-			})
-		}
+// splitIntoFragments takes the pieces of one request or multipart upload.
+func splitIntoFragments(pieces []*piece, lineage model.Lineage) (fragments []*upload) {
+	isLost := hasLostPiece(pieces, lineage)
+	for _, found := range pieces {
+		fragment := newFragment(found)
+		fragment.hasLostSibling = isLost && found.descriptor.Lineage != lineage
+		fragments = append(fragments, fragment)
 	}
 	return fragments
 }
 
 // assembleMultipart returns the object that a multipart upload became, or else its fragments. The
 // parts that a completion replaced or left out are what the client discarded.
-func assembleMultipart(written []transfer) (uploads []*upload) {
+func assembleMultipart(written []transfer, lineage model.Lineage) []*upload {
 	slices.SortFunc(written, func(a, b transfer) int {
 		return cmp.Compare(b.getDescriptor().WrittenAt, a.getDescriptor().WrittenAt)
 	})
@@ -173,24 +176,25 @@ func assembleMultipart(written []transfer) (uploads []*upload) {
 			parts[last.PartNumber] = slices.Insert(parts[last.PartNumber], 0, candidate)
 		}
 	}
-	// Several completions with different parts can reach the disks, and only one of them succeeded.
+	// Several completions can reach the disks, and only one of them succeeded.
 	completed := map[[md5.Size]byte]*upload{}
 	for _, candidate := range slices.Backward(written) {
 		completion := candidate.getDescriptor()
-		if completion.PartNumber != 0 || completed[completion.Summary.MD5] != nil {
+		if completion.PartNumber != 0 {
 			continue
 		}
-		if pieces, isFound := selectParts(completion, parts); isFound {
-			completed[completion.Summary.MD5] = newObject(completion, append(pieces, candidate...))
+		pieces, isFound := selectParts(completion, parts)
+		switch object := newObject(completion, append(pieces, candidate...)); {
+		case candidate[0].isIndexed():
+			return []*upload{newObject(completion, candidate)}
+		case isFound && completed[completion.Summary.MD5] == nil:
+			completed[completion.Summary.MD5] = object
 		}
 	}
 	if len(completed) > 0 {
 		return slices.Collect(maps.Values(completed))
 	}
-	for _, candidate := range written {
-		uploads = append(uploads, splitIntoFragments(candidate)...)
-	}
-	return uploads
+	return splitIntoFragments(slices.Concat(written...), lineage)
 }
 
 // selectParts finds the version of each completed part with which the object has its entity tag.

@@ -119,7 +119,42 @@ func TestCompletionSelectsThePartsThatHaveItsEntityTag(t *testing.T) {
 	d.records = slices.Delete(d.records, 2, 4)
 	objects, fragments = d.assemble(t)
 	require.Empty(t, objects, "the last part is lost")
-	require.Equal(t, []int{0, 1, 4}, fragments)
+	require.Equal(t, []int{0, 1, 4, 5, 6}, fragments)
+}
+
+func TestFailedCompletionDoesNotBringBackADeletedObject(t *testing.T) {
+	var d disk
+	d.addPart(1, "first")
+	d.addCompletion(0b10, "first")
+	d.addCompletion(0b10, "first")
+	d.records[0].IsIndexed, d.records[2].IsIndexed = true, true
+	objects, fragments := d.assemble(t)
+	require.Empty(t, objects)
+	require.Empty(t, fragments)
+}
+
+func TestIndexedPartBecomesAFragmentBesideALostOne(t *testing.T) {
+	var d disk
+	d.addPart(1, "before the backup")
+	d.records[0].IsIndexed = true
+	_, fragments := d.assemble(t)
+	require.Empty(t, fragments)
+	d.addCompletion(0b110, "before the backup", "on a late disk")
+	_, fragments = d.assemble(t)
+	require.Equal(t, []int{0, 1}, fragments)
+}
+
+func TestFragmentKeepsItsDescriptor(t *testing.T) {
+	descriptor := &seal.Descriptor{Transfer: 7, Index: 2, IfAbsent: true, Summary: &model.Object{
+		Size: 5, Attributes: model.Attributes{
+			Headers:  []model.Pair{{Name: "content-type", Value: "video/mp4"}, {Name: idHeader, Value: "earlier"}},
+			Tags:     []model.Pair{{Name: "album", Value: "summer"}},
+			IsPublic: true,
+		},
+	}}
+	version := newFragment(&piece{records: make([]record, 1), descriptor: descriptor}).buildVersion(1, "b", "key")
+	require.False(t, version.Attributes.IsPublic)
+	require.Equal(t, descriptor, decodeFragmentDescriptor(version.Attributes))
 }
 
 func TestFormat1RecordsAreObjectsUnlessTheyCanBeParts(t *testing.T) {

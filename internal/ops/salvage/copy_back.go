@@ -58,6 +58,8 @@ type copier struct {
 	buckets        *bucketCache
 	lastRestoredID uint64
 	completeUntil  time.Time
+	// hasAdmittedKey means that an operator may have repeated deletes in the closed cluster.
+	hasAdmittedKey bool
 
 	mutex  sync.Mutex
 	report CopyBackReport
@@ -84,6 +86,7 @@ func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOpt
 	if err != nil {
 		return nil, err
 	}
+	c.hasAdmittedKey = settings.Settings.AdmittedAccessKey != ""
 	if settings.Settings.RestoreKind != model.RestoreUnknown {
 		c.completeUntil = time.UnixMilli(history.Restores.GetLastPoint().Time)
 	}
@@ -130,6 +133,8 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 		return err
 	}
 	slices.Reverse(uploads)
+	// A later run of salvage may have added an earlier upload.
+	slices.SortStableFunc(uploads, func(a, b *model.Object) int { return getWrittenAt(a).Compare(getWrittenAt(b)) })
 	name := ObjectName{
 		Bucket: cmp.Or(findHeader(uploads[0], bucketHeader), strings.TrimPrefix(source.Name, objectBucketPrefix)),
 		Key:    key,
@@ -181,8 +186,8 @@ func (c *copier) readTarget(ctx context.Context, name ObjectName) (bucket *model
 	target.lastRestoredID, target.isConfirmed = c.lastRestoredID, c.ConfirmedKeys[name]
 	target.completeUntil = c.completeUntil
 	target.isPublicByPolicy = c.IsPublicByPolicy(bucket, name.Key)
-	target.mayBeDeleted = !c.index.GetState().IsClosed && bucket.Creator != recreatedBucketCreator &&
-		!c.IncludesAbsentKeys
+	target.mayBeDeleted = (!c.index.GetState().IsClosed || c.hasAdmittedKey) &&
+		bucket.Creator != recreatedBucketCreator && !c.IncludesAbsentKeys
 	return bucket, target, nil
 }
 
@@ -257,7 +262,7 @@ func (c *copier) keepReplacedVersion(
 }
 
 // removeCopiedUploads replaces the copies in the salvage bucket by receipts, so that a later DELETE of
-// the object frees and erases its bytes.
+// the object frees and erases its bytes. A salvage that was interrupted may not have written the receipts.
 func (c *copier) removeCopiedUploads(
 	ctx context.Context, source *model.Bucket, name ObjectName, uploads []*model.Object, steps []copyStep,
 ) error {
@@ -266,7 +271,7 @@ func (c *copier) removeCopiedUploads(
 	for index, upload := range uploads {
 		if steps[index].outcome.IsCopied() {
 			receipts = append(receipts,
-				formatReceiptKey(copiedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader)))
+				formatReceiptKey(salvagedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader)))
 			deletions = append(deletions, buildVersionDeletion(source, upload))
 		}
 	}

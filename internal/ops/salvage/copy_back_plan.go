@@ -104,7 +104,7 @@ func hadPublicACL(upload *model.Object) bool { return findHeader(upload, aclHead
 func findObstacle(upload, newest *model.Object, isReplaying bool, target targetKey) Outcome {
 	exists := newest != nil && !newest.IsDeleteMarker
 	// An upload of format 1 has no time, and so counts as older than any version.
-	writtenAt, _ := time.Parse(time.RFC3339Nano, findHeader(upload, writtenAtHeader))
+	writtenAt := getWrittenAt(upload)
 	ifMatch, ifAbsent := findHeader(upload, ifMatchHeader), findHeader(upload, ifNoneMatchHeader) != ""
 	switch {
 	case newest != nil && !isReplaying && uint64(newest.Version) > target.lastRestoredID:

@@ -3,7 +3,9 @@ package salvage
 import (
 	"context"
 	"slices"
+	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -37,6 +39,27 @@ func hasSeenGeneration(points []indexquery.RestorePoint, lineage model.Lineage, 
 func (s *salvager) mayHaveLostDuplicate(id model.BlobID) bool {
 	point, generation := s.history.GetLastPoint(), id.GetGeneration()
 	return len(s.history.Points) > 0 && generation+1 >= point.Floor && generation <= point.Generation
+}
+
+// mayPrecedeChange reports whether the backup may have a change to the key, or the deletion of its bucket, after
+// the start of found. Such an upload has probably failed, and must not undo that change (invariant I6).
+func (s *salvager) mayPrecedeChange(ctx context.Context, found *upload, bucketName, key string) (bool, error) {
+	if found.last == nil || found.last.KnownIndex == 0 || found.last.IsSalvageCopy ||
+		!slices.ContainsFunc(s.history.Points, func(point indexquery.RestorePoint) bool {
+			return point.Lineage == found.last.Lineage && found.last.KnownIndex < point.Index
+		}) {
+		return false, nil
+	}
+	bucket, err := s.buckets.findBucket(ctx, bucketName)
+	if err != nil {
+		return false, err
+	}
+	changed := &indexcmd.ObjectKey{Key: bucketName}
+	if bucket != nil && bucket.CreatedAt <= time.UnixMicro(found.writtenAt).UnixMilli() {
+		changed = &indexcmd.ObjectKey{Bucket: bucket.ID, Key: key}
+	}
+	result, _, err := s.index.Query(ctx, indexquery.Query{LastChange: changed})
+	return result.LastChange > found.last.KnownIndex, err
 }
 
 // markDeletedBlobs reads the whole deletion log. It runs after the scan, so it includes every blob

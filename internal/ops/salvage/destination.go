@@ -48,6 +48,12 @@ func findHeader(version *model.Object, name string) string {
 	return ""
 }
 
+// getWrittenAt returns the time of the client's upload, or the zero time for an upload of format 1.
+func getWrittenAt(salvaged *model.Object) time.Time {
+	writtenAt, _ := time.Parse(time.RFC3339Nano, findHeader(salvaged, writtenAtHeader))
+	return writtenAt
+}
+
 func removeSalvageHeaders(headers []model.Pair) []model.Pair {
 	return slices.DeleteFunc(slices.Clone(headers), func(header model.Pair) bool {
 		return strings.HasPrefix(header.Name, metadataPrefix)
@@ -68,7 +74,10 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	version := Version{Bucket: destination, OriginalBucketName: originalBucketName, Key: key, Size: u.getSize()}
 	var headers []model.Pair
 	addHeader := func(name, value string) { headers = append(headers, model.Pair{Name: name, Value: value}) }
-	if u.last != nil {
+	if descriptor := u.pieces[0].descriptor; u.last == nil && descriptor != nil {
+		version.Attributes = encodeFragmentDescriptor(*descriptor)
+		headers = version.Attributes.Headers
+	} else if u.last != nil {
 		summary := u.last.Summary
 		version.Attributes.Tags, version.ChecksumAlgorithm = summary.Attributes.Tags, summary.Checksum.Algorithm
 		if u.last.IsSalvageCopy {

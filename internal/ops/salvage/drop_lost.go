@@ -30,6 +30,8 @@ type DropReport struct {
 	VersionCount int64 `json:"versions"`
 	// UploadCount counts the unfinished multipart uploads.
 	UploadCount int64 `json:"uploads"`
+	// RemainingBlobCount counts the blobs of those versions and uploads that a disk still has.
+	RemainingBlobCount int64 `json:"-"`
 }
 
 // DropLostObjects removes exactly the versions, and aborts the multipart uploads, that have a blob of
@@ -53,8 +55,10 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		}
 		for _, version := range losses.Versions {
 			report.VersionCount++
+			report.RemainingBlobCount += int64(len(version.Object.Blobs))
 			options.OnVersion(version)
 		}
+		report.RemainingBlobCount -= int64(len(losses.Blobs))
 		for _, upload := range losses.Uploads {
 			lostUploads[upload] = true
 		}
@@ -66,6 +70,19 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 	aborts, err := buildAborts(ctx, index, lostUploads)
 	report.UploadCount = int64(len(aborts))
 	if err != nil || options.IsDryRun {
+		return report, err
+	}
+	var receipts []string
+	err = walkUnlinkedBlobs(ctx, index, func(id model.BlobID, upload model.UploadID) {
+		if lostUploads[upload] {
+			receipts = append(receipts, droppedPrefix+id.String())
+		}
+	})
+	report.RemainingBlobCount += int64(len(receipts))
+	if err == nil {
+		err = writeReceipts(ctx, buckets, receipts)
+	}
+	if err != nil {
 		return report, err
 	}
 	return report, commitCommands(ctx, index, aborts)
@@ -87,8 +104,10 @@ func countToleratedNodes(ctx context.Context, index *metaclient.Client) (int, er
 
 func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses) error {
 	var receipts []string
-	for _, id := range losses.Blobs {
-		receipts = append(receipts, droppedPrefix+id.String())
+	for _, version := range losses.Versions {
+		for _, ref := range version.Object.Blobs {
+			receipts = append(receipts, droppedPrefix+ref.ID.String())
+		}
 	}
 	if err := writeReceipts(ctx, buckets, receipts); err != nil {
 		return err

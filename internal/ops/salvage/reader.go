@@ -30,6 +30,10 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 		if len(r.pieces) == 0 {
 			return 0, io.EOF
 		}
+		if r.pieces[0].getSize() == 0 {
+			r.pieces = r.pieces[1:]
+			continue
+		}
 		r.current, err = r.salvager.readPiece(r.ctx, r.pieces[0])
 		if err != nil {
 			return 0, err

@@ -19,12 +19,11 @@ import (
 // earlier run has done. Its key is a hash or a blob ID, so it does not keep the name of a deleted object.
 const (
 	receiptBucketName = model.InternalBucketPrefix + "salvage-receipts"
-	// copiedPrefix marks an upload that is back in its bucket. It is not salvaged again, even if a
-	// client has deleted it since.
-	copiedPrefix = "copied/"
+	// salvagedPrefix marks an upload that is not salvaged again, even if its copy has been deleted since.
+	salvagedPrefix = "salvaged/"
 	// publishedPrefix marks a version that got its public ACL back. A client may have made it private since.
 	publishedPrefix = "published/"
-	// droppedPrefix marks a blob that left the index because no disk showed it. It is salvaged if it reappears.
+	// droppedPrefix marks each blob of a version that left the index because no disk showed one of them.
 	droppedPrefix = "dropped/"
 
 	// commandsPerCommit keeps one call within the metadata client's queue and timeout.
@@ -66,9 +65,31 @@ func commitCommands(ctx context.Context, index *metaclient.Client, commands []in
 	return nil
 }
 
-func hasReceipt(ctx context.Context, buckets *bucketCache, key string) (bool, error) {
-	versions, err := buckets.listVersions(ctx, receiptBucketName, key)
-	return len(versions) > 0, err
+// listReceiptKeys returns the receipts of which each shows that found has been salvaged: its own, and for an
+// upload of several blobs that of the whole. An object gets both, so that its blobs never become fragments.
+func (s *salvager) listReceiptKeys(found *upload, bucket, key string) (keys []string) {
+	ids, first := []string{found.id}, found.pieces[0]
+	if first.hasSiblings() {
+		ids = append(ids, formatOrigin(first.descriptor))
+	}
+	for _, id := range ids {
+		// The dropped version may be the copy for which an earlier restore has left its receipt.
+		if slices.ContainsFunc(first.records, func(r record) bool { return r.isDropped }) {
+			id = fmt.Sprint(id, "/", s.report.Lineage)
+		}
+		keys = append(keys, formatReceiptKey(salvagedPrefix, bucket, key, id))
+	}
+	return keys
+}
+
+// hasReceipt reports whether any of keys exists.
+func hasReceipt(ctx context.Context, buckets *bucketCache, keys ...string) (bool, error) {
+	for _, key := range keys {
+		if versions, err := buckets.listVersions(ctx, receiptBucketName, key); len(versions) > 0 || err != nil {
+			return len(versions) > 0, err
+		}
+	}
+	return false, nil
 }
 
 func (s *salvager) markDroppedBlobs(ctx context.Context, records *recordTable) error {

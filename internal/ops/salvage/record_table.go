@@ -20,7 +20,7 @@ type record struct {
 	Nodes             []model.NodeID `cbor:"2,keyasint"`
 	// IsIndexed is set for a blob that is in the index, or that the index has deleted on purpose.
 	IsIndexed bool `cbor:"3,keyasint,omitempty"`
-	// isDropped is set if the blob's object was removed from the index because no disk had shown the blob.
+	// isDropped is set if the blob's object was removed from the index because no disk had shown one of its blobs.
 	isDropped bool
 }
 

@@ -8,12 +8,12 @@
 //  2. It sorts their records by bucket and key (record_table.go).
 //  3. For each key it drops the duplicates that hedged writes left of indexed blobs, and joins the
 //     others into uploads by their descriptors (assemble.go).
-//  4. It writes the uploads that the destination lacks, oldest first, so that the current version is
-//     the last upload (destination.go). What is not provably whole goes to a bucket of fragments.
+//  4. It writes the uploads that have no receipt, oldest first (destination.go, receipts.go). What is not
+//     provably whole goes to a bucket of fragments, until a later run finds the rest (fragments.go).
 //
 // For example, photos/a.jpg was uploaded twice after the backup, and the first part of photos/b.mp4
 // once. salvaged-photos/a.jpg gets two versions, and fragments-photos one object under b.mp4/.
-// Each version carries its upload's ID, so a second run writes nothing.
+// A second run writes nothing, even if an operator has deleted those versions.
 //
 // Two further steps finish a restore. CopyBack moves into the original buckets the uploads for which
 // that is safe, and DropLostObjects removes the versions whose bytes were collected after the backup.
@@ -115,7 +115,7 @@ type salvager struct {
 	progress          Progress
 }
 
-// Run finds the uploads that the index lacks, and salvages them if options.WriteVersion is set.
+// Run finds the uploads that the index lacks, and salvages them if options.Writer is set.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
 	s := &salvager{
 		Options: options, index: index, buckets: newBucketCache(index), reachableNodes: map[model.NodeID]*ring.Node{},
@@ -215,47 +215,61 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
+	fragments, err := s.readFragments(ctx, bucket, key, pieces)
+	if err != nil {
+		return err
+	}
 	salvagedObjects, err := s.buckets.listVersions(ctx, formatBucketName(objectBucketPrefix, bucket), key)
 	if err != nil {
 		return err
 	}
-	// Once an older object has been written, the newer ones are written again to stay on top.
-	hasWrittenObject := false
-	for _, found := range assembleUploads(pieces, s.report.Lineage) {
+	for _, found := range assembleUploads(s.addFragments(pieces, fragments), s.report.Lineage) {
 		if version := found.findResealedVersion(indexedVersions); version != nil {
 			s.repeatReencryption(ctx, found, bucket, version)
 			continue
 		}
-		isObject := found.position == ""
-		destinationBucket, destinationKey := found.formatDestination(bucket, key)
-		salvagedVersions, err := salvagedObjects, error(nil)
-		if !isObject {
-			salvagedVersions, err = s.buckets.listVersions(ctx, destinationBucket, destinationKey)
+		isDone, err := s.salvageUpload(ctx, found, bucket, key, salvagedObjects)
+		if first := found.pieces[0]; isDone && found.position == "" && first.hasSiblings() {
+			err = s.removeFragments(ctx, fragments, formatOrigin(first.descriptor))
 		}
 		if err != nil {
 			return err
 		}
-		isSalvaged := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs)
-		if !isSalvaged {
-			receipt := formatReceiptKey(copiedPrefix, bucket, key, found.id)
-			if isCopiedBack, err := hasReceipt(ctx, s.buckets, receipt); err != nil {
-				return err
-			} else if isCopiedBack {
-				continue
-			}
-		}
-		isWritten := false
-		if s.Writer != nil && (!isSalvaged || (isObject && hasWrittenObject)) {
-			err = s.writeUpload(ctx, found, bucket, key)
-			isWritten = err == nil
-		}
-		hasWrittenObject = hasWrittenObject || (isWritten && isObject)
-		if !isSalvaged && !isWritten {
-			s.recordFailure(bucket, key, err)
-		}
-		s.recordUpload(found, destinationBucket, isWritten && !isSalvaged)
 	}
 	return nil
+}
+
+// salvageUpload reports whether this run or an earlier one has salvaged found.
+func (s *salvager) salvageUpload(
+	ctx context.Context, found *upload, bucket, key string, salvagedVersions []*model.Object,
+) (isDone bool, err error) {
+	destinationBucket, destinationKey := found.formatDestination(bucket, key)
+	receipts := s.listReceiptKeys(found, bucket, key)
+	checkedReceipts, writtenReceipts := receipts[:1], receipts
+	if found.position != "" {
+		checkedReceipts, writtenReceipts = receipts, receipts[:1]
+		if salvagedVersions, err = s.buckets.listVersions(ctx, destinationBucket, destinationKey); err != nil {
+			return false, err
+		}
+	}
+	wasSalvaged, isWritten := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs), false
+	if !wasSalvaged {
+		if isDone, err = hasReceipt(ctx, s.buckets, checkedReceipts...); isDone || err != nil {
+			return isDone, err
+		}
+		if s.Writer != nil {
+			err = s.writeUpload(ctx, found, bucket, key)
+		}
+		if isWritten = s.Writer != nil && err == nil; !isWritten {
+			s.recordFailure(bucket, key, err)
+		}
+	}
+	s.recordUpload(found, destinationBucket, isWritten)
+	if s.Writer == nil || (!wasSalvaged && !isWritten) {
+		return false, nil
+	}
+	err = writeReceipts(ctx, s.buckets, writtenReceipts)
+	return err == nil, err
 }
 
 // collectPieces opens the descriptors of one key's records, merges the records that have the same
@@ -332,6 +346,10 @@ func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, k
 	}
 	if found.position != "" {
 		bucketName = destinationName // A fragment never returns to the original bucket.
+	} else if !found.isSuperseded {
+		if found.isSuperseded, err = s.mayPrecedeChange(ctx, found, bucketName, key); err != nil {
+			return err
+		}
 	}
 	version := found.buildVersion(destination.ID, bucketName, destinationKey)
 	version.Content = &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
@@ -66,7 +67,8 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 // scanDisks adds to the record table every stored blob that no version names.
 func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 	// An upload that was in progress at the backup has its first blobs among these.
-	unlinked, err := s.listUnlinkedBlobs(ctx)
+	unlinked := blobSet{}
+	err := walkUnlinkedBlobs(ctx, s.index, func(id model.BlobID, _ model.UploadID) { unlinked[id] = struct{}{} })
 	if err != nil {
 		return err
 	}
@@ -172,19 +174,22 @@ func (s *salvager) readRecords(
 	return nil
 }
 
-func (s *salvager) listUnlinkedBlobs(ctx context.Context) (blobSet, error) {
-	unlinked := blobSet{}
+// walkUnlinkedBlobs passes a zero upload with a blob that is pending deletion, and with every blob from a
+// member of release 0.2.0.
+func walkUnlinkedBlobs(ctx context.Context, index *metaclient.Client, visit func(model.BlobID, model.UploadID)) error {
 	for query := (&indexquery.UnlinkedBlobsQuery{}); ; {
-		result, _, err := s.index.Query(ctx, indexquery.Query{UnlinkedBlobs: query})
+		result, _, err := index.Query(ctx, indexquery.Query{UnlinkedBlobs: query})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, ref := range result.UnlinkedBlobs.Blobs {
-			unlinked[ref.ID] = struct{}{}
+		page := result.UnlinkedBlobs
+		uploads := make([]model.UploadID, len(page.Blobs))
+		copy(uploads, page.Uploads)
+		for position, ref := range page.Blobs {
+			visit(ref.ID, uploads[position])
 		}
-		query.Cursor = result.UnlinkedBlobs.Next
-		if len(query.Cursor) == 0 {
-			return unlinked, nil
+		if query.Cursor = page.Next; len(query.Cursor) == 0 {
+			return nil
 		}
 	}
 }

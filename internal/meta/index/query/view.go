@@ -59,6 +59,12 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		result.OldestCompletion = v.findOldestCompletion()
 	case query.LastID:
 		result.LastID = v.LastID
+	case query.LastChange != nil:
+		slot := rows.HashChange(query.LastChange.Bucket, query.LastChange.Key).GetSlot()
+		if value := v.Get(rows.TableChange.EncodeNumber(slot)); value != nil {
+			index, _ := v.DecodeUvarint(value)
+			result.LastChange = model.LogIndex(index)
+		}
 	case query.GenerationLog:
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
 			result.GenerationLog = append(result.GenerationLog, *end)
