@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"photostore/internal/meta/archive"
 	"photostore/internal/ops/deletionproof"
 )
 
@@ -49,7 +50,7 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 	bucket, prefix := splitBucketAndPrefix(c.Target)
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
-		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(),
+		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(), FindOldestBackupFile: archive.FindOldestFile,
 	})
 }
 

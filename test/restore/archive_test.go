@@ -253,7 +253,7 @@ func (c *archivedCluster) stopFollower() {
 	require.NoError(c.t, c.follower.Wait())
 }
 
-func TestFollowerContinuesADamagedArchive(t *testing.T) {
+func TestFollowerContinuesAfterDamageAndWithANewKey(t *testing.T) {
 	t.Parallel()
 	c := startArchivedCluster(t, 1)
 	expected := map[string][]byte{}
@@ -274,6 +274,18 @@ func TestFollowerContinuesADamagedArchive(t *testing.T) {
 			return err
 		})
 	}
+	c.stopFollower()
+	require.NoError(t, os.Truncate(filepath.Join(c.directory, "archive.json"), 10))
+	expected["archive.json"] = c.bucket.PutRandomObject("archive.json", 1000)
+	c.startFollower()
+	c.WaitUntilArchived(c.directory)
+
+	// The operator has lost the recovery key, and replaces it.
+	c.stopFollower()
+	c.recoveryKey = filepath.Join(t.TempDir(), "recovery")
+	c.Run("recovery-key", c.recoveryKey)
+	expected["new key"] = c.bucket.PutRandomObject("new key", 1000)
+	c.startFollower()
 	c.WaitUntilArchived(c.directory)
 	c.wipeMetadata()
 	c.restoreArchive("--open")

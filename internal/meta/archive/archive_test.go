@@ -3,12 +3,14 @@ package archive
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/minio/crc64nvme"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,7 +64,7 @@ func newFixture(t *testing.T, term uint64) *fixture {
 }
 
 func (f *fixture) startChain(number uint64) {
-	created, err := createChain(f.directory, archiveRecord{1, number}, f.end, getTestTime(1000*f.second))
+	created, err := createChain(f.directory, archiveRecord{1, number}, f.end, nil, getTestTime(1000*f.second))
 	require.NoError(f.t, err)
 	f.writer = &logWriter{chainRecord: created.chainRecord, directory: created.directory}
 	f.t.Cleanup(f.writer.closeSegment)
@@ -263,9 +265,28 @@ func TestDamagedChainDoesNotPreventRestoringALaterOne(t *testing.T) {
 	f.requireRestoredIndex(9, time.Time{})
 	f.requireRestoredIndex(7, getTestTime(3000))
 	f.requireRefusal("chain-000000000001/chain.json is damaged", getTestTime(1000))
+	var pageCount int
+	require.NoError(t, ReadLogAfter(f.directory, nil, model.Witness{Group: 5, Term: 7, Index: 5},
+		func(changelog.Page) error {
+			pageCount++
+			return nil
+		}))
+	require.Equal(t, 2, pageCount)
 
 	require.NoError(t, os.Truncate(filepath.Join(f.writer.directory, chainRecordName), 10))
 	f.requireRefusal("chain-000000000002/chain.json is damaged", time.Time{})
+}
+
+func TestUntilRestoresTheIntactLogBesideADamagedRecord(t *testing.T) {
+	for name, lastSecond := range map[string]int{"archive.json": 9, "chain-000000000001/chain.json": 8} {
+		f := newFixture(t, 7)
+		f.runSeconds(10)
+		require.NoError(t, os.Truncate(filepath.Join(f.directory, name), 10))
+		until := getTestTime(1000 * lastSecond)
+		f.requireRefusal("--until "+formatTime(until)+" avoids it", time.Time{})
+		f.requireRefusal(name+" is damaged", getTestTime(60_000))
+		f.requireRestoredIndex(model.LogIndex(1+2*lastSecond), until)
+	}
 }
 
 func TestRetentionKeepsWhatTheCutoffNeeds(t *testing.T) {
@@ -326,6 +347,22 @@ func TestRetentionRemovesDamagedFilesWhenTheyExpire(t *testing.T) {
 	require.NoDirExists(t, damagedChain)
 	require.NoDirExists(t, damagedCheckpoint)
 	f.requireRestoredIndex(11, time.Time{})
+}
+
+func TestSegmentIsAsOldAsItsFirstFrame(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runSeconds(5)
+	f.addCheckpoint()
+	require.NoError(t, removeExpiredFiles(f.directory, getTestTime(5000)))
+	abandoned, err := renameio.TempFile(f.writer.directory, filepath.Join(f.writer.directory, chainRecordName))
+	require.NoError(t, err)
+	_, err = abandoned.WriteString("a record that a crash left")
+	require.NoError(t, errors.Join(err, abandoned.Close(), os.Chtimes(abandoned.Name(), time.Time{}, getTestTime(0))))
+
+	path, copiedAt, err := FindOldestFile(f.directory)
+	require.NoError(t, err)
+	require.Equal(t, "log-000000000008", filepath.Base(path))
+	require.Equal(t, getTestTime(4000), copiedAt.UTC())
 }
 
 func TestFrameOpensOnlyWithItsRecoveryKey(t *testing.T) {

@@ -112,9 +112,9 @@ func removeExpiredFiles(archiveDirectory string, cutoff time.Time) error {
 // the damage of the other files. It does not read an expired chain.
 func listExpiredPaths(archiveDirectory string, chainNumbers []uint64, cutoff time.Time) (paths []string, damage error) {
 	for chainIndex, number := range slices.Backward(chainNumbers) {
-		keptChain, err := loadChain(archiveDirectory, number)
-		if err != nil {
-			damage = errors.Join(damage, err)
+		keptChain := loadChain(archiveDirectory, number)
+		if keptChain.recordDamage != nil {
+			damage = errors.Join(damage, keptChain.recordDamage)
 			continue
 		}
 		for _, kept := range slices.Backward(keptChain.checkpoints) {

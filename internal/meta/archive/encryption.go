@@ -18,7 +18,18 @@ import (
 const agePrefix = "age-encryption.org/"
 
 // PublicKey encrypts backups. It holds one or more recipients of the age format.
-type PublicKey struct{ recipients []age.Recipient }
+type PublicKey struct {
+	recipients []age.Recipient
+	text       string
+}
+
+// getText returns the empty string if k is nil.
+func (k *PublicKey) getText() string {
+	if k == nil {
+		return ""
+	}
+	return k.text
+}
 
 // RecoveryKey decrypts backups. It holds one or more identities of the age format.
 type RecoveryKey struct{ identities []age.Identity }
@@ -38,7 +49,7 @@ func ParsePublicKey(text string) (*PublicKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected a public key that begins with age1: %w", err)
 	}
-	return &PublicKey{recipients}, nil
+	return &PublicKey{recipients, strings.TrimSpace(text)}, nil
 }
 
 // ParseRecoveryKey takes one key on each line.
@@ -106,7 +117,7 @@ func newEncryptingFS(backupDirectory string, key *PublicKey) (vfs.FS, error) {
 	}
 	return encryptedFS{
 		FS: uncached.Wrap(vfs.Default), backupDirectory: backupDirectory,
-		publicKey:   &PublicKey{append([]age.Recipient{identity.Recipient()}, key.recipients...)},
+		publicKey:   &PublicKey{recipients: append([]age.Recipient{identity.Recipient()}, key.recipients...)},
 		recoveryKey: &RecoveryKey{[]age.Identity{identity}},
 	}, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -85,27 +84,35 @@ func isChainEnd(err error) bool {
 }
 
 func (f *follower) openNewestChain(ctx context.Context) (*chain, error) {
-	err := readRecord(filepath.Join(f.Directory, archiveRecordName), &f.record)
-	if errors.Is(err, fs.ErrNotExist) {
-		// Chains that have lost the record must not be overwritten.
+	recordPath := filepath.Join(f.Directory, archiveRecordName)
+	recordErr := readRecord(recordPath, &f.record)
+	if errors.Is(recordErr, errOtherVersion) {
+		return nil, recordErr
+	} else if recordErr != nil {
 		numbers, err := listNumbers(f.Directory, chainPrefix)
 		if err := errors.Join(err, fsync.SyncDirectory(vfs.Default, filepath.Dir(f.Directory))); err != nil {
 			return nil, err
 		}
-		f.record.NewestChain = slices.Max(append(numbers, 0))
-		return f.startChain(ctx)
-	} else if err != nil {
-		return nil, err
+		if len(numbers) == 0 {
+			return f.startChain(ctx)
+		}
+		f.Logger.Error("writing the archive's record again", "error", recordErr)
+		f.record.NewestChain = slices.Max(numbers)
 	}
-	if _, err := f.waitForState(ctx); err != nil {
-		return nil, err
-	}
-	newest, err := loadChain(f.Directory, f.record.NewestChain)
+	state, err := f.waitForState(ctx)
 	if err != nil {
-		f.Logger.Error("cannot continue the newest chain; starting again from a new checkpoint", "error", err)
-		return f.startChain(ctx)
+		return nil, err
 	}
-	return newest, nil
+	switch newest := loadChain(f.Directory, f.record.NewestChain); {
+	case newest.recordDamage != nil:
+		f.Logger.Error("starting again from a new checkpoint", "cause", newest.recordDamage)
+	case newest.PublicKey != f.Writer.PublicKey.getText():
+		f.Logger.Warn("starting again from a new checkpoint", "cause", "--encrypt-to has changed")
+	default:
+		f.record.Cluster = state.Cluster
+		return newest, writeRecord(recordPath, f.record)
+	}
+	return f.startChain(ctx)
 }
 
 func (f *follower) waitForState(ctx context.Context) (indexquery.State, error) {
@@ -136,15 +143,18 @@ func (f *follower) startChain(ctx context.Context) (*chain, error) {
 		return nil, err
 	}
 	f.record = archiveRecord{Cluster: state.Cluster, NewestChain: f.record.NewestChain + 1}
-	return createChain(f.Directory, f.record, state.Witness, time.Now().UTC())
+	return createChain(f.Directory, f.record, state.Witness, f.Writer.PublicKey, time.Now().UTC())
 }
 
 // createChain creates record.NewestChain, whose log begins after start.
-func createChain(archiveDirectory string, record archiveRecord, start model.Witness, now time.Time) (*chain, error) {
+func createChain(
+	archiveDirectory string, record archiveRecord, start model.Witness, publicKey *PublicKey, now time.Time,
+) (*chain, error) {
 	created := &chain{
 		directory: joinNumberedPath(archiveDirectory, chainPrefix, record.NewestChain),
 		chainRecord: chainRecord{
 			StartedAt: now, UpdatedAt: now, Group: start.Group, EndTerm: start.Term, EndIndex: start.Index,
+			PublicKey: publicKey.getText(),
 		},
 	}
 	if err := os.MkdirAll(created.directory, directoryMode); err != nil {

@@ -7,6 +7,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+var errOtherVersion = errors.New("format version")
+
 // archiveRecord names the newest chain, so that its absence is noticed.
 type archiveRecord struct {
 	Cluster     model.ClusterID `json:"cluster,string"`
@@ -61,6 +64,8 @@ type chainRecord struct {
 	Group     uint64         `json:"group,string"`
 	EndTerm   uint64         `json:"end_term,string"`
 	EndIndex  model.LogIndex `json:"end_index"`
+	// PublicKey is the text of the key to which the whole chain is encrypted, or empty.
+	PublicKey string `json:"public_key,omitempty"`
 }
 
 func (r *chainRecord) getEnd() model.Witness {
@@ -98,9 +103,9 @@ func readRecord(path string, record any) error {
 	switch err := json.Unmarshal(encoded, &stored); {
 	case err != nil:
 		return fmt.Errorf("%s is damaged: %w", path, err)
-	case stored.Version != formatVersion:
-		return fmt.Errorf("%s has format version %d, expected %d", path, stored.Version, formatVersion)
-	case crc32.Checksum(stored.Record, castagnoliTable) != stored.CRC32C:
+	case stored.Version > formatVersion:
+		return fmt.Errorf("%s has %w %d, expected %d", path, errOtherVersion, stored.Version, formatVersion)
+	case stored.Version != formatVersion || crc32.Checksum(stored.Record, castagnoliTable) != stored.CRC32C:
 		return fmt.Errorf("%s is damaged: its checksum does not match", path)
 	}
 	return json.Unmarshal(stored.Record, record)
@@ -109,8 +114,10 @@ func readRecord(path string, record any) error {
 // chain describes the files of one chain. The lists are in log order.
 type chain struct {
 	chainRecord
-	directory   string
-	checkpoints []storedCheckpoint
+	// recordDamage, unless nil, is why the end of the log is unknown. chainRecord is then a lower bound.
+	recordDamage error
+	directory    string
+	checkpoints  []storedCheckpoint
 	// damagedCheckpoints have an unreadable manifest. An earlier checkpoint and the log replace them.
 	damagedCheckpoints []damagedCheckpoint
 	// segmentStarts has the log index of the first entry of each segment.
@@ -130,8 +137,9 @@ type damagedCheckpoint struct {
 	err       error
 }
 
-// getDamage returns nil if the manifest of every checkpoint is readable.
-func (c *chain) getDamage() (err error) {
+// getDamage returns nil if the record and the manifest of every checkpoint are readable.
+func (c *chain) getDamage() error {
+	err := c.recordDamage
 	for _, damaged := range c.damagedCheckpoints {
 		err = errors.Join(err, damaged.err)
 	}
@@ -155,15 +163,10 @@ func listNumbers(directory, prefix string) (numbers []uint64, err error) {
 	return numbers, err
 }
 
-func loadChain(archiveDirectory string, number uint64) (*chain, error) {
+func loadChain(archiveDirectory string, number uint64) *chain {
 	loaded := &chain{directory: joinNumberedPath(archiveDirectory, chainPrefix, number)}
-	if err := readRecord(filepath.Join(loaded.directory, chainRecordName), &loaded.chainRecord); err != nil {
-		return nil, err
-	}
-	indexes, err := listNumbers(loaded.directory, checkpointPrefix)
-	if err != nil {
-		return nil, err
-	}
+	recordErr := readRecord(filepath.Join(loaded.directory, chainRecordName), &loaded.chainRecord)
+	indexes, checkpointsErr := listNumbers(loaded.directory, checkpointPrefix)
 	for _, index := range indexes {
 		directory := joinNumberedPath(loaded.directory, checkpointPrefix, index)
 		createdAt, err := readCreationTime(directory)
@@ -173,28 +176,39 @@ func loadChain(archiveDirectory string, number uint64) (*chain, error) {
 		}
 		loaded.checkpoints = append(loaded.checkpoints, storedCheckpoint{directory, index, createdAt})
 	}
-	loaded.segmentStarts, err = listNumbers(loaded.directory, segmentPrefix)
-	return loaded, err
+	starts, segmentsErr := listNumbers(loaded.directory, segmentPrefix)
+	loaded.segmentStarts, loaded.recordDamage = starts, cmp.Or(recordErr, checkpointsErr, segmentsErr)
+	return loaded
 }
 
-// loadChains returns all chains, oldest first. With the error of one chain, it returns those after it.
+// loadChains returns all chains, oldest first. Without the archive's record a later chain may be missing,
+// which counts as damage to the record of the last one.
 func loadChains(archiveDirectory string) (chains []*chain, err error) {
 	var record archiveRecord
-	if err := readRecord(filepath.Join(archiveDirectory, archiveRecordName), &record); err != nil {
-		return nil, err
-	}
+	recordErr := readRecord(filepath.Join(archiveDirectory, archiveRecordName), &record)
 	numbers, err := listNumbers(archiveDirectory, chainPrefix)
-	if err != nil {
-		return nil, err
+	if recordErr == nil {
+		// A crash can leave a chain that the record does not name yet.
+		numbers = append(slices.DeleteFunc(numbers, func(n uint64) bool { return n >= record.NewestChain }),
+			record.NewestChain)
 	}
-	oldestNumber := slices.Min(append(numbers, record.NewestChain))
-	for offset := range record.NewestChain - oldestNumber + 1 {
-		loaded, err := loadChain(archiveDirectory, record.NewestChain-offset)
-		if err != nil {
-			return chains, err
+	if err != nil || len(numbers) == 0 || errors.Is(recordErr, errOtherVersion) {
+		return nil, cmp.Or(recordErr, err)
+	}
+	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
+		loaded := loadChain(archiveDirectory, number)
+		if loaded.recordDamage != nil {
+			end, storedAt := loaded.findLogEnd()
+			loaded.chainRecord = chainRecord{UpdatedAt: storedAt, Group: end.Group, EndTerm: end.Term, EndIndex: end.Index}
+			loaded.StartedAt = time.Now()
+			if len(loaded.checkpoints) > 0 {
+				loaded.StartedAt = loaded.checkpoints[0].createdAt
+			}
 		}
-		chains = slices.Insert(chains, 0, loaded)
+		chains = append(chains, loaded)
 	}
+	newest := chains[len(chains)-1]
+	newest.recordDamage = errors.Join(newest.recordDamage, recordErr)
 	return chains, nil
 }
 

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +38,8 @@ type frame struct {
 	Previous model.Witness `cbor:"1,keyasint"`
 	// Entries is an encoded, non-empty []wire.LogEntry, which may be encrypted.
 	Entries []byte `cbor:"2,keyasint"`
+	// ReceivedAt is when the entries were received, in milliseconds since the Unix epoch.
+	ReceivedAt int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // logWriter appends to a chain. It begins a new segment, so it never has to repair a torn one.
@@ -61,7 +65,7 @@ func (w *logWriter) appendPage(page changelog.Page, now time.Time, maxAge time.D
 	if err != nil {
 		return err
 	}
-	encoded := encodeFrame(frame{Previous: w.getEnd(), Entries: entries})
+	encoded := encodeFrame(frame{Previous: w.getEnd(), Entries: entries, ReceivedAt: now.UnixMilli()})
 	if _, err := w.segment.Write(encoded); err != nil {
 		return err
 	}
@@ -116,6 +120,21 @@ func readFrame(reader io.Reader) (content frame, err error) {
 		return content, errors.New("the checksum of a frame does not match")
 	}
 	return content, codec.Unmarshal(encoded, &content)
+}
+
+// findLogEnd returns the entry before the last readable frame of a chain, or zero. It needs no recovery key.
+func (c *chain) findLogEnd() (end model.Witness, storedAt time.Time) {
+	for _, start := range slices.Backward(c.segmentStarts) {
+		segment, _ := os.ReadFile(joinNumberedPath(c.directory, segmentPrefix, start)) // A scan reports the error.
+		reader := bytes.NewReader(segment)
+		for content, err := readFrame(reader); err == nil; content, err = readFrame(reader) {
+			end, storedAt = content.Previous, time.UnixMilli(content.ReceivedAt)
+		}
+		if end.Index != 0 {
+			break
+		}
+	}
+	return end, storedAt
 }
 
 // errScanStopped ends a logScanner early, without an error.

@@ -25,13 +25,12 @@ type replayPlan struct {
 // planReplay reads the log that the plan needs, so that damage is found before the checkpoint is copied.
 func planReplay(source Source) (replayPlan, error) {
 	chains, err := loadChains(source.Directory)
-	hasNeededChain := len(chains) > 0 && (source.Until.IsZero() || !chains[0].StartedAt.After(source.Until))
-	if err != nil && !hasNeededChain {
-		return replayPlan{}, err
-	}
-	selected, err := selectChain(chains, source.Until)
 	if err != nil {
 		return replayPlan{}, err
+	}
+	selected, endDamage := selectChain(chains, source.Until)
+	if selected == nil {
+		return replayPlan{}, errors.Join(endDamage, newUncoveredTimeError(chains, source.Until))
 	}
 	for _, candidate := range slices.Backward(selected.checkpoints) {
 		if !source.Until.IsZero() && candidate.createdAt.After(source.Until) {
@@ -42,7 +41,9 @@ func planReplay(source Source) (replayPlan, error) {
 		if err := scanner.scanFrom(candidate.index); err != nil {
 			return replayPlan{}, finder.addRemedy(err)
 		}
-		if finder.firstLateIndex == 0 {
+		if finder.firstLateIndex == 0 && endDamage != nil {
+			return replayPlan{}, finder.addRemedy(endDamage)
+		} else if finder.firstLateIndex == 0 {
 			return replayPlan{selected, candidate, uint64(selected.EndIndex), !source.Until.IsZero()}, nil
 		} else if finder.firstLateIndex > candidate.index {
 			return replayPlan{selected, candidate, finder.firstLateIndex - 1, false}, nil
@@ -57,8 +58,11 @@ func planReplay(source Source) (replayPlan, error) {
 	return replayPlan{}, errors.Join(selected.getDamage(), err)
 }
 
-func selectChain(chains []*chain, until time.Time) (*chain, error) {
+// selectChain returns nil if no chain covers until. endDamage, unless nil, is why the archive may have entries
+// between the end of that chain and until.
+func selectChain(chains []*chain, until time.Time) (_ *chain, endDamage error) {
 	for index, candidate := range slices.Backward(chains) {
+		endDamage = errors.Join(endDamage, candidate.recordDamage)
 		if !until.IsZero() && candidate.StartedAt.After(until) {
 			continue
 		}
@@ -66,9 +70,9 @@ func selectChain(chains []*chain, until time.Time) (*chain, error) {
 		if isInGap {
 			break
 		}
-		return candidate, nil
+		return candidate, endDamage
 	}
-	return nil, newUncoveredTimeError(chains, until)
+	return nil, endDamage
 }
 
 func newUncoveredTimeError(chains []*chain, until time.Time) error {
@@ -128,7 +132,7 @@ func (f *cutFinder) addRemedy(err error) error {
 	if f.leaderTime.IsZero() {
 		return err
 	}
-	return fmt.Errorf("%w; the log before that is intact, so --until %s avoids it",
+	return fmt.Errorf("%w; the earlier log is intact, so --until %s avoids it",
 		err, formatTime(f.leaderTime.Add(-time.Millisecond)))
 }
 

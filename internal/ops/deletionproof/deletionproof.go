@@ -28,6 +28,8 @@ type Options struct {
 	// BackupDirectories hold every backup that still exists. HasNoBackups states that none does.
 	BackupDirectories []string
 	HasNoBackups      bool
+	// FindOldestBackupFile returns the file whose content left the metadata nodes first, or an empty path.
+	FindOldestBackupFile func(directory string) (path string, copiedAt time.Time, err error)
 	// NodeTimeout is how long a data node may take to compare its disk and to erase.
 	NodeTimeout time.Duration
 	// OnProgress may be called concurrently.

@@ -2,15 +2,10 @@ package deletionproof
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
@@ -18,12 +13,6 @@ import (
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 )
-
-// backupManifestName is the file that records when a backup began (docs/formats.md).
-const backupManifestName = "backup.json"
-
-// archiveRecordName is as old as its archive, and holds nothing of the index.
-const archiveRecordName = "archive.json"
 
 func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err error) {
 	status, err := metaclient.CallLeader(ctx, c.index, wire.MethodGetStatus, &rpc.Empty{})
@@ -40,7 +29,7 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 		erasedAt = max(erasedAt, endedAt)
 	}
 	for _, directory := range c.BackupDirectories {
-		path, createdAt, err := findOldestBackupFile(directory)
+		path, createdAt, err := c.FindOldestBackupFile(directory)
 		if err != nil {
 			return nil, fmt.Errorf("read the backups in %s: %w", directory, err)
 		}
@@ -75,45 +64,4 @@ func (c *checker) findErasureTime(ctx context.Context, member statusapi.MetaNode
 		return 0, fmt.Errorf("it has erased nothing yet; %s", schedule)
 	}
 	return 0, fmt.Errorf("it has erased up to %s; %s", formatTime((*passes)[len(*passes)-1].ErasedUntil), schedule)
-}
-
-// findOldestBackupFile returns an empty path if directory has no file.
-func findOldestBackupFile(directory string) (oldestPath string, oldestTime time.Time, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		path, createdAt := filepath.Join(directory, name), time.Time{}
-		if err == nil && !entry.IsDir() && entry.Name() != archiveRecordName {
-			createdAt, err = readCreationTime(path)
-		}
-		if !createdAt.IsZero() && (oldestPath == "" || createdAt.Before(oldestTime)) {
-			oldestPath, oldestTime = path, createdAt
-		}
-		if errors.Is(err, fs.ErrNotExist) && name != "." {
-			return nil // A running backup has removed the file.
-		}
-		return err
-	})
-	return oldestPath, oldestTime, err
-}
-
-// readCreationTime returns the zero time for an empty file. The modification time covers unfinished
-// backups and archived logs, and the time in a manifest survives a copy.
-func readCreationTime(path string) (time.Time, error) {
-	info, err := os.Stat(path)
-	if err != nil || info.Size() == 0 {
-		return time.Time{}, err
-	}
-	if info.Name() != backupManifestName {
-		return info.ModTime(), nil
-	}
-	var manifest struct {
-		CreatedAt time.Time `json:"created_at"`
-	}
-	encoded, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(encoded, &manifest)
-	}
-	if err != nil {
-		return time.Time{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return manifest.CreatedAt, nil
 }
