@@ -15,11 +15,12 @@ import (
 
 type checkErasedCommand struct {
 	adminFlags
-	Target    string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
-	Before    pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
-	Backups   []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
-	NoBackups bool          `xor:"backups" help:"State that no backup is left."`
-	Timeout   time.Duration `default:"10m" help:"How long a data node may take to compare its disk with the index and to erase."`
+	Target              string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
+	Before              pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
+	Backups             []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
+	NoBackups           bool          `xor:"backups" help:"State that no backup is left."`
+	CheckedDestinations bool          `help:"State that you have checked the destination of every mirror."`
+	Timeout             time.Duration `default:"10m" help:"How long a data node may take to compare its disk with the index and to erase."`
 }
 
 func (c *checkErasedCommand) Run(ctx context.Context) error {
@@ -50,14 +51,15 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 	bucket, prefix := splitBucketAndPrefix(c.Target)
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
-		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(), FindOldestBackupFile: archive.FindOldestFile,
+		HasCheckedDestinations: c.CheckedDestinations, FindOldestBackupFile: archive.FindOldestFile,
+		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(),
 	})
 }
 
 func printDeletionProof(report *deletionproof.Report) error {
 	if report.IsErased {
 		fmt.Printf("Every version that was removed before %s has left the data disks, their flash caches,\n"+
-			"the metadata nodes and the backups. Request logs, mirrors and forgotten nodes are not covered.\n",
+			"the metadata nodes, the backups and the mirrors. Logs and forgotten nodes are not covered.\n",
 			formatTime(report.Before))
 		return nil
 	}

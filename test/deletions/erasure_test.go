@@ -1,12 +1,8 @@
 package deletions
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -15,42 +11,16 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/ops/deletionproof"
 	"photostore/test/harness"
 )
 
-// listHolders returns the kind and the name of each holder that check-erased reports.
-func listHolders(t *testing.T, c *harness.Cluster, before time.Time, arguments ...string) (holders []string) {
-	arguments = append([]string{"check-erased", "--json", "--before", before.Format(time.RFC3339Nano)}, arguments...)
-	result, report := c.TryRun(arguments...), deletionproof.Report{}
-	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &report), "%+v", result)
-	require.Equal(t, report.IsErased, result.ExitCode == 0)
-	for _, holder := range report.Holders {
-		holders = append(holders, fmt.Sprint(holder.Kind, ":", holder.Name))
-	}
-	return holders
-}
-
 func waitForHolders(t *testing.T, c *harness.Cluster, before time.Time, expected []string, arguments ...string) {
 	harness.WaitUntil(t, func() error {
-		if holders := listHolders(t, c, before, arguments...); !slices.Equal(holders, expected) {
+		if holders := c.ListErasureHolders(before, arguments...); !slices.Equal(holders, expected) {
 			return fmt.Errorf("the holders are %q, expected %q", holders, expected)
 		}
 		return nil
 	})
-}
-
-// listFilesContaining skips the files that a node removes during the search.
-func listFilesContaining(t *testing.T, text string, directories []string) (paths []string) {
-	for _, directory := range directories {
-		require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(text)) {
-				paths = append(paths, path)
-			}
-			return nil
-		}))
-	}
-	return paths
 }
 
 func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
@@ -71,7 +41,7 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	pattern := photos.PutRandomObject(keys[0], 20_000)[1000:][:32]
 	ciphertext := string(c.ReadStoredBytes(c.FindBytes(c.ListHolders(pattern)[0], pattern)[0], len(pattern)))
 	harness.WaitUntil(t, func() error {
-		if len(listFilesContaining(t, ciphertext, directories[1:2])) == 0 {
+		if len(harness.ListFilesContaining(t, ciphertext, directories[1:2]...)) == 0 {
 			return errors.New("no flash cache holds the blob")
 		}
 		return nil
@@ -85,7 +55,7 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	marker, err := versioned.Client.DeleteObject(t.Context(),
 		&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key)})
 	require.NoError(t, err)
-	require.Subset(t, listHolders(t, c, markTime()), []string{"bucket:versioned", "backup:"})
+	require.Subset(t, c.ListErasureHolders(markTime()), []string{"bucket:versioned", "backup:"})
 	for _, id := range []*string{harness.ListVersions(t, versioned)[0].VersionId, marker.VersionId} {
 		_, err := versioned.Client.DeleteObject(t.Context(),
 			&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key), VersionId: id})
@@ -93,16 +63,16 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	}
 	deletedAt := markTime()
 	waitForHolders(t, c, deletedAt, []string{"data_node:data-1", "metadata_node:" + leader}, "--no-backups")
-	require.NotEmpty(t, listFilesContaining(t, key, directories))
+	require.NotEmpty(t, harness.ListFilesContaining(t, key, directories...))
 
 	c.Start(leader, "data-1")
 	waitForHolders(t, c, deletedAt, nil, "--no-backups")
-	require.Empty(t, listFilesContaining(t, key, directories[1:]))
-	require.Empty(t, listFilesContaining(t, ciphertext, directories))
-	require.Len(t, listHolders(t, c, deletedAt, "--backups", backups), 1)
+	require.Empty(t, harness.ListFilesContaining(t, key, directories[1:]...))
+	require.Empty(t, harness.ListFilesContaining(t, ciphertext, directories...))
+	require.Len(t, c.ListErasureHolders(deletedAt, "--backups", backups), 1)
 	c.Run("backup", "--keep=1", backups)
-	require.Empty(t, listHolders(t, c, deletedAt, "--backups", backups))
-	require.Empty(t, listFilesContaining(t, key, directories))
+	require.Empty(t, c.ListErasureHolders(deletedAt, "--backups", backups))
+	require.Empty(t, harness.ListFilesContaining(t, key, directories...))
 	load.Stop()
 	load.ReadBack()
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -191,4 +193,29 @@ func TestWrongConfigurationIsRefusedByName(t *testing.T) {
 	s.credentials.SecretAccessKey = "wrong"
 	requireRefusal("SignatureDoesNotMatch", "photos=copy")
 	require.Contains(t, source.TryRun("mirror", "accept", "--dir", s.directory).Stderr, "holds changes back")
+}
+
+func TestCheckErasedCoversTheMirror(t *testing.T) {
+	const key = "Qz7kX2wVb9Lm4RtY"
+	s, second := startSites(t, smallCluster)
+	bucket := s.source.CreateBucket("photos")
+	bucket.PutRandomObject(key, 100)
+	s.startMirror("photos")
+	s.requireConvergence("photos")
+	s.killMirror()
+	require.NoError(t, bucket.DeleteObject(t.Context(), key))
+	deletedAt := time.Now()
+	require.Contains(t, s.source.ListErasureHolders(deletedAt, "--checked-destinations"), "mirror:second")
+
+	s.startMirror("photos")
+	harness.WaitUntil(t, func() error {
+		if holders := s.source.ListErasureHolders(deletedAt); !slices.Contains(holders, "destination:"+s.endpoint) {
+			return fmt.Errorf("the holders are %q", holders)
+		}
+		return nil
+	})
+	_, err := second.OpenBucket("photos", "gateway-1").GetObject(t.Context(), key)
+	require.Equal(t, http.StatusNotFound, harness.GetHTTPStatus(err))
+	require.Empty(t, harness.ListFilesContaining(t, key, s.directory))
+	require.NotContains(t, s.source.ListErasureHolders(deletedAt, "--checked-destinations"), "destination:"+s.endpoint)
 }

@@ -22,4 +22,6 @@ type MirrorReport struct {
 	ScannedCount int64  `cbor:"12,keyasint,omitempty"`
 	ObjectCount  int64  `cbor:"13,keyasint,omitempty"`
 	LastError    string `cbor:"14,keyasint,omitempty"`
+	// Every delete before ErasedUntil has reached the destination, and its key has left the mirror's files.
+	ErasedUntil int64 `cbor:"15,keyasint,omitempty"`
 }

@@ -1,5 +1,7 @@
 package statusapi
 
+import "time"
+
 // MirrorStatus describes a mirror as of its newest report.
 type MirrorStatus struct {
 	Name        string `json:"name"`
@@ -18,6 +20,8 @@ type MirrorStatus struct {
 	// Scan is nil unless the mirror is comparing every key.
 	Scan      *MirrorScan `json:"scan"`
 	LastError string      `json:"last_error"`
+	// Every delete before ErasedUntil has reached the destination, and its key has left the mirror's files.
+	ErasedUntil time.Time `json:"erased_until"`
 }
 
 // MirrorScan is the progress of a first copy, or of the comparison after a gap in the log.

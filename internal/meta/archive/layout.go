@@ -199,8 +199,9 @@ func loadChains(archiveDirectory string) (chains []*chain, err error) {
 		loaded := loadChain(archiveDirectory, number)
 		if loaded.recordDamage != nil {
 			end, storedAt := loaded.findLogEnd()
-			loaded.chainRecord = chainRecord{UpdatedAt: storedAt, Group: end.Group, EndTerm: end.Term, EndIndex: end.Index}
-			loaded.StartedAt = time.Now()
+			loaded.chainRecord = chainRecord{
+				StartedAt: time.Now(), UpdatedAt: storedAt, Group: end.Group, EndTerm: end.Term, EndIndex: end.Index,
+			}
 			if len(loaded.checkpoints) > 0 {
 				loaded.StartedAt = loaded.checkpoints[0].createdAt
 			}

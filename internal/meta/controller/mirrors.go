@@ -29,6 +29,7 @@ func DescribeMirrors(now time.Time, reports []model.MirrorReport) []statusapi.Mi
 			LagSeconds:   float64(max(0, now.UnixMilli()-report.CurrentAt)) / 1000,
 			PendingCount: report.PendingCount, FailedCount: report.FailedCount, DelayedCount: report.DelayedCount,
 			HeldCount: report.HeldCount, HoldReason: report.HoldReason, LastError: report.LastError,
+			ErasedUntil: time.UnixMilli(report.ErasedUntil).UTC(),
 		}
 		if report.IsScanning {
 			mirror.Scan = &statusapi.MirrorScan{DoneCount: report.ScannedCount, ObjectCount: report.ObjectCount}

@@ -6,6 +6,7 @@
 //     overwritten them (blobs.go).
 //  3. Its key and attributes stay in the metadata nodes' files until their next passes, and in every
 //     backup that was taken before those passes (metadata.go).
+//  4. A mirror has its key until it has sent the delete, and the destination may keep it longer (mirrors.go).
 //
 // Only evidence counts: a node that does not answer is a holder.
 package deletionproof
@@ -30,6 +31,8 @@ type Options struct {
 	HasNoBackups      bool
 	// FindOldestBackupFile returns the file whose content left the metadata nodes first, or an empty path.
 	FindOldestBackupFile func(directory string) (path string, copiedAt time.Time, err error)
+	// HasCheckedDestinations states that the mirrors' destinations have erased what they were told to delete.
+	HasCheckedDestinations bool
 	// NodeTimeout is how long a data node may take to compare its disk and to erase.
 	NodeTimeout time.Duration
 	// OnProgress may be called concurrently.
@@ -46,6 +49,8 @@ const (
 	KindDataNode     HolderKind = "data_node"
 	KindMetadataNode HolderKind = "metadata_node"
 	KindBackup       HolderKind = "backup"
+	KindMirror       HolderKind = "mirror"
+	KindDestination  HolderKind = "destination"
 )
 
 // Holder is something that may still have deleted content, keys or attributes.
@@ -70,7 +75,7 @@ type checker struct {
 // Run fails only if the index or a backup directory cannot be read.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (*Report, error) {
 	c := &checker{Options: options, index: index}
-	stages := []func(context.Context) ([]Holder, error){c.checkVersions, c.checkBlobs, c.checkMetadata}
+	stages := []func(context.Context) ([]Holder, error){c.checkVersions, c.checkBlobs, c.checkMetadata, c.checkMirrors}
 	holders := make([][]Holder, len(stages))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for position, checkStage := range stages {

@@ -72,6 +72,13 @@ func isRefusal(err error) bool {
 		status == http.StatusNotImplemented
 }
 
+// isOverload reports whether the store has no room for any write, so that err says nothing about one object.
+func isOverload(err error) bool {
+	status := getStatus(err)
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable ||
+		status == http.StatusInsufficientStorage
+}
+
 // prepareBucket creates a missing bucket, with versioning if source has it. An empty bucket gets versioning
 // too, because an earlier attempt may have failed between the two requests.
 func (d *destination) prepareBucket(ctx context.Context, name string, source *model.Bucket) (isEmpty bool, err error) {

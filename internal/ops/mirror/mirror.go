@@ -103,12 +103,17 @@ type failure struct {
 }
 
 // Run mirrors until ctx ends. It fails only for a wrong configuration or a failure of Config.Directory.
-func Run(ctx context.Context, config Config) (err error) {
-	m := &mirror{
+func Run(ctx context.Context, config Config) error { return newMirror(config).run(ctx) }
+
+func newMirror(config Config) *mirror {
+	return &mirror{
 		Config: config, destination: newDestination(config.Destination, config.Concurrency),
 		failureLog: rate.Sometimes{Interval: errorLifetime},
 	}
-	if m.queue, err = openQueue(config.Directory, config.Logger); err != nil {
+}
+
+func (m *mirror) run(ctx context.Context) (err error) {
+	if m.queue, err = openQueue(m.Directory, m.Logger); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.queue.database.Close()) }()
@@ -120,6 +125,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		group.Go(func() error { return m.runScans(groupCtx) })
 		group.Go(func() error { return m.runReports(groupCtx) })
+		group.Go(func() error { return m.runErasure(groupCtx) })
 		for selected := range laneCount {
 			group.Go(func() error { return m.dispatchTasks(groupCtx, group, selected) })
 		}

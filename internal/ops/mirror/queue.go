@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/base/pebblelog"
+	"photostore/internal/base/pebblewipe"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 )
@@ -69,6 +71,8 @@ type task struct {
 	IfAbsent bool `cbor:"4,keyasint,omitempty"`
 	// IsFirstCopy means that the destination is not expected to have the key.
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
+	// MayHaveLateWrite means that the key needs its rechecks once the task has succeeded.
+	MayHaveLateWrite bool `cbor:"6,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.
@@ -89,6 +93,7 @@ type counters struct {
 // queue is the durable state of a mirror. It is safe for concurrent use.
 type queue struct {
 	database *pebble.DB
+	eraser   *pebblewipe.Eraser
 	wakeups  [laneCount]chan struct{}
 
 	mutex    sync.Mutex
@@ -103,12 +108,14 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	database, err := pebble.Open(filepath.Join(directory, "queue"),
-		&pebble.Options{Logger: pebblelog.Logger{Target: logger, Database: "queue"}})
+	options := &pebble.Options{FS: vfs.Default, Logger: pebblelog.Logger{Target: logger, Database: "queue"}}
+	databaseDirectory := filepath.Join(directory, "queue")
+	eraser := pebblewipe.Configure(options, databaseDirectory)
+	database, err := pebble.Open(databaseDirectory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the queue in %s, which only one mirror may use: %w", directory, err)
 	}
-	q := &queue{database: database, state: state{Format: model.Format3}}
+	q := &queue{database: database, eraser: eraser, state: state{Format: model.Format3}}
 	for selected := range laneCount {
 		q.wakeups[selected] = make(chan struct{}, 1)
 		q.floors[selected], q.cursors[selected] = encodeTaskKey(selected, 0, 0), encodeTaskKey(selected, 0, 0)
@@ -242,6 +249,18 @@ func (q *queue) findOldestChange() (int64, error) {
 	}
 	q.floors[laneChanges] = tasks[0].rowKey
 	return tasks[0].ChangedAfter, err
+}
+
+// findLastTask returns the row key of the lane's last task before end, or nil.
+func (q *queue) findLastTask(selected lane, end []byte) (rowKey []byte, err error) {
+	rows, err := q.database.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(selected)}, UpperBound: end})
+	if err != nil {
+		return nil, err
+	}
+	if rows.Last() {
+		rowKey = slices.Clone(rows.Key())
+	}
+	return rowKey, rows.Close()
 }
 
 func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks []storedTask, err error) {

@@ -55,10 +55,9 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,
 		PendingCount: taskCounts[laneChanges], FailedCount: taskCounts[laneRetries],
 		DelayedCount: taskCounts[laneDeletions], HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
-		IsScanning: taskCounts[laneScan] > 0,
+		IsScanning: taskCounts[laneScan] > 0 || stored.isScanning(), ErasedUntil: stored.ErasedUntil,
 	}
 	for _, bucket := range stored.Buckets {
-		report.IsScanning = report.IsScanning || bucket.Scan.Phase != phaseDone
 		report.ScannedCount += bucket.Scan.ListedCount
 	}
 	report.ScannedCount = max(0, report.ScannedCount-taskCounts[laneScan])

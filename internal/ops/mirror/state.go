@@ -18,6 +18,8 @@ type state struct {
 	HoldReason string `cbor:"5,keyasint,omitempty"`
 	// Buckets is keyed by the name at the source. A state that the queue has returned is immutable.
 	Buckets map[string]bucketState `cbor:"6,keyasint,omitempty"`
+	// ErasedUntil is model.MirrorReport.ErasedUntil.
+	ErasedUntil int64 `cbor:"7,keyasint,omitempty"`
 }
 
 type bucketState struct {
@@ -52,6 +54,11 @@ type scanCursor struct {
 
 func (b *bucketState) restartScan() {
 	b.Scan = scanCursor{Phase: phaseSource, Number: b.Scan.Number + 1}
+}
+
+func (s *state) isScanning() bool {
+	return slices.ContainsFunc(s.listBucketNames(),
+		func(name string) bool { return s.Buckets[name].Scan.Phase != phaseDone })
 }
 
 func (s *state) listBucketNames() []string { return slices.Sorted(maps.Keys(s.Buckets)) }

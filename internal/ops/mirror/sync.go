@@ -15,6 +15,8 @@ import (
 const (
 	// maxAttempts bounds the attempts before a key moves to laneRetries, and frees its worker.
 	maxAttempts = 4
+	// maxAttemptDelay bounds the delay between the attempts at a destination that is overloaded or full.
+	maxAttemptDelay = 10 * time.Second
 	// The delay in laneRetries grows by retryDelayStep with each failure.
 	retryDelayStep    = 2 * time.Second
 	maxLaneRetryDelay = 10 * time.Minute
@@ -64,7 +66,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true}
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
-		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted
+		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
 		if loaded.lane != laneChanges || loaded.sequence > syncedSequence {
 			isNeeded, failureCount = true, max(failureCount, loaded.FailureCount)
@@ -95,7 +97,8 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 }
 
 func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failureCount int) {
-	if s.mayHaveLateWrite {
+	// Rechecks of a key that keeps failing would each add further ones.
+	if s.mayHaveLateWrite && err == nil {
 		for _, delay := range recheckDelays {
 			u.addTask(laneRechecks, delay, task{Name: s.name})
 		}
@@ -105,7 +108,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 	}
 	switch {
 	case err != nil:
-		retry := task{Name: s.name, FailureCount: failureCount + 1}
+		retry := task{Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite}
 		if s.hasChanged {
 			retry.ChangedAfter = time.Now().UnixMilli()
 		}
@@ -131,11 +134,11 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 			return result, err
 		}
 		s.recordFailure(fmt.Errorf("mirror %s/%q: %w", s.name.Bucket, s.name.Key, err))
-		if attempt == maxAttempts {
+		if attempt >= maxAttempts && !isOverload(err) {
 			return result, err
 		}
 		s.mayBeEqual = true
-		_ = wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxRetryDelay)) // The next attempt reports the end of ctx.
+		_ = wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxAttemptDelay)) // The next attempt reports the end of ctx.
 		s.awaitStores(ctx, s.name.Bucket)
 	}
 }

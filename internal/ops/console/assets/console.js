@@ -15,10 +15,12 @@ import {
  *   sent_bytes_per_second: number, received_bytes_per_second: number}} Traffic
  * @typedef {{state: string, reason: string}} Service
  * @typedef {{problem: string, remedy: string, command?: string}} Advice
+ * @typedef {{name: string, up: boolean, lag_seconds: number, pending_changes: number, failed_changes: number,
+ *   hold_reason: string, scan: {done: number, objects: number} | null}} Mirror
  * @typedef {{leader: string, safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
  *   meta_nodes: {name: string, role: string, up: boolean, lag_entries: number}[]}} Outage
  * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic, leader_is_new: boolean,
- *   space: import("./fleet.js").Space,
+ *   space: import("./fleet.js").Space, mirrors: Mirror[] | null,
  *   failures_tolerated: {data_nodes: number, meta_nodes: number},
  *   partitions: {total: number, by_copy_count: number[], under_spread: number},
  *   spread: {fullest_node: string, max_bytes_ratio: number, emptiest_node: string, min_bytes_ratio: number,
@@ -31,6 +33,8 @@ import {
 const pollIntervalMilliseconds = 1000;
 const statusLifetimeMilliseconds = 3000;
 const historyLength = 60;
+/** The threshold of the alert PhotostoreMirrorBehind. */
+const maxMirrorLagSeconds = 60;
 
 /** @type {Record<string, string>} */
 const movementHeadlines = { settled: "Settled", idle: "Nothing is moving", moving: "Moving", paused: "Paused", blocked: "Blocked" };
@@ -110,6 +114,24 @@ function renderAdvice(advice) {
   setChildren("advice", ...(steps.length > 0 ? steps : [createNote("Nothing needs an operator.")]));
 }
 
+/** Returns the state that colors a mirror's row, and its text. @type {(mirror: Mirror) => string[]} */
+function describeMirror({ up, lag_seconds: lagSeconds, failed_changes: failedCount, hold_reason: holdReason, scan }) {
+  if (!up) return ["down", "down"];
+  if (holdReason) return ["blocked", "holding changes"];
+  if (failedCount > 0) return ["degraded", `${formatNumber(failedCount)} failed`];
+  if (lagSeconds > maxMirrorLagSeconds) return ["degraded", "behind"];
+  return scan ? ["receiving", `copied ${formatNumber(scan.done)} of ${formatNumber(scan.objects)}`] : ["", "up"];
+}
+
+/** @type {(mirrors: Mirror[]) => void} */
+function renderMirrors(mirrors) {
+  document.getElementById("mirror-section")?.toggleAttribute("hidden", mirrors.length === 0);
+  setChildren("mirrors", ...createRows(["Name", "State", "Lag", "Pending"], mirrors.map((mirror) => {
+    const [state, text] = describeMirror(mirror);
+    return { state, cells: [mirror.name, text, formatDuration(mirror.lag_seconds), formatNumber(mirror.pending_changes)] };
+  })));
+}
+
 /** The title names the most serious state. @type {(status: Outage) => string} */
 function formatTitle({ clients: { reads, writes }, safety }) {
   if (reads.state === writes.state && reads.state !== "working") return reads.state.toUpperCase();
@@ -160,6 +182,7 @@ function renderStatus(status) {
     ? { cells: [name, ...[reads.per_second, reads.p99_ms, writes.per_second, writes.p99_ms].map(formatNumber)] }
     : { state: absentState, cells: [name, absentState] }));
   setChildren("gateways", ...createRows(["Name", "Reads/s", "p99 ms", "Writes/s", "p99 ms"], gatewayRows));
+  renderMirrors(status.mirrors ?? []);
 }
 
 /** @type {(reason: string, advice: Advice) => void} */

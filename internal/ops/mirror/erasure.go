@@ -1,0 +1,96 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"photostore/internal/base/pebblewipe"
+	"photostore/internal/base/wait"
+)
+
+// erasureInterval is the pause between two passes of runErasure.
+const erasureInterval = 10 * time.Second
+
+// errHolding ends a pass, because a hold can move a task back into a lane that the pass has finished.
+var errHolding = errors.New("the mirror holds changes back")
+
+// runErasure advances state.ErasedUntil, on which `photostore check-erased` relies.
+func (m *mirror) runErasure(ctx context.Context) error {
+	for {
+		startedAt := time.Now().UnixMilli()
+		err := m.awaitChanges(ctx, startedAt)
+		if err == nil {
+			err = m.eraseFinishedTasks(ctx)
+		}
+		if err == nil {
+			err = m.queue.updateState(func(s *state, _ *update) { s.ErasedUntil = startedAt })
+		}
+		if err == nil || errors.Is(err, errHolding) {
+			err = wait.Sleep(ctx, erasureInterval)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// awaitChanges returns when no task is left for the changes before a time, in milliseconds since the Unix epoch.
+// It follows them through the lanes that delay a task, and waits for the other lanes to be empty in between.
+func (m *mirror) awaitChanges(ctx context.Context, before int64) error {
+	err := m.awaitSettledQueue(ctx, func() (bool, error) {
+		oldestChange, err := m.queue.findOldestChange()
+		return oldestChange >= before, err
+	})
+	for _, selected := range []lane{laneDeletions, laneRechecks} {
+		var lastRowKey []byte
+		if err == nil {
+			lastRowKey, err = m.queue.findLastTask(selected, encodeTaskKey(selected+1, 0, 0))
+		}
+		if err != nil || lastRowKey == nil {
+			continue
+		}
+		err = m.awaitSettledQueue(ctx, func() (bool, error) {
+			remaining, err := m.queue.findLastTask(selected, append(lastRowKey, 0))
+			return remaining == nil, err
+		})
+	}
+	return err
+}
+
+// awaitSettledQueue returns when isDone holds, and afterwards no scan runs and no task has failed or is held.
+func (m *mirror) awaitSettledQueue(ctx context.Context, isDone func() (bool, error)) error {
+	for {
+		isReached, err := isDone()
+		stored, counts := m.queue.getState()
+		switch {
+		case err != nil:
+			return err
+		case stored.HoldReason != "":
+			return errHolding
+		case isReached && !stored.isScanning() &&
+			counts.TaskCounts[laneScan]+counts.TaskCounts[laneRetries]+counts.TaskCounts[laneHeld] == 0:
+			return nil
+		}
+		if err := wait.Sleep(ctx, duePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// eraseFinishedTasks removes their keys from every file of the mirror's directory.
+func (m *mirror) eraseFinishedTasks(ctx context.Context) (err error) {
+	for cursor := (pebblewipe.Cursor{}); !cursor.IsDone; {
+		if cursor, err = m.queue.eraser.RunStep(ctx, m.queue.database, cursor); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	m.holdMutex.Lock()
+	defer m.holdMutex.Unlock()
+	if stored, _ := m.queue.getState(); stored.HoldReason != "" {
+		return errHolding
+	}
+	return os.RemoveAll(filepath.Join(m.Directory, acceptedFile))
+}

@@ -1,0 +1,235 @@
+package mirror
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// logReadDuration keeps the number of synced writes in a simulated day low.
+const logReadDuration = 5 * time.Minute
+
+var mockSourceBucket = &model.Bucket{ID: 1, Name: "photos"}
+
+// mockSites is a source and a destination in memory.
+type mockSites struct {
+	mutex               sync.Mutex
+	source, destination map[string]string
+	log                 []wire.LogEntry
+	report              model.MirrorReport
+	isUnreachable       bool
+	// writeStatus, unless zero, answers every write.
+	writeStatus int
+}
+
+func (s *mockSites) runLocked(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
+}
+
+// changeSource deletes the key if content is empty.
+func (s *mockSites) changeSource(key, content string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.source[key] = content; content == "" {
+		delete(s.source, key)
+	}
+	// The mirror reads only the key of a command.
+	command := indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: 1, Key: key}}}
+	s.log = append(s.log, wire.LogEntry{Proposal: codec.Marshal(indexcmd.Batch{Commands: []indexcmd.Command{command}})})
+}
+
+func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.VersionID) (metaclient.Resolution, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.Format3}}
+	if content, exists := s.source[key]; exists {
+		resolution.Object = &model.Object{Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content))}
+	}
+	return resolution, nil
+}
+
+// openMockContent relies on Resolve, which returns the content as the key.
+func openMockContent(_ context.Context, object *model.Object, _, _ int64) (io.ReadCloser, error) {
+	return io.NopCloser(strings.NewReader(object.Key)), nil
+}
+
+func (*mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryResult, indexquery.State, error) {
+	return indexquery.QueryResult{Objects: &indexquery.ObjectPage{}}, indexquery.State{}, nil
+}
+
+func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
+	s.runLocked(func() { s.report = command.UpdateMirror.Report })
+	return indexcmd.CommandResult{}, nil
+}
+
+func (s *mockSites) ReadAfter(ctx context.Context, position model.Witness) (changelog.Page, error) {
+	err := wait.Sleep(ctx, logReadDuration)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	end := model.Witness{Index: model.LogIndex(len(s.log))}
+	return changelog.Page{Entries: s.log[position.Index:], End: end, IsCurrent: true}, err
+}
+
+// Do implements s3.HTTPClient.
+func (s *mockSites) Do(request *http.Request) (_ *http.Response, err error) {
+	var body []byte
+	if request.Body != nil {
+		body, err = io.ReadAll(request.Body)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response := httptest.NewRecorder()
+	key, isObject := strings.CutPrefix(request.URL.Path, "/photos/")
+	content, exists := s.destination[key]
+	switch {
+	case s.isUnreachable:
+		return nil, errors.New("connection refused")
+	case !isObject:
+		fmt.Fprint(response, "<ListBucketResult/>")
+	case request.Method == http.MethodGet:
+		response.WriteHeader(http.StatusNotImplemented)
+	case request.Method == http.MethodHead && !exists:
+		response.WriteHeader(http.StatusNotFound)
+	case request.Method == http.MethodHead:
+		response.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum([]byte(content))))
+		response.Header().Set("Content-Type", model.DefaultContentType)
+	case s.writeStatus != 0:
+		response.WriteHeader(s.writeStatus)
+	case request.Method == http.MethodPut:
+		s.destination[key] = string(body)
+	default:
+		delete(s.destination, key)
+	}
+	return response.Result(), err
+}
+
+// startMockMirror runs a mirror in the caller's synctest bubble until stop is called.
+func startMockMirror(t *testing.T, deleteDelay time.Duration) (s *mockSites, m *mirror, stop func()) {
+	s = &mockSites{source: map[string]string{}, destination: map[string]string{}}
+	m = newMirror(Config{
+		Directory: t.TempDir(), Index: s, Log: s, OpenContent: openMockContent, DeleteDelay: deleteDelay,
+		Destination: DestinationConfig{
+			Endpoint: "http://127.0.0.1", Region: defaultRegion, AccessKeyID: "a", SecretAccessKey: "b",
+		},
+		Buckets: map[string]string{"photos": "photos"}, Concurrency: 4, Logger: slog.New(slog.DiscardHandler),
+	})
+	m.destination.client = s3.New(m.destination.client.Options(), func(o *s3.Options) { o.HTTPClient = s })
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, m.run(ctx)) })
+	synctest.Wait()
+	return s, m, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func countTasks(m *mirror) (total int) {
+	_, counts := m.queue.getState()
+	for _, count := range counts.TaskCounts {
+		total += int(count)
+	}
+	return total
+}
+
+func TestMirrorConvergesAfterALongOutage(t *testing.T) {
+	for name, outage := range map[string]struct {
+		hourCount int
+		begin     func(*mockSites)
+	}{
+		"unreachable": {24, func(s *mockSites) { s.isUnreachable = true }},
+		"full":        {2, func(s *mockSites) { s.writeStatus = http.StatusServiceUnavailable }},
+		"failing":     {2, func(s *mockSites) { s.writeStatus = http.StatusInternalServerError }},
+		"over quota":  {2, func(s *mockSites) { s.writeStatus = http.StatusForbidden }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { testOutage(t, outage.hourCount, outage.begin) })
+		})
+	}
+}
+
+func testOutage(t *testing.T, hourCount int, beginOutage func(*mockSites)) {
+	s, m, stop := startMockMirror(t, 0)
+	defer stop()
+	s.changeSource("deleted", "original")
+	time.Sleep(2 * logReadDuration)
+	s.runLocked(func() { beginOutage(s) })
+	s.changeSource("deleted", "")
+	for hour := range hourCount {
+		s.changeSource(fmt.Sprint("photo", hour%8), fmt.Sprint("edit ", hour))
+		time.Sleep(time.Hour)
+		require.LessOrEqual(t, countTasks(m), hour+2, "the queue has more tasks than the source has had changes")
+		s.runLocked(func() {
+			isAlerting := s.report.FailedCount > 0 || time.Since(time.UnixMilli(s.report.CurrentAt)) >= time.Hour
+			require.True(t, isAlerting, "%+v", s.report)
+		})
+	}
+	s.runLocked(func() { s.isUnreachable, s.writeStatus = false, 0 })
+	time.Sleep(time.Hour)
+	require.Zero(t, countTasks(m))
+	s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+}
+
+func readQueueFiles(t *testing.T, m *mirror) string {
+	synctest.Wait()
+	paths, err := filepath.Glob(filepath.Join(m.Directory, "queue", "*"))
+	require.NoError(t, err)
+	var contents []byte
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		contents = append(contents, content...)
+	}
+	return string(contents)
+}
+
+func TestErasureWaitsForADelayedDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const key = "Qz7kX2wVb9Lm4RtY"
+		s, m, stop := startMockMirror(t, time.Hour)
+		defer stop()
+		s.changeSource(key, "content")
+		time.Sleep(2 * logReadDuration)
+		s.changeSource(key, "")
+		deletedAt := time.Now().UnixMilli()
+		time.Sleep(time.Hour - time.Second)
+		require.Contains(t, readQueueFiles(t, m), key)
+		s.runLocked(func() {
+			require.Contains(t, s.destination, key)
+			require.LessOrEqual(t, s.report.ErasedUntil, deletedAt)
+		})
+		time.Sleep(4 * logReadDuration)
+		require.NotContains(t, readQueueFiles(t, m), key)
+		s.runLocked(func() {
+			require.Empty(t, s.destination)
+			require.Greater(t, s.report.ErasedUntil, deletedAt)
+		})
+	})
+}
