@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -38,7 +37,7 @@ func newVoters(count int) []*voter {
 }
 
 func (v *voter) appendCommand(index uint64, command indexcmd.Command) {
-	v.table.RecordProposal(index, codec.Marshal(indexcmd.Batch{Commands: []indexcmd.Command{command}}))
+	v.table.RecordEffects(index, []indexcmd.Effect{command.GetEffect()})
 }
 
 func (v *voter) answerCall(call *Call) *Response {
@@ -90,8 +89,7 @@ func TestSecondProbeDoesNotConfirm(t *testing.T) {
 		"revoked access key": func(v *voter) {
 			v.appendCommand(appliedIndex+1, indexcmd.Command{RevokeAccessKey: new("id")})
 		},
-		"unknown command":    func(v *voter) { v.appendCommand(appliedIndex+1, indexcmd.Command{}) },
-		"malformed proposal": func(v *voter) { v.table.RecordProposal(appliedIndex+1, []byte{0xff}) },
+		"unknown command": func(v *voter) { v.appendCommand(appliedIndex+1, indexcmd.Command{}) },
 		"lifecycle expiry": func(v *voter) {
 			v.appendCommand(appliedIndex+1, indexcmd.Command{Maintenance: &indexcmd.Maintenance{ExpireVersion: expiry}})
 		},

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
@@ -33,15 +32,10 @@ func raiseIndex(value *atomic.Uint64, index uint64) { value.Store(max(value.Load
 // RecordGlobalChange records that the entries up to index can change every key.
 func (t *ChangeTable) RecordGlobalChange(index uint64) { raiseIndex(&t.globalChange, index) }
 
-// RecordProposal records the effects of the log entry at index, which holds an encoded indexcmd.Batch.
-func (t *ChangeTable) RecordProposal(index uint64, proposal []byte) {
-	var batch indexcmd.Batch
-	if codec.Unmarshal(proposal, &batch) != nil {
-		t.RecordGlobalChange(index)
-		return
-	}
-	for i := range batch.Commands {
-		switch effect := batch.Commands[i].GetEffect(); {
+// RecordEffects records the effects of the commands in the log entry at index.
+func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
+	for _, effect := range effects {
+		switch {
 		case effect.IsGlobal:
 			t.RecordGlobalChange(index)
 		case effect.Key != "":

@@ -152,8 +152,8 @@ func TestNewKeysNeedNoTableRead(t *testing.T) {
 		batch.Commands = append(batch.Commands, f.buildPut(bucket, formatKey(i*2*coldKeyCount/newKeyCount+1)))
 	}
 	countBefore := reads.totalCount.Load()
-	require.NoError(t,
-		f.readView(func(v *view) { require.Len(t, v.readReplacedRows([]*apply.DecodedBatch{&batch}), newKeyCount) }))
+	batches := []*sharedBatch{{targets: listTargets(&batch)}}
+	require.NoError(t, f.readView(func(v *view) { require.Len(t, v.readReplacedRows(batches), newKeyCount) }))
 	require.Less(t, reads.totalCount.Load()-countBefore, int64(newKeyCount/2))
 }
 

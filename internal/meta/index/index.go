@@ -61,6 +61,7 @@ type Index struct {
 	databaseName string
 	applyCaches  *apply.Caches
 	rowCache     *rowCache
+	batchCache   batchCache
 	// lookupSlots is shared by all reads. Apply has its own, so that they cannot starve it.
 	lookupSlots *semaphore.Weighted
 	keyFilters  keyFilters

@@ -69,7 +69,7 @@ func TestOneLogGivesEqualResultsWithEachCacheFilterAndGroupSize(t *testing.T) {
 
 // listLoggedLookups returns a lookup of each key and version that the log names in an existing bucket.
 func (f *fixture) listLoggedLookups() (lookups []indexquery.ResolveQuery) {
-	for _, target := range listTargets(decodeBatches(f.log)) {
+	for _, target := range joinTargets(f.decodeBatches(f.log)) {
 		if bucket := f.state.Load().BucketsByID[target.key.Bucket]; bucket != nil {
 			lookups = append(lookups,
 				indexquery.ResolveQuery{Bucket: bucket.Name, Key: target.key.Key, Version: target.version})

@@ -1,9 +1,6 @@
 package index
 
 import (
-	"iter"
-	"runtime"
-
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/apply"
@@ -13,7 +10,7 @@ import (
 // Prefetch loads the rows that proposals will replace into the row cache. It may run concurrently
 // with Apply. A storage error is left for Apply to meet and report.
 func (x *Index) Prefetch(proposals []model.Proposal) {
-	targets := listTargets(decodeBatches(proposals))
+	targets := joinTargets(x.decodeBatches(proposals))
 	_ = x.readView(func(v *view) { v.readTargets(targets) })
 }
 
@@ -23,20 +20,26 @@ type commandTarget struct {
 	version model.VersionID
 }
 
-func listTargets(batches []*apply.DecodedBatch) (targets []commandTarget) {
-	for _, batch := range batches {
-		for i := range batch.Commands {
-			command := &batch.Commands[i]
-			switch key, hasKey := command.GetObjectKey(); {
-			case command.DeleteObject != nil:
-				targets = append(targets, commandTarget{command.DeleteObject.Target, command.DeleteObject.Version})
-			case hasKey:
-				targets = append(targets, commandTarget{key, model.LatestVersion})
-			case command.Maintenance != nil && command.Maintenance.ExpireVersion != nil:
-				expiry := command.Maintenance.ExpireVersion
-				targets = append(targets, commandTarget{expiry.Target, expiry.Version})
-			}
+func listTargets(batch *apply.DecodedBatch) []commandTarget {
+	targets := make([]commandTarget, 0, len(batch.Commands))
+	for i := range batch.Commands {
+		command := &batch.Commands[i]
+		switch key, hasKey := command.GetObjectKey(); {
+		case command.DeleteObject != nil:
+			targets = append(targets, commandTarget{command.DeleteObject.Target, command.DeleteObject.Version})
+		case hasKey:
+			targets = append(targets, commandTarget{key, model.LatestVersion})
+		case command.Maintenance != nil && command.Maintenance.ExpireVersion != nil:
+			expiry := command.Maintenance.ExpireVersion
+			targets = append(targets, commandTarget{expiry.Target, expiry.Version})
 		}
+	}
+	return targets
+}
+
+func joinTargets(batches []*sharedBatch) (targets []commandTarget) {
+	for _, batch := range batches {
+		targets = append(targets, batch.targets...)
 	}
 	return targets
 }
@@ -65,8 +68,8 @@ func (v *view) readTargets(targets []commandTarget) []*rows.Version {
 }
 
 // readReplacedRows returns the row of rows.TableCurrent, or nil, for each key that the batches change.
-func (v *view) readReplacedRows(batches []*apply.DecodedBatch) map[indexcmd.ObjectKey]*rows.Version {
-	targets := listTargets(batches)
+func (v *view) readReplacedRows(batches []*sharedBatch) map[indexcmd.ObjectKey]*rows.Version {
+	targets := joinTargets(batches)
 	storedRows := make(map[indexcmd.ObjectKey]*rows.Version, len(targets))
 	for i, row := range v.readTargets(targets) {
 		storedRows[targets[i].key] = row
@@ -75,11 +78,12 @@ func (v *view) readReplacedRows(batches []*apply.DecodedBatch) map[indexcmd.Obje
 }
 
 // findAbsentBlobs looks for each new blob of the batches that the blob filter may contain.
-func (v *view) findAbsentBlobs(batches []*apply.DecodedBatch, caches *apply.Caches) map[model.BlobID]bool {
+func (v *view) findAbsentBlobs(batches []*sharedBatch, caches *apply.Caches) map[model.BlobID]bool {
 	var blobs []model.BlobID
 	for _, batch := range batches {
-		for i := range batch.Commands {
-			if put := batch.Commands[i].PutObject; put != nil && put.Placement != nil && len(put.Object.Blobs) > 0 {
+		for i := range batch.decoded.Commands {
+			put := batch.decoded.Commands[i].PutObject
+			if put != nil && put.Placement != nil && len(put.Object.Blobs) > 0 {
 				if id := put.Object.Blobs[len(put.Object.Blobs)-1].ID; caches.MayContainBlob(id) {
 					blobs = append(blobs, id)
 				}
@@ -100,32 +104,11 @@ func (v *view) findAbsentBlobs(batches []*apply.DecodedBatch, caches *apply.Cach
 // prefetchRows reads, in parallel, the rows that the commands are certain to need: the version
 // that each one replaces, and the row that would show its blob to be a duplicate. Applying is
 // serial, and would otherwise wait for the disk once for each.
-func (x *Index) prefetchRows(t *apply.Transaction, batches []*apply.DecodedBatch) {
+func (x *Index) prefetchRows(t *apply.Transaction, batches []*sharedBatch) {
 	if x.config.Tuning.DisablesPrefetch {
 		return
 	}
 	opened := x.openView()
 	t.CurrentRows, t.AbsentBlobs = opened.readReplacedRows(batches), opened.findAbsentBlobs(batches, x.applyCaches)
 	t.RecordError(opened.close())
-}
-
-// bytesPerDecoder is the least input for which starting a goroutine pays.
-const bytesPerDecoder = 16 << 10
-
-// decodeBatches returns the batch of each proposal. It decodes a large input in parallel.
-func decodeBatches(proposals []model.Proposal) []*apply.DecodedBatch {
-	batches := make([]*apply.DecodedBatch, len(proposals))
-	byteCount := 0
-	for _, proposal := range proposals {
-		byteCount += len(proposal.Data)
-	}
-	decoderCount := min(runtime.GOMAXPROCS(0), len(proposals), byteCount/bytesPerDecoder)
-	// No decoder returns an error.
-	_ = runWorkers(newWorkerSlots(), decoderCount, len(proposals), func(indexes iter.Seq[int]) error {
-		for i := range indexes {
-			batches[i] = apply.DecodeBatch(proposals[i].Data)
-		}
-		return nil
-	})
-	return batches
 }

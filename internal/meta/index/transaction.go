@@ -18,10 +18,11 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 	start := time.Now()
 	results := make([][]byte, len(proposals))
 	err := x.runTransaction(position, func(t *apply.Transaction) {
-		batches := decodeBatches(proposals)
+		batches := x.decodeBatches(proposals)
+		x.batchCache.dropBatches(position.Index)
 		x.prefetchRows(t, batches)
 		for i, batch := range batches {
-			results[i] = t.ApplyProposal(proposals[i].Index, batch)
+			results[i] = t.ApplyProposal(proposals[i].Index, batch.decoded)
 		}
 	})
 	if err != nil {

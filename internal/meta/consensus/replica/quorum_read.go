@@ -77,7 +77,8 @@ func (s *Storage) recordChanges(task *AppendTask) {
 			changes.RecordGlobalChange(entry.GetIndex())
 		case len(data) == 0 || data[0] == entryKindChecksum:
 		case data[0] == entryKindProposal:
-			changes.RecordProposal(entry.GetIndex(), data[1:])
+			proposal := model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data[1:]}
+			changes.RecordEffects(entry.GetIndex(), s.machine.ListEffects(proposal))
 		default:
 			changes.RecordGlobalChange(entry.GetIndex())
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
@@ -17,6 +18,10 @@ type StateMachine interface {
 	// stores position atomically with their effects. They are visible to readers on return, but
 	// need not be durable. The outcome must not depend on how the log is divided into calls.
 	Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error)
+
+	// ListEffects returns the lookups that proposal can change if it is applied. The result depends only
+	// on proposal.Data. ListEffects may overlap every other call.
+	ListEffects(proposal model.Proposal) []indexcmd.Effect
 
 	// Sync makes every Apply that has returned durable. The log is truncated only after it.
 	Sync() error

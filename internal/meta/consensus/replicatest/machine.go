@@ -15,6 +15,7 @@ import (
 
 	"photostore/internal/base/codec"
 	"photostore/internal/base/fsync"
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
@@ -152,4 +153,9 @@ func (Verifier) VerifyPosition(fileSystem vfs.FS, directory string, logIndex mod
 		err = fmt.Errorf("the checkpoint is at log index %d, expected %d", machine.GetPosition().Index, logIndex)
 	}
 	return err
+}
+
+// ListEffects implements replica.StateMachine.
+func (*Machine) ListEffects(model.Proposal) []indexcmd.Effect {
+	return []indexcmd.Effect{{IsGlobal: true}}
 }

@@ -141,6 +141,18 @@ func DecodeBatch(data []byte) *DecodedBatch {
 	return decoded
 }
 
+// ListEffects returns the effect of each command. A proposal that has no batch counts as global.
+func (b *DecodedBatch) ListEffects() []indexcmd.Effect {
+	if b.err != nil {
+		return []indexcmd.Effect{{IsGlobal: true}}
+	}
+	effects := make([]indexcmd.Effect, len(b.Commands))
+	for i := range b.Commands {
+		effects[i] = b.Commands[i].GetEffect()
+	}
+	return effects
+}
+
 // ApplyProposal applies the batch at log index, which it may modify, and returns an encoded indexcmd.BatchResult.
 func (t *Transaction) ApplyProposal(index model.LogIndex, decoded *DecodedBatch) []byte {
 	batch := &decoded.Batch
