@@ -50,7 +50,7 @@ func (e clientEnvironment) AwaitLookup(lookup *metaclient.PendingLookup) {
 
 func (e clientEnvironment) LookUpWithReadIndex(
 	ctx context.Context, query indexquery.ResolveQuery,
-) (*indexquery.QueryResult, *indexquery.State, error) {
+) (*indexquery.ResolveResult, *indexquery.State, error) {
 	known := e.GetState()
 	if known.Cluster != 0 {
 		e.countPath(pathLookupUnconfirmed)
@@ -62,7 +62,7 @@ func (e clientEnvironment) LookUpWithReadIndex(
 	if err != nil {
 		return nil, nil, err
 	}
-	return &results[0], &state, nil
+	return new(results[0].GetResolveResult()), &state, nil
 }
 
 func (e clientEnvironment) HandleState(state *indexquery.State) {

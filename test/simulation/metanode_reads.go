@@ -37,7 +37,7 @@ func (m *metaProcess) handleQuorumRead(request *quorumread.Request, respond func
 	m.startTask(func() {
 		serve(func(
 			lookups []indexquery.ResolveQuery,
-		) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+		) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error) {
 			m.sleep(m.drawDuration(0, attemptTimeout))
 			return m.index.LookUp(lookups)
 		})

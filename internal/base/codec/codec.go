@@ -38,6 +38,21 @@ func Marshal(value any) []byte {
 	return data
 }
 
+// UseEncoding is Marshal without an allocation for the result. use must not retain data.
+func UseEncoding(value any, use func(data []byte)) {
+	if err := encoder.NewEncoder(writerFunc(use)).Encode(value); err != nil {
+		panic(fmt.Errorf("encode %T: %w", value, err))
+	}
+}
+
+// writerFunc gets a whole value from a cbor.Encoder, in the library's pooled buffer.
+type writerFunc func(data []byte)
+
+func (use writerFunc) Write(data []byte) (int, error) {
+	use(data)
+	return len(data), nil
+}
+
 // Unmarshal decodes data into value, which keeps no reference to data.
 func Unmarshal(data []byte, value any) error {
 	if err := decoder.Unmarshal(data, value); err != nil {

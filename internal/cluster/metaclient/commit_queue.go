@@ -56,8 +56,9 @@ func (p *Proposal) complete(result indexcmd.CommandResult) {
 }
 
 // computeWeight returns the share of maxBatchWeight that command takes.
-func computeWeight(command *indexcmd.Command) int {
-	return 1 + len(codec.Marshal(command))/bytesPerWeight
+func computeWeight(command *indexcmd.Command) (weight int) {
+	codec.UseEncoding(command, func(data []byte) { weight = 1 + len(data)/bytesPerWeight })
+	return weight
 }
 
 // commitQueue orders a session's proposals into numbered batches. It performs no I/O.

@@ -29,7 +29,7 @@ type Environment interface {
 	// LookUpWithReadIndex blocks until it has a linearizable answer to query, or an error.
 	LookUpWithReadIndex(
 		ctx context.Context, query indexquery.ResolveQuery,
-	) (*indexquery.QueryResult, *indexquery.State, error)
+	) (*indexquery.ResolveResult, *indexquery.State, error)
 	// HandleState receives each state that the Core adopts, in order. It does not block.
 	HandleState(state *indexquery.State)
 	// SignalCommitWork asks for a call of Core.TakeBatch. It does not block.

@@ -33,7 +33,7 @@ func (networkEnvironment) AwaitLookup(lookup *PendingLookup) { lookup.done.Wait(
 
 func (e networkEnvironment) LookUpWithReadIndex(
 	ctx context.Context, query indexquery.ResolveQuery,
-) (*indexquery.QueryResult, *indexquery.State, error) {
+) (*indexquery.ResolveResult, *indexquery.State, error) {
 	return e.client.lookUpWithReadIndex(ctx, query)
 }
 

@@ -27,7 +27,7 @@ func (m instantMember) StartQuorumCall(
 	m.roundCount.Add(1)
 	complete(&quorumread.Response{
 		MemberID: 1, Voters: []uint64{1}, Probe: quorumread.Probe{HoldsWitness: true},
-		Results: make([]indexquery.QueryResult, len(request.Lookups)),
+		Results: make([]indexquery.ResolveResult, len(request.Lookups)),
 	}, nil)
 }
 

@@ -32,6 +32,8 @@ type quorumReader struct {
 	tracker quorumread.Tracker
 	// queue has the rounds that were not sent. Only the last can have room.
 	queue []*lookupRound
+	// openLookups has the lookups of the last round of queue, if there is one.
+	openLookups map[indexquery.ResolveQuery]*PendingLookup
 	// expectedLookupCount is the capacity of a new round. It follows the larger of the recent rounds.
 	expectedLookupCount int
 	// inFlightCount counts the rounds that wait for a majority. The newest was sent at sentAt.
@@ -40,13 +42,14 @@ type quorumReader struct {
 	// overlapTimer is armed while isOverlapPending.
 	overlapTimer     Timer
 	isOverlapPending bool
+	// work is empty outside update. A local variable would escape to the heap for each lookup.
+	work pendingWork
 }
 
 // lookupRound is a set of distinct lookups. Its fields belong to quorumReader.mutex.
 type lookupRound struct {
 	queries []indexquery.ResolveQuery
 	waiters []*PendingLookup
-	byQuery map[indexquery.ResolveQuery]*PendingLookup
 
 	round  *quorumread.Round
 	sentAt time.Duration
@@ -58,7 +61,6 @@ type lookupRound struct {
 func newLookupRound(capacity int) *lookupRound {
 	return &lookupRound{
 		queries: make([]indexquery.ResolveQuery, 0, capacity), waiters: make([]*PendingLookup, 0, capacity),
-		byQuery: make(map[indexquery.ResolveQuery]*PendingLookup, capacity),
 	}
 }
 
@@ -84,7 +86,10 @@ type roundCall struct {
 }
 
 func newQuorumReader(core *Core) *quorumReader {
-	r := &quorumReader{core: core, origin: core.environment.ReadMonotonicClock()}
+	r := &quorumReader{
+		core: core, origin: core.environment.ReadMonotonicClock(),
+		openLookups: map[indexquery.ResolveQuery]*PendingLookup{},
+	}
 	r.overlapTimer = core.environment.StartTimer(time.Hour, r.endOverlapDelay)
 	r.overlapTimer.Stop()
 	return r
@@ -107,13 +112,14 @@ func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *Pendi
 				return
 			}
 			r.queue = append(r.queue, newLookupRound(r.expectedLookupCount))
+			clear(r.openLookups)
 		}
 		open := r.queue[len(r.queue)-1]
-		waiter = open.byQuery[query]
+		waiter = r.openLookups[query]
 		if waiter == nil {
 			waiter = &PendingLookup{}
 			waiter.done.Add(1)
-			open.byQuery[query] = waiter
+			r.openLookups[query] = waiter
 			open.queries, open.waiters = append(open.queries, query), append(open.waiters, waiter)
 		}
 	})
@@ -122,10 +128,11 @@ func (r *quorumReader) startLookup(query indexquery.ResolveQuery) (waiter *Pendi
 
 // update runs change under the mutex, and then sends the rounds that are due.
 func (r *quorumReader) update(change func(*pendingWork)) {
-	var work pendingWork
 	r.mutex.Lock()
-	change(&work)
-	r.startDueRounds(&work)
+	change(&r.work)
+	r.startDueRounds(&r.work)
+	work := r.work
+	r.work = pendingWork{}
 	r.mutex.Unlock()
 	for _, next := range work.calls {
 		r.sendCall(next)
@@ -172,7 +179,7 @@ func (r *quorumReader) startRound(now time.Duration, next *lookupRound, work *pe
 	quorumread.ExemptLeader(members, state.Leader)
 	var calls []*quorumread.Call
 	next.round, calls = quorumread.StartRound(next.queries, members, state.Witness, knownIndex)
-	next.byQuery, next.sentAt, next.isInFlight = nil, now, true
+	next.sentAt, next.isInFlight = now, true
 	next.timer = r.core.environment.StartTimer(r.getRoundTimeout(), func() {
 		r.update(func(work *pendingWork) { r.handleTimeout(next, work) })
 	})

@@ -128,7 +128,7 @@ func (c *Core) usesQuorumReads(known *indexquery.State) bool {
 
 func (c *Core) lookUp(
 	ctx context.Context, query indexquery.ResolveQuery,
-) (*indexquery.QueryResult, *indexquery.State, error) {
+) (*indexquery.ResolveResult, *indexquery.State, error) {
 	if !c.usesQuorumReads(c.state.Load()) {
 		return c.environment.LookUpWithReadIndex(ctx, query)
 	}
@@ -143,7 +143,7 @@ func (c *Core) lookUp(
 // round ends within a few timeouts, so the wait for it ignores ctx.
 func (c *Core) awaitLookup(
 	ctx context.Context, query indexquery.ResolveQuery, waiter *PendingLookup,
-) (*indexquery.QueryResult, *indexquery.State, error) {
+) (*indexquery.ResolveResult, *indexquery.State, error) {
 	c.environment.AwaitLookup(waiter)
 	if outcome := waiter.outcome; outcome.Result != nil && outcome.Result.Error == nil {
 		return outcome.Result, outcome.State, nil
@@ -154,7 +154,7 @@ func (c *Core) awaitLookup(
 
 func (c *Client) lookUpWithReadIndex(
 	ctx context.Context, query indexquery.ResolveQuery,
-) (*indexquery.QueryResult, *indexquery.State, error) {
+) (*indexquery.ResolveResult, *indexquery.State, error) {
 	response, index, err := c.lookups.submit(ctx, query)
 	if err != nil {
 		// A caller that gives up before its batch does would not learn why the members refuse it.
@@ -163,7 +163,7 @@ func (c *Client) lookUpWithReadIndex(
 		}
 		return nil, nil, err
 	}
-	result := &response.Results[index]
+	result := new(response.Results[index].GetResolveResult())
 	if result.Error != nil {
 		return nil, nil, result.Error
 	}

@@ -25,11 +25,11 @@ type Response struct {
 	// MemberID is the sender's Raft ID.
 	MemberID uint64 `cbor:"1,keyasint"`
 	// Applied is the last entry in the view that State, Voters and Results describe.
-	Applied model.Witness            `cbor:"2,keyasint"`
-	State   indexquery.State         `cbor:"3,keyasint"`
-	Voters  []uint64                 `cbor:"4,keyasint"`
-	Results []indexquery.QueryResult `cbor:"5,keyasint,omitempty"`
-	Probe   Probe                    `cbor:"6,keyasint"`
+	Applied model.Witness              `cbor:"2,keyasint"`
+	State   indexquery.State           `cbor:"3,keyasint"`
+	Voters  []uint64                   `cbor:"4,keyasint"`
+	Results []indexquery.ResolveResult `cbor:"5,keyasint,omitempty"`
+	Probe   Probe                      `cbor:"6,keyasint"`
 	// ClientCount is the number of gateways that have recently called this member.
 	ClientCount int `cbor:"7,keyasint,omitempty"`
 }

@@ -12,7 +12,7 @@ type Outcome struct {
 	// Position is the lookup's index in the round.
 	Position int
 	// Result and State are nil unless the answer is confirmed. The lookup then needs ReadIndex.
-	Result *indexquery.QueryResult
+	Result *indexquery.ResolveResult
 	State  *indexquery.State
 }
 

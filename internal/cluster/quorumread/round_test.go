@@ -42,7 +42,7 @@ func (v *voter) appendCommand(index uint64, command indexcmd.Command) {
 
 func (v *voter) answerCall(call *Call) *Response {
 	response := v.response
-	response.Results = make([]indexquery.QueryResult, len(call.Request.Lookups))
+	response.Results = make([]indexquery.ResolveResult, len(call.Request.Lookups))
 	response.Probe.BaseIndex, response.Probe.Changes = v.table.FindChanges(call.Request.Slots, call.Request.KnownIndex)
 	return &response
 }

@@ -87,7 +87,7 @@ func (f *fixture) replayWithFaults(variant replayVariant) {
 		return openConfiguredIndex(f, Config{FS: fs, CacheBytes: cacheBytes, Tuning: variant.tuning})
 	}
 	lookups := f.listLoggedLookups()
-	lookUpAll := func(index *Index) []indexquery.QueryResult {
+	lookUpAll := func(index *Index) []indexquery.ResolveResult {
 		results, _, _, err := index.LookUp(lookups)
 		require.NoError(f, err)
 		return results

@@ -53,11 +53,15 @@ var ErrNotCached = errors.New("the lookups cannot be answered from the caches")
 // LookUp is Read for lookups. It also returns the position of the view.
 func (x *Index) LookUp(
 	lookups []indexquery.ResolveQuery,
-) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
-	return x.answerLookups(lookups, x.useDatabase, func(v *view, results []indexquery.QueryResult) error {
-		v.answerQueries(x.lookupSlots, results, func(i int) indexquery.Query {
+) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error) {
+	return x.answerLookups(lookups, x.useDatabase, func(v *view, results []indexquery.ResolveResult) error {
+		answers := make([]indexquery.QueryResult, len(lookups))
+		v.answerQueries(x.lookupSlots, answers, func(i int) indexquery.Query {
 			return indexquery.Query{Resolve: &lookups[i]}
 		})
+		for i := range answers {
+			results[i] = answers[i].GetResolveResult()
+		}
 		return nil
 	})
 }
@@ -66,13 +70,15 @@ func (x *Index) LookUp(
 // lookup that the key filter and the row cache cannot answer.
 func (x *Index) LookUpCached(
 	lookups []indexquery.ResolveQuery,
-) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
-	return x.answerLookups(lookups, x.tryUseDatabase, func(v *view, results []indexquery.QueryResult) error {
+) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error) {
+	return x.answerLookups(lookups, x.tryUseDatabase, func(v *view, results []indexquery.ResolveResult) error {
 		for i := range lookups {
-			err := v.Answer(&indexquery.Query{Resolve: &lookups[i]}, &results[i])
-			if err != nil || !v.resolveCachedObject(&lookups[i], &results[i]) {
+			var answer indexquery.QueryResult
+			err := v.Answer(&indexquery.Query{Resolve: &lookups[i]}, &answer)
+			if err != nil || !v.resolveCachedObject(&lookups[i], &answer) {
 				return ErrNotCached
 			}
+			results[i] = answer.GetResolveResult()
 		}
 		return nil
 	})
@@ -92,13 +98,13 @@ func (x *Index) tryUseDatabase(operation func() error) error {
 
 func (x *Index) answerLookups(
 	lookups []indexquery.ResolveQuery, useDatabase func(func() error) error,
-	answer func(*view, []indexquery.QueryResult) error,
-) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error) {
+	answer func(*view, []indexquery.ResolveResult) error,
+) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error) {
 	if len(lookups) == 0 {
 		newest := x.state.Load()
 		return nil, newest.BuildWireState(), newest.Position, nil
 	}
-	results := make([]indexquery.QueryResult, len(lookups))
+	results := make([]indexquery.ResolveResult, len(lookups))
 	var viewed *rows.State
 	err := useDatabase(func() error {
 		opened := x.openView()

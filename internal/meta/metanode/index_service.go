@@ -48,7 +48,10 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err != nil {
 		return nil, err
 	}
-	limitResponseSize(results)
+	var budget responseBudget
+	for i := range results {
+		budget.admitObject(&results[i].Object, &results[i].Error)
+	}
 	return &wire.ReadResponse{State: n.addGroupStatus(state), Results: results}, nil
 }
 
@@ -56,21 +59,19 @@ func isListing(query indexquery.Query) bool {
 	return query.ListObjects != nil || query.ListUploads != nil || query.ListParts != nil
 }
 
-// limitResponseSize refuses the lookups whose manifests do not fit into the response.
-func limitResponseSize(results []indexquery.QueryResult) {
-	blobCount := 0
-	for index := range results {
-		object := results[index].Object
-		switch {
-		case object == nil:
-		case blobCount+len(object.Blobs)+len(object.Parts) > maxBlobsPerResponse:
-			results[index] = indexquery.QueryResult{
-				Error: model.Errorf(model.CodeOverloaded, "too many very large objects were requested at once"),
-			}
-		default:
-			blobCount += len(object.Blobs) + len(object.Parts)
-		}
+// responseBudget counts the blobs and parts of the manifests in one response.
+type responseBudget struct{ blobCount int }
+
+// admitObject takes two fields of a result, and replaces an object that does not fit by an error.
+func (b *responseBudget) admitObject(object **model.Object, resultErr **model.Error) {
+	if *object == nil {
+		return
 	}
+	if blobCount := b.blobCount + len((*object).Blobs) + len((*object).Parts); blobCount <= maxBlobsPerResponse {
+		b.blobCount = blobCount
+		return
+	}
+	*object, *resultErr = nil, model.Errorf(model.CodeOverloaded, "too many very large objects were requested at once")
 }
 
 func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {

@@ -21,7 +21,10 @@ func TestResponseKeepsTheLookupsThatFitIntoAMessage(t *testing.T) {
 	}
 	results = append(results, indexquery.QueryResult{Object: small}, indexquery.QueryResult{})
 
-	limitResponseSize(results)
+	var budget responseBudget
+	for i := range results {
+		budget.admitObject(&results[i].Object, &results[i].Error)
+	}
 	for position, result := range results {
 		if position == fittingCount+1 {
 			require.Nil(t, result.Object)

@@ -21,7 +21,10 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 		if err != nil {
 			return nil, err
 		}
-		limitResponseSize(response.Results)
+		var budget responseBudget
+		for i := range response.Results {
+			budget.admitObject(&response.Results[i].Object, &response.Results[i].Error)
+		}
 		status := n.group.GetStatus()
 		response.State.Leader, response.State.Members = status.Leader, status.Members
 		response.ClientCount = clients.RecordClient(time.Now(), request.Client)

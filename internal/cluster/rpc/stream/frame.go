@@ -81,19 +81,33 @@ type OutgoingFrame struct {
 func EncodeFrame(kind Kind, method string, message any, payload Payload) (OutgoingFrame, error) {
 	payload.Buffer.Retain()
 	payload.BypassesTLS = payload.File != nil || (payload.BypassesTLS && payload.Buffer != nil)
-	frame := OutgoingFrame{
-		kind: kind, head: buffer.Get(initialHeadSize), methodSize: uint8(len(method)), payload: payload,
-	}
-	data, err := AppendMessage(append(frame.head.Bytes[:0], method...), message)
+	head, err := encodeHead(method, message)
+	frame := OutgoingFrame{kind: kind, head: head, methodSize: uint8(len(method)), payload: payload}
 	if err == nil {
-		err = checkSizes(len(data)-len(method), payload.getSize())
+		err = checkSizes(head.Len()-len(method), payload.getSize())
 	}
 	if err != nil {
 		frame.Release()
 		return OutgoingFrame{}, model.Errorf(model.CodeInternal, "encode %T: %v", message, err)
 	}
-	frame.head.Bytes = data
 	return frame, nil
+}
+
+// encodeHead returns method and the encoding of message in a pooled buffer, even after an error.
+func encodeHead(method string, message any) (*buffer.Buffer, error) {
+	switch message.(type) {
+	case nil, encoding.BinaryAppender:
+		head := buffer.Get(initialHeadSize)
+		var err error
+		head.Bytes, err = AppendMessage(append(head.Bytes[:0], method...), message)
+		return head, err
+	}
+	var head *buffer.Buffer
+	codec.UseEncoding(message, func(data []byte) {
+		head = buffer.Get(len(method) + len(data))
+		head.Bytes = append(append(head.Bytes[:0], method...), data...)
+	})
+	return head, nil
 }
 
 // AppendMessage appends the encoding of message, which may be nil.

@@ -88,7 +88,7 @@ func (s *Storage) recordChanges(task *AppendTask) {
 // LookupFunc answers lookups from one view of the state machine, and describes that view.
 type LookupFunc func(
 	[]indexquery.ResolveQuery,
-) ([]indexquery.QueryResult, indexquery.State, model.AppliedPosition, error)
+) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error)
 
 // AnswerQuorumRead takes no lock of the core, and may run concurrently with everything. getStatus
 // returns the status that the core had after its last output.
