@@ -177,6 +177,15 @@ func (s MemberStatus) DescribeProblem() string {
 	return ""
 }
 
+// SnapshotOffer is the data of a leader's MsgSnap. Releases before 0.3.0 neither send nor read it.
+type SnapshotOffer struct {
+	Group uint64 `cbor:"1,keyasint"`
+	// History is the newest part of the leader's committed log.
+	History model.History `cbor:"2,keyasint"`
+	// SourceAddress names the follower from which to copy the checkpoint. If it is empty, the leader provides it.
+	SourceAddress string `cbor:"3,keyasint,omitempty"`
+}
+
 // CheckpointID names a checkpoint on the member that created it.
 type CheckpointID uint64
 

@@ -73,6 +73,8 @@ type cluster struct {
 	tickCount       int
 	messageCounts   map[raftpb.MessageType]int
 	sentEntryCount  int
+	// replaceSource, unless nil, returns the member that answers a request for a checkpoint of source.
+	replaceSource func(source *member) *member
 }
 
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
@@ -200,6 +202,9 @@ func (c *cluster) dispatchOutput(m *member) {
 }
 
 func (c *cluster) fetchSnapshot(m, source *member) {
+	if c.replaceSource != nil {
+		source = c.replaceSource(source)
+	}
 	if source.core == nil || !source.core.GetStatus().IsInitialized {
 		m.core.CompleteFetch(replica.Record{}, fmt.Errorf("%s has no state", source.name))
 		return

@@ -470,8 +470,8 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return hardState, s.core.record.buildConfState(), nil
 }
 
-// Snapshot returns an offer without data; see filterSnapshotOffer.
-func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return s.core.record.buildSnapshot(), nil }
+// Snapshot returns an offer without the state; see filterSnapshotOffer.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return s.core.buildSnapshotOffer(), nil }
 
 // raftLogger does not format Raft's informational lines, some of which are written for each message.
 type raftLogger struct{ *raft.DefaultLogger }

@@ -231,10 +231,7 @@ func (c *Core) TransferLeadership(name string) error {
 func (c *Core) chooseSuccessor(name string) (id, matchIndex uint64) {
 	progress := c.node.Status().Progress
 	for _, member := range c.record.Members {
-		isCandidate := member.ID != c.state.ID && !member.IsLearner && (name == "" || member.Name == name)
-		report := c.getPeer(member.ID).report
-		isHealthy := !report.IsStalled && !report.IsCorrupt && !c.differsFromMajority(report)
-		if !isCandidate || !c.isReachable(member.ID) || !isHealthy {
+		if (name != "" && member.Name != name) || !c.isHealthyFollower(member) {
 			continue
 		}
 		if match := progress[member.ID].Match; id == raft.None || match > matchIndex {
@@ -242,4 +239,13 @@ func (c *Core) chooseSuccessor(name string) (id, matchIndex uint64) {
 		}
 	}
 	return id, matchIndex
+}
+
+// isHealthyFollower reports whether member is another voter that is reachable and has reported no problem.
+func (c *Core) isHealthyFollower(member model.Member) bool {
+	if member.ID == c.state.ID || member.IsLearner || !c.isReachable(member.ID) {
+		return false
+	}
+	report := c.getPeer(member.ID).report
+	return !report.IsStalled && !report.IsCorrupt && !c.differsFromMajority(report)
 }

@@ -23,12 +23,13 @@ const (
 )
 
 // snapshotState is the receiver's side of a snapshot. The leader keeps no state for a transfer:
-// it repeats an offer without data until the follower's log connects to its own. The follower pulls
+// it repeats an offer until the follower's log connects to its own. The follower pulls
 // a checkpoint outside Raft, and passes the next offer to Raft as if it had carried that checkpoint.
 // A crash, a lost message or a new leader therefore needs no handling of its own.
 type snapshotState struct {
 	isFetching, isInstalling bool
 	retryAt                  int
+	source                   snapshotSource
 	// staged describes the complete checkpoint in the staged directory.
 	staged *Record
 	// olderOfferCount counts the offers that were older than staged.
@@ -59,10 +60,11 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 		// Raft declines the offer and tells the leader its commit index.
 		return true
 	}
+	offer := decodeSnapshotOffer(message.GetSnapshot())
 	if snapshot.staged == nil {
 		if !snapshot.isFetching && c.now >= snapshot.retryAt {
 			snapshot.isFetching = true
-			c.output.FetchAddress = c.getAddress(message.GetFrom())
+			c.output.FetchAddress = snapshot.source.chooseAddress(c.now, offer, c.getAddress(message.GetFrom()))
 		}
 		return false
 	}
@@ -74,6 +76,12 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 		if snapshot.olderOfferCount >= maxOlderOfferCount {
 			snapshot.staged = nil
 		}
+		return false
+	}
+	if !snapshot.source.isConfirmedBy(offer, staged) {
+		c.config.Logger.Warn("discarding a snapshot that is not known to be part of the leader's log",
+			"index", staged.Applied.Index, "term", staged.Applied.Term)
+		snapshot.staged, snapshot.source.failureCount = nil, maxSourceFailureCount
 		return false
 	}
 	// The offer proves that this leader has committed the staged entry. No apply may be pending,
@@ -100,6 +108,7 @@ func (c *Core) CompleteFetch(staged Record, err error) {
 	if err != nil {
 		c.config.Logger.Warn("the snapshot transfer failed and will be resumed", "error", err)
 		c.snapshot.retryAt = c.now + fetchRetryTicks
+		c.snapshot.source.recordFailure(c.now)
 		return
 	}
 	c.snapshot.staged, c.snapshot.olderOfferCount = &staged, 0
@@ -115,7 +124,7 @@ func (c *Core) beginInstall() *Record {
 
 func (c *Core) completeInstall(record Record) {
 	c.config.Logger.Info("installed a snapshot", "index", record.Applied.Index)
-	c.snapshot.isInstalling = false
+	c.snapshot.isInstalling, c.snapshot.source = false, snapshotSource{}
 	c.snapshot.installCount++
 	c.health.checksums.startedIndex, c.health.isCorrupt = 0, false
 	c.health.checksums.last = wire.StateChecksum{}

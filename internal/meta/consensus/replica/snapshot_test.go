@@ -145,3 +145,44 @@ func TestNextLeaderStillHasTheLogThatALaggingMemberNeeds(t *testing.T) {
 	truncateSuccessorLog()
 	require.Less(t, successor.storage.GetLogSize(), uint64(512))
 }
+
+// listSnapshotSources empties a follower's disk, and returns whether each member that it then asks for a
+// checkpoint is the leader. substitute, unless nil, answers in place of any other.
+func (c *cluster) listSnapshotSources(substitute *member) (isLeader []bool) {
+	c.commit(3)
+	c.runTicks(2 * ticksPerSecond)
+	leader := c.waitForLeader()
+	c.replaceSource = func(source *member) *member {
+		isLeader = append(isLeader, source == leader)
+		if source != leader && substitute != nil {
+			return substitute
+		}
+		return source
+	}
+	c.restartOnDisk(c.listFollowers()[0], vfs.NewCrashableMem())
+	c.requireConverged()
+	return isLeader
+}
+
+func TestFollowerProvidesSnapshot(t *testing.T) {
+	require.Equal(t, []bool{false}, newCluster(t, 1, 3).listSnapshotSources(nil))
+}
+
+func TestLeaderProvidesSnapshotIfFollowerFails(t *testing.T) {
+	require.Equal(t, []bool{false, false, false, true}, newCluster(t, 1, 3).listSnapshotSources(&member{}))
+}
+
+func TestSnapshotOfAnotherGroupIsNotInstalled(t *testing.T) {
+	foreign := newCluster(t, 2, 1).members[0]
+	require.Equal(t, []bool{false, true}, newCluster(t, 1, 3).listSnapshotSources(foreign))
+}
+
+func TestSnapshotOfForkedLogIsNotInstalled(t *testing.T) {
+	// The same seed gives the same group, whose log then continues in another term.
+	c, forked := newCluster(t, 1, 3), newCluster(t, 1, 3)
+	forked.crash(forked.waitForLeader())
+	forked.commit(1)
+	source := forked.waitForLeader()
+	require.Equal(t, c.waitForLeader().core.GetReport().Group, source.core.GetReport().Group)
+	require.Equal(t, []bool{false, true}, c.listSnapshotSources(source))
+}
