@@ -155,6 +155,7 @@ func (c *Core) runLeaderDuties() {
 	if c.role != raft.StateLeader {
 		return
 	}
+	c.tickBackpressure()
 	c.repeatSnapshotOffers()
 	c.transferIfUnhealthy()
 	c.promoteLearner()
@@ -172,7 +173,11 @@ func (c *Core) Step(senderAddress string, message *raftpb.Message) {
 		c.senderAddresses[sender] = senderAddress
 	} else {
 		c.measureLeaderSilence(sender)
-		c.getPeer(sender).heardAt = c.now
+		peer := c.getPeer(sender)
+		peer.heardAt = c.now
+		if reportsAppliedIndex(message) {
+			peer.appliedIndex = message.GetCommit()
+		}
 	}
 	if !c.filterForkedMessage(message) {
 		return
@@ -309,6 +314,9 @@ func (c *Core) stopNode() {
 }
 
 func (c *Core) sendMessage(message *raftpb.Message) {
+	if reportsAppliedIndex(message) {
+		message.Commit = new(c.record.Applied.Index)
+	}
 	if address := c.getAddress(message.GetTo()); address != "" {
 		c.output.Messages = append(c.output.Messages, Envelope{Address: address, Message: message})
 	}

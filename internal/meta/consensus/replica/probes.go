@@ -23,6 +23,8 @@ type peer struct {
 	report                               wire.MemberReport
 	// previousCommit is the leader's commit index at the previous tick.
 	previousCommit uint64
+	// appliedIndex is from the peer's last response to this member as its leader.
+	appliedIndex uint64
 }
 
 func (c *Core) getPeer(id uint64) *peer {

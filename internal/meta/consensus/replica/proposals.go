@@ -36,6 +36,7 @@ type proposalQueue struct {
 	writeCount int
 	// membershipIndex is the index of the last membership change that this member proposed.
 	membershipIndex uint64
+	backpressure    backpressure
 }
 
 // Propose submits data to the state machine of every member.
@@ -75,7 +76,14 @@ func (c *Core) submitProposals() {
 		return
 	}
 	submitted := queue.waiting
-	queue.waiting = nil
+	switch count := c.countAppendableEntries(); {
+	case count == 0:
+		return
+	case count < len(submitted):
+		submitted, queue.waiting = submitted[:count], submitted[count:]
+	default:
+		queue.waiting = nil
+	}
 	entries := make([]*raftpb.Entry, len(submitted))
 	for offset := range submitted {
 		entries[offset] = submitted[offset].entry
@@ -117,7 +125,7 @@ func (c *Core) failProposals() {
 	c.dropProposals(queue.appended,
 		model.Errorf(model.CodeOutcomeUnknown, "%s lost leadership before the proposal was applied", c.config.Name))
 	c.dropProposals(queue.waiting, c.newNotLeaderError())
-	queue.appended, queue.waiting, queue.membershipIndex = nil, nil, 0
+	queue.appended, queue.waiting, queue.membershipIndex, queue.backpressure = nil, nil, 0, backpressure{}
 }
 
 func (c *Core) dropProposals(proposals []proposal, err error) {
