@@ -168,9 +168,9 @@ func (x *Index) renewKeyFilter() {
 			go x.scanKeys(filters.pending, current != nil)
 		}
 	}
-	// A stored filter may come from a member with a smaller cache.
+	// A stored filter may come from a member with a smaller cache. A few more words are not worth a scan.
 	hasRoom := current != nil && current.keyCount.Load() <= current.capacity &&
-		len(current.words) >= x.computeFilterWordCount(current.capacity)
+		len(current.words)+len(current.words)/spareKeyDivisor >= x.computeFilterWordCount(current.capacity)
 	if hasRoom || filters.pending != nil || filters.allocating != nil {
 		return
 	}
