@@ -41,6 +41,8 @@ func TestCorruptTableIsNotCopiedAndItsMemberHeals(t *testing.T) {
 			require.Contains(t, result.Stderr, "is corrupt")
 		},
 		"snapshot": func(_ *testing.T, cluster *harness.Cluster) {
+			// The only other follower, which is the corrupt member, provides the snapshot.
+			cluster.Run("member", "transfer", "meta-2")
 			cluster.Wipe("meta-3")
 			cluster.Start("meta-3")
 			cluster.WaitForReadiness("meta-3")
