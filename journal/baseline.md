@@ -1,6 +1,6 @@
 # The baseline
 
-The main job first ran from start to finish at commit `f824555`, which has the tag `baseline`.
+The main job first ran from start to finish at commit `f824555`.
 
 `scripts/bench-main-job.sh` on a 32-core AMD EPYC guest with one ext4 disk, servers on 16 cores and the generator on the other 16.
 Compilers and tests were running on the same machine, so this is one noisy run. `docs/performance.md` compares with the baseline on

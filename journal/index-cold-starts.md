@@ -39,7 +39,7 @@ At 2,000 lookups/s and 500 commits/s the p99 is already 12 and 19 ms, from the t
 | Variant, each added to those kept | Lookup p99 | Commit p50 | Commit p99 | Kept |
 |---|--:|--:|--:|---|
 | Start | 28; 26 | 36; 43 | 103; 121 | |
-| Huge pages for the heap | 24; 23 | 35; 40 | 97; 114 | No: within the noise, and an idle member grows. The next three rows had them |
+| Huge pages for the heap | 24; 23 | 35; 40 | 97; 114 | No: within the noise, and an idle member grows. The next three rows had them. [A later comparison](cpu-behind-the-gateway.md) reverses this verdict |
 | Prefetch when an entry is appended | 24; 23 | 22; 20 | 92; 73 | Yes |
 | 24 readers in all, in order, with two reads each at least | 22; 17 | 28; 21 | 88; 91 | Yes. The first 15 s had a lookup p99 of 88, not 171 |
 | No lookups for the leader | 18; 18 | 16; 16 | 43; 41 | Yes. The next minute, without it: 44; 27 and 128; 113 |

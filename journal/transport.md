@@ -36,11 +36,11 @@ consistent differences mean anything. Each cell is the median and the range of s
 | First version with one write for each TLS record, as `crypto/tls` does | 4.9 (4.1 to 5.3) |
 
 The read-ahead buffer was a wrong guess: it gained nothing measurable, presumably because its extra copy costs what the
-saved system calls gain. The commit "Remove the read-ahead buffer from the transport" removes it.
+saved system calls gain. Commit 69777e2 removes it.
 
 Serving cached reads on the connection's goroutine was faster in five of six pairs, by about a tenth, and its gain
 in CPU is within the noise. It must not make a connection wait for a cold disk, so it applies only after 256 reads
-in a row have each taken under 200 µs.
+in a row have each taken under 200 µs. [A later entry](read-path.md) replaces that rule by a read that cannot block.
 
 One caller alone pays 55 to 65 µs a call in the best runs, since nothing shares its wakeups and system calls.
 The gain over HTTP comes from concurrency on a connection, so it shrinks as the same load spreads over more nodes.

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds a release archive with a static binary, the systemd units and the manual, and prints its path.
+# Builds a release archive with a static binary, the systemd units, the manual and the journal that the
+# manual links to, and prints its path.
 #
 # Usage: scripts/build-release.sh [OUTPUT_DIRECTORY]   (default: dist; GOARCH selects the architecture)
 set -euo pipefail
@@ -12,7 +13,7 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
 CGO_ENABLED=0 GOOS=linux go build -trimpath -o "$staging_directory/$name/photostore" ./cmd/photostore
-cp -r README.md CHANGELOG.md LICENSE docs deploy "$staging_directory/$name"
+cp -r README.md CHANGELOG.md LICENSE docs journal deploy "$staging_directory/$name"
 mkdir -p "$output_directory"
 tar -C "$staging_directory" --sort=name --owner=0 --group=0 -czf "$output_directory/$name.tar.gz" "$name"
 (cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")

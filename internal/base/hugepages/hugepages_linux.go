@@ -1,7 +1,7 @@
 // Package hugepages backs the Go heap with transparent huge pages on a kernel that grants them only
 // on request. The result equals that of the kernel setting "always". It saves a gateway a tenth of
 // its CPU time, in page faults and address translation (journal/gateway-cpu.md). A data node's direct
-// reads need fewer segments, which made a virtual disk half as fast again (journal/cold-reads.md).
+// reads need fewer segments, which raised a virtual disk's read throughput by 50% (journal/cold-reads.md).
 package hugepages
 
 import (
