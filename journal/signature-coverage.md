@@ -30,8 +30,25 @@ A wrong guess: the newer subresources could simply be added to the string to sig
 `attributes`, so its requests would have failed with a misleading mismatch, and a URL for one operation would still have served the other.
 These operations now refuse Version 2 by name. The check reads the route table, so it covers future subresources too.
 
+## A signed value that is sent as two fields
+
+At first the gateway refused only the request whose value contained a separator. We assumed that the other reading, with two fields, was
+harmless, because it names the same key and method. It was not. With boto3's default signer and the template `attachment; filename="NAME"`,
+the name `a"&response-content-disposition=inline&response-content-type=text/html&response-z="` made a user's upload inline HTML.
+
+| Option | Result |
+|---|---|
+| Refuse every parameter after a `response-*` one | Rejected on paper. A disposition with a type or a version ID is an ordinary boto3 URL |
+| Refuse a value that ends inside a quoted string | Rejected on paper. Many applications do not escape quotes, so the name can close the string itself |
+| Refuse quotes in two parameters, and repeated, unknown or empty ones | Chosen. The template's closing quote has to land in a later parameter, and a valid name without quotes has no `=` |
+
+The cost is one honest request: a quoted file name beside a type such as `text/plain; charset="utf-8"`.
+
 ## What remains
 
-If an application signs a value that contains a separator, the gateway refuses that request. It cannot refuse the request in which the
-value is two fields, because an honest signer produces the same bytes. That request names the same key and method. Version 4 escapes its query
-and has no such case. Both versions let the sender choose unsigned standard headers, and Version 4 ignores repeated spaces in a value.
+Two accepted requests with one signature have one effect. But a signer can be made to sign something that is no valid header: metadata with a line
+break, or an unquoted file name with `=`. That request is refused. Its reading as two fields cannot be, because it is byte for byte what boto3
+sends for two metadata fields, or for a disposition and a type. It names the same key and method, and can replace no signed field. In an upload it can
+add only headers that sort after `x-amz-meta-`, so neither an ACL nor a copy source.
+
+Both versions let the sender choose unsigned standard headers, and Version 4 ignores repeated spaces in a value.

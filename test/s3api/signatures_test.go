@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -37,11 +38,40 @@ func (c client) TestLineBreakInVersion2URLMovesNoFieldBoundary(_ *testing.T) {
 	c.withoutCredentials().send("GET", "other", "").expectError(403, "AccessDenied")
 }
 
-func (c client) TestVersion2URLCarriesOrdinaryFileName(_ *testing.T) {
-	const disposition = `attachment; filename="Tom & Jerry&co=1?.jpg"`
+// An application signs a user's file name in one parameter, and the user sends it as several.
+func (c client) TestVersion2URLDoesNotSplitAFileNameIntoParameters(_ *testing.T) {
+	const name = "response-content-disposition"
 	c.putKeys("key")
-	request := c.newRawRequest("GET", "key", "", []field{{"response-content-disposition", disposition}})
-	c.sendRawRequest(c.signVersion2(request, true)).expectBody("key").expectHeader("Content-Disposition", disposition)
+	for _, disposition := range []string{
+		`inline; filename="a&response-content-type=text/html;b="`,
+		`inline; filename="a\"&response-content-type=text/html;b=\""`,
+		`inline; filename="a"&response-content-type=text/html;b=""`,
+		`inline; filename=a&response-content-disposition=inline; x`,
+		`attachment; filename="a"&response-content-disposition=inline; b=""`,
+		`inline; filename="a"&response-content-type=text/html&response-unknown=""`,
+		`inline; filename=a&response-content-tYpe=text/html`,
+		`inline; filename*=UTF-8''a&response-content-type`,
+	} {
+		signed := c.signVersion2(c.newRawRequest("GET", "key", "", []field{{name, disposition}}), true)
+		var parameters []field
+		for parameter := range strings.SplitSeq(name+"="+disposition, "&") {
+			name, value, _ := strings.Cut(parameter, "=")
+			parameters = append(parameters, field{name, value})
+		}
+		c.sendRawRequest(withParameters(signed, signed.path, parameters...)).expectError(400, "InvalidArgument")
+	}
+}
+
+func (c client) TestVersion2URLCarriesOrdinaryFileName(_ *testing.T) {
+	c.putKeys("key")
+	for _, fileName := range []string{`"Tom & Jerry&co=1?.jpg"`, `"5\" disk.jpg"`, `"5" disk.jpg"`, "cat.jpg"} {
+		disposition := "attachment; filename=" + fileName
+		request := c.signVersion2(c.newRawRequest("GET", "key", "", []field{
+			{"response-content-disposition", disposition}, {"response-content-type", "image/png"},
+			{"versionId", "null"},
+		}), true)
+		c.sendRawRequest(request).expectBody("key").expectHeader("Content-Disposition", disposition)
+	}
 }
 
 func (c client) TestVersion2AuthorizesNothingThatItDoesNotSign(_ *testing.T) {

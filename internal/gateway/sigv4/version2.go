@@ -116,34 +116,58 @@ func formatHeaderLinesV2(header http.Header, query Query) (string, error) {
 }
 
 func formatSubresourcesV2(query Query) (string, error) {
-	var subresources []string
-	for _, parameter := range slices.SortedFunc(slices.Values(query), comparePairs) {
-		switch {
-		case !IsSubresourceV2(parameter.Name):
-		case containsSeparatorV2(parameter):
+	subresources := slices.DeleteFunc(slices.SortedFunc(slices.Values(query), comparePairs),
+		func(parameter model.Pair) bool { return !IsSubresourceV2(parameter.Name) })
+	var text []byte
+	separator := byte('?')
+	for index, parameter := range subresources {
+		if reason := describeAmbiguityV2(subresources[:index], parameter); reason != "" {
 			return "", model.Errorf(model.CodeInvalidArgument,
-				"The query parameter %.64q contains a line break or another signed parameter, which Signature "+
-					"Version 2 cannot sign. Use %s.", parameter.Name, algorithmV4)
-		case parameter.Value == "":
-			subresources = append(subresources, parameter.Name)
-		default:
-			subresources = append(subresources, parameter.Name+"="+parameter.Value)
+				"The query parameter %.64q %s, which Signature Version 2 cannot sign unambiguously. Use %s.",
+				parameter.Name, reason, algorithmV4)
+		}
+		text, separator = append(append(text, separator), parameter.Name...), '&'
+		if parameter.Value != "" {
+			text = append(append(text, '='), parameter.Value...)
 		}
 	}
-	if len(subresources) == 0 {
-		return "", nil
-	}
-	return "?" + strings.Join(subresources, "&"), nil
+	return string(text), nil
 }
 
-// containsSeparatorV2 reports whether the signed text of subresource can also be read as several fields.
-func containsSeparatorV2(subresource model.Pair) bool {
-	for _, element := range strings.Split(subresource.Value, "&")[1:] {
+// describeAmbiguityV2 returns "" unless parameter can be several fields, or can have been cut from a file name
+// in one of the earlier subresources. A quoted name leaves its closing quote in the last field that is cut from
+// it. A name without quotes has no equals sign, so it yields only empty fields.
+func describeAmbiguityV2(earlier []model.Pair, parameter model.Pair) string {
+	header, isOverride := strings.CutPrefix(parameter.Name, "response-")
+	isHeader := func(name string) bool { return strings.ToLower(name) == header }
+	hasQuote := func(other model.Pair) bool { return strings.Contains(other.Value, `"`) }
+	var previousName string
+	if len(earlier) > 0 {
+		previousName = earlier[len(earlier)-1].Name
+	}
+	switch {
+	case containsSeparatorV2(parameter.Value):
+		return "contains a line break or another signed parameter"
+	case isOverride && !slices.ContainsFunc(model.ContentHeaderNames[:], isHeader):
+		return "is not the lower-case name of a response header"
+	case parameter.Name == previousName:
+		return "occurs twice"
+	case parameter.Value == "" && strings.HasPrefix(previousName, "response-"):
+		return "is empty"
+	case hasQuote(parameter) && slices.ContainsFunc(earlier, hasQuote):
+		return "is the second with a quotation mark"
+	}
+	return ""
+}
+
+// containsSeparatorV2 reports whether the value of a subresource can also be read as several fields.
+func containsSeparatorV2(value string) bool {
+	for _, element := range strings.Split(value, "&")[1:] {
 		if name, _, _ := strings.Cut(element, "="); IsSubresourceV2(name) {
 			return true
 		}
 	}
-	return strings.ContainsAny(subresource.Name, "&=\n") || strings.Contains(subresource.Value, "\n")
+	return strings.Contains(value, "\n")
 }
 
 // IsSubresourceV2 reports whether Version 2 signs the query parameter.
