@@ -23,6 +23,9 @@ Older releases send no epoch and are treated as before.
 
 The check is the leader's, not the state machine's. A proposal that times out and is applied after a later one can still cost one incarnation.
 
+On real processes in network namespaces, two of six data nodes were cut from the metadata nodes for 4.2 s, killed and restarted, five times.
+With 0.2.0, each of the 10 restarts made three incarnations, and 18 of 8,551 PUTs failed. Now each makes one, and none of 8,535 fails.
+
 ## The PUT
 
 An acknowledgement with an older incarnation than the gateway's map now counts as a failure of that node, so the write goes to other nodes

@@ -36,6 +36,21 @@ thousand idle data nodes twenty wake-ups a second.
   only, the old code failed after 10 s and the new one passes. The cause was a limit of four attempts with
   pending calls, and that an attempt without any acknowledgement never counted as blocked.
 
+## The stall after a partition
+
+When a partition ended, the route check succeeded on its own connection, while the commit's connection waited for TCP's next
+retransmission. Those come after 0.2, 0.6, 1.4, 3.0 and 6.2 s, and the watchdog closed a silent connection only after 5 s.
+
+| Option | Outcome |
+|---|---|
+| A shorter watchdog | Rejected on paper. It would also drop the calls of a peer that is paused for 2 s |
+| `TCP_USER_TIMEOUT` | Rejected on paper. It also ends a connection whose peer applies backpressure with a zero window |
+| `TCP_RTO_MAX_MS` | Rejected on paper. It needs Linux 6.15 |
+| The watchdog reads `TCP_INFO`, and closes after three retransmission timeouts in a row | Chosen. It covers Raft and heartbeats too |
+
+A gateway in a network namespace was cut from all three members for nine durations from 0.8 to 5 s. The longest time from the end of
+a cut to the next successful PUT was 2.0 to 2.3 s before, and 0.8 to 1.0 s after (three runs each). What remains is the second between two SYNs.
+
 ## Memory
 
 Send queues were bounded for each connection, at 256 MiB. A fixed shared limit would let one frozen peer take all

@@ -23,6 +23,9 @@ const (
 	// maxSilentTicks is how long a peer that owes an answer may send nothing, not even a
 	// keepalive. It detects a power loss, a partition and a frozen process alike.
 	maxSilentTicks = 5
+	// maxRetransmissionTimeouts in a row take 1.4 s. TCP's next retransmission would come later than the SYN of
+	// a new connection, so the calls would stall for seconds after the end of a partition.
+	maxRetransmissionTimeouts = 3
 	// maxIdleTicks is how long an unused connection stays open.
 	maxIdleTicks = 300
 	// maxPendingCalls bounds the calls that wait for an answer on one connection (I9).
@@ -39,6 +42,7 @@ var (
 	ErrWithdrawn = errors.New("the caller withdrew the request")
 
 	errSilentPeer     = fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*watchdogInterval)
+	errUnacknowledged = fmt.Errorf("TCP had %d retransmission timeouts in a row", maxRetransmissionTimeouts)
 	errIdleConnection = errors.New("the connection was idle")
 )
 
@@ -300,9 +304,11 @@ func (c *clientConnection) checkLiveness() {
 	if c.idleTicks > maxIdleTicks && len(c.calls) == 0 {
 		c.markClosed(errIdleConnection)
 	}
-	isSilent := c.silentTicks >= maxSilentTicks
+	isSilent, isConnected := c.silentTicks >= maxSilentTicks, c.isConnected
 	c.mutex.Unlock()
 	if isSilent {
 		c.close(errSilentPeer)
+	} else if isWaiting && isConnected && c.stream.CountRetransmissionTimeouts() >= maxRetransmissionTimeouts {
+		c.close(errUnacknowledged)
 	}
 }

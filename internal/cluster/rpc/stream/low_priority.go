@@ -23,14 +23,11 @@ const (
 // LowerPriority makes the connection yield to other connections from now on.
 func (s *Stream) LowerPriority() {
 	connection := s.socket.getRawConnection()
-	if connection == nil {
+	if connection == nil || time.Duration(s.socket.getTCPInfo().Min_rtt)*time.Microsecond > maxLowPriorityRoundTrip {
 		return
 	}
 	// After a failure the connection keeps its priority.
 	_ = connection.Control(func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && time.Duration(info.Min_rtt)*time.Microsecond <= maxLowPriorityRoundTrip {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, lowPrioritySendBytes)
-		}
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, lowPrioritySendBytes)
 	})
 }

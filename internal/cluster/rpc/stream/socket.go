@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"photostore/internal/base/recordbatch"
 )
 
@@ -80,3 +82,19 @@ func (s *socket) getRawConnection() syscall.RawConn {
 	rawConnection, _ := connection.SyscallConn() // It is nil after an error.
 	return rawConnection
 }
+
+// getTCPInfo returns zeros for a connection that is closed or does not use TCP.
+func (s *socket) getTCPInfo() (info unix.TCPInfo) {
+	if connection := s.getRawConnection(); connection != nil {
+		_ = connection.Control(func(descriptor uintptr) {
+			if read, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *read
+			}
+		})
+	}
+	return info
+}
+
+// CountRetransmissionTimeouts counts those since the peer's host last acknowledged new bytes. A peer that
+// does not read causes none. The handshake must have ended.
+func (s *Stream) CountRetransmissionTimeouts() int { return int(s.socket.getTCPInfo().Retransmits) }
