@@ -3,7 +3,6 @@ package rebalance_test
 import (
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +11,7 @@ import (
 
 func TestRetiredDiskKeepsNoBlobAndNoDataKey(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4, GCGrace: 5 * time.Second})
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4})
 	listFiles := func(pattern string) []string {
 		paths, err := filepath.Glob(filepath.Join(cluster.Dev.GetNodeDirectory("data-1"), pattern))
 		require.NoError(t, err)

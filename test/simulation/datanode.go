@@ -82,7 +82,7 @@ func (s *simulation) startDataNode(node *dataNode) {
 		Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
 	}
 	d.reconciler, err = reconcile.New(reconcile.Config{
-		Store: d.store, Index: d, Peers: d,
+		Store: d.store, Index: d, Peers: d, Keys: d,
 		Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
 	})
 	requireSuccess(err, "start the reconciler of "+node.name)
@@ -274,4 +274,10 @@ func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, del
 		d.isStoreChanged = true
 		deliver(outcome)
 	}
+}
+
+// EraseKeys implements reconcile.KeyEraser. The simulated blobs are not sealed.
+func (d *dataProcess) EraseKeys(selectKeys func() ([]model.DataKey, error)) error {
+	_, err := selectKeys()
+	return err
 }

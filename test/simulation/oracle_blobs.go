@@ -195,8 +195,10 @@ func (o *oracle) observeStore(d *dataProcess) {
 			continue
 		}
 		view, record := o.log[max(1, o.countEntriesUpTo(d.viewIndex))-1], o.blobs[id]
-		switch node := view.placementMap.FindNodeByDisk(d.registration.Disk); {
-		case id.GetGeneration() >= view.floor:
+		node := view.placementMap.FindNodeByDisk(d.registration.Disk)
+		// If a retired node's blob is committed later, checkBlobCopies reports the missing copy.
+		switch isRetired := node != nil && node.State == ring.NodeRetired; {
+		case id.GetGeneration() >= view.floor && !isRetired:
 			reportViolation("I5: %s deleted blob %s, which is not below the floor %d", d.host.name, id, view.floor)
 		case record == nil:
 			o.countPath(pathOrphanDeleted)

@@ -11,10 +11,6 @@ import (
 	"photostore/internal/cluster/ring"
 )
 
-// maxAwaitedGrace is the longest grace period for whose end a retirement waits. With a longer one, the
-// blobs that are too new to be deleted (I5) outlast the data keys, without which they are unreadable.
-const maxAwaitedGrace = time.Minute
-
 // KeyEraser removes data keys from the disk.
 type KeyEraser interface {
 	// EraseKeys stops acknowledging blobs under the stored keys, then calls selectKeys and erases its result.
@@ -36,28 +32,48 @@ func (r *Reconciler) getRetirementDueTime() time.Time {
 	if r.Keys == nil || r.assignment.Node.State != ring.NodeRetired || r.isErasureSettled() {
 		return dueNever
 	}
-	awaitsFloor := r.settings.GCGrace <= maxAwaitedGrace && r.Store.GetUsage().Blobs > 0
-	if awaitsFloor || len(r.collection.dropping) > 0 {
-		return dueNever
-	}
 	return dueNow
 }
 
-// eraseRetiredDisk erases the blobs that collection has deleted, and then the data keys.
+// eraseRetiredDisk deletes one page of blobs. When none is left, it erases their bytes and then the data keys.
 func (r *Reconciler) eraseRetiredDisk(ctx context.Context) error {
+	if ids := r.listFirstBlobs(); len(ids) > 0 {
+		return r.deleteRetiredBlobs(ctx, ids)
+	}
 	err := r.Store.WaitUntilErased(ctx)
 	if err == nil {
-		err = r.Keys.EraseKeys(func() ([]model.DataKey, error) { return r.listErasableKeys(ctx) })
+		err = r.Keys.EraseKeys(func() ([]model.DataKey, error) { return r.confirmRetirement(ctx) })
 	}
 	if r.areKeysErased = err == nil; r.areKeysErased {
-		r.Logger.Info("erased the data keys of the retired disk", "remaining_blobs", r.Store.GetUsage().Blobs)
+		r.Logger.Info("erased the blobs and data keys of the retired disk")
 	}
 	return err
 }
 
-// listErasableKeys returns the index's data keys, if the same view shows the node as retired and allows
+func (r *Reconciler) listFirstBlobs() (ids []model.BlobID) {
+	for _, partition := range r.Store.ListPartitions() {
+		for _, stored := range r.Store.List(partition, model.BlobID{}, maxRowsPerRead-len(ids)) {
+			ids = append(ids, stored.Ref.ID)
+		}
+		if len(ids) == maxRowsPerRead {
+			break
+		}
+	}
+	return ids
+}
+
+// deleteRetiredBlobs needs no floor (I5), because ids were stored before its view.
+func (r *Reconciler) deleteRetiredBlobs(ctx context.Context, ids []model.BlobID) error {
+	if _, err := r.confirmRetirement(ctx); err != nil {
+		return err
+	}
+	r.metrics.deletedBlobs.WithLabelValues(reasonMoved).Add(float64(len(ids)))
+	return r.Store.Delete(ids...)
+}
+
+// confirmRetirement returns the index's data keys, if the same view shows the node as retired and allows
 // deletion. No acknowledgement from before that view can be committed any more (I1), so I11 still holds.
-func (r *Reconciler) listErasableKeys(ctx context.Context) ([]model.DataKey, error) {
+func (r *Reconciler) confirmRetirement(ctx context.Context) ([]model.DataKey, error) {
 	v, err := r.readView(ctx, []indexquery.Query{{MapSince: &r.assignment.Header.Epoch}, {DataKeys: true}})
 	if err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (r *Reconciler) isDeletionAllowed(settings model.Settings) bool {
 	return settings.CollectionEnabled && !r.checkpoint.NeedsSalvage
 }
 
-// deleteBlobs is the only place that deletes. The caller has shown from v that each blob is
+// deleteBlobs and deleteRetiredBlobs alone delete. The caller has shown from v that each blob is
 // absent from the index, or that the node is not a holder of it.
 func (r *Reconciler) deleteBlobs(v *view, ids []model.BlobID, reason string) error {
 	if !v.isDeletionAllowed || len(ids) == 0 {
