@@ -13,6 +13,9 @@ Four full runs of `.ci/run` on release 0.2.0 each failed in another test, and `g
 | A restarted test server listened again on a port that the kernel had meanwhile given to another socket | `rpctest.ReserveAddress` keeps a socket bound to the port without listening |
 | Tests slept, and then asserted that nothing had been collected. They passed if collection had not run | They wait until `photostore_collection_swept_generation` has passed their blobs |
 | A test repeated the removal of a running node's directory | It pauses the node for the removal |
+| Tests repeated a PUT until it succeeded, or until it was not hedged | They wait for the gateway's readiness, or for the collection of surplus copies, and send one PUT. Three runs passed at a load average of 80. Two tests still poll with a PUT, because the change that they await is a reloaded certificate or reclaimed space |
+| Two race tests skipped their assertion in each refused round | Most rounds must reach it |
+| The tests of stored formats run one after another, and each queued for processors. They ended the race stage 140 s after the others | Their process reserves processors once |
 | The tests ran as root, which hid that a gateway needed `CAP_NET_ADMIN` | CI runs them in a user namespace as user 65534, without capabilities |
 
 A real second account was the other way to drop the privileges. It needs its own Go caches and its own copy of the clients, and was not built.

@@ -55,12 +55,11 @@ func startDisaster(t *testing.T, random *rand.Rand, options harness.Options) *di
 	}
 }
 
-// putObjects adds count objects. It repeats a PUT that is refused.
 func (d *disaster) putObjects(count, size int) {
 	for range count {
 		key, content := fmt.Sprint("photo-", len(d.objects)), make([]byte, size)
 		copy(content, key)
-		harness.WaitUntil(d.t, func() error { return d.bucket.PutObject(d.t.Context(), key, content) })
+		require.NoError(d.t, d.bucket.PutObject(d.t.Context(), key, content))
 		d.objects[key] = content
 	}
 }

@@ -78,7 +78,7 @@ func TestStatusAfterRestoreIsNotSafeBesideDanglingObjects(t *testing.T) {
 			delete(d.objects, key)
 			deletedKeys = append(deletedKeys, key)
 		}
-		time.Sleep(2 * gcGrace)
+		d.WaitForCollection(d.ListNames(harness.RoleData)...)
 		d.WaitForCleanFsck()
 	})
 	d.Run("background", "cap", "0")

@@ -24,7 +24,8 @@ func TestDisplacedDisksAreSourcesWhenTheyReturn(t *testing.T) {
 	}
 	cluster.Start(names...)
 	cluster.WaitForReadiness(names...)
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("probe")) })
+	cluster.WaitForReadiness("gateway-1")
+	require.NoError(t, bucket.PutObject(t.Context(), "probe", []byte("probe")))
 	maps.Copy(objects, bucket.PutRandomObjects("interim", 30, 5000))
 	// The new nodes get the time to give up on the old blobs.
 	cluster.WaitForCollection(names...)

@@ -71,7 +71,6 @@ func generateContent(label string, size int) []byte {
 
 // createCluster gives the metadata nodes fixed addresses, because their directories store them.
 func createCluster(t *testing.T) *harness.Cluster {
-	harness.ReserveProcessors(t)
 	firstPort := harness.ReserveFixedPorts(t)
 	cluster := harness.CreateCluster(t, harness.Options{
 		DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16, GCGrace: 8 * time.Second,

@@ -87,7 +87,7 @@ func TestStalledDownloadsCannotExhaustTheTransferMemoryWithoutASpool(t *testing.
 		sendWithoutReading(t, presignRequest(t, bucket, http.MethodGet, "video"), "")
 	}
 	waitForMetric(t, cluster, "photostore_gateway_evicted_connections_total", 1)
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "copy", photo) })
+	require.NoError(t, bucket.PutObject(t.Context(), "copy", photo))
 	bucket.RequireObject("copy", photo)
 }
 

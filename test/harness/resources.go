@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -54,9 +55,9 @@ func lockFile(path string, mode int) (*os.File, error) {
 }
 
 // acquireResource waits for one of count resources that all test processes on the machine share,
-// and holds it until the test ends. It prefers high indexes, which leaves the low ones to
+// and holds it until the returned file is closed. It prefers high indexes, which leaves the low ones to
 // processes with a smaller count.
-func acquireResource(t testing.TB, kind string, count int, isUsable func(index int) bool) int {
+func acquireResource(t testing.TB, kind string, count int, isUsable func(index int) bool) (int, *os.File) {
 	t.Helper()
 	directory := filepath.Join(os.TempDir(), fmt.Sprintf("photostore-test-locks-%d", os.Getuid()))
 	require.NoError(t, os.MkdirAll(directory, 0o700))
@@ -69,8 +70,7 @@ func acquireResource(t testing.TB, kind string, count int, isUsable func(index i
 			}
 			require.NoError(t, err)
 			if isUsable(index) {
-				t.Cleanup(func() { lock.Close() })
-				return index
+				return index, lock
 			}
 			lock.Close()
 		}
@@ -78,24 +78,44 @@ func acquireResource(t testing.TB, kind string, count int, isUsable func(index i
 	}
 }
 
+func acquireProcessors(t testing.TB) *os.File {
+	t.Helper()
+	clusterCount := max(runtime.NumCPU()/processorsPerCluster, 2)
+	_, lock := acquireResource(t, "processors", clusterCount, func(int) bool { return true })
+	return lock
+}
+
 // ReserveProcessors waits until the machine has room for another test that runs clusters.
 // StartCluster calls it; a test that starts processes by other means calls it once itself.
 func ReserveProcessors(t testing.TB) {
 	t.Helper()
-	acquireResource(t, "processors", max(runtime.NumCPU()/processorsPerCluster, 2), func(int) bool { return true })
+	lock := acquireProcessors(t)
+	t.Cleanup(func() { lock.Close() })
 }
 
 // ReservePorts returns the first of 200 ports that no other test uses until this one ends.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
-	return firstPort + portBlockSize*acquireResource(t, "ports", portBlockCount, func(index int) bool {
+	index, lock := acquireResource(t, "ports", portBlockCount, func(index int) bool {
 		return devcluster.CheckPortFree(firstPort+portBlockSize*index) == nil
 	})
+	t.Cleanup(func() { lock.Close() })
+	return firstPort + portBlockSize*index
 }
 
-// ReserveFixedPorts is ReservePorts for a test whose ports must be the same in every run.
+var fixedPortsReservation struct {
+	once sync.Once
+	// locks keeps the files reachable, since the garbage collector would close them.
+	locks []*os.File
+}
+
+// ReserveFixedPorts reserves ports that are the same in every run, and processors for one cluster, until the
+// process ends. The tests that use them run one after another, and would otherwise each queue for processors.
 func ReserveFixedPorts(t testing.TB) int {
 	t.Helper()
-	acquireResource(t, "fixed-ports", 1, func(int) bool { return true })
+	fixedPortsReservation.once.Do(func() {
+		_, lock := acquireResource(t, "fixed-ports", 1, func(int) bool { return true })
+		fixedPortsReservation.locks = []*os.File{lock, acquireProcessors(t)}
+	})
 	return fixedPort
 }

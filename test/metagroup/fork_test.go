@@ -52,7 +52,6 @@ func waitForHistories(t *testing.T, cluster *harness.Cluster, state string, coun
 
 func requireNothingCollected(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
-	time.Sleep(3 * forkGCGrace)
 	for _, name := range cluster.ListNames(harness.RoleData) {
 		require.Zero(t, cluster.ReadMetric(name, "photostore_collected_blobs_total"), "blobs that %s has deleted", name)
 	}
@@ -82,7 +81,8 @@ func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
 
 	cluster.Resume(clientNames...)
 	cluster.Start(firstLeader, rolledBack)
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("content")) })
+	cluster.WaitForReadiness("gateway-1")
+	require.NoError(t, bucket.PutObject(t.Context(), "probe", []byte("content")))
 	objects := bucket.PutRandomObjects("photo-", 40, 1000)
 
 	cluster.Start(intact)
@@ -106,6 +106,8 @@ func TestRollbackToSoleVoterKeepsAcknowledgedWrites(t *testing.T) {
 
 	cluster.RollBackDisk("meta-1", oldDisk)
 	cluster.Start("meta-1")
+	dataNames := cluster.ListNames(harness.RoleData)
+	cluster.WaitForCollection(dataNames...)
 	requireNothingCollected(t, cluster)
 	cluster.WaitForReadiness("meta-1")
 	bucket.RequireObjects(objects)
@@ -113,8 +115,10 @@ func TestRollbackToSoleVoterKeepsAcknowledgedWrites(t *testing.T) {
 
 	// The other two members are still a majority.
 	cluster.Wipe("meta-1")
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("content")) })
+	cluster.WaitForReadiness("gateway-1")
+	require.NoError(t, bucket.PutObject(t.Context(), "probe", []byte("content")))
 	bucket.RequireObjects(objects)
+	cluster.WaitForCollection(dataNames...)
 	requireNothingCollected(t, cluster)
 }
 
@@ -131,7 +135,8 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 		oldDisks[name] = cluster.SnapshotDisk(name)
 	}
 	cluster.Start(metaNames...)
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "probe", []byte("content")) })
+	cluster.WaitForReadiness("gateway-1")
+	require.NoError(t, bucket.PutObject(t.Context(), "probe", []byte("content")))
 	bucket.PutRandomObjects("photo-", 20, 1000)
 	require.Contains(t, cluster.TryRun("member", "resolve", "meta-1").Stderr, "nothing to resolve")
 	cluster.WaitUntilSettled()
@@ -148,6 +153,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	}
 	cluster.Start(dataNames...)
 	waitForHistories(t, cluster, "fenced", 3)
+	time.Sleep(3 * forkGCGrace) // A fenced group has no generation to wait for.
 	requireNothingCollected(t, cluster)
 
 	// The members remember the fork without the data nodes.
@@ -164,6 +170,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	require.False(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
 	bucket.RequireObjects(oldObjects)
 	bucket.RequireObjects(bucket.PutRandomObjects("new-", 5, 1000))
+	cluster.WaitForGracePeriods(3)
 	requireNothingCollected(t, cluster)
 	cluster.Run("member", "verify")
 }

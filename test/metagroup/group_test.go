@@ -193,7 +193,8 @@ func TestBackupAndRestore(t *testing.T) {
 	cluster.Run("restore", "--open", backup)
 	require.False(t, cluster.GetStatus().Settings.CollectionEnabled)
 
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "restored", []byte("content")) })
+	cluster.WaitForReadiness("gateway-1")
+	require.NoError(t, bucket.PutObject(t.Context(), "restored", []byte("content")))
 	bucket.RequireObject("older", older)
 	_, err := bucket.GetObject(t.Context(), "newer")
 	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err))

@@ -22,29 +22,20 @@ func locateObject(t *testing.T, cluster *harness.Cluster, key string) (location 
 	return location
 }
 
-// putUnhedgedObject uploads new content to key until no hedge was sent. A hedged write also leaves
-// the copies of its abandoned attempt on the disks, and those belong to no object.
-func putUnhedgedObject(t *testing.T, cluster *harness.Cluster, bucket *harness.Bucket, key string) (content []byte) {
-	countHedges := func() float64 { return cluster.ReadMetric("gateway-1", "photostore_gateway_blob_hedges_total") }
+func TestLocateNamesTheNodesThatHoldIntactCopies(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, GatewayCount: 1, GCGrace: 4 * time.Second})
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("photo", 1000)
+	pattern := bucket.PutRandomObject("photo", 1000)[:64]
+	// A hedged write leaves surplus copies until they are collected.
+	var holders []string
 	harness.WaitUntil(t, func() error {
-		hedgeCount := countHedges()
-		content = bucket.PutRandomObject(key, 1000)
-		if countHedges() != hedgeCount {
-			return fmt.Errorf("the write of %s was hedged", key)
+		if holders = cluster.ListHolders(pattern); len(holders) != 3 {
+			return fmt.Errorf("%v hold the object, expected 3 nodes", holders)
 		}
 		return nil
 	})
-	return content
-}
-
-func TestLocateNamesTheNodesThatHoldIntactCopies(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, GatewayCount: 1})
-	bucket := cluster.CreateBucket("photos")
-	bucket.PutRandomObject("photo", 1000)
-	pattern := putUnhedgedObject(t, cluster, bucket, "photo")[:64]
-	holders := cluster.ListHolders(pattern)
-	require.Len(t, holders, 3)
 	require.Equal(t, holders, locateObject(t, cluster, "photo").Nodes)
 
 	cluster.Run("background", "pause")

@@ -29,10 +29,7 @@ func startClusterWithFullNodes(t *testing.T, racks []string, smallNames ...strin
 		RepairDelay: 2 * time.Second, Arguments: arguments,
 	})
 	bucket := cluster.CreateBucket("photos")
-	for index := range 160 {
-		key := fmt.Sprint("filler-", index)
-		harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), key, make([]byte, 16<<10)) })
-	}
+	bucket.PutRandomObjects("filler-", 160, 16<<10)
 	for _, name := range smallNames {
 		cluster.WaitForState(name, "full")
 	}

@@ -44,6 +44,7 @@ func (c client) TestSelfCopyKeepsConcurrentTagging(t *testing.T) {
 	versioned.enableVersioning()
 	for _, c := range []client{c, versioned} {
 		c.putKeys("photo")
+		checkedCount := 0
 		for round := range raceRoundCount {
 			var requests sync.WaitGroup
 			var copyStatus, taggingStatus int
@@ -59,12 +60,15 @@ func (c client) TestSelfCopyKeepsConcurrentTagging(t *testing.T) {
 			require.Subset(t, []int{200, 503}, []int{copyStatus, taggingStatus})
 			if taggingStatus == 200 {
 				c.send("GET", "photo?tagging", "").expectTexts("TagSet/Tag/Value", fmt.Sprint(round))
+				checkedCount++
 			}
 		}
+		require.Greater(t, checkedCount, raceRoundCount/2)
 	}
 }
 
-func (c client) TestCopyOfOwnNullVersionKeepsConcurrentPut(_ *testing.T) {
+func (c client) TestCopyOfOwnNullVersionKeepsConcurrentPut(t *testing.T) {
+	checkedCount := 0
 	for round := range raceRoundCount {
 		c.send("PUT", "photo", strings.Repeat("old", 10_000)).expectStatus(200)
 		var requests sync.WaitGroup
@@ -76,8 +80,10 @@ func (c client) TestCopyOfOwnNullVersionKeepsConcurrentPut(_ *testing.T) {
 		requests.Wait()
 		if status == 200 {
 			c.send("GET", "photo", "").expectBody(fmt.Sprint(round))
+			checkedCount++
 		}
 	}
+	require.Greater(t, checkedCount, raceRoundCount/2)
 }
 
 func (c client) TestThousandLifecycleRulesAreStored(t *testing.T) {
