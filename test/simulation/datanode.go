@@ -217,7 +217,7 @@ func (d *dataProcess) handleGet(blob model.BlobRef, respond func([]byte, error))
 func (d *dataProcess) handleFetch(request *wire.FetchBlobsRequest, respond func(reconcile.FetchOutcome, error)) {
 	read := diskqueue.Operation{Class: reconcile.GetFetchClass(request), Bytes: int64(request.SumBlobSizes())}
 	d.device.runOperation(read, func(error) {
-		response, payload, err := reconcile.ServeFetch(context.Background(), d.store, nil, request)
+		response, payload, err := reconcile.ServeFetch(context.Background(), d.store, request)
 		requireSuccess(err, "serve a fetch")
 		respond(reconcile.FetchOutcome{Response: response, Payload: buffer.Wrap(bytes.Clone(payload.Bytes))}, nil)
 		payload.Release()

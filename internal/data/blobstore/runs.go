@@ -3,15 +3,10 @@ package blobstore
 // Background work reads neighbouring records in one run, with one seek.
 
 import (
-	"cmp"
-	"io"
-	"slices"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
-	"photostore/internal/cluster/model"
 	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
@@ -64,36 +59,4 @@ func (s *Store) readRun(
 		visit(index, blob, isValid && blob.Ref == e.GetRef())
 	}
 	return content
-}
-
-// SortByPosition returns the indexes of refs in the order in which the disk holds the blobs. Missing blobs come first.
-func (s *Store) SortByPosition(refs []model.BlobRef) []int {
-	indexes, entries := make([]int, len(refs)), make([]segment.Entry, len(refs))
-	for index, ref := range refs {
-		indexes[index] = index
-		entries[index], _ = s.findEntry(ref.ID)
-	}
-	slices.SortStableFunc(indexes, func(a, b int) int {
-		return cmp.Or(cmp.Compare(entries[a].Segment, entries[b].Segment), cmp.Compare(entries[a].Offset,
-			entries[b].Offset))
-	})
-	return indexes
-}
-
-// GetWithLabel fills destination with a whole blob and returns its label, with one read as an operation
-// of job. The label is empty if only it is damaged, since the bytes may be the last intact ones.
-func (s *Store) GetWithLabel(job *diskqueue.Job, id model.BlobID, destination []byte) (label Blob, err error) {
-	err = s.readBlob(id, fromCache, func(file io.ReaderAt, e segment.Entry) (err error) {
-		record := buffer.Get(e.GetRecordSize())
-		defer record.Release()
-		beginCachedRead(job, file.(vfs.File), e.GetExtent())
-		label, err = s.readRecord(file, e, record.Bytes)
-		copy(destination, label.Data)
-		label.Data, label.Descriptor = nil, slices.Clone(label.Descriptor)
-		return err
-	})
-	if model.CodeOf(err) == model.CodeBlobCorrupt {
-		return Blob{}, s.Get(id, 0, destination)
-	}
-	return label, err
 }

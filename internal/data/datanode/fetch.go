@@ -132,7 +132,7 @@ func (n *node) serveFetch(request *wire.FetchBlobsRequest, responder rpc.Respond
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(responder.Context(), maxFetchDelay)
 	defer cancel()
-	response, data, err := reconcile.ServeFetch(ctx, n.store, n.queue.NewJob(reconcile.GetFetchClass(request)), request)
+	response, data, err := reconcile.ServeFetch(ctx, n.store, request)
 	if err != nil {
 		return err
 	}

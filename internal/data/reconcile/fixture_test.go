@@ -353,7 +353,7 @@ func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(Fetc
 			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeOverloaded, "busy with other copies")})
 			continue
 		}
-		response, payload, err := ServeFetch(context.Background(), node.store, nil, &request)
+		response, payload, err := ServeFetch(context.Background(), node.store, &request)
 		if node.editPayload != nil {
 			node.editPayload(payload.Bytes)
 		}

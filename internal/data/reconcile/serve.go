@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"slices"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
@@ -21,10 +22,10 @@ func GetFetchClass(request *wire.FetchBlobsRequest) diskqueue.Class {
 	return diskqueue.Routine
 }
 
-// ServeFetch reads and verifies the blobs that a peer's backfill asks for, in the order of the disk and
-// as operations of job. Those that remain when ctx ends get CodeOverloaded. The caller releases the payload.
+// ServeFetch reads and verifies the blobs that a peer's backfill asks for. Those that remain when ctx ends
+// get CodeOverloaded. The caller releases the payload.
 func ServeFetch(
-	ctx context.Context, store *blobstore.Store, job *diskqueue.Job, request *wire.FetchBlobsRequest,
+	ctx context.Context, store *blobstore.Store, request *wire.FetchBlobsRequest,
 ) (*wire.FetchBlobsResponse, *buffer.Buffer, error) {
 	totalBytes, err := request.MeasurePayload()
 	if err != nil {
@@ -37,14 +38,13 @@ func ServeFetch(
 	for index, ref := range refs {
 		contents[index], unused = unused[:ref.Size], unused[ref.Size:]
 	}
-	for _, index := range store.SortByPosition(refs) {
-		label, err := readRequestedBlob(ctx, store, job, refs[index], contents[index])
-		response.Results[index] = wire.FetchResult{Code: model.CodeOf(err), Bucket: label.Bucket, Key: label.Key}
-		if len(label.Descriptor) > 0 {
-			response.Descriptors[index] = label.Descriptor
+	store.FetchBlobs(ctx, GetFetchClass(request), refs, func(index int, blob blobstore.Blob, err error) {
+		response.Results[index] = wire.FetchResult{Code: model.CodeOf(err), Bucket: blob.Bucket, Key: blob.Key}
+		if len(blob.Descriptor) > 0 {
+			response.Descriptors[index] = slices.Clone(blob.Descriptor)
 		}
-	}
-	job.Finish()
+		copy(contents[index], blob.Data)
+	})
 	payload.Bytes = payload.Bytes[:0]
 	for index, content := range contents {
 		if response.Results[index].Code == "" {
@@ -52,19 +52,4 @@ func ServeFetch(
 		}
 	}
 	return response, payload, nil
-}
-
-// readRequestedBlob fills destination with a blob's bytes, and returns its label.
-func readRequestedBlob(
-	ctx context.Context, store *blobstore.Store, job *diskqueue.Job, ref model.BlobRef, destination []byte,
-) (blobstore.Blob, error) {
-	switch stored, err := store.Stat(ref.ID); {
-	case err != nil:
-		return blobstore.Blob{}, err
-	case stored != ref:
-		return blobstore.Blob{}, model.Errorf(model.CodeBlobCorrupt, "blob %s has another size or checksum", ref.ID)
-	case ctx.Err() != nil:
-		return blobstore.Blob{}, model.Errorf(model.CodeOverloaded, "the fetch has timed out")
-	}
-	return store.GetWithLabel(job, ref.ID, destination)
 }
