@@ -77,6 +77,16 @@ func (id BlobID) Partition(partitionCount int) PartitionID {
 	return PartitionID(int(binary.BigEndian.Uint16(id[4:])) * partitionCount / MaxPartitionCount)
 }
 
+// JoinRun returns id with the ring position of first and the two random bytes after it. The blobs of a run, which
+// a gateway writes consecutively to one partition, so are neighbours in the order of IDs too.
+func (id BlobID) JoinRun(first BlobID) BlobID {
+	copy(id[4:8], first[4:8])
+	return id
+}
+
+// IsInSameRun reports whether JoinRun has joined the two IDs.
+func (id BlobID) IsInSameRun(other BlobID) bool { return [4]byte(id[4:]) == [4]byte(other[4:]) }
+
 // Compare orders IDs by their bytes.
 func (id BlobID) Compare(other BlobID) int { return bytes.Compare(id[:], other[:]) }
 

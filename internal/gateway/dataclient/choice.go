@@ -36,6 +36,7 @@ type NodeSelector struct {
 	// redirectLatency is the round trip of a call that a data node refuses at once.
 	redirectLatency average.Latency
 	redirects       prometheus.Counter
+	run             partitionRun
 
 	steering
 }
@@ -122,13 +123,16 @@ func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
 }
 
 // drawPartition draws a writable partition with as few suspect owners as it can find, and none
-// in excluded. It returns nil if there is none.
+// in excluded. It tries that of the current run first, and returns nil if there is none.
 func (s *NodeSelector) drawPartition(
 	placementMap *ring.Map, excluded []model.NodeID, isSuspect func(*nodeHealth) bool,
 ) (chosen *ring.Partition, suspectCount int) {
 	sampler := s.getSampler(placementMap)
-	for range maxPartitionDraws {
-		candidate := sampler.Draw(s.random.DrawIndex)
+	candidate := s.run.getPartition(placementMap)
+	for drawIndex := range maxPartitionDraws {
+		if drawIndex > 0 || candidate == nil {
+			candidate = sampler.Draw(s.random.DrawIndex)
+		}
 		if candidate == nil {
 			break
 		}

@@ -218,7 +218,8 @@ func (p *WritePlan) addAttempt(
 		calls:         make([]nodeCall, len(partition.Owners)),
 		hedgeDeadline: now + tracker.getSizeClass(int(p.blob.Size)).getCheckInterval(),
 	}
-	attempt.stored.Ref.ID = model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
+	id := model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
+	attempt.stored.Ref.ID = p.selector.run.addBlob(placementMap, id, p.blob.Size)
 	attempt.preferredReader = placementMap.GetPreferredReader(attempt.stored.Ref.ID)
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
