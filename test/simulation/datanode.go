@@ -251,8 +251,10 @@ func (d *dataProcess) QueryAll(
 }
 
 // FetchAll implements reconcile.Peers, with one fetch at a time.
-func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
-	for index, fetch := range fetches {
+func (d *dataProcess) FetchAll(
+	_ context.Context, startFetch func() *reconcile.Fetch, deliver func(reconcile.FetchOutcome),
+) {
+	for fetch := startFetch(); fetch != nil; fetch = startFetch() {
 		source := d.findDataNode(fetch.Address)
 		outcome, err := callHost(d.process, source.host, fetchTimeout,
 			func(respond func(reconcile.FetchOutcome, error)) {
@@ -267,7 +269,7 @@ func (d *dataProcess) FetchAll(_ context.Context, fetches []reconcile.Fetch, del
 				}
 				source.running.handleFetch(&fetch.Request, respond)
 			})
-		outcome.Index, outcome.Err = index, err
+		outcome.Fetch, outcome.Err = fetch, err
 		if err == nil {
 			d.countPath(pathBackfillFetch)
 		}

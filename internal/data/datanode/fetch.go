@@ -18,8 +18,9 @@ import (
 const (
 	// maxConcurrentFetches bounds the fetches whose reads alternate on the disk.
 	maxConcurrentFetches = 4
-	// maxRequestedBytes bounds the fetches that this node has in flight, and so the queue in front of its link.
+	// These bound the fetches that this node has in flight, and so the queue in front of its link.
 	maxRequestedBytes = 16 << 20
+	maxRequestedCount = 512
 	// maxFetchDelay is how long a fetch waits for a slot and for the operator's cap, and how long it
 	// then reads, before the peer is told to go elsewhere.
 	maxFetchDelay = 3 * time.Second
@@ -39,15 +40,14 @@ type peers struct {
 	keys   *keySynchronizer
 }
 
-func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
+func (p peers) FetchAll(ctx context.Context, startFetch func() *reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	sourceContexts := map[string]context.Context{}
-	outcomes := make(chan reconcile.FetchOutcome, len(fetches))
-	startFetch := func(index int) {
-		fetch := &fetches[index]
+	outcomes := make(chan reconcile.FetchOutcome, maxRequestedCount)
+	sendFetch := func(fetch *reconcile.Fetch) {
 		if sourceContexts[fetch.Address] == nil {
 			sourceContext, cancelSource := context.WithCancelCause(ctx)
 			sourceContexts[fetch.Address] = sourceContext
@@ -58,19 +58,25 @@ func (p peers) FetchAll(ctx context.Context, fetches []reconcile.Fetch, deliver 
 		}
 		wire.MethodFetchBlobs.Start(sourceContexts[fetch.Address], p.client, fetch.Address, &fetch.Request, nil,
 			func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
-				outcomes <- reconcile.FetchOutcome{Index: index, Response: response, Payload: payload, Err: err}
+				outcomes <- reconcile.FetchOutcome{Fetch: fetch, Response: response, Payload: payload, Err: err}
 			})
 	}
-	startedCount, requestedBytes := 0, 0
-	for range fetches {
-		for ; startedCount < len(fetches) && requestedBytes < maxRequestedBytes; startedCount++ {
-			requestedBytes += fetches[startedCount].Request.SumBlobSizes()
-			startFetch(startedCount)
+	for requestedCount, requestedBytes := 0, 0; ; {
+		for requestedCount < maxRequestedCount && requestedBytes < maxRequestedBytes {
+			fetch := startFetch()
+			if fetch == nil {
+				break
+			}
+			requestedCount, requestedBytes = requestedCount+1, requestedBytes+fetch.Request.SumBlobSizes()
+			sendFetch(fetch)
+		}
+		if requestedCount == 0 {
+			return
 		}
 		outcome := <-outcomes
-		requestedBytes -= fetches[outcome.Index].Request.SumBlobSizes()
+		requestedCount, requestedBytes = requestedCount-1, requestedBytes-outcome.Fetch.Request.SumBlobSizes()
 		if errors.Is(outcome.Err, context.Canceled) {
-			outcome.Err = cmp.Or(context.Cause(sourceContexts[fetches[outcome.Index].Address]), outcome.Err)
+			outcome.Err = cmp.Or(context.Cause(sourceContexts[outcome.Fetch.Address]), outcome.Err)
 		}
 		deliver(p.storeDataKeys(ctx, outcome))
 	}
@@ -94,7 +100,7 @@ func (p peers) storeDataKeys(ctx context.Context, outcome reconcile.FetchOutcome
 	for _, descriptor := range outcome.Response.Descriptors {
 		if err := p.keys.storeKeyFor(ctx, descriptor); err != nil {
 			outcome.Payload.Release()
-			return reconcile.FetchOutcome{Index: outcome.Index, Err: err}
+			return reconcile.FetchOutcome{Fetch: outcome.Fetch, Err: err}
 		}
 	}
 	return outcome

@@ -19,6 +19,16 @@ import (
 	"photostore/internal/data/reconcile"
 )
 
+// newFetchStarter returns a function that returns each of fetches in turn, and then nil.
+func newFetchStarter(fetches []reconcile.Fetch) func() *reconcile.Fetch {
+	return func() (next *reconcile.Fetch) {
+		if len(fetches) > 0 {
+			next, fetches = &fetches[0], fetches[1:]
+		}
+		return next
+	}
+}
+
 func TestFetchGivesUpAFrozenSourceAndAwaitsABusyOne(t *testing.T) {
 	// The kernel accepts connections to a frozen process, which then reads and sends nothing.
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
@@ -33,14 +43,14 @@ func TestFetchGivesUpAFrozenSourceAndAwaitsABusyOne(t *testing.T) {
 			})
 	})
 
-	failures := map[int]error{}
+	failures := map[string]error{}
 	fetches := []reconcile.Fetch{{Address: frozen.Addr().String()}, {Address: busyAddress}}
-	peers{client: rpctest.NewClient(t, credentials)}.FetchAll(t.Context(), fetches,
+	peers{client: rpctest.NewClient(t, credentials)}.FetchAll(t.Context(), newFetchStarter(fetches),
 		func(outcome reconcile.FetchOutcome) {
-			failures[outcome.Index] = outcome.Err
+			failures[outcome.Fetch.Address] = outcome.Err
 		})
-	require.ErrorIs(t, failures[0], errUnresponsiveSource)
-	require.Equal(t, model.CodeOverloaded, model.CodeOf(failures[1]))
+	require.ErrorIs(t, failures[frozen.Addr().String()], errUnresponsiveSource)
+	require.Equal(t, model.CodeOverloaded, model.CodeOf(failures[busyAddress]))
 }
 
 func TestFetchesInFlightAreBoundedByTheirBytes(t *testing.T) {
@@ -59,9 +69,9 @@ func TestFetchesInFlightAreBoundedByTheirBytes(t *testing.T) {
 	})
 
 	request := wire.FetchBlobsRequest{Blobs: []model.BlobRef{{Size: fetchSize}}}
-	fetch := reconcile.Fetch{Address: address, Request: request}
+	fetches := slices.Repeat([]reconcile.Fetch{{Address: address, Request: request}}, 10)
 	deliveredCount := 0
-	peers{client: rpctest.NewClient(t, credentials)}.FetchAll(t.Context(), slices.Repeat([]reconcile.Fetch{fetch}, 10),
+	peers{client: rpctest.NewClient(t, credentials)}.FetchAll(t.Context(), newFetchStarter(fetches),
 		func(outcome reconcile.FetchOutcome) {
 			require.LessOrEqual(t, int(receivedCount.Load()), deliveredCount+expectedCount)
 			deliveredCount++

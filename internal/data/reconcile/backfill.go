@@ -41,8 +41,6 @@ type backfillTask struct {
 	pending stepQuota
 	// lostCopyCount is the number of live copies that the partition lacks.
 	lostCopyCount int
-	// plannedBytes is the size of all pulls so far.
-	plannedBytes int64
 
 	// firstFailure is the first blob that this attempt could not copy, and the start of the next.
 	firstFailure *model.BlobID
@@ -238,9 +236,7 @@ func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available
 	for _, ref := range result.missing {
 		if !available.isEmpty() {
 			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1
-			rotated := rotateSources(sources, equalCount, task.assigned.Partition, task.plannedBytes)
-			task.plannedBytes += int64(ref.Size)
-			pulls = append(pulls, &pull{task: task, ref: ref, sources: rotated})
+			pulls = append(pulls, &pull{task: task, ref: ref, sources: sources, equalCount: equalCount})
 			continue
 		}
 		if task.pending.blobs == 0 {

@@ -341,23 +341,27 @@ func (f *fixture) readDeletions(query *indexquery.DeletionsQuery) *indexquery.De
 	return &indexquery.DeletionPage{Blobs: ids[:min(len(ids), pageSize)], IsTruncated: len(ids) > pageSize}
 }
 
-func (f *fixture) FetchAll(_ context.Context, fetches []Fetch, deliver func(FetchOutcome)) {
+func (f *fixture) FetchAll(_ context.Context, startFetch func() *Fetch, deliver func(FetchOutcome)) {
+	var fetches []*Fetch
+	for fetch := startFetch(); fetch != nil; fetch = startFetch() {
+		fetches = append(fetches, fetch)
+	}
 	for _, index := range f.random.Perm(len(fetches)) {
 		request := fetches[index].Request
 		node := f.getNode(f.placementMap.FindNodeByDisk(request.DiskID).ID)
 		if node.isUnreachable {
-			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeUnavailable, "connection refused")})
+			deliver(FetchOutcome{Fetch: fetches[index], Err: model.Errorf(model.CodeUnavailable, "connection refused")})
 			continue
 		}
 		if node.isBusy {
-			deliver(FetchOutcome{Index: index, Err: model.Errorf(model.CodeOverloaded, "busy with other copies")})
+			deliver(FetchOutcome{Fetch: fetches[index], Err: model.Errorf(model.CodeOverloaded, "busy with other copies")})
 			continue
 		}
 		response, payload, err := ServeFetch(context.Background(), node.store, &request)
 		if node.editPayload != nil {
 			node.editPayload(payload.Bytes)
 		}
-		deliver(FetchOutcome{Index: index, Response: response, Payload: payload, Err: err})
+		deliver(FetchOutcome{Fetch: fetches[index], Response: response, Payload: payload, Err: err})
 	}
 }
 

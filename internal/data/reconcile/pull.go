@@ -16,22 +16,12 @@ import (
 	"photostore/internal/data/blobstore"
 )
 
-const (
-	// peerRetryDelay keeps an unreachable peer from costing every step a timeout.
-	peerRetryDelay = 5 * time.Second
-	// fetchBytes is the usual limit of one fetch. Smaller fetches let reading, sending and writing overlap.
-	fetchBytes = 4 << 20
-)
+// peerRetryDelay keeps an unreachable peer from costing every step a timeout.
+const peerRetryDelay = 5 * time.Second
 
-// Fetch is one request to a peer.
-type Fetch struct {
-	Address string
-	Request wire.FetchBlobsRequest
-}
-
-// FetchOutcome answers the Fetch with the given index. The receiver owns Payload.
+// FetchOutcome answers a Fetch. The receiver owns Payload.
 type FetchOutcome struct {
-	Index    int
+	Fetch    *Fetch
 	Response *wire.FetchBlobsResponse
 	Payload  *buffer.Buffer
 	Err      error
@@ -39,17 +29,20 @@ type FetchOutcome struct {
 
 // Peers are the other data nodes.
 type Peers interface {
-	// FetchAll runs the fetches concurrently. It calls deliver once for each, in any order and on
-	// the caller's goroutine, and returns after the last.
-	FetchAll(ctx context.Context, fetches []Fetch, deliver func(FetchOutcome))
+	// FetchAll calls startFetch whenever it has room for another concurrent fetch, until the result is nil. It
+	// calls deliver once for each, in any order, and returns after the last. Both run on the caller's goroutine.
+	FetchAll(ctx context.Context, startFetch func() *Fetch, deliver func(FetchOutcome))
 }
 
 // pull is the copy of one blob to this node.
 type pull struct {
 	task *backfillTask
 	ref  model.BlobRef
-	// sources are the holders that have not been asked yet, best first.
-	sources []*ring.Node
+	// sources are the holders that have not been asked yet, best first. The first equalCount are equally good.
+	sources    []*ring.Node
+	equalCount int
+	// isRequested means that a fetch of the current fetchPlan names the blob.
+	isRequested bool
 	// deferredCount is the number of sources that were appended to sources again, because they have
 	// the blob's bytes without its label.
 	deferredCount int
@@ -62,6 +55,14 @@ type pull struct {
 
 func (p *pull) recordFailure(err error) {
 	p.err, p.hasBusySource = err, p.hasBusySource || model.CodeOf(err) == model.CodeOverloaded
+}
+
+// removeSource leaves the slice unchanged, because the pulls of a partition share it.
+func (p *pull) removeSource(index int) {
+	p.sources = slices.Concat(p.sources[:index], p.sources[index+1:])
+	if index < p.equalCount {
+		p.equalCount--
+	}
 }
 
 // listSources returns the other holders in read order, of which the first equalCount are live
@@ -78,17 +79,6 @@ func listSources(page *indexquery.PartitionPage, self model.NodeID) (sources []*
 		sources = append(sources, holder)
 	}
 	return append(sources, page.OtherNodes...), equalCount
-}
-
-// rotateSources spreads the fetches over the equally good sources of a partition. offset counts the
-// bytes that were requested of it before. A small partition so needs only one source,
-// and with it one connection.
-func rotateSources(sources []*ring.Node, equalCount int, partition model.PartitionID, offset int64) []*ring.Node {
-	first := int((int64(partition) + offset/fetchBytes) % int64(max(1, equalCount)))
-	if first == 0 {
-		return sources
-	}
-	return slices.Concat(sources[first:equalCount], sources[:first], sources[equalCount:])
 }
 
 // copyBlobs asks one source after the other for each blob until it is durable on this disk, and
@@ -116,20 +106,17 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 		}
 		remaining = append(remaining, p)
 	}
-	// Blobs of one generation were written together, so they lie near each other on their sources.
-	slices.SortStableFunc(remaining, func(a, b *pull) int {
-		return cmp.Compare(a.ref.ID.GetGeneration(),
-			b.ref.ID.GetGeneration())
-	})
 	var copiedBytes int64
 	for {
-		fetches, groups := r.planFetches(remaining)
-		if len(fetches) == 0 {
+		remaining = slices.DeleteFunc(remaining, func(p *pull) bool { return !r.removeUnreachableSources(p) })
+		if len(remaining) == 0 {
 			break
 		}
 		var writes sync.WaitGroup
-		r.Peers.FetchAll(ctx, fetches,
-			func(outcome FetchOutcome) { r.storeFetched(groups[outcome.Index], outcome, &writes) })
+		r.Peers.FetchAll(ctx, newFetchPlan(remaining).startFetch, func(outcome FetchOutcome) {
+			outcome.Fetch.source.pendingCount--
+			r.storeFetched(outcome, &writes)
+		})
 		r.Store.EnsureCommit()
 		writes.Wait()
 		remaining = slices.DeleteFunc(remaining, func(p *pull) bool {
@@ -145,57 +132,31 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 	return copiedBytes
 }
 
-// fetchGroup is the pulls of one Fetch.
-type fetchGroup struct {
-	source *ring.Node
-	pulls  []*pull
-	bytes  int
-}
-
-// planFetches takes the next usable source of each pull, and groups the pulls by source.
-func (r *Reconciler) planFetches(pulls []*pull) (fetches []Fetch, groups []*fetchGroup) {
-	now := r.Clock()
-	openGroups := map[model.NodeID]int{}
-	for _, p := range pulls {
-		for len(p.sources) > 0 && now.Before(r.backfill.peerRetryAt[p.sources[0].ID]) {
-			p.err, p.sources = fmt.Errorf("%s is unreachable", p.sources[0].Name), p.sources[1:]
+// removeUnreachableSources reports whether the pull has a source left.
+func (r *Reconciler) removeUnreachableSources(p *pull) bool {
+	for index, source := range slices.Backward(p.sources) {
+		if retryAt, hasFailed := r.backfill.peerRetryAt[source.ID]; hasFailed && r.Clock().Before(retryAt) {
+			p.err = cmp.Or(p.err, fmt.Errorf("%s is unreachable", source.Name))
+			p.removeSource(index)
 		}
-		if len(p.sources) == 0 {
-			continue
-		}
-		source := p.sources[0]
-		p.sources = p.sources[1:]
-		index, isOpen := openGroups[source.ID]
-		if !isOpen || len(groups[index].pulls) == wire.MaxFetchCount ||
-			groups[index].bytes+int(p.ref.Size) > fetchBytes {
-			index, openGroups[source.ID] = len(groups), len(groups)
-			groups = append(groups, &fetchGroup{source: source})
-			fetches = append(fetches, Fetch{
-				Address: source.Address, Request: wire.FetchBlobsRequest{DiskID: source.Disk},
-			})
-		}
-		groups[index].pulls, groups[index].bytes = append(groups[index].pulls, p), groups[index].bytes+int(p.ref.Size)
-		request := &fetches[index].Request
-		request.Blobs = append(request.Blobs, p.ref)
-		request.LostCopyCount = max(request.LostCopyCount, p.task.lostCopyCount)
 	}
-	return fetches, groups
+	return len(p.sources) > 0
 }
 
 // storeFetched queues the writes of a fetch's blobs. The store checks each against the checksum
 // from the index, so a peer cannot spread a bad copy.
-func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, writes *sync.WaitGroup) {
+func (r *Reconciler) storeFetched(outcome FetchOutcome, writes *sync.WaitGroup) {
 	defer outcome.Payload.Release()
-	err := outcome.Err
+	source, pulls, err := outcome.Fetch.source.node, outcome.Fetch.pulls, outcome.Err
 	if err == nil {
-		err = checkFetched(group.pulls, outcome)
+		err = checkFetched(pulls, outcome)
 	}
 	if err != nil {
 		if model.CodeOf(err) != model.CodeOverloaded {
-			r.backfill.peerRetryAt[group.source.ID] = r.Clock().Add(peerRetryDelay)
+			r.backfill.peerRetryAt[source.ID] = r.Clock().Add(peerRetryDelay)
 		}
-		for _, p := range group.pulls {
-			p.recordFailure(fmt.Errorf("%s: %w", group.source.Name, err))
+		for _, p := range pulls {
+			p.recordFailure(fmt.Errorf("%s: %w", source.Name, err))
 		}
 		return
 	}
@@ -204,10 +165,10 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 		data = outcome.Payload.Bytes
 	}
 	for index, result := range outcome.Response.Results {
-		p := group.pulls[index]
+		p := pulls[index]
 		if result.Code != "" {
 			if result.Code != model.CodeBlobMissing {
-				p.recordFailure(model.Errorf(result.Code, "%s cannot read its copy: %s", group.source.Name,
+				p.recordFailure(model.Errorf(result.Code, "%s cannot read its copy: %s", source.Name,
 					result.Code))
 			}
 			continue
@@ -222,7 +183,7 @@ func (r *Reconciler) storeFetched(group *fetchGroup, outcome FetchOutcome, write
 		data = data[p.ref.Size:]
 		if blob.Bucket == "" {
 			if len(p.sources) > p.deferredCount {
-				p.sources = append(slices.Clip(p.sources), group.source)
+				p.sources = append(slices.Clip(p.sources), source)
 				p.deferredCount++
 				continue
 			}
