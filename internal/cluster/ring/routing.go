@@ -83,15 +83,22 @@ func (m *Map) AppendReadOrder(nodes []*Node, partition *Partition) (order []*Nod
 }
 
 // GetPreferredReader returns the owner that readers of a blob ask first, so that only one owner needs to
-// cache it. It returns zero if the partition has no owner. The choice is a rendezvous hash, which does
-// not depend on the owners' order or health.
-func (m *Map) GetPreferredReader(blob model.BlobID) (preferred model.NodeID) {
+// cache it. It returns zero if no owner is live and confirmed. The choice is a rendezvous hash, so all
+// gateways replace an owner that is down by the same other one, and no other blob's choice changes.
+func (m *Map) GetPreferredReader(blob model.BlobID) model.NodeID {
+	return m.LocateBlob(blob).SelectPreferredReader(blob, func(owner Owner) bool {
+		return m.IsConfirmed(owner) && !m.GetNode(owner.Node).Health.IsDown
+	})
+}
+
+// SelectPreferredReader is Map.GetPreferredReader among the owners that satisfy isEligible.
+func (p *Partition) SelectPreferredReader(blob model.BlobID, isEligible func(Owner) bool) (preferred model.NodeID) {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	randomPart := binary.LittleEndian.Uint64(blob[len(blob)-8:])
 	var bestScore uint64
-	for _, owner := range m.LocateBlob(blob).Owners {
+	for _, owner := range p.Owners {
 		high, low := bits.Mul64(randomPart^(uint64(owner.Node)*oddMultiplier), randomPart|1)
-		if score := high ^ low; preferred == 0 || score > bestScore {
+		if score := high ^ low; (preferred == 0 || score > bestScore) && isEligible(owner) {
 			preferred, bestScore = owner.Node, score
 		}
 	}

@@ -142,6 +142,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys},
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 		Metrics: config.Metrics, Keys: n.keys, MaxStepBytes: memory.getBackfillBytes(),
+		OfferToCache: n.offerCopyToFlash,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

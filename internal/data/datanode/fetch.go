@@ -106,6 +106,16 @@ func (p peers) storeDataKeys(ctx context.Context, outcome reconcile.FetchOutcome
 	return outcome
 }
 
+// offerCopyToFlash fills the cache before the readers of a moved partition arrive.
+func (n *node) offerCopyToFlash(ref model.BlobRef, data []byte) {
+	if n.flash != nil {
+		content := buffer.Get(len(data))
+		defer content.Release()
+		copy(content.Bytes, data)
+		n.flash.OfferOldBlob(ref, content)
+	}
+}
+
 func (n *node) handleFetch(
 	request *wire.FetchBlobsRequest, payload *buffer.Buffer, responder rpc.Responder[wire.FetchBlobsResponse],
 ) {

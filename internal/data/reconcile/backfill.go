@@ -236,7 +236,11 @@ func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available
 	for _, ref := range result.missing {
 		if !available.isEmpty() {
 			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1
-			pulls = append(pulls, &pull{task: task, ref: ref, sources: sources, equalCount: equalCount})
+			reader := result.page.Record.SelectPreferredReader(ref.ID, func(ring.Owner) bool { return true })
+			pulls = append(pulls, &pull{
+				task: task, ref: ref, sources: sources, equalCount: equalCount,
+				isPreferredReader: reader == r.assignment.Node.ID,
+			})
 			continue
 		}
 		if task.pending.blobs == 0 {

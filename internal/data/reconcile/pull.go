@@ -41,6 +41,8 @@ type pull struct {
 	// sources are the holders that have not been asked yet, best first. The first equalCount are equally good.
 	sources    []*ring.Node
 	equalCount int
+	// isPreferredReader means that readers will ask this node first once it has confirmed the partition.
+	isPreferredReader bool
 	// isRequested means that a fetch of the current fetchPlan names the blob.
 	isRequested bool
 	// deferredCount is the number of sources that were appended to sources again, because they have
@@ -193,6 +195,9 @@ func (r *Reconciler) storeFetched(outcome FetchOutcome, writes *sync.WaitGroup) 
 		outcome.Payload.Retain()
 		r.Store.PutWithOptions(blob, blobstore.WriteOptions{IsBackground: true}, func(err error) {
 			p.isStored, p.err = err == nil, err
+			if p.isStored && p.isPreferredReader && r.OfferToCache != nil {
+				r.OfferToCache(p.ref, blob.Data)
+			}
 			outcome.Payload.Release()
 			writes.Done()
 		})

@@ -47,6 +47,9 @@ type Config struct {
 	Logger *slog.Logger
 	// MaxStepBytes, unless zero, bounds the memory of one step of backfill, apart from its last blob.
 	MaxStepBytes int64
+	// OfferToCache, unless nil, gets each copied blob that readers will ask this node for. data is valid
+	// only during the call, which must not block.
+	OfferToCache func(ref model.BlobRef, data []byte)
 	// Keys and Metrics may be nil.
 	Keys    KeyEraser
 	Metrics prometheus.Registerer
