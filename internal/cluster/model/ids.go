@@ -48,7 +48,7 @@ const (
 
 // BlobID names an immutable blob for all time: a 4-byte big-endian write generation followed by
 // 12 uniformly random bytes, of which the first two are the ring position. Byte order therefore
-// sorts the blobs of one partition by generation.
+// sorts the blobs of one partition by generation. Only the last 8 bytes are independent of other IDs.
 type BlobID [16]byte
 
 // NewBlobID returns an ID in the given generation and partition. The remaining bits come from

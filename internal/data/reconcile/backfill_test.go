@@ -27,6 +27,21 @@ func TestMoveCopiesEachBlobOnceAndThenDropsTheOldCopies(t *testing.T) {
 	require.Equal(t, 1, f.confirmCount)
 }
 
+func TestMoveCachesTheBlobsThatReadersWillAskTheReceiverFor(t *testing.T) {
+	f := newFixture(t, 3)
+	refs := f.writeBlobs(100, 100)
+	isOffered := map[model.BlobRef]bool{}
+	f.getNode(3).reconciler.OfferToCache = func(ref model.BlobRef, data []byte) {
+		isOffered[ref] = model.ComputeCRC(data) == ref.CRC
+	}
+	f.moveAll(2, 3)
+	f.runFor(2 * time.Second)
+	require.NotEmpty(t, isOffered)
+	for _, ref := range refs {
+		require.Equal(t, f.placementMap.GetPreferredReader(ref.ID) == 3, isOffered[ref])
+	}
+}
+
 func TestMovedCopiesAboveTheFloorStayUntilItPasses(t *testing.T) {
 	f := newFixture(t, 3)
 	f.writeBlobs(20, 100)

@@ -354,7 +354,7 @@ func (f *fixture) FetchAll(_ context.Context, startFetch func() *Fetch, deliver 
 			continue
 		}
 		if node.isBusy {
-			deliver(FetchOutcome{Fetch: fetches[index], Err: model.Errorf(model.CodeOverloaded, "busy with other copies")})
+			deliver(FetchOutcome{Fetch: fetches[index], Err: model.Errorf(model.CodeOverloaded, "busy")})
 			continue
 		}
 		response, payload, err := ServeFetch(context.Background(), node.store, &request)

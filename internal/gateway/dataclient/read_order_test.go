@@ -9,6 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/ring/ringtest"
 )
 
 func TestReadJoinsTheShortestQueueUnlessThePreferredReaderHasCachedTheBlob(t *testing.T) {
@@ -74,6 +76,21 @@ func TestOwnersArePreferredForEqualSharesOfTheBlobs(t *testing.T) {
 	require.Len(t, counts, testReplicaCount)
 	for _, count := range counts {
 		assert.InEpsilon(t, blobCount/testReplicaCount, count, 0.06)
+	}
+}
+
+func TestOnlyTheBlobsOfAnOwnerThatIsDownGetAnotherPreferredReader(t *testing.T) {
+	before := startFakeCluster(t, testReplicaCount).GetMap()
+	after := ringtest.ApplyChange(t, before,
+		ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsDown: true}}}})
+	for range 100 {
+		var id model.BlobID
+		newSystemRandomness().FillBytes(id[:])
+		if preferred := before.GetPreferredReader(id); preferred == 1 {
+			require.Contains(t, []model.NodeID{2, 3}, after.GetPreferredReader(id))
+		} else {
+			require.Equal(t, preferred, after.GetPreferredReader(id))
+		}
 	}
 }
 
