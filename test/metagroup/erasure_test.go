@@ -10,6 +10,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
 
@@ -52,4 +54,46 @@ func TestDeletedKeysAndMetadataLeaveEveryMembersFiles(t *testing.T) {
 	}
 	cluster.StartAll()
 	bucket.RequireObjects(kept)
+}
+
+// waitForErasurePasses returns the member's passes once count of them have ended after the call.
+func waitForErasurePasses(t *testing.T, cluster *harness.Cluster, name string, count int) (passes []wire.ErasurePass) {
+	transport, startedAt := cluster.ConnectMetadata().GetTransport(), time.Now().UnixMilli()
+	harness.WaitUntil(t, func() error {
+		listed, err := wire.MethodListErasurePasses.Call(t.Context(), transport, cluster.GetNode(name).Address,
+			&rpc.Empty{})
+		if err != nil {
+			return err
+		}
+		if passes = *listed; len(passes) < count || passes[len(passes)-count].EndedAt <= startedAt {
+			return fmt.Errorf("the passes are %v, expected %d after %d", passes, count, startedAt)
+		}
+		return nil
+	})
+	return passes
+}
+
+func TestMemberReportsNoErasureThatItsFilesLack(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		DataNodeCount: 3, GatewayCount: 1, Arguments: map[string][]string{"meta": {"--erasure-interval=1s"}},
+	})
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("photo", 100)
+	cluster.Terminate("meta-3")
+	require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
+	deletedAt := time.Now().UnixMilli()
+	// These passes truncate the logs, so meta-3 will need a snapshot.
+	waitForErasurePasses(t, cluster, "meta-1", 3)
+	waitForErasurePasses(t, cluster, "meta-2", 3)
+	cluster.Kill("meta-1", "meta-2")
+	cluster.Start("meta-3")
+	passes := waitForErasurePasses(t, cluster, "meta-3", 3)
+	require.LessOrEqual(t, passes[len(passes)-1].ErasedUntil, deletedAt, "the member has not applied the delete")
+
+	restartedAt := time.Now().UnixMilli()
+	cluster.Start("meta-1", "meta-2")
+	cluster.WaitForReadiness("meta-3")
+	passes = waitForErasurePasses(t, cluster, "meta-3", 1)
+	require.Greater(t, passes[0].EndedAt, restartedAt, "a pass before the snapshot says nothing about its files")
 }

@@ -2,9 +2,26 @@ package index
 
 import (
 	"context"
+	"time"
 
 	"photostore/internal/base/pebblewipe"
+	"photostore/internal/cluster/model"
 )
+
+// GetAppliedTime returns the applied log index, and a time before which every acknowledged change precedes it.
+func (x *Index) GetAppliedTime() (model.LogIndex, time.Time) {
+	state := x.state.Load()
+	return state.Position.Index, time.UnixMilli(max(state.WallTime, state.LeaderTime))
+}
+
+// GetDatabaseName returns a name that changes whenever Install replaces the files.
+func (x *Index) GetDatabaseName() (name string) {
+	_ = x.useDatabase(func() error { // A closed index has no name.
+		name = x.databaseName
+		return nil
+	})
+	return name
+}
 
 // EraseDeletedRows does one step of a pass that removes deleted keys and metadata from the files.
 // It changes no row, and fails if Install or Close interrupts it.

@@ -39,6 +39,8 @@ const (
 type erasureMark struct {
 	Time  time.Time      `json:"time"`
 	Index model.LogIndex `json:"index"`
+	// AppliedUntil is earlier than Time for as long as the node lags behind its group.
+	AppliedUntil time.Time `json:"applied_until,omitzero"`
 }
 
 // erasureProgress schedules the passes that remove deleted keys and metadata from the node's files.
@@ -60,6 +62,8 @@ type erasureProgress struct {
 	ErasedUntil time.Time `json:"erased_until"`
 	// Passes are the most recent complete passes, oldest first. They tell which backups are free of a key.
 	Passes []wire.ErasurePass `json:"passes,omitempty"`
+	// Database names the files of the index that the passes have covered.
+	Database string `json:"database,omitempty"`
 }
 
 // isPassDue reports whether a pass is in progress or should start.
@@ -69,13 +73,21 @@ func (p *erasureProgress) isPassDue(now time.Time, interval time.Duration) bool 
 }
 
 func (p *erasureProgress) recordCompletePass(now time.Time) {
-	p.ErasedUntil = p.PreviousStart.Time
+	p.ErasedUntil = cmp.Or(p.PreviousStart.AppliedUntil, p.ErasedUntil)
 	if !p.OldestCompletion.IsZero() && p.OldestCompletion.Before(p.ErasedUntil) {
 		p.ErasedUntil = p.OldestCompletion
 	}
 	kept := p.Passes[max(0, len(p.Passes)+1-maxRecordedPassCount):]
 	p.Passes = append(slices.Clone(kept),
 		wire.ErasurePass{ErasedUntil: p.ErasedUntil.UnixMilli(), EndedAt: now.UnixMilli()})
+}
+
+// recordDatabase forgets the passes, and ends a running one, if a snapshot has brought another member's files.
+func (p *erasureProgress) recordDatabase(name string) {
+	if name != "" && p.Database != "" && name != p.Database {
+		p.ErasedUntil, p.Passes, p.Index = time.Time{}, nil, pebblewipe.Cursor{IsDone: true}
+	}
+	p.Database = cmp.Or(name, p.Database)
 }
 
 func (p *erasureProgress) storeProgress(path string) error {
@@ -87,7 +99,11 @@ func (p *erasureProgress) storeProgress(path string) error {
 }
 
 func (n *node) markErasure() erasureMark {
-	return erasureMark{Time: time.Now(), Index: n.index.GetPosition().Index}
+	mark := erasureMark{Time: time.Now()}
+	if mark.Index, mark.AppliedUntil = n.index.GetAppliedTime(); mark.AppliedUntil.After(mark.Time) {
+		mark.AppliedUntil = mark.Time
+	}
+	return mark
 }
 
 // loadErasureProgress schedules the first pass one interval from now if path has no usable record.
@@ -104,6 +120,7 @@ func (n *node) loadErasureProgress(path string) (progress erasureProgress) {
 	}
 	progress = erasureProgress{
 		Version: erasureProgressVersion, Start: n.markErasure(), Index: pebblewipe.Cursor{IsDone: true},
+		Database: n.index.GetDatabaseName(),
 	}
 	if err := progress.storeProgress(path); err != nil {
 		n.logger.Warn("cannot store the progress of erasure", "error", err)
@@ -122,8 +139,9 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	progress := n.loadErasureProgress(path)
 	minPause := max(minErasurePause, interval/maxErasureStepsPerInterval)
 	publishProgress := func() {
+		progress.recordDatabase(n.index.GetDatabaseName())
 		erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix())))
-		n.erasurePasses.Store(new(progress.Passes))
+		n.erasure.Store(new(progress))
 	}
 	publishProgress()
 	// The first step waits too, so that it does not compete with the start.
@@ -167,5 +185,8 @@ func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress) (e
 }
 
 func (n *node) handleListErasurePasses(context.Context, *rpc.Empty) (*[]wire.ErasurePass, error) {
-	return cmp.Or(n.erasurePasses.Load(), &[]wire.ErasurePass{}), nil
+	if progress := n.erasure.Load(); progress != nil && progress.Database == n.index.GetDatabaseName() {
+		return &progress.Passes, nil
+	}
+	return &[]wire.ErasurePass{}, nil
 }

@@ -23,7 +23,6 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
-	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
@@ -62,8 +61,8 @@ type node struct {
 	arrivals arrivals.Table
 	// listings has a unit for each listing that is being read.
 	listings *semaphore.Weighted
-	// erasurePasses is the newest erasureProgress.Passes, or nil just after the start.
-	erasurePasses atomic.Pointer[[]wire.ErasurePass]
+	// erasure is a copy of the newest progress, or nil just after the start.
+	erasure atomic.Pointer[erasureProgress]
 	// objectCommandLog samples the batches in which an operator changes objects.
 	objectCommandLog rate.Sometimes
 	// clientConfig configures leaderTerm.client.
