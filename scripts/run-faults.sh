@@ -15,11 +15,11 @@ go mod download
 exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
 	# Each test needs namespaces of its own.
-	for test in TestHistoryUnderFaults TestPartialFaults; do
+	for test in TestHistoryUnderFaults TestPartialFaults TestRecoveryUnderFaults; do
 		evidence_directory=$output_directory/$seed/$test
 		mkdir -p "$evidence_directory"
 		if go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' -args -namespaces \
-			-seed="$seed" -episodes=20 -groups=16 -evidence="$evidence_directory" "$@" >"$evidence_directory/test.log" 2>&1; then
+			-seed="$seed" -episodes=20 -groups=16 -max-archive-lag=1s -evidence="$evidence_directory" "$@" >"$evidence_directory/test.log" 2>&1; then
 			echo "seed $seed of $test passed"
 		else
 			echo "seed $seed of $test FAILED: see $evidence_directory"
@@ -27,6 +27,6 @@ for seed in $(seq "$first_seed" "$last_seed"); do
 		fi
 	done
 done
-cat "$output_directory"/*/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups)=[0-9]+' |
+cat "$output_directory"/*/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups|restores|undos|erasures|mirrored)=[0-9]+' |
 	awk -F= '{ totals[$1] += $2 } END { for (name in totals) printf "%s=%d", name, totals[name]; print "" }'
 exit $exit_status

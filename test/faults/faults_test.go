@@ -60,6 +60,10 @@ type run struct {
 	ruleSetCount int
 	// probeClientCount gives each client of a probe its own keys.
 	probeClientCount int
+	// removedMember is a metadata node that has left the group and still has its disk, or empty.
+	removedMember string
+	// runDuringFaults, unless nil, is called in each episode just before the faults end.
+	runDuringFaults func()
 }
 
 func TestHistoryUnderFaults(t *testing.T) {
@@ -90,6 +94,17 @@ func (r *run) finishRun() {
 }
 
 func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
+	r := startRunWithoutLoad(t, dataNodeCount, rackCount)
+	r.startRecording(history.Config{})
+	return r
+}
+
+func (r *run) startRecording(config history.Config) {
+	config.Seed, config.ConcurrentGroupCount, config.HasProxy = *seedFlag, *groupsFlag, true
+	r.recorder = r.cluster.StartRecording(config)
+}
+
+func startRunWithoutLoad(t *testing.T, dataNodeCount, rackCount int, metaArguments ...string) *run {
 	require.False(t, *namespacesFlag && hasUsedNamespaces.Swap(true),
 		"-namespaces allows one test for each process: use scripts/run-faults.sh")
 	harness.GetBinary(t)
@@ -103,6 +118,7 @@ func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
 		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace, FlashBytes: flashBytes,
 		Arguments: map[string][]string{
 			"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"},
+			"meta": metaArguments,
 		},
 	})
 	t.Cleanup(r.saveLogs)
@@ -115,9 +131,6 @@ func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
 	for index := range oldObjectCount {
 		r.oldObjects = append(r.oldObjects, bucket.PutRandomObject(strconv.Itoa(index), 1<<10))
 	}
-	r.recorder = r.cluster.StartRecording(history.Config{
-		Seed: *seedFlag, ConcurrentGroupCount: *groupsFlag, HasProxy: true,
-	})
 	return r
 }
 

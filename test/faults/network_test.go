@@ -39,6 +39,7 @@ func (r *run) createNamespaces() {
 		"-namespaces changes routes and mounts, so it needs new namespaces: use scripts/run-faults.sh")
 	require.NoError(r.t, syscall.Mount("tmpfs", "/run", "tmpfs", 0, ""))
 	require.NoError(r.t, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	r.runProgram("ip", "link", "set", "lo", "up")
 	names := r.listAllNodes()
 	for index, node := range names {
 		r.runProgram("ip", "netns", "add", node)

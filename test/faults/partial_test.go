@@ -117,8 +117,10 @@ func (r *run) replaceMember(string) func() {
 	r.waitForAllNodes()
 	node := r.shuffleNodes(harness.RoleMeta)[0]
 	r.cluster.Run("member", "remove", node)
+	r.removedMember = node
 	return func() {
 		r.wipeDisk(node)()
+		r.removedMember = ""
 		r.cluster.Run("member", "add", r.cluster.GetNode(node).Address)
 	}
 }

@@ -161,6 +161,9 @@ func (r *run) runEpisode(isProbed bool) {
 	} else if !isOutage {
 		r.readOldObjects("gateway-1")
 	}
+	if r.runDuringFaults != nil {
+		r.runDuringFaults()
+	}
 	r.logEvent("undo")
 	for _, index := range r.random.Perm(len(undos)) {
 		undos[index]()

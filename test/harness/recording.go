@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -23,11 +24,11 @@ type Recording struct {
 }
 
 // StartRecording sends requests through every gateway until Stop or the end of the test. It fills
-// in the addresses, the access key and the bucket of config.
+// in the addresses, the access key and an empty bucket of config.
 func (c *Cluster) StartRecording(config history.Config) *Recording {
 	c.t.Helper()
 	layout := c.GetLayout()
-	config.Addresses, config.Bucket = layout.ListAddresses(RoleGateway, ""), "history"
+	config.Addresses, config.Bucket = layout.ListAddresses(RoleGateway, ""), cmp.Or(config.Bucket, "history")
 	config.AccessKeyID, config.SecretAccessKey = layout.AccessKeyID, layout.SecretAccessKey
 	recorder, err := history.NewRecorder(config)
 	require.NoError(c.t, err)

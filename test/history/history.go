@@ -105,6 +105,8 @@ type Operation struct {
 	// after the connection was closed, or left open by a client that acts as a proxy.
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
+	// joinedReads must match the same state as this read.
+	joinedReads []Operation
 }
 
 func (o Operation) String() string {

@@ -63,6 +63,9 @@ func buildModel(group *Group) porcupine.Model {
 }
 
 func (s *groupState) matchesRead(operation *Operation) bool {
+	if slices.ContainsFunc(operation.joinedReads, func(read Operation) bool { return !s.matchesRead(&read) }) {
+		return false
+	}
 	switch operation.Kind {
 	case kindGet:
 		return s.keys[operation.Key].getCurrentValue() == operation.Value

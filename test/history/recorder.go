@@ -36,6 +36,7 @@ type Config struct {
 	ConcurrentGroupCount int
 	// OmitsAttributesAndBuckets leaves out the groups that change attributes or their own bucket.
 	OmitsAttributesAndBuckets bool
+	OmitsMultipartUploads     bool
 	// HasProxy makes some clients leave the connection open when they give up, as a proxy can (I6).
 	HasProxy bool
 }

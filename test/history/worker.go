@@ -42,7 +42,8 @@ func (w *worker) runRandomOperation(group *liveGroup) {
 	timeout := w.drawTimeout()
 	w.client.isProxy = w.recorder.config.HasProxy && timeout > minProxyTimeout && timeout < requestTimeout
 	// A multipart upload would keep its bucket from being empty, and a self-copy may change its ETag.
-	isPiecewise := w.random.IntN(8) == 0 && !group.HasOwnBucket && !group.HasAttributes
+	isPiecewise := w.random.IntN(8) == 0 && !group.HasOwnBucket && !group.HasAttributes &&
+		(operation.Kind != kindPut || !w.recorder.config.OmitsMultipartUploads)
 	w.runOperation(group, operation, timeout, isPiecewise)
 }
 

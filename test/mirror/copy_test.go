@@ -159,7 +159,7 @@ func TestDeleteIsDelayedAcrossARestart(t *testing.T) {
 
 	deletedAt := time.Now()
 	harness.DeleteKeys(t, bucket, []string{"deleted", "returned"})
-	s.waitForMirror(func(statusapi.MirrorStatus) bool { return true })
+	s.source.WaitForMirror(func(statusapi.MirrorStatus) bool { return true })
 	s.killMirror()
 	bucket.PutRandomObject("returned", 100)
 	s.startMirror("photos", "--delete-delay", delay.String())

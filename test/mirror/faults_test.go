@@ -88,7 +88,7 @@ func TestLatePutDoesNotUndoItsDelete(t *testing.T) {
 	t.Cleanup(proxy.Close)
 	s.endpoint = proxy.URL
 	s.startMirror("photos")
-	s.waitForMirror(isComplete)
+	s.source.WaitForMirror(harness.IsMirrorComplete)
 
 	bucket.PutRandomObject("late", 100)
 	require.Equal(t, http.StatusOK, <-latePutStatus)
@@ -98,7 +98,7 @@ func TestLatePutDoesNotUndoItsDelete(t *testing.T) {
 // requireHeldChanges takes a part of each line that the mirror must have recorded.
 func (s *sites) requireHeldChanges(lines ...string) {
 	s.t.Helper()
-	status := s.waitForMirror(func(mirror statusapi.MirrorStatus) bool {
+	status := s.source.WaitForMirror(func(mirror statusapi.MirrorStatus) bool {
 		return mirror.HoldReason != "" && mirror.FailedCount == 0
 	})
 	held, err := os.ReadFile(filepath.Join(s.directory, "held.jsonl"))
@@ -152,7 +152,7 @@ func TestDeleteIsHeldBeforeItIsDelayed(t *testing.T) {
 	s.requireHeldChanges(`"delete","bucket":"photos","key":"only-copy"`)
 
 	s.source.Run("mirror", "accept", "--dir", s.directory)
-	s.waitForMirror(func(mirror statusapi.MirrorStatus) bool {
+	s.source.WaitForMirror(func(mirror statusapi.MirrorStatus) bool {
 		return mirror.HeldCount == 0 && mirror.DelayedCount == 1
 	})
 	mirrored.RequireObjects(objects)

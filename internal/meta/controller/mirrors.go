@@ -65,6 +65,8 @@ func adviseOnMirrors(status *statusapi.Status) (all []statusapi.Advice) {
 		case !mirror.IsUp:
 			advice.Problem, advice.Remedy = fmt.Sprintf("is down and %s behind", lag), "start it again, or remove it"
 			advice.Command = formatCommand("photostore mirror forget", []string{mirror.Name})
+		case status.Settings.IsClosed:
+			continue // The mirror waits for `photostore open`.
 		case lag > maxMirrorLag:
 			advice.Problem = fmt.Sprintf("is %s behind: %s", lag, cmp.Or(mirror.LastError, "no request has failed"))
 			advice.Remedy = "check the destination and the link to it"

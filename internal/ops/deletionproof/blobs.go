@@ -83,7 +83,8 @@ func (c *checker) checkDataNode(ctx context.Context, node *ring.Node, generation
 	case ctx.Err() != nil:
 		return fmt.Errorf("it has not finished erasing within %v", c.NodeTimeout)
 	case err == nil && response.CleanBelow <= generation:
-		return errors.New("it has not yet collected the unfinished writes of that time")
+		return errors.New("it has not yet collected the unfinished writes of that time; " +
+			"check again after the grace period")
 	}
 	return err
 }

@@ -1,0 +1,105 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+)
+
+// CheckRestore reads a restored store back, and checks that it equals a prefix of the history. That prefix has
+// every mutation that was acknowledged before earliest, and none that started after latest. It returns the time
+// before which every acknowledged mutation was restored. Call it after RunLoad, once for each restore.
+func (r *Recorder) CheckRestore(ctx context.Context, earliest, latest time.Duration) (time.Duration, []Failure) {
+	restored := make([]restoredGroup, len(r.groups))
+	for index, group := range r.groups {
+		restored[index].loadCount = len(group.Operations)
+	}
+	for index, group := range r.ReadBack(ctx) {
+		restored[index].Group = *group
+		group.Operations = slices.Clip(group.Operations[:restored[index].loadCount])
+	}
+	return checkPrefix(restored, earliest, latest)
+}
+
+// restoredGroup has loadCount operations of the load, and then the reads of the restored store.
+type restoredGroup struct {
+	Group
+	loadCount int
+}
+
+// checkPrefix finds the latest cut at or after which each group has had its restored state, and requires that
+// each has also had it at or before that cut. So no lost mutation precedes a restored one, in any two groups.
+func checkPrefix(groups []restoredGroup, earliest, latest time.Duration) (cut time.Duration, _ []Failure) {
+	checkBetween := func(selected []restoredGroup, start, end time.Duration) []Failure {
+		moved := make([]*Group, len(selected))
+		for index, group := range selected {
+			moved[index] = group.moveReads(start, end, latest)
+		}
+		return Check(moved).Failures
+	}
+	active := slices.DeleteFunc(slices.Clone(groups), func(group restoredGroup) bool {
+		return !slices.ContainsFunc(group.Operations[:group.loadCount], func(operation Operation) bool {
+			return operation.End >= earliest && operation.Start <= latest
+		})
+	})
+	cut = latest - time.Duration(sort.Search(int(latest-earliest), func(lag int) bool {
+		return len(checkBetween(active, latest-time.Duration(lag), latest)) == 0
+	}))
+	if failures := checkBetween(groups, cut, latest); len(failures) > 0 {
+		return cut, failures
+	}
+	return cut, checkBetween(active, earliest, cut)
+}
+
+// moveReads returns the history as it was known at latest, and one read of the restored store from start to end.
+func (g restoredGroup) moveReads(start, end, latest time.Duration) *Group {
+	moved := g.Group
+	moved.Operations = nil
+	for _, operation := range g.Operations[:g.loadCount] {
+		mayHaveEffect := (operation.Kind.isMutation() || operation.Kind == kindCopy) &&
+			(operation.Outcome == outcomeSucceeded || operation.Outcome == outcomeIndeterminate)
+		switch {
+		case operation.End <= latest:
+		case operation.Start <= latest && mayHaveEffect:
+			operation.Outcome = outcomeIndeterminate
+		default:
+			continue
+		}
+		moved.Operations = append(moved.Operations, operation)
+	}
+	reads := slices.DeleteFunc(slices.Clone(g.Operations[g.loadCount:]),
+		func(read Operation) bool { return !read.Outcome.isDefinite() })
+	if len(reads) > 0 {
+		reads[0].Start, reads[0].End, reads[0].joinedReads = start, end, reads[1:]
+		moved.Operations = append(moved.Operations, reads[0])
+	}
+	return &moved
+}
+
+// FindRevivedObjects takes the ETag of each current object by its path, /BUCKET/KEY. It describes those that were
+// removed by a delete that was acknowledged before cut. Unlike CheckRestore, it accepts a copy of an object.
+func (r *Recorder) FindRevivedObjects(etags map[string]string, cut time.Duration) (revived []string) {
+	for _, group := range r.groups {
+		for _, write := range group.Operations {
+			etag := etags[group.getPath(write.Key)]
+			if (write.Kind != kindPut && write.Kind != kindCopy) || write.Value == absent || etag == "" {
+				continue
+			}
+			index := slices.IndexFunc(group.Operations, func(other Operation) bool {
+				isDelete := (other.Kind == kindDelete && !other.IsConditional) ||
+					(other.Kind == kindDelete && other.Expected == write.Value) ||
+					(other.Kind == kindDeleteVersion && other.Value == write.Value)
+				return isDelete && other.Key == write.Key && other.Outcome == outcomeSucceeded &&
+					other.Start > write.End && other.End < cut
+			})
+			written := group.getContent(write.Value)
+			if index >= 0 && (etag == written.etag || etag == computeETag(written.generateBytes())) {
+				revived = append(revived, fmt.Sprintf("%s has the content of %v, despite %v",
+					group.getPath(write.Key), write, group.Operations[index]))
+			}
+		}
+	}
+	return revived
+}
