@@ -34,6 +34,19 @@ The cost to the main job is below what could be measured. In twelve alternating 
 39,600 requests/s on average and one without 39,200, with a standard error of about 3%. Six pairs on 16 cores of a noisy virtual machine gave 97,200
 against 99,800, with single pairs from -17% to +42%. The follower's own CPU time is 0.7 µs for each request of that mix.
 
+## Damage
+
+The first version treated every unreadable record as fatal. One damaged `backup.json` or `chain.json` stopped the follower at its start and stopped the retention,
+so deleted keys stayed. The follower now writes a new checkpoint, damaged files expire like the others, and a restore falls back to an earlier checkpoint (38d73ec).
+`restore --until` with a time after the end of the log now says so.
+
+That still left `archive.json`. It stopped the follower too, and after a disaster it, or the newest `chain.json`, made an intact log useless. Those records only say
+where the archive ends. A restore to the end is therefore still refused, but one to a time that the log passes is not, and the refusal names the last such time (7271397).
+The follower writes `archive.json` again and continues its chain, because a new chain could not be restored for the hours that a checkpoint takes.
+
+After a change of `--encrypt-to`, a chain had a checkpoint under the old key and a log under the new one. An operator who had lost the old key had no backup for six hours,
+and no alert. A chain now has one key.
+
 ## What went wrong
 
 - The first test passed with an empty index, whose checkpoint has no table. With one, every encrypted checkpoint failed its verification:

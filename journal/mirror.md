@@ -47,3 +47,6 @@ An outage of a day was not run. The queue stores its counters, so neither a star
 - Each comparison of a held key added another held task, so the count in the status grew. A row now marks a held key.
 - With `--delete-delay`, a delete was delayed before it was held. `held.jsonl` then lacked exactly the objects of which the destination had the only copy,
   and they were deleted a day after the operator had accepted that list. The hold now comes first.
+- After a failed PutBucketVersioning, the retry found the bucket and left it without versioning. An empty bucket that has never had versioning now gets it (b73342c).
+- A full destination answers the probe, which is a listing, and fails every write with 503. Each failure added three rechecks, which failed and added three more.
+  On a simulated clock, two changes became 3,883 tasks in an hour. Rechecks now follow the attempt that succeeds, and 429, 503 and 507 count as an outage (cc14087).

@@ -21,6 +21,17 @@ An older time uses the oldest record, which only asks for more.
 - A backup that is newer than the deletion is not free of it. It copies a member's files, which keep the deleted rows until that member's pass. Members now keep the
   times of their passes, and a backup must have begun after all of them.
 - `photostore_index_erased_until_seconds` could be an hour too late, because the record of a completed multipart upload keeps its key for that long. It now stops at the oldest such record.
+- A member dated its passes by its own clock. One that was cut off from its group therefore reported an erasure 7 s past a delete that it had not applied.
+  A pass now has the time of the member's applied state, and a snapshot, which brings another member's files, cancels the earlier passes (a746ace).
+- A segment of the archive was dated by its last write, up to ten minutes after its first. Its frames now have a time (7271397).
+
+## Mirrors
+
+The first version ignored mirrors, although a delayed or failed delete leaves the photo itself at the second site. A mirror now reports a time before which no task
+is left and its files have been rewritten (cc14087). Its lanes are ordered by due time, so the oldest change in them is not at hand. Indexing each task by
+its change would double the queue's writes. Instead a pass waits for the last task of each lane in turn, which costs up to a second period of `--delete-delay`.
+
+S3 offers no proof of erasure, and a versioned destination keeps what the source has removed. The destination therefore stays a holder until the operator says otherwise.
 
 ## Limit
 

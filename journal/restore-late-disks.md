@@ -28,4 +28,19 @@ for each upload. Receipts were first in an ordinary bucket, where they doubled f
 The reverse case needs a receipt too. If all copies of an object have moved to disks that the backup does not know, and those start late, the object is
 dropped as lost. Its blobs then look deleted on purpose. A `dropped` receipt overrides that, and the second run salvages them.
 
-An upload of several blobs is not reassembled if different runs find its blobs. All of its bytes are kept, as fragments.
+## Uploads that early and late disks share
+
+Each blob of an object is placed by itself. The first version left such an upload as fragments from two runs. If the index still had the object,
+`finish-restore` dropped it, and collection then erased the blobs on the early disks. Two tests with one replica reproduced both cases.
+
+| Option | Verdict |
+|---|---|
+| Keep collection off on a disk that holds part of an incomplete upload | Rejected. Abandoned uploads look the same, and every disk has some |
+| Keep a version that lacks only some blobs in the index | Rejected. The missing blob leaves its partition unconfirmed, so the restore would never finish |
+| Let each fragment keep its descriptor, and join it with what a later run finds | Chosen (0362339) |
+
+The completion of a multipart upload has no content, and now becomes an empty fragment. The `dropped` receipts cover every blob of a version, and
+`finish-restore` searches once more if any of them is still on a disk. An interruption in between is harmless, because the next run begins with a search.
+
+A late run can add an older upload on top of a newer one in the salvage bucket. The first version wrote the newer ones again, which works only while their
+original blobs exist. The copy back now sorts by the uploads' times instead.
