@@ -71,12 +71,8 @@ func (x *Index) newKeyFilter(capacity int64, wordCount int) *keyFilter {
 
 // allocateFilter may run concurrently with discard.
 func (x *Index) allocateFilter(filter *keyFilter, wordCount int) {
-	releaseReservation := x.cache.Reserve(wordCount * wordBytes)
-	x.pebbleBytes.Add(-int64(wordCount * wordBytes))
-	filter.releaseCache.Store(new(func() {
-		releaseReservation()
-		x.pebbleBytes.Add(int64(wordCount * wordBytes))
-	}))
+	x.cache.addFilterBytes(int64(wordCount * wordBytes))
+	filter.releaseCache.Store(new(func() { x.cache.addFilterBytes(-int64(wordCount * wordBytes)) }))
 	filter.words = make([]atomic.Uint64, wordCount)
 	filter.isAllocated.Store(true)
 	if filter.isDiscarded.Load() {

@@ -110,7 +110,7 @@ func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {
 	f := newFixture(t, 1)
 	filterBytes := int64(f.getMaxFilterWordCount() * wordBytes)
 	// Pebble keeps one flushed memtable for reuse.
-	memTableBytes := int64(buildOptions(&f.config, f.cache).MemTableSize)
+	memTableBytes := int64(buildOptions(&f.config, f.cache.Cache).MemTableSize)
 	require.Greater(t, f.cache.MaxSize()-2*filterBytes-2*memTableBytes, f.config.CacheBytes/10)
 }
 

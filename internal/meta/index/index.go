@@ -47,10 +47,8 @@ type Config struct {
 // Index is one member's copy of the index. It implements consensus.StateMachine.
 type Index struct {
 	config  Config
-	cache   *pebble.Cache
+	cache   *blockCache
 	metrics *metrics
-	// pebbleBytes is the size of cache without the key filters.
-	pebbleBytes atomic.Int64
 	// marker names the subdirectory that holds the database.
 	marker *atomicfs.Marker
 
@@ -61,6 +59,7 @@ type Index struct {
 	databaseName string
 	applyCaches  *apply.Caches
 	rowCache     *rowCache
+	tableTracker *tableTracker
 	batchCache   batchCache
 	// lookupSlots is shared by all reads. Apply has its own, so that they cannot starve it.
 	lookupSlots *semaphore.Weighted
@@ -88,9 +87,7 @@ func Open(config Config) (*Index, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	blockCacheBytes := config.CacheBytes - config.getRowCacheBytes() - config.getBlobFilterBytes()
-	index := &Index{config: config, cache: pebble.NewCache(blockCacheBytes), lookupSlots: newWorkerSlots()}
-	index.pebbleBytes.Store(blockCacheBytes)
+	index := &Index{config: config, cache: newBlockCache(&config), lookupSlots: newWorkerSlots()}
 	if err := index.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index in %s: %w", config.Directory, err), index.Close())
 	}
@@ -124,8 +121,8 @@ func (x *Index) GetMap() *ring.Map { return x.state.Load().PlacementMap }
 func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }
 
 // GetPebbleBytes returns the part of Config.CacheBytes that Pebble allocates, for blocks and memtables.
-// It changes with the size of the key filters.
-func (x *Index) GetPebbleBytes() int64 { return x.pebbleBytes.Load() }
+// It changes with the size of the key filters and of the tables' metadata.
+func (x *Index) GetPebbleBytes() int64 { return x.cache.getPebbleBytes() }
 
 // GetPosition implements consensus.StateMachine.
 func (x *Index) GetPosition() model.AppliedPosition { return x.state.Load().Position }

@@ -30,6 +30,8 @@ var replayVariants = map[string]replayVariant{
 	"no row cache":           {tuning: Tuning{DisablesRowCache: true}},
 	"no key filter":          {tuning: Tuning{DisablesKeyFilter: true}},
 	"no blob filter":         {tuning: Tuning{DisablesBlobFilter: true}},
+	"no table reads":         {tuning: Tuning{DisablesTableReads: true}},
+	"frequent table reads":   {tuning: Tuning{DisablesRowCache: true, DisablesKeyFilter: true, KeyFilterStep: 3}},
 	"no prefetch":            {tuning: Tuning{DisablesPrefetch: true}},
 	"stored key filter":      {tuning: Tuning{minStoredKeyCount: 1}},
 	"small key filter steps": {tuning: Tuning{KeyFilterStep: 3}, maxGroupSize: 2},

@@ -98,7 +98,7 @@ func (x *Index) writeBulkFile(path string, start, end int, encodeRow func(int) (
 	if err != nil {
 		return err
 	}
-	options := buildOptions(&x.config, x.cache)
+	options := buildOptions(&x.config, x.cache.Cache)
 	options.EnsureDefaults()
 	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, x.database.TableFormat())
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
@@ -120,6 +120,7 @@ func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []mod
 	if err := x.database.Ingest(context.Background(), links); err != nil {
 		return err
 	}
+	x.tableTracker.recentKeys = []*recentKeys{{lastIndex: x.GetPosition().Index}}
 	x.keyFilters.discard()
 	x.keyFilters.current = filter
 	x.keyFilters.store.limiter.SetLimit(rate.Inf)

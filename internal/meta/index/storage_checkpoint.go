@@ -51,7 +51,7 @@ func (x *Index) getNextDatabaseName() string {
 
 // switchDatabase opens and loads a database, makes it the durable choice, and removes all others.
 func (x *Index) switchDatabase(name string, mustExist bool) error {
-	options := buildOptions(&x.config, x.cache)
+	options := buildOptions(&x.config, x.cache.Cache)
 	options.ErrorIfNotExists = mustExist
 	directory := x.config.FS.PathJoin(x.config.Directory, name)
 	x.eraser = pebblewipe.Configure(options, directory)
@@ -74,6 +74,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 			return err
 		}
 	}
+	x.tableTracker = x.startTableTracker(options, directory, loaded.Position.Index)
 	if err := x.publishView(loaded); err != nil {
 		return err
 	}
@@ -107,11 +108,11 @@ func (x *Index) removeOtherDatabases() error {
 
 func (x *Index) closeDatabase() (err error) {
 	x.keyFilters.discard()
-	err = x.pinnedRows.release()
+	err = errors.Join(x.tableTracker.close(), x.pinnedRows.release())
 	if x.database != nil {
 		err = errors.Join(err, x.database.Close())
 	}
-	x.database, x.pinnedRows = nil, nil
+	x.database, x.pinnedRows, x.tableTracker = nil, nil, nil
 	return err
 }
 
@@ -126,7 +127,7 @@ func (x *Index) Checkpoint(directory string) (model.AppliedPosition, error) {
 	if err != nil {
 		return model.AppliedPosition{}, fmt.Errorf("create a checkpoint in %s: %w", directory, err)
 	}
-	return readCheckpointPosition(buildOptions(&x.config, x.cache), directory)
+	return readCheckpointPosition(buildOptions(&x.config, x.cache.Cache), directory)
 }
 
 func readCheckpointPosition(options *pebble.Options, directory string) (model.AppliedPosition, error) {
@@ -137,12 +138,16 @@ func readCheckpointPosition(options *pebble.Options, directory string) (model.Ap
 	if err != nil {
 		return model.AppliedPosition{}, fmt.Errorf("open the checkpoint in %s: %w", directory, err)
 	}
-	reader := newRowReader(checkpoint)
-	var position model.AppliedPosition
+	position, err := readPosition(newRowReader(checkpoint))
+	return position, errors.Join(err, checkpoint.Close())
+}
+
+// readPosition returns the stored position, and closes reader.
+func readPosition(reader *rows.Reader) (position model.AppliedPosition, err error) {
 	if stored := rows.DecodeRecord[rows.Header](reader, reader.Get(rows.TableHeader.EncodePrefix())); stored != nil {
 		position = stored.Position
 	}
-	return position, errors.Join(reader.Close(), checkpoint.Close())
+	return position, reader.Close()
 }
 
 // Install implements consensus.StateMachine. Reads wait for it.

@@ -20,12 +20,15 @@ const (
 	// The divisors give the shares of Config.CacheBytes that the row cache and the blob filter take.
 	blobFilterDivisor = 128
 	rowCacheDivisor   = 5
-	// keyFilterDivisor gives the largest share that a key filter takes from the block cache, and
-	// memTableDivisor that of a memtable. Two of each must leave it room for the Bloom filters of the upper
-	// levels. Without those, each lookup reads and allocates hundreds of KiB.
-	keyFilterDivisor = 4
-	memTableDivisor  = 12
-	bloomBitsPerKey  = 10
+	// These give the largest shares that a key filter, the tables' metadata and a memtable take from the
+	// block cache.
+	keyFilterDivisor     = 4
+	tableMetadataDivisor = 4
+	memTableDivisor      = 12
+	// minBlockCacheDivisor leaves room for the Bloom filters of the upper levels. Without those, each read
+	// through Pebble allocates hundreds of KiB.
+	minBlockCacheDivisor = 8
+	bloomBitsPerKey      = 10
 	// Tables double in size from level to level. maxTableBytes bounds a filter to about 400 KiB.
 	minTableBytes   = 4 << 20
 	maxTableBytes   = 32 << 20
@@ -34,7 +37,7 @@ const (
 
 // buildOptions returns the Pebble options of the index.
 func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
-	memTableBytes := min(maxMemTableBytes, config.CacheBytes/memTableDivisor)
+	memTableBytes := config.getMemTableBytes()
 	logger := pebblelog.Logger{Target: config.Logger, Database: "index"}
 	options := &pebble.Options{
 		FS:                          config.FS,
@@ -47,7 +50,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       40,
 		LBaseMaxBytes:               8 * memTableBytes,
-		MaxOpenFiles:                getMaxOpenTableCount(),
+		MaxOpenFiles:                getOpenFileLimit() / 4,
 		FlushDelayDeleteRange:       time.Minute,
 		CompactionConcurrencyRange: func() (int, int) {
 			return 1, max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)
@@ -70,10 +73,11 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	return options
 }
 
-// getMaxOpenTableCount leaves a quarter of the process's descriptors to connections and the Raft log. A
-// terabyte has 30,000 tables, and a lookup in one that is not open takes four more reads.
-func getMaxOpenTableCount() int {
+// getOpenFileLimit returns the process's limit on descriptors. Half of them are for the tables that lookups
+// read, and a quarter for those that Pebble reads. A terabyte has 30,000 tables, and a lookup in one that is
+// not open takes four more reads.
+func getOpenFileLimit() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // After a failure, zero selects Pebble's default.
-	return int(min(limit.Cur, math.MaxInt32) / 4 * 3)
+	return int(min(limit.Cur, math.MaxInt32))
 }

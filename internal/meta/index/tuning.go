@@ -6,10 +6,13 @@ import "cmp"
 // metamorphic test and the simulation use the others, which only make the index slower.
 type Tuning struct {
 	DisablesRowCache, DisablesKeyFilter, DisablesBlobFilter bool
+	// DisablesTableReads makes every read go through Pebble.
+	DisablesTableReads bool
 	// DisablesPrefetch makes each command read its own rows.
 	DisablesPrefetch bool
 	// KeyFilterStep, unless zero, replaces the thresholds and step sizes of the key filter, so that a few
-	// keys make it rebuild and store itself. Each transaction then does one step, without a goroutine or a clock.
+	// keys make it rebuild and store itself. Each transaction then does one step, and loads the list of
+	// tables, without a background goroutine or a clock.
 	KeyFilterStep int
 	// minStoredKeyCount, unless zero, replaces only the constant of that name.
 	minStoredKeyCount int
@@ -35,3 +38,5 @@ func (c *Config) getBlobFilterBytes() int64 {
 	}
 	return c.CacheBytes / blobFilterDivisor
 }
+
+func (c *Config) getMemTableBytes() int64 { return min(maxMemTableBytes, c.CacheBytes/memTableDivisor) }

@@ -20,6 +20,7 @@ type pinnedRows struct {
 	referenceCount atomic.Int32
 	// keyFilter may be nil.
 	keyFilter *keyFilter
+	tables    tableView
 }
 
 func (p *pinnedRows) createIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
@@ -39,7 +40,9 @@ func (x *Index) publishView(next *rows.State) error {
 	if err != nil {
 		return err
 	}
-	pinned := &pinnedRows{iterator: iterator, keyFilter: x.keyFilters.selectFilter()}
+	pinned := &pinnedRows{
+		iterator: iterator, keyFilter: x.keyFilters.selectFilter(), tables: x.tableTracker.selectTables(),
+	}
 	pinned.referenceCount.Store(1)
 	x.viewLock.Lock()
 	previous := x.pinnedRows
@@ -121,10 +124,17 @@ func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *rows.Version {
 	if row, isCached := v.findCachedCurrent(target); isCached {
 		return row
 	}
-	v.buffer = rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
-	value := v.Get(v.buffer)
+	key := rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
+	var isKnown bool
+	v.buffer, isKnown = v.pinned.tables.appendRow(key, key)
+	value := v.buffer[len(key):]
+	if !isKnown {
+		value = v.Get(key)
+	} else if len(value) == 0 {
+		value = nil
+	}
 	if v.Err() == nil {
-		v.rowCache.fill(v.buffer, value, v.Position.Index)
+		v.rowCache.fill(key, value, v.Position.Index)
 	}
 	return v.DecodeVersion(target.Key, value, rows.TableCurrent)
 }
