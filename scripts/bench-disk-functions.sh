@@ -3,6 +3,7 @@
 # bench-hard-disks.sh lists the environment variables.
 
 disk_count=${DISK_COUNT:-6}
+disk_size_mib=${DISK_SIZE_MIB:-8192}
 disks_directory=$directory/disks
 ssds_directory=$directory/ssds
 photo_count=${PHOTOS:-600}
@@ -10,16 +11,27 @@ sizes=${SIZES:-8KB-20KB:60,80KB-180KB:25,270KB-430KB:11,1MB-3MB:4}
 job_pids=()
 disks_pids=()
 
-# mount_disks DIRECTORY [FLAGS OF test/harddisks]
-mount_disks() {
-  local program=${HARDDISKS:-$directory/harddisks} disk_flags
+# mount_devices DIRECTORY [FLAGS OF test/harddisks]
+mount_devices() {
+  local program=${HARDDISKS:-$directory/harddisks}
   [ -e "$program" ] || build_program ./test/harddisks "$program"
-  read -ra disk_flags <<<"${DISK_FLAGS:-}"
   mkfifo "$1-ready"
   taskset -c "$generator_cpus" setpriv --pdeathsig TERM "$program" "$1" --count $((disk_count + 1)) \
-    --size-mib "${DISK_SIZE_MIB:-4096}" "${disk_flags[@]}" "${@:2}" >"$1-ready" &
+    "${@:2}" >"$1-ready" &
   disks_pids+=($!)
   read -r <"$1-ready"
+}
+
+mount_disks() {
+  local disk_flags
+  read -ra disk_flags <<<"${DISK_FLAGS:-}"
+  mount_devices "$disks_directory" --size-mib "$disk_size_mib" ${TRACES:+--trace-directory "$TRACES"} "${disk_flags[@]}"
+}
+
+# mount_ssds mounts an SSD for each disk, with room for its share of FLASH_PERCENT.
+mount_ssds() {
+  mount_devices "$ssds_directory" --profile ssd --size-mib $(($(compute_flash_bytes) * 5 / 4 / 2 ** 20 + 400))
+  echo 1 | tee "$ssds_directory"/control/*/slowdown >/dev/null
 }
 
 unmount_disks() {
@@ -79,4 +91,9 @@ measure_photo_feed() {
   set_slowdown 0
   jq -r --slurpfile samples "$directory/counters" --argjson disk_count "$disk_count" \
     -f "$(dirname "${BASH_SOURCE[0]}")/bench-disk-report.jq" "$report"
+  if [ -n "${TRACES:-}" ]; then
+    awk -v start="$(date -d "$(jq -r .result.start "$report")" +%s%6N)" -v disk_bytes=$((disk_size_mib << 20)) \
+      -v seconds="$(jq .result.elapsed_seconds "$report")" -v disk_count="$disk_count" \
+      -f "$(dirname "${BASH_SOURCE[0]}")/bench-disk-trace.awk" "$TRACES"/*.trace
+  fi
 }

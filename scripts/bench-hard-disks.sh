@@ -8,16 +8,18 @@
 #
 # Environment, besides that of bench-functions.sh:
 #   DISK_COUNT     number of data nodes (default: 6). One more disk is mounted, for a node that joins
-#   DISK_SIZE_MIB  size of each disk, whose written part is held in memory (default: 4096)
+#   DISK_SIZE_MIB  size of each disk, whose written part is held in memory (default: 8192)
 #   DISK_FLAGS     further flags of test/harddisks, such as --profile=reordering or --file-system=ext4
 #   HARDDISKS      binary of test/harddisks (default: built from this checkout)
 #   PHOTOS         number of preloaded photos, each 2.5 MB in four renditions (default: 600)
 #   SIZES          the renditions, with their shares of the reads
-#   FLASH_PERCENT  size of the flash caches, in percent of the preloaded replicas. Each lies on an emulated disk
-#                  without delay, which ssds_directory/control controls
+#   FLASH_PERCENT  size of the flash caches, in percent of the preloaded replicas. Each lies on an emulated SSD,
+#                  which ssds_directory/control controls
+#   BEFORE         shell commands that run before the preload
 #   EVENT          shell commands that run beside the load, such as 'sleep 10; set_slowdown 10 3' or
 #                  'sleep 10; kill -KILL $(list_pids name data-3)'
 #   AFTERWARDS     shell commands that run after the load, such as '$photostore status' or 'sum_metrics backfill'
+#   TRACES         directory that receives the disks' traces. The script then also prints where their time went
 #   REPORT         file that receives the output of photostore bench --json
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
@@ -53,12 +55,13 @@ sample_flash_counters() {
 }
 
 trap 'stop_jobs; remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
-mount_disks "$disks_directory"
+mount_disks
 flash_flags=()
 if [ -n "${FLASH_PERCENT:-}" ]; then
-  mount_disks "$ssds_directory" --profile=reordering
+  mount_ssds
   flash_flags=(--flash-size "$(compute_flash_bytes)")
 fi
 start_cluster --data-nodes "$disk_count" --gc-grace 5s --repair-delay 5s --node-flag gateway:--cache-size=0 \
   "${flash_flags[@]}"
+eval "${BEFORE:-}"
 measure_photo_feed "$@"

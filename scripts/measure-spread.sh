@@ -38,7 +38,7 @@ print_spread() {
 }
 
 trap 'stop_jobs; remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
-mount_disks "$disks_directory"
+mount_disks
 start_cluster --data-nodes "${DATA_NODES:-12}" --gc-grace 10s --node-flag data:--weight=1
 set_slowdown 1
 eval "${EVENT:-}" >&2 &

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"sync"
 	"syscall"
 	"time"
@@ -14,9 +15,13 @@ import (
 // maxOversleep limits the time by which late timers shorten the following requests.
 const maxOversleep = 5 * time.Millisecond
 
+var operationNames = [...]string{diskmodel.Read: "read", diskmodel.Write: "write", diskmodel.Flush: "flush"}
+
 // device holds a disk's bytes, and delays its requests as the model says.
 type device struct {
 	content []byte
+	// trace receives one line for each delayed request. docs/bench.md has the format.
+	trace io.Writer
 
 	mutex        sync.Mutex
 	model        *diskmodel.Disk
@@ -32,7 +37,9 @@ func newDevice(profile diskmodel.Profile, sizeBytes int) (*device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate a disk of %d bytes: %w", sizeBytes, err)
 	}
-	d := &device{content: content, model: diskmodel.NewDisk(profile, int64(sizeBytes))}
+	// With huge pages, the first write to each block takes less CPU time. Without them it is only slower.
+	_ = syscall.Madvise(content, syscall.MADV_HUGEPAGE)
+	d := &device{content: content, trace: io.Discard, model: diskmodel.NewDisk(profile, int64(sizeBytes))}
 	d.removeDelays()
 	return d, nil
 }
@@ -65,6 +72,8 @@ func (d *device) serveQueue() {
 			d.sleepUnlocked(time.Millisecond) // A later write to the control file may end the stall.
 		}
 		if serviceTime > 0 {
+			fmt.Fprintln(d.trace, time.Now().UnixMicro(), operationNames[request.Operation],
+				request.Offset, request.Length, serviceTime.Microseconds())
 			d.oversleep = min(d.oversleep+d.sleepUnlocked(serviceTime-d.oversleep)-serviceTime, maxOversleep)
 		}
 		request.OnComplete()

@@ -31,9 +31,10 @@ type options struct {
 	Directory        string        `arg:"" type:"path" help:"Parent of the mount points disk-N, and of the files control/disk-N/{counters,slowdown,stall}."`
 	Count            int           `default:"6" help:"Number of disks."`
 	SizeMiB          int           `name:"size-mib" default:"4096" help:"Size of each disk. Its written part is held in memory."`
-	Profile          string        `default:"simple" enum:"simple,reordering" help:"Timing model: simple or reordering."`
+	Profile          string        `default:"simple" enum:"simple,reordering,ssd" help:"Timing model: simple, reordering or ssd."`
 	FileSystem       string        `default:"xfs" enum:"xfs,ext4" help:"File system: xfs or ext4."`
 	EvictionInterval time.Duration `default:"500ms" help:"Period at which the files' pages leave the page cache. 0 keeps them."`
+	TraceDirectory   string        `type:"existingdir" help:"Directory that receives disk-N.trace, with a line for each request."`
 	Serve            bool          `hidden:""`
 }
 

@@ -21,7 +21,9 @@ import (
 	"photostore/internal/base/diskmodel"
 )
 
-var profiles = map[string]diskmodel.Profile{"simple": diskmodel.Simple, "reordering": diskmodel.Reordering}
+var profiles = map[string]diskmodel.Profile{
+	"simple": diskmodel.Simple, "reordering": diskmodel.Reordering, "ssd": diskmodel.SolidState,
+}
 
 var formatCommands = map[string][]string{
 	"xfs":  {"mkfs.xfs", "-q", "-K"},
@@ -35,6 +37,12 @@ func serveDisks(parsed options, useDisks func()) (err error) {
 	for index := range devices {
 		if devices[index], err = newDevice(profiles[parsed.Profile], parsed.SizeMiB<<20); err != nil {
 			return err
+		}
+		if parsed.TraceDirectory != "" {
+			path := filepath.Join(parsed.TraceDirectory, formatDiskName(index)+".trace")
+			if devices[index].trace, err = os.Create(path); err != nil {
+				return err
+			}
 		}
 	}
 	controlDirectory := filepath.Join(parsed.Directory, "control")

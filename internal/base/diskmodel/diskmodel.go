@@ -35,6 +35,13 @@ var Reordering = Profile{
 	RevolutionTime: 8333 * time.Microsecond, FlushTime: 4167 * time.Microsecond, QueueDepth: 32,
 }
 
+// SolidState has the read latency of a data center NVMe SSD, and a part of its bandwidth, because a host's nodes
+// share one. Unlike a real SSD, it serves one request at a time, so reads wait for writes.
+var SolidState = Profile{
+	BytesPerSecond: 1e9, MinSeekTime: 100 * time.Microsecond, MaxSeekTime: 100 * time.Microsecond,
+	FlushTime: 500 * time.Microsecond, QueueDepth: 32,
+}
+
 // Operation is the kind of a request.
 type Operation uint8
 
