@@ -212,12 +212,12 @@ func (c *Cache) WaitUntilErased(ctx context.Context) error {
 // reportBadRecord has the writer erase the record and check the directory.
 func (c *Cache) reportBadRecord(record policy.Record) {
 	c.mutex.Lock()
-	isEvicted := !c.index.HasRegion(record.Region)
-	if !isEvicted {
+	isCached := c.index.HasRecord(record)
+	if isCached {
 		c.statistics.ErrorCount++
 	}
 	c.mutex.Unlock()
-	if !isEvicted {
+	if isCached {
 		c.RemoveBlob(record.ID)
 		wait.Notify(c.checkRequests)
 	}

@@ -267,3 +267,30 @@ func FuzzDecodeIndex(f *testing.F) {
 		}
 	})
 }
+
+// A blob returns to a disk when a crash undoes its deletion, or when its partition moves back.
+func TestErasedCopyOfAReturnedBlobIsNoErrorAfterARestart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs := f.putBlobs(6, 5000)
+		f.deleteBlobs(blobs[:4])
+		advanceClock(erasureInterval)
+		for _, blob := range blobs[:4] {
+			f.catalog.Store(blob.ref.ID, blob.ref)
+		}
+		f.OfferNewBlob(blobs[3].ref, buffer.Wrap(blobs[3].data))
+		synctest.Wait()
+		f.restartCache(func(*Config) {})
+		require.Zero(t, f.countHits(blobs[:3]))
+		require.Zero(t, f.GetStatistics().ErrorCount)
+		require.Equal(t, 3, f.countHits(blobs[3:]))
+	})
+}
+
+func TestDeletedBlobsDoNotCountAsUsedBytes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.deleteBlobs(f.putBlobs(6, 5000))
+		require.Zero(t, f.GetStatistics().UsedBytes)
+		f.restartCache(func(*Config) {})
+		require.Zero(t, f.GetStatistics().UsedBytes)
+	})
+}

@@ -137,6 +137,10 @@ func (d directory) writeRecord(record policy.Record, ref model.BlobRef, data []b
 	if err != nil {
 		return err
 	}
+	return d.writeIndexEntry(record, ref, flags)
+}
+
+func (d directory) writeIndexEntry(record policy.Record, ref model.BlobRef, flags int) error {
 	return d.useFile(d.getRegionPath(record.Region, indexSuffix), flags, func(file *os.File) error {
 		_, err := file.WriteAt(encodeIndexEntry(d.disk, ref), int64(record.Slot)*int64(indexEntrySize))
 		return err
@@ -154,8 +158,9 @@ func (d directory) readRecord(
 }
 
 // eraseRecords durably replaces records of one region with holes, or with zeros where there are none.
+// It then marks their index entries, so that a start neither serves nor erases them again.
 func (d directory) eraseRecords(records []policy.Record) error {
-	return d.useFile(d.getRegionPath(records[0].Region, dataSuffix), os.O_WRONLY, func(file *os.File) error {
+	err := d.useFile(d.getRegionPath(records[0].Region, dataSuffix), os.O_WRONLY, func(file *os.File) error {
 		for _, record := range records {
 			err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE,
 				int64(record.Offset), int64(record.Length))
@@ -168,6 +173,13 @@ func (d directory) eraseRecords(records []policy.Record) error {
 		}
 		return file.Sync()
 	})
+	for index := 0; index < len(records) && err == nil; index++ {
+		// Each full block takes blockSize+checksumSize bytes of the record.
+		length := records[index].Length
+		size := length - checksumSize*((length+blockSize+checksumSize-1)/(blockSize+checksumSize))
+		err = d.writeIndexEntry(records[index], model.BlobRef{ID: erasedID, Size: size}, os.O_WRONLY)
+	}
+	return err
 }
 
 // syncRemovals makes the removal of regions durable.

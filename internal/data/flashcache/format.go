@@ -21,6 +21,9 @@ const (
 )
 
 var (
+	// erasedID replaces the ID in the index entry of an erased blob.
+	erasedID model.BlobID
+
 	castagnoliTable     = crc32.MakeTable(crc32.Castagnoli)
 	errChecksumMismatch = errors.New("a cached blob does not match its checksum")
 )

@@ -80,7 +80,7 @@ func (c *Cache) RegisterMetrics(registerer prometheus.Registerer) {
 	}
 	addGauge("photostore_flash_size_bytes", "Configured size of the flash cache.",
 		func(s Statistics) int64 { return s.SizeBytes })
-	addGauge("photostore_flash_used_bytes", "Size of the flash cache's regions.",
+	addGauge("photostore_flash_used_bytes", "Size of the blobs in the flash cache.",
 		func(s Statistics) int64 { return s.UsedBytes })
 	addGauge("photostore_flash_blobs", "Blobs in the flash cache.", func(s Statistics) int64 { return s.BlobCount })
 	addGauge("photostore_flash_failed", "1 while the flash cache is out of service.", func(s Statistics) int64 {

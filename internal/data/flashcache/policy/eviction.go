@@ -95,7 +95,7 @@ func (x *Index) EvictRegion() (id RegionID, popular []Record, found bool) {
 		if float64(r.slots[slotIndex].hitCount) > threshold {
 			popular = append(popular, r.getRecord(slotIndex))
 		}
-		x.removeSlot(r, &r.slots[slotIndex])
+		x.removeSlot(r, slotIndex)
 	}
 	regionBytes := int64(r.getOffset(len(r.slots)))
 	c.regions[0] = nil

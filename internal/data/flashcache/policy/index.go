@@ -107,6 +107,8 @@ type Index struct {
 	// usedBytes and slotCount include removed blobs until their region is evicted.
 	usedBytes int64
 	slotCount int
+	// liveBytes excludes the removed blobs.
+	liveBytes int64
 	// lookupCount is the number of lookups since the last decay.
 	lookupCount int
 	misses      []miss
@@ -129,8 +131,8 @@ func getClassIndex(length uint32) int { return min(bits.Len32(length>>minClassSi
 // CountBlobs returns the number of cached blobs.
 func (x *Index) CountBlobs() int { return len(x.locations) }
 
-// CountBytes returns the size of all regions.
-func (x *Index) CountBytes() int64 { return x.usedBytes }
+// CountBytes returns the size of the cached blobs.
+func (x *Index) CountBytes() int64 { return x.liveBytes }
 
 func (x *Index) findSlot(id model.BlobID) (r *region, slotIndex int, found bool) {
 	at, found := x.locations[getKey(id)]
@@ -161,6 +163,7 @@ func (x *Index) AppendRecord(record Record) bool {
 	_, isCached := x.locations[getKey(record.ID)]
 	if !isCached {
 		x.locations[getKey(record.ID)] = location{r.id, record.Slot}
+		x.liveBytes += int64(record.Length)
 	}
 	endOffset := record.Offset + record.Length
 	r.slots = append(r.slots, slot{id: record.ID, endOffset: endOffset, isRemoved: isCached})
@@ -189,17 +192,21 @@ func (x *Index) RemoveBlob(id model.BlobID) (Record, bool) {
 	if !found {
 		return Record{}, false
 	}
-	x.removeSlot(r, &r.slots[slotIndex])
+	x.removeSlot(r, slotIndex)
 	return r.getRecord(slotIndex), true
 }
 
-func (x *Index) removeSlot(r *region, s *slot) {
-	if !s.isRemoved {
+func (x *Index) removeSlot(r *region, slotIndex int) {
+	if s := &r.slots[slotIndex]; !s.isRemoved {
+		x.liveBytes -= int64(r.getRecord(slotIndex).Length)
 		delete(x.locations, getKey(s.id))
 		r.class.hitCount -= int(s.hitCount)
 		s.hitCount, s.isRemoved = 0, true
 	}
 }
 
-// HasRegion reports whether the region has a record and has not been evicted.
-func (x *Index) HasRegion(id RegionID) bool { return x.regions[id] != nil }
+// HasRecord reports whether record has been neither removed nor evicted.
+func (x *Index) HasRecord(record Record) bool {
+	r, slotIndex, found := x.findSlot(record.ID)
+	return found && r.getRecord(slotIndex) == record
+}

@@ -1,11 +1,13 @@
 package policy
 
 import (
+	"cmp"
 	"container/list"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -204,6 +206,34 @@ func (t *trace) runLoad(photoCount int) float64 {
 	return float64(savedTime) / float64(totalTime)
 }
 
+// computeIdealSaving returns the share of the disk time that a cache saves if it knows the probability of every read.
+func (w workload) computeIdealSaving(photoCount int, capacityBytes int64) float64 {
+	type candidate struct{ length, readTime float64 }
+	var candidates []candidate
+	getZipfProbability := func(rank int) float64 {
+		return math.Log(float64(rank+2)/float64(rank+1)) / math.Log(float64(photoCount+1))
+	}
+	for index := range photoCount {
+		probability := w.newestShare*getZipfProbability(photoCount-1-index) + w.zipfShare*getZipfProbability(index) +
+			(1-w.newestShare-w.zipfShare)/float64(photoCount)
+		for _, r := range w.renditions {
+			readTime := probability * r.readShare * float64(estimateReadTime(int(r.meanLength)))
+			candidates = append(candidates, candidate{float64(r.meanLength), readTime})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Compare(b.readTime/b.length, a.readTime/a.length)
+	})
+	var savedTime, totalTime, totalBytes float64
+	for _, c := range candidates {
+		totalTime, totalBytes = totalTime+c.readTime, totalBytes+c.length
+		if totalBytes <= float64(capacityBytes) {
+			savedTime = totalTime
+		}
+	}
+	return savedTime / totalTime
+}
+
 func newFixedAdmissionModel(capacityBytes int64, admitsMisses bool) cacheModel {
 	m := newIndexModel(capacityBytes)
 	m.admitMiss = func(model.BlobID, uint32) bool { return admitsMisses }
@@ -227,6 +257,7 @@ func BenchmarkPolicies(b *testing.B) {
 				b.Run(fmt.Sprintf("%s/%g%%/%s", w.name, 100*flashShare, candidate.name), func(b *testing.B) {
 					t := newTrace(w, candidate.cache, photoCount)
 					writtenBefore := t.cache.countWrittenBytes()
+					b.ReportMetric(100*w.computeIdealSaving(photoCount*21/20, capacity), "%ideal")
 					b.ReportMetric(100*t.runLoad(photoCount/10), "%saved")
 					b.ReportMetric(float64(t.cache.countWrittenBytes()-writtenBefore)/
 						(w.countPhotoBytes()*photoCount/10), "written/uploaded")
