@@ -44,6 +44,22 @@ func (c client) TestCopyOntoItself(_ *testing.T) {
 	c.send("GET", "key?versionId=null", "").expectBody("hello").expectHeader("x-amz-meta-b", "2")
 }
 
+func (c client) TestCopyOntoItselfSucceedsWhileVersioningIsEnabled(_ *testing.T) {
+	const configuration = "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>"
+	for range 20 {
+		c.send("PUT", "?versioning", fmt.Sprintf(configuration, "Suspended")).expectStatus(200)
+		c.putKeys("key")
+		for _, result := range c.sendConcurrently(2, func(sender client, index int) reply {
+			if index == 0 {
+				return sender.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE")
+			}
+			return sender.send("PUT", "?versioning", fmt.Sprintf(configuration, "Enabled"))
+		}) {
+			result.expectStatus(200)
+		}
+	}
+}
+
 func (c client) TestCopyOfOverwrittenSourceIsOneVersion(t *testing.T) {
 	const size = 9 << 20
 	c.send("PUT", "source", strings.Repeat("a", size)).expectStatus(200)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"testing"
+	"time"
 
 	"github.com/minio/crc64nvme"
 	"github.com/stretchr/testify/require"
@@ -137,5 +138,19 @@ func (c client) TestMultipartChecksums(t *testing.T) {
 		c.completeUpload("key", id, parts, header+": "+helloCRC64NVME).expectError(400, "BadDigest")
 		c.completeUpload("key", id, parts).expectTexts("Checksum"+algorithm, expected)
 		require.Equal(t, expected, c.send("HEAD", "key", "", "X-Amz-Checksum-Mode: ENABLED").header.Get(header))
+	}
+}
+
+// Each completion has to read the part, and all but one can find it gone.
+func (c client) TestConcurrentCompletionsThatAddAChecksumAllSucceed(_ *testing.T) {
+	for range 10 {
+		id := c.createUpload("key")
+		part := c.uploadPart("key", id, 1, "hello")
+		for _, result := range c.sendConcurrently(16, func(sender client, index int) reply {
+			time.Sleep(time.Duration(index) * 500 * time.Microsecond)
+			return sender.completeUpload("key", id, part, "X-Amz-Checksum-Crc32: "+helloCRC32)
+		}) {
+			result.expectStatus(200)
+		}
 	}
 }

@@ -212,13 +212,17 @@ type UpdateObject struct {
 
 // RewriteObject replaces the current null version by one with the same blobs and other attributes.
 // It is a copy of an object onto itself that moves no bytes. While versioning is enabled, two
-// versions would share the blobs, so it fails with model.CodeUnavailable.
+// versions would share the blobs, so it fails with ErrVersioningChanged.
 type RewriteObject struct {
 	Target     ObjectKey        `cbor:"1,keyasint"`
 	Attributes model.Attributes `cbor:"2,keyasint,omitzero"`
 	Condition  Condition        `cbor:"3,keyasint,omitzero"`
 	Source     SelfCopy         `cbor:"4,keyasint,omitzero"`
 }
+
+// ErrVersioningChanged is a stored result, which a gateway recognizes by its message.
+var ErrVersioningChanged = model.Errorf(model.CodeUnavailable,
+	"the bucket's versioning state changed during the request")
 
 // UploadRef names an upload.
 type UploadRef struct {

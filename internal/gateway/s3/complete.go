@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"encoding/xml"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,11 +155,19 @@ func (h *Handler) completeUpload(r *request) error {
 	if err := h.readXML(r, maxListDocumentSize, &list); err != nil {
 		return err
 	}
-	object := &command.Object
-	object.MD5, err = list.computeMD5()
+	command.Object.MD5, err = list.computeMD5()
 	if err != nil {
 		return err
 	}
+	for {
+		if err := h.linkParts(r, command, &list, claims); !errors.Is(err, errPartChanged) {
+			return err
+		}
+	}
+}
+
+func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *partList, claims objectClaims) error {
+	object := &command.Object
 	page, err := h.queryParts(r, partRange{limit: maxPartCount})
 	if err != nil {
 		return err

@@ -168,9 +168,11 @@ func (h *Handler) storeCopy(
 			Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
 		}
 		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: rewrite})
-		object := *source.object
-		object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
-		return &object, err
+		if err == nil || err.Error() != indexcmd.ErrVersioningChanged.Message {
+			object := *source.object
+			object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
+			return &object, err
+		}
 	}
 	reader, err := h.openCopySource(r, source, byteRange{length: source.object.Size})
 	if err != nil {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +13,8 @@ import (
 
 // maxConcurrentPartReads bounds the parts that one completion reads at once.
 const maxConcurrentPartReads = 4
+
+var errPartChanged = errors.New("a part was replaced, or its upload was completed")
 
 // fillPartChecksums gives every part a checksum of algorithm. It reads the parts that were uploaded
 // without one, which happens if a client names the algorithm only in CompleteMultipartUpload.
@@ -36,8 +39,7 @@ func (h *Handler) fillPartChecksums(r *request, parts []model.Part, algorithm mo
 			}
 			stored := result.Parts.Parts
 			if len(stored) == 0 || stored[0].Revision != part.Revision {
-				// A repeated request finds the upload completed, or the new part.
-				return model.Errorf(model.CodeUnavailable, "part %d changed during the request", part.Number)
+				return errPartChanged
 			}
 			part.Checksum, err = h.computePartChecksum(ctx, &stored[0], algorithm)
 			return err

@@ -304,7 +304,7 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 		return result, err
 	}
 	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
-		return result, model.Errorf(model.CodeUnavailable, "the bucket's versioning state changed during the request")
+		return result, indexcmd.ErrVersioningChanged
 	}
 	if err := t.applySelfCopy(key, command.Source, &command.Attributes); err != nil {
 		return result, err
