@@ -20,3 +20,12 @@ as large as their text. 24 concurrent copies all got 503: each held the memory o
 
 Afterwards, in one run each, the transfers beside the 64 downloads succeeded, all three kinds of stalled request stayed within 512 MiB,
 and the 24 copies all succeeded, the first after 76 ms.
+
+## Bodies that are held whole
+
+A later search with 14 kinds of stalled request, 300 connections each, found two more shared limits. Presigned completions that withheld their
+last bytes filled the 64 MiB for XML documents, so another client's DeleteObjects got 503. Requests with a forged signature and without
+`x-amz-content-sha256` reserved the 128 MiB for such bodies by their declared length, so an upload with curl 7 got 503.
+
+Both now use `gateway/bodypool`, which charges bytes as they arrive and discards stalled bodies when it is full. All 14 kinds then left
+the other client's requests alone. Charging these bodies to the connection limit was rejected on paper: one of 32 MiB equals 680 connections.

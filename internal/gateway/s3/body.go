@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
@@ -127,16 +125,16 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(documentTimeout)
-	reader := documentReader{source: payload.Reader, request: r, memory: h.documentMemory, deadline: deadline}
-	data, err := io.ReadAll(io.LimitReader(reader, maxSize+1))
+	reader := documentReader{source: payload.Reader, deadline: time.Now().Add(documentTimeout)}
+	r.document, err = h.documents.ReadBody(io.LimitReader(reader, maxSize+1))
 	if err != nil {
 		return nil, err
 	}
+	data := r.document.JoinChunks()
 	if int64(len(data)) > maxSize {
 		return nil, newDocumentSizeError(maxSize)
 	}
-	if err := r.reserveDocumentMemory(h.documentMemory, xmldoc.EstimateMemory(data)); err != nil {
+	if err := r.document.Charge(xmldoc.EstimateMemory(data)); err != nil {
 		return nil, err
 	}
 	return data, payload.Verify(objects.PayloadHashes{
@@ -144,12 +142,9 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	})
 }
 
-// documentReader charges bytes to the gateway's limit as they arrive, so a declared length costs
-// nothing, and its deadline keeps a slow client from holding them.
+// documentReader keeps a slow client from holding its share of maxDocumentMemory.
 type documentReader struct {
 	source   io.Reader
-	request  *request
-	memory   *semaphore.Weighted
 	deadline time.Time
 }
 
@@ -159,20 +154,7 @@ func (d documentReader) Read(buffer []byte) (int, error) {
 		return 0, model.Errorf(sigv4.CodeRequestTimeout,
 			"the request document did not arrive within %s", documentTimeout)
 	}
-	if err := d.request.reserveDocumentMemory(d.memory, int64(count)); err != nil {
-		return 0, err
-	}
 	return count, err
-}
-
-// reserveDocumentMemory takes size bytes of memory until the request ends.
-func (r *request) reserveDocumentMemory(memory *semaphore.Weighted, size int64) error {
-	if !memory.TryAcquire(size) {
-		return model.Errorf(model.CodeOverloaded,
-			"the gateway holds its limit of %d bytes of request documents", maxDocumentMemory)
-	}
-	r.documentSize += size
-	return nil
 }
 
 func newDocumentSizeError(maxSize int64) error {

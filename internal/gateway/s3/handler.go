@@ -26,6 +26,7 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/bodypool"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/requestlog"
 	"photostore/internal/gateway/s3/apierror"
@@ -79,7 +80,7 @@ type Handler struct {
 	verifier       *sigv4.Verifier
 	settings       settingsCache
 	hostBuckets    hostBucketCache
-	documentMemory *semaphore.Weighted
+	documents      *bodypool.Pool
 	bodyCopyMemory *semaphore.Weighted
 	// unavailableLog samples the 503 responses, of which an outage causes one for every request.
 	unavailableLog rate.Sometimes
@@ -96,7 +97,7 @@ func NewHandler(config Config) *Handler {
 		logsReads:      config.LogsReads,
 		operations:     newOperationTable(),
 		verifier:       sigv4.NewVerifier(),
-		documentMemory: semaphore.NewWeighted(maxDocumentMemory),
+		documents:      bodypool.New(maxDocumentMemory),
 		bodyCopyMemory: semaphore.NewWeighted(maxBodyCopyMemory),
 		unavailableLog: rate.Sometimes{Interval: time.Second},
 		errorCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
@@ -128,8 +129,8 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 var requestPool = sync.Pool{New: func() any { return new(request) }}
 
 func (h *Handler) releaseRequest(r *request) {
-	if r.documentSize > 0 {
-		h.documentMemory.Release(r.documentSize)
+	if r.document != nil {
+		r.document.Release()
 	}
 	r.Body.Close() // The verifier may have buffered it.
 	*r = request{}

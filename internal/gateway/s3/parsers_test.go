@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
@@ -116,16 +115,13 @@ func TestCombinedCRCEqualsCRCOfWholeBody(t *testing.T) {
 	}
 }
 
-func TestDocumentReaderIsBounded(t *testing.T) {
-	readHello := func(memorySize int64, timeout time.Duration) model.Code {
-		_, err := io.ReadAll(documentReader{
-			strings.NewReader("hello"), &request{}, semaphore.NewWeighted(memorySize), time.Now().Add(timeout),
-		})
+func TestDocumentReaderHasADeadline(t *testing.T) {
+	readHello := func(timeout time.Duration) model.Code {
+		_, err := io.ReadAll(documentReader{strings.NewReader("hello"), time.Now().Add(timeout)})
 		return model.CodeOf(err)
 	}
-	require.Empty(t, readHello(5, time.Hour))
-	require.Equal(t, model.CodeOverloaded, readHello(4, time.Hour))
-	require.Equal(t, sigv4.CodeRequestTimeout, readHello(5, -time.Second))
+	require.Empty(t, readHello(time.Hour))
+	require.Equal(t, sigv4.CodeRequestTimeout, readHello(-time.Second))
 }
 
 func TestRoutingNeverFallsThrough(t *testing.T) {

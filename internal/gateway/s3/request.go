@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/bodypool"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/sigv4"
@@ -56,8 +57,8 @@ type request struct {
 	// confirmConfig is nil unless accessKey and bucket may be out of date; see serveOptimisticPut.
 	confirmConfig func() error
 
-	// documentSize is the request's share of Handler.documentMemory.
-	documentSize int64
+	// document is the request's share of Handler.documents, or nil.
+	document *bodypool.Body
 	// loggedDeletions, unless nil, has the lines of DeleteObjects.
 	loggedDeletions []logSubject
 	// loggedEffect is the result of describeDeletion, and loggedACL the canned ACL that was set.

@@ -1,7 +1,6 @@
 package sigv4
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
@@ -11,9 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/bodypool"
 )
 
 const (
@@ -32,17 +30,17 @@ const (
 // Verifier checks signatures. It is safe for concurrent use.
 type Verifier struct {
 	// newestKey is tried first. Unlike a read lock, it makes no two cores write to one cache line.
-	newestKey     atomic.Pointer[signingKey]
-	mutex         sync.RWMutex
-	keys          map[keyName]*signingKey
-	bufferedBytes *semaphore.Weighted
+	newestKey atomic.Pointer[signingKey]
+	mutex     sync.RWMutex
+	keys      map[keyName]*signingKey
+	bodies    *bodypool.Pool
 }
 
 type keyName struct{ secret, scope string }
 
 // NewVerifier returns a Verifier with an empty signing key cache.
 func NewVerifier() *Verifier {
-	return &Verifier{keys: map[keyName]*signingKey{}, bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
+	return &Verifier{keys: map[keyName]*signingKey{}, bodies: bodypool.New(maxBufferedBytes)}
 }
 
 // Verify checks that signature, the result of ParseRequest, was made with secret and is valid at
@@ -149,7 +147,7 @@ func getSignedPayloadHash(request *http.Request, signature *Signature) string {
 	return unsignedPayload
 }
 
-// bufferedBody returns its share of Verifier.bufferedBytes when it is closed.
+// bufferedBody returns its share of Verifier.bodies when it is closed.
 type bufferedBody struct {
 	io.Reader
 	release func()
@@ -169,16 +167,13 @@ func (v *Verifier) bufferAndHashBody(request *http.Request) (string, error) {
 			"The signature differs from the calculated one. "+
 				"A signed body of unknown length or over %d bytes requires x-amz-content-sha256.", maxBufferedBodySize)
 	}
-	if !v.bufferedBytes.TryAcquire(size) {
-		return "", model.Errorf(model.CodeOverloaded, "Too many requests without x-amz-content-sha256 are in progress.")
-	}
-	body, source := make([]byte, size), request.Body
-	request.Body = bufferedBody{bytes.NewReader(body), sync.OnceFunc(func() { v.bufferedBytes.Release(size) })}
-	if _, err := io.ReadFull(source, body); err != nil {
+	digest := sha256.New()
+	body, err := v.bodies.ReadBody(io.TeeReader(request.Body, digest))
+	if err != nil {
 		return "", classifyReadError(err)
 	}
-	digest := sha256.Sum256(body)
-	return hex.EncodeToString(digest[:]), nil
+	request.Body = bufferedBody{new(body.GetChunks()), body.Release}
+	return hex.EncodeToString(digest.Sum(nil)), nil
 }
 
 // checkSignedHeaders refuses a request to which anyone could have added an x-amz-* header.
