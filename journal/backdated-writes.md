@@ -33,6 +33,9 @@ So each upload has a row that such requests remove. A listing of versions commit
 has an overtaken upload. Unconditional PUTs and DELETEs read and write nothing more than before. The simulation's oracle checks the position
 of each backdated version against the delivered listings and the abandoned requests.
 
+Seed 10000691 then found a third schedule. A stall delayed the creation of the upload, a later DELETE committed before it, and a PUT after it.
+The abandoned version came to lie above the delete marker. With versioning, the upload must therefore have been created within the first 250 ms.
+
 ## What still gets 503
 
 No order explains a success if either request has a condition that holds, if the later one changes the tags or the ACL or deletes a version,

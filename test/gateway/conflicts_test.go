@@ -86,11 +86,11 @@ func TestOvertakenLargePutTakesEffectBeforeTheLaterWrite(t *testing.T) {
 		return len(page.Versions)
 	}
 	commitOvertakenPut := func(key string, isListed bool) error {
-		requester := waitingRequester{time.Now()}
-		created, err := client.CommitFor(t.Context(), requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+		created, err := client.Commit(t.Context(), indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
 			Bucket: resolution.Bucket.ID, Upload: model.Upload{Key: key, IsInternal: true},
 		}})
 		require.NoError(t, err)
+		requester := waitingRequester{time.Now()}
 		time.Sleep(2 * metaclient.MaxUndetectedDelay)
 		defer bucket.RequireObject(key, bucket.PutRandomObject(key, 100))
 		if isListed {

@@ -133,6 +133,16 @@ func TestPutIsNotBackdatedIfNoOrderExplainsIt(t *testing.T) {
 	}
 }
 
+func TestVersionIsNotBackdatedAboveADeleteThatPrecededItsDelayedUpload(t *testing.T) {
+	t.Parallel()
+	p := beginOvertakenPut(t, model.VersioningEnabled)
+	knownIndex := p.GetState().Index
+	p.deleteVersion(model.LatestVersion, indexcmd.Condition{})
+	p.beginUpload()
+	p.putVersion(indexcmd.Condition{})
+	require.Equal(t, model.CodeConflict, getCode(p.commitKnowing(knownIndex, p.command).Error))
+}
+
 func TestListingNamesTheUploadsThatCouldChangeItsOrder(t *testing.T) {
 	t.Parallel()
 	p := beginOvertakenPut(t, model.VersioningEnabled)

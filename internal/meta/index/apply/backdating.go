@@ -103,6 +103,10 @@ func (t *Transaction) findSuccessor(key keyState, upload model.UploadID) *rows.V
 		return nil
 	}
 	createdIndex, _ := t.DecodeUvarint(value)
+	// A later request can precede an upload that the store has delayed. The version would then follow it (I6).
+	if key.bucket.Versioning != model.VersioningOff && model.LogIndex(createdIndex) > t.batch.knownIndex {
+		return nil
+	}
 	var oldestValue []byte
 	for _, value := range t.ScanRange(rows.TableHistory.EncodeEscapedKey(key.ObjectKey),
 		rows.EncodeHistoryKey(key.ObjectKey, model.VersionID(upload))) {
