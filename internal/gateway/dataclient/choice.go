@@ -20,7 +20,16 @@ import (
 // one in twenty qualifies, as with three suspect nodes of six.
 const maxPartitionDraws = 64
 
+// A write prefers any number of busy owners to one that has failed or stalled.
 const (
+	busyOwnerPenalty    = 1
+	failingOwnerPenalty = ring.MaxReplicaCount + 1
+)
+
+const (
+	// negligibleWriteLatency is a sixth of the clients' latency limit for a PUT. Avoiding a node that is within it
+	// would only make the bytes uneven.
+	negligibleWriteLatency = 40 * time.Millisecond
 	// saturatedQueueLength is the number of pending writes that fill one commit of photos.
 	saturatedQueueLength = 4
 	// queueComparisonCount is the number of partitions that a write compares if the first is saturated.
@@ -33,6 +42,8 @@ type NodeSelector struct {
 	random Randomness
 	// A node can be healthy for reads and not for writes, so each has its own tracker.
 	reads, writes *healthTracker
+	// fastestAckLatency is the usual time until the first owner has acknowledged a write.
+	fastestAckLatency average.Latency
 	// redirectLatency is the round trip of a call that a data node refuses at once.
 	redirectLatency average.Latency
 	redirects       prometheus.Counter
@@ -83,34 +94,28 @@ func NewNodeSelector(
 }
 
 // choosePartition is drawPartition, but prefers short queues for a bulk write on saturated disks. Random
-// choices alone let some queues run empty and others grow until their nodes count as late. A node that
-// was late a moment ago takes part in the comparison, because its queue is then the shortest.
+// choices alone let some queues run empty and others grow until their nodes count as late.
 func (s *NodeSelector) choosePartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, blobSize int,
-) (chosen *ring.Partition, suspectCount int) {
-	maxQueueTime := s.writes.getSizeClass(blobSize).getLongQueueTime()
-	chosen, suspectCount = s.drawPartition(placementMap, excluded, func(health *nodeHealth) bool {
-		return health.isSuspect(now) || health.disk.mayExceed(now, maxQueueTime)
-	})
+) (chosen *ring.Partition, penalty int) {
+	chosen, penalty = s.drawPartition(now, placementMap, excluded)
 	if chosen == nil || blobSize < wire.BulkPayloadSize {
-		return chosen, suspectCount
+		return chosen, penalty
 	}
 	load := s.measureWriteLoad(chosen)
 	if load < len(chosen.Owners)*saturatedQueueLength*saturatedQueueLength {
-		return chosen, suspectCount
+		return chosen, penalty
 	}
 	for range queueComparisonCount - 1 {
-		candidate, count := s.drawPartition(placementMap, excluded, func(health *nodeHealth) bool {
-			return health.isFailing(now) || health.disk.mayExceed(now, maxQueueTime)
-		})
-		if candidate == nil || count > suspectCount {
+		candidate, candidatePenalty := s.drawPartition(now, placementMap, excluded)
+		if candidate == nil || candidatePenalty > penalty {
 			continue
 		}
 		if candidateLoad := s.measureWriteLoad(candidate); candidateLoad < load {
-			chosen, suspectCount, load = candidate, count, candidateLoad
+			chosen, penalty, load = candidate, candidatePenalty, candidateLoad
 		}
 	}
-	return chosen, suspectCount
+	return chosen, penalty
 }
 
 // measureWriteLoad sums the squares of the owners' pending writes, because a write waits for the longest queue.
@@ -122,11 +127,11 @@ func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
 	return load
 }
 
-// drawPartition draws a writable partition with as few suspect owners as it can find, and none
+// drawPartition draws a writable partition with the lowest sum of penalties that it can find, and no owner
 // in excluded. It tries that of the current run first, and returns nil if there is none.
 func (s *NodeSelector) drawPartition(
-	placementMap *ring.Map, excluded []model.NodeID, isSuspect func(*nodeHealth) bool,
-) (chosen *ring.Partition, suspectCount int) {
+	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
+) (chosen *ring.Partition, penalty int) {
 	sampler := s.getSampler(placementMap)
 	candidate := s.run.getPartition(placementMap)
 	for drawIndex := range maxPartitionDraws {
@@ -136,19 +141,37 @@ func (s *NodeSelector) drawPartition(
 		if candidate == nil {
 			break
 		}
-		count, isExcluded := 0, false
+		candidatePenalty, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
 			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
-			if isSuspect(s.writes.getHealth(owner.Node)) {
-				count++
-			}
+			candidatePenalty += s.computePenalty(now, s.writes.getHealth(owner.Node))
 		}
-		if !isExcluded && (chosen == nil || count < suspectCount) {
-			chosen, suspectCount = candidate, count
-			if count == 0 {
+		if !isExcluded && (chosen == nil || candidatePenalty < penalty) {
+			chosen, penalty = candidate, candidatePenalty
+			if candidatePenalty == 0 {
 				break
 			}
 		}
 	}
-	return chosen, suspectCount
+	return chosen, penalty
+}
+
+// computePenalty returns zero for a node that should take a write.
+func (s *NodeSelector) computePenalty(now time.Duration, health *nodeHealth) int {
+	usualLatency := s.fastestAckLatency.Get()
+	latency := health.writeLatency.predictLatency(now, health.pendingCount.Load())
+	switch {
+	case health.isFailing(now) || health.disk.mayExceed(now, s.getStallDelay()):
+		return failingOwnerPenalty
+	case health.disk.mayExceed(now, max(usualLatency, negligibleWriteLatency)) ||
+		latency > max(lateFactor*usualLatency, negligibleWriteLatency):
+		return busyOwnerPenalty
+	}
+	return 0
+}
+
+// getStallDelay returns the wait for one disk that outlasts a whole write to others. The slowest of several equal
+// owners takes about twice as long as the fastest.
+func (s *NodeSelector) getStallDelay() time.Duration {
+	return max(2*s.fastestAckLatency.Get(), minHungDelay)
 }

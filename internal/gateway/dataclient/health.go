@@ -24,10 +24,8 @@ const (
 	maxLateDelay = 1500 * time.Millisecond
 	// lateChecksPerDelay is how often in that delay a call is considered for a hedge.
 	lateChecksPerDelay = 16
-	// A write avoids a disk whose queue takes more than 1/longQueueDivisor of that delay.
-	longQueueDivisor = 4
-	// A node is hung once it has completed no call for hungFactor times that delay. minHungDelay covers a
-	// pause of either process.
+	// A node is hung once it has completed no read for hungFactor times that delay, or no write for that delay,
+	// which already follows the slowest of several nodes. minHungDelay covers a pause of either process.
 	hungFactor   = 2
 	minHungDelay = 100 * time.Millisecond
 
@@ -77,9 +75,11 @@ type nodeHealth struct {
 	lateCount    atomic.Int32
 	// lateRunLength counts the calls that have become late since the last timely answer.
 	lateRunLength atomic.Int32
-	succeededAt   atomic.Int64
+	// pendingSince is when pendingCount was last zero.
+	pendingSince, succeededAt atomic.Int64
 	// The node is avoided until these times, after a failed call and after a late one.
 	failedUntil, lateUntil atomic.Int64
+	writeLatency           writeLatency
 }
 
 // The states of a nodeCall.
@@ -96,6 +96,8 @@ type nodeCall struct {
 	class  *sizeClass
 	// The call is late from startedAt + lateDelay on.
 	startedAt, lateDelay time.Duration
+	// precedingCount is the number of the node's calls that were pending at startedAt.
+	precedingCount int32
 	// queueTime is what the node's answer reported. It is set before endCall.
 	queueTime time.Duration
 	state     atomic.Int32
@@ -130,10 +132,6 @@ func (c *sizeClass) getCheckInterval() time.Duration {
 	return max(c.getLateDelay()/lateChecksPerDelay, minLateDelay)
 }
 
-func (c *sizeClass) getLongQueueTime() time.Duration {
-	return max(c.getLateDelay()/longQueueDivisor, minLateDelay)
-}
-
 func (h *nodeHealth) isSuspect(now time.Duration) bool {
 	return h.isFailing(now) || int64(now) < h.lateUntil.Load()
 }
@@ -152,7 +150,9 @@ func (h *nodeHealth) mayHaveOnlyMissedCache(now time.Duration) bool {
 func (t *healthTracker) beginCall(call *nodeCall, node *ring.Node, size int, now time.Duration) {
 	call.node, call.health, call.class = node, t.getHealth(node.ID), t.getSizeClass(size)
 	call.startedAt, call.lateDelay = now, call.class.getLateDelay()
-	call.health.pendingCount.Add(1)
+	if call.precedingCount = call.health.pendingCount.Add(1) - 1; call.precedingCount == 0 {
+		call.health.pendingSince.Store(int64(now))
+	}
 }
 
 // markLate reports whether the call is unfinished.
@@ -177,14 +177,9 @@ func (c *nodeCall) cancelIfPending() {
 	}
 }
 
-func (c *nodeCall) isNodeHung(now time.Duration) bool {
-	stallTime := now - max(c.startedAt, time.Duration(c.health.succeededAt.Load()))
-	return stallTime >= max(hungFactor*c.class.getLateDelay(), minHungDelay)
-}
-
-// recordLatency is called for a successful call whose result was still needed.
-func (c *nodeCall) recordLatency(now time.Duration) {
-	c.class.latency.AddTimeWeightedSample(now - c.startedAt)
+// isSilentFor reports whether the node has had pending calls, and completed none, for duration and for minHungDelay.
+func (h *nodeHealth) isSilentFor(now, duration time.Duration) bool {
+	return now-time.Duration(max(h.pendingSince.Load(), h.succeededAt.Load())) >= max(duration, minHungDelay)
 }
 
 func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {

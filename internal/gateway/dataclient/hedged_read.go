@@ -60,8 +60,8 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[*readCall], isLate bo
 		if h.hasTimedOut(now) {
 			return 0, fmt.Errorf("no holder answered within %s", (now - h.read.startedAt).Round(time.Second))
 		}
-		shouldAskNext = h.markNewestLate() && shouldAskNext &&
-			tracker.allowHedge(h.newest.class, h.newest.isNodeHung(now))
+		isHung := h.newest.health.isSilentFor(now, hungFactor*h.newest.class.getLateDelay())
+		shouldAskNext = h.markNewestLate() && shouldAskNext && tracker.allowHedge(h.newest.class, isHung)
 	}
 	switch {
 	case h.badTagHolder != nil:
@@ -109,7 +109,7 @@ func (h *hedgedRead) AcceptOutcome(call *readCall) bool {
 		err = h.read.extractContent(call.data)
 	}
 	if err == nil {
-		call.recordLatency(h.client.getTime())
+		call.class.latency.AddTimeWeightedSample(h.client.getTime() - call.startedAt)
 		call.class.hedgeBudget.RecordRequest()
 		return true
 	}

@@ -33,8 +33,8 @@ const (
 // An attempt is in one of these states:
 //
 //   - Active: some owners have not answered. It can win until an owner fails.
-//   - Late: active, and an owner is overdue or has a long disk queue. Another attempt starts beside it if
-//     a partition without suspect owners exists and the hedge budget allows, so saturation is not multiplied.
+//   - Late: active, and an owner is overdue or its disk has stalled. Another attempt starts beside it if
+//     a partition without such owners exists and the hedge budget allows, so saturation is not multiplied.
 //   - Blocked: late, and an owner is down or hung. Another attempt starts regardless of the
 //     budget, in any partition that avoids the late owners.
 //   - Failed: an owner has returned an error. When no attempt is active, the next one starts at once,
@@ -162,7 +162,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	isNewestLate := false
 	for _, attempt := range p.active {
 		for index := range attempt.calls {
-			if call := &attempt.calls[index]; isWriteLate(call, now) && p.selector.writes.markLate(call) {
+			if call := &attempt.calls[index]; p.isCallLate(call, now) && p.selector.writes.markLate(call) {
 				lateNodes, isNewestLate = append(lateNodes, call.node.ID), attempt == newest
 			}
 		}
@@ -174,19 +174,22 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if !isNewestLate || len(p.active) >= attemptLimit {
 		return nil
 	}
-	partition, suspectCount := p.selector.choosePartition(now, placementMap, lateNodes, int(p.blob.Size))
-	isPromising := partition != nil && (suspectCount == 0 || isBlocked)
+	partition, penalty := p.selector.choosePartition(now, placementMap, lateNodes, int(p.blob.Size))
+	isPromising := partition != nil && (penalty < failingOwnerPenalty || isBlocked)
 	if !isPromising || !p.selector.writes.allowHedge(newest.calls[0].class, isBlocked) {
 		return nil
 	}
 	return partition
 }
 
-// isWriteLate tolerates a longer queue than the choice of a partition does, because the queue of a healthy
-// disk includes the call's own commit.
-func isWriteLate(call *nodeCall, now time.Duration) bool {
-	return now-call.startedAt >= call.lateDelay ||
-		call.health.disk.mayExceed(now, max(call.class.getLongQueueTime(), minHungDelay))
+// isCallLate reports whether call is overdue, or its disk has stalled. A short silence or a long queue alone is
+// normal: a commit may wait for further writes, and a busy disk has a long queue.
+func (p *WritePlan) isCallLate(call *nodeCall, now time.Duration) bool {
+	stallDelay := p.selector.getStallDelay()
+	if !call.health.disk.mayExceed(now, stallDelay/2) {
+		stallDelay = max(stallDelay, hungFactor*call.class.latency.Get())
+	}
+	return call.health.isSilentFor(now, stallDelay) || now-call.startedAt >= call.lateDelay
 }
 
 // isBlocked reports whether an unfinished call goes to a node that is down or hung.
@@ -195,7 +198,7 @@ func (a *writeAttempt) isBlocked(now time.Duration, placementMap *ring.Map) bool
 		call := &a.calls[index]
 		current := placementMap.GetNode(call.node.ID)
 		isDown := current == nil || current.Health.IsDown
-		if !call.isFinished() && (isDown || call.isNodeHung(now)) {
+		if !call.isFinished() && (isDown || call.health.isSilentFor(now, call.class.getLateDelay())) {
 			return true
 		}
 	}
@@ -238,6 +241,9 @@ func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.
 		err = model.Errorf(model.CodeUnavailable, "the acknowledgement has incarnation %d, expected %d",
 			ack.Incarnation, call.node.Incarnation)
 	}
+	if err == nil {
+		call.health.writeLatency.addSample(now, now-call.startedAt, call.precedingCount)
+	}
 	p.selector.writes.endCall(call, now, err)
 	if err != nil {
 		return p.recordFailure(now, attempt, call.node, err)
@@ -247,11 +253,12 @@ func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.
 	}
 	proof := &attempt.stored.Placement
 	if len(proof.Acks) == 0 {
-		call.recordLatency(now) // Otherwise the slowest disks would define what is usual.
+		p.selector.fastestAckLatency.AddSample(now - call.startedAt)
 	}
 	proof.Acks = append(proof.Acks, ack)
 	if len(proof.Acks) == len(attempt.calls) {
 		p.winner = attempt
+		call.class.latency.AddSample(now - call.startedAt)
 		call.class.hedgeBudget.RecordRequest()
 	}
 	return p.winner != nil

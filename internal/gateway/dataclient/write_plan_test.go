@@ -25,7 +25,9 @@ type modelDisk struct {
 	queue, batch []func()
 	batchEndsAt  time.Duration
 	isFrozen     bool
-	writeCount   int
+	// extraDuration is added to each commit.
+	extraDuration time.Duration
+	writeCount    int
 }
 
 // saturationModel runs a closed loop of 2 MiB writes through two gateways to six disks, on a simulated clock.
@@ -94,7 +96,29 @@ func (m *saturationModel) advanceDisk(disk *modelDisk) {
 	count := min(len(disk.queue), modelBatchCount)
 	disk.batch, disk.queue, disk.writeCount = disk.queue[:count], disk.queue[count:], disk.writeCount+count
 	share := (0.5 + m.random.Float64()) * float64(count) / modelBatchCount
-	disk.batchEndsAt = m.now + time.Duration(share*float64(m.commitDuration))
+	if count > 0 {
+		// Rounding up to the clock's step would take 3% from the capacity of the fast disks.
+		duration := time.Duration(share * float64(m.commitDuration)).Round(time.Millisecond)
+		disk.batchEndsAt = m.now + duration + disk.extraDuration
+	}
+}
+
+func (m *saturationModel) countHedges() (count int) {
+	for _, selector := range m.selectors {
+		count += int(testutil.ToFloat64(selector.writes.hedges))
+	}
+	return count
+}
+
+// measureSteadyState leaves out the start, when the queues are empty and no latency is known.
+func (m *saturationModel) measureSteadyState(t *testing.T, commitCount time.Duration) (hedgeCount int) {
+	m.runFor(t, 40*m.commitDuration)
+	m.storedCount, m.maxLatency, hedgeCount = 0, 0, m.countHedges()
+	for index := range m.disks {
+		m.disks[index].writeCount = 0
+	}
+	m.runFor(t, commitCount*m.commitDuration)
+	return m.countHedges() - hedgeCount
 }
 
 func TestSaturatedDisksStayBusyEvenlyAndWithFewHedges(t *testing.T) {
@@ -103,22 +127,34 @@ func TestSaturatedDisksStayBusyEvenlyAndWithFewHedges(t *testing.T) {
 		newSaturationModel(t, fastCommitDuration, 24), newSaturationModel(t, slowCommitDuration, 24),
 		newSaturationModel(t, fastCommitDuration, 64), newSaturationModel(t, slowCommitDuration, 64),
 	} {
-		m.runFor(t, commitCount*m.commitDuration)
+		hedgeCount := m.measureSteadyState(t, commitCount)
 		var writeCounts []int
 		for _, disk := range m.disks {
 			writeCounts = append(writeCounts, disk.writeCount)
 		}
-		var hedgeCount float64
-		for _, selector := range m.selectors {
-			hedgeCount += testutil.ToFloat64(selector.writes.hedges)
-		}
 		maxStoredCount := commitCount * modelBatchCount * len(m.disks) / m.placementMap.GetReplicaCount()
-		t.Logf("%d clients, commits of %s: %d of %d blobs, %.0f hedges, writes %v, longest %s",
+		t.Logf("%d clients, commits of %s: %d of %d blobs, %d hedges, writes %v, longest %s",
 			len(m.plans), m.commitDuration, m.storedCount, maxStoredCount, hedgeCount, writeCounts, m.maxLatency)
-		assert.Greater(t, m.storedCount, maxStoredCount*93/100)
-		assert.Less(t, int(hedgeCount), m.storedCount/20)
+		assert.Greater(t, m.storedCount, maxStoredCount*95/100)
+		assert.Less(t, hedgeCount, m.storedCount/100)
 		assert.Less(t, slices.Max(writeCounts), slices.Min(writeCounts)*115/100)
 	}
+}
+
+func TestSlowDisksGetOnlyProbesAndDoNotLowerTheRate(t *testing.T) {
+	const commitCount, slowDiskCount = 200, 2
+	m := newSaturationModel(t, fastCommitDuration, 16)
+	for index := range slowDiskCount {
+		m.disks[index].extraDuration = 5 * fastCommitDuration
+	}
+	hedgeCount := m.measureSteadyState(t, commitCount)
+	fastDisksLimit := commitCount * modelBatchCount * (len(m.disks) - slowDiskCount) / testReplicaCount
+	probeCount := m.disks[0].writeCount + m.disks[1].writeCount
+	t.Logf("%d blobs, %d probes, %d hedges", m.storedCount, probeCount, hedgeCount)
+	assert.Greater(t, m.storedCount, fastDisksLimit*9/10)
+	assert.Positive(t, probeCount)
+	assert.Less(t, probeCount, m.storedCount/20)
+	assert.LessOrEqual(t, hedgeCount, probeCount)
 }
 
 func TestWritesGetPastAFrozenDiskAmongSaturatedOnes(t *testing.T) {
@@ -135,7 +171,7 @@ func TestWriteIsHedgedBeforeItIsOverdueIfReadsFindItsDiskStalled(t *testing.T) {
 	const usualLatency, stallTime = 150 * time.Millisecond, 120 * time.Millisecond
 	placementMap := startFakeCluster(t, 6).GetMap()
 	selector := NewNodeSelector(newSystemRandomness(), func(string) {}, nil)
-	selector.writes.getSizeClass(1).latency.AddTimeWeightedSample(usualLatency)
+	selector.writes.getSizeClass(1).latency.AddSample(usualLatency)
 	plan := selector.PlanWrite(0, model.BlobRef{Size: 1})
 	stalled := plan.Advance(0, placementMap, 1).Calls[0].GetNode().ID
 	assert.Empty(t, plan.Advance(stallTime, placementMap, 1).Calls)
@@ -146,5 +182,22 @@ func TestWriteIsHedgedBeforeItIsOverdueIfReadsFindItsDiskStalled(t *testing.T) {
 	assert.Len(t, hedge, testReplicaCount)
 	for _, call := range hedge {
 		assert.NotEqual(t, stalled, call.GetNode().ID)
+	}
+}
+
+func TestWriteIsNotHedgedBehindALongQueueThatAdvances(t *testing.T) {
+	const usualLatency, queueTime = 150 * time.Millisecond, 200 * time.Millisecond
+	placementMap := startFakeCluster(t, 6).GetMap()
+	selector := NewNodeSelector(newSystemRandomness(), func(string) {}, nil)
+	selector.writes.getSizeClass(1).latency.AddSample(usualLatency)
+	plan := selector.PlanWrite(0, model.BlobRef{Size: 1})
+	calls := plan.Advance(0, placementMap, 1).Calls
+	for now := time.Duration(0); now < lateFactor*usualLatency; now += usualLatency / 2 {
+		assert.Empty(t, plan.Advance(now, placementMap, 1).Calls)
+		for _, call := range calls {
+			otherWrite := nodeCall{queueTime: queueTime}
+			selector.writes.beginCall(&otherWrite, call.GetNode(), 1, 0)
+			selector.writes.endCall(&otherWrite, now, nil)
+		}
 	}
 }
