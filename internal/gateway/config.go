@@ -33,10 +33,6 @@ const (
 	// grows its input buffer, and never shrinks it.
 	recordBufferBytes = 40 << 10
 
-	// At most 1/inFlightDivisor of the transfer memory may be in flight from the data nodes, and as much to them.
-	// The default of 128 MiB carries 2.7 GB/s at a latency of 50 ms.
-	inFlightDivisor = 4
-
 	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
 	// That fills the batches, and bounds the time that an admitted request waits for the CPU.
 	requestsPerCore    = 128

@@ -65,7 +65,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
-	if s.admitRequest(socket, request, gate) != nil {
+	if s.admitRequest(writer, socket, request, gate) != nil {
 		writeSlowDown(writer)
 		return
 	}
@@ -75,12 +75,15 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (s *server) admitRequest(socket *clientSocket, request *http.Request, gate *admission.Gate) error {
+func (s *server) admitRequest(
+	writer http.ResponseWriter, socket *clientSocket, request *http.Request, gate *admission.Gate,
+) error {
 	if size := request.ContentLength; size != 0 {
 		if size < 0 || size > model.MaxContentSize {
 			size = model.MaxContentSize
 		}
-		if err := s.link.AdmitUpload(request.Context(), size); err != nil {
+		if err := s.link.AdmitUpload(request.Context(), int(size)); err != nil {
+			httpserver.SkipBody(writer) // Refused bodies would fill the link.
 			return err
 		}
 	}

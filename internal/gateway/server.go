@@ -77,7 +77,7 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	}
 	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
 	s.memory = objects.NewMemory(config.Memory.TransferBytes, spoolFile, s.metrics.newRefusalRecorder("memory"))
-	s.link = dataclient.NewLink(config.Memory.TransferBytes/inFlightDivisor, s.metrics.newRefusalRecorder("link"))
+	s.link = dataclient.NewLink(config.Memory.TransferBytes, s.metrics.newRefusalRecorder("link"))
 	return s
 }
 

@@ -18,10 +18,24 @@ const (
 	maxSmallWeight = 256 << 10
 )
 
+// Units says what a Gate counts.
+type Units int
+
+const (
+	// Requests take milliseconds each, so any lasting backlog of them is an overload.
+	Requests Units = iota
+	// BytesInMemory are held by transfers. A few clients with large ones keep a backlog without being an overload.
+	BytesInMemory
+	// BytesInFlight are too, but one transfer may exceed the capacity, and a key with a long or overloaded queue has
+	// only that one. Transfers of all sizes are then equally likely to be refused.
+	BytesInFlight
+)
+
 // Config configures a Gate.
 type Config struct {
 	// Resource names the units in the error for a refusal.
 	Resource string
+	Units    Units
 	Capacity int64
 	// TargetDelay is the longest wait in a queue during an overload.
 	TargetDelay time.Duration
@@ -32,9 +46,6 @@ type Config struct {
 }
 
 // Gate is a weighted semaphore with queues for each access key.
-//
-// The capacity never falls. A unit is held for a client's transfer or a batch's round
-// trip, which a lower limit would not shorten (journal/admission-control.md). Instead:
 //
 //   - While nobody waits, acquiring and releasing are atomic operations on used.
 //   - Free units go to the waiting access key that holds the fewest. A key that floods the gateway
@@ -50,6 +61,9 @@ type Gate struct {
 	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
 	// decrements used and then reads it, so at least one of them admits the waiter.
 	waiterCount atomic.Int64
+
+	// isOverloaded is set while any queue is.
+	isOverloaded atomic.Bool
 
 	stalls stallTracker
 
@@ -76,13 +90,14 @@ func NewGate(config Config) *Gate {
 	return gate
 }
 
-// RaiseCapacity does nothing unless capacity exceeds the present one.
-func (g *Gate) RaiseCapacity(capacity int64) {
-	if capacity > g.capacity.Load() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.capacity.Store(max(capacity, g.capacity.Load()))
-		g.admitWaiters(time.Now())
+// GetCapacity returns Config.Capacity, or the last argument of SetCapacity.
+func (g *Gate) GetCapacity() int64 { return g.capacity.Load() }
+
+// SetCapacity does not take back units that are held.
+func (g *Gate) SetCapacity(capacity int64) {
+	if capacity != g.capacity.Load() {
+		g.capacity.Store(capacity)
+		g.returnUnits(0)
 	}
 }
 
@@ -108,14 +123,33 @@ func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
 	return Permit{gate: g, weight: weight, isHeld: true}, true
 }
 
-// IsFull reports whether a request would have to wait. It writes to no shared memory.
-func (g *Gate) IsFull() bool { return g.waiterCount.Load() > 0 || g.used.Load() >= g.capacity.Load() }
+// WaitBehindBacklog waits in the queue of the access key of ctx, if that is long or overloaded, and takes no units.
+func (g *Gate) WaitBehindBacklog(ctx context.Context) error {
+	name := getQueueName(ctx)
+	g.mutex.Lock()
+	_, hasBacklog := g.findBacklog(name, time.Now())
+	g.mutex.Unlock()
+	if !hasBacklog {
+		return nil
+	}
+	_, err := g.Acquire(ctx, 0)
+	return err
+}
+
+// IsFull reports whether a request would have to wait, or one has just been refused. It writes to no shared memory.
+func (g *Gate) IsFull() bool {
+	return g.waiterCount.Load() > 0 || g.used.Load() >= g.capacity.Load() || g.isOverloaded.Load()
+}
 
 // GetUtilization returns the share of the capacity that is in use.
 func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.capacity.Load()) }
 
 func (g *Gate) takeUnits(weight int64) bool {
-	for used := g.used.Load(); used+weight <= g.capacity.Load(); used = g.used.Load() {
+	required := weight
+	if g.config.Units == BytesInFlight {
+		required = 1
+	}
+	for used := g.used.Load(); used+required <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
 			return true
 		}
@@ -156,9 +190,12 @@ func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
+	if backlogKey, hasBacklog := g.findBacklog(key.name, now); hasBacklog {
+		key = backlogKey
+	}
 	joined := g.queues[key]
 	if joined == nil {
-		joined = &queue{targetDelay: g.config.TargetDelay, neverRefuses: key.name == inProgress}
+		joined = &queue{units: g.config.Units, targetDelay: g.config.TargetDelay, neverRefuses: key.name == inProgress}
 		g.queues[key] = joined
 	}
 	if g.expiryTimer == nil {
@@ -171,6 +208,19 @@ func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 	g.admitWaiters(now)
 	g.refuseWaiters(key, joined, now)
 	return joined
+}
+
+// findBacklog returns the queue of bytes in flight that all new transfers of an access key must join.
+func (g *Gate) findBacklog(name string, now time.Time) (_ queueKey, hasBacklog bool) {
+	if g.config.Units != BytesInFlight {
+		return queueKey{}, false
+	}
+	for _, key := range []queueKey{{name, false}, {name, true}} {
+		if found := g.queues[key]; found != nil && !found.neverRefuses && (found.isLong() || found.isOverloaded(now)) {
+			return key, true
+		}
+	}
+	return queueKey{}, false
 }
 
 func (g *Gate) cancelWaiter(joined *queue, pending *waiter) {
@@ -197,8 +247,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 		}
 		g.stalls.recordAdmission(now.Sub(g.createdAt))
 		g.admissionCount++
-		chosen.lastAdmission = g.admissionCount
-		chosen.heldWeight.Add(next.weight)
+		chosen.recordAdmission(g.admissionCount, next.weight)
 		g.completeWaiter(chosen, next, true)
 	}
 }
@@ -208,7 +257,7 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 	largeInProgress := g.queues[queueKey{name: inProgress}]
 	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
 	for key, candidate := range g.queues {
-		isEligible := admitsNewLarge || key.isSmall || key.name == inProgress
+		isEligible := admitsNewLarge || (key.isSmall && candidate.refusedAt.IsZero()) || key.name == inProgress
 		if isEligible && candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate
 		}
@@ -219,7 +268,8 @@ func (g *Gate) chooseQueue() (chosen *queue) {
 func (g *Gate) refuseWaiters(key queueKey, checked *queue, now time.Time) {
 	count, drainDeadline := 0, g.createdAt.Add(g.stalls.getDrainDeadline())
 	for ; checked.shouldRefuseOldest(now, drainDeadline, g.config.IsCPUSaturated()); count++ {
-		checked.refusedAt = now
+		checked.recordRefusal(now)
+		g.isOverloaded.Store(true)
 		g.stalls.recordRefusal()
 		g.completeWaiter(checked, checked.getOldest(), false)
 	}
@@ -232,13 +282,15 @@ func (g *Gate) refuseWaiters(key queueKey, checked *queue, now time.Time) {
 func (g *Gate) expireWaiters() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now := time.Now()
+	now, isOverloaded := time.Now(), false
 	for key, checked := range g.queues {
 		g.refuseWaiters(key, checked, now)
+		isOverloaded = isOverloaded || checked.isOverloaded(now)
 		if checked.isUnused(now) {
 			delete(g.queues, key)
 		}
 	}
+	g.isOverloaded.Store(isOverloaded)
 	g.admitWaiters(now)
 	if len(g.queues) == 0 {
 		g.expiryTimer = nil

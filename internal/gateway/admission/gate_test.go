@@ -308,7 +308,7 @@ func TestFloodOfCostlyRequestsLeavesAnotherKeyItsShare(t *testing.T) {
 	})
 }
 
-func TestSaturatedProcessKeepsGoodputAndDefersItsRefusals(t *testing.T) {
+func TestSaturatedProcessKeepsGoodputAndPacesItsRefusals(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
 		traffic.service.gate.config.IsCPUSaturated = func() bool { return true }
 		traffic.sendRequests(3*capacity, 2*MaxWait, 1)
@@ -318,9 +318,15 @@ func TestSaturatedProcessKeepsGoodputAndDefersItsRefusals(t *testing.T) {
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity)
 		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit())
 		assert.Positive(t, during.refusedCount)
-		assert.False(t, slices.ContainsFunc(traffic.outcomes, func(decided outcome) bool {
-			return decided.isRefused && decided.wait < MaxWait
-		}))
+		admittedCount, earlyRefusalCount := 0, 0
+		for _, decided := range traffic.outcomes {
+			if !decided.isRefused {
+				admittedCount++
+			} else if decided.wait < MaxWait {
+				earlyRefusalCount++
+			}
+		}
+		assert.LessOrEqual(t, earlyRefusalCount, admittedCount/admissionsPerRefusal)
 	})
 }
 
@@ -328,7 +334,7 @@ func TestBurstThatSaturatesTheProcessCausesNoRefusal(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
 		traffic.service.gate.config.IsCPUSaturated = func() bool { return true }
 		start := time.Now()
-		traffic.sendRequests(2*capacity, 2*time.Second, 1)
+		traffic.sendRequests(min(2*capacity, 0.4*maxRefusalCredit), 2*time.Second, 1)
 		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
 	})
 }
@@ -402,7 +408,7 @@ func TestThumbnailOvertakesWaitingPhotos(t *testing.T) {
 
 func TestRequestHoldsNoSlotWhileItWaitsAtAnotherGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots, memory := NewGate(Config{Capacity: 1}), NewGate(Config{Capacity: 1})
+		slots, memory := NewGate(Config{Capacity: 1}), NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay})
 		var request Request
 		request.Name = "key"
 		slot, _ := slots.TryAcquire(1)

@@ -9,11 +9,18 @@ import (
 const (
 	// stallTimeout is the wait that shows an overload. It exceeds a metadata leader failover.
 	stallTimeout = 2 * time.Second
-	// MaxWait replaces both timeouts while the CPU is saturated. A refusal costs up to two thirds of the
-	// CPU of a small request, whereas a waiter costs none and keeps its connection from sending another.
+	// MaxWait bounds every wait, also while the CPU is saturated.
 	MaxWait = 8 * time.Second
 	// overloadInterval without a refusal ends an overload.
 	overloadInterval = 500 * time.Millisecond
+	// admissionsPerRefusal paces the refusals while the CPU is saturated. A refusal costs up to two thirds of the
+	// CPU of a small request, whereas a waiter costs none and keeps its connection from sending another.
+	admissionsPerRefusal = 16
+	// maxRefusalCredit admissions of a backlog precede its first paced refusal. A smaller backlog is a burst,
+	// however long it lasts, such as the connections that a load balancer opens on failover.
+	maxRefusalCredit = 8192
+	// maxParallelTransfers exceeds the parts that common S3 tools transfer at once.
+	maxParallelTransfers = 32
 )
 
 // queue holds waiters, and decides their order and their refusal. It reads no clock. Gate.mutex guards
@@ -28,7 +35,11 @@ const (
 // which are gone after 1.9 s. At 3,000/s the backlog is soon 2 s old, and from then on all that have
 // waited for TargetDelay are refused. When the rate falls to 700/s, the queue is empty within
 // TargetDelay, and the refusals end: no limit has to recover.
+//
+// A saturated CPU cannot afford all of those refusals. The queue then paces them, so an excess above
+// 1/admissionsPerRefusal keeps it long, and it admits the newest waiter, which is not late yet.
 type queue struct {
+	units        Units
 	targetDelay  time.Duration
 	neverRefuses bool
 	// heldWeight counts the units that this queue's former waiters hold.
@@ -40,6 +51,8 @@ type queue struct {
 	refusedAt time.Time
 	// shortAt is when the oldest waiter was last seen within targetDelay.
 	shortAt time.Time
+	// refusalCredit counts the admissions of the present backlog or overload that no refusal has used.
+	refusalCredit int
 }
 
 type waiter struct {
@@ -54,15 +67,7 @@ func (q *queue) getOldest() *waiter { return q.waiters.Front().Value.(*waiter) }
 
 func (q *queue) isOverloaded(now time.Time) bool { return now.Sub(q.refusedAt) < overloadInterval }
 
-func (q *queue) getTimeout(now, drainDeadline time.Time, isCPUSaturated bool) time.Duration {
-	switch {
-	case isCPUSaturated:
-		return MaxWait
-	case q.isOverloaded(now), now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline):
-		return q.targetDelay
-	}
-	return stallTimeout
-}
+func (q *queue) isLong() bool { return q.waiters.Len() > maxParallelTransfers }
 
 // chooseWaiter returns the next waiter to admit. A saturated CPU leaves the queue long, so taking the
 // newest then keeps most requests from being late. That order alone must not cause the first refusal,
@@ -80,11 +85,32 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
 	}
-	wait := now.Sub(q.getOldest().queuedAt)
-	if wait <= q.targetDelay {
+	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), q.isOverloaded(now)
+	if wait < q.targetDelay {
 		q.shortAt = now
+		if !isOverloaded {
+			q.refusalCredit = 0
+		}
+		return false
 	}
-	return wait >= q.getTimeout(now, drainDeadline, isCPUSaturated)
+	if q.units != Requests {
+		return isOverloaded || wait >= MaxWait || (wait >= stallTimeout && q.isLong())
+	}
+	isBacklogOld := now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline)
+	if !isCPUSaturated {
+		return isOverloaded || isBacklogOld || wait >= stallTimeout
+	}
+	isOverloaded = isOverloaded || (isBacklogOld && q.refusalCredit == maxRefusalCredit)
+	return (isOverloaded && q.refusalCredit >= admissionsPerRefusal) || wait >= MaxWait
+}
+
+func (q *queue) recordAdmission(sequence uint64, weight int64) {
+	q.lastAdmission, q.refusalCredit = sequence, min(q.refusalCredit+1, maxRefusalCredit)
+	q.heldWeight.Add(weight)
+}
+
+func (q *queue) recordRefusal(now time.Time) {
+	q.refusedAt, q.refusalCredit = now, max(q.refusalCredit-admissionsPerRefusal, 0)
 }
 
 // precedes reports whether q is served before other. Queues that hold equally much take turns.

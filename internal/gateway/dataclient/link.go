@@ -13,19 +13,27 @@ import (
 const (
 	// linkTargetDelay is the longest wait for a link during an overload.
 	linkTargetDelay = 100 * time.Millisecond
-	// linkWindow exceeds the latency of a blob call below the capacity.
-	linkWindow = 400 * time.Millisecond
-	// initialLinkBytes holds two of the largest blobs.
-	initialLinkBytes = 2 * model.MaxBlobSize
+	// linkWindow is twice the latency goal of a PUT, so calls below the capacity take less time.
+	linkWindow   = 500 * time.Millisecond
+	minLinkBytes = model.MaxBlobSize
+	// minCallBytes is the least that a call counts for, so that the bound also limits the number of thumbnails.
+	minCallBytes = 64 << 10
+	// A bound falls by at most 1/linkDecayDivisor in each window.
+	linkDecayDivisor = 8
 )
 
 // Link bounds the blob bytes that are in flight between the gateway and the data nodes, in each direction.
 //
-// Without a bound, a saturated link would be shared by ever more transfers, until each of them timed out
-// shortly before its end. With it, the excess waits at the gateway, where a refusal wastes no bandwidth.
+// Without a bound, a saturated link or disk would be shared by ever more transfers, until each of them timed out
+// shortly before its end. With it, the excess waits at the gateway, where a refusal wastes nothing.
 //
-// The bound is the most that the link has ever carried in linkWindow. It grows for as long as calls take
-// less time than that, so it suits a link of any speed. It never falls, so nothing has to recover.
+// The bound follows the bytes that a direction carries in linkWindow, so it suits links and disks of any speed.
+// While calls take less time than that, it doubles with each round trip. It falls only while it is fully used and
+// calls take longer.
+//
+// Downloads and uploads compete for the same link and the same disks. While an access key has a backlog in one
+// direction, its new transfers in the other therefore wait there too. Both lose the same share of their requests,
+// provided that all transfers pass the directions in the same order: writes first.
 type Link struct {
 	// writes counts a blob once, however many replicas it has.
 	reads, writes linkDirection
@@ -33,48 +41,81 @@ type Link struct {
 
 type linkDirection struct {
 	*admission.Gate
-	maxBytes int64
-	// windowBytes counts the bytes transferred in the linkWindow with the number windowIndex.
-	windowIndex, windowBytes atomic.Int64
+	minBytes, maxBytes int64
+	// windowBytes counts the bytes transferred since windowStart. That and transferredAt count from origin.
+	origin                                  time.Time
+	windowStart, windowBytes, transferredAt atomic.Int64
 }
 
-// NewLink returns a bound of up to maxBytes, which is at least model.MaxBlobSize. recordRefusals may be nil.
+// NewLink returns a bound of up to maxBytes. recordRefusals may be nil.
 func NewLink(maxBytes int64, recordRefusals func(queueName string, count int)) *Link {
-	config := admission.Config{
-		Resource: "bytes in flight", Capacity: min(initialLinkBytes, maxBytes),
-		TargetDelay: linkTargetDelay, RecordRefusals: recordRefusals,
-	}
-	return &Link{
-		reads:  linkDirection{Gate: admission.NewGate(config), maxBytes: maxBytes},
-		writes: linkDirection{Gate: admission.NewGate(config), maxBytes: maxBytes},
-	}
+	return newLinkWithin(min(minLinkBytes, maxBytes), maxBytes, recordRefusals)
 }
 
-func newUnboundedLink() *Link {
-	link := NewLink(math.MaxInt64, nil)
-	link.reads.RaiseCapacity(math.MaxInt64)
-	link.writes.RaiseCapacity(math.MaxInt64)
-	return link
-}
+func newUnboundedLink() *Link { return newLinkWithin(math.MaxInt64, math.MaxInt64, nil) }
 
-func (d *linkDirection) recordTransfer(now time.Duration, size int) {
-	// The count is reset first, so a race can only lose bytes.
-	if index := int64(now / linkWindow); index > d.windowIndex.Load() {
-		d.windowBytes.Store(0)
-		d.windowIndex.Store(index)
+func newLinkWithin(minBytes, maxBytes int64, recordRefusals func(queueName string, count int)) *Link {
+	newDirection := func() linkDirection {
+		gate := admission.NewGate(admission.Config{
+			Resource: "bytes in flight", Units: admission.BytesInFlight, Capacity: minBytes,
+			TargetDelay: linkTargetDelay, RecordRefusals: recordRefusals,
+		})
+		return linkDirection{Gate: gate, minBytes: minBytes, maxBytes: maxBytes, origin: time.Now()}
 	}
-	d.RaiseCapacity(min(d.windowBytes.Add(int64(size)), d.maxBytes))
+	return &Link{reads: newDirection(), writes: newDirection()}
 }
 
-// AdmitUpload waits until the link has room for a blob of size bytes, and reserves nothing. It precedes
-// the receipt of a body, whose blobs are then written without a refusal.
-func (l *Link) AdmitUpload(ctx context.Context, size int64) error {
-	if !l.writes.IsFull() {
+func computeCallBytes(size int) int64 { return max(int64(size), minCallBytes) }
+
+// recordTransfer takes no lock while the bound stays the same. A race can only lose bytes.
+func (d *linkDirection) recordTransfer(size int) {
+	now, start, bound := time.Since(d.origin), d.windowStart.Load(), d.GetCapacity()
+	if now-time.Duration(start) >= linkWindow && d.windowStart.CompareAndSwap(start, int64(now)) {
+		if carriedBytes := d.windowBytes.Swap(0); d.IsFull() {
+			bound = max(bound-bound/linkDecayDivisor, carriedBytes, d.minBytes)
+		}
+	}
+	d.transferredAt.Store(int64(now))
+	d.SetCapacity(min(max(bound, d.windowBytes.Add(computeCallBytes(size))), d.maxBytes))
+}
+
+// waitBehindBacklog does not wait in a direction that completes nothing. That is not overloaded but unavailable,
+// which must not stop the other (promise P6).
+func (d *linkDirection) waitBehindBacklog(ctx context.Context) error {
+	if !d.IsFull() || d.isStalled() {
 		return nil
 	}
-	permit, err := l.writes.Acquire(ctx, size)
-	permit.Release()
-	return err
+	if err := d.WaitBehindBacklog(ctx); !d.isStalled() {
+		return err
+	}
+	return nil
+}
+
+func (d *linkDirection) isStalled() bool {
+	return time.Since(d.origin)-time.Duration(d.transferredAt.Load()) > linkWindow
+}
+
+// AdmitUpload precedes the receipt of a body of size bytes, whose blobs are then written without a refusal.
+//
+// A slow client must not hold the link while it sends. An upload therefore reserves its bytes only if it had to
+// wait, and only for linkTargetDelay. That keeps all waiters from starting as soon as there is room for one.
+func (l *Link) AdmitUpload(ctx context.Context, size int) error {
+	if l.writes.IsFull() {
+		permit, err := l.writes.Acquire(ctx, computeCallBytes(size))
+		if err != nil {
+			return err
+		}
+		time.AfterFunc(linkTargetDelay, permit.Release)
+	}
+	return l.reads.waitBehindBacklog(ctx)
+}
+
+// admitCachedRead never delays a thumbnail.
+func (l *Link) admitCachedRead(ctx context.Context, size int) error {
+	if size <= minCallBytes || admission.IsTransferInProgress(ctx) {
+		return nil
+	}
+	return l.writes.waitBehindBacklog(ctx)
 }
 
 // admitRead also returns how long the read may take at a data node.
@@ -83,16 +124,18 @@ func (l *Link) admitRead(ctx context.Context, size int) (permit admission.Permit
 		permit, err = l.reads.acquireForTransfer(ctx, size)
 		return permit, transferTimeout, err
 	}
-	permit, err = l.reads.Acquire(ctx, int64(size))
+	if err = l.writes.waitBehindBacklog(ctx); err == nil {
+		permit, err = l.reads.Acquire(ctx, computeCallBytes(size))
+	}
 	return permit, maxDiskWait, err
 }
 
 // acquireForTransfer waits for size bytes for a transfer that is in progress.
 func (d *linkDirection) acquireForTransfer(ctx context.Context, size int) (admission.Permit, error) {
-	if permit, isAcquired := d.TryAcquire(int64(size)); isAcquired {
+	if permit, isAcquired := d.TryAcquire(computeCallBytes(size)); isAcquired {
 		return permit, nil
 	}
 	ctx, cancel := context.WithTimeout(admission.WithTransferInProgress(ctx), transferTimeout)
 	defer cancel()
-	return d.Acquire(ctx, int64(size))
+	return d.Acquire(ctx, computeCallBytes(size))
 }

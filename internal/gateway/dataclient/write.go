@@ -73,7 +73,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	if err != nil {
 		return StoredBlob{}, describeRunError(ctx, err)
 	}
-	c.link.writes.recordTransfer(c.getTime(), data.Len())
+	c.link.writes.recordTransfer(data.Len())
 	return *winner, nil
 }
 

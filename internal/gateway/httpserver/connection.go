@@ -148,10 +148,15 @@ func (c *connection) refuseRequest(status int, cause error) {
 }
 
 func (c *connection) lingerBeforeClose() {
-	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); canHalfClose && socket.CloseWrite() == nil {
-		c.setReadTimeout(lingerTimeout)
-		_, _ = io.Copy(io.Discard, c.reader)
+	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); !canHalfClose || socket.CloseWrite() != nil {
+		return
 	}
+	if c.response.skipsBody {
+		time.Sleep(lingerTimeout)
+		return
+	}
+	c.setReadTimeout(lingerTimeout)
+	_, _ = io.Copy(io.Discard, c.reader)
 }
 
 // abort closes the socket of a request in progress. It bypasses TLS, whose closing message would be

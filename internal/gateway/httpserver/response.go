@@ -28,6 +28,8 @@ type response struct {
 	// date is the Date header for the second dateSeconds.
 	date        []byte
 	dateSeconds int64
+	// skipsBody outlives the exchange.
+	skipsBody bool
 	exchangeState
 }
 
@@ -59,6 +61,10 @@ func Summarize(writer http.ResponseWriter) Summary {
 	return Summary{Status: r.status, ReceivedSize: r.body.readSize, SentSize: r.writtenSize}
 }
 
+// SkipBody keeps the server from receiving and discarding a large request body after the response. A client that
+// does not wait for "100 Continue" can then send only what the socket buffers hold.
+func SkipBody(writer http.ResponseWriter) { writer.(*response).skipsBody = true }
+
 // Field is a header field whose name is sent as it is.
 type Field struct{ Name, Value string }
 
@@ -78,6 +84,7 @@ func WriteHeader(writer http.ResponseWriter, status int, fields []Field) {
 
 func (r *response) begin(request *http.Request) {
 	clear(r.header)
+	r.skipsBody = false
 	r.exchangeState = exchangeState{request: request, body: newRequestBody(request, r), isClosing: request.Close}
 	if request.Body != http.NoBody {
 		request.Body = &r.body

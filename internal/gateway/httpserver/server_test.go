@@ -311,6 +311,20 @@ func (s *meteredSocket) SetRequestMemory(size int) bool {
 	return size <= s.limit
 }
 
+func TestSkippedBodyIsNotReceivedAndItsResponseArrives(t *testing.T) {
+	client := connectClient(t, newServer(func(writer http.ResponseWriter, _ *http.Request) {
+		SkipBody(writer)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	const bodySize = 64 << 20
+	response := client.sendRequest(fmt.Sprintf("PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n", bodySize))
+	assert.Equal(t, http.StatusServiceUnavailable, response.status)
+	assert.True(t, response.isClosing)
+	sentSize, err := client.socket.Write(make([]byte, bodySize))
+	assert.Error(t, err)
+	assert.Less(t, sentSize, bodySize/4)
+}
+
 func TestOnlyALargeHeaderIsChargedAndRefused(t *testing.T) {
 	for text, isLarge := range map[string]bool{
 		formatRequest("PUT", "/", strings.Repeat("Name: value\r\n", 30), strings.Repeat("&", 8000)): false,
