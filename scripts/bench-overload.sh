@@ -16,6 +16,7 @@ set -euo pipefail
 bottleneck=${1:?expected a BOTTLENECK; see the header of this script}
 shift
 source "$(dirname "$0")/bench-functions.sh"
+PHOTOS=${PHOTOS:-300}
 source "$(dirname "$0")/bench-disk-functions.sh"
 
 measure_overloads() {
@@ -33,7 +34,7 @@ measure_cpu() {
 
 measure_disks() {
   local number directory_flags=()
-  [ -e "$disks_directory" ] || DISK_SIZE_MIB=${DISK_SIZE_MIB:-8192} mount_disks "$disks_directory"
+  [ -e "$disks_directory" ] || mount_disks
   set_slowdown 0
   remove_cluster
   for number in $(seq "$disk_count"); do
@@ -44,10 +45,14 @@ measure_disks() {
   start_cluster --data-nodes "$disk_count" --node-flag gateway:--cache-size=32MiB "${directory_flags[@]}"
   measure_feed --concurrency 128 --seed 1 "$@" --preload-only
   set_slowdown 1
-  measure_feed --concurrency 128 --seed 1 --keys library "$@" --skip-preload
+  measure_feed --concurrency 128 --seed 1 --keys library --duration 15s "$@" --skip-preload
 }
 
-measure_link() { measure_feed --concurrency 48 "$@"; }
+measure_link() {
+  SERVER_PIDS=
+  measure_feed --seed 1 "$@" --concurrency 16 --connections 16 --preload-only
+  measure_feed --concurrency 48 --seed 1 "$@" --skip-preload
+}
 
 trap 'remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
 for _ in $(seq "${RUN_COUNT:-3}"); do
