@@ -16,6 +16,7 @@ Four full runs of `.ci/run` on release 0.2.0 each failed in another test, and `g
 | Tests repeated a PUT until it succeeded, or until it was not hedged | They wait for the gateway's readiness, or for the collection of surplus copies, and send one PUT. Three runs passed at a load average of 80. Two tests still poll with a PUT, because the change that they await is a reloaded certificate or reclaimed space |
 | Two race tests skipped their assertion in each refused round | Most rounds must reach it |
 | The tests of stored formats run one after another, and each queued for processors. They ended the race stage 140 s after the others | Their process reserves processors once |
+| Each user had its own lock files for ports, so the tests of two users took the same ports | The locks are abstract sockets, whose scope is that of the ports |
 | The tests ran as root, which hid that a gateway needed `CAP_NET_ADMIN` | CI runs them in a user namespace as user 65534, without capabilities |
 
 A real second account was the other way to drop the privileges. It needs its own Go caches and its own copy of the clients, and was not built.

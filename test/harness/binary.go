@@ -55,11 +55,14 @@ func buildBinary() (string, error) {
 		return "", err
 	}
 	// Test processes share the binary: the first links it, and the others find it up to date.
-	lock, err := lockFile(filepath.Join(directory, "lock"), syscall.LOCK_EX)
+	lock, err := os.Open(directory)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
 	path := filepath.Join(directory, "photostore")
 	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()),
 		"-o", path, "./cmd/photostore")

@@ -3,8 +3,8 @@ package harness
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
+	"net"
 	"runtime"
 	"sync"
 	"syscall"
@@ -43,29 +43,15 @@ func WaitUntil(t testing.TB, check func() error) {
 	}
 }
 
-func lockFile(path string, mode int) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), mode); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
 // acquireResource waits for one of count resources that all test processes on the machine share,
-// and holds it until the returned file is closed. It prefers high indexes, which leaves the low ones to
-// processes with a smaller count.
-func acquireResource(t testing.TB, kind string, count int, isUsable func(index int) bool) (int, *os.File) {
+// and holds it until the returned lock is closed. It prefers high indexes, which leaves the low ones to
+// processes with a smaller count. The lock is an abstract socket, which all users share, as they share the ports.
+func acquireResource(t testing.TB, kind string, count int, isUsable func(index int) bool) (int, io.Closer) {
 	t.Helper()
-	directory := filepath.Join(os.TempDir(), fmt.Sprintf("photostore-test-locks-%d", os.Getuid()))
-	require.NoError(t, os.MkdirAll(directory, 0o700))
 	for {
 		for index := count - 1; index >= 0; index-- {
-			lock, err := lockFile(filepath.Join(directory, fmt.Sprintf("%s-%d", kind, index)),
-				syscall.LOCK_EX|syscall.LOCK_NB)
-			if errors.Is(err, syscall.EWOULDBLOCK) {
+			lock, err := net.Listen("unix", fmt.Sprintf("@photostore-test-%s-%d", kind, index))
+			if errors.Is(err, syscall.EADDRINUSE) {
 				continue
 			}
 			require.NoError(t, err)
@@ -78,7 +64,7 @@ func acquireResource(t testing.TB, kind string, count int, isUsable func(index i
 	}
 }
 
-func acquireProcessors(t testing.TB) *os.File {
+func acquireProcessors(t testing.TB) io.Closer {
 	t.Helper()
 	clusterCount := max(runtime.NumCPU()/processorsPerCluster, 2)
 	_, lock := acquireResource(t, "processors", clusterCount, func(int) bool { return true })
@@ -105,8 +91,8 @@ func ReservePorts(t testing.TB) int {
 
 var fixedPortsReservation struct {
 	once sync.Once
-	// locks keeps the files reachable, since the garbage collector would close them.
-	locks []*os.File
+	// locks keeps the sockets reachable, since the garbage collector would close them.
+	locks []io.Closer
 }
 
 // ReserveFixedPorts reserves ports that are the same in every run, and processors for one cluster, until the
@@ -115,7 +101,7 @@ func ReserveFixedPorts(t testing.TB) int {
 	t.Helper()
 	fixedPortsReservation.once.Do(func() {
 		_, lock := acquireResource(t, "fixed-ports", 1, func(int) bool { return true })
-		fixedPortsReservation.locks = []*os.File{lock, acquireProcessors(t)}
+		fixedPortsReservation.locks = []io.Closer{lock, acquireProcessors(t)}
 	})
 	return fixedPort
 }
