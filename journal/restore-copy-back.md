@@ -39,12 +39,13 @@ A later review reproduced three more ways in which a deleted photo returned (036
 | Steps | Cause | Fix |
 |---|---|---|
 | Remove a salvaged version by its ID, and salvage again | Only the copy back wrote a receipt, so the upload looked unsalvaged | Salvage writes the receipt with the copy |
-| A PUT is refused or fails, a DELETE follows, and the index is lost within a minute | A DELETE leaves no row with a time | The descriptor has the log index that the gateway knew, and salvage compares it with the table that enforces I6 |
+| A PUT is refused or fails, a DELETE follows, and the index is lost within a minute | A DELETE leaves no row with a time | An upload that precedes the backup stays if its key has had any recent change, by the table that enforces I6 |
 | The completion of a multipart upload is repeated, and the object is deleted | The failed completion was joined with the deleted parts | A completion that the index has had excludes the others |
 
 For the second, two simpler rules were rejected. Leaving every upload that began before the backup would also leave the acknowledged ones that were in flight.
 The deletion log shows only the deletes of keys that existed, and an application that cleans up after a failed upload deletes an absent key.
-The table has 262,144 slots, so a collision occasionally leaves an upload that was in flight for the operator.
+The first fix stored in each descriptor the log index that the gateway knew, and excluded only later changes (0362339). The [fault schedule](recovery-under-faults.md)
+refuted it with its fifth seed: a gateway can store an abandoned PUT's blob after the DELETE, and only the commit is refused.
 
 ## Moving or copying
 

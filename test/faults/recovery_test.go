@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -237,11 +238,14 @@ func (r *recoveryRun) restoreArchive(earliest, latest time.Time, arguments ...st
 		r.wipeDisk(name)
 	}
 	r.cluster.Start(members...)
-	r.cluster.Run(append([]string{"restore", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)...)
+	arguments = append([]string{"restore", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)
+	output := r.cluster.Run(arguments...)
 	r.cluster.Run("open", "--key", r.cluster.GetLayout().AccessKeyID)
 	ctx, cancel := context.WithTimeout(r.t.Context(), harness.Timeout)
 	defer cancel()
-	cut, failures := r.recorder.CheckRestore(ctx, earliest.Sub(origin), latest.Sub(origin))
+	// Nothing repairs a version that was deleted after --until, so the later faults can destroy all of its copies.
+	isLost := func(path string) bool { return strings.Contains(output, "no bytes: "+path[1:]+",") }
+	cut, failures := r.recorder.CheckRestore(ctx, earliest.Sub(origin), latest.Sub(origin), isLost)
 	if len(failures) > 0 {
 		r.t.Fatalf("in %d groups the restored index is no prefix that ends from %v to %v, such as %v",
 			len(failures), earliest.Sub(origin), latest.Sub(origin), failures[0])

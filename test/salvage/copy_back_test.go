@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -62,17 +63,28 @@ func TestSalvagedVersionThatWasRemovedByIDDoesNotReturn(t *testing.T) {
 	require.Empty(t, listVersionKeys(t, salvaged))
 }
 
-// The index refuses the second upload after its blob has been stored, as it does after a timeout.
-func TestRefusedUploadDoesNotUndoALaterDelete(t *testing.T) {
+// The index refuses the second upload of each key after its blob has been stored, as it does after a timeout.
+func TestRefusedUploadDoesNotUndoADelete(t *testing.T) {
 	c := startCluster(t, 3)
 	c.Run("collection", "off")
-	c.putText(c.photos, "photo", "original", "")
-	_, err := c.photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &c.photos.Name, Key: new("photo"), Body: strings.NewReader("refused"), IfNoneMatch: new("*"),
-	})
-	require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
-	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+	buckets := []*harness.Bucket{c.photos, c.CreateBucket("removed")}
+	for _, bucket := range buckets {
+		c.putText(bucket, "photo", "original", "")
+		_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &bucket.Name, Key: new("photo"), Body: strings.NewReader("refused"), IfNoneMatch: new("*"),
+		})
+		require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
+	}
+	c.WaitForGracePeriods(1) // The backup's time is that of the leader's last clock step.
+	c.Run("background", "gc-grace", "15m")
+	for _, bucket := range buckets {
+		require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
+	}
+	_, err := c.photos.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new("removed")})
+	require.NoError(t, err)
 
 	c.runDrill(c.takeBackup())
 	require.Empty(t, listVersionKeys(t, c.photos))
+	require.Equal(t, http.StatusNotFound, c.getSignedStatus(buckets[1], "photo"))
+	c.openBucket("salvaged-photos").RequireObject("photo", []byte("refused"))
 }

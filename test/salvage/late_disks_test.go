@@ -50,8 +50,9 @@ func TestUploadThatEarlyAndLateDisksShareIsJoined(t *testing.T) {
 	c := startUnreplicatedCluster(t, 2)
 	objects := c.putMultipartObjects(30)
 	for number := 0; number == 0 || !c.isSplit(fmt.Sprint("large", number)); number++ {
+		require.Less(t, number, 40, "no object has blobs on both disks")
 		key := fmt.Sprint("large", number+1)
-		objects[key] = c.photos.PutRandomObject(key, model.MaxContentSize+1)
+		objects[key] = c.photos.PutRandomObject(key, 2*model.MaxContentSize)
 	}
 	c.Kill("data-2")
 	c.adoptDisks("data-1")

@@ -30,10 +30,8 @@ type Query struct {
 	// LastID asks for the last ID that was assigned. Every later version has a higher one.
 	LastID bool `cbor:"58,keyasint,omitempty"`
 	// OldestCompletion asks when the oldest multipart upload that still has a record was completed.
-	OldestCompletion bool `cbor:"59,keyasint,omitempty"`
-	// LastChange asks for a log index after which the key has been neither deleted nor updated in place.
-	// With a zero bucket ID, the key is the name of a bucket.
-	LastChange *indexcmd.ObjectKey `cbor:"70,keyasint,omitempty"`
+	OldestCompletion bool                 `cbor:"59,keyasint,omitempty"`
+	RestoredChange   *RestoredChangeQuery `cbor:"70,keyasint,omitempty"`
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -61,11 +59,11 @@ type QueryResult struct {
 	// BucketUsage is sorted by name.
 	BucketUsage []BucketUsage `cbor:"40,keyasint,omitempty"`
 	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
-	DataKeys      []model.DataKey   `cbor:"20,keyasint,omitempty"`
-	UnlinkedBlobs *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
-	Restores      *RestoreHistory   `cbor:"55,keyasint,omitempty"`
-	LastID        uint64            `cbor:"58,keyasint,omitempty"`
-	LastChange    model.LogIndex    `cbor:"70,keyasint,omitempty"`
+	DataKeys          []model.DataKey   `cbor:"20,keyasint,omitempty"`
+	UnlinkedBlobs     *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
+	Restores          *RestoreHistory   `cbor:"55,keyasint,omitempty"`
+	LastID            uint64            `cbor:"58,keyasint,omitempty"`
+	HasRestoredChange bool              `cbor:"70,keyasint,omitempty"`
 	// OldestCompletion is in milliseconds since the Unix epoch, or zero for none.
 	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.

@@ -13,8 +13,14 @@ type RestorePoint struct {
 	LastID uint64 `cbor:"4,keyasint,omitempty"`
 	// Time is the cluster's clock in milliseconds since the Unix epoch.
 	Time int64 `cbor:"5,keyasint,omitempty"`
-	// Index is the log index at which the next lineage began.
-	Index model.LogIndex `cbor:"6,keyasint,omitempty"`
+}
+
+// RestoredChangeQuery asks whether a key was deleted or updated in place in the last one to two grace periods
+// before the last restore point. It is valid until that restore is finished.
+type RestoredChangeQuery struct {
+	// Bucket is zero if Name is that of a bucket.
+	Bucket model.BucketID `cbor:"1,keyasint,omitempty"`
+	Name   string         `cbor:"2,keyasint"`
 }
 
 // RestoreHistory tells salvage which of the blobs that the index lacks it has deleted on purpose.

@@ -40,8 +40,6 @@ type Descriptor struct {
 	FirstWrittenAt  int64           `cbor:"58,keyasint,omitempty"`
 	// IsSalvageCopy means that salvage wrote the blob, so its metadata describes the client's upload.
 	IsSalvageCopy bool `cbor:"59,keyasint,omitempty"`
-	// KnownIndex is the newest log index that the gateway knew when the request began to write.
-	KnownIndex model.LogIndex `cbor:"9,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

@@ -48,8 +48,7 @@ func allocateBlob(contentSize int) *buffer.Buffer {
 func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (err error) {
 	s.label = dataclient.Label{Bucket: bucket, Key: key}
 	s.common.Transfer = rand.Uint64()
-	state := store.index.GetState()
-	s.common.Lineage, s.common.KnownIndex = state.Lineage, state.Index
+	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
 	return err
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
 )
 
 // A blob that the index lacks was either lost by a restore or deleted on purpose, and only the first
@@ -41,25 +41,34 @@ func (s *salvager) mayHaveLostDuplicate(id model.BlobID) bool {
 	return len(s.history.Points) > 0 && generation+1 >= point.Floor && generation <= point.Generation
 }
 
-// mayPrecedeChange reports whether the backup may have a change to the key, or the deletion of its bucket, after
-// the start of found. Such an upload has probably failed, and must not undo that change (invariant I6).
-func (s *salvager) mayPrecedeChange(ctx context.Context, found *upload, bucketName, key string) (bool, error) {
-	if found.last == nil || found.last.KnownIndex == 0 || found.last.IsSalvageCopy ||
-		!slices.ContainsFunc(s.history.Points, func(point indexquery.RestorePoint) bool {
-			return point.Lineage == found.last.Lineage && found.last.KnownIndex < point.Index
-		}) {
+// maxRequestAge is how long a request can have waited, for example for a paused gateway, and still be authentic.
+const maxRequestAge = 15 * time.Minute
+
+// mayUndoChange reports whether found could undo a change that the backup has (invariant I6). An upload that was
+// stored before the backup, and that the backup lacks, was either in flight or has failed. The disks do not show
+// when its client gave up, so any recent change to its key or bucket may have followed that.
+func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName, key string) (bool, error) {
+	writtenAt := time.UnixMicro(found.writtenAt)
+	if found.last == nil || !s.isRestoredFromBackup || writtenAt.UnixMilli() > s.history.GetLastPoint().Time {
 		return false, nil
+	}
+	if len(s.trustedPoints) > 0 {
+		return true, nil // The restore is finished, so the index has forgotten the backup's changes.
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
 	if err != nil {
 		return false, err
 	}
-	changed := &indexcmd.ObjectKey{Key: bucketName}
-	if bucket != nil && bucket.CreatedAt <= time.UnixMicro(found.writtenAt).UnixMilli() {
-		changed = &indexcmd.ObjectKey{Bucket: bucket.ID, Key: key}
+	versions, err := indexread.ReadKey(ctx, s.index, bucket, key)
+	if err != nil || (len(versions) > 0 && versions[0].ModifiedAt > writtenAt.Add(-maxRequestAge).UnixMilli()) {
+		return true, err
 	}
-	result, _, err := s.index.Query(ctx, indexquery.Query{LastChange: changed})
-	return result.LastChange > found.last.KnownIndex, err
+	query := &indexquery.RestoredChangeQuery{Name: bucketName}
+	if bucket != nil && bucket.CreatedAt <= writtenAt.UnixMilli() {
+		query = &indexquery.RestoredChangeQuery{Bucket: bucket.ID, Name: key}
+	}
+	result, _, err := s.index.Query(ctx, indexquery.Query{RestoredChange: query})
+	return result.HasRestoredChange, err
 }
 
 // markDeletedBlobs reads the whole deletion log. It runs after the scan, so it includes every blob

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/cluster/wire"
 )
+
+const minRetryDelay, maxRetryDelay = 20 * time.Millisecond, time.Second
 
 // contentReader streams the verified content of pieces, and holds one of them at a time.
 type contentReader struct {
@@ -62,14 +66,23 @@ func (s *salvager) readPiece(ctx context.Context, selected *piece) (*buffer.Buff
 	return nil, failures
 }
 
+func isTransient(err error) bool {
+	return model.CodeOf(err) == model.CodeOverloaded || model.CodeOf(err) == model.CodeOutcomeUnknown
+}
+
 func (s *salvager) readCopy(
 	ctx context.Context, node *ring.Node, ref model.BlobRef, blobSeal model.Seal,
 ) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := &wire.GetBlobRequest{DiskID: node.Disk, ID: ref.ID, CRC: ref.CRC, Length: ref.Size}
-	_, data, err := wire.MethodGetBlob.WithLane(rpc.LaneBackground).
-		CallWithPayload(ctx, s.index.GetTransport(), node.Address, request, nil)
+	method := wire.MethodGetBlob.WithLane(rpc.LaneBackground)
+	_, data, err := method.CallWithPayload(ctx, s.index.GetTransport(), node.Address, request, nil)
+	// The workers together can ask one node for more large blobs than it has memory for.
+	for backoff := (wait.Backoff{}); isTransient(err) &&
+		wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxRetryDelay)) == nil; {
+		_, data, err = method.CallWithPayload(ctx, s.index.GetTransport(), node.Address, request, nil)
+	}
 	if err != nil {
 		return nil, err
 	}

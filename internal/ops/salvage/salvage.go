@@ -105,7 +105,9 @@ type salvager struct {
 	placementMap  *ring.Map
 	history       *indexquery.RestoreHistory
 	trustedPoints []indexquery.RestorePoint
-	keys          map[model.DataKeyID]*model.DataKey
+	// isRestoredFromBackup is false after a fork or an adoption, when the index may lack uploads of any age.
+	isRestoredFromBackup bool
+	keys                 map[model.DataKeyID]*model.DataKey
 
 	mutex          sync.Mutex
 	reachableNodes map[model.NodeID]*ring.Node
@@ -192,6 +194,7 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.isRestoredFromBackup = result.Settings.RestoreKind != model.RestoreUnknown
 	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
 	result, state, err = s.index.Query(ctx, indexquery.Query{DataKeys: true})
 	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
@@ -347,7 +350,7 @@ func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, k
 	if found.position != "" {
 		bucketName = destinationName // A fragment never returns to the original bucket.
 	} else if !found.isSuperseded {
-		if found.isSuperseded, err = s.mayPrecedeChange(ctx, found, bucketName, key); err != nil {
+		if found.isSuperseded, err = s.mayUndoChange(ctx, found, bucketName, key); err != nil {
 			return err
 		}
 	}

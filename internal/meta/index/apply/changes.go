@@ -56,7 +56,11 @@ func (t *Transaction) trimRecentChanges() {
 	if t.Format < model.Format2 || t.Generation%model.GenerationsPerGrace != 0 {
 		return
 	}
-	t.deleteRange(rows.TableRecentChange.EncodePrefix(), rows.TableRecentChange.EncodeNumber(t.getChangePeriod()-1))
+	// Salvage asks for the last changes of a restored backup.
+	if !t.IsRestoreUnfinished() {
+		end := rows.TableRecentChange.EncodeNumber(t.getChangePeriod() - 1)
+		t.deleteRange(rows.TableRecentChange.EncodePrefix(), end)
+	}
 	t.RecentChangesStart = t.ChangePeriodStart
 	t.ChangePeriodStart = t.batch.index
 }

@@ -24,7 +24,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	kept := t.RestorePoints[max(0, len(t.RestorePoints)+1-maxRestorePointCount):]
 	t.RestorePoints = append(slices.Clone(kept), indexquery.RestorePoint{
 		Lineage: t.Lineage, Floor: t.GetFloor(), Generation: t.Generation, LastID: t.LastID,
-		Time: max(t.WallTime, t.LeaderTime), Index: t.Position.Index,
+		Time: max(t.WallTime, t.LeaderTime),
 	})
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""

@@ -59,12 +59,8 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		result.OldestCompletion = v.findOldestCompletion()
 	case query.LastID:
 		result.LastID = v.LastID
-	case query.LastChange != nil:
-		slot := rows.HashChange(query.LastChange.Bucket, query.LastChange.Key).GetSlot()
-		if value := v.Get(rows.TableChange.EncodeNumber(slot)); value != nil {
-			index, _ := v.DecodeUvarint(value)
-			result.LastChange = model.LogIndex(index)
-		}
+	case query.RestoredChange != nil:
+		result.HasRestoredChange = v.HasRestoredChange(&v.Reader, query.RestoredChange)
 	case query.GenerationLog:
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
 			result.GenerationLog = append(result.GenerationLog, *end)

@@ -1,6 +1,9 @@
 package rows
 
-import "photostore/internal/cluster/model"
+import (
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
 
 // IsFromBackup reports whether generation precedes a restore that is not finished.
 //
@@ -10,6 +13,15 @@ import "photostore/internal/cluster/model"
 func (s *State) IsFromBackup(generation model.Generation) bool {
 	return s.IsRestoreUnfinished() && len(s.RestorePoints) > 0 &&
 		generation <= s.RestorePoints[len(s.RestorePoints)-1].Generation
+}
+
+// HasRestoredChange answers query.
+func (s *State) HasRestoredChange(reader *Reader, query *indexquery.RestoredChangeQuery) bool {
+	history := indexquery.RestoreHistory{Points: s.RestorePoints}
+	period := uint64(history.GetLastPoint().Generation / model.GenerationsPerGrace)
+	hash := uint64(HashChange(query.Bucket, query.Name))
+	return reader.Get(TableRecentChange.EncodeNumbers(period, hash)) != nil ||
+		reader.Get(TableRecentChange.EncodeNumbers(max(period, 1)-1, hash)) != nil
 }
 
 // IsRestoreUnfinished reports whether the index was restored and collection has not resumed.
