@@ -8,20 +8,20 @@ set -euo pipefail
 
 binary=${1:?usage: $0 PHOTOSTORE_BINARY NEW_DIRECTORY}
 directory=${2:?usage: $0 PHOTOSTORE_BINARY NEW_DIRECTORY}
-: "${NODE_COUNT:=30}" "${ADDED_NODE_COUNT:=3}" "${REPLICAS_PER_NODE:=20000}" "${SIZES:=1KiB-4KiB}"
+: "${INITIAL_NODES:=30}" "${ADDED_NODES:=3}" "${REPLICAS_PER_NODE:=20000}" "${SIZES:=1KiB-4KiB}"
 : "${RATE:=5000}" "${DURATION:=8s}" "${AUDIT_DELAY_SECONDS:=2}" "${BASE_PORT:=9000}"
 
 mkdir "$directory"
 binary=$(realpath "$binary") directory=$(realpath "$directory")
 trap '"$binary" dev stop --dir "$directory/cluster" >&2' EXIT
 # Without the gateways' cache, every GET reads from a data node.
-"$binary" dev --dir "$directory/cluster" --detach --data-nodes "$NODE_COUNT" --base-port "$BASE_PORT" \
+"$binary" dev --dir "$directory/cluster" --detach --data-nodes "$INITIAL_NODES" --base-port "$BASE_PORT" \
 	--gc-grace 16s --node-flag gateway:--cache-size=0 >/dev/null
 # shellcheck source=/dev/null
 . "$directory/cluster/env"
 
 run_bench() {
-	"$binary" bench --seed 1 --photos $((REPLICAS_PER_NODE * (NODE_COUNT + ADDED_NODE_COUNT) / 3)) --sizes "$SIZES" "$@"
+	"$binary" bench --seed 1 --photos $((REPLICAS_PER_NODE * (INITIAL_NODES + ADDED_NODES) / 3)) --sizes "$SIZES" "$@"
 }
 
 # A run that misses a latency limit still prints its figures, which the last step judges.
@@ -30,7 +30,7 @@ run_load() {
 }
 
 is_settled() {
-	"$binary" status --json | jq -e ".settled and (.data_nodes | length) == $NODE_COUNT + $ADDED_NODE_COUNT" >/dev/null
+	"$binary" status --json | jq -e ".settled and (.data_nodes | length) == $INITIAL_NODES + $ADDED_NODES" >/dev/null
 }
 
 # fsck counts the copies that the disks really hold. It exits with status 1 on any finding.
@@ -44,7 +44,7 @@ run_load rest
 run_load move &
 load_pid=$!
 start_seconds=$SECONDS
-"$binary" dev add --dir "$directory/cluster" --data-nodes "$ADDED_NODE_COUNT" >&2
+"$binary" dev add --dir "$directory/cluster" --data-nodes "$ADDED_NODES" >&2
 until is_settled; do
 	audit_disks >/dev/null
 	sleep "$AUDIT_DELAY_SECONDS"
