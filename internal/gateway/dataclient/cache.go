@@ -1,6 +1,7 @@
 package dataclient
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -11,44 +12,59 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
-const entryOverhead = 256
+const (
+	// entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
+	entryOverhead = 256
+	// maxCopiedBlobSize is the largest size that the Go allocator serves without a lock.
+	maxCopiedBlobSize = 32 << 10
+	entriesPerPage    = 1024
+)
 
 var errFetchPanicked = model.Errorf(model.CodeInternal, "the request that was fetching the blob panicked")
 
 // blobCache holds the verified and decrypted content of blobs. It needs no invalidation, because a
 // blob is immutable and every request looks its manifest up first.
 //
-// An entry keeps the pooled buffer into which its blob was received, and eviction returns that buffer
-// to the pool, so a miss costs no copy and makes no garbage. Eviction follows SIEVE (Zhang et al.,
-// NSDI 2024): a hit only sets a flag, and a blob that is read once leaves soon.
+// Eviction follows SIEVE (Zhang et al., NSDI 2024): a hit only sets a flag, and a blob that is read once
+// leaves soon.
+//
+// A large blob stays in the pooled buffer into which it was received, so a miss costs no copy and makes no
+// garbage. Small blobs are so many that marking them would dominate each garbage collection, which delays
+// every request (journal/cache-marking.md). Each is therefore a single heap object: its bytes are copied out
+// of their buffer, and its entry lies in an array, where the map and the queue refer to it by index.
 type blobCache struct {
 	capacity     int64
 	hits, misses prometheus.Counter
 
 	mutex   sync.RWMutex
-	entries map[model.BlobID]*cacheEntry
+	indexes map[model.BlobID]entryIndex
 	loads   map[model.BlobID]*blobLoad
 	size    int64
-	// queue is the sentinel of a circular list: queue.newer is the oldest entry. hand is the next
-	// candidate for eviction, or the sentinel.
-	queue cacheEntry
-	hand  *cacheEntry
+	// pages holds the entries. Those at freeIndexes are unused.
+	pages       []*[entriesPerPage]cacheEntry
+	freeIndexes []entryIndex
+	// hand is the next candidate for eviction, or sentinelIndex.
+	hand entryIndex
 }
+
+type entryIndex uint32
+
+// sentinelIndex is the entry that closes the circular queue. Its field newer names the oldest entry.
+const sentinelIndex entryIndex = 0
 
 type cacheEntry struct {
 	id           model.BlobID
-	data         *buffer.Buffer
+	content      Extent
 	isVisited    atomic.Bool
-	older, newer *cacheEntry
+	older, newer entryIndex
 }
 
 // blobLoad is a fetch that concurrent misses share.
 type blobLoad struct {
-	// waiterCount is guarded by blobCache.mutex. data has one reference for each waiter.
+	// waiterCount is guarded by blobCache.mutex. content has one reference for each waiter.
 	waiterCount int
 	done        sync.WaitGroup
-	data        *buffer.Buffer
+	content     Extent
 	err         error
 }
 
@@ -59,9 +75,9 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 	}, []string{"result"})
 	cache := &blobCache{
 		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
-		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
+		indexes: map[model.BlobID]entryIndex{}, loads: map[model.BlobID]*blobLoad{},
+		pages: []*[entriesPerPage]cacheEntry{{}},
 	}
-	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_cache_bytes", Help: "Memory held by the blob cache.",
 	}, func() float64 {
@@ -73,32 +89,32 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 }
 
 // getBlob returns a reference to a whole blob. On a miss it calls fetch if shouldLoad is set, and
-// otherwise returns nil. A failed fetch is not cached.
+// otherwise returns the zero Extent. A failed fetch is not cached.
 func (c *blobCache) getBlob(
 	blob model.BlobRef, shouldLoad bool, fetch func() (*buffer.Buffer, error),
-) (*buffer.Buffer, error) {
+) (Extent, error) {
 	c.mutex.RLock()
-	data := c.findBlob(blob.ID)
+	content, isCached := c.findBlob(blob.ID)
 	c.mutex.RUnlock()
-	if data != nil {
-		return data, nil
+	if isCached {
+		return content, nil
 	}
 	if !shouldLoad {
 		c.misses.Inc()
-		return nil, nil
+		return Extent{}, nil
 	}
 
 	c.mutex.Lock()
-	if data := c.findBlob(blob.ID); data != nil {
+	if content, isCached := c.findBlob(blob.ID); isCached {
 		c.mutex.Unlock()
-		return data, nil
+		return content, nil
 	}
 	if load := c.loads[blob.ID]; load != nil {
 		load.waiterCount++
 		c.mutex.Unlock()
 		c.hits.Inc()
 		load.done.Wait()
-		return load.data, load.err
+		return load.content, load.err
 	}
 	load := &blobLoad{err: errFetchPanicked}
 	load.done.Add(1)
@@ -107,23 +123,35 @@ func (c *blobCache) getBlob(
 
 	c.misses.Inc()
 	defer c.finishLoad(blob.ID, load)
-	load.data, load.err = fetch()
-	return load.data, load.err
+	data, err := fetch()
+	if load.err = err; err == nil {
+		load.content = Extent{data.Bytes, data}
+	}
+	return load.content, load.err
 }
 
-// findBlob returns a reference to a blob, or nil. The caller holds either lock.
-func (c *blobCache) findBlob(id model.BlobID) *buffer.Buffer {
-	entry := c.entries[id]
-	if entry == nil {
-		return nil
+// findBlob returns a reference to a blob. The caller holds either lock.
+func (c *blobCache) findBlob(id model.BlobID) (content Extent, isCached bool) {
+	index, isCached := c.indexes[id]
+	if !isCached {
+		return Extent{}, false
 	}
 	c.hits.Inc()
-	entry.isVisited.Store(true)
-	return entry.data.Retain()
+	entry := c.getEntry(index)
+	// A store for each hit would move a hot blob's entry between the cores' caches.
+	if !entry.isVisited.Load() {
+		entry.isVisited.Store(true)
+	}
+	entry.content.buffer.Retain()
+	return entry.content, true
 }
 
 func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
 	defer load.done.Done()
+	cached := load.content
+	if len(cached.Bytes) <= maxCopiedBlobSize {
+		cached = Extent{Bytes: bytes.Clone(cached.Bytes)}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.loads, id)
@@ -131,40 +159,62 @@ func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
 		return
 	}
 	for range load.waiterCount {
-		load.data.Retain()
+		load.content.buffer.Retain()
 	}
-	if size := computeEntrySize(load.data); size <= c.capacity {
+	if size := computeEntrySize(cached); size <= c.capacity {
 		c.evictUntilFree(size)
-		entry := &cacheEntry{id: id, data: load.data.Retain()}
-		c.entries[id] = entry
-		c.linkEntry(entry)
+		c.addEntry(id, cached)
 	}
+}
+
+func (c *blobCache) getEntry(index entryIndex) *cacheEntry {
+	return &c.pages[index/entriesPerPage][index%entriesPerPage]
 }
 
 // evictUntilFree advances the hand until size bytes are free. size must not exceed the capacity.
 func (c *blobCache) evictUntilFree(size int64) {
 	for c.size+size > c.capacity {
-		entry := c.hand
+		index, entry := c.hand, c.getEntry(c.hand)
 		c.hand = entry.newer
-		if entry != &c.queue && !entry.isVisited.Swap(false) {
-			delete(c.entries, entry.id)
-			c.unlinkEntry(entry)
+		if index != sentinelIndex && !entry.isVisited.Swap(false) {
+			c.removeEntry(index)
 		}
 	}
 }
 
-// linkEntry makes entry the newest of the queue.
-func (c *blobCache) linkEntry(entry *cacheEntry) {
-	entry.older, entry.newer = c.queue.older, &c.queue
-	entry.older.newer, c.queue.older = entry, entry
-	c.size += computeEntrySize(entry.data)
+// addEntry adds a reference to content, and makes it the newest entry of the queue.
+func (c *blobCache) addEntry(id model.BlobID, content Extent) {
+	index := c.allocateIndex()
+	entry, sentinel := c.getEntry(index), c.getEntry(sentinelIndex)
+	*entry = cacheEntry{id: id, content: content, older: sentinel.older, newer: sentinelIndex}
+	c.getEntry(entry.older).newer, sentinel.older = index, index
+	c.indexes[id] = index
+	c.size += computeEntrySize(content)
+	content.buffer.Retain()
 }
 
-// unlinkEntry removes an entry that the hand has passed, and releases its buffer.
-func (c *blobCache) unlinkEntry(entry *cacheEntry) {
-	entry.older.newer, entry.newer.older = entry.newer, entry.older
-	c.size -= computeEntrySize(entry.data)
-	entry.data.Release()
+func (c *blobCache) allocateIndex() entryIndex {
+	if last := len(c.freeIndexes) - 1; last >= 0 {
+		index := c.freeIndexes[last]
+		c.freeIndexes = c.freeIndexes[:last]
+		return index
+	}
+	index := len(c.indexes) + 1
+	if index == len(c.pages)*entriesPerPage {
+		c.pages = append(c.pages, new([entriesPerPage]cacheEntry))
+	}
+	return entryIndex(index)
 }
 
-func computeEntrySize(data *buffer.Buffer) int64 { return int64(cap(data.Bytes)) + entryOverhead }
+// removeEntry removes an entry that the hand has passed, and releases its content.
+func (c *blobCache) removeEntry(index entryIndex) {
+	entry := c.getEntry(index)
+	c.getEntry(entry.older).newer, c.getEntry(entry.newer).older = entry.newer, entry.older
+	delete(c.indexes, entry.id)
+	c.size -= computeEntrySize(entry.content)
+	entry.content.Release()
+	*entry = cacheEntry{}
+	c.freeIndexes = append(c.freeIndexes, index)
+}
+
+func computeEntrySize(content Extent) int64 { return int64(cap(content.Bytes)) + entryOverhead }
