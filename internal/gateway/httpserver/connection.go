@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,9 @@ const (
 	readBufferSize = 16 << 10
 	// tlsReadBufferSize only holds the usual header, since TLS has its own buffer.
 	tlsReadBufferSize = 4 << 10
+	// minStackUse keeps the stack of a waiting connection at the 16 KiB that a request needs. A garbage
+	// collection halves each stack that is less than a quarter used, and all would then grow again at once.
+	minStackUse = 16 << 10 / 4
 	// idleDeadlineSlack is how much of the idle timeout may pass before its timer is reset.
 	idleDeadlineSlack = time.Second
 	// lingerTimeout is how long a client may go on sending after the last response. Closing a
@@ -56,6 +60,8 @@ func newConnection(server *Server, socket net.Conn) *connection {
 }
 
 func (c *connection) serveRequests() {
+	var padding [minStackUse]byte
+	defer runtime.KeepAlive(&padding)
 	defer c.socket.Close()
 	defer func() {
 		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
