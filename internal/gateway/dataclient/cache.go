@@ -1,7 +1,6 @@
 package dataclient
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -12,59 +11,55 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-const (
-	// entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
-	entryOverhead = 256
-	// maxCopiedBlobSize is the largest size that the Go allocator serves without a lock.
-	maxCopiedBlobSize = 32 << 10
-	entriesPerPage    = 1024
-)
+// entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
+const entryOverhead = 256
 
 var errFetchPanicked = model.Errorf(model.CodeInternal, "the request that was fetching the blob panicked")
 
 // blobCache holds the verified and decrypted content of blobs. It needs no invalidation, because a
 // blob is immutable and every request looks its manifest up first.
 //
-// Eviction follows SIEVE (Zhang et al., NSDI 2024): a hit only sets a flag, and a blob that is read once
-// leaves soon.
-//
-// A large blob stays in the pooled buffer into which it was received, so a miss costs no copy and makes no
-// garbage. Small blobs are so many that marking them would dominate each garbage collection, which delays
-// every request (journal/cache-marking.md). Each is therefore a single heap object: its bytes are copied out
-// of their buffer, and its entry lies in an array, where the map and the queue refer to it by index.
+// A large blob's entry keeps the pooled buffer into which the blob was received, and eviction returns
+// that buffer to the pool, so a miss costs no copy and makes no garbage. Small blobs share an entry
+// (see cache_slab.go). Eviction follows SIEVE (Zhang et al., NSDI 2024): a hit only sets a flag, and
+// a blob that is read once leaves soon.
 type blobCache struct {
 	capacity     int64
+	slabSize     int
 	hits, misses prometheus.Counter
 
 	mutex   sync.RWMutex
-	indexes map[model.BlobID]entryIndex
+	entries map[model.BlobID]*cacheEntry
 	loads   map[model.BlobID]*blobLoad
 	size    int64
-	// pages holds the entries. Those at freeIndexes are unused.
-	pages       []*[entriesPerPage]cacheEntry
-	freeIndexes []entryIndex
-	// hand is the next candidate for eviction, or sentinelIndex.
-	hand entryIndex
+	// queue is the sentinel of a circular list: queue.newer is the oldest entry. hand is the next
+	// candidate for eviction, or the sentinel.
+	queue cacheEntry
+	hand  *cacheEntry
+
+	slotLocations  map[model.BlobID]slotLocation
+	slabs          map[uint64]*cacheEntry
+	lastSlabNumber uint64
+	// openSlab receives new blobs, and survivorSlab those that eviction retains. Either may be nil.
+	openSlab, survivorSlab *cacheEntry
 }
 
-type entryIndex uint32
-
-// sentinelIndex is the entry that closes the circular queue. Its field newer names the oldest entry.
-const sentinelIndex entryIndex = 0
-
+// cacheEntry is one large blob, or a slab if slabNumber is not zero.
 type cacheEntry struct {
 	id           model.BlobID
-	content      Extent
+	data         *buffer.Buffer
 	isVisited    atomic.Bool
-	older, newer entryIndex
+	older, newer *cacheEntry
+	slabNumber   uint64
+	slots        []slabSlot
 }
 
 // blobLoad is a fetch that concurrent misses share.
 type blobLoad struct {
-	// waiterCount is guarded by blobCache.mutex. content has one reference for each waiter.
+	// waiterCount is guarded by blobCache.mutex. data has one reference for each waiter.
 	waiterCount int
 	done        sync.WaitGroup
-	content     Extent
+	data        *buffer.Buffer
 	err         error
 }
 
@@ -75,9 +70,11 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 	}, []string{"result"})
 	cache := &blobCache{
 		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
-		indexes: map[model.BlobID]entryIndex{}, loads: map[model.BlobID]*blobLoad{},
-		pages: []*[entriesPerPage]cacheEntry{{}},
+		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
+		slotLocations: map[model.BlobID]slotLocation{}, slabs: map[uint64]*cacheEntry{},
+		slabSize: int(min(capacity/minSlabCount, maxSlabSize)),
 	}
+	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_cache_bytes", Help: "Memory held by the blob cache.",
 	}, func() float64 {
@@ -89,32 +86,32 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 }
 
 // getBlob returns a reference to a whole blob. On a miss it calls fetch if shouldLoad is set, and
-// otherwise returns the zero Extent. A failed fetch is not cached.
+// otherwise returns nil. A failed fetch is not cached.
 func (c *blobCache) getBlob(
 	blob model.BlobRef, shouldLoad bool, fetch func() (*buffer.Buffer, error),
-) (Extent, error) {
+) (*buffer.Buffer, error) {
 	c.mutex.RLock()
-	content, isCached := c.findBlob(blob.ID)
+	data := c.findBlob(blob.ID)
 	c.mutex.RUnlock()
-	if isCached {
-		return content, nil
+	if data != nil {
+		return data, nil
 	}
 	if !shouldLoad {
 		c.misses.Inc()
-		return Extent{}, nil
+		return nil, nil
 	}
 
 	c.mutex.Lock()
-	if content, isCached := c.findBlob(blob.ID); isCached {
+	if data := c.findBlob(blob.ID); data != nil {
 		c.mutex.Unlock()
-		return content, nil
+		return data, nil
 	}
 	if load := c.loads[blob.ID]; load != nil {
 		load.waiterCount++
 		c.mutex.Unlock()
 		c.hits.Inc()
 		load.done.Wait()
-		return load.content, load.err
+		return load.data, load.err
 	}
 	load := &blobLoad{err: errFetchPanicked}
 	load.done.Add(1)
@@ -123,35 +120,27 @@ func (c *blobCache) getBlob(
 
 	c.misses.Inc()
 	defer c.finishLoad(blob.ID, load)
-	data, err := fetch()
-	if load.err = err; err == nil {
-		load.content = Extent{data.Bytes, data}
-	}
-	return load.content, load.err
+	load.data, load.err = fetch()
+	return load.data, load.err
 }
 
-// findBlob returns a reference to a blob. The caller holds either lock.
-func (c *blobCache) findBlob(id model.BlobID) (content Extent, isCached bool) {
-	index, isCached := c.indexes[id]
-	if !isCached {
-		return Extent{}, false
+// findBlob returns a reference to a blob or to its copy, or nil. The caller holds either lock.
+func (c *blobCache) findBlob(id model.BlobID) *buffer.Buffer {
+	if copied := c.copyFromSlab(id); copied != nil {
+		c.hits.Inc()
+		return copied
+	}
+	entry := c.entries[id]
+	if entry == nil {
+		return nil
 	}
 	c.hits.Inc()
-	entry := c.getEntry(index)
-	// A store for each hit would move a hot blob's entry between the cores' caches.
-	if !entry.isVisited.Load() {
-		entry.isVisited.Store(true)
-	}
-	entry.content.buffer.Retain()
-	return entry.content, true
+	entry.isVisited.Store(true)
+	return entry.data.Retain()
 }
 
 func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
 	defer load.done.Done()
-	cached := load.content
-	if len(cached.Bytes) <= maxCopiedBlobSize {
-		cached = Extent{Bytes: bytes.Clone(cached.Bytes)}
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.loads, id)
@@ -159,62 +148,49 @@ func (c *blobCache) finishLoad(id model.BlobID, load *blobLoad) {
 		return
 	}
 	for range load.waiterCount {
-		load.content.buffer.Retain()
+		load.data.Retain()
 	}
-	if size := computeEntrySize(cached); size <= c.capacity {
+	size := computeEntrySize(load.data)
+	switch {
+	case size <= int64(c.slabSize/minSlotCount):
+		c.insertIntoSlab(id, load.data.Bytes)
+	case size <= c.capacity:
 		c.evictUntilFree(size)
-		c.addEntry(id, cached)
+		entry := &cacheEntry{id: id, data: load.data.Retain()}
+		c.entries[id] = entry
+		c.linkEntry(entry)
 	}
-}
-
-func (c *blobCache) getEntry(index entryIndex) *cacheEntry {
-	return &c.pages[index/entriesPerPage][index%entriesPerPage]
 }
 
 // evictUntilFree advances the hand until size bytes are free. size must not exceed the capacity.
 func (c *blobCache) evictUntilFree(size int64) {
 	for c.size+size > c.capacity {
-		index, entry := c.hand, c.getEntry(c.hand)
+		entry := c.hand
 		c.hand = entry.newer
-		if index != sentinelIndex && !entry.isVisited.Swap(false) {
-			c.removeEntry(index)
+		switch {
+		case entry == &c.queue:
+			c.survivorSlab = nil // It must stay behind the hand.
+		case entry.slabNumber != 0:
+			c.sweepSlab(entry)
+		case !entry.isVisited.Swap(false):
+			delete(c.entries, entry.id)
+			c.unlinkEntry(entry)
 		}
 	}
 }
 
-// addEntry adds a reference to content, and makes it the newest entry of the queue.
-func (c *blobCache) addEntry(id model.BlobID, content Extent) {
-	index := c.allocateIndex()
-	entry, sentinel := c.getEntry(index), c.getEntry(sentinelIndex)
-	*entry = cacheEntry{id: id, content: content, older: sentinel.older, newer: sentinelIndex}
-	c.getEntry(entry.older).newer, sentinel.older = index, index
-	c.indexes[id] = index
-	c.size += computeEntrySize(content)
-	content.buffer.Retain()
+// linkEntry makes entry the newest of the queue.
+func (c *blobCache) linkEntry(entry *cacheEntry) {
+	entry.older, entry.newer = c.queue.older, &c.queue
+	entry.older.newer, c.queue.older = entry, entry
+	c.size += computeEntrySize(entry.data)
 }
 
-func (c *blobCache) allocateIndex() entryIndex {
-	if last := len(c.freeIndexes) - 1; last >= 0 {
-		index := c.freeIndexes[last]
-		c.freeIndexes = c.freeIndexes[:last]
-		return index
-	}
-	index := len(c.indexes) + 1
-	if index == len(c.pages)*entriesPerPage {
-		c.pages = append(c.pages, new([entriesPerPage]cacheEntry))
-	}
-	return entryIndex(index)
+// unlinkEntry removes an entry that the hand has passed, and releases its buffer.
+func (c *blobCache) unlinkEntry(entry *cacheEntry) {
+	entry.older.newer, entry.newer.older = entry.newer, entry.older
+	c.size -= computeEntrySize(entry.data)
+	entry.data.Release()
 }
 
-// removeEntry removes an entry that the hand has passed, and releases its content.
-func (c *blobCache) removeEntry(index entryIndex) {
-	entry := c.getEntry(index)
-	c.getEntry(entry.older).newer, c.getEntry(entry.newer).older = entry.newer, entry.older
-	delete(c.indexes, entry.id)
-	c.size -= computeEntrySize(entry.content)
-	entry.content.Release()
-	*entry = cacheEntry{}
-	c.freeIndexes = append(c.freeIndexes, index)
-}
-
-func computeEntrySize(content Extent) int64 { return int64(cap(content.Bytes)) + entryOverhead }
+func computeEntrySize(data *buffer.Buffer) int64 { return int64(cap(data.Bytes)) + entryOverhead }

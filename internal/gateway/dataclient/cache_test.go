@@ -34,32 +34,12 @@ func readThroughCache(t require.TestingT, cache *blobCache, value byte, size int
 
 func TestCacheStaysWithinItsCapacityAndReturnsTheRightBytes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		cache := newBlobCache(rapid.Int64Range(1, 8*maxCopiedBlobSize).Draw(t, "capacity"), promauto.With(nil))
+		cache := newBlobCache(rapid.Int64Range(1, 64<<10).Draw(t, "capacity"), promauto.With(nil))
 		for _, value := range rapid.SliceOfN(rapid.ByteRange(1, 30), 50, 200).Draw(t, "reads") {
-			readThroughCache(t, cache, value, maxCopiedBlobSize/20*int(value))
+			readThroughCache(t, cache, value, 500*int(value))
 			require.LessOrEqual(t, cache.size, cache.capacity)
 		}
 	})
-}
-
-func TestCacheReusesTheEntriesOfEvictedBlobs(t *testing.T) {
-	const blobSize, pageCount = len(model.BlobID{}), 3
-	const cachedCount = pageCount*entriesPerPage - 1
-	cache := newBlobCache(cachedCount*int64(blobSize+entryOverhead), promauto.With(nil))
-	buildID := func(number int) model.BlobID { return model.BlobID{byte(number), byte(number >> 8)} }
-	for number := range 2 * cachedCount {
-		id := buildID(number)
-		fetch := func() (*buffer.Buffer, error) { return buffer.Wrap(id[:]), nil }
-		_, err := cache.getBlob(model.BlobRef{ID: id}, true, fetch)
-		require.NoError(t, err)
-	}
-	require.Len(t, cache.pages, pageCount)
-	for number := cachedCount; number < 2*cachedCount; number++ {
-		id := buildID(number)
-		content, err := cache.getBlob(model.BlobRef{ID: id}, false, nil)
-		require.NoError(t, err)
-		require.Equal(t, id[:], content.Bytes)
-	}
 }
 
 func TestCacheKeepsAHotBlobDuringAScan(t *testing.T) {
@@ -109,6 +89,6 @@ func TestPanicInAFetchDoesNotBlockLaterReaders(t *testing.T) {
 		})
 		data, err := cache.getBlob(model.BlobRef{}, true, func() (*buffer.Buffer, error) { return buffer.Get(7), nil })
 		require.NoError(t, err)
-		require.Len(t, data.Bytes, 7)
+		require.Equal(t, 7, data.Len())
 	})
 }

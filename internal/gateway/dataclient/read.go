@@ -44,10 +44,10 @@ func ComputeExtentBound(length, contentSize int) int {
 }
 
 // selectExtent returns a range of a whole blob, and takes over the reference to whole.
-func selectExtent(whole Extent, offset, length int) Extent {
+func selectExtent(whole *buffer.Buffer, offset, length int) Extent {
 	selected := whole.Bytes[offset : offset+length]
-	if ComputeExtentBound(length, len(whole.Bytes)) == len(whole.Bytes) {
-		return Extent{selected, whole.buffer}
+	if ComputeExtentBound(length, whole.Len()) == whole.Len() {
+		return Extent{selected, whole}
 	}
 	defer whole.Release()
 	copied := buffer.Get(length)
@@ -78,13 +78,13 @@ func (c *Client) ReadBlob(
 		if err != nil && (model.CodeOf(err) != model.CodeOverloaded || !admission.IsTransferInProgress(ctx)) {
 			return Extent{}, err
 		}
-		if whole.Bytes != nil && isHit {
+		if whole != nil && isHit {
 			if err := c.link.admitCachedRead(ctx, length); err != nil {
 				whole.Release()
 				return Extent{}, err
 			}
 		}
-		if whole.Bytes != nil {
+		if whole != nil {
 			return selectExtent(whole, offset, length), nil
 		}
 	}
