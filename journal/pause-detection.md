@@ -27,7 +27,10 @@ started from the old one. The gateway was fixed, and the test sends one PUT agai
 A mutation now also counts as progress of the process. A busy gateway whose monitor goroutine is late is therefore not taken for
 a paused one.
 
-## What is still refused
+## What was still refused
+
+This rule is superseded. [Arrival times](arrival-times.md) count a pause as delay, and so refuse only a mutation that would undo a later one. The rule had
+outlived that change, and refused even an upload whose last bytes were sent after the pause. It now applies only in format 1, which has no other protection.
 
 - A mutation that was in progress when the pause began. It waited, as far as the gateway can tell.
 - For 250 ms, a fresh body of over 16 KiB or of unknown length on a connection that had been idle for 2 s.

@@ -53,7 +53,7 @@ func newServerMetrics(registerer prometheus.Registerer, observed *server) *serve
 		evictions: newCounter("photostore_gateway_evicted_connections_total",
 			"Connections closed because their client was slow or idle."),
 		droppedMutations: newCounter("photostore_gateway_dropped_mutations_total",
-			"Mutations dropped because the client had left or the gateway was paused."),
+			"Mutations dropped because the client had left."),
 	}
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "photostore_gateway_request_duration_seconds",

@@ -1,22 +1,21 @@
 package gateway
 
 import (
-	"errors"
 	"sync"
 	"time"
+
+	"photostore/internal/cluster/metaclient"
 )
 
 const (
 	// minStall is the shortest time without progress of the process that counts as a delay of the
 	// requests. It is twice the interval at which the server records progress.
 	minStall = 100 * time.Millisecond
-	// minPause is the shortest stall after which the mutations that waited for it are refused.
+	// minPause is the shortest stall that gives metaclient.ErrPaused.
 	minPause = 2 * time.Second
 	// backlogWindow is how long after a stall a request may come from a socket buffer.
 	backlogWindow = 250 * time.Millisecond
 )
-
-var errPaused = errors.New("the gateway was paused while the request was waiting")
 
 // pauseHistory summarizes the stalls of the process up to some instant.
 type pauseHistory struct {
@@ -79,7 +78,7 @@ func (d *pauseDetector) beginRequest(now uptime, maxAge time.Duration) pauseHist
 // checkRequest takes the result of beginRequest.
 func (d *pauseDetector) checkRequest(earlier pauseHistory, now uptime) error {
 	if d.recordProgress(now).pauseCount != earlier.pauseCount {
-		return errPaused
+		return metaclient.ErrPaused
 	}
 	return nil
 }

@@ -48,7 +48,8 @@ func (s *server) newRequester(client *clientSocket, request *http.Request, start
 	pauses := s.pauses.beginRequest(startedAt, maxAge)
 	created := &requester{
 		server: s, socket: client, earlierPauses: pauses,
-		earliestArrival: startedAt - age, arrivedAt: startedAt - max(0, age-maxKernelTick),
+		// A stall after startedAt is part of age.
+		earliestArrival: startedAt - age, arrivedAt: s.clock.getUptime() - max(0, age-maxKernelTick),
 	}
 	if pauses.hasStallBacklog(startedAt) {
 		created.earliestArrival = min(created.earliestArrival, max(pauses.stallStart, startedAt-maxAge))
@@ -69,14 +70,11 @@ func (r *requester) recordRead(byteCount int, startedAt, endedAt uptime) {
 }
 
 func (r *requester) CheckConnected() error {
-	err := r.socket.checkConnected()
-	if err == nil {
-		err = r.server.pauses.checkRequest(r.earlierPauses, r.server.clock.getUptime())
-	}
-	if err != nil {
+	if err := r.socket.checkConnected(); err != nil {
 		r.server.metrics.droppedMutations.Inc()
+		return err
 	}
-	return err
+	return r.server.pauses.checkRequest(r.earlierPauses, r.server.clock.getUptime())
 }
 
 func (r *requester) GetTiming() metaclient.RequestTiming {

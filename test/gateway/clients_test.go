@@ -79,6 +79,26 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 	}
 }
 
+func TestMutationsThatUndoNothingOutlastAPauseOfTheGateway(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{})
+	photo := bucket.PutRandomObject("deleted", 100_000)
+	finishUpload := startUpload(t, presignRequest(t, bucket, http.MethodPut, "slow"), photo, false)
+	cluster.Pause("gateway-1")
+	waiting := []net.Conn{
+		sendWithoutReading(t, presignRequest(t, bucket, http.MethodPut, "new"), "content"),
+		sendWithoutReading(t, presignRequest(t, bucket, http.MethodDelete, "deleted"), ""),
+	}
+	time.Sleep(3 * time.Second)
+	cluster.Resume("gateway-1")
+	for _, connection := range waiting {
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		assert.Regexp(t, "^HTTP/1.1 20[04]", statusLine)
+	}
+	finishUpload()
+	bucket.RequireObject("slow", photo)
+}
+
 func TestStalledDownloadsCannotExhaustTheTransferMemoryWithoutASpool(t *testing.T) {
 	cluster, bucket := startSmallCluster(t, harness.Options{}, "--transfer-memory=64MiB", "--spool-size=0")
 	bucket.PutRandomObject("video", 2*model.MaxContentSize)

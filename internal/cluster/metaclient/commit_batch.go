@@ -1,6 +1,8 @@
 package metaclient
 
 import (
+	"errors"
+
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -117,7 +119,7 @@ func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest *indexquery.
 	now := c.environment.ReadMonotonicClock()
 	for _, pending := range proposals {
 		err := pending.checkClient()
-		if err == nil {
+		if err == nil || (errors.Is(err, ErrPaused) && newest.Format >= model.Format2) {
 			err = c.assignKnownIndex(pending, newest, now)
 		}
 		if err != nil {
