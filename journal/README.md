@@ -42,8 +42,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Listing gaps](listing-gaps.md) | Deleted. | A page took 1 ms instead of 47, but only for seconds after a mass deletion. | - | b5a966c, deleted in 286e7c8 |
 | [The lifecycle scan](lifecycle-scan.md) | A step reads 20,000 versions. | By calculation, two billion versions take 3.5 hours instead of 28. | `meta/index/maintenance` | ca7ed9c |
 | [Separating the replicated rules from the storage](index-packages.md) | Kept | None; it isolates the rules | `meta/index/apply/transaction.go` | 2edc475 |
-| [Listing gaps](index-packages.md#deleted-mechanisms) | Deleted | A page in 1 ms instead of 47, for seconds after a million deletes | - | b5a966c, 286e7c8 |
-| [Background segment commits, decoded-batch cache, adaptive readers](index-packages.md#deleted-mechanisms) | Deleted | None, noise, unmeasured | - | 286e7c8 |
+| [Background segment commits, decoded-batch cache, adaptive readers](index-packages.md#deleted-mechanisms) | Deleted. The cache [returned](lookup-and-batch-decoding.md) | None, noise, unmeasured | - | 286e7c8 |
 | [Write buffer for index tables](index-packages.md#deleted-mechanisms) | Deleted | Under 3.5% of a member's CPU | - | 0ea368a, 286e7c8 |
 | [Pacing of the heap's growth](index-packages.md#deleted-mechanisms) | Deleted | None since the heap limit | - | 8131284 |
 | [Sorted writes instead of an indexed batch](sorted-writes.md) | Kept | 28% more commits a second | `meta/index/storage_writes.go` | 5aec0a3 |
@@ -83,7 +82,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Cold reads](cold-reads.md) | A first miss is read directly. | GET p99 fell from 420 to 78 ms, together with huge pages. | `data/blobstore/cache_admission.go` | b43e69a |
 | [Raw `preadv2`](cpu-behind-the-gateway.md#changes-within-a-process) | Reverted. | It saved 1 to 2% of a data node's CPU. | - | 4b70f2a |
 | [`entersyscallblock`](cpu-behind-the-gateway.md#changes-within-a-process) | Rejected. | It gained nothing. | - | The code was not kept. |
-| [The interval between commits](commit-spacing.md) | The longer interval for a busy store was deleted. | It saved CPU only above 5,000 writes/s on one node. | `data/blobstore` | 445b728 |
+| [The interval between commits](commit-spacing.md) | The longer interval for a busy store was deleted, and then [restored](small-gains-add-up.md). | It saved CPU only above 5,000 writes/s on one node. | `data/blobstore` | 445b728, 0009029 |
 | [Erasing records](record-erasure.md) | Small records are overwritten with zeros. | - | `data/blobstore/erase.go` | - |
 | [One queue for each disk](disk-queue.md) | Kept | At 457 requests/s on emulated disks, GET p99 97 to 50 ms and PUT p99 481 to 249 ms | `data/diskqueue/scheduler.go` | 7290ba2 |
 | [Commits cut into pieces](disk-queue.md) | Deleted | PUT p99 359 against 227 ms in a model | `data/blobstore/writer.go` | 7290ba2, deleted in 660776a |
@@ -124,7 +123,11 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Copying an object onto itself](s3-copy.md) | The copy takes over the blobs. | A copy of 64 MiB takes 5 ms instead of 241. | `gateway/s3/copy.go` | 68a2e41 |
 | [The cost of refusals](refusal-pacing.md) | Superseded by [one rule for the queues](gateway-queues.md). | A flood kept 94% of the throughput instead of 20%, in one run. | `gateway/admission` | 879f93a |
 | [The descriptor table](descriptor-table.md) | Each process grows it at its start. | The p99 of a new process fell from 375 to 9 ms. | `base/descriptors` | - |
-| [Slabs in the blob cache](cache-slabs.md) | Deleted. | They halved the marking, but did not change the p99. | - | f965556, deleted in dce06e6 |
+| [Slabs in the blob cache](cache-slabs.md) | Deleted, and then [restored](cache-marking.md). | Near the highest rate, under half as many requests are late. | `gateway/dataclient/cache_slab.go` | f965556, dce06e6, b4c5a6e |
+| [One heap object for each cached blob](cache-marking.md#options) | Replaced by the slabs. | Marking took about 28 ms instead of 42, and 16 with slabs. | - | 9568aa2 |
+| [Stacks that do not shrink](cache-marking.md#stacks) | A connection's loop holds 4 KiB of padding. | A collection costs a third less CPU time. | `gateway/httpserver/connection.go` | b2c624c |
+| [Decoding batches and lookups](lookup-and-batch-decoding.md) | A member decodes a batch once, and a lookup's result has four fields. | A small request takes 4% less CPU time. | `meta/index/cache_batches.go` | 31a4da5, 26f00a0 |
+| [Profile-guided optimization](lookup-and-batch-decoding.md#options) | Rejected. | It saved 0 to 4% of the CPU time. | - | It needs no code. |
 | [Pinning processes to cores](core-layout.md) | It is only an option of the benchmarks. | It gained 15% in a closed loop, and nothing in the highest rate. | `scripts/bench-functions.sh` | e48397a |
 | [Parking idle connections](connection-parking.md) | Deleted. | It did not change the p99. | - | 659f354, deleted in 679fde0 |
 | [Pacing calls](call-pacing.md) | The interval follows the scheduling delay. | A closed loop gained 14%. | `cluster/metaclient/pacing.go` | 101c287 |
@@ -139,7 +142,6 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Writes outside TLS](transport-mechanisms.md) | Kept | 10% of the CPU of a 2 MB PUT | `cluster/rpc/stream/bypass.go` | 17cd21c |
 | [Connecting to data nodes in advance](transport-mechanisms.md) | Kept | GET p99 of a new gateway 208 to 28 ms | `gateway/dataclient/preconnect.go` | e65b81d |
 | [Low-water mark; worker pool](transport-mechanisms.md) | Deleted | Within the noise | - | b5c00bc |
-| [Slabs in the gateway's cache](small-gains-add-up.md) | Deleted | Within the noise | - | dce06e6 |
 | [Huge pages and timer slack in the process](small-gains-add-up.md) | Restored | Huge pages 20-27% on a virtual machine | `base/hugepages/hugepages_linux.go` | b4a5c38 |
 | [A signature determines its request's effect](signature-coverage.md) | Kept | - | `gateway/sigv4/version2.go` | d31fc30 |
 | [Keys that may not delete or destroy](restricted-deletes.md) | Kept | - | `gateway/s3/access.go` | 156c6ea |
@@ -196,4 +198,5 @@ These entries record series of runs and readings of the code.
 - [A gateway's CPU for each request, and its latency near saturation](gateway-cpu.md)
 - [Throughput with 2 MiB objects](large-objects.md)
 - [The figures of release 0.1.0](performance-0.1.0.md)
+- [Checks of release 0.3.0](checks-of-release-0.3.0.md)
 - [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)

@@ -127,7 +127,7 @@ Timely answers a second in thousands, without the first second, in three runs. T
 The last two closed loops have 256 and 32 clients, and are below the highest rate within the limits, which was not searched. The first second reaches 50 to 90% on one core and on 16, because it opens the connections.
 
 On one core, one refusal for 8 admissions gave 76% at 120% and 500%, and one for 24 gave 82%, in one run each. The pace is now 16, which still refuses an excess of 6% quickly. At one for 8, a profile attributed 3.8% to
-verifying the signature before a request queues, and 2.5% to the gate; the refusals add about 4%. The rest, up to 14%, is in no function of its own. Skipping that verification showed no gain above the noise of a busy machine.
+verifying the signature before a request queues, and 2.5% to the gate; the refusals add about 4%. The profile attributes the rest, up to 14%, to no single function. Skipping that verification showed no gain above the noise of a busy machine.
 
 **The p99 of admitted requests still misses.** The median GET takes 4 to 31 ms, but an admitted request's p99 is 36 to 100 ms on one core, 70 to 110 ms with the slow cluster, and 60 to 340 ms with photos.
 In the first 4 s, and in any second whose waiters are still queued when the overload ends, it is up to seconds: those waiters are served late instead of refused. On 16 cores that happens to about a tenth all the time. The likely cause is that a pool's connections

@@ -1,7 +1,7 @@
 # Slabs in the blob cache
 
 The entry [A gateway's CPU for each request, and its latency near saturation](gateway-cpu.md) states the problem and the method.
-The slabs were [deleted later](small-gains-add-up.md).
+The slabs were [deleted later](small-gains-add-up.md), and then [restored](cache-marking.md).
 
 ## Collections still stop the gateway
 
@@ -17,8 +17,6 @@ so a few hundred connections do all the marking at once. Pacing cannot change th
 objects today, and could be a pointer-free index into large slabs.
 
 ## Slabs halve the marking
-
-The slabs were [deleted](small-gains-add-up.md) after release 0.2.0.
 
 Blobs under 64 KiB now share slabs of 1 MiB with a pointer-free index, and a hit copies its blob out (`dataclient/cache_slab.go`). Eviction is still SIEVE,
 for each blob. Pinning a slab would spare the copy, but a slow client could then hold 1 MiB for a blob of 4 KiB.

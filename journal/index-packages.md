@@ -29,7 +29,7 @@ Commit 286e7c8 deleted the first five, and 8131284 the last. Their code is in 17
 |---|---|---|
 | Listing gaps | A page in 1 ms instead of 47, for some seconds after a million deletes. An error in them would hide keys | [index-bounds](index-bounds.md) |
 | Commits of a transaction's segments in the background | None on an idle machine | [apply-path](apply-path.md) |
-| Cache of decoded batches | Within the noise | [apply-path](apply-path.md) |
+| Cache of decoded batches | Within the noise. It [returned later](lookup-and-batch-decoding.md) | [apply-path](apply-path.md) |
 | Write buffer of 64 KiB for table files | A quarter of the system time of compactions. Without it, their writes are 3.5% of a loaded member's CPU time | [apply-path](apply-path.md) |
 | A reader count that followed the measured read time | Never measured. A batch now gets one goroutine for every four rows that miss the cache | [index-beyond-memory](index-beyond-memory.md) |
 | Pacing of the heap's growth | None since the heap has a limit | [index-beyond-memory](index-beyond-memory.md) |

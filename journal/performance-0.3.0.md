@@ -5,7 +5,7 @@
 ## Small objects are slower
 
 In the two pairs that the host did not disturb, the highest rate was 11 and 8% below that of 17cd21c, and a closed loop 4.5 and 5% below.
-In the first pair, 17cd21c waited 22 s for the host's CPUs and was the slower one. The cause is not identified, and no profile was taken.
+In the first pair, 17cd21c waited 22 s for the host's CPUs and was the slower one. Later profiles found the causes, in [decoding](lookup-and-batch-decoding.md) and [garbage collection](cache-marking.md).
 
 [An earlier single pair](small-gains-add-up.md) was level. Since then the slabs of the blob cache were deleted again (dce06e6), and each admission reads
 the clock (6abe49a). The disk queue and the leader's table of arrival times are the other new costs of a request.

@@ -1,6 +1,6 @@
 # Small gains add up
 
-This supersedes three verdicts of [gateway-deletions.md](gateway-deletions.md).
+This supersedes three verdicts of [gateway-deletions.md](gateway-deletions.md). [A later entry](cache-marking.md) restores the slabs.
 
 ## Problem
 

@@ -19,7 +19,7 @@ writes after a start:
 |---|--:|---|---|
 | Before | 64 | 1,442; 26 | 1,201; 373 |
 | The shortest of four queues | 64 | 1,416; 60 | 1,557; 4 |
-| And silence only beyond the mean latency | 64 | 1,416; 60 | 1,571; 4 |
+| Also wait for the mean latency before marking a node unresponsive | 64 | 1,416; 60 | 1,571; 4 |
 | And no hedge into a saturated partition (dropped: no gain beside the next row) | 64 | 1,432; 3 | 1,582; 2 |
 | And no lateness while every owner has a full commit queued | 64 | 1,545; 0 | 1,602; 0 |
 | The same without the shortest queue | 64 | 1,348; 35 | 1,313; 174 |
