@@ -6,6 +6,9 @@ package blobstore
 // such that its data starts a block. The data's whole blocks are then borrowed from the blob, and only the
 // bytes between them are assembled in the store's own buffer.
 //
+// Such a record is isolated: it shares no block with another, so a hole erases it without a read or a write.
+// No other record has its data at the start of a block, and the offset therefore tells which ones are.
+//
 // Example, with blocks of 4,096 bytes: a batch that starts at 0 has the header of a blob of 300,000 bytes at
 // 4,056. The write has three parts: [0, 4,096) with zeros and the header, 299,008 borrowed bytes, and one
 // block with the last 992 bytes of the data, the trailer and zeros.
@@ -29,27 +32,63 @@ type recordLayout struct {
 	borrowedBytes int
 }
 
+// maxIsolatedRecords bounds the isolated records of one batch, each of which has up to three blocks of padding.
+const maxIsolatedRecords = maxBatchBytes / minDirectBytes
+
 // computeMaxDirectWriteBytes returns the size of the largest direct write, with the padding of its records.
 func computeMaxDirectWriteBytes(fileSystem uncached.Geometry) int64 {
-	return fileSystem.AlignUp(maxBatchBytes) + maxBatchBytes/minDirectBytes*fileSystem.AlignUp(1)
+	const maxSkippedBytes = maxBatchBytes/pageSize + maxIsolatedRecords
+	return fileSystem.AlignUp(maxBatchBytes+maxSkippedBytes) + 3*maxIsolatedRecords*fileSystem.AlignUp(1)
+}
+
+// hasAlignedData reports whether the data of the record at offset starts a block.
+func hasAlignedData(offset int64, fileSystem uncached.Geometry) bool {
+	return fileSystem.AlignUp(offset+segment.HeaderSize) == offset+segment.HeaderSize
+}
+
+// areAlignedRecordsIsolated examines all records of a segment, in order of offset. Releases before 0.3.0
+// isolated none.
+func areAlignedRecordsIsolated(entries []segment.Entry, fileSystem uncached.Geometry) bool {
+	// A corrupt record may overlap later ones, so these are maxima over all earlier records.
+	var end, alignedRecordsEnd int64
+	for _, e := range entries {
+		firstBlock, isAligned := fileSystem.AlignDown(int64(e.Offset)), hasAlignedData(int64(e.Offset), fileSystem)
+		if firstBlock < alignedRecordsEnd || (isAligned && firstBlock < end) {
+			return false
+		}
+		if end = max(end, e.GetEndOffset()); isAligned {
+			alignedRecordsEnd = end
+		}
+	}
+	return true
 }
 
 // planWrite returns the layout of the next batch.
-func (w *segmentWriter) planWrite(batch []writeRequest, fileSystem uncached.Geometry, zeroFill bool) batchLayout {
-	layout := batchLayout{start: w.offset, records: make([]recordLayout, len(batch))}
-	for index := range batch {
-		if batch[index].blob.GetRecordSize() >= minDirectBytes && w.directFile != nil {
-			layout.isDirect, layout.start = true, fileSystem.AlignUp(w.offset)
-		}
+func (w *segmentWriter) planWrite(
+	batch requestList, isDirect, zeroFill bool, fileSystem uncached.Geometry,
+) batchLayout {
+	layout := batchLayout{isDirect: isDirect, start: w.offset, records: make([]recordLayout, len(batch.requests))}
+	if isDirect {
+		layout.start = fileSystem.AlignUp(w.offset)
 	}
+	// Among mostly large records, the padding of the small ones costs at most 3% of the space.
+	meanBytes := (w.offset + int64(batch.bytes)) / int64(len(w.entries)+len(batch.requests))
+	isolatesAll := meanBytes >= minDirectBytes && len(batch.requests) <= maxIsolatedRecords
 	end := layout.start
-	for index := range batch {
-		blob, record := &batch[index].blob, recordLayout{offset: end}
-		if layout.isDirect && len(blob.Data) >= minDirectBytes && fileSystem.IsAligned(blob.Data) {
-			record.offset = fileSystem.AlignUp(end+segment.HeaderSize) - segment.HeaderSize
-			record.borrowedBytes = int(fileSystem.AlignDown(int64(len(blob.Data))))
+	for index := range batch.requests {
+		blob, record := &batch.requests[index].blob, &layout.records[index]
+		if isLarge := len(blob.Data) >= minDirectBytes; isDirect && (isLarge || isolatesAll) {
+			record.offset = fileSystem.AlignUp(fileSystem.AlignUp(end)+segment.HeaderSize) - segment.HeaderSize
+			end = fileSystem.AlignUp(record.offset + int64(blob.GetRecordSize()))
+			if isLarge && fileSystem.IsAligned(blob.Data) {
+				record.borrowedBytes = int(fileSystem.AlignDown(int64(len(blob.Data))))
+			}
+			continue
 		}
-		layout.records[index], end = record, record.offset+int64(blob.GetRecordSize())
+		if record.offset = end; hasAlignedData(end, fileSystem) {
+			record.offset++
+		}
+		end = record.offset + int64(blob.GetRecordSize())
 	}
 	layout.recordsEnd, layout.writeEnd = end, end
 	if layout.isDirect {

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
 )
 
 const (
-	// maxBatchBytes bounds one write and its fsync.
+	// maxBatchBytes bounds one write.
 	maxBatchBytes = segment.MaxRecordSize
 	// Below lowSpaceBytes, each commit of large writes waits up to maxErasureDelay for the erasure.
 	lowSpaceBytes       = 16 * maxBatchBytes
@@ -126,7 +127,7 @@ func (s *Store) runCommitLoop() {
 		}
 		s.waitForErasure()
 		startTime = time.Now()
-		committed, remaining := s.commitNextBatch(plan.MaxBackgroundBytes)
+		committed, remaining := s.runCommit(plan)
 		time.Sleep(pacer.computeInterval(startTime, committed, remaining) - time.Since(startTime))
 	}
 }
@@ -152,7 +153,7 @@ func (s *Store) isErasureBehind() bool {
 // the place of the commit goroutine.
 func (s *Store) CommitQueuedWrites() {
 	for requestCount := 1; requestCount > 0; _, requestCount = s.queue.getBacklog() {
-		s.commitNextBatch(maxBatchBytes)
+		s.runCommit(diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes})
 	}
 }
 
@@ -163,46 +164,75 @@ func (s *Store) EnsureCommit() {
 	}
 }
 
-// commitNextBatch returns the sizes of the batch and of the writes that wait after it.
-func (s *Store) commitNextBatch(maxBackgroundBytes int64) (committed, remaining queueSize) {
+// runCommit writes batches and syncs them together. It returns the sizes of the commit and of the writes that
+// wait after it.
+//
+// The writes that arrive during the transfer of a large record join its commit. They would otherwise wait for
+// its fsync and for the whole next commit. journal/hard-disk-commits.md has the measurements.
+func (s *Store) runCommit(plan diskqueue.CommitPlan) (committed, remaining queueSize) {
+	var written, failed, abandoned requestList
+	var writeErr, syncErr error
 	s.commitMutex.Lock()
-	batch, abandoned := s.queue.popBatch(maxBackgroundBytes)
-	var err error
-	if len(batch.requests) > 0 {
-		err = s.commitBatch(batch.requests)
+	job, deadline := s.options.Queue.NewJob(diskqueue.Commit), time.Now().Add(plan.MaxDuration)
+	for isOpen := true; isOpen; {
+		batch := s.queue.popBatch(&plan, &abandoned)
+		if len(batch.requests) == 0 {
+			break
+		}
+		isLarge := batch.hasLargeRecord()
+		if err := s.writeBatch(job, batch, isLarge || written.bytes > 0); err != nil {
+			failed, writeErr = batch, s.classifyWriteError(err)
+			break
+		}
+		written.addRequests(batch)
+		isOpen = isLarge && s.writer.directFile != nil && !s.writer.isFull() && time.Now().Before(deadline)
 	}
+	if len(written.requests) > 0 {
+		syncErr = s.publishRecords(job, written.requests)
+	}
+	job.Finish()
 	s.commitMutex.Unlock()
 	backlog, queuedCount := s.queue.getBacklog()
-	for index := range batch.requests {
-		batch.requests[index].done(err)
-	}
-	for index := range abandoned.requests {
-		abandoned.requests[index].done(errWriteAbandoned)
-	}
-	return queueSize{len(batch.requests), batch.bytes},
+	written.finishRequests(syncErr)
+	failed.finishRequests(writeErr)
+	abandoned.finishRequests(errWriteAbandoned)
+	return queueSize{len(written.requests), written.bytes},
 		queueSize{queuedCount, int(backlog.ClientBytes + backlog.BackgroundBytes)}
 }
 
-// commitBatch makes the batch durable and then visible. The caller holds commitMutex.
-func (s *Store) commitBatch(batch []writeRequest) error {
+// writeBatch appends the batch, to a new segment if necessary. The caller holds commitMutex.
+func (s *Store) writeBatch(job *diskqueue.Job, batch requestList, prefersDirect bool) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(batch,
+	if s.directoryVersion < directoryVersion2 && slices.ContainsFunc(batch.requests,
 		func(r writeRequest) bool { return r.blob.GetRecordVersion() == segment.RecordVersion2 }) {
+		job.Finish() // The identity file has its own lock and its own operation.
 		if err := s.raiseDirectoryVersion(directoryVersion2); err != nil {
-			return s.classifyWriteError(err)
+			return err
 		}
 	}
-	entries, writtenBytes, err := s.appendBatch(batch)
+	if s.writer.isFull() {
+		s.sealActiveSegment()
+		if err := s.createSegment(); err != nil {
+			return err
+		}
+	}
+	return s.appendBatch(job, batch, prefersDirect && s.writer.directFile != nil)
+}
+
+// publishRecords makes the written requests durable and then visible. The caller holds commitMutex.
+func (s *Store) publishRecords(job *diskqueue.Job, written []writeRequest) error {
+	writtenBytes, err := s.syncBatches(job)
+	job.Finish()
 	if err != nil {
 		return s.classifyWriteError(err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.catalog.AddAllocatedBytes(s.writer.segment, writtenBytes)
-	for index, e := range entries {
-		if source := batch[index].source; source == nil || s.catalog.ContainsRecord(*source) {
+	for index, e := range s.writer.entries[len(s.writer.entries)-len(written):] {
+		if source := written[index].source; source == nil || s.catalog.ContainsRecord(*source) {
 			s.catalog.PutEntry(e)
 		} else {
 			s.catalog.DiscardRecord(e)

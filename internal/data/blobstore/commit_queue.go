@@ -50,9 +50,35 @@ func (l *requestList) addRequest(request *writeRequest) {
 	l.requests, l.bytes = append(l.requests, *request), l.bytes+request.blob.GetRecordSize()
 }
 
+// addRequests may take over the memory of other.
+func (l *requestList) addRequests(other requestList) {
+	if len(l.requests) == 0 {
+		*l = other
+	} else {
+		l.requests, l.bytes = append(l.requests, other.requests...), l.bytes+other.bytes
+	}
+}
+
+func (l *requestList) finishRequests(err error) {
+	for index := range l.requests {
+		l.requests[index].done(err)
+	}
+}
+
+// hasLargeRecord reports whether the requests are worth a direct write.
+func (l *requestList) hasLargeRecord() bool {
+	for index := range l.requests {
+		if l.requests[index].blob.GetRecordSize() >= minDirectBytes {
+			return true
+		}
+	}
+	return false
+}
+
 // moveRequests moves the oldest requests to batch, until they reach limitBytes or the batch is full.
 // It moves those without a caller to abandoned instead.
-func (l *requestList) moveRequests(batch, abandoned *requestList, limitBytes int64, now time.Time) {
+func (l *requestList) moveRequests(batch, abandoned *requestList, limitBytes int64) (movedBytes int64) {
+	now := time.Now()
 	count, startBytes := 0, batch.bytes
 	batch.requests = slices.Grow(batch.requests, len(l.requests))
 	for ; count < len(l.requests) && int64(batch.bytes-startBytes) < limitBytes; count++ {
@@ -68,12 +94,15 @@ func (l *requestList) moveRequests(batch, abandoned *requestList, limitBytes int
 		l.bytes -= size
 	}
 	l.requests = slices.Delete(l.requests, 0, count)
+	return int64(batch.bytes - startBytes)
 }
 
 // commitQueue collects the writes that share the next fsync.
 type commitQueue struct {
 	wakeup    chan struct{}
 	committer sync.WaitGroup
+	// disk learns the size of clients. It may be nil.
+	disk *diskqueue.Queue
 
 	mutex               sync.Mutex
 	clients, background requestList
@@ -100,24 +129,25 @@ func (q *commitQueue) push(request writeRequest) error {
 			len(list.requests), list.bytes)
 	}
 	list.addRequest(&request)
+	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
 	wait.Notify(q.wakeup)
 	return nil
 }
 
-// popBatch removes the requests of the next commit, and those in front of them whose callers have left.
-func (q *commitQueue) popBatch(maxBackgroundBytes int64) (batch, abandoned requestList) {
+// popBatch removes the requests of the next write, and deducts the background's part from plan. It adds
+// the requests in front of them whose callers have left to abandoned.
+func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestList) (batch requestList) {
 	// Every backgroundPeriod-th batch starts with a background write, which full batches would otherwise starve.
 	const backgroundPeriod = 8
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := time.Now()
-	if q.batchCount++; q.batchCount%backgroundPeriod == 0 {
-		q.background.moveRequests(&batch, &abandoned, 1, now)
+	if q.batchCount++; q.batchCount%backgroundPeriod == 0 && plan.MaxBackgroundBytes > 0 {
+		plan.MaxBackgroundBytes -= q.background.moveRequests(&batch, abandoned, 1)
 	}
-	maxBackgroundBytes -= int64(batch.bytes)
-	q.clients.moveRequests(&batch, &abandoned, maxBatchBytes, now)
-	q.background.moveRequests(&batch, &abandoned, maxBackgroundBytes, now)
-	return batch, abandoned
+	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
+	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
+	plan.MaxBackgroundBytes -= q.background.moveRequests(&batch, abandoned, plan.MaxBackgroundBytes)
+	return batch
 }
 
 // getBacklog returns the waiting writes, without IdleTime, and their number.

@@ -1,13 +1,18 @@
 package blobstore
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/segment"
 )
 
 type canceledCaller struct{}
@@ -36,11 +41,52 @@ func TestClientWritesPrecedeBackgroundWritesAndDoNotStarveThem(t *testing.T) {
 	}
 	backgroundCount := 0
 	for range 24 {
-		batch, _ := queue.popBatch(maxBatchBytes)
+		plan := diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes}
+		batch := queue.popBatch(&plan, &requestList{})
 		require.Len(t, batch.requests, 1)
 		if batch.requests[0].IsBackground {
 			backgroundCount++
 		}
 	}
 	require.Equal(t, 3, backgroundCount)
+}
+
+func TestBatchesShareOneFsyncAndAFailedOneSparesTheEarlierOnes(t *testing.T) {
+	t.Parallel()
+	var store *Store
+	var blobs []Blob
+	var codes []model.Code
+	generator, syncCount := newBlobGenerator(1), 0
+	queueBlob := func() {
+		blobs = append(blobs, moveBlobData(store, generator.generateBlob(minDirectBytes), 1))
+		store.PutAsync(blobs[len(blobs)-1], func(err error) {
+			require.Equal(t, 1, syncCount)
+			codes = append(codes, model.CodeOf(err))
+		})
+	}
+	// A blob arrives during each write, and the third write fails.
+	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case !strings.HasSuffix(op.Path, segment.RecordSuffix):
+		case op.Kind == errorfs.OpFileSyncData:
+			syncCount++
+		case op.Kind == errorfs.OpFileWriteAt && len(blobs) == 3:
+			return syscall.ENOSPC
+		case op.Kind == errorfs.OpFileWriteAt:
+			queueBlob()
+		}
+		return nil
+	}))
+	options := Options{FS: fs, Directory: t.TempDir(), ManualCommit: true}
+	store = openStore(t, options)
+	queueBlob()
+	store.runCommit(diskqueue.CommitPlan{MaxDuration: time.Hour})
+	if store.writer.directFile == nil {
+		t.Skip("the file system has no direct I/O")
+	}
+	require.Equal(t, []model.Code{"", "", model.CodeDiskFull}, codes)
+	requireStored(t, store, blobs[:2]...)
+	require.NoError(t, store.Close())
+	options.FS = vfs.Default
+	requireStored(t, openStore(t, options), blobs[:2]...)
 }

@@ -18,6 +18,7 @@ package blobstore
 // Example, with blocks of 4,096 bytes: a record at [1,000, 31,000) is overwritten, and compaction
 // reclaims its space later. One at [1,000, 2,001,000) becomes a hole at [4,096, 1,998,848) and
 // zeros on both sides. The records in the same blocks are rewritten with their own bytes.
+// An isolated record (batch_layout.go) becomes a hole with its padding, which takes no seek.
 
 import (
 	"bytes"
@@ -200,7 +201,8 @@ func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) error {
 			uncached.EvictPages(file, erased.Start, erased.End)
 		}
 		hole := segment.Extent{Start: erased.End, End: erased.End}
-		if erased.GetSize() >= minHoleBytes {
+		wholeBlockBytes := s.directory.geometry.AlignDown(erased.End) - s.directory.geometry.AlignUp(erased.Start)
+		if erased.GetSize() >= minHoleBytes || erased.GetSize() == wholeBlockBytes {
 			files.job.BeginOperation(diskqueue.Other, 0)
 			if hole, err = s.deallocateBlocks(seg, file, erased); err != nil {
 				return err

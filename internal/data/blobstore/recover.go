@@ -158,6 +158,7 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 		}
 	}
 	entries := l.entries
+	seg.IsolatesAlignedRecords = !seg.HasUnreadablePages && areAlignedRecordsIsolated(entries, d.geometry)
 	for len(entries) > 0 && entries[len(entries)-1].GetEndOffset() > info.Size() {
 		entries = entries[:len(entries)-1]
 	}

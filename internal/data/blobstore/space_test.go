@@ -131,7 +131,7 @@ func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
 	requireStored(t, store, blobs...)
 	blobs = deleteAllButEvery(t, store, blobs, 2)
 	runUntilDone(t, store.CompactStep)
-	require.Zero(t, store.GetUsage().GarbageBytes)
+	require.LessOrEqual(t, int(store.GetUsage().GarbageBytes), len(blobs), "over one byte of padding for a record")
 	require.NoError(t, store.CheckDisk())
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
 }

@@ -130,7 +130,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), directory.close())
 	}
-	s.queue.wakeup = make(chan struct{}, 1)
+	s.queue.wakeup, s.queue.disk = make(chan struct{}, 1), options.Queue
 	if !options.ManualCommit {
 		s.queue.committer.Go(s.runCommitLoop)
 	}

@@ -1,8 +1,6 @@
 package blobstore
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/buffer"
@@ -42,41 +40,36 @@ type segmentWriter struct {
 	directFile vfs.File
 	// offset is the end of the records, and fileSize the end of the zeros after them.
 	offset, fileSize int64
-	// directEnd is the end of the last direct write.
-	directEnd int64
-	sizeLimit int64
-	entries   []segment.Entry
+	// directEnd is the end of the last direct write, and syncedOffset that of the durable records.
+	directEnd, syncedOffset int64
+	sizeLimit               int64
+	entries                 []segment.Entry
 	// hasFailedWrite withholds the index file, so that the next start looks for that write's bytes.
 	hasFailedWrite bool
 }
 
-// appendBatch writes and syncs the batch. It returns the records' entries and the bytes by which
-// the segment grew. The caller holds commitMutex.
-func (s *Store) appendBatch(batch []writeRequest) ([]segment.Entry, int64, error) {
+func (w *segmentWriter) isFull() bool {
+	return w.offset >= w.sizeLimit || len(w.entries) >= maxSegmentRecords
+}
+
+// appendBatch writes the batch to the active segment, without an fsync. The caller holds commitMutex.
+func (s *Store) appendBatch(job *diskqueue.Job, batch requestList, isDirect bool) error {
 	w := &s.writer
-	if w.offset >= w.sizeLimit || len(w.entries) >= maxSegmentRecords {
-		s.sealActiveSegment()
-	}
-	job := s.options.Queue.NewJob(diskqueue.Commit)
-	defer job.Finish()
-	if w.segment == nil {
-		job.BeginOperation(diskqueue.Other, 0)
-		if err := s.createSegment(); err != nil {
-			return nil, 0, err
-		}
-	}
-	layout, file := w.planWrite(batch, s.directory.geometry, !s.GetUsage().Full), w.file
-	if layout.isDirect {
-		file = w.directFile
-	}
-	content, err := s.getWriteBuffer(layout.writeEnd-layout.start, layout.isDirect)
+	layout := w.planWrite(batch, isDirect, !s.GetUsage().Full, s.directory.geometry)
+	content, err := s.getWriteBuffer(layout.writeEnd-layout.start, isDirect)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	defer content.Release()
 	address := segment.Address{Disk: s.diskID, Segment: w.segment.Number}
-	parts, entries := layout.encodeBatch(batch, content.Bytes, address, w.entries)
-	if err := writeBatch(job, file, parts, &layout); err != nil {
+	parts, entries := layout.encodeBatch(batch.requests, content.Bytes, address, w.entries)
+	// A buffered write reaches the disk only in its fsync, so one operation covers both.
+	file, kind := w.file, diskqueue.Sync
+	if isDirect {
+		file, kind = w.directFile, diskqueue.Write
+	}
+	job.BeginOperation(kind, layout.writeEnd-layout.start)
+	if err := uncached.WriteParts(file, parts, layout.start); err != nil {
 		// A header of this write could survive in the padding between later records. A scan would
 		// give it an extent that overlaps them, and its deletion would deallocate their bytes.
 		w.sizeLimit, w.hasFailedWrite = 0, true
@@ -84,29 +77,28 @@ func (s *Store) appendBatch(batch []writeRequest) ([]segment.Entry, int64, error
 		defer s.mutex.Unlock()
 		w.segment.ScheduleErasure(segment.Extent{Start: layout.start, End: layout.writeEnd})
 		s.catalog.ChangedSegments[w.segment.Number] = w.segment
-		return nil, 0, err
+		return err
 	}
-	if err := syncFile(file); err != nil {
-		return nil, 0, err
-	}
-	added, writtenBytes := entries[len(w.entries):], layout.recordsEnd-w.offset
 	w.entries, w.offset, w.fileSize = entries, layout.recordsEnd, max(w.fileSize, layout.writeEnd)
-	if layout.isDirect {
+	if isDirect {
 		w.directEnd = w.offset
 	}
-	return added, writtenBytes, nil
+	return nil
 }
 
-// writeBatch writes parts, and leaves job in the operation that covers their fsync. A buffered write
-// reaches the disk only in that fsync.
-func writeBatch(job *diskqueue.Job, file vfs.File, parts [][]byte, layout *batchLayout) error {
-	if layout.isDirect {
-		job.BeginOperation(diskqueue.Write, layout.writeEnd-layout.start)
-		defer job.BeginOperation(diskqueue.Sync, 0)
-	} else {
-		job.BeginOperation(diskqueue.Sync, layout.writeEnd-layout.start)
+// syncBatches makes the appended batches durable. It returns the bytes by which they grew the segment.
+// The caller holds commitMutex.
+func (s *Store) syncBatches(job *diskqueue.Job) (addedBytes int64, err error) {
+	w := &s.writer
+	if w.directEnd == w.offset {
+		job.BeginOperation(diskqueue.Sync, 0)
 	}
-	return uncached.WriteParts(file, parts, layout.start)
+	// The file's fsync commits the file system's journal, after which that of the directory costs nothing.
+	if err = syncFile(w.file); err == nil && w.syncedOffset == 0 {
+		err = s.directory.sync()
+	}
+	addedBytes, w.syncedOffset = w.offset-w.syncedOffset, w.offset
+	return addedBytes, err
 }
 
 // getWriteBuffer returns the memory for one write. The caller holds commitMutex until it has released it.
@@ -131,10 +123,8 @@ func (s *Store) createSegment() error {
 	if err != nil {
 		return err
 	}
-	if err := s.directory.sync(); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	*w = segmentWriter{lastNumber: number, segment: &catalog.Segment{Number: number}, file: file}
+	*w = segmentWriter{lastNumber: number, file: file}
+	w.segment = &catalog.Segment{Number: number, IsolatesAlignedRecords: true}
 	if directFile, err := s.directory.openForWriting(name); err == nil {
 		if uncached.EnableDirectIO(directFile) == nil {
 			w.directFile = directFile

@@ -43,6 +43,8 @@ type Segment struct {
 	// HasUnreadablePages means that the scan at this start may have missed records. One of them may be
 	// a blob's only copy, so the segment gets no index file and is neither copied nor removed.
 	HasUnreadablePages bool
+	// IsolatesAlignedRecords means that a record whose data starts a block shares no block with another record.
+	IsolatesAlignedRecords bool
 }
 
 // ScheduleErasure adds extents to PendingErasures.

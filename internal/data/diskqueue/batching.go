@@ -8,10 +8,12 @@ const (
 	runTime = 16 * time.Millisecond
 	// commitLatencyGoal is the time within which a client's write should be durable, apart from
 	// the reads that overtake it.
-	commitLatencyGoal = 145 * time.Millisecond
+	commitLatencyGoal = 130 * time.Millisecond
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
 	commitSpacing = 30
+	// A commit takes further writes for up to commitDurationFactor times its fixed cost.
+	commitDurationFactor = 3
 )
 
 // MaxRunBytes bounds the result of GetRunBytes, and so the memory of a piece.
@@ -38,6 +40,8 @@ type CommitPlan struct {
 	Delay time.Duration
 	// MaxBackgroundBytes bounds the background writes that share the commit.
 	MaxBackgroundBytes int64
+	// MaxDuration is the time after which the commit starts no further write, and syncs.
+	MaxDuration time.Duration
 }
 
 // PlanCommit trades the latency of writes for disk time: each commit costs a seek and a flush, whatever its size.
@@ -50,14 +54,18 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	fixedCost := s.EstimateCost(Write, 0) + s.EstimateCost(Sync, 0)
 	// Saved time is worth most near saturation, and nothing if only commits use the disk.
 	busyShare := shares.GetTotal()
-	plan.Delay = scaleDuration(fixedCost, commitSpacing*(busyShare-shares[Commit])*busyShare*busyShare)
-	plan.Delay -= backlog.IdleTime
+	interval := scaleDuration(fixedCost, commitSpacing*(busyShare-shares[Commit])*busyShare*busyShare)
+	if s.commitsAtOnce && backlog.ClientBytes > 0 {
+		interval = 0
+	}
+	// Writes that have waited for their commit have no time left for later ones.
+	plan.Delay, plan.MaxDuration = interval-backlog.IdleTime, max(commitDurationFactor*fixedCost-interval, fixedCost)
 	if backlog.ClientBytes > 0 {
 		bytes := backlog.ClientBytes + min(backlog.BackgroundBytes, plan.MaxBackgroundBytes)
 		cost := s.EstimateCost(Write, bytes) + s.EstimateCost(Sync, 0)
 		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
 	}
-	if plan.Delay < negligibleDelay || (s.commitsAtOnce && backlog.ClientBytes > 0) {
+	if plan.Delay < negligibleDelay {
 		plan.Delay = 0
 	}
 	return plan

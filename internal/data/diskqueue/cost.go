@@ -26,6 +26,10 @@ func (m *costModel) estimateCost(bytes int64) time.Duration {
 	return 1 + time.Duration(m.positioningNanoseconds+m.nanosecondsPerByte*float64(bytes))
 }
 
+func (m *costModel) estimateTransferTime(bytes int64) time.Duration {
+	return time.Duration(m.nanosecondsPerByte * float64(bytes))
+}
+
 // estimateBytes returns the bytes that the disk transfers in duration.
 func (m *costModel) estimateBytes(duration time.Duration) int64 {
 	const maxBytes = 1 << 40

@@ -10,12 +10,14 @@ import (
 // a goroutine waits for its turn, makes its system calls and reports their end.
 //
 // A nil Queue delays nothing, for tools and simulations that open a store without a device of its own.
-// It supports NewJob, RunOperation, GetRunBytes, PlanCommit and IsMissHarmless.
+// It supports NewJob, RunOperation, GetRunBytes, PlanCommit, SetQueuedWriteBytes and IsMissHarmless.
 type Queue struct {
 	origin time.Time
 	// These are copies of the scheduler's state, which every response reads.
 	activeUntil, waitingCost atomic.Int64
 	isMissHarmful            atomic.Bool
+	// queuedWriteBytes is copied to the scheduler whenever that is locked.
+	queuedWriteBytes atomic.Int64
 
 	mutex     sync.Mutex
 	scheduler *Scheduler
@@ -27,6 +29,7 @@ func New() *Queue { return &Queue{origin: time.Now(), scheduler: NewScheduler()}
 // lockScheduler returns the scheduler's time, which never decreases from one holder of the lock to the next.
 func (q *Queue) lockScheduler() (now time.Duration) {
 	q.mutex.Lock()
+	q.scheduler.queuedWriteBytes = q.queuedWriteBytes.Load()
 	return time.Since(q.origin)
 }
 
@@ -38,13 +41,20 @@ func (q *Queue) unlockScheduler() {
 	q.mutex.Unlock()
 }
 
-// GetQueueTime returns the expected wait of a new client read. It takes no lock.
+// GetQueueTime is Scheduler.GetQueueTime. It takes no lock.
 func (q *Queue) GetQueueTime() time.Duration {
 	current := backlog{time.Duration(q.activeUntil.Load()), time.Duration(q.waitingCost.Load())}
 	if current == (backlog{}) {
 		return 0
 	}
 	return current.getQueueTime(time.Since(q.origin))
+}
+
+// SetQueuedWriteBytes reports the size of the clients' writes that wait for a commit. It takes no lock.
+func (q *Queue) SetQueuedWriteBytes(bytes int64) {
+	if q != nil {
+		q.queuedWriteBytes.Store(bytes)
+	}
 }
 
 // IsMissHarmless reports whether a small read that bypasses the queue would delay nobody. It takes no lock.

@@ -29,6 +29,8 @@ const (
 	maxReadWindow = 50 * time.Millisecond
 	// maxShortQueueTime is the cost of the waiting reads above which they have missed their latency goal anyway.
 	maxShortQueueTime = 50 * time.Millisecond
+	// maxCommitYieldTime bounds the time for which later reads overtake an operation of a commit.
+	maxCommitYieldTime = 15 * time.Millisecond
 	// hangTimeout is the time without progress after which other operations no longer hold reads back.
 	hangTimeout = time.Second
 	// negligibleDelay is a wait that no client notices.
@@ -60,6 +62,8 @@ type Scheduler struct {
 	// othersProgressAt is progressAt for the operations other than client reads.
 	othersProgressAt time.Duration
 
+	// queuedWriteBytes is the size of the clients' writes that are not yet part of an operation.
+	queuedWriteBytes int64
 	// commitsAtOnce is set by Queue.DisableCommitDelay.
 	commitsAtOnce bool
 
@@ -81,7 +85,7 @@ func (s *Scheduler) EstimateCost(kind Kind, bytes int64) time.Duration {
 	return s.models[kind].estimateCost(bytes)
 }
 
-// backlog is the work in front of a new client read.
+// backlog is the work with which a new client read competes.
 type backlog struct {
 	// activeUntil is the expected end of the active operations, or zero if there is none.
 	activeUntil, waitingCost time.Duration
@@ -101,7 +105,9 @@ func (s *Scheduler) getBacklog() backlog {
 		return result
 	}
 	result.activeUntil = s.progressAt + s.activeCost
-	for class := Commit; class < classCount; class++ {
+	// A read would overtake most of these writes, but it would delay them, so another replica should serve it.
+	result.waitingCost += s.waiting[Commit].cost + s.models[Write].estimateTransferTime(s.queuedWriteBytes)
+	for class := Urgent; class < classCount; class++ {
 		first := s.waiting[class].getFirst()
 		if first != nil && s.getDueTime(first) <= result.activeUntil {
 			result.waitingCost += first.cost
@@ -110,7 +116,7 @@ func (s *Scheduler) getBacklog() backlog {
 	return result
 }
 
-// GetQueueTime returns the expected wait of a client read that arrives now.
+// GetQueueTime returns the expected wait of a client read that arrives now, plus the clients' waiting writes.
 func (s *Scheduler) GetQueueTime(now time.Duration) time.Duration {
 	return s.getBacklog().getQueueTime(now)
 }
@@ -132,7 +138,8 @@ func (s *Scheduler) checkAdmission(now time.Duration, operation *Operation) erro
 	}
 	queueTime, queuedCount := s.GetQueueTime(now), len(s.waiting[ClientRead].operations)
 	// The other classes may take half of the disk's time while the read waits.
-	isLate := operation.Timeout != 0 && 2*queueTime+operation.cost > operation.Timeout
+	waitTime := 2 * (queueTime - s.models[Write].estimateTransferTime(s.queuedWriteBytes))
+	isLate := operation.Timeout != 0 && waitTime+operation.cost > operation.Timeout
 	// The first read is always admitted, or a wrong estimate would never be corrected.
 	isFirst := queuedCount+s.activeReadCount == 0
 	switch {
@@ -258,10 +265,11 @@ func (s *Scheduler) getWindow(now time.Duration) time.Duration {
 
 // getDueTime returns when the first operation of a class must start, for the class to get its floor.
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
-	// A commit has already waited for further writes. It yields only to a backlog of reads, down to its floor.
+	// A commit has already waited for further writes. It yields briefly, because a GET has the lower latency limit,
+	// and beyond that only to a backlog of reads, down to its floor.
 	exceedsFloor := s.load.shares[Commit]*float64(floorDivisors[Commit]) >= 1
 	if first.Class == Commit && (!exceedsFloor || s.waiting[ClientRead].cost < maxShortQueueTime) {
-		return first.submittedAt
+		return first.submittedAt + min(s.EstimateCost(Sync, 0), maxCommitYieldTime)
 	}
 	return max(first.submittedAt, s.servedAt[first.Class]) + first.cost*(floorDivisors[first.Class]-1)
 }

@@ -270,3 +270,23 @@ func TestDisabledCommitDelayAppliesOnlyToClientWrites(t *testing.T) {
 	require.Zero(t, queue.scheduler.PlanCommit(0, CommitBacklog{ClientBytes: 1}).Delay)
 	require.Positive(t, queue.scheduler.PlanCommit(0, CommitBacklog{BackgroundBytes: 1}).Delay)
 }
+
+func TestReadIsRedirectedFromADiskWithABacklogOfWrites(t *testing.T) {
+	for queuedBytes, expected := range map[int64]error{0: nil, 20 * photoBytes: ErrRedirected} {
+		f := newModelFixture(diskmodel.Simple)
+		f.queuedWriteBytes = queuedBytes
+		var outcomes []error
+		f.submitOperation(Operation{Class: Commit, Kind: Sync}, func(error) {})
+		f.submitOperation(Operation{MaxQueueTime: 30 * time.Millisecond},
+			func(err error) { outcomes = append(outcomes, err) })
+		f.runFor(time.Second)
+		require.Equal(t, []error{expected}, outcomes)
+	}
+}
+
+func TestBacklogOfWritesRefusesNoRead(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.queuedWriteBytes = 1000 * photoBytes
+	f.startEndlessJob(Commit)
+	require.Zero(t, f.offerReads(0.3*readCapacity, 10*time.Second).refusedCount)
+}
