@@ -130,13 +130,21 @@ type GetBlobRequest struct {
 	// MaxQueueTime, unless it is zero, makes the node answer CodeOverloaded at once if the read needs the disk
 	// and would wait longer for it. It must be zero until the cluster has model.Format3.
 	MaxQueueTime time.Duration
+	// IsRedirected means that another node was asked first and will be again, so this one need not cache the
+	// blob. It must be false until the cluster has model.Format3.
+	IsRedirected bool
 }
+
+// redirectedFlag is the bit of the encoded MaxQueueTime that holds IsRedirected.
+const redirectedFlag = 1 << 63
 
 // AppendBinary implements encoding.BinaryAppender.
 func (r *GetBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
 	data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, r.Offset), r.Length)
-	if r.MaxQueueTime != 0 {
+	if r.IsRedirected {
+		data = binary.BigEndian.AppendUint64(data, uint64(r.MaxQueueTime)|redirectedFlag)
+	} else if r.MaxQueueTime != 0 {
 		data = binary.BigEndian.AppendUint64(data, uint64(r.MaxQueueTime))
 	}
 	return data, nil
@@ -145,11 +153,12 @@ func (r *GetBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (r *GetBlobRequest) UnmarshalBinary(data []byte) error {
 	const rangeEnd = blobHeaderSize + 8
-	r.MaxQueueTime = 0
+	var options uint64
 	if len(data) == rangeEnd+8 {
-		r.MaxQueueTime = time.Duration(binary.BigEndian.Uint64(data[rangeEnd:]))
+		options = binary.BigEndian.Uint64(data[rangeEnd:])
 	}
-	if len(data) != rangeEnd && r.MaxQueueTime == 0 {
+	r.MaxQueueTime, r.IsRedirected = time.Duration(options&^redirectedFlag), options&redirectedFlag != 0
+	if len(data) != rangeEnd && options == 0 {
 		return describeSizeError(r, data)
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)

@@ -76,7 +76,7 @@ func (n *node) tryReadFromFlash(read readRequest) bool {
 
 // offerReadToFlash passes on the result of a read from the disk, if that is a whole blob.
 func (n *node) offerReadToFlash(read readRequest, data *buffer.Buffer) {
-	if n.flash != nil && read.Length == read.stored.GetRef().Size {
+	if n.flash != nil && !read.IsRedirected && read.Length == read.stored.GetRef().Size {
 		n.flash.OfferOldBlob(read.stored.GetRef(), data)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"photostore/internal/base/average"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-	"photostore/internal/cluster/wire"
 )
 
 // maxPartitionDraws finds a partition without suspect owners with probability 0.96 even if only
@@ -32,7 +31,7 @@ const (
 	negligibleWriteLatency = 40 * time.Millisecond
 	// saturatedQueueLength is the number of pending writes that fill one commit of photos.
 	saturatedQueueLength = 4
-	// queueComparisonCount is the number of partitions that a write compares if the first is saturated.
+	// queueComparisonCount is the number of partitions that a write compares while the disks are busy.
 	queueComparisonCount = 4
 )
 
@@ -93,36 +92,33 @@ func NewNodeSelector(
 	}
 }
 
-// choosePartition is drawPartition, but prefers short queues for a bulk write on saturated disks. Random
-// choices alone let some queues run empty and others grow until their nodes count as late.
+// choosePartition is drawPartition, but prefers short queues while the disks are busy. Random choices alone let
+// some queues run empty and others grow until their nodes count as late.
 func (s *NodeSelector) choosePartition(
-	now time.Duration, placementMap *ring.Map, excluded []model.NodeID, blobSize int,
+	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
 ) (chosen *ring.Partition, penalty int) {
 	chosen, penalty = s.drawPartition(now, placementMap, excluded)
-	if chosen == nil || blobSize < wire.BulkPayloadSize {
+	if chosen == nil || s.fastestAckLatency.Get() < negligibleWriteLatency {
 		return chosen, penalty
 	}
-	load := s.measureWriteLoad(chosen)
-	if load < len(chosen.Owners)*saturatedQueueLength*saturatedQueueLength {
-		return chosen, penalty
-	}
+	load := s.measureWriteLoad(now, chosen)
 	for range queueComparisonCount - 1 {
 		candidate, candidatePenalty := s.drawPartition(now, placementMap, excluded)
 		if candidate == nil || candidatePenalty > penalty {
 			continue
 		}
-		if candidateLoad := s.measureWriteLoad(candidate); candidateLoad < load {
+		if candidateLoad := s.measureWriteLoad(now, candidate); candidateLoad < load {
 			chosen, penalty, load = candidate, candidatePenalty, candidateLoad
 		}
 	}
 	return chosen, penalty
 }
 
-// measureWriteLoad sums the squares of the owners' pending writes, because a write waits for the longest queue.
-func (s *NodeSelector) measureWriteLoad(partition *ring.Partition) (load int) {
+// measureWriteLoad sums the squares of the owners' queue times, because a write waits for the longest queue.
+func (s *NodeSelector) measureWriteLoad(now time.Duration, partition *ring.Partition) (load float64) {
 	for _, owner := range partition.Owners {
-		pendingCount := int(s.writes.getHealth(owner.Node).pendingCount.Load())
-		load += pendingCount * pendingCount
+		queueTime := float64(s.writes.getHealth(owner.Node).disk.estimateQueueTime(now))
+		load += queueTime * queueTime
 	}
 	return load
 }

@@ -138,6 +138,7 @@ func (h *hedgedRead) startCall(
 	}}
 	if read.canRedirect {
 		call.request.MaxQueueTime = maxQueueTime
+		call.request.IsRedirected = h.order.isRedirectTarget(node)
 	}
 	h.newest, h.pendingCount = call, h.pendingCount+1
 	c.reads.beginCall(&call.nodeCall, node, read.span.Length, c.getTime())

@@ -35,6 +35,8 @@ type readOrder struct {
 	healthyCount  int
 	storage       [ring.MaxReplicaCount]*ring.Node
 	redirectCount int
+	// redirectSource is the first node that has redirected the read, or nil.
+	redirectSource *ring.Node
 }
 
 func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, id model.BlobID, now time.Duration) {
@@ -93,6 +95,10 @@ func (o *readOrder) sortByQueueTime(now time.Duration) {
 	})
 }
 
+func (o *readOrder) isRedirectTarget(node *ring.Node) bool {
+	return o.redirectSource != nil && o.redirectSource != node
+}
+
 func (o *readOrder) hasNext() bool { return len(o.unasked) > 0 }
 
 // takeNext returns the holder to ask, and the queue time above which it should redirect, or zero.
@@ -114,5 +120,6 @@ func (o *readOrder) recordRedirect(call *nodeCall, now time.Duration) {
 	o.unasked = slices.Insert(o.unasked, o.healthyCount, call.node)
 	o.healthyCount++
 	o.redirectCount++
+	o.redirectSource = cmp.Or(o.redirectSource, call.node)
 	o.sortByQueueTime(now)
 }

@@ -35,6 +35,7 @@ func TestReadJoinsTheShortestQueueUnlessThePreferredReaderHasCachedTheBlob(t *te
 			order.recordRedirect(&call, 0)
 			node, maxQueueTime = order.takeNext(0)
 		}
+		require.Equal(t, node.ID != placementMap.GetPreferredReader(id), order.isRedirectTarget(node))
 		if !isCached {
 			require.Equal(t, min(getQueueTime(1), getQueueTime(2), getQueueTime(3)), getQueueTime(node.ID))
 		}

@@ -138,7 +138,7 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 		p.failedNodes = nil // They may have restarted.
 	}
 	if !p.needsMap {
-		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes, int(p.blob.Size))
+		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes)
 		if partition != nil {
 			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
 		}
@@ -174,7 +174,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if !isNewestLate || len(p.active) >= attemptLimit {
 		return nil
 	}
-	partition, penalty := p.selector.choosePartition(now, placementMap, lateNodes, int(p.blob.Size))
+	partition, penalty := p.selector.choosePartition(now, placementMap, lateNodes)
 	isPromising := partition != nil && (penalty < failingOwnerPenalty || isBlocked)
 	if !isPromising || !p.selector.writes.allowHedge(newest.calls[0].class, isBlocked) {
 		return nil
