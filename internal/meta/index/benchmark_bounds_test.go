@@ -122,7 +122,26 @@ func (f *historyFixture) listCommands() map[string]func() indexcmd.Command {
 		"RewriteObject": func() command {
 			return command{RewriteObject: &indexcmd.RewriteObject{Target: f.putObject()}}
 		},
-		"CreateUpload": func() command { return f.buildCreateUpload(f.drawName()) },
+		"LinkVersion": func() command {
+			return command{LinkVersion: &indexcmd.LinkVersion{
+				Target: indexcmd.ObjectKey{Bucket: f.versioned, Key: "hot"}, SourceBucket: f.versioned,
+				SourceVersion: f.versions[0], IfNewest: f.resolveObject("versioned", "hot", model.LatestVersion).Version,
+			}}
+		},
+		"ReplaceBlobs": func() command {
+			target, blob := f.putObject(), f.drawBlob()
+			object := f.resolveObject("plain", target.Key, model.LatestVersion)
+			blob.Size = object.Blobs[0].Size
+			return command{ReplaceBlobs: &indexcmd.ReplaceBlobs{
+				Target: target, Version: object.Version, IfFirstBlob: object.Blobs[0].ID,
+				Blobs: []model.BlobRef{blob}, Placement: f.buildPlacement(),
+			}}
+		},
+		"UpdateMirror": func() command {
+			return command{UpdateMirror: &indexcmd.UpdateMirror{Report: model.MirrorReport{Name: f.drawName()}}}
+		},
+		"UpdateGateways": func() command { return command{UpdateGateways: &indexcmd.UpdateGateways{}} },
+		"CreateUpload":   func() command { return f.buildCreateUpload(f.drawName()) },
 		"StageBlob": func() command {
 			return command{StageBlob: &indexcmd.StageBlob{
 				Upload: f.uploadParts(0).Upload, Blob: f.drawBlob(), Placement: f.buildPlacement(),
@@ -189,6 +208,11 @@ func (f *historyFixture) listQueries() map[string]indexquery.Query {
 		"ListParts":             {ListParts: &indexquery.ListPartsQuery{Upload: upload, Limit: model.MaxListCount}},
 		"Settings":              {Settings: true},
 		"MapSince":              {MapSince: new(f.GetState().Epoch - 1)},
+		"Restores":              {Restores: true},
+		"GenerationLog":         {GenerationLog: true},
+		"LastID":                {LastID: true},
+		"LastChange":            {LastChange: &indexcmd.ObjectKey{Bucket: f.plain, Key: formatKey(0)}},
+		"OldestCompletion":      {OldestCompletion: true},
 		"DataKeys":              {DataKeys: true},
 		"Partition":             {Partition: &indexquery.PartitionQuery{Limit: 50}},
 		"Manifests":             {Manifests: &indexquery.ManifestsQuery{Limit: model.MaxListCount}},
