@@ -26,9 +26,11 @@ const TickInterval = 50 * time.Millisecond
 const (
 	ticksPerSecond = int(time.Second / TickInterval)
 
-	maxMessageBytes     = 1 << 20
+	// A member that catches up always has maxInflightBytes in flight. The leader reads them from its disk
+	// under its lock, and every commit queues behind them on its link: 8 ms at 1 Gbit/s.
+	maxInflightBytes    = 1 << 20
+	maxMessageBytes     = maxInflightBytes / 4
 	maxInflightMessages = 1024
-	maxInflightBytes    = 8 << 20
 	// maxApplyingBytes bounds one transaction, which takes about 25 times as much memory, and must end
 	// well within stallTicks on a cold disk.
 	maxApplyingBytes = 2 << 20
