@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
+	// The heap is small, so the default would collect many times a second, and add that to the latencies.
+	debug.SetGCPercent(800)
 	credentials, err := rpc.LoadCredentials(c.SecretFile)
 	if err != nil {
 		return err

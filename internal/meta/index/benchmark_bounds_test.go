@@ -125,7 +125,8 @@ func (f *historyFixture) listCommands() map[string]func() indexcmd.Command {
 		"LinkVersion": func() command {
 			return command{LinkVersion: &indexcmd.LinkVersion{
 				Target: indexcmd.ObjectKey{Bucket: f.versioned, Key: "hot"}, SourceBucket: f.versioned,
-				SourceVersion: f.versions[0], IfNewest: f.resolveObject("versioned", "hot", model.LatestVersion).Version,
+				SourceVersion: f.versions[0],
+				IfNewest:      f.resolveObject("versioned", "hot", model.LatestVersion).Version,
 			}}
 		},
 		"ReplaceBlobs": func() command {
