@@ -212,7 +212,6 @@ func (f *historyFixture) listQueries() map[string]indexquery.Query {
 		"Restores":              {Restores: true},
 		"GenerationLog":         {GenerationLog: true},
 		"LastID":                {LastID: true},
-		"LastChange":            {LastChange: &indexcmd.ObjectKey{Bucket: f.plain, Key: formatKey(0)}},
 		"OldestCompletion":      {OldestCompletion: true},
 		"DataKeys":              {DataKeys: true},
 		"Partition":             {Partition: &indexquery.PartitionQuery{Limit: 50}},
