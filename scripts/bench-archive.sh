@@ -22,6 +22,7 @@ preload_objects --seed 1
 "$photostore" recovery-key "$directory/key" >/dev/null
 taskset -c "$server_cpus" "$photostore" backup --follow "$directory/archive" --encrypt-to "$directory/key.pub" &
 follower_pid=$!
+disown
 trap 'kill -KILL $follower_pid; remove_cluster; rm -rf "$directory"' EXIT
 
 # A window has two seconds. In the first, which is not counted, the follower catches up.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"syscall"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -29,8 +31,14 @@ func (l Logger) Errorf(format string, arguments ...any) {
 }
 
 // Fatalf reports a failed fsync or corruption. It must not return (invariant I9).
+//
+// Only a test gets a panic. The same failure can give another goroutine of Pebble a fatal error, and the Go
+// runtime can deadlock, without exiting, if it reports a panic at the same time.
 func (l Logger) Fatalf(format string, arguments ...any) {
-	l.Errorf(format, arguments...)
+	l.Target.Error(l.Database+" storage failed", "message", fmt.Sprintf(format, arguments...))
+	if !testing.Testing() {
+		os.Exit(2)
+	}
 	panic(l.Database + " storage failed: " + fmt.Sprintf(format, arguments...))
 }
 
