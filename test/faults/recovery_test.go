@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -191,7 +190,8 @@ func (r *recoveryRun) checkRestores() {
 	r.cluster.SetArguments("meta")
 	r.cluster.Kill(r.cluster.ListNames(harness.RoleMeta)...)
 	r.cluster.StartAll()
-	r.cluster.Run("collection", "off")
+	// Repair keeps the copies of a deleted version only during the grace period.
+	r.cluster.Run("background", "gc-grace", "15m")
 	r.killTool(r.follower)
 	r.killTool(r.mirror)
 	r.startRecording(history.Config{Bucket: "restored"})
@@ -238,14 +238,11 @@ func (r *recoveryRun) restoreArchive(earliest, latest time.Time, arguments ...st
 		r.wipeDisk(name)
 	}
 	r.cluster.Start(members...)
-	arguments = append([]string{"restore", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)
-	output := r.cluster.Run(arguments...)
+	r.cluster.Run(append([]string{"restore", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)...)
 	r.cluster.Run("open", "--key", r.cluster.GetLayout().AccessKeyID)
 	ctx, cancel := context.WithTimeout(r.t.Context(), harness.Timeout)
 	defer cancel()
-	// Nothing repairs a version that was deleted after --until, so the later faults can destroy all of its copies.
-	isLost := func(path string) bool { return strings.Contains(output, "no bytes: "+path[1:]+",") }
-	cut, failures := r.recorder.CheckRestore(ctx, earliest.Sub(origin), latest.Sub(origin), isLost)
+	cut, failures := r.recorder.CheckRestore(ctx, earliest.Sub(origin), latest.Sub(origin))
 	if len(failures) > 0 {
 		r.t.Fatalf("in %d groups the restored index is no prefix that ends from %v to %v, such as %v",
 			len(failures), earliest.Sub(origin), latest.Sub(origin), failures[0])

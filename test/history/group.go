@@ -21,8 +21,6 @@ type liveGroup struct {
 	lastSeen           [maxKeyCount]Value
 	indeterminateCount int
 	lastAttribute      int
-	// hasLostBytes marks the keys that a read-back only lists.
-	hasLostBytes [maxKeyCount]bool
 }
 
 func (g *liveGroup) getKeyName(key int) string { return fmt.Sprintf("%s%d", g.Prefix, key) }

@@ -11,16 +11,10 @@ import (
 // CheckRestore reads a restored store back, and checks that it equals a prefix of the history. That prefix has
 // every mutation that was acknowledged before earliest, and none that started after latest. It returns the time
 // before which every acknowledged mutation was restored. Call it after RunLoad, once for each restore.
-// It does not download the objects that the restore has reported as lost, by their paths.
-func (r *Recorder) CheckRestore(
-	ctx context.Context, earliest, latest time.Duration, isLost func(path string) bool,
-) (time.Duration, []Failure) {
+func (r *Recorder) CheckRestore(ctx context.Context, earliest, latest time.Duration) (time.Duration, []Failure) {
 	restored := make([]restoredGroup, len(r.groups))
 	for index, group := range r.groups {
 		restored[index].loadCount = len(group.Operations)
-		for key := range group.KeyCount {
-			group.hasLostBytes[key] = isLost(group.getPath(key))
-		}
 	}
 	for index, group := range r.ReadBack(ctx) {
 		restored[index].Group = *group

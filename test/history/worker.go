@@ -136,7 +136,7 @@ func (w *worker) readBackGroup(ctx context.Context, group *liveGroup) (isRead bo
 	listed, isRead := w.readWithRetries(ctx, group, Operation{Kind: listKind})
 	for key, values := range listed.Listing {
 		for _, value := range values {
-			if !isRead || value == deleteMarker || group.hasLostBytes[key] {
+			if !isRead || value == deleteMarker {
 				continue
 			}
 			operation := Operation{Kind: getKind, Key: key}

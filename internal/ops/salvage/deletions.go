@@ -52,8 +52,10 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	if found.last == nil || !s.isRestoredFromBackup || writtenAt.UnixMilli() > s.history.GetLastPoint().Time {
 		return false, nil
 	}
-	if len(s.trustedPoints) > 0 {
-		return true, nil // The restore is finished, so the index has forgotten the backup's changes.
+	// The index has forgotten the changes below the backup's floor, and all of them once the restore is finished.
+	generation := found.pieces[len(found.pieces)-1].records[0].Ref.ID.GetGeneration()
+	if len(s.trustedPoints) > 0 || generation < s.history.GetLastPoint().Floor {
+		return true, nil
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
 	if err != nil {
