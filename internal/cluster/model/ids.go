@@ -84,8 +84,8 @@ func (id BlobID) JoinRun(first BlobID) BlobID {
 	return id
 }
 
-// IsInSameRun reports whether JoinRun has joined the two IDs.
-func (id BlobID) IsInSameRun(other BlobID) bool { return [4]byte(id[4:]) == [4]byte(other[4:]) }
+// GetRun returns the bytes that JoinRun makes equal.
+func (id BlobID) GetRun() uint32 { return binary.BigEndian.Uint32(id[4:]) }
 
 // Compare orders IDs by their bytes.
 func (id BlobID) Compare(other BlobID) int { return bytes.Compare(id[:], other[:]) }

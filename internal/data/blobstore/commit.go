@@ -107,29 +107,48 @@ func (s *Store) queueWrite(request writeRequest) error {
 func (s *Store) runCommitLoop() {
 	var startTime time.Time
 	var pacer commitPacer
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for isOpen := true; isOpen; {
-		backlog, requestCount := s.queue.getBacklog()
-		if requestCount == 0 {
-			_, isOpen = <-s.queue.wakeup
-			continue
+	for {
+		if _, requestCount := s.queue.getBacklog(); requestCount > 0 {
+			commit, plan := s.waitUntilCommitIsDue(startTime)
+			startTime = time.Now()
+			committed, remaining := s.finishCommit(commit, plan)
+			time.Sleep(pacer.computeInterval(startTime, committed, remaining) - time.Since(startTime))
+		} else if _, isOpen := <-s.queue.wakeup; !isOpen {
+			return
 		}
-		backlog.IdleTime = min(time.Since(startTime), time.Hour)
-		plan := s.options.Queue.PlanCommit(backlog)
-		if plan.Delay > 0 && backlog.ClientBytes < maxBatchBytes {
-			timer.Reset(plan.Delay)
-			select {
-			case _, isOpen = <-s.queue.wakeup:
-			case <-timer.C:
-			}
-			continue
-		}
-		s.waitForErasure()
-		startTime = time.Now()
-		committed, remaining := s.runCommit(plan)
-		time.Sleep(pacer.computeInterval(startTime, committed, remaining) - time.Since(startTime))
 	}
+}
+
+// waitUntilCommitIsDue begins the next commit, and adds background writes to it meanwhile. These so use the disk's
+// idle time, and neither lengthen the clients' wait nor cost an fsync. journal/repair-speed.md has the measurements.
+func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openCommit, plan diskqueue.CommitPlan) {
+	for isOpen := true; isOpen && (commit == nil || !commit.needsSync); {
+		backlog, _ := s.queue.getBacklog()
+		backlog.IdleTime = min(time.Since(previousStartTime), time.Hour)
+		plan = s.options.Queue.PlanCommit(backlog)
+		if plan.Delay <= 0 || backlog.ClientBytes >= maxBatchBytes {
+			break
+		}
+		if plan.EarlyBytes > 0 && backlog.BackgroundBytes >= minDirectBytes {
+			if commit == nil {
+				commit = s.beginCommit()
+			}
+			s.extendCommit(commit, s.queue.popBackground(plan.EarlyBytes, &commit.abandoned), true)
+			continue
+		}
+		if commit != nil {
+			commit.job.Finish()
+		}
+		select {
+		case _, isOpen = <-s.queue.wakeup:
+		case <-time.After(plan.Delay):
+		}
+	}
+	if commit == nil {
+		s.waitForErasure()
+		commit = s.beginCommit()
+	}
+	return commit, plan
 }
 
 // waitForErasure leaves the disk to the erasure, which a saturated disk serves more slowly than the writes.
@@ -153,7 +172,7 @@ func (s *Store) isErasureBehind() bool {
 // the place of the commit goroutine.
 func (s *Store) CommitQueuedWrites() {
 	for requestCount := 1; requestCount > 0; _, requestCount = s.queue.getBacklog() {
-		s.runCommit(diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes})
+		s.finishCommit(s.beginCommit(), diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes})
 	}
 }
 
@@ -162,42 +181,6 @@ func (s *Store) EnsureCommit() {
 	if s.options.ManualCommit {
 		s.CommitQueuedWrites()
 	}
-}
-
-// runCommit writes batches and syncs them together. It returns the sizes of the commit and of the writes that
-// wait after it.
-//
-// The writes that arrive during the transfer of a large record join its commit. They would otherwise wait for
-// its fsync and for the whole next commit. journal/hard-disk-commits.md has the measurements.
-func (s *Store) runCommit(plan diskqueue.CommitPlan) (committed, remaining queueSize) {
-	var written, failed, abandoned requestList
-	var writeErr, syncErr error
-	s.commitMutex.Lock()
-	job, deadline := s.options.Queue.NewJob(diskqueue.Commit), time.Now().Add(plan.MaxDuration)
-	for isOpen := true; isOpen; {
-		batch := s.queue.popBatch(&plan, &abandoned)
-		if len(batch.requests) == 0 {
-			break
-		}
-		isLarge := batch.hasLargeRecord()
-		if err := s.writeBatch(job, batch, isLarge || written.bytes > 0); err != nil {
-			failed, writeErr = batch, s.classifyWriteError(err)
-			break
-		}
-		written.addRequests(batch)
-		isOpen = isLarge && s.writer.directFile != nil && !s.writer.isFull() && time.Now().Before(deadline)
-	}
-	if len(written.requests) > 0 {
-		syncErr = s.publishRecords(job, written.requests)
-	}
-	job.Finish()
-	s.commitMutex.Unlock()
-	backlog, queuedCount := s.queue.getBacklog()
-	written.finishRequests(syncErr)
-	failed.finishRequests(writeErr)
-	abandoned.finishRequests(errWriteAbandoned)
-	return queueSize{len(written.requests), written.bytes},
-		queueSize{queuedCount, int(backlog.ClientBytes + backlog.BackgroundBytes)}
 }
 
 // writeBatch appends the batch, to a new segment if necessary. The caller holds commitMutex.

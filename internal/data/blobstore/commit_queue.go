@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -145,8 +146,22 @@ func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestLis
 		plan.MaxBackgroundBytes -= q.background.moveRequests(&batch, abandoned, 1)
 	}
 	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
+	if batch.hasLargeRecord() {
+		// Concurrent transfers have interleaved the runs, which a repair should find in one piece each.
+		slices.SortStableFunc(batch.requests, func(a, b writeRequest) int {
+			return cmp.Compare(a.blob.Ref.ID.GetRun(), b.blob.Ref.ID.GetRun())
+		})
+	}
 	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
 	plan.MaxBackgroundBytes -= q.background.moveRequests(&batch, abandoned, plan.MaxBackgroundBytes)
+	return batch
+}
+
+// popBackground is popBatch for about limitBytes of background writes alone.
+func (q *commitQueue) popBackground(limitBytes int64, abandoned *requestList) (batch requestList) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.background.moveRequests(&batch, abandoned, limitBytes)
 	return batch
 }
 

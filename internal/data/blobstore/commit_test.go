@@ -51,6 +51,50 @@ func TestClientWritesPrecedeBackgroundWritesAndDoNotStarveThem(t *testing.T) {
 	require.Equal(t, 3, backgroundCount)
 }
 
+func TestBatchKeepsTheBlobsOfARunTogether(t *testing.T) {
+	t.Parallel()
+	var queue commitQueue
+	for _, run := range []byte{1, 2, 1, 2} {
+		blob := Blob{Ref: model.BlobRef{ID: model.BlobID{7: run}}, Data: make([]byte, minDirectBytes)}
+		require.NoError(t, queue.push(writeRequest{blob: blob}))
+	}
+	var runs []uint32
+	for _, request := range queue.popBatch(&diskqueue.CommitPlan{}, &requestList{}).requests {
+		runs = append(runs, request.blob.Ref.ID.GetRun())
+	}
+	require.Equal(t, []uint32{1, 1, 2, 2}, runs)
+}
+
+func TestEarlyCopyCountsOnlyAfterTheFsyncOfItsCommit(t *testing.T) {
+	t.Parallel()
+	for _, syncErr := range []error{nil, syscall.EIO} {
+		fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, segment.RecordSuffix) {
+				return syncErr
+			}
+			return nil
+		}))
+		store := openStore(t, Options{FS: fs, Directory: t.TempDir(), ManualCommit: true})
+		blob, results := newBlobGenerator(1).generateBlob(minDirectBytes), make(chan error, 1)
+		store.PutWithOptions(blob, WriteOptions{IsBackground: true}, func(err error) { results <- err })
+		// The commit would be due in an hour, but the closed queue ends the wait.
+		store.queue.close()
+		commit, plan := store.waitUntilCommitIsDue(time.Now().Add(time.Hour))
+		require.Len(t, commit.written.requests, 1)
+		require.Empty(t, results)
+		require.Zero(t, store.GetUsage().Blobs)
+
+		store.finishCommit(commit, plan)
+		if syncErr == nil {
+			require.NoError(t, <-results)
+			requireStored(t, store, blob)
+		} else {
+			require.Error(t, <-results)
+			require.Zero(t, store.GetUsage().Blobs)
+		}
+	}
+}
+
 func TestBatchesShareOneFsyncAndAFailedOneSparesTheEarlierOnes(t *testing.T) {
 	t.Parallel()
 	var store *Store
@@ -80,7 +124,7 @@ func TestBatchesShareOneFsyncAndAFailedOneSparesTheEarlierOnes(t *testing.T) {
 	options := Options{FS: fs, Directory: t.TempDir(), ManualCommit: true}
 	store = openStore(t, options)
 	queueBlob()
-	store.runCommit(diskqueue.CommitPlan{MaxDuration: time.Hour})
+	store.finishCommit(store.beginCommit(), diskqueue.CommitPlan{MaxDuration: time.Hour})
 	if store.writer.directFile == nil {
 		t.Skip("the file system has no direct I/O")
 	}

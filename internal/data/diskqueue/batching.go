@@ -12,6 +12,9 @@ const (
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
 	commitSpacing = 30
+	// copyingCommitSpacing replaces that product if it is larger and blobs are being copied. Frequent commits would
+	// otherwise take the time that the copies need.
+	copyingCommitSpacing = 5
 	// A commit takes further writes for up to commitDurationFactor times its fixed cost.
 	commitDurationFactor = 3
 )
@@ -27,6 +30,11 @@ func (s *Scheduler) GetRunBytes() int64 {
 	return min(max(model.estimateBytes(max(runTime, model.estimateCost(0))), minRunBytes), MaxRunBytes)
 }
 
+// GetSeekBytes returns the bytes that the disk reads in the time of a seek.
+func (s *Scheduler) GetSeekBytes() int64 {
+	return min(s.models[Read].estimateBytes(s.EstimateCost(Read, 0)), MaxRunBytes/2)
+}
+
 // CommitBacklog describes the writes that wait for a commit.
 type CommitBacklog struct {
 	ClientBytes, BackgroundBytes int64
@@ -36,9 +44,11 @@ type CommitBacklog struct {
 
 // CommitPlan is the decision on the next commit.
 type CommitPlan struct {
-	// Delay is the time for which the commit waits for further writes. It starts now unless Delay is positive.
+	// Delay is the time after which to plan again. The commit starts now unless Delay is positive.
 	Delay time.Duration
-	// MaxBackgroundBytes bounds the background writes that share the commit.
+	// EarlyBytes bounds the background writes that the disk has time for now, before the commit is due.
+	EarlyBytes int64
+	// MaxBackgroundBytes bounds those that join a commit that is due.
 	MaxBackgroundBytes int64
 	// MaxDuration is the time after which the commit starts no further write, and syncs.
 	MaxDuration time.Duration
@@ -47,10 +57,6 @@ type CommitPlan struct {
 // PlanCommit trades the latency of writes for disk time: each commit costs a seek and a flush, whatever its size.
 func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitPlan {
 	shares := s.GetUtilization(now)
-	backgroundShare := max(1-shares[ClientRead], 1/float64(floorDivisors[Urgent]))
-	sharedBytes := s.models[Write].estimateBytes(scaleDuration(commitLatencyGoal/4, backgroundShare))
-	plan := CommitPlan{MaxBackgroundBytes: max(sharedBytes-backlog.ClientBytes,
-		sharedBytes/int64(floorDivisors[Urgent]))}
 	fixedCost := s.EstimateCost(Write, 0) + s.EstimateCost(Sync, 0)
 	// Saved time is worth most near saturation, and nothing if only commits use the disk.
 	busyShare := shares.GetTotal()
@@ -59,16 +65,34 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 		interval = 0
 	}
 	// Writes that have waited for their commit have no time left for later ones.
-	plan.Delay, plan.MaxDuration = interval-backlog.IdleTime, max(commitDurationFactor*fixedCost-interval, fixedCost)
-	if backlog.ClientBytes > 0 {
-		bytes := backlog.ClientBytes + min(backlog.BackgroundBytes, plan.MaxBackgroundBytes)
-		cost := s.EstimateCost(Write, bytes) + s.EstimateCost(Sync, 0)
-		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
+	plan := CommitPlan{MaxDuration: max(commitDurationFactor*fixedCost-interval, fixedCost)}
+	if backlog.BackgroundBytes > 0 || s.hasWaitingRead(Urgent) || s.hasWaitingRead(Repair) {
+		interval = max(interval, copyingCommitSpacing*fixedCost)
 	}
-	if plan.Delay < negligibleDelay {
+	plan.Delay = min(interval, 2*commitLatencyGoal) - backlog.IdleTime
+	// A batch ends with the record that reaches its limit, which about doubles it.
+	pieceBytes := s.models[Write].estimateBytes(runTime/2) + 1
+	plan.MaxBackgroundBytes = pieceBytes
+	if backlog.ClientBytes > 0 {
+		cost := s.EstimateCost(Write, backlog.ClientBytes) + s.EstimateCost(Sync, 0)
+		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
+		plan.MaxBackgroundBytes -= pieceBytes / 2
+	}
+	switch readTime := s.waiting[ClientRead].cost; {
+	case plan.Delay < negligibleDelay:
 		plan.Delay = 0
+	case backlog.BackgroundBytes == 0:
+	case readTime > 0:
+		plan.Delay = min(plan.Delay, max(readTime, negligibleDelay))
+	default:
+		plan.EarlyBytes = pieceBytes
 	}
 	return plan
+}
+
+func (s *Scheduler) hasWaitingRead(class Class) bool {
+	first := s.waiting[class].getFirst()
+	return first != nil && first.Kind == Read
 }
 
 // EstimateCommitTime returns the duration of a commit that shares the disk with a backlog of reads.

@@ -10,7 +10,7 @@ import (
 // a goroutine waits for its turn, makes its system calls and reports their end.
 //
 // A nil Queue delays nothing, for tools and simulations that open a store without a device of its own.
-// It supports NewJob, RunOperation, GetRunBytes, PlanCommit, SetQueuedWriteBytes and IsMissHarmless.
+// It supports NewJob, RunOperation, GetRunBytes, GetSeekBytes, PlanCommit, SetQueuedWriteBytes and IsMissHarmless.
 type Queue struct {
 	origin time.Time
 	// These are copies of the scheduler's state, which every response reads.
@@ -102,6 +102,16 @@ func (q *Queue) GetRunBytes() int64 {
 	q.lockScheduler()
 	defer q.unlockScheduler()
 	return q.scheduler.GetRunBytes()
+}
+
+// GetSeekBytes calls Scheduler.GetSeekBytes.
+func (q *Queue) GetSeekBytes() int64 {
+	if q == nil {
+		return 0
+	}
+	q.lockScheduler()
+	defer q.unlockScheduler()
+	return q.scheduler.GetSeekBytes()
 }
 
 // PlanCommit calls Scheduler.PlanCommit.

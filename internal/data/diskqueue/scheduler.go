@@ -15,6 +15,7 @@
 package diskqueue
 
 import (
+	"math"
 	"time"
 
 	"photostore/internal/cluster/model"
@@ -267,9 +268,12 @@ func (s *Scheduler) getWindow(now time.Duration) time.Duration {
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
 	// A commit has already waited for further writes. It yields briefly, because a GET has the lower latency limit,
 	// and beyond that only to a backlog of reads, down to its floor.
-	exceedsFloor := s.load.shares[Commit]*float64(floorDivisors[Commit]) >= 1
+	exceedsFloor := s.load.shares[first.Class]*float64(floorDivisors[first.Class]) >= 1
 	if first.Class == Commit && (!exceedsFloor || s.waiting[ClientRead].cost < maxShortQueueTime) {
 		return first.submittedAt + min(s.EstimateCost(Sync, 0), maxCommitYieldTime)
+	}
+	if first.Class != Commit && exceedsFloor {
+		return math.MaxInt64
 	}
 	return max(first.submittedAt, s.servedAt[first.Class]) + first.cost*(floorDivisors[first.Class]-1)
 }

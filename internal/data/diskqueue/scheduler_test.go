@@ -223,9 +223,40 @@ func TestCommitsWaitOnlyOnABusyDiskAndWithinTheLatencyGoal(t *testing.T) {
 	busyPlan := f.PlanCommit(f.now, backlog)
 	require.Greater(t, busyPlan.Delay, 50*time.Millisecond)
 	require.Less(t, busyPlan.Delay, commitLatencyGoal)
-	require.Less(t, busyPlan.MaxBackgroundBytes, idlePlan.MaxBackgroundBytes)
 	backlog.ClientWaitTime = commitLatencyGoal
 	require.Zero(t, f.PlanCommit(f.now, backlog).Delay)
+}
+
+func TestCopiesAreWrittenBeforeTheirCommitWhileNoReadWaits(t *testing.T) {
+	f, backlog := newModelFixture(diskmodel.Simple), CommitBacklog{ClientBytes: 1, BackgroundBytes: 10 * photoBytes}
+	require.Positive(t, f.PlanCommit(f.now, backlog).EarlyBytes)
+
+	for range 3 {
+		f.submitOperation(Operation{Bytes: photoBytes}, func(error) {})
+	}
+	require.Zero(t, f.PlanCommit(f.now, backlog).EarlyBytes)
+
+	f.runFor(time.Second)
+	backlog.ClientWaitTime = commitLatencyGoal
+	duePlan := f.PlanCommit(f.now, backlog)
+	require.Zero(t, duePlan.EarlyBytes)
+	require.Positive(t, duePlan.MaxBackgroundBytes)
+}
+
+func TestClassAboveItsFloorOvertakesNoRead(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.load.addDiskTime(f.now, Repair, time.Second)
+	var order []Class
+	for _, class := range []Class{Commit, Repair, ClientRead} {
+		operation := Operation{Class: class, Bytes: thumbnailBytes}
+		if class == Commit {
+			operation.Bytes = 20 * photoBytes
+		}
+		f.submitOperation(operation, func(error) { order = append(order, class) })
+		f.runFor(100 * time.Millisecond)
+	}
+	f.runFor(time.Second)
+	require.Equal(t, []Class{Commit, ClientRead, Repair}, order)
 }
 
 func TestRateCapDelaysOnlyUnderTheSameLimit(t *testing.T) {

@@ -65,7 +65,7 @@ func (f *fetchPlan) startFetch() *Fetch {
 	fetch := &Fetch{Address: best.node.Address, Request: wire.FetchBlobsRequest{DiskID: best.node.Disk}, source: best}
 	request, totalBytes := &fetch.Request, 0
 	for p := best.findNextPull(); p != nil && len(fetch.pulls) < wire.MaxFetchCount; p = best.findNextPull() {
-		isComplete := totalBytes >= fetchBytes && !p.ref.ID.IsInSameRun(request.Blobs[len(request.Blobs)-1].ID)
+		isComplete := totalBytes >= fetchBytes && p.ref.ID.GetRun() != request.Blobs[len(request.Blobs)-1].ID.GetRun()
 		if totalBytes += int(p.ref.Size); isComplete || (totalBytes > model.MaxBlobSize && len(fetch.pulls) > 0) {
 			break
 		}

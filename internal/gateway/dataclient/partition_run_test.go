@@ -38,7 +38,7 @@ func TestSmallBlobsShareThePartitionOfTheNextLargeOne(t *testing.T) {
 		var previous model.BlobID
 		for _, size := range test.sizes {
 			id := planBlobWrite(selector, placementMap, size, nil)
-			if !id.IsInSameRun(previous) {
+			if id.GetRun() != previous.GetRun() {
 				runLengths = append(runLengths, 0)
 			}
 			require.NotEqual(t, previous, id)

@@ -1,0 +1,62 @@
+package blobstore
+
+import (
+	"time"
+
+	"photostore/internal/data/diskqueue"
+)
+
+// openCommit is a series of writes that share one fsync. It holds commitMutex from beginCommit to finishCommit.
+type openCommit struct {
+	job                        *diskqueue.Job
+	written, failed, abandoned requestList
+	writeErr                   error
+	// needsSync means that no further write can join the commit.
+	needsSync bool
+}
+
+func (s *Store) beginCommit() *openCommit {
+	s.commitMutex.Lock()
+	return &openCommit{job: s.options.Queue.NewJob(diskqueue.Commit)}
+}
+
+// extendCommit writes batch. Only a direct write can be followed by another, because a buffered one reaches
+// the disk in the fsync.
+func (s *Store) extendCommit(commit *openCommit, batch requestList, prefersDirect bool) {
+	if len(batch.requests) == 0 {
+		commit.needsSync = true
+	} else if err := s.writeBatch(commit.job, batch, prefersDirect || commit.written.bytes > 0); err != nil {
+		commit.failed, commit.writeErr, commit.needsSync = batch, s.classifyWriteError(err), true
+	} else {
+		commit.written.addRequests(batch)
+		commit.needsSync = !prefersDirect || s.writer.directFile == nil || s.writer.isFull()
+	}
+}
+
+// finishCommit adds the waiting writes, syncs and answers them all. It returns the sizes of the commit and of the
+// writes that wait after it.
+//
+// The writes that arrive during the transfer of a large record join its commit. They would otherwise wait for
+// its fsync and for the whole next commit. journal/hard-disk-commits.md has the measurements.
+func (s *Store) finishCommit(commit *openCommit, plan diskqueue.CommitPlan) (committed, remaining queueSize) {
+	if commit.written.bytes > 0 {
+		plan.MaxBackgroundBytes = 0 // The background writes have had their part.
+	}
+	for deadline := time.Now().Add(plan.MaxDuration); !commit.needsSync; {
+		batch := s.queue.popBatch(&plan, &commit.abandoned)
+		s.extendCommit(commit, batch, batch.hasLargeRecord())
+		commit.needsSync = commit.needsSync || !time.Now().Before(deadline)
+	}
+	var syncErr error
+	if len(commit.written.requests) > 0 {
+		syncErr = s.publishRecords(commit.job, commit.written.requests)
+	}
+	commit.job.Finish()
+	s.commitMutex.Unlock()
+	backlog, queuedCount := s.queue.getBacklog()
+	commit.written.finishRequests(syncErr)
+	commit.failed.finishRequests(commit.writeErr)
+	commit.abandoned.finishRequests(errWriteAbandoned)
+	return queueSize{len(commit.written.requests), commit.written.bytes},
+		queueSize{queuedCount, int(backlog.ClientBytes + backlog.BackgroundBytes)}
+}
