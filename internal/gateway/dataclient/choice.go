@@ -26,9 +26,9 @@ const (
 )
 
 const (
-	// negligibleWriteLatency is a sixth of the clients' latency limit for a PUT. Avoiding a node that is within it
+	// negligibleWriteLatency is a tenth of the clients' latency limit for a PUT. Avoiding a node that is within it
 	// would only make the bytes uneven.
-	negligibleWriteLatency = 40 * time.Millisecond
+	negligibleWriteLatency = 25 * time.Millisecond
 	// saturatedQueueLength is the number of pending writes that fill one commit of photos.
 	saturatedQueueLength = 4
 	// queueComparisonCount is the number of partitions that a write compares while the disks are busy.
