@@ -45,7 +45,8 @@ A later review reproduced three more ways in which a deleted photo returned (036
 For the second, two simpler rules were rejected. Leaving every upload that began before the backup would also leave the acknowledged ones that were in flight.
 The deletion log shows only the deletes of keys that existed, and an application that cleans up after a failed upload deletes an absent key.
 The first fix stored in each descriptor the log index that the gateway knew, and excluded only later changes (0362339). The [fault schedule](recovery-under-faults.md)
-refuted it with its fifth seed: a gateway can store an abandoned PUT's blob after the DELETE, and only the commit is refused.
+refuted it with its fifth seed: a gateway can store an abandoned PUT's blob after the DELETE, and only the commit is refused. It can even do so after the backup,
+so the descriptor now has the time at which the request arrived.
 
 ## Moving or copying
 

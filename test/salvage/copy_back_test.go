@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"testing"
 
@@ -87,4 +88,27 @@ func TestRefusedUploadDoesNotUndoADelete(t *testing.T) {
 	require.Empty(t, listVersionKeys(t, c.photos))
 	require.Equal(t, http.StatusNotFound, c.getSignedStatus(buckets[1], "photo"))
 	c.openBucket("salvaged-photos").RequireObject("photo", []byte("refused"))
+}
+
+func TestUploadThatAPausedGatewayStoresAfterTheBackupDoesNotUndoADelete(t *testing.T) {
+	c := startCluster(t, 3)
+	otherGateway := c.AddNodes(harness.RoleGateway, 1)[0]
+	c.WaitForReadiness(otherGateway)
+	delayed := c.OpenBucket("photos", otherGateway)
+	delayed.PutRandomObject("photo", 100)
+	c.Pause(otherGateway)
+	sent, result := make(chan struct{}), make(chan error, 1)
+	ctx := httptrace.WithClientTrace(t.Context(),
+		&httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { close(sent) }})
+	go func() { result <- delayed.PutObject(ctx, "photo", []byte("abandoned")) }()
+	<-sent
+	c.WaitForGracePeriods(1)
+	c.Run("background", "gc-grace", "15m")
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+	backup := c.takeBackup()
+	c.Resume(otherGateway)
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(<-result))
+
+	c.runDrill(backup)
+	require.Empty(t, listVersionKeys(t, c.photos))
 }

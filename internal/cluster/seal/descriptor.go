@@ -40,6 +40,8 @@ type Descriptor struct {
 	FirstWrittenAt  int64           `cbor:"58,keyasint,omitempty"`
 	// IsSalvageCopy means that salvage wrote the blob, so its metadata describes the client's upload.
 	IsSalvageCopy bool `cbor:"59,keyasint,omitempty"`
+	// RequestAge is how many milliseconds before WrittenAt the request of an object's last blob had arrived.
+	RequestAge int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

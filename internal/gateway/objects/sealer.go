@@ -23,6 +23,8 @@ type sealer struct {
 	// common has the fields that all descriptors share, and attributes belong to the last one.
 	common     seal.Descriptor
 	attributes model.Attributes
+	// arrivedAt is metaclient.RequestTiming.ArrivedAt, or zero.
+	arrivedAt time.Time
 
 	// dataKey is nil while the cluster has model.Format1. The blobs are then stored as they are.
 	dataKey *model.DataKey
@@ -67,10 +69,13 @@ func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoin
 	if s.dataKey == nil {
 		return blob
 	}
-	descriptor := s.common
-	descriptor.WrittenAt, descriptor.Index, descriptor.Summary = time.Now().UnixMicro(), len(s.seals), summary
+	descriptor, now := s.common, time.Now()
+	descriptor.WrittenAt, descriptor.Index, descriptor.Summary = now.UnixMicro(), len(s.seals), summary
 	if summary != nil {
 		trimAttributes(summary)
+		if !s.arrivedAt.IsZero() {
+			descriptor.RequestAge = now.Sub(s.arrivedAt).Milliseconds()
+		}
 	}
 	blob.cipher = seal.GenerateCipher(s.dataKey, data.Len())
 	blob.label.Descriptor = blob.cipher.SealDescriptor(&descriptor, s.label.Bucket, s.label.Key)

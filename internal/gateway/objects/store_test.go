@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 )
 
@@ -24,7 +25,9 @@ func generateBytes(size int) []byte {
 }
 
 func putPayload(t *testing.T, store *Store, payload Payload) (*model.Object, error) {
-	return store.Put(t.Context(), PutRequest{Bucket: store.index.(*testCluster).bucket, Key: "key", Payload: payload})
+	return store.Put(t.Context(), PutRequest{
+		Requester: metaclient.NoRequester, Bucket: store.index.(*testCluster).bucket, Key: "key", Payload: payload,
+	})
 }
 
 func putBytes(t *testing.T, store *Store, data []byte) *model.Object {

@@ -44,12 +44,15 @@ func (s *salvager) mayHaveLostDuplicate(id model.BlobID) bool {
 // maxRequestAge is how long a request can have waited, for example for a paused gateway, and still be authentic.
 const maxRequestAge = 15 * time.Minute
 
-// mayUndoChange reports whether found could undo a change that the backup has (invariant I6). An upload that was
-// stored before the backup, and that the backup lacks, was either in flight or has failed. The disks do not show
+// mayUndoChange reports whether found could undo a change that the backup has (invariant I6). An upload that
+// began before the backup, and that the backup lacks, was either in flight or has failed. The disks do not show
 // when its client gave up, so any recent change to its key or bucket may have followed that.
 func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName, key string) (bool, error) {
-	writtenAt := time.UnixMicro(found.writtenAt)
-	if found.last == nil || !s.isRestoredFromBackup || writtenAt.UnixMilli() > s.history.GetLastPoint().Time {
+	if found.last == nil || !s.isRestoredFromBackup {
+		return false, nil
+	}
+	arrivedAt := time.UnixMicro(found.writtenAt).UnixMilli() - found.last.RequestAge
+	if arrivedAt > s.history.GetLastPoint().Time {
 		return false, nil
 	}
 	// The index has forgotten the changes below the backup's floor, and all of them once the restore is finished.
@@ -62,11 +65,11 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 		return false, err
 	}
 	versions, err := indexread.ReadKey(ctx, s.index, bucket, key)
-	if err != nil || (len(versions) > 0 && versions[0].ModifiedAt > writtenAt.Add(-maxRequestAge).UnixMilli()) {
+	if err != nil || (len(versions) > 0 && versions[0].ModifiedAt > arrivedAt-maxRequestAge.Milliseconds()) {
 		return true, err
 	}
 	query := &indexquery.RestoredChangeQuery{Name: bucketName}
-	if bucket != nil && bucket.CreatedAt <= writtenAt.UnixMilli() {
+	if bucket != nil && bucket.CreatedAt <= arrivedAt {
 		query = &indexquery.RestoredChangeQuery{Bucket: bucket.ID, Name: key}
 	}
 	result, _, err := s.index.Query(ctx, indexquery.Query{RestoredChange: query})
