@@ -13,13 +13,13 @@ against 17cd21c. `perf record -g` then showed the differences for each role.
 
 | Cause | Added µs for each request, of about 125 on 16 cores |
 |---|--:|
-| Page faults of the members, whose heap may double since [its pacing was deleted](index-packages.md#deleted-mechanisms). They had ended after 25 s of load | 2.3 |
+| Page faults of the members, whose heap may double since [its pacing was deleted](index-packages.md#deleted-mechanisms). They had ended after about 900,000 requests | 2.3 |
 | The members' CBOR: each batch was decoded three times instead of twice, and a query's result had gained fields, which reflection visits even when they are empty | 2.0, including some of those faults |
 | The gateway drew up to 64 partitions for a write while nodes seemed late | 0.8 |
 | The gateway read each upload into new memory, because the cache [without slabs](cache-marking.md) kept the pooled buffers | 0.6 |
 | The data nodes, in no single function | 1.1 |
 
-The suspects had been the clock in admission, the disk queue, the leader's table of arrivals and the new signature checks. None of them was visible in the profiles.
+The suspects had been the clock in admission, the disk queue, the leader's table of arrivals and the new signature checks. None of them stood out in the profiles.
 
 ## Options
 
