@@ -19,10 +19,10 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [ReadIndex beside the fetch](quorum-reads.md#two-designs) | Rejected. | A GET took 4.2 round trips against 3.3. | - | ac76997 |
 | [Batches in the metadata client](metadata-client.md) | One batch is in flight, and another if it is late or full. | Lookups reach 642,000/s against 51,700. | `cluster/metaclient/batcher.go` | 61398e8 |
 | [I6 behind a proxy](delayed-mutations.md) | A delayed command keeps its old log index. [Arrival times](arrival-times.md) supersede its conflicts between gateways. | - | `cluster/metaclient/commit_delay.go` | 4f30d8f |
-| [A paused gateway](pause-detection.md) | It refuses the mutations that waited for it. | - | `gateway/pause.go` | 6808721 |
+| [A paused gateway](pause-detection.md) | Superseded by [arrival times](arrival-times.md). It refuses the mutations that waited for it only in format 1. | - | `gateway/pause.go` | 6808721 |
 | [Raising the format](format-upgrade.md) | The leader raises it once no older process calls. | - | `meta/metanode/upgrade.go` | d2931b7 |
 | [Arrival times decide the conflicts of I6](arrival-times.md) | Kept | 503 for one key through 12 gateways: 58 of 738 to 0 of 3,613 (one run) | `cluster/arrivals/table.go` | 58faec3 |
-| [A large write that a later one overtakes](backdated-writes.md) | It is backdated unless a request has seen its absence. | 503 for an overtaken copy: 12 of 12 to 0 of 12 | `meta/index/apply/backdating.go` | - |
+| [A large write that a later one overtakes](backdated-writes.md) | It is backdated unless a request has seen its absence. | 503 for an overtaken copy: 12 of 12 to 0 of 12 | `meta/index/apply/backdating.go` | 1ed6799 |
 | [A member whose index differs](divergent-member.md) | Kept | - | `meta/consensus/replica/checksum.go` | b5ba4b7, b248cf6 |
 | [Pacing, measured alone](pacing-alone.md) | Kept | +10% in a closed loop (12 of 12 pairs); highest open-loop rate unresolved | `cluster/metaclient/pacing.go` | 17cd21c |
 
@@ -89,7 +89,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Wider read window under a backlog](disk-queue.md) | Kept | 477 to 605 requests/s on reordering disks, one run | `data/diskqueue/scheduler.go` | 5191478 |
 | [Background work paced by fixed latencies](reconcile-loop.md) | Deleted; see disk-queue.md | Held a repair on hard disks at 3 to 5 MB/s | - | deleted in 7290ba2 |
 | [Progress file and batched erasure](disk-flushes.md) | Kept | Together, 2.1 to 1.9 flushes a PUT; the file alone, GET p99 44 to 39 ms in a model | `data/blobstore/progress.go` | a7c5fcd |
-| [Erasing a retired disk](retired-disks.md) | Kept | - | `data/reconcile/retirement.go` | d629157 |
+| [Erasing a retired disk](retired-disks.md) | Kept. A view of the retirement replaces the floor | Object names left on the disk: 226 to 0 | `data/reconcile/retirement.go` | d629157 |
 | [Earlier compaction when space is low](space-reclamation.md) | Kept | 7% failed PUTs to none at 79% live data | `data/blobstore/space.go` | 7290ba2 |
 | [Erasure in idle time](disk-flushes.md) | Kept | GET p99 182 to 47 ms at 457 requests/s, on a shared machine | `data/blobstore/erase.go` | 5262b48 |
 | [Flash cache](flash-cache.md) | Kept: a FIFO queue of regions for each size class | From 200 to about 650 requests/s with 2% flash, and 950 with 10%, together with the disk queue | `data/flashcache` | 996eeb9, dc50f7e |
@@ -103,7 +103,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | Decision | Verdict | Gain by itself | Source | Commit |
 |---|---|---|---|---|
 | [The transport](transport.md) | One multiplexed protocol runs over TLS. | A small call takes 12 µs of CPU, against 60 to 90 for gRPC. | `cluster/rpc` | 8bd6b39 |
-| [Partial partitions](partial-partitions.md) | The transport relays calls. | - | `cluster/rpc` | d2931b7 |
+| [Partial partitions](partial-partitions.md) | The transport relays calls, and replaces a connection in TCP backoff. | Longest stall after a partition: 2.3 to 1.0 s | `cluster/rpc` | d2931b7 |
 | [Failed and late data nodes](routing-around-data-nodes.md) | Late calls are hedged. | A frozen node causes no error instead of 902. | `gateway/dataclient` | ed6d311 |
 | [Large writes](large-writes.md) | A blob is written from the buffer that received it. | A PUT of 2 MiB takes 17.1 ms of CPU instead of 19.4. | `data/blobstore` | 6049b24 |
 | [AES-GCM in assembly](large-writes.md#where-the-cpu-time-goes) | Rejected. | It saved 0.8 of 15.8 ms. | - | e585ac8, 23be598 |
@@ -199,4 +199,5 @@ These entries record series of runs and readings of the code.
 - [Throughput with 2 MiB objects](large-objects.md)
 - [The figures of release 0.1.0](performance-0.1.0.md)
 - [Checks of release 0.3.0](checks-of-release-0.3.0.md)
+- [Running the systemd units and the image](units-and-image.md)
 - [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)

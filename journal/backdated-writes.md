@@ -35,6 +35,7 @@ of each backdated version against the delivered listings and the abandoned reque
 
 Seed 10000691 then found a third schedule. A stall delayed the creation of the upload, a later DELETE committed before it, and a PUT after it.
 The abandoned version came to lie above the delete marker. With versioning, the upload must therefore have been created within the first 250 ms.
+With that rule (ca5fcf5), 48,000 seeds with 4,407 backdated writes passed.
 
 ## What still gets 503
 

@@ -99,3 +99,9 @@ to 593 MiB. The copies now share 32 MiB, and a request that finds no room waits 
 lookup ends would need a second goroutine, because the handler's is blocked on the client.
 
 The eviction of slow clients at a limit was later [replaced](finishing-slow-transfers.md) by the refusal of new transfers.
+
+## Dirty pages under a memory limit
+
+In a version 1 cgroup of 512 MiB, the spool's dirty pages reached 293 to 299 MiB in three runs. In two, samples of the kernel stacks showed page faults of the gateway
+waiting in reclaim, for up to about 1% of the time. That cgroup version does not throttle a writer. Forcing the spool's writeback was rejected on paper, because every
+slow byte would then go to the disk. Such a stall now delays uploads and [no longer refuses them](pause-detection.md).
