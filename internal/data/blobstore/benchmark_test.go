@@ -84,7 +84,7 @@ func BenchmarkReclaim(b *testing.B) {
 				store := openStore(b, Options{Directory: b.TempDir()})
 				deleteAllButEvery(b, store, putBlobs(b, store, newBlobGenerator(0), 512<<20/size, size), 2)
 				b.StartTimer()
-				copiedBytes = runUntilDone(b, store.CompactStep)
+				copiedBytes = runUntilDone(b, store.reclaimStep)
 			}
 			b.ReportMetric(float64(copiedBytes>>20), "copied-MiB")
 		})

@@ -43,9 +43,8 @@ type compaction struct {
 	skippedRecord bool
 }
 
-// CompactStep does one small step of returning the space of deleted blobs to the file system. In
-// order of preference it removes a segment without live records, erases deleted records in
-// place, or copies live records out of a segment with much garbage. Call it until Done, and
+// CompactStep does one small step of returning the space that EraseStep leaves allocated. It removes a segment
+// without live records, or copies live records out of a segment with much garbage. Call it until Done, and
 // again every few seconds: it performs no I/O when there is no work.
 func (s *Store) CompactStep() (Progress, error) {
 	s.maintenanceMutex.Lock()
@@ -59,23 +58,16 @@ func (s *Store) CompactStep() (Progress, error) {
 }
 
 func (s *Store) runCompactionStep() (Progress, error) {
-	if s.compaction != nil && s.findChangedSegment((*catalog.Segment).IsRemovable) == nil {
-		return s.copyRecords()
+	if seg := s.findChangedSegment((*catalog.Segment).IsRemovable); seg != nil {
+		return Progress{}, s.removeSegment(seg)
 	}
-	// A copy-on-write file system needs free space for an overwrite, which only copying can provide.
-	hadWork, erasureErr := s.runErasureStep()
-	_, isSyncError := errors.AsType[syncError](erasureErr)
-	isErasureBlocked := isOutOfSpace(erasureErr) && !isSyncError && s.compaction == nil
-	if hadWork && !isErasureBlocked {
-		return Progress{}, erasureErr
+	if s.compaction != nil {
+		return s.copyRecords()
 	}
 	if seg := s.selectSegmentToCopy(); seg != nil {
 		s.sealSegment(seg)
 		s.compaction = &compaction{segment: seg, remaining: s.collectEntries(seg.Number)}
 		return Progress{}, nil
-	}
-	if erasureErr != nil {
-		return Progress{}, erasureErr
 	}
 	return Progress{Done: true}, s.updateReserveFile()
 }
@@ -104,19 +96,36 @@ func (s *Store) selectSegmentToCopy() *catalog.Segment {
 		minPercent = lowSpaceGarbagePercent
 	}
 	var best *catalog.Segment
+	var bestGarbageBytes int64
 	for _, seg := range s.catalog.ListChangedSegments() {
-		garbageBytes := seg.GetGarbageBytes()
+		garbageBytes := seg.GetGarbageBytes() - s.countFutureHoleBytes(seg)
 		isCopyable := seg.CorruptCount == 0 && !seg.HasUnreadablePages
 		hasEnoughGarbage := garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.AllocatedBytes*minPercent
 		if isCopyable && hasEnoughGarbage {
-			if best == nil || garbageBytes*best.AllocatedBytes > best.GetGarbageBytes()*seg.AllocatedBytes {
-				best = seg
+			if best == nil || garbageBytes*best.AllocatedBytes > bestGarbageBytes*seg.AllocatedBytes {
+				best, bestGarbageBytes = seg, garbageBytes
 			}
 		} else if len(seg.UnsyncedDeletions) == 0 && !seg.NeedsErasure() && !seg.HasUnsavedFlags {
 			delete(s.catalog.ChangedSegments, seg.Number)
 		}
 	}
 	return best
+}
+
+// countFutureHoleBytes returns the garbage that the erasure will free without a copy.
+func (s *Store) countFutureHoleBytes(seg *catalog.Segment) (totalBytes int64) {
+	addExtent := func(extent segment.Extent) {
+		if extent.GetSize() >= minHoleBytes && !s.directory.holesKeepSpace {
+			totalBytes += extent.GetSize()
+		}
+	}
+	for _, e := range seg.UnsyncedDeletions {
+		addExtent(e.GetExtent())
+	}
+	for _, extent := range seg.PendingErasures {
+		addExtent(extent)
+	}
+	return totalBytes
 }
 
 func (s *Store) sealSegment(seg *catalog.Segment) {

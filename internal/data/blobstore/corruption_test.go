@@ -249,7 +249,7 @@ func TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord(t *testing.T) {
 	for _, blob := range blobs {
 		require.NoError(t, store.Delete(blob.Ref.ID))
 	}
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	require.NoError(t, store.Close())
 
 	requireStored(t, openStore(t, Options{FS: fs}), blobs[3])

@@ -141,7 +141,7 @@ func (c *crashSimulation) runRandomOperation() {
 		}
 	default:
 		for range 3 {
-			progress, _ := c.store.CompactStep()
+			progress, _ := c.store.reclaimStep()
 			c.copiedBytes += progress.Bytes
 		}
 	}

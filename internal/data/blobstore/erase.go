@@ -46,7 +46,7 @@ const (
 )
 
 // EraseStep does one small step of erasing deleted blobs. It copies nothing, so it needs no budget.
-// Call it until Done. CompactStep does the same work, but only between two segments that it copies.
+// Call it until Done.
 func (s *Store) EraseStep() (Progress, error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()

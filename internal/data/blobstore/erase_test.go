@@ -61,7 +61,7 @@ func TestDeletedBlobsLeaveNoBytesInAnyFile(t *testing.T) {
 		store := openStore(t, options)
 		kept, deleted := putMixedBlobs(t, store)
 		deleteBlobs(t, store, deleted)
-		require.Zero(t, runUntilDone(t, store.CompactStep), "nothing is copied")
+		require.Zero(t, runUntilDone(t, store.reclaimStep), "nothing is copied")
 		requireErased(t, store, deleted...)
 		requireStored(t, store, append(kept, putBlobs(t, store, newBlobGenerator(2), 2, 100)...)...)
 		require.NoError(t, store.Close())
@@ -132,7 +132,7 @@ func TestCompactionProceedsWhenErasureHasNoSpace(t *testing.T) {
 	blobs := putBlobs(t, store, newBlobGenerator(5), 20, 30_000)
 	isOverwriteRefused = true
 	deleteBlobs(t, store, blobs[5:])
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	requireErased(t, store, blobs[5:]...)
 	requireStored(t, store, blobs[:5]...)
 }

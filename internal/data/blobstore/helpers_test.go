@@ -125,6 +125,19 @@ func requireCode(t testing.TB, expected model.Code, err error) {
 	require.Equal(t, expected, model.CodeOf(err), "error: %v", err)
 }
 
+// reclaimStep erases, and compacts when the erasure is done or lacks space, as a node's maintainer does.
+func (s *Store) reclaimStep() (Progress, error) {
+	progress, erasureErr := s.EraseStep()
+	if erasureErr == nil && !progress.Done {
+		return progress, nil
+	}
+	progress, err := s.CompactStep()
+	if err == nil && progress.Done {
+		err = erasureErr
+	}
+	return progress, err
+}
+
 // runUntilDone calls step until it reports Done, and returns the sum of its Bytes.
 func runUntilDone(t testing.TB, step func() (Progress, error)) (totalBytes int64) {
 	t.Helper()

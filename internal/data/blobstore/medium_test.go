@@ -108,7 +108,7 @@ func TestRestartKeepsTheCopyThatTheMediumHolds(t *testing.T) {
 			require.Error(t, store.Close())
 
 			store = disk.openStore()
-			runUntilDone(t, store.CompactStep)
+			runUntilDone(t, store.reclaimStep)
 			kept, err := store.findEntry(blobs[0].Ref.ID)
 			require.NoError(t, err)
 			require.EqualValues(t, 1, kept.Segment)
@@ -142,7 +142,7 @@ func testEveryKindOfIO(t *testing.T, disk loopDisk) {
 	store := disk.openStore()
 	kept, deleted := putMixedBlobs(t, store)
 	deleteBlobs(t, store, deleted)
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	require.NoError(t, store.Close())
 	require.NoError(t, os.Remove(filepath.Join(disk.directory, segment.Number(1).FormatFileName(segment.IndexSuffix))))
 
@@ -170,7 +170,7 @@ func TestDeletingEverySecondPhotoReturnsItsSpaceOnBtrfs(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	store = disk.openStore()
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	require.Greater(t, measureFreeBytes()-freeBytes, int64(0.9*photoCount/2*photoBytes))
 	requireStored(t, store, blobs...)
 }

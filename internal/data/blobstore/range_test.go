@@ -161,7 +161,7 @@ func TestFileRangeOutlivesACompaction(t *testing.T) {
 	require.NoError(t, err)
 
 	deleteAllButEvery(t, store, blobs, 2)
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	_, err = store.directory.statSegment(before.Segment)
 	require.True(t, isNotExist(err), "the segment was removed")
 	require.True(t, bytes.Equal(blobs[0].Data[10:][:69_000], readFileRange(t, pages, 69_000)))

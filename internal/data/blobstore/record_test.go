@@ -23,7 +23,7 @@ func TestDescriptorsSurviveCompactionScanAndIndexFile(t *testing.T) {
 		blobs = append(blobs, blob)
 	}
 	blobs = append(blobs, deleteAllButEvery(t, store, putBlobs(t, store, generator, 50, 50_000), 50)...)
-	require.Positive(t, runUntilDone(t, store.CompactStep))
+	require.Positive(t, runUntilDone(t, store.reclaimStep))
 	requireStored(t, store, blobs...)
 	requireStored(t, openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}), blobs...)
 	require.NoError(t, store.Close())

@@ -24,18 +24,18 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 				emptyBytes := measureDirectory(t, options)
 				blobs := deleteAllButEvery(t, store,
 					putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
-				runUntilDone(t, store.CompactStep)
+				runUntilDone(t, store.reclaimStep)
 				require.Less(t, measureDirectory(t, options), store.GetUsage().Bytes*3/2)
 				require.NoError(t, store.Close())
 
 				store = openStore(t, options)
 				requireStored(t, store, blobs...)
 				require.EqualValues(t, len(blobs), store.GetUsage().Blobs)
-				require.Zero(t, runUntilDone(t, store.CompactStep), "a restart creates no work")
+				require.Zero(t, runUntilDone(t, store.reclaimStep), "a restart creates no work")
 				for _, blob := range blobs {
 					require.NoError(t, store.Delete(blob.Ref.ID))
 				}
-				runUntilDone(t, store.CompactStep)
+				runUntilDone(t, store.reclaimStep)
 				require.Equal(t, emptyBytes, measureDirectory(t, options))
 				require.Zero(t, store.GetUsage().FileBytes)
 			})
@@ -52,13 +52,13 @@ func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
 		blobs := deleteAllButEvery(t, store, fillStore(t, store, newBlobGenerator(2)), 2)
 		corrupt := blobs[5]
 		flipRecordByte(t, store, corrupt.Ref.ID, segment.HeaderSize)
-		runUntilDone(t, store.CompactStep)
+		runUntilDone(t, store.reclaimStep)
 		require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
 		flipRecordByte(t, store, corrupt.Ref.ID, segment.HeaderSize)
 		requireStored(t, store, blobs...)
 
 		require.NoError(t, store.Delete(corrupt.Ref.ID))
-		runUntilDone(t, store.CompactStep)
+		runUntilDone(t, store.reclaimStep)
 		require.NotContains(t, store.catalog.Segments, segment.Number(1))
 	})
 }
@@ -93,7 +93,7 @@ func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
 		for _, blob := range blobs[:deletedCount] {
 			require.NoError(t, store.Delete(blob.Ref.ID))
 		}
-		runUntilDone(t, store.CompactStep)
+		runUntilDone(t, store.reclaimStep)
 		require.NoError(t, store.CheckDisk())
 		requireStored(t, store, append(blobs[deletedCount:], putBlobs(t, store, generator, 1, 100)...)...)
 	})
@@ -123,14 +123,14 @@ func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
 	}))
 	store, generator := openStore(t, Options{FS: fs, Directory: "/data"}), newBlobGenerator(5)
 	blobs := putBlobs(t, store, generator, 100, 100_000)
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	require.Positive(t, store.reserveFileBytes)
 
 	outOfSpace.Store(true)
 	requireCode(t, model.CodeDiskFull, putBlob(store, generator.generateBlob(100)))
 	requireStored(t, store, blobs...)
 	blobs = deleteAllButEvery(t, store, blobs, 2)
-	runUntilDone(t, store.CompactStep)
+	runUntilDone(t, store.reclaimStep)
 	require.LessOrEqual(t, int(store.GetUsage().GarbageBytes), len(blobs), "over one byte of padding for a record")
 	require.NoError(t, store.CheckDisk())
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
@@ -209,7 +209,7 @@ func TestOverwritesOfSmallBlobsNeverFillADiskWith80PercentLiveData(t *testing.T)
 		}
 		require.NoError(t, store.CheckDisk())
 		require.False(t, store.GetUsage().Full)
-		runUntilDone(t, store.CompactStep)
+		runUntilDone(t, store.reclaimStep)
 	}
 	requireStored(t, store, blobs...)
 }

@@ -195,7 +195,7 @@ func TestConcurrentOperationsNeverLoseOrMisreportABlob(t *testing.T) {
 		store := openStore(t, options)
 		var clients, background sync.WaitGroup
 		stop := make(chan struct{})
-		for _, step := range []func() (Progress, error){store.CompactStep, store.ScrubStep} {
+		for _, step := range []func() (Progress, error){store.reclaimStep, store.ScrubStep} {
 			background.Go(func() {
 				for {
 					select {

@@ -18,7 +18,7 @@ import (
 const (
 	// maintenanceInterval is how often an idle maintainer looks for work.
 	maintenanceInterval = 2 * time.Second
-	// erasureInterval is the longest delay that a pause, a cap or a compaction adds to an erasure.
+	// erasureInterval replaces it for the erasure on a busy disk, and during a pause or a compaction.
 	erasureInterval = 10 * time.Second
 )
 
@@ -44,6 +44,8 @@ type Maintainer struct {
 	rateCap   diskqueue.RateCap
 	compactAt time.Time
 	eraseAt   time.Time
+	// erasureYieldsUntil is the end of the turn of compaction and the scrub between two steps of an erasure.
+	erasureYieldsUntil time.Time
 	// scrubCredit is the number of bytes that the scrub owes as of creditedAt.
 	scrubCredit float64
 	creditedAt  time.Time
@@ -83,18 +85,37 @@ func (m *Maintainer) RequestErasure() {
 // Run calls Step until ctx ends.
 func (m *Maintainer) Run(ctx context.Context) { wait.RunSteps(ctx, m.wakeups, m.Step) }
 
-// Step does one step of compaction and one of the scrub, where due, and returns the delay until the next.
+// Step does one step of the work that is due, and returns the delay until the next.
+//
+// A long erasure gets half of the time. On a hard disk, small blobs can be deleted faster than they are erased,
+// and only compaction frees their space.
 func (m *Maintainer) Step() time.Duration {
 	start, usage := m.Clock(), m.Store.GetUsage()
 	m.creditScrub(start, float64(usage.FileBytes-usage.GarbageBytes))
-	if usage.Failure == nil && m.eraseDeletedBlobs(start) {
+	if usage.Failure != nil {
+		return maintenanceInterval
+	}
+	if m.isErasureRequested.Swap(false) {
+		m.eraseAt, m.compactAt = start, start
+	}
+	if !start.Before(m.eraseAt) && !start.Before(m.erasureYieldsUntil) && m.eraseDeletedBlobs(start) {
+		end := m.Clock()
+		m.erasureYieldsUntil = end.Add(end.Sub(start))
 		return 0
 	}
+	delay := m.compactAndScrub(start, usage.Full)
+	if delay > 0 {
+		m.erasureYieldsUntil = start
+	}
+	return max(0, min(delay, m.eraseAt.Sub(m.Clock())))
+}
+
+// compactAndScrub does one step of each, where due, and returns the delay until the next.
+func (m *Maintainer) compactAndScrub(start time.Time, isFull bool) time.Duration {
 	settings := m.GetSettings()
 	isPaused := settings.BackgroundPaused
 	// A pause must not keep a full disk from reclaiming space.
-	isSuspended := isPaused && !usage.Full
-	if usage.Failure != nil || isSuspended {
+	if isPaused && !isFull {
 		return maintenanceInterval
 	}
 	if readyAt := m.rateCap.GetReadyTime(settings.BackgroundBytesPerSecond); start.Before(readyAt) {
@@ -120,14 +141,8 @@ func (m *Maintainer) Step() time.Duration {
 	return max(0, m.compactAt.Sub(m.Clock()))
 }
 
-// eraseDeletedBlobs does one step of erasure if it is due, and reports whether more steps follow.
+// eraseDeletedBlobs does one step of erasure, and reports whether more steps follow.
 func (m *Maintainer) eraseDeletedBlobs(now time.Time) bool {
-	if m.isErasureRequested.Swap(false) {
-		m.eraseAt, m.compactAt = now, now
-	}
-	if now.Before(m.eraseAt) {
-		return false
-	}
 	progress, err := m.Store.EraseStep()
 	if err != nil {
 		m.Logger.Warn("the erasure of deleted blobs failed and will be retried", "error", err)
@@ -155,8 +170,8 @@ func (m *Maintainer) runCompactionStep(now time.Time) (int64, error) {
 	progress, err := m.Store.CompactStep()
 	if progress.Done {
 		m.compactAt = now.Add(maintenanceInterval)
-		if m.Store.ShouldDeferReclaim() && m.compactAt.Before(m.eraseAt) {
-			m.compactAt = m.eraseAt // A step of compaction first erases.
+		if !m.Store.ShouldDeferReclaim() && m.compactAt.Before(m.eraseAt) {
+			m.eraseAt = m.compactAt
 		}
 	}
 	m.compactedBytes.Add(float64(progress.Bytes))

@@ -95,12 +95,27 @@ func TestPauseDoesNotDelayErasure(t *testing.T) {
 	require.Equal(t, make([]byte, len(f.stored)), f.stored)
 }
 
+func TestEndlessErasureLeavesTimeForCompactionAndTheScrub(t *testing.T) {
+	f := newMaintainerFixture(t)
+	for index := range byte(190) {
+		require.NoError(t, f.Store.Delete(model.BlobID{15: index}))
+		stepEnd := f.now.Add(time.Second)
+		f.Clock = func() (now time.Time) {
+			now, f.now = f.now, stepEnd
+			return now
+		}
+		f.Step()
+	}
+	require.Positive(t, testutil.ToFloat64(f.scrubbedBytes))
+	require.Positive(t, testutil.ToFloat64(f.compactedBytes))
+}
+
 func TestErasureOnANearlyFullDiskWaitsForNoIntervalOrCap(t *testing.T) {
 	for capacityBytes, isErasureExpected := range map[int64]bool{900_000: true, 900_000_000: false} {
 		f := newMaintainerFixtureWithCapacity(t, capacityBytes)
 		f.settings = model.Settings{BackgroundBytesPerSecond: 1}
 		f.RequestScrub()
-		f.runFor(time.Second)
+		f.runFor(2 * maintenanceInterval)
 		require.NoError(t, f.Store.Delete(f.blob.Ref.ID))
 		require.Equal(t, isErasureExpected, len(f.wakeups) > 0, "capacity %d", capacityBytes)
 		f.Step()
