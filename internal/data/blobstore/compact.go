@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// fullDiskStepBytes bounds a step of copying on a full disk, and fits the smallest reserve.
-	fullDiskStepBytes = reserveUnit / 4
+	// minStepBytes is the step of copying on a file system without free space, and fits the smallest reserve.
+	minStepBytes = reserveUnit / 4
+	// While space is low, lowSpaceRunCount runs share the wait for one commit.
+	lowSpaceRunCount = 4
 	// A segment is copied when garbage is at least this percentage of it and at least minGarbageBytes.
 	garbagePercent         = 30
 	lowSpaceGarbagePercent = 5
@@ -37,7 +39,7 @@ type compaction struct {
 	segment *catalog.Segment
 	// remaining holds the records to copy, in ascending order of offset.
 	remaining []segment.Entry
-	// freedOffset is the end of the prefix that has been deallocated.
+	// freedOffset is the end of the prefix that has been deallocated, or scheduled for that.
 	freedOffset int64
 	// skippedRecord is set once a corrupt record was left in the copied prefix.
 	skippedRecord bool
@@ -189,32 +191,72 @@ func (s *Store) removeSegment(seg *catalog.Segment) error {
 // copyRecords copies the next records of the current compaction through the commit queue.
 func (s *Store) copyRecords() (Progress, error) {
 	c := s.compaction
-	limitBytes := s.options.Queue.GetRunBytes()
 	if s.GetUsage().Full {
-		limitBytes = fullDiskStepBytes
 		if err := s.freeCopiedPrefix(c); err != nil {
 			return Progress{}, err
 		}
 	}
-	run, blobs := selectRun(c.remaining, limitBytes), map[int]Blob{}
-	content := s.readRun(s.getReclaimClass(diskqueue.Routine), run, func(index int, blob Blob, isValid bool) {
-		if isValid {
-			blobs[index] = blob
+	var requests []writeRequest
+	var progress Progress
+	remaining, runBytes := c.remaining, s.options.Queue.GetRunBytes()
+	for limitBytes := s.getCompactionStepBytes(runBytes); len(remaining) > 0; {
+		if progress.Bytes > 0 && int64(remaining[0].GetRecordSize()) > limitBytes {
+			break
 		}
-	})
-	defer content.Release()
-	requests, copiedBytes, err := s.planCopies(run, blobs)
-	if err == nil {
-		err = s.commitCopies(requests)
+		run, blobs := selectRun(remaining, min(runBytes, limitBytes)), map[int]Blob{}
+		content := s.readRun(s.getReclaimClass(diskqueue.Routine), run, func(index int, blob Blob, isValid bool) {
+			if isValid {
+				blobs[index] = blob
+			}
+		})
+		defer content.Release()
+		copies, copiedBytes, err := s.planCopies(run, blobs)
+		if err != nil {
+			return Progress{}, err
+		}
+		requests, remaining = append(requests, copies...), remaining[len(run):]
+		progress.Bytes += int64(copiedBytes)
+		limitBytes -= run[len(run)-1].GetEndOffset() - int64(run[0].Offset)
 	}
-	if err != nil {
+	if err := s.commitCopies(requests); err != nil {
 		return Progress{}, err
 	}
-	c.remaining = c.remaining[len(run):]
-	if len(c.remaining) == 0 {
+	if c.remaining = remaining; len(remaining) == 0 {
 		s.compaction = nil
 	}
-	return Progress{Bytes: int64(copiedBytes)}, nil
+	return progress, nil
+}
+
+// getCompactionStepBytes returns the part of a segment that one step copies. It may use the headroom.
+func (s *Store) getCompactionStepBytes(runBytes int64) int64 {
+	const freeSpaceDivisor = 16
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.space.isLow {
+		return runBytes
+	}
+	freeBytes := s.space.freeBytes + s.space.headroomBytes
+	return max(min(lowSpaceRunCount*runBytes, diskqueue.MaxRunBytes, freeBytes/freeSpaceDivisor), minStepBytes)
+}
+
+// mergeCopiedErasures replaces the pending erasures in the copied part of a segment by one, which costs one
+// hole instead of several seeks for each record. The deletions in that part must be durable.
+func (s *Store) mergeCopiedErasures() {
+	c := s.compaction
+	if c == nil || len(c.remaining) == 0 || c.skippedRecord {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	prefix := segment.Extent{Start: c.freedOffset, End: int64(c.remaining[0].Offset)}
+	seg, pending := c.segment, c.segment.PendingErasures
+	others := slices.DeleteFunc(pending, func(extent segment.Extent) bool {
+		return extent.Start >= prefix.Start && extent.End <= prefix.End
+	})
+	if len(others) < len(pending) {
+		seg.PendingErasures, seg.UnerasedBytes, c.freedOffset = nil, 0, s.directory.geometry.AlignDown(prefix.End)
+		seg.ScheduleErasure(append(others, prefix)...)
+	}
 }
 
 // freeCopiedPrefix deallocates the copied part of the segment, so that compaction of a full disk

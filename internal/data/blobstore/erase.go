@@ -97,6 +97,7 @@ func (s *Store) runErasureStep() (hadWork bool, err error) {
 		if err := s.syncDeletions(); err != nil {
 			return true, err
 		}
+		s.mergeCopiedErasures()
 		erasures = s.selectErasures()
 	}
 	if len(erasures) == 0 {

@@ -72,6 +72,29 @@ func TestDeletedBlobsLeaveNoBytesInAnyFile(t *testing.T) {
 	})
 }
 
+func TestErasureDuringACompactionTakesTheCopiedPartAsOneExtent(t *testing.T) {
+	t.Parallel()
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		store := openStore(t, options)
+		blobs := putBlobs(t, store, newBlobGenerator(1), 5000, 5000)
+		kept := deleteAllButEvery(t, store, blobs, 2)
+		for store.compaction == nil || len(store.compaction.remaining) > len(kept)-maxErasuresPerStep {
+			_, err := store.CompactStep()
+			require.NoError(t, err)
+		}
+		copiedCount := len(kept) - len(store.compaction.remaining)
+		require.NoError(t, store.Sync())
+		store.mergeCopiedErasures()
+		require.Len(t, store.compaction.segment.PendingErasures, len(kept)-copiedCount+1)
+
+		runUntilDone(t, store.EraseStep)
+		requireErased(t, store, blobs[1], blobs[2*copiedCount-1], blobs[2*copiedCount+1])
+		requireStored(t, store, kept...)
+		require.NoError(t, store.Close())
+		requireStored(t, openStore(t, options), kept...)
+	})
+}
+
 // This is also the state of a directory whose previous program erased nothing.
 func TestRestartErasesTheEarlierDeletions(t *testing.T) {
 	t.Parallel()

@@ -35,8 +35,8 @@ const (
 // spaceState is the result of the last CheckDisk, less the bytes written since.
 type spaceState struct {
 	// totalBytes and freeBytes exclude the headroom.
-	totalBytes, freeBytes int64
-	full                  bool
+	totalBytes, freeBytes, headroomBytes int64
+	full                                 bool
 	// isLow is set while the disk is full, or has more garbage than available space.
 	isLow bool
 	// deletedBytes is the size of the records that were deleted since the last Options.OnErasureDue.
@@ -116,6 +116,7 @@ func (s *Store) CheckDisk() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.space.totalBytes, s.space.freeBytes = totalBytes-headroomBytes, freeBytes-headroomBytes
+	s.space.headroomBytes = headroomBytes
 	var requiredBytes int64
 	if s.space.full {
 		requiredBytes = min(s.computeCapacityBytes()/resumeDivisor, maxResumeBytes)
@@ -162,6 +163,7 @@ func (s *Store) classifyWriteError(err error) error {
 	case isOutOfSpace(err):
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		s.space.headroomBytes = -s.space.freeBytes // Nothing is free, whatever the last CheckDisk found.
 		s.setFull(true)
 		return s.newFullError()
 	case isTransient(err):

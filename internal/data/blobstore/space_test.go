@@ -99,6 +99,19 @@ func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
 	})
 }
 
+func TestCompactionOfAFullDiskUsesTheHeadroom(t *testing.T) {
+	t.Parallel()
+	const runBytes = 1 << 20
+	fs := vfs.NewMem()
+	store := openStore(t, Options{FS: fs})
+	for freeBytes, expectedBytes := range map[uint64]int64{1 << 30: lowSpaceRunCount * runBytes, 1: minStepBytes} {
+		fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: freeBytes})
+		require.NoError(t, store.CheckDisk())
+		require.True(t, store.GetUsage().Full)
+		require.Equal(t, expectedBytes, store.getCompactionStepBytes(runBytes))
+	}
+}
+
 func TestWritesStopAtTheFileSystemHeadroom(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()
