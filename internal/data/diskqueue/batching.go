@@ -12,8 +12,7 @@ const (
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
 	commitSpacing = 30
-	// copyingCommitSpacing replaces that product if it is larger and blobs are being copied. Frequent commits would
-	// otherwise take the time that the copies need.
+	// copyingCommitSpacing is its lower bound while background writes wait, as on a disk that has just joined.
 	copyingCommitSpacing = 5
 	// A commit takes further writes for up to commitDurationFactor times its fixed cost.
 	commitDurationFactor = 3
@@ -61,14 +60,14 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	// Saved time is worth most near saturation, and nothing if only commits use the disk.
 	busyShare := shares.GetTotal()
 	interval := scaleDuration(fixedCost, commitSpacing*(busyShare-shares[Commit])*busyShare*busyShare)
+	if backlog.BackgroundBytes > 0 {
+		interval = max(interval, copyingCommitSpacing*fixedCost)
+	}
 	if s.commitsAtOnce && backlog.ClientBytes > 0 {
 		interval = 0
 	}
 	// Writes that have waited for their commit have no time left for later ones.
 	plan := CommitPlan{MaxDuration: max(commitDurationFactor*fixedCost-interval, fixedCost)}
-	if backlog.BackgroundBytes > 0 || s.hasWaitingRead(Urgent) || s.hasWaitingRead(Repair) {
-		interval = max(interval, copyingCommitSpacing*fixedCost)
-	}
 	plan.Delay = min(interval, 2*commitLatencyGoal) - backlog.IdleTime
 	// A batch ends with the record that reaches its limit, which about doubles it.
 	pieceBytes := s.models[Write].estimateBytes(runTime/2) + 1
@@ -88,11 +87,6 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 		plan.EarlyBytes = pieceBytes
 	}
 	return plan
-}
-
-func (s *Scheduler) hasWaitingRead(class Class) bool {
-	first := s.waiting[class].getFirst()
-	return first != nil && first.Kind == Read
 }
 
 // EstimateCommitTime returns the duration of a commit that shares the disk with a backlog of reads.
