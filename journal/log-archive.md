@@ -34,6 +34,16 @@ The cost to the main job is below what could be measured. In twelve alternating 
 39,600 requests/s on average and one without 39,200, with a standard error of about 3%. Six pairs on 16 cores of a noisy virtual machine gave 97,200
 against 99,800, with single pairs from -17% to +42%. The follower's own CPU time is 0.7 µs for each request of that mix.
 
+Separate runs differ by more than the cost, so `scripts/bench-archive.sh` suspends and resumes the follower within one closed loop, in the order off, on, on, off.
+CPU time includes the follower's.
+
+| Machine | Runs | Rate without, with | Change and its standard error | Change of CPU time for a request |
+|---|--:|--:|--:|--:|
+| 16 of 32 cores | 6 | 90,604, 89,867 | -0.9% ± 1.1%; runs from -4.3% to +2.0% | +1.3% ± 1.1% |
+| 8 cores with the generator, in windows of 3 s | 3 | 23,742, 23,528 | -0.7% ± 1.5% | +1.8% ± 1.8% |
+
+On the second machine the follower itself took 2.3 to 2.7 µs of the 240 to 260 µs of a request, which is 1%. On the first, the highest lag at 16,000 writes/s was 108 to 116 ms.
+
 ## Damage
 
 The first version treated every unreadable record as fatal. One damaged `backup.json` or `chain.json` stopped the follower at its start and stopped the retention,

@@ -38,3 +38,5 @@ That verdict is superseded by [Deleted or lost](restore-deleted-or-lost.md).
 
 The recovery page said that a surviving member's disk is newer than any backup. A test that killed all members, restarted one and restored its `--allow-stale` copy got 404 for
 an object that had been acknowledged just before. Without a majority, the member does not apply the end of its log. Salvage returns those objects, and the page now says to copy the member before stopping it.
+
+Salvage left 30 of 80 objects of 8 MiB behind, because its 64 workers overfilled one data node's send queue. It now repeats such a read, and copied all 80 (1e6d047).

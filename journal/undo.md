@@ -32,4 +32,12 @@ The load ran only during the first 12 s of each undo. No request failed.
 | 2 | 99 s | 12, 15 ms | 27, 50 ms |
 | 3 | 98 s | 8.3, 12 ms | 21, 34 ms |
 
+The rounds were repeated on another such machine with 10,000 requests/s throughout. No request failed.
+
+| Round | Undo of a million deletes | GET p99 alone, beside it | PUT p99 alone, beside it | Worst second of GET, PUT |
+|--:|--:|--:|--:|--:|
+| 1 | 135 s | 18, 45 ms | 35, 136 ms | 189, 262 ms |
+| 2 | 204 s | 17, 27 ms | 43, 81 ms | 224, 264 ms |
+| 3 | 238 s | 18, 30 ms | 38, 73 ms | 197, 234 ms |
+
 A dry run took 4.7 s. The command keeps one page of 1,000 rows in flight. More was not tried, because that already meets the goal and the clients' commits wait behind it.
