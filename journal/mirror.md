@@ -50,3 +50,4 @@ An outage of a day was not run. The queue stores its counters, so neither a star
 - After a failed PutBucketVersioning, the retry found the bucket and left it without versioning. An empty bucket that has never had versioning now gets it (b73342c).
 - A full destination answers the probe, which is a listing, and fails every write with 503. Each failure added three rechecks, which failed and added three more.
   On a simulated clock, two changes became 3,883 tasks in an hour. Rechecks now follow the attempt that succeeds, and 429, 503 and 507 count as an outage (cc14087).
+- A delayed delete stored its due time, so nothing could send it earlier, and a planned failover brought a day of deleted photos back. It now stores the start of its delay.

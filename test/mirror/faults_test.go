@@ -156,4 +156,9 @@ func TestDeleteIsHeldBeforeItIsDelayed(t *testing.T) {
 		return mirror.HeldCount == 0 && mirror.DelayedCount == 1
 	})
 	mirrored.RequireObjects(objects)
+
+	// Before a planned failover, the operator sends the delayed deletes.
+	s.killMirror()
+	s.startMirror("photos")
+	waitUntilAbsent(t, mirrored, "only-copy")
 }

@@ -34,7 +34,8 @@ const (
 	laneRetries
 	// laneRechecks has the keys that a write without a definite answer may still change.
 	laneRechecks
-	// laneDeletions has the deletions that wait for Config.DeleteDelay.
+	// laneDeletions has the deletions that wait for Config.DeleteDelay. Their time is the start of that
+	// delay, so that a new value applies to them too.
 	laneDeletions
 	// laneHeld has the changes that wait for an operator.
 	laneHeld
@@ -45,7 +46,7 @@ const (
 const (
 	rowState    = 'S'
 	rowCounters = 'C'
-	// rowDeletion maps a key to the time at which its newest delayed deletion is due.
+	// rowDeletion maps a key to the time at which the delay of its newest deletion began.
 	rowDeletion = 'D'
 	// rowHeld marks a key that has its one task in laneHeld.
 	rowHeld = 'H'
@@ -95,6 +96,8 @@ type queue struct {
 	database *pebble.DB
 	eraser   *pebblewipe.Eraser
 	wakeups  [laneCount]chan struct{}
+	// laneDelays is added to the times of each lane's tasks.
+	laneDelays [laneCount]time.Duration
 
 	mutex    sync.Mutex
 	state    state
@@ -265,7 +268,8 @@ func (q *queue) findLastTask(selected lane, end []byte) (rowKey []byte, err erro
 
 func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks []storedTask, err error) {
 	startTime, _ := decodeTaskKey(start)
-	end := encodeTaskKey(selected, max(startTime, uint64(time.Now().UnixMilli()))+1, 0)
+	dueTime := max(0, time.Now().Add(-q.laneDelays[selected]).UnixMilli())
+	end := encodeTaskKey(selected, max(startTime, uint64(dueTime))+1, 0)
 	rows, err := q.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return nil, err

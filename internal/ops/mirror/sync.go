@@ -118,8 +118,8 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		u.deleteRow(s.name.encodeRowKey(rowDeletion))
 		u.addTask(laneHeld, 0, task{Name: s.name})
 	case result == outcomeDeletionDelayed:
-		u.setRow(s.name.encodeRowKey(rowDeletion), time.Now().Add(s.DeleteDelay).UnixMilli())
-		u.addTask(laneDeletions, s.DeleteDelay, task{Name: s.name, IfAbsent: true})
+		u.setRow(s.name.encodeRowKey(rowDeletion), time.Now().UnixMilli())
+		u.addTask(laneDeletions, time.Millisecond, task{Name: s.name, IfAbsent: true})
 	case s.isDeletionDue:
 		u.deleteRow(s.name.encodeRowKey(rowDeletion))
 	}
@@ -166,13 +166,13 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	if resolution.State.Lineage != stored.Lineage || resolution.State.Witness.Group != stored.Position.Group {
 		return 0, errOtherLineage
 	}
-	var deletionDueAt int64
+	var delayedAt int64
 	if s.DeleteDelay > 0 || s.ifAbsent {
-		if err := s.queue.readRow(s.name.encodeRowKey(rowDeletion), &deletionDueAt); err != nil {
+		if err := s.queue.readRow(s.name.encodeRowKey(rowDeletion), &delayedAt); err != nil {
 			return 0, err
 		}
 	}
-	s.isDeletionDue = deletionDueAt != 0 && deletionDueAt <= time.Now().UnixMilli()
+	s.isDeletionDue = delayedAt != 0 && time.Since(time.UnixMilli(delayedAt)) >= s.DeleteDelay
 
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
 	switch {
@@ -184,7 +184,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return s.syncObject(ctx, &object, isHolding)
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
-	case s.DeleteDelay > 0 && (s.hasChanged || deletionDueAt == 0):
+	case s.DeleteDelay > 0 && (s.hasChanged || delayedAt == 0):
 		return outcomeDeletionDelayed, nil
 	case s.DeleteDelay > 0 && !s.isDeletionDue:
 		return outcomeSkipped, nil // The newest deletion has its own task.
