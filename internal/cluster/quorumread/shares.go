@@ -13,7 +13,7 @@ import (
 // down, and otherwise grows slowly. A restarted member thus fills its caches from a small share on.
 
 const (
-	// A member's share shrinks while its latency exceeds the majority's by a half and congestionMargin.
+	// A member's share shrinks while its latency exceeds the median by a half and congestionMargin.
 	congestionMargin = time.Millisecond
 	// In each lagInterval a share is multiplied by shareDecrease, or grows by shareIncrease.
 	shareDecrease = 0.95
@@ -28,8 +28,8 @@ const (
 	maxDrawCount = 64
 )
 
-func (r *memberRecord) adjustShare(keepsUp bool, majorityLatency time.Duration) {
-	if keepsUp && r.latency.Get() <= majorityLatency*3/2+congestionMargin {
+func (r *memberRecord) adjustShare(keepsUp bool, medianLatency time.Duration) {
+	if keepsUp && r.latency.Get() <= medianLatency*3/2+congestionMargin {
 		r.share = min(r.share+shareIncrease, 1)
 	} else {
 		r.share = max(r.share*shareDecrease, minShare)

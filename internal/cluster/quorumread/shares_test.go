@@ -86,3 +86,18 @@ func TestHedgeAvoidsACongestedMember(t *testing.T) {
 	}
 	require.Equal(t, "2", round.Hedge().Address)
 }
+
+func TestSlowestMemberOfABareMajorityLosesItsShare(t *testing.T) {
+	var tracker Tracker
+	var members []Member
+	addresses := []string{"0", "1", "2", "3", "4"}
+	latencies := []time.Duration{2 * time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond}
+	for now := time.Duration(0); now < 2*time.Second; now += 5 * time.Millisecond {
+		members, _ = tracker.ListMembers(now, addresses)
+		for index, latency := range latencies {
+			tracker.BeginCall(now, addresses[index])
+			tracker.EndCall(now+latency, now, addresses[index], &Response{})
+		}
+	}
+	require.Less(t, members[2].Share, members[0].Share/2)
+}

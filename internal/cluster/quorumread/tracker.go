@@ -37,7 +37,9 @@ type Tracker struct {
 	sampledAt       time.Duration
 	// majorityLatency is the mean latency within which a majority responds.
 	majorityLatency time.Duration
-	hedgeBudget     hedge.Budget
+	// medianLatency is that of the serving members. It is lower if they are a bare majority.
+	medianLatency time.Duration
+	hedgeBudget   hedge.Budget
 }
 
 type memberRecord struct {
@@ -93,7 +95,7 @@ func (t *Tracker) ListMembers(now time.Duration, addresses []string) (members []
 		keepsUp := record.isServing && !isSilent && !isSkipped &&
 			record.latency.Get() <= slowLatency && record.applied >= t.majorityIndexes[0]
 		if isSampleDue {
-			record.adjustShare(keepsUp, t.majorityLatency)
+			record.adjustShare(keepsUp, t.medianLatency)
 		}
 		members[index] = Member{Address: address, IsSkipped: isSkipped, IsCongested: record.share < minHedgedShare}
 		if keepsUp {
@@ -131,6 +133,7 @@ func (t *Tracker) sampleMajority(now time.Duration, addresses []string) {
 	slices.Sort(indexes)
 	if len(latencies) > 0 {
 		t.majorityLatency = latencies[min(len(addresses)/2, len(latencies)-1)]
+		t.medianLatency = latencies[len(latencies)/2]
 	}
 	t.majorityIndexes, t.sampledAt = [2]model.LogIndex{t.majorityIndexes[1], indexes[(len(indexes)-1)/2]}, now
 }
