@@ -34,7 +34,7 @@ const (
 //
 //   - Active: some owners have not answered. It can win until an owner fails.
 //   - Late: active, and an owner is overdue or its disk has stalled. Another attempt starts beside it if
-//     a partition without such owners exists and the hedge budget allows, so saturation is not multiplied.
+//     a partition without busy owners exists and the hedge budget allows, so saturation is not multiplied.
 //   - Blocked: late, and an owner is down or hung. Another attempt starts regardless of the
 //     budget, in any partition that avoids the late owners.
 //   - Failed: an owner has returned an error. When no attempt is active, the next one starts at once,
@@ -175,7 +175,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 		return nil
 	}
 	partition, penalty := p.selector.choosePartition(now, placementMap, lateNodes)
-	isPromising := partition != nil && (penalty < failingOwnerPenalty || isBlocked)
+	isPromising := partition != nil && (penalty == 0 || isBlocked)
 	if !isPromising || !p.selector.writes.allowHedge(newest.calls[0].class, isBlocked) {
 		return nil
 	}
@@ -186,7 +186,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 // normal: a commit may wait for further writes, and a busy disk has a long queue.
 func (p *WritePlan) isCallLate(call *nodeCall, now time.Duration) bool {
 	stallDelay := p.selector.getStallDelay()
-	if !call.health.disk.mayExceed(now, stallDelay/2) {
+	if !call.health.disk.mayExceed(now, stallDelay) {
 		stallDelay = max(stallDelay, hungFactor*call.class.latency.Get())
 	}
 	return call.health.isSilentFor(now, stallDelay) || now-call.startedAt >= call.lateDelay
