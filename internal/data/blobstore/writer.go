@@ -16,6 +16,9 @@ const (
 	defaultMinSegmentBytes = 64 << 20
 	maxSegmentBytes        = 1 << 30
 	segmentsPerStore       = 256
+	// Large blobs return their space through holes, so a store of them has fewer segments. Each segment costs
+	// a few seeks for its index and deletion files.
+	largeBlobSegmentsPerStore = 8
 	// maxSegmentRecords bounds the active segment's entry list and the scan after a crash.
 	maxSegmentRecords = 1 << 18
 	// minDirectBytes is the record size from which a batch bypasses the page cache.
@@ -135,7 +138,11 @@ func (s *Store) createSegment() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.catalog.Segments[number], s.catalog.ActiveSegment = w.segment, w.segment
-	w.sizeLimit = min(max(s.catalog.LiveBytes/segmentsPerStore, s.options.minSegmentBytes), maxSegmentBytes)
+	segmentCount := int64(segmentsPerStore)
+	if s.catalog.LiveBytes >= s.catalog.Total.Count*minHoleBytes && !s.directory.holesKeepSpace {
+		segmentCount = largeBlobSegmentsPerStore
+	}
+	w.sizeLimit = min(max(s.catalog.LiveBytes/segmentCount, s.options.minSegmentBytes), maxSegmentBytes)
 	return nil
 }
 
