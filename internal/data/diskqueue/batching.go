@@ -15,7 +15,7 @@ const (
 	// copyingCommitSpacing is its lower bound while background writes wait, as on a disk that has just joined.
 	copyingCommitSpacing = 5
 	// A commit takes further writes for up to commitDurationFactor times its fixed cost.
-	commitDurationFactor = 3
+	commitDurationFactor = 2
 )
 
 // MaxRunBytes bounds the result of GetRunBytes, and so the memory of a piece.

@@ -106,8 +106,7 @@ func (s *Scheduler) getBacklog() backlog {
 		return result
 	}
 	result.activeUntil = s.progressAt + s.activeCost
-	// A read would overtake most of these writes, but it would delay them, so another replica should serve it.
-	result.waitingCost += s.waiting[Commit].cost + s.models[Write].estimateTransferTime(s.queuedWriteBytes)
+	result.waitingCost += s.waiting[Commit].cost + s.getWriteBacklogCost()
 	for class := Urgent; class < classCount; class++ {
 		first := s.waiting[class].getFirst()
 		if first != nil && s.getDueTime(first) <= result.activeUntil {
@@ -117,7 +116,13 @@ func (s *Scheduler) getBacklog() backlog {
 	return result
 }
 
-// GetQueueTime returns the expected wait of a client read that arrives now, plus the clients' waiting writes.
+// getWriteBacklogCost sends reads to other replicas while writes wait here, because a read would delay them.
+// They count half, since the read would overtake most of them.
+func (s *Scheduler) getWriteBacklogCost() time.Duration {
+	return s.models[Write].estimateTransferTime(s.queuedWriteBytes) / 2
+}
+
+// GetQueueTime returns the expected wait of a client read that arrives now, plus getWriteBacklogCost.
 func (s *Scheduler) GetQueueTime(now time.Duration) time.Duration {
 	return s.getBacklog().getQueueTime(now)
 }
@@ -139,7 +144,7 @@ func (s *Scheduler) checkAdmission(now time.Duration, operation *Operation) erro
 	}
 	queueTime, queuedCount := s.GetQueueTime(now), len(s.waiting[ClientRead].operations)
 	// The other classes may take half of the disk's time while the read waits.
-	waitTime := 2 * (queueTime - s.models[Write].estimateTransferTime(s.queuedWriteBytes))
+	waitTime := 2 * (queueTime - s.getWriteBacklogCost())
 	isLate := operation.Timeout != 0 && waitTime+operation.cost > operation.Timeout
 	// The first read is always admitted, or a wrong estimate would never be corrected.
 	isFirst := queuedCount+s.activeReadCount == 0
