@@ -37,8 +37,11 @@ Seed 10000691 then found a third schedule. A stall delayed the creation of the u
 The abandoned version came to lie above the delete marker. With versioning, the upload must therefore have been created within the first 250 ms.
 With that rule (ca5fcf5), 48,000 seeds with 4,407 backdated writes passed.
 
+An independent review found a fourth schedule, which the simulation cannot draw. Without versioning, a later DELETE leaves no row. If versioning was then
+enabled and the key written again, the abandoned version was inserted after that DELETE. A change of versioning now removes the rows of its bucket.
+
 ## What still gets 503
 
 No order explains a success if either request has a condition that holds, if the later one changes the tags or the ACL or deletes a version,
-or if the versions were listed in between. A condition that fails now gets 412. A part that a later upload of the same part overtakes is not
+or if the versions were listed or the versioning changed in between. A condition that fails now gets 412. A part that a later upload of the same part overtakes is not
 backdated either: clients send a part again only after they have given it up.

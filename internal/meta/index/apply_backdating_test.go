@@ -143,6 +143,19 @@ func TestVersionIsNotBackdatedAboveADeleteThatPrecededItsDelayedUpload(t *testin
 	require.Equal(t, model.CodeConflict, getCode(p.commitKnowing(knownIndex, p.command).Error))
 }
 
+// The later delete has left no version, so one that is inserted now would follow it (I6).
+func TestVersionIsNotBackdatedAboveADeleteThatPrecededVersioning(t *testing.T) {
+	t.Parallel()
+	p := beginOvertakenPut(t, model.VersioningOff)
+	knownIndex := p.GetState().Index
+	p.deleteVersion(model.LatestVersion, indexcmd.Condition{})
+	p.requireCommit(indexcmd.Command{
+		UpdateBucket: &indexcmd.UpdateBucket{Bucket: p.bucket, Versioning: model.VersioningEnabled},
+	})
+	p.putVersion(indexcmd.Condition{})
+	require.Equal(t, model.CodeConflict, getCode(p.commitKnowing(knownIndex, p.command).Error))
+}
+
 func TestListingNamesTheUploadsThatCouldChangeItsOrder(t *testing.T) {
 	t.Parallel()
 	p := beginOvertakenPut(t, model.VersioningEnabled)

@@ -52,6 +52,13 @@ func (t *Transaction) forbidBackdatingAfter(target indexcmd.ObjectKey, version m
 	}
 }
 
+// forbidBackdatingInBucket precedes a change of versioning. A later request that wrote or deleted the null
+// version may leave no row, and findSuccessor would then return a version that follows it.
+func (t *Transaction) forbidBackdatingInBucket(bucket model.BucketID) {
+	prefix := rows.TableBackdatable.EncodeNumber(uint64(bucket))
+	t.deleteRange(prefix, rows.ComputePrefixEnd(prefix))
+}
+
 // recordCondition precedes a client's write or delete of key. See dependsOnKey.
 func (t *Transaction) recordCondition(key keyState, condition indexcmd.Condition, namedVersion model.VersionID) {
 	if dependsOnKey(condition, namedVersion, key.bucket.Versioning != model.VersioningEnabled) {

@@ -158,6 +158,9 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
+	if bucket.Versioning != previous.Versioning {
+		t.forbidBackdatingInBucket(bucket.ID)
+	}
 	t.storeBucket(&bucket)
 	return nil
 }
