@@ -64,7 +64,7 @@ func (s *Stream) Handshake(
 	if err := s.tls.Handshake(); err != nil {
 		return 0, err
 	}
-	s.reader.source, s.reader.bypassSource = s.tls, bypassReader{&s.socket}
+	s.reader.source, s.reader.bypassSource = s.tls, payloadReader{&s.socket}
 	s.reader.format = parseProtocolName(s.tls.ConnectionState().NegotiatedProtocol)
 	return s.reader.format, nil
 }
