@@ -12,11 +12,17 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/diskmodel"
 )
 
-const maxSlowdown = 1e6
+const (
+	maxSlowdown = 1e6
+	// prefaultBytes of memory are allocated ahead of the writes. In a virtual machine, the first access to
+	// a huge page can take longer than the write's service time.
+	prefaultBytes = 4 << 20
+)
 
 // listFiles returns the FUSE files of a device by name.
 func listFiles(d *device) map[string]fs.InodeEmbedder {
@@ -75,6 +81,10 @@ func (f *imageFile) Write(_ context.Context, _ fs.FileHandle, data []byte, offse
 	// The copy overlaps the service time, so that the host's page faults do not slow the disk.
 	copiedCount := make(chan int, 1)
 	go func() { copiedCount <- copy(f.getRange(offset, len(data)), data) }()
+	if end := offset + int64(len(data)); offset/prefaultBytes != end/prefaultBytes {
+		ahead := f.getRange((end/prefaultBytes+1)*prefaultBytes, prefaultBytes)
+		go func() { _ = unix.Madvise(ahead, unix.MADV_POPULATE_WRITE) }() // A failure only costs time.
+	}
 	f.device.awaitRequest(diskmodel.Write, offset, len(data))
 	return uint32(<-copiedCount), 0
 }
