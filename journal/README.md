@@ -141,7 +141,8 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Write latency averaged over all owners](replica-choice.md) | Replaced | Halved the uploads on mixed disks | - | 935080a, e680a9a |
 | [Writes outside TLS](transport-mechanisms.md) | Kept | 10% of the CPU of a 2 MB PUT | `cluster/rpc/stream/bypass.go` | 17cd21c |
 | [Connecting to data nodes in advance](transport-mechanisms.md) | Kept | GET p99 of a new gateway 208 to 28 ms | `gateway/dataclient/preconnect.go` | e65b81d |
-| [Low-water mark; worker pool](transport-mechanisms.md) | Deleted | Within the noise | - | b5c00bc |
+| [The low-water mark for large payloads](low-water-mark.md) | Deleted, and then restored. | It gives 10% more GETs of 2 MiB. | `cluster/rpc/stream/low_water.go` | b5c00bc, 13328ee |
+| [Worker pool](transport-mechanisms.md) | Deleted | Within the noise | - | b5c00bc |
 | [Huge pages and timer slack in the process](small-gains-add-up.md) | Restored | Huge pages 20-27% on a virtual machine | `base/hugepages/hugepages_linux.go` | b4a5c38 |
 | [A signature determines its request's effect](signature-coverage.md) | Kept | - | `gateway/sigv4/version2.go` | d31fc30 |
 | [Keys that may not delete or destroy](restricted-deletes.md) | Kept | - | `gateway/s3/access.go` | 156c6ea |

@@ -48,3 +48,17 @@ During those 16 s, a cache of 2% was written over four times, and one of 10% onc
 "Stopped" searches reached their time limit. Three further runs of photostore on another guest gave 94,045, 121,671 and 142,607. In single closed loops of an earlier build, wrk
 (`scripts/bench-wrk.sh 1024 6`) reached 111,700/s with a p99 of 40 ms, HTTPS 92% of HTTP's rate, and equal PUTs and DELETEs 44,900/s.
 On a busy machine, listings reached 2,579 pages/s, against 328 for SeaweedFS without fsync.
+
+## Photos as published with 0.2.0
+
+`scripts/bench-workloads.sh originals renditions`. Closed loops have 64 clients and no gateway cache, and last seconds.
+
+| Workload | photostore | SeaweedFS | MinIO |
+|---|--:|--:|--:|
+| Highest rate on renditions of 14 KiB to 2 MiB | 1,584; 6,449; 1,420 | 2,209; 1,051; one timeout | 1,721; 1,828; 1,561 |
+| Uniform GETs of 2 MiB, a second | 3,709 | 2,712 | 1,678 |
+| The same with data of twice the memory | 2,153 | 921 | 1,493 |
+| Originals of 512 KiB to 40 MiB, GETs and ranges, MB/s | 8,242 | 5,371 | 4,157 |
+| The same with 8 PUTs in 68, MB/s | 4,855 (one run 488) | 1,284 | 2,274 |
+
+This virtual disk falls to 440 MB/s at times, which allows about 1,500 requests/s on renditions. While it is fast, 5,000/s have a GET p99 of 9 ms and a PUT p99 of 35 ms.

@@ -29,7 +29,7 @@ moved cold blobs to the active list, so that loaded pages were evicted before th
 |---|---|--:|--:|---|--:|--:|
 | TLS on every hop | 1,825; 2,070; 1,939 | 3.83 | 3.31 | 1,613; 1,896; 1,787 | 3.94 | 3.69 |
 | `sendfile`, with the socket changes under "Small reads" | 3,493; 4,075; 4,088 | 2.39 | 1.19 | 3,010; 2,742; 3,011 | 2.85 | 1.76 |
-| `SO_RCVLOWAT` of 256 KiB ([deleted later](transport-mechanisms.md)) | 3,890; 4,541; 4,146 | 2.56 | 1.00 | 3,399; 3,160; 3,027 | 2.75 | 1.41 |
+| `SO_RCVLOWAT` of 256 KiB (deleted later, and then [restored](low-water-mark.md)) | 3,890; 4,541; 4,146 | 2.56 | 1.00 | 3,399; 3,160; 3,027 | 2.75 | 1.41 |
 | `cachestat` to skip the load, and one advice for the whole range (the second is kept) | 3,464; 4,161; 4,076 | 2.46 | 1.14 | 3,360; 3,172; 2,842 | 2.69 | 1.51 |
 | Huge pages for pooled buffers (rejected) | 3,455; 3,706; 3,640 | 2.65 | 1.36 | 3,214; 3,135; 2,827 | 2.71 | 1.69 |
 | Reno instead of the host's BBR (not adopted) | 4,950; 4,780; 4,660 | 2.38 | 0.69 | 3,217; 3,055; 3,224 | 2.71 | 1.10 |
