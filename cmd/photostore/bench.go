@@ -36,7 +36,8 @@ type benchTargetFlags struct {
 	SecretAccessKey  string        `required:"" env:"AWS_SECRET_ACCESS_KEY" placeholder:"SECRET" help:"Secret of the access key."`
 	CABundle         string        `name:"ca-bundle" env:"AWS_CA_BUNDLE" type:"existingfile" placeholder:"FILE" help:"PEM certificates that verify HTTPS endpoints."`
 	SignPayload      bool          `help:"Sign the SHA-256 of each upload."`
-	Chunked          bool          `help:"Upload with Transfer-Encoding: chunked instead of a length."`
+	Chunked          bool          `xor:"framing" help:"Upload with Transfer-Encoding: chunked instead of a length."`
+	ExpectContinue   bool          `xor:"framing" help:"Send the body of an upload only after 100 Continue, as boto3 does."`
 	Connections      int           `default:"4096" help:"Most requests in flight in an open loop."`
 	Timeout          time.Duration `default:"10s" help:"Timeout of one attempt."`
 	Retries          int           `default:"0" help:"Retries after a transport error or a 5xx status, each on the next endpoint."`
@@ -162,7 +163,7 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 	target := bench.Target{
 		Endpoints: c.Target.Endpoints, Bucket: c.Target.Bucket, Region: c.Target.Region,
 		AccessKeyID: c.Target.AccessKeyID, SecretAccessKey: c.Target.SecretAccessKey,
-		SignPayload: c.Target.SignPayload, IsChunked: c.Target.Chunked,
+		SignPayload: c.Target.SignPayload, IsChunked: c.Target.Chunked, ExpectsContinue: c.Target.ExpectContinue,
 		Connections: max(c.Target.Connections, c.Load.Concurrency),
 		Timeout:     c.Target.Timeout, Retries: c.Target.Retries, PrefersIdleEndpoints: c.Target.LeastConnections,
 	}

@@ -35,6 +35,8 @@ type Target struct {
 	SignPayload bool
 	// IsChunked sends uploads with Transfer-Encoding: chunked in place of a length.
 	IsChunked bool
+	// ExpectsContinue sends the body of an upload with a length only after "100 Continue", as boto3 does.
+	ExpectsContinue bool
 	// Connections limits the requests in flight.
 	Connections int
 	// Timeout limits one attempt.
@@ -222,6 +224,9 @@ func (c *client) writeRequest(socket *connection, host string, call *request, bu
 	}
 	if isUpload {
 		head = strconv.AppendInt(append(head, "Content-Type: image/jpeg\r\nContent-Length: "...), call.object.size, 10)
+		if c.target.ExpectsContinue {
+			return c.writeObjectAfterContinue(socket, head, call.object)
+		}
 		return c.payloads.writeObject(socket, append(head, "\r\n\r\n"...), call.object)
 	}
 	if call.hasRange {
@@ -229,6 +234,21 @@ func (c *client) writeRequest(socket *connection, host string, call *request, bu
 	}
 	_, err := socket.Write(append(head, "\r\n"...))
 	return err
+}
+
+// writeObjectAfterContinue completes head. It leaves any other response than "100 Continue" unread.
+func (c *client) writeObjectAfterContinue(socket *connection, head []byte, uploaded object) error {
+	const continuePrefix = "HTTP/1.1 100"
+	if _, err := socket.Write(append(head, "\r\nExpect: 100-continue\r\n\r\n"...)); err != nil {
+		return err
+	}
+	if prefix, err := socket.reader.Peek(len(continuePrefix)); string(prefix) != continuePrefix {
+		return err
+	}
+	if _, err := http.ReadResponse(socket.reader, nil); err != nil { //nolint:bodyclose // Status 100 has no body.
+		return err
+	}
+	return c.payloads.writeObject(socket, head[:0], uploaded)
 }
 
 // writeChunkedObject completes head and sends the object as one chunk.

@@ -47,3 +47,9 @@ func TestOverloadEndsWithAnErrorAfterAWrongAnswer(t *testing.T) {
 	})
 	assert.ErrorIs(t, err, errWrongAnswer)
 }
+
+func TestUploadsThatExpectContinueAreStored(t *testing.T) {
+	generator, _ := startGenerator(t, newTestWorkload("put"), func(target *Target) { target.ExpectsContinue = true })
+	_, err := generator.ReadBack(t.Context(), Shard{Count: 1})
+	require.NoError(t, err)
+}
