@@ -64,6 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	s3Server.handler, s3Server.reportSchedulingDelay = handler, metadata.SetSchedulingDelay
+	s3Server.congestion.measureLoss = metadata.GetTransport().MeasureLoss
 	err = s3Server.openListeners()
 	if err != nil {
 		return err

@@ -50,6 +50,9 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer func() {
 		now := s.clock.getUptime()
 		socket.endRequest(now)
+		if socket.skipsBody {
+			httpserver.SkipBody(writer)
+		}
 		s.metrics.recordExchange(request.Method, httpserver.Summarize(writer), now-startedAt)
 	}()
 	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() {
@@ -65,7 +68,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
-	if s.admitRequest(writer, socket, request, gate) != nil {
+	if s.admitRequest(socket, request, gate) != nil {
 		writeSlowDown(writer)
 		return
 	}
@@ -75,21 +78,35 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (s *server) admitRequest(
-	writer http.ResponseWriter, socket *clientSocket, request *http.Request, gate *admission.Gate,
-) error {
+func (s *server) admitRequest(socket *clientSocket, request *http.Request, gate *admission.Gate) error {
 	if size := request.ContentLength; size != 0 {
 		if size < 0 || size > model.MaxContentSize {
 			size = model.MaxContentSize
 		}
 		if err := s.link.AdmitUpload(request.Context(), int(size)); err != nil {
-			httpserver.SkipBody(writer) // Refused bodies would fill the link.
+			socket.skipsBody = true
 			return err
 		}
 	}
 	permit, err := gate.Acquire(request.Context(), 1)
 	socket.admission.Slot.SetPermit(permit, gate == s.readGate)
 	return err
+}
+
+// admitTransfer is called before the first byte of a transfer that is larger than a thumbnail.
+func (s *server) admitTransfer(ctx context.Context, size int64) error {
+	if s.sockets.isFullOfTransfers.Load() {
+		return model.Errorf(model.CodeOverloaded, "slow transfers occupy the gateway's connections")
+	}
+	if s.congestion.isActive() {
+		socket := ctx.Value(socketKey{}).(*clientSocket)
+		requestNumber := socket.requestCount.Load()
+		err := s.congestion.admitTransfer(ctx, size, func() bool { return socket.hasDelivered(requestNumber) })
+		if socket.skipsBody = err != nil; err != nil {
+			return err
+		}
+	}
+	return s.pacer.admitTransfer(ctx, size)
 }
 
 func writeSlowDown(writer http.ResponseWriter) {

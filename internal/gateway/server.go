@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/rpc"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/httpserver"
@@ -48,6 +50,8 @@ type server struct {
 	readGate, writeGate *admission.Gate
 	memory              *objects.Memory
 	link                *dataclient.Link
+	pacer               *transferPacer
+	congestion          congestionControl
 	saturation          saturationDetector
 	pauses              pauseDetector
 	// reportSchedulingDelay does not block.
@@ -77,12 +81,19 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	}
 	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
 	s.memory = objects.NewMemory(config.Memory.TransferBytes, spoolFile, s.metrics.newRefusalRecorder("memory"))
+	s.memory.SetTransferCheck(s.admitTransfer)
+	s.pacer = newTransferPacer(
+		runtime.GOMAXPROCS(0), s.saturation.isSaturated.Load, s.metrics.newRefusalRecorder("cpu"))
 	s.link = dataclient.NewLink(config.Memory.TransferBytes, s.metrics.newRefusalRecorder("link"))
+	s.congestion.link, s.congestion.measureLoss = s.link, func() rpc.Loss { return rpc.Loss{} }
 	return s
 }
 
 // openListeners opens the listeners, which serveUntilDrained closes.
 func (s *server) openListeners() error {
+	if err := s.pacer.openPipe(); err != nil {
+		return err
+	}
 	config := &s.config
 	if config.TLSListenAddress != "" {
 		s.certificates = &certificateSource{certificateFile: config.TLSCertificateFile, keyFile: config.TLSKeyFile}
@@ -138,6 +149,8 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	for _, listener := range s.listeners {
 		workers.Go(func() { httpServer.Serve(listener) })
 	}
+	workers.Go(func() { s.pacer.runRounds(workerCtx) })
+	workers.Go(func() { wait.Repeat(workerCtx, lossInterval, s.congestion.checkLoss) })
 	workers.Go(func() { s.runConnectionScan(workerCtx) })
 	workers.Go(func() {
 		err := s.saturation.runProbes(workerCtx, s.clock, s.reportSchedulingDelay)
@@ -177,7 +190,7 @@ func (s *server) runConnectionScan(ctx context.Context) {
 			shouldSpool: s.memory.ShouldSpool(), isMemoryExhausted: s.memory.IsExhausted(),
 			areConnectionsScarce: s.sockets.areConnectionsScarce(),
 		})
-		s.memory.SetRefusal(s.sockets.isFullOfTransfers.Load())
+		s.congestion.endDeliveries()
 		s.metrics.evictions.Add(float64(evictedCount))
 	})
 }

@@ -33,6 +33,7 @@ type clientSocket struct {
 	// request body during a request, and the wait for the next request otherwise.
 	readWait, writeWait waitTimer
 	isInRequest         atomic.Bool
+	requestCount        atomic.Uint64
 	// canSpool is set while the handler's writes go straight to the kernel.
 	canSpool atomic.Bool
 	// isInterrupted means that the write deadline was set by interruptWrite.
@@ -43,6 +44,8 @@ type clientSocket struct {
 	// The remaining fields belong to the current request.
 	request   *http.Request
 	admission admission.Request
+	// skipsBody is set after a refusal for lack of bandwidth, which the refused body must not use either.
+	skipsBody bool
 	// requester is nil unless the request is a mutation.
 	requester *requester
 	// spooled, unless nil, has the bytes that precede any later write.
@@ -50,10 +53,11 @@ type clientSocket struct {
 }
 
 func (s *clientSocket) beginRequest(request *http.Request) {
-	s.request, s.admission.Name = request, ""
+	s.request, s.admission.Name, s.skipsBody = request, "", false
 	s.readWait.resetWait()
 	s.writeWait.resetWait()
 	s.isInRequest.Store(true)
+	s.requestCount.Add(1)
 	s.canSpool.Store(true)
 }
 
@@ -203,6 +207,17 @@ func (s *clientSocket) checkConnected() error {
 func (s *clientSocket) hasSentWithin(duration time.Duration) bool {
 	info, err := s.getTCPInfo()
 	return err == nil && time.Duration(info.Last_data_sent)*time.Millisecond < duration
+}
+
+// hasDelivered reports whether the connection needs no more bandwidth for the request with that requestCount.
+func (s *clientSocket) hasDelivered(requestNumber uint64) bool {
+	if isInRequest := s.isInRequest.Load(); s.requestCount.Load() != requestNumber {
+		return true
+	} else if isInRequest {
+		return false
+	}
+	info, err := s.getTCPInfo()
+	return err != nil || info.Unacked+info.Notsent_bytes == 0
 }
 
 // countTransferredBytes returns the bytes that the client has sent or acknowledged, or zero after Close.

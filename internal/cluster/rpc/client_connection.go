@@ -88,6 +88,9 @@ type clientConnection struct {
 	receivedBytesAtTick uint64
 	silentTicks         int
 	idleTicks           int
+	// measuredLoss has the totals of the last measureLoss, and measuredCallID the lastCallID then.
+	measuredLoss   Loss
+	measuredCallID uint64
 }
 
 func newClientConnection(ctx context.Context, address string, sendInterval *atomic.Int64) *clientConnection {

@@ -16,6 +16,8 @@ const (
 	// admissionsPerRefusal paces the refusals while the CPU is saturated. A refusal costs up to two thirds of the
 	// CPU of a small request, whereas a waiter costs none and keeps its connection from sending another.
 	admissionsPerRefusal = 16
+	// bytesPerAdmission of a transfer cost about as much CPU as a small request.
+	bytesPerAdmission = 64 << 10
 	// maxRefusalCredit admissions of a backlog precede its first paced refusal. A smaller backlog is a burst,
 	// however long it lasts, such as the connections that a load balancer opens on failover.
 	maxRefusalCredit = 8192
@@ -74,7 +76,7 @@ func (q *queue) isLong() bool { return q.waiters.Len() > maxParallelTransfers }
 // so nobody overtakes a waiter that is halfway to it.
 func (q *queue) chooseWaiter(now time.Time, isCPUSaturated bool) *waiter {
 	wait := now.Sub(q.getOldest().queuedAt)
-	mayOvertake := wait > 2*q.targetDelay && (wait < MaxWait/2 || q.isOverloaded(now))
+	mayOvertake := wait > 2*q.targetDelay && ((q.units == Requests && wait < MaxWait/2) || q.isOverloaded(now))
 	if isCPUSaturated && mayOvertake && !q.neverRefuses {
 		return q.waiters.Back().Value.(*waiter)
 	}
@@ -93,19 +95,24 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 		}
 		return false
 	}
-	if q.units != Requests {
-		return isOverloaded || wait >= MaxWait || (wait >= stallTimeout && q.isLong())
+	var beginsOverload bool
+	if q.units == Requests {
+		// On a saturated CPU, the newest-first order alone can make the oldest wait long.
+		isBacklogOld := now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline)
+		beginsOverload = isBacklogOld || (wait >= stallTimeout && !isCPUSaturated)
+	} else {
+		beginsOverload = wait >= stallTimeout && q.isLong()
 	}
-	isBacklogOld := now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline)
-	if !isCPUSaturated {
-		return isOverloaded || isBacklogOld || wait >= stallTimeout
+	if isCPUSaturated {
+		beginsOverload = beginsOverload && q.refusalCredit == maxRefusalCredit
+		isOverloaded = isOverloaded && q.refusalCredit >= admissionsPerRefusal
 	}
-	isOverloaded = isOverloaded || (isBacklogOld && q.refusalCredit == maxRefusalCredit)
-	return (isOverloaded && q.refusalCredit >= admissionsPerRefusal) || wait >= MaxWait
+	return beginsOverload || isOverloaded || wait >= MaxWait
 }
 
 func (q *queue) recordAdmission(sequence uint64, weight int64) {
-	q.lastAdmission, q.refusalCredit = sequence, min(q.refusalCredit+1, maxRefusalCredit)
+	q.lastAdmission = sequence
+	q.refusalCredit = min(q.refusalCredit+1+int(weight/bytesPerAdmission), maxRefusalCredit)
 	q.heldWeight.Add(weight)
 }
 

@@ -37,6 +37,8 @@ const (
 type Link struct {
 	// writes counts a blob once, however many replicas it has.
 	reads, writes linkDirection
+	// clients is the same kind of bound for whole transfers, in either direction.
+	clients linkDirection
 }
 
 type linkDirection struct {
@@ -62,7 +64,7 @@ func newLinkWithin(minBytes, maxBytes int64, recordRefusals func(queueName strin
 		})
 		return linkDirection{Gate: gate, minBytes: minBytes, maxBytes: maxBytes, origin: time.Now()}
 	}
-	return &Link{reads: newDirection(), writes: newDirection()}
+	return &Link{reads: newDirection(), writes: newDirection(), clients: newDirection()}
 }
 
 func computeCallBytes(size int) int64 { return max(int64(size), minCallBytes) }
@@ -108,6 +110,27 @@ func (l *Link) AdmitUpload(ctx context.Context, size int) error {
 		time.AfterFunc(linkTargetDelay, permit.Release)
 	}
 	return l.reads.waitBehindBacklog(ctx)
+}
+
+// ClientTransfer is the room for the bytes that are in flight to or from a client.
+type ClientTransfer struct {
+	direction *linkDirection
+	permit    admission.Permit
+	size      int
+}
+
+// AdmitClientTransfer waits for room for size bytes, at most model.MaxBlobSize. The caller ends the transfer.
+func (l *Link) AdmitClientTransfer(ctx context.Context, size int) (ClientTransfer, error) {
+	permit, err := l.clients.Acquire(ctx, computeCallBytes(size))
+	return ClientTransfer{&l.clients, permit, size}, err
+}
+
+// End is called once. isCarried means that the link has carried the transfer's bytes.
+func (t ClientTransfer) End(isCarried bool) {
+	if isCarried {
+		t.direction.recordTransfer(t.size)
+	}
+	t.permit.Release()
 }
 
 // admitCachedRead never delays a thumbnail.

@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/model"
@@ -40,8 +39,8 @@ const (
 type Memory struct {
 	gate  *admission.Gate
 	spool *spool.File
-	// refusesNewTransfers is set while slow transfers occupy nearly all connections.
-	refusesNewTransfers atomic.Bool
+	// checkTransfer may be nil.
+	checkTransfer func(ctx context.Context, size int64) error
 }
 
 // NewMemory returns a limit of capacity bytes, at least MinMemoryBytes. spoolFile and
@@ -66,15 +65,17 @@ func (m *Memory) IsExhausted() bool {
 	return m.GetUtilization() >= exhaustedUtilization && !m.spool.HasRoom()
 }
 
-// SetRefusal turns the refusal of new transfers above maxUnmeteredSize on or off. Those in progress continue.
-func (m *Memory) SetRefusal(isRefusing bool) { m.refusesNewTransfers.Store(isRefusing) }
+// SetTransferCheck lets check delay or refuse each new transfer above maxUnmeteredSize. It precedes all transfers.
+func (m *Memory) SetTransferCheck(check func(ctx context.Context, size int64) error) {
+	m.checkTransfer = check
+}
 
 // admitTransfer is called before the first byte of a transfer of at most size bytes.
-func (m *Memory) admitTransfer(size int64) error {
-	if size > maxUnmeteredSize && m.refusesNewTransfers.Load() {
-		return model.Errorf(model.CodeOverloaded, "slow transfers occupy the gateway's connections")
+func (m *Memory) admitTransfer(ctx context.Context, size int64) error {
+	if size <= maxUnmeteredSize || m.checkTransfer == nil {
+		return nil
 	}
-	return nil
+	return m.checkTransfer(ctx, size)
 }
 
 // reservation is the memory of one transfer: blobCount blobs of up to blobSize bytes.

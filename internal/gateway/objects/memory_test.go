@@ -2,6 +2,7 @@ package objects
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -184,7 +185,10 @@ func TestRefusalOfNewTransfersSparesThoseInProgressAndSmallOnes(t *testing.T) {
 	store, _ := newTestStore(t)
 	applyPressure(t, store, 1<<30)
 	data := generateBytes(model.MaxContentSize + 1<<20)
-	body := io.MultiReader(callbackReader(func() { store.memory.SetRefusal(true) }), bytes.NewReader(data))
+	var refusal error
+	store.memory.SetTransferCheck(func(context.Context, int64) error { return refusal })
+	beginRefusals := func() { refusal = model.Errorf(model.CodeOverloaded, "injected") }
+	body := io.MultiReader(callbackReader(beginRefusals), bytes.NewReader(data))
 	object, err := putPayload(t, store, Payload{Reader: body, Size: int64(len(data))})
 	require.NoError(t, err)
 

@@ -86,7 +86,7 @@ func (s *Store) openReader(
 		return nil, model.Errorf(model.CodeInternal,
 			"the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
 	}
-	if err := s.memory.admitTransfer(length); err != nil {
+	if err := s.memory.admitTransfer(ctx, length); err != nil {
 		return nil, err
 	}
 	reservedSize := largestSize

@@ -72,7 +72,7 @@ type commandBuilder func(hashes PayloadHashes, blobs []model.BlobRef, placement 
 func (t *transfer) storeAndCommit(
 	ctx context.Context, buildCommand commandBuilder,
 ) (result indexcmd.CommandResult, err error) {
-	if err := t.store.memory.admitTransfer(t.getSizeLimit()); err != nil {
+	if err := t.store.memory.admitTransfer(ctx, t.getSizeLimit()); err != nil {
 		return result, err
 	}
 	t.digester = newDigester(t.payload.ChecksumAlgorithm, t.payload.KnownMD5)

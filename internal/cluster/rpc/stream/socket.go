@@ -98,3 +98,9 @@ func (s *socket) getTCPInfo() (info unix.TCPInfo) {
 // CountRetransmissionTimeouts counts those since the peer's host last acknowledged new bytes. A peer that
 // does not read causes none. The handshake must have ended.
 func (s *Stream) CountRetransmissionTimeouts() int { return int(s.socket.getTCPInfo().Retransmits) }
+
+// CountTCPBytes returns the kernel's totals, or zeros after the connection's end. The handshake must have ended.
+func (s *Stream) CountTCPBytes() (sentBytes, retransmittedBytes uint64) {
+	info := s.socket.getTCPInfo()
+	return info.Bytes_sent, info.Bytes_retrans
+}

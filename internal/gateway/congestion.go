@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/gateway/dataclient"
+)
+
+const (
+	// The link is congested if, within lossInterval, the connections to other nodes retransmit minLostBytes and
+	// 1/lossDivisor of their bytes. It stays so for congestionDuration.
+	lossInterval       = 2 * scanInterval
+	minLostBytes       = 256 << 10
+	lossDivisor        = 50
+	congestionDuration = 2 * time.Second
+	// maxDeliveryTime bounds the time for which a slow client counts against a congested link.
+	maxDeliveryTime = 2 * time.Second
+)
+
+// congestionControl bounds the bytes in flight to and from the clients while the gateway's link drops packets.
+//
+// Thousands of responses would otherwise share the link, and TCP would leave the few connections to other nodes
+// almost nothing. The bound cannot apply at all times, because slow clients would exhaust it on an idle link.
+// Loss between nodes tells the two cases apart.
+type congestionControl struct {
+	link *dataclient.Link
+	// measureLoss is rpc.Client.MeasureLoss.
+	measureLoss func() rpc.Loss
+
+	isCongested, hasNewTransfer atomic.Bool
+	// Only checkLoss uses congestedAt.
+	congestedAt time.Time
+
+	mutex      sync.Mutex
+	deliveries []delivery
+}
+
+// delivery is an admitted transfer, until its client has acknowledged the response.
+type delivery struct {
+	transfer    dataclient.ClientTransfer
+	isDelivered func() bool
+	deadline    time.Time
+}
+
+// isActive reports whether a new transfer must call admitTransfer.
+func (c *congestionControl) isActive() bool {
+	if !c.hasNewTransfer.Load() {
+		c.hasNewTransfer.Store(true)
+	}
+	return c.isCongested.Load()
+}
+
+// admitTransfer fails with model.CodeOverloaded.
+func (c *congestionControl) admitTransfer(ctx context.Context, size int64, isDelivered func() bool) error {
+	transfer, err := c.link.AdmitClientTransfer(ctx, int(min(size, model.MaxBlobSize)))
+	if err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.deliveries = append(c.deliveries, delivery{transfer, isDelivered, time.Now().Add(maxDeliveryTime)})
+	}
+	return err
+}
+
+// checkLoss is called every lossInterval. It costs a gateway that serves only thumbnails nothing.
+func (c *congestionControl) checkLoss() {
+	if c.hasNewTransfer.Swap(false) {
+		if loss := c.measureLoss(); loss.RetransmittedBytes >= max(minLostBytes, loss.SentBytes/lossDivisor) {
+			c.congestedAt = time.Now()
+		}
+	}
+	c.isCongested.Store(time.Since(c.congestedAt) < congestionDuration)
+}
+
+// endDeliveries is called every scanInterval.
+func (c *congestionControl) endDeliveries() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, isCongested := time.Now(), c.isCongested.Load()
+	c.deliveries = slices.DeleteFunc(c.deliveries, func(pending delivery) bool {
+		hasEnded := !isCongested || now.After(pending.deadline) || pending.isDelivered()
+		if hasEnded {
+			pending.transfer.End(isCongested)
+		}
+		return hasEnded
+	})
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/gateway/dataclient"
+)
+
+const testPhotoSize = 2 << 20
+
+// runCongestionControl passes check a function that sends a photo, and returns once deliver has.
+func runCongestionControl(
+	t *testing.T, measureLoss func() rpc.Loss, check func(t *testing.T, sendPhoto func(deliver func()) error),
+) {
+	synctest.Test(t, func(t *testing.T) {
+		control := &congestionControl{link: dataclient.NewLink(1<<30, nil), measureLoss: measureLoss}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go wait.Repeat(ctx, lossInterval, control.checkLoss)
+		go wait.Repeat(ctx, scanInterval, control.endDeliveries)
+		check(t, func(deliver func()) (err error) {
+			var isDelivered atomic.Bool
+			if control.isActive() {
+				err = control.admitTransfer(ctx, testPhotoSize, isDelivered.Load)
+			}
+			if err == nil {
+				deliver()
+				isDelivered.Store(true)
+			}
+			return err
+		})
+		time.Sleep(2 * congestionDuration)
+		assert.False(t, control.isActive())
+	})
+}
+
+func offerRequests(perSecond int, duration time.Duration, sendRequest func(elapsed time.Duration)) {
+	var requests sync.WaitGroup
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second / time.Duration(perSecond)) {
+		requests.Go(func() { sendRequest(time.Since(start)) })
+	}
+	requests.Wait()
+}
+
+func TestCongestedLinkCarriesFewResponsesAtATimeAndStaysBusy(t *testing.T) {
+	heavyLoss := func() rpc.Loss { return rpc.Loss{SentBytes: 10 << 20, RetransmittedBytes: 1 << 20} }
+	runCongestionControl(t, heavyLoss, func(t *testing.T, sendPhoto func(func()) error) {
+		const photosPerSecond, seconds = 100, 10
+		wire := make(chan struct{}, 1)
+		var deliveredCount atomic.Int32
+		offerRequests(5*photosPerSecond, seconds*time.Second, func(time.Duration) {
+			_ = sendPhoto(func() {
+				admittedAt := time.Now()
+				wire <- struct{}{}
+				time.Sleep(time.Second / photosPerSecond)
+				<-wire
+				deliveredCount.Add(1)
+				assert.Less(t, time.Since(admittedAt), time.Second)
+			})
+		})
+		assert.InEpsilon(t, seconds*photosPerSecond, deliveredCount.Load(), 0.1)
+	})
+}
+
+func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
+	for name, loss := range map[string]rpc.Loss{
+		"a few segments":  {SentBytes: 100 << 10, RetransmittedBytes: 64 << 10},
+		"a small share":   {SentBytes: 100 << 20, RetransmittedBytes: 1 << 20},
+		"a single sample": {},
+	} {
+		var sampleCount atomic.Int32
+		runCongestionControl(t, func() rpc.Loss {
+			if sampleCount.Add(1) == 1 && loss.SentBytes == 0 {
+				return rpc.Loss{SentBytes: 10 << 20, RetransmittedBytes: 1 << 20}
+			}
+			return loss
+		}, func(t *testing.T, sendPhoto func(func()) error) {
+			offerRequests(100, 10*time.Second, func(elapsed time.Duration) {
+				arrivedAt := time.Now()
+				assert.NoError(t, sendPhoto(func() {
+					if loss.SentBytes > 0 || elapsed > 2*congestionDuration {
+						assert.Zero(t, time.Since(arrivedAt), name)
+					}
+					time.Sleep(time.Minute)
+				}), name)
+			})
+		})
+	}
+}
