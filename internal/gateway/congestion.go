@@ -13,11 +13,14 @@ import (
 )
 
 const (
-	// The link is congested if, within lossInterval, the connections to other nodes retransmit minLostBytes and
-	// 1/lossDivisor of their bytes. It stays so for congestionDuration.
-	lossInterval       = 2 * scanInterval
+	lossInterval = 2 * scanInterval
+	// lossRetention makes the sums of the samples cover about a second.
+	lossRetention = 0.9
+	// The link is congested once the connections to other nodes retransmit minLostBytes in that time, and
+	// congestedLossRatio of their bytes. It stays so until congestionDuration after the last recoveredLossRatio.
 	minLostBytes       = 256 << 10
-	lossDivisor        = 50
+	congestedLossRatio = 0.05
+	recoveredLossRatio = 0.01
 	congestionDuration = 2 * time.Second
 	// maxDeliveryTime bounds the time for which a slow client counts against a congested link.
 	maxDeliveryTime = 2 * time.Second
@@ -34,8 +37,9 @@ type congestionControl struct {
 	measureLoss func() rpc.Loss
 
 	isCongested, hasNewTransfer atomic.Bool
-	// Only checkLoss uses congestedAt.
-	congestedAt time.Time
+	// Only checkLoss uses these.
+	sentBytes, lostBytes float64
+	congestedAt          time.Time
 
 	mutex      sync.Mutex
 	deliveries []delivery
@@ -69,10 +73,18 @@ func (c *congestionControl) admitTransfer(ctx context.Context, size int64, isDel
 
 // checkLoss is called every lossInterval. It costs a gateway that serves only thumbnails nothing.
 func (c *congestionControl) checkLoss() {
+	var loss rpc.Loss
 	if c.hasNewTransfer.Swap(false) {
-		if loss := c.measureLoss(); loss.RetransmittedBytes >= max(minLostBytes, loss.SentBytes/lossDivisor) {
-			c.congestedAt = time.Now()
-		}
+		loss = c.measureLoss()
+	}
+	c.sentBytes = lossRetention*c.sentBytes + float64(loss.SentBytes)
+	c.lostBytes = lossRetention*c.lostBytes + float64(loss.RetransmittedBytes)
+	ratio := congestedLossRatio
+	if c.isCongested.Load() {
+		ratio = recoveredLossRatio
+	}
+	if loss.RetransmittedBytes > 0 && c.lostBytes >= max(minLostBytes, ratio*c.sentBytes) {
+		c.congestedAt = time.Now()
 	}
 	c.isCongested.Store(time.Since(c.congestedAt) < congestionDuration)
 }
