@@ -42,10 +42,13 @@ func (s *Store) finishCommit(commit *openCommit, plan diskqueue.CommitPlan) (com
 	if commit.written.bytes > 0 {
 		plan.MaxBackgroundBytes = 0 // The background writes have had their part.
 	}
+	// A burst that exceeds one batch gets a second one in any case, or its rest would wait for a whole commit.
+	backlog, _ := s.queue.getBacklog()
+	minBytes := int(min(backlog.ClientBytes, maxBatchBytes))
 	for deadline := time.Now().Add(plan.MaxDuration); !commit.needsSync; {
 		batch := s.queue.popBatch(&plan, &commit.abandoned)
 		s.extendCommit(commit, batch, batch.hasLargeRecord())
-		commit.needsSync = commit.needsSync || !time.Now().Before(deadline)
+		commit.needsSync = commit.needsSync || (!time.Now().Before(deadline) && commit.written.bytes >= minBytes)
 	}
 	var syncErr error
 	if len(commit.written.requests) > 0 {

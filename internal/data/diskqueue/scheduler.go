@@ -275,7 +275,11 @@ func (s *Scheduler) getDueTime(first *Operation) time.Duration {
 	// and beyond that only to a backlog of reads, down to its floor.
 	exceedsFloor := s.load.shares[first.Class]*float64(floorDivisors[first.Class]) >= 1
 	if first.Class == Commit && (!exceedsFloor || s.waiting[ClientRead].cost < maxShortQueueTime) {
-		return first.submittedAt + min(s.EstimateCost(Sync, 0), maxCommitYieldTime)
+		yieldTime := min(s.EstimateCost(Sync, 0), maxCommitYieldTime)
+		if s.commitsAtOnce {
+			yieldTime *= 2 // Its writes have spent none of their time on a delay.
+		}
+		return first.submittedAt + yieldTime
 	}
 	if first.Class != Commit && exceedsFloor {
 		return math.MaxInt64
