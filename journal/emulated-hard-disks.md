@@ -22,4 +22,8 @@ The timing model, `internal/base/diskmodel`, has no clock, so unit tests and sim
 - Seek distances are shares of the emulated disk's size, so a disk that is mostly empty has short seeks. That flatters the reordering profile.
 - The generator read each rendition of a new photo equally often, so those reads were four times too large. It now applies the weights.
 - The page cache is evicted twice a second, so a blob that was read within that time can still come from memory.
+- The emulator is slower than its profile. Each request crosses the loop device and FUSE, in pieces of at most 1 MiB, which takes 0.3 to 1 ms. A saturated disk was 94% busy
+  on a quiet host, 88% on a busy one, and 60 to 80% in virtual machines that return freed memory to their host, where touching 2 GiB took 8 s. The emulator now allocates
+  memory ahead of its writes. Subtracting the remaining time from the service times was considered and not done, so that the figures err on the slow side.
+- The flash first had no delay. It now has the `ssd` profile (cf37adf).
 - Nothing here was compared with a real drive.
