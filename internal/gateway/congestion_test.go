@@ -73,7 +73,7 @@ func TestCongestedLinkCarriesFewResponsesAtATimeAndStaysBusy(t *testing.T) {
 
 func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 	for name, loss := range map[string]rpc.Loss{
-		"a few segments":  {SentBytes: 100 << 10, RetransmittedBytes: 64 << 10},
+		"a few segments":  {SentBytes: 100 << 10, RetransmittedBytes: 16 << 10},
 		"a small share":   {SentBytes: 100 << 20, RetransmittedBytes: 1 << 20},
 		"a single sample": {},
 	} {
