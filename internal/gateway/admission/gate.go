@@ -240,7 +240,7 @@ func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 
 func (g *Gate) admitWaiters(now time.Time) {
 	for g.waiterCount.Load() > 0 && g.used.Load() < g.capacity.Load() {
-		chosen := g.chooseQueue(now)
+		chosen := g.chooseQueue()
 		next := chosen.chooseWaiter(now, g.config.IsCPUSaturated())
 		if !g.takeUnits(next.weight) {
 			return
@@ -253,11 +253,11 @@ func (g *Gate) admitWaiters(now time.Time) {
 }
 
 // chooseQueue returns the non-empty queue whose requests hold the fewest units.
-func (g *Gate) chooseQueue(now time.Time) (chosen *queue) {
+func (g *Gate) chooseQueue() (chosen *queue) {
 	largeInProgress := g.queues[queueKey{name: inProgress}]
 	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
 	for key, candidate := range g.queues {
-		isEligible := admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now)) || key.name == inProgress
+		isEligible := admitsNewLarge || (key.isSmall && candidate.refusedAt.IsZero()) || key.name == inProgress
 		if isEligible && candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate
 		}
