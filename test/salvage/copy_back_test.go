@@ -67,7 +67,7 @@ func TestSalvagedVersionThatWasRemovedByIDDoesNotReturn(t *testing.T) {
 // The index refuses the second upload of each key after its blob has been stored, as it does after a timeout.
 func TestRefusedUploadDoesNotUndoADelete(t *testing.T) {
 	c := startCluster(t, 3)
-	c.Run("collection", "off")
+	c.Run("background", "gc-grace", "15m")
 	buckets := []*harness.Bucket{c.photos, c.CreateBucket("removed")}
 	for _, bucket := range buckets {
 		c.putText(bucket, "photo", "original", "")
@@ -76,8 +76,6 @@ func TestRefusedUploadDoesNotUndoADelete(t *testing.T) {
 		})
 		require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
 	}
-	c.WaitForGracePeriods(1) // The backup's time is that of the leader's last clock step.
-	c.Run("background", "gc-grace", "15m")
 	for _, bucket := range buckets {
 		require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
 	}

@@ -13,6 +13,8 @@ type RestorePoint struct {
 	LastID uint64 `cbor:"4,keyasint,omitempty"`
 	// Time is the cluster's clock in milliseconds since the Unix epoch.
 	Time int64 `cbor:"5,keyasint,omitempty"`
+	// MutationTime is the timestamp of the last write or delete, but at most a minute after Time.
+	MutationTime int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // RestoredChangeQuery asks whether a key was deleted or updated in place in the last one to two grace periods

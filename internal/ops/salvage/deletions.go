@@ -52,12 +52,13 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 		return false, nil
 	}
 	arrivedAt := time.UnixMicro(found.writtenAt).UnixMilli() - found.last.RequestAge
-	if arrivedAt > s.history.GetLastPoint().Time {
+	point := s.history.GetLastPoint()
+	if arrivedAt > max(point.Time, point.MutationTime) {
 		return false, nil
 	}
 	// The index has forgotten the changes below the backup's floor, and all of them once the restore is finished.
 	generation := found.pieces[len(found.pieces)-1].records[0].Ref.ID.GetGeneration()
-	if len(s.trustedPoints) > 0 || generation < s.history.GetLastPoint().Floor {
+	if len(s.trustedPoints) > 0 || generation < point.Floor {
 		return true, nil
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)

@@ -14,6 +14,9 @@ func (t *Transaction) getChangePeriod() uint64 {
 
 // storeChanges runs at the end of a batch, so that its commands do not conflict with each other.
 func (t *Transaction) storeChanges() {
+	if len(t.batch.changes) > 0 && t.Format >= model.Format3 {
+		t.ChangeTime = t.batch.time
+	}
 	value := binary.AppendUvarint(nil, uint64(t.batch.index))
 	for _, hash := range t.batch.changes {
 		t.changeIndexes[hash.GetSlot()] = t.batch.index

@@ -24,7 +24,8 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	kept := t.RestorePoints[max(0, len(t.RestorePoints)+1-maxRestorePointCount):]
 	t.RestorePoints = append(slices.Clone(kept), indexquery.RestorePoint{
 		Lineage: t.Lineage, Floor: t.GetFloor(), Generation: t.Generation, LastID: t.LastID,
-		Time: max(t.WallTime, t.LeaderTime),
+		Time:         max(t.WallTime, t.LeaderTime),
+		MutationTime: min(max(t.GatewayTime, t.ChangeTime), t.LeaderTime+maxClientClockLag.Milliseconds()),
 	})
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""

@@ -53,6 +53,8 @@ type Header struct {
 	UsageCursor     string `cbor:"44,keyasint,omitempty"`
 	IsUsageComplete bool   `cbor:"45,keyasint,omitempty"`
 
+	// ChangeTime is the timestamp of the last change in TableChange.
+	ChangeTime int64 `cbor:"70,keyasint,omitempty"`
 	// RestorePoints has at most maxRestorePointCount elements, oldest first.
 	RestorePoints []indexquery.RestorePoint `cbor:"55,keyasint,omitempty"`
 	// SharedListCount is the number of rows in TableSharedBlobs.
