@@ -34,7 +34,12 @@ type DestinationConfig struct {
 }
 
 // destination sends each request once, since the mirror must know of every write without an answer.
-type destination struct{ client *s3.Client }
+type destination struct {
+	DestinationConfig
+	client     *s3.Client
+	httpClient *http.Client
+	signer     *v4.Signer
+}
 
 // location names an object of the destination.
 type location struct{ bucket, key string }
@@ -43,15 +48,18 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 2*concurrency
 	transport.ResponseHeaderTimeout = requestTimeout
-	return &destination{s3.New(s3.Options{
+	httpClient := &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	client := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
-		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, ""),
-		HTTPClient: &http.Client{
-			Transport:     transport,
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		Credentials:                credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, ""),
+		HTTPClient:                 httpClient,
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
-	})}
+	})
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	return &destination{config, client, httpClient, signer}
 }
 
 // withUnsignedBody lets a body stream. Its Content-MD5 is signed.

@@ -17,7 +17,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -97,8 +96,7 @@ func (s *mockSites) ReadAfter(ctx context.Context, position model.Witness) (chan
 	return changelog.Page{Entries: s.log[position.Index:], End: end, IsCurrent: true}, err
 }
 
-// Do implements s3.HTTPClient.
-func (s *mockSites) Do(request *http.Request) (_ *http.Response, err error) {
+func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	var body []byte
 	if request.Body != nil {
 		body, err = io.ReadAll(request.Body)
@@ -140,7 +138,7 @@ func startMockMirror(t *testing.T, deleteDelay time.Duration) (s *mockSites, m *
 		},
 		Buckets: map[string]string{"photos": "photos"}, Concurrency: 4, Logger: slog.New(slog.DiscardHandler),
 	})
-	m.destination.client = s3.New(m.destination.client.Options(), func(o *s3.Options) { o.HTTPClient = s })
+	m.destination.httpClient.Transport = s
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, m.run(ctx)) })

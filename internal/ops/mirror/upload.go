@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -87,8 +89,7 @@ func encodeTags(tags []types.Tag) string {
 	return strings.ReplaceAll(values.Encode(), "+", "%20")
 }
 
-// withAttributes sends the headers as they are stored. The SDK's fields would parse Expires.
-func withAttributes(object *model.Object) func(*s3.Options) {
+func buildUploadHeader(object *model.Object) http.Header {
 	header := buildHeader(object)
 	if len(object.Attributes.Tags) > 0 {
 		header.Set("X-Amz-Tagging", encodeTags(convertTags(object)))
@@ -96,8 +97,13 @@ func withAttributes(object *model.Object) func(*s3.Options) {
 	if object.Attributes.IsPublic {
 		header.Set("X-Amz-Acl", string(types.ObjectCannedACLPublicRead))
 	}
+	return header
+}
+
+// withAttributes sends the headers as they are stored. The SDK's fields would parse Expires.
+func withAttributes(object *model.Object) func(*s3.Options) {
 	return func(options *s3.Options) {
-		for name, values := range header {
+		for name, values := range buildUploadHeader(object) {
 			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue(name, values[0]))
 		}
 	}
@@ -108,13 +114,43 @@ func (d *destination) putObject(ctx context.Context, target location, content so
 	if object.PartCount > 0 {
 		return d.putMultipartObject(ctx, target, content)
 	}
+	header := buildUploadHeader(object)
+	header.Set("Content-Md5", base64.StdEncoding.EncodeToString(object.MD5[:]))
 	return content.streamRange(ctx, 0, object.Size, func(ctx context.Context, body io.Reader) error {
-		_, err := d.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &target.bucket, Key: &target.key, Body: body, ContentLength: &object.Size,
-			ContentMD5: new(base64.StdEncoding.EncodeToString(object.MD5[:])),
-		}, withUnsignedBody, withAttributes(object))
-		return err
+		return d.sendPut(ctx, target, header, body, object.Size)
 	})
+}
+
+// sendPut uses only the SDK's signer, because its client would take most of the CPU time of a small object.
+func (d *destination) sendPut(
+	ctx context.Context, target location, header http.Header, body io.Reader, size int64,
+) error {
+	const unsignedPayload, maxErrorSize = "UNSIGNED-PAYLOAD", 1 << 10
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut,
+		d.Endpoint+"/"+target.bucket+"/"+httpbinding.EscapePath(target.key, false), body)
+	if err != nil {
+		return err
+	}
+	header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	request.Header, request.ContentLength = header, size
+	credentials := aws.Credentials{AccessKeyID: d.AccessKeyID, SecretAccessKey: d.SecretAccessKey}
+	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
+		return err
+	}
+	response, err := d.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	var document struct{ Code, Message string }
+	_ = xml.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&document) // A proxy may send no XML.
+	return &smithyhttp.ResponseError{
+		Response: &smithyhttp.Response{Response: response},
+		Err:      fmt.Errorf("PutObject: %s %s", document.Code, document.Message),
+	}
 }
 
 // putMultipartObject keeps the source's part sizes, and with them its ETag.
