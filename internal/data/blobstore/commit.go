@@ -165,7 +165,16 @@ func (s *Store) isErasureBehind() bool {
 		return false
 	}
 	usage := s.GetUsage()
-	return !usage.Full && usage.AvailableBytes < lowSpaceBytes && usage.AvailableBytes < s.CountUnerasedBytes()
+	if usage.Full || usage.AvailableBytes >= lowSpaceBytes {
+		return false
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var holeBytes int64
+	for _, seg := range s.catalog.ChangedSegments {
+		holeBytes += s.countFutureHoleBytes(seg)
+	}
+	return usage.AvailableBytes < holeBytes
 }
 
 // CommitQueuedWrites commits batches until the queue is empty. With Options.ManualCommit it takes
