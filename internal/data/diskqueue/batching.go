@@ -86,6 +86,7 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	default:
 		plan.EarlyBytes = pieceBytes
 	}
+	s.isCommitDelayed = plan.Delay > 0
 	return plan
 }
 

@@ -65,6 +65,8 @@ type Scheduler struct {
 
 	// queuedWriteBytes is the size of the clients' writes that are not yet part of an operation.
 	queuedWriteBytes int64
+	// isCommitDelayed means that those writes wait for further ones, so that a read would not delay them.
+	isCommitDelayed bool
 	// commitsAtOnce is set by Queue.DisableCommitDelay.
 	commitsAtOnce bool
 
@@ -119,6 +121,9 @@ func (s *Scheduler) getBacklog() backlog {
 // getWriteBacklogCost sends reads to other replicas while writes wait here, because a read would delay them.
 // They count half, since the read would overtake most of them.
 func (s *Scheduler) getWriteBacklogCost() time.Duration {
+	if s.isCommitDelayed {
+		return 0
+	}
 	return s.models[Write].estimateTransferTime(s.queuedWriteBytes) / 2
 }
 

@@ -315,6 +315,17 @@ func TestReadIsRedirectedFromADiskWithABacklogOfWrites(t *testing.T) {
 	}
 }
 
+func TestWritesThatWaitForFurtherOnesDoNotCountAsQueueTime(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.submitOperation(Operation{Bytes: photoBytes}, func(error) {})
+	queueTime := f.GetQueueTime(f.now)
+	f.queuedWriteBytes = photoBytes
+	require.Positive(t, f.PlanCommit(f.now, CommitBacklog{ClientBytes: photoBytes, BackgroundBytes: 1}).Delay)
+	require.Equal(t, queueTime, f.GetQueueTime(f.now))
+	f.PlanCommit(f.now, CommitBacklog{ClientBytes: photoBytes, ClientWaitTime: commitLatencyGoal})
+	require.Greater(t, f.GetQueueTime(f.now), queueTime)
+}
+
 func TestBacklogOfWritesRefusesNoRead(t *testing.T) {
 	f := newModelFixture(diskmodel.Simple)
 	f.queuedWriteBytes = 1000 * photoBytes
