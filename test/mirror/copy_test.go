@@ -145,7 +145,9 @@ func TestBucketSettingThatHidesObjectsHidesTheirCopies(t *testing.T) {
 	})
 	require.NoError(t, err)
 	s.requireConvergence("photos")
-	require.Contains(t, s.describeBucket(s.destination, "photos")["described"], "public=false")
+	described, exists := s.describeBucket(s.destination, "photos")["described"]
+	require.True(t, exists)
+	require.False(t, described.IsPublic)
 }
 
 func TestDeleteIsDelayedAcrossARestart(t *testing.T) {
