@@ -333,12 +333,22 @@ func (s *simulation) retireDataNode() {
 		return
 	}
 	s.recordFault("retire %s", record.Name)
-	s.operator.startTask(func() {
+	isCanceled, ids := s.drawChance(0.8), []model.NodeID{record.ID}
+	changeMap := func(change ring.Change) {
 		s.operator.ObserveState(s.oracle.reference.GetState())
-		// The index may refuse the retirement, and either outcome is valid.
-		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{
-			MapChange: &ring.Change{Retire: []model.NodeID{record.ID}},
-		})
+		// The index may refuse the change, and either outcome is valid.
+		_, _ = s.operator.Commit(context.Background(), indexcmd.Command{MapChange: &change})
+	}
+	s.operator.startTask(func() {
+		changeMap(ring.Change{Retire: ids})
+		// A cancellation races with the erasure of the disk, which needs no floor (I5).
+		for ; isCanceled && s.now < s.faultsEndAt; s.operator.sleep(s.drawDuration(0, time.Second)) {
+			if node := s.oracle.reference.GetMap().GetNode(record.ID); node != nil && node.State == ring.NodeRetired {
+				s.countPath(pathRetirementCanceled)
+				changeMap(ring.Change{CancelRetirement: ids})
+				return
+			}
+		}
 	})
 }
 

@@ -40,6 +40,7 @@ const (
 	pathSubstitute
 	pathFormerOwnerReleased
 	pathNodeRetired
+	pathRetirementCanceled
 	pathBackfillFetch
 	pathLossReported
 	pathCorruptionDetected
@@ -92,6 +93,7 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathSubstitute:              {name: "substitute owner assigned"},
 	pathFormerOwnerReleased:     {name: "former owners released"},
 	pathNodeRetired:             {name: "retirement finished"},
+	pathRetirementCanceled:      {name: "finished retirement canceled"},
 	pathBackfillFetch:           {name: "backfill fetch"},
 	pathLossReported:            {"confirmation revoked after a loss", "found missing or corrupt blobs"},
 	pathCorruptionDetected:      {name: "corrupt blob detected"},

@@ -56,6 +56,7 @@ type testNode struct {
 	reconciler            *Reconciler
 	epoch                 model.Epoch
 	isUnreachable, isBusy bool
+	areKeysErased         bool
 	// editPayload, if set, changes the bytes that the node sends to a peer.
 	editPayload func([]byte)
 }
@@ -97,7 +98,7 @@ func (f *fixture) startNode(node *testNode) {
 	})
 	node.store, node.epoch = store, 0
 	node.reconciler, err = New(Config{
-		Store: store, Index: f, Peers: f,
+		Store: store, Index: f, Peers: f, Keys: node,
 		Clock: func() time.Time { return f.now }, Random: f.random, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)
@@ -295,6 +296,9 @@ func (f *fixture) QueryAll(
 		switch {
 		case query.Settings:
 			results[index].Settings = new(f.settings)
+		case query.MapSince != nil:
+			results[index].Map = f.placementMap.DeltaSince(*query.MapSince)
+		case query.DataKeys:
 		case query.Partition != nil:
 			results[index].Partition = f.readPartition(query.Partition)
 		default:
