@@ -45,3 +45,9 @@ enabled and the key written again, the abandoned version was inserted after that
 No order explains a success if either request has a condition that holds, if the later one changes the tags or the ACL or deletes a version,
 or if the versions were listed or the versioning changed in between. A condition that fails now gets 412. A part that a later upload of the same part overtakes is not
 backdated either: clients send a part again only after they have given it up.
+
+## After a restore
+
+Salvage ordered a key's uploads by the time of their last blobs. An overtaken write has the later blob, so copy-back made it current, although it had been
+backdated or refused. Ordering by arrival would be wrong for a slow client, whose upload does follow the writes that it overlaps. Salvage now uses the rule of I6:
+the time of the last blob, but at most 250 ms after the client had sent everything. `TestDelayedUploadIsCopiedBackBeforeTheOneThatOvertookIt` fails without that.

@@ -88,25 +88,44 @@ func TestRefusedUploadDoesNotUndoADelete(t *testing.T) {
 	c.openBucket("salvaged-photos").RequireObject("photo", []byte("refused"))
 }
 
-func TestUploadThatAPausedGatewayStoresAfterTheBackupDoesNotUndoADelete(t *testing.T) {
-	c := startCluster(t, 3)
-	otherGateway := c.AddNodes(harness.RoleGateway, 1)[0]
-	c.WaitForReadiness(otherGateway)
-	delayed := c.OpenBucket("photos", otherGateway)
-	delayed.PutRandomObject("photo", 100)
-	c.Pause(otherGateway)
+// startDelayedPut sends a PUT to a paused gateway. The returned function resumes it, and requires a refusal.
+func startDelayedPut(t *testing.T, cluster *harness.Cluster, key string) (finishPut func()) {
+	otherGateway := cluster.AddNodes(harness.RoleGateway, 1)[0]
+	cluster.WaitForReadiness(otherGateway)
+	delayed := cluster.OpenBucket("photos", otherGateway)
+	delayed.PutRandomObject(key, 100)
+	cluster.Pause(otherGateway)
 	sent, result := make(chan struct{}), make(chan error, 1)
 	ctx := httptrace.WithClientTrace(t.Context(),
 		&httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { close(sent) }})
-	go func() { result <- delayed.PutObject(ctx, "photo", []byte("abandoned")) }()
+	go func() { result <- delayed.PutObject(ctx, key, []byte("abandoned")) }()
 	<-sent
-	c.WaitForGracePeriods(1)
-	c.Run("background", "gc-grace", "15m")
+	cluster.WaitForGracePeriods(1)
+	cluster.Run("background", "gc-grace", "15m")
+	return func() {
+		cluster.Resume(otherGateway)
+		require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(<-result))
+	}
+}
+
+func TestUploadThatAPausedGatewayStoresAfterTheBackupDoesNotUndoADelete(t *testing.T) {
+	c := startCluster(t, 3)
+	finishPut := startDelayedPut(t, c.Cluster, "photo")
 	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
 	backup := c.takeBackup()
-	c.Resume(otherGateway)
-	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(<-result))
+	finishPut()
 
 	c.runDrill(backup)
 	require.Empty(t, listVersionKeys(t, c.photos))
+}
+
+func TestDelayedUploadIsCopiedBackBeforeTheOneThatOvertookIt(t *testing.T) {
+	c := startCluster(t, 3)
+	backup := c.takeBackup()
+	finishPut := startDelayedPut(t, c.Cluster, "photo")
+	later := c.photos.PutRandomObject("photo", 100)
+	finishPut()
+
+	c.runDrill(backup)
+	c.photos.RequireObject("photo", later)
 }

@@ -42,6 +42,9 @@ type Descriptor struct {
 	IsSalvageCopy bool `cbor:"59,keyasint,omitempty"`
 	// RequestAge is how many milliseconds before WrittenAt the request of an object's last blob had arrived.
 	RequestAge int64 `cbor:"9,keyasint,omitempty"`
+	// OverdueTime is how many milliseconds before WrittenAt that request's deadline had passed (invariant I6).
+	// It cannot have taken effect after a request that arrived since.
+	OverdueTime int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

@@ -27,7 +27,7 @@ func (s *Store) CompleteUpload(
 		store: s, requester: requester,
 		sealer: sealer{common: seal.Descriptor{Upload: command.Upload.ID, CompletedParts: partNumbers.Bytes()}},
 	}
-	completion.sealer.arrivedAt = requester.GetTiming().ArrivedAt
+	completion.sealer.requester = requester
 	completion.sealer.recordCondition(command.Condition)
 	if err := completion.sealer.start(ctx, s, bucket.Name, command.Upload.Target.Key); err != nil {
 		return indexcmd.CommandResult{}, err

@@ -60,7 +60,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
 		sealer: sealer{attributes: request.Attributes, common: seal.Descriptor{IsSalvageCopy: request.IsSalvageCopy}},
 	}
-	upload.sealer.arrivedAt = request.Requester.GetTiming().ArrivedAt
+	upload.sealer.requester = request.Requester
 	upload.sealer.recordCondition(request.Condition)
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
@@ -23,8 +25,8 @@ type sealer struct {
 	// common has the fields that all descriptors share, and attributes belong to the last one.
 	common     seal.Descriptor
 	attributes model.Attributes
-	// arrivedAt is metaclient.RequestTiming.ArrivedAt, or zero.
-	arrivedAt time.Time
+	// requester is nil unless the last blob ends a version.
+	requester metaclient.Requester
 
 	// dataKey is nil while the cluster has model.Format1. The blobs are then stored as they are.
 	dataKey *model.DataKey
@@ -73,8 +75,9 @@ func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoin
 	descriptor.WrittenAt, descriptor.Index, descriptor.Summary = now.UnixMicro(), len(s.seals), summary
 	if summary != nil {
 		trimAttributes(summary)
-		if !s.arrivedAt.IsZero() {
-			descriptor.RequestAge = now.Sub(s.arrivedAt).Milliseconds()
+		if timing := cmp.Or(s.requester, metaclient.NoRequester).GetTiming(); !timing.ArrivedAt.IsZero() {
+			descriptor.RequestAge = now.Sub(timing.ArrivedAt).Milliseconds()
+			descriptor.OverdueTime = max(0, now.Sub(timing.DelayStart)-metaclient.MaxUndetectedDelay).Milliseconds()
 		}
 	}
 	blob.cipher = seal.GenerateCipher(s.dataKey, data.Len())

@@ -59,7 +59,8 @@ type upload struct {
 	// position is empty for an object. For a fragment it says where the bytes belong.
 	position string
 	// writtenAt is seal.Descriptor.WrittenAt, or zero for format 1.
-	writtenAt int64
+	writtenAt   int64
+	overdueTime time.Duration
 	// isSuperseded means that the index has had a later change to the key, such as a retry or a DELETE.
 	isSuperseded bool
 	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
@@ -69,6 +70,9 @@ type upload struct {
 func hasLostPiece(pieces []*piece, lineage model.Lineage) bool {
 	return slices.ContainsFunc(pieces, func(p *piece) bool { return p.isLost(lineage) })
 }
+
+// getEffectiveAt orders the uploads of a key. A delayed upload precedes those that have overtaken it.
+func (u *upload) getEffectiveAt() int64 { return u.writtenAt - u.overdueTime.Microseconds() }
 
 func (u *upload) getSize() (size int64) {
 	for _, part := range u.pieces {
@@ -117,7 +121,7 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		uploads = append(uploads, assembleMultipart(written, lineage)...)
 	}
 	slices.SortFunc(uploads, func(a, b *upload) int {
-		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.getEffectiveAt(), b.getEffectiveAt()), cmp.Compare(a.id, b.id))
 	})
 	markSupersededUploads(uploads)
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
@@ -142,10 +146,12 @@ func markSupersededUploads(uploads []*upload) {
 func newObject(last *seal.Descriptor, pieces []*piece) *upload {
 	object := &upload{
 		id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, last: last,
-		writtenAt: cmp.Or(last.FirstWrittenAt, last.WrittenAt),
+		writtenAt:   cmp.Or(last.FirstWrittenAt, last.WrittenAt),
+		overdueTime: time.Duration(last.OverdueTime) * time.Millisecond,
 	}
 	if last.IsSalvageCopy {
 		object.id, object.writtenAt = cmp.Or(findHeader(last.Summary, idHeader), object.id), 0
+		object.overdueTime = getOverdueTime(last.Summary)
 		if writtenAt, err := time.Parse(time.RFC3339Nano, findHeader(last.Summary, writtenAtHeader)); err == nil {
 			object.writtenAt = writtenAt.UnixMicro()
 		}

@@ -134,7 +134,7 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 	}
 	slices.Reverse(uploads)
 	// A later run of salvage may have added an earlier upload.
-	slices.SortStableFunc(uploads, func(a, b *model.Object) int { return getWrittenAt(a).Compare(getWrittenAt(b)) })
+	slices.SortStableFunc(uploads, func(a, b *model.Object) int { return getEffectiveAt(a).Compare(getEffectiveAt(b)) })
 	name := ObjectName{
 		Bucket: cmp.Or(findHeader(uploads[0], bucketHeader), strings.TrimPrefix(source.Name, objectBucketPrefix)),
 		Key:    key,

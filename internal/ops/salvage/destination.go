@@ -17,6 +17,7 @@ const (
 	idHeader          = metadataPrefix + "id"
 	bucketHeader      = metadataPrefix + "bucket"
 	writtenAtHeader   = metadataPrefix + "written-at"
+	overdueHeader     = metadataPrefix + "overdue"
 	etagHeader        = metadataPrefix + "etag"
 	ifMatchHeader     = metadataPrefix + "if-match"
 	ifNoneMatchHeader = metadataPrefix + "if-none-match"
@@ -52,6 +53,16 @@ func findHeader(version *model.Object, name string) string {
 func getWrittenAt(salvaged *model.Object) time.Time {
 	writtenAt, _ := time.Parse(time.RFC3339Nano, findHeader(salvaged, writtenAtHeader))
 	return writtenAt
+}
+
+func getOverdueTime(salvaged *model.Object) time.Duration {
+	overdueTime, _ := time.ParseDuration(findHeader(salvaged, overdueHeader)) // It is zero without the header.
+	return overdueTime
+}
+
+// getEffectiveAt is upload.getEffectiveAt for a salvaged version.
+func getEffectiveAt(salvaged *model.Object) time.Time {
+	return getWrittenAt(salvaged).Add(-getOverdueTime(salvaged))
 }
 
 func removeSalvageHeaders(headers []model.Pair) []model.Pair {
@@ -100,6 +111,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	}
 	if u.writtenAt != 0 {
 		addHeader(writtenAtHeader, time.UnixMicro(u.writtenAt).UTC().Format(time.RFC3339Nano))
+	}
+	if u.overdueTime > 0 {
+		addHeader(overdueHeader, u.overdueTime.String())
 	}
 	if u.isSuperseded {
 		addHeader(supersededHeader, "true")
