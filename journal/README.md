@@ -150,7 +150,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [What a stalled request may hold](stalled-requests.md) | Kept | 1,598 MiB to under 512 MiB; 24 refused copies to none | `gateway/httpserver/memory.go` | b0a6cf5 |
 | [Finish slow transfers at a limit](finishing-slow-transfers.md) | Kept | 30 to 51-56 transfers/s at 1.3 times the limit (one run) | `gateway/socket_table.go` | b0a6cf5 |
 | [Parking of idle connections; joined HTTPS records](gateway-deletions.md) | Deleted | Within the noise | - | 679fde0 |
-| [Own HTTP parser; pooled request state; GOGC=400](small-gains-add-up.md) | Deleted, then restored | 6% together; each within the noise | `gateway/httpserver/parser.go` | 3d2e192, 52a8c0d |
+| [Own HTTP parser; pooled request state; GOGC=400](small-gains-add-up.md) | Deleted, then restored | 6% together. [Alone](small-mechanisms-alone.md), they save 3%, nothing and 5% of the CPU time | `gateway/httpserver/parser.go` | 3d2e192, 52a8c0d |
 | [MD5 on its own goroutine](gateway-deletions.md) | Kept | 11% more PUTs of 2 MB for one client | `gateway/objects/digest.go` | 873dc38 |
 
 ## Operation and recovery

@@ -6,7 +6,7 @@ This supersedes its verdict in [transport-mechanisms.md](transport-mechanisms.md
 
 When a cluster of main and one of 17cd21c served GETs of 2 MiB at the same time, main's data nodes took 9 to 16% more CPU time for each, in three runs of three.
 A profile put the whole difference into the kernel's TCP output under `sendfile`, whose code had not changed. Without `SO_RCVLOWAT` on the gateway's socket, each packet
-wakes the reader, and on loopback the sender pays for that.
+wakes the reader, and on loopback the sender presumably pays for that.
 
 ## Options
 

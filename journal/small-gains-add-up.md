@@ -22,7 +22,7 @@ measured in turn on two noisy virtual machines with six cores for the servers. T
 | Also with the slabs of the cache (de7ebc4) | 27.1; 30.3; 31.3 | 29.3; 29.5; 26.5 | Deleted again in dce06e6 |
 
 Huge pages alone, by the kernel's setting, raised 14.3, 14.3 and 15.9 to 17.4, 18.1 and 19.0 on five cores. The slabs seemed to add 0, 8 and 13% in those runs,
-which the table did not confirm. The three mechanisms of 52a8c0d were not separated again. The wrong guess was that a shipped host setting replaces code:
+which the table did not confirm. The three mechanisms of 52a8c0d were [separated later](small-mechanisms-alone.md). The wrong guess was that a shipped host setting replaces code:
 containers and local clusters do not get it.
 
 ## Result
