@@ -1,6 +1,7 @@
 # Cold starts of a large index
 
 The entry [An index that exceeds memory](index-beyond-memory.md) states the problem and the method.
+[Table reads](table-reads.md) supersede its latencies.
 
 ## Cold starts, the collapse and the tail
 

@@ -1,5 +1,8 @@
 # A share of the lookups for each member
 
+**Superseded in part:** [table reads](table-reads.md) removed most of the tail, and [the smaller window of log](catch-up-window.md) and
+[backpressure](follower-backpressure.md) were added later.
+
 ## Problem
 
 A gateway sent a member all of its keys or none. A cold or slow member was overloaded while it had them, and answered probes quickly while it did not, so it got them

@@ -16,7 +16,7 @@ An index of 4 million objects was written in 1,000 small tables, and read with u
 
 ## Decision
 
-The index may use three quarters of the process's limit on open files. Larger tables were rejected on paper: each lookup that misses a Bloom filter in the
+The index may use three quarters of the process's limit on open files. Since [table reads](table-reads.md), lookups have half of the limit and Pebble a quarter. Larger tables were rejected on paper: each lookup that misses a Bloom filter in the
 cache reads the whole filter, and an existing index keeps its small tables for months.
 
 The same calculation removed the limit of 32 GiB on the log that a leader keeps for a new member. That is four hours of 8,000 writes a second, which the copy of

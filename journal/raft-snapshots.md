@@ -1,5 +1,7 @@
 # Snapshots, log retention and backups
 
+**Superseded in part:** [a follower](snapshot-transfer.md#a-follower-as-the-source) now provides the checkpoint.
+
 ## Problem
 
 A snapshot is up to 300 GB. It must arrive in one transfer at full write load, survive a crash at any step, and
