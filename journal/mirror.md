@@ -13,7 +13,7 @@ These were decided by argument. Only the chosen ones were built.
 |---|---|---|
 | What to send | Replay each command of the log | The order of all retries would matter, and after an outage the bytes of old versions are gone |
 | | Send the current state of each changed key | Chosen. Tasks can repeat and merge |
-| Where a backlog waits | In the metadata log | Members keep about a minute of it at the peak, and must never wait for a mirror |
+| Where a backlog waits | In the metadata log | Members keep a few minutes of it at the peak, and must never wait for a mirror |
 | | In the log archive | It is encrypted to a key that should stay off the cluster. Kept as `--archive`, for a start after the mirror itself was down |
 | | In the mirror's own queue of keys | Chosen |
 | A write without an answer | Conditional writes | Not every store has them, and a late `If-None-Match` PUT still succeeds after a delete |
@@ -37,7 +37,24 @@ metadata node, three data nodes and a gateway, and the mirror used HTTP. The obj
 | `kill -9` for 5 s at 4,000 PUTs and deletes a second | It was current 3 s after its start. Both listings of 520,296 keys, sizes and digests were equal |
 | The destination frozen for 30 s at that rate | It had queued over 110,000 changes, and was current 16 s later. Both sites had 1,316,961 objects |
 
-An outage of a day was not run. The queue stores its counters, so neither a start nor a report reads a long backlog.
+The queue stores its counters, so neither a start nor a report reads a long backlog.
+
+## Long outages
+
+A later series on the same kind of machines used HTTPS, and 8,000 writes a second of which a tenth were deletes. The destination was killed for 300 s, which is more than
+the 256 MiB of log that the source keeps. The mirror queued 2.3 million changes in 57 MB, at a constant 526 MB of memory. Afterwards both listings of 2,570,368 keys, sizes and ETags were equal.
+An outage of 24 hours runs on a simulated clock in `TestMirrorConvergesAfterALongOutage`, with few keys.
+
+The mirror caught up only once the load had ended, because its CPU was saturated at 9,000 objects a second. It now signs its PUTs with the SDK's signer and sends them itself (58af1aa).
+
+| Variant | CPU time for an object of a local first copy, three runs | Cores and highest lag at the peak | Backlog under the peak load |
+|---|--:|--:|---|
+| The SDK's client | 560 to 596 µs | 3.8 to 4.4; 1.6 s | It stayed at 2.27 million for 80 s |
+| Only its signer | 262 to 291 µs | 2.9 to 3.1; 1.6 s | It shrank by 3,500 a second |
+| Also a buffer instead of a pipe for small bodies (code not kept) | 260 to 272 µs | | |
+
+MinIO (RELEASE.2025-01-20) on one disk at the same distance took a first copy of 10,000 objects in 8 s. The highest lag was 1.2 s at 500 and at 1,000 writes a second.
+At 2,000 it reached 5.4 s within 15 s, while the mirror used 1.3 of its 8 cores. Both listings of 54,731 objects were equal.
 
 ## What went wrong
 

@@ -46,7 +46,7 @@ For the second, two simpler rules were rejected. Leaving every upload that began
 The deletion log shows only the deletes of keys that existed, and an application that cleans up after a failed upload deletes an absent key.
 The first fix stored in each descriptor the log index that the gateway knew, and excluded only later changes (0362339). The [fault schedule](recovery-under-faults.md)
 refuted it with its fifth seed: a gateway can store an abandoned PUT's blob after the DELETE, and only the commit is refused. It can even do so after the backup,
-so the descriptor now has the time at which the request arrived.
+so the descriptor now has the time at which the request arrived (9f5bdfc). That is compared with the backup's last write or delete, because its clock step can be a second earlier (98cf567).
 
 ## Moving or copying
 
