@@ -108,9 +108,9 @@ type commitQueue struct {
 	mutex               sync.Mutex
 	clients, background requestList
 	// clientsQueuedAt is when the oldest write of clients began.
-	clientsQueuedAt time.Time
-	batchCount      int
-	closed          bool
+	clientsQueuedAt  time.Time
+	clientBatchCount int
+	closed           bool
 }
 
 func (q *commitQueue) push(request writeRequest) error {
@@ -138,12 +138,12 @@ func (q *commitQueue) push(request writeRequest) error {
 // popBatch removes the requests of the next write, and deducts the background's part from plan. It adds
 // the requests in front of them whose callers have left to abandoned.
 func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestList) (batch requestList) {
-	// Every backgroundPeriod-th batch starts with a background write, which full batches would otherwise starve.
-	const backgroundPeriod = 8
+	// After this many batches without a background write, which long batches would starve, the next starts with one.
+	const maxClientBatchCount = 7
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.batchCount++; q.batchCount%backgroundPeriod == 0 && plan.MaxBackgroundBytes > 0 {
-		plan.MaxBackgroundBytes -= q.background.moveRequests(&batch, abandoned, 1)
+	if q.clientBatchCount++; q.clientBatchCount > maxClientBatchCount {
+		plan.MaxBackgroundBytes -= q.moveBackground(&batch, abandoned, 1)
 	}
 	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
 	if batch.hasLargeRecord() {
@@ -153,7 +153,7 @@ func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestLis
 		})
 	}
 	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
-	plan.MaxBackgroundBytes -= q.background.moveRequests(&batch, abandoned, plan.MaxBackgroundBytes)
+	plan.MaxBackgroundBytes -= q.moveBackground(&batch, abandoned, plan.MaxBackgroundBytes)
 	return batch
 }
 
@@ -161,8 +161,15 @@ func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestLis
 func (q *commitQueue) popBackground(limitBytes int64, abandoned *requestList) (batch requestList) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.background.moveRequests(&batch, abandoned, limitBytes)
+	q.moveBackground(&batch, abandoned, limitBytes)
 	return batch
+}
+
+func (q *commitQueue) moveBackground(batch, abandoned *requestList, limitBytes int64) (movedBytes int64) {
+	if movedBytes = q.background.moveRequests(batch, abandoned, limitBytes); movedBytes > 0 {
+		q.clientBatchCount = 0
+	}
+	return movedBytes
 }
 
 // getBacklog returns the waiting writes, without IdleTime, and their number.

@@ -75,7 +75,7 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	if backlog.ClientBytes > 0 {
 		cost := s.EstimateCost(Write, backlog.ClientBytes) + s.EstimateCost(Sync, 0)
 		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
-		plan.MaxBackgroundBytes -= pieceBytes / 2
+		plan.MaxBackgroundBytes = min(pieceBytes/2, 2*pieceBytes-backlog.ClientBytes)
 	}
 	switch readTime := s.waiting[ClientRead].cost; {
 	case plan.Delay < negligibleDelay:

@@ -245,10 +245,18 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 	}
 	for class := range classCount {
 		if s.waiting[class].getFirst() != nil {
-			return class, class == ClientRead || s.activeCost < negligibleDelay
+			return class, class == ClientRead ||
+				(s.activeCost < negligibleDelay && (class <= Urgent || !s.isLongCommitImminent(now)))
 		}
 	}
 	return 0, false
+}
+
+// isLongCommitImminent reports whether the device is idle only because the commit of a backlog has yet to be
+// submitted. Any later event ends this state, also if that commit never comes.
+func (s *Scheduler) isLongCommitImminent(now time.Duration) bool {
+	return s.commitsAtOnce && now == s.othersProgressAt &&
+		s.models[Write].estimateTransferTime(s.queuedWriteBytes) > runTime/2
 }
 
 // getOthersStallTime returns for how long operations other than client reads have been active without a completion.

@@ -326,6 +326,20 @@ func TestWritesThatWaitForFurtherOnesDoNotCountAsQueueTime(t *testing.T) {
 	require.Greater(t, f.GetQueueTime(f.now), queueTime)
 }
 
+func TestBacklogOfWritesWaitsForNoCopyBetweenTwoCommits(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	f.commitsAtOnce, f.queuedWriteBytes = true, 20*photoBytes
+	require.Negative(t, f.PlanCommit(f.now, CommitBacklog{ClientBytes: f.queuedWriteBytes}).MaxBackgroundBytes)
+	f.submitOperation(Operation{Class: Commit, Kind: Sync}, func(error) {})
+	repairCount := f.startEndlessJob(Repair)
+	f.runFor(time.Second)
+	require.Zero(t, *repairCount)
+
+	f.TakeSample(f.now)
+	f.runFor(time.Second)
+	require.Positive(t, *repairCount, "the commit never came")
+}
+
 func TestBacklogOfWritesRefusesNoRead(t *testing.T) {
 	f := newModelFixture(diskmodel.Simple)
 	f.queuedWriteBytes = 1000 * photoBytes
