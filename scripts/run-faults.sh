@@ -19,7 +19,7 @@ for seed in $(seq "$first_seed" "$last_seed"); do
 		evidence_directory=$output_directory/$seed/$test
 		mkdir -p "$evidence_directory"
 		if go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' -args -namespaces \
-			-seed="$seed" -episodes=20 -groups=16 -max-archive-lag=1s -evidence="$evidence_directory" "$@" >"$evidence_directory/test.log" 2>&1; then
+			-seed="$seed" -episodes=20 -groups=16 -evidence="$evidence_directory" "$@" >"$evidence_directory/test.log" 2>&1; then
 			echo "seed $seed of $test passed"
 		else
 			echo "seed $seed of $test FAILED: see $evidence_directory"
