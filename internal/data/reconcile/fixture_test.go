@@ -298,6 +298,8 @@ func (f *fixture) QueryAll(
 			results[index].Settings = new(f.settings)
 		case query.MapSince != nil:
 			results[index].Map = f.placementMap.DeltaSince(*query.MapSince)
+		case query.DataKeys && f.state.Format == model.Format1:
+			results[index].Error = model.Errorf(model.CodeInvalidRequest, "the query has no operation")
 		case query.DataKeys:
 		case query.Partition != nil:
 			results[index].Partition = f.readPartition(query.Partition)

@@ -74,7 +74,12 @@ func (r *Reconciler) deleteRetiredBlobs(ctx context.Context, ids []model.BlobID)
 // confirmRetirement returns the index's data keys, if the same view shows the node as retired and allows
 // deletion. No acknowledgement from before that view can be committed any more (I1), so I11 still holds.
 func (r *Reconciler) confirmRetirement(ctx context.Context) ([]model.DataKey, error) {
-	v, err := r.readView(ctx, []indexquery.Query{{MapSince: &r.assignment.Header.Epoch}, {DataKeys: true}})
+	mapQuery := indexquery.Query{MapSince: &r.assignment.Header.Epoch}
+	v, err := r.readView(ctx, []indexquery.Query{mapQuery})
+	// Format 1 has no data keys, and a member of release 0.1.0 refuses the query for them.
+	if err == nil && v.state.Format >= model.Format2 {
+		v, err = r.readView(ctx, []indexquery.Query{mapQuery, {DataKeys: true}})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -87,5 +92,5 @@ func (r *Reconciler) confirmRetirement(ctx context.Context) ([]model.DataKey, er
 	if changes := v.results[0].Map; changes == nil || slices.ContainsFunc(changes.Nodes, isActiveAgain) {
 		return nil, errors.New("the index does not show this node as retired")
 	}
-	return v.results[1].DataKeys, nil
+	return v.results[len(v.results)-1].DataKeys, nil
 }
