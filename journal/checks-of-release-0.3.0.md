@@ -56,3 +56,51 @@ in no bucket. bf21454 fixes that, and `TestInterruptedCopyBackKeepsTheUploadThat
 
 One risk was found by reading and not reproduced. If one blob of a large object is only on disks that the backup does not know and that are
 not running, `finish-restore` drops the version, and collection deletes its other blobs. The manual requires those nodes to run.
+
+## Second check
+
+After the first check, the release gained [backdated writes](backdated-writes.md), reads from table files, snapshots from a follower, commits with several
+writes for each fsync, and the erasure of a [retired disk](retired-disks.md) without the floor. A model that had written none of that code read the changes since 4b5abb5.
+It did not read the changes to admission control, the benchmarks and the console.
+
+### Faults
+
+Each test fails without its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| After a restore, copy-back replaced an acknowledged photo by an earlier PUT that the store had delayed, and then refused or backdated | 67fc003 | `TestDelayedUploadIsCopiedBackBeforeTheOneThatOvertookIt` |
+| If versioning was enabled during an abandoned large PUT, it became a noncurrent version although a later DELETE had removed the key (I6) | 0d2cd6d | `TestVersionIsNotBackdatedAboveADeleteThatPrecededVersioning` |
+| `node retire --wait` did not return while a member of release 0.1.0 answered the retired node | 97e750a | `TestRetiredDiskIsErasedBesideAMemberOfTheFirstRelease` |
+
+### Verdicts
+
+| Change | Verdict and evidence |
+|---|---|
+| Backdating is linearizable | A new test compares it with an ordinary PUT in a serial replay, among conditions, tags, listings, deletes of versions and changes of versioning. All 6,727 backdated writes of 40,000 seeds had such an order. An undo never selects a backdated version by its time, which is that of its successor, and the mirror sends only current versions |
+| A retired disk needs no floor (I5) | The amendment stays. The node has left every partition before the view, so I1 rejects an upload in flight, also after a cancellation. A restore stops all erasure until salvage has searched the disk. No test had a cancellation or a pending salvage. Three now do, each fails when its guard is removed, and the simulation cancels finished retirements |
+| The flash cache changes no answer | By reading: each block's checksum is seeded with the ID, size and CRC from the disk's catalog, and a read consults that catalog first |
+| It hides no lost copy | By reading: only the two methods that read a blob for a client or for salvage use it. Repair, the scrub, confirmations and `fsck` use others |
+| Deleted bytes leave it | An entry is marked as erased only after the fsync of its hole. In the run below, the retired node's cache held only zeros. One gap remains: if a cache is copied file by file while it runs, and the copy is then used, a blob that was deleted between a region's two files stays until that region is evicted |
+| Table reads, shared batches, snapshots from a follower and backpressure | Reading found no fault |
+| Mixed releases | Clusters with members, data nodes and a gateway of 0.1.0 or 0.2.0 beside 0.3.0 ran 40 s of load each. Three members were wiped in turn under old and new leaders, and two nodes retired. No request failed, every key read back, and the indexes were equal |
+
+| Changed test | Verdict |
+|---|---|
+| 3c1a6fa, 3d62af5 | They are stricter: directed scenarios replace pinned seeds, and a refused PUT is no longer repeated |
+| 69465ac | It exempts only the key filter's path counters from the replay. The trace is still compared |
+| 5014992 | The corrupt member is still the snapshot's source, now as a follower |
+| 2c3adad | It is weaker by default: the archive's lag is limited only on request. The runs below set the limit of 1 s |
+| 9bc1aa5 | `TestBurstThatSaturatesTheProcessCausesNoRefusal` now caps its burst, because a larger one gets paced refusals by design |
+
+### Power loss
+
+The method was the one above, at 2e09d73, with a load machine of 4 cores. Half of the PUTs of `bench` had at least 256 KiB, so they used the new commit path.
+In 240 s all hosts lost power seven times, including during a repair and a retirement, and one host lost it twice.
+
+| Checked operations | `bench` succeeded | Failed | Keys read back | Copies in `fsck --deep` |
+|--:|--:|--:|--:|--:|
+| 152,604 | 14,012 | 394 | 5,657 | 55,950 |
+
+No answer was wrong, `fsck --deep` found no fault, and the members' indexes were equal. Every failure fell within about 9 s of a loss of all hosts.
+The retired disk kept no segment and no key.
