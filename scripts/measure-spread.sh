@@ -31,7 +31,7 @@ prepare_cluster_directory() {
 
 # start_nodes [FLAGS OF photostore dev]
 start_nodes() {
-  start_cluster --data-nodes "$node_count" --gc-grace 10s --node-flag data:--weight=1 "$@"
+  start_cluster --data-nodes "$node_count" --node-flag data:--weight=1 "$@"
 }
 
 count_objects() {
@@ -73,14 +73,13 @@ print_spread() {
 # wait_until_settled prints the status whenever the correction or the lowest number of copies changes.
 wait_until_settled() {
   SECONDS=0
-  until query_status '.settled and (.data_nodes | map(.blobs) | add) == .replicas * $objects' \
-    -e --argjson objects "$(count_objects)" >/dev/null; do
+  until query_status .settled -e >/dev/null; do
     query_status '"status: \(.spread.min_bytes_ratio | round_thousandths) to "
       + "\(.spread.max_bytes_ratio | round_thousandths), correction \(.spread.correction), "
       + "at least \(.partitions.by_copy_count | map(. > 0) | index(true)) copies"'
     sleep 0.5
   done | uniq --skip-fields 4
-  print_spread "settled and collected after $SECONDS s"
+  print_spread "settled after $SECONDS s"
 }
 
 measure_mixed_disks() {
@@ -119,7 +118,7 @@ measure_absent_rack() { upload_without_nodes "${first_rack_nodes[@]}"; }
 # measure_mass_deletes deletes three quarters of the objects. It requires the AWS CLI.
 measure_mass_deletes() {
   local request
-  start_nodes
+  start_nodes --gc-grace 10s
   upload_until has_uploaded_percent 100
   wait_until_settled
   aws s3api list-objects-v2 --bucket photostore-bench |
@@ -128,6 +127,7 @@ measure_mass_deletes() {
     while read -r request; do
       aws s3api delete-objects --bucket photostore-bench --delete "$request"
     done
+  wait_for_status "(.data_nodes | map(.blobs) | add) == .replicas * $(count_objects)"
 }
 
 measure_weights() {

@@ -25,6 +25,8 @@ type blobRecord struct {
 	id     model.BlobID
 	state  blobState
 	upload model.UploadID
+	// stagedAt is the log index at which the blob entered the index.
+	stagedAt model.LogIndex
 	// releasedIn is the generation in which the blob was staged or released.
 	releasedIn model.Generation
 }
@@ -45,7 +47,7 @@ func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexc
 				id, node.Incarnation, node.Name)
 		}
 	}
-	record := &blobRecord{id: id, upload: upload, releasedIn: state.Generation}
+	record := &blobRecord{id: id, upload: upload, stagedAt: state.Index, releasedIn: state.Generation}
 	o.blobs[id], o.indexed = record, append(o.indexed, record)
 	o.checkBlobCopies(placementMap, id)
 }
@@ -196,10 +198,12 @@ func (o *oracle) observeStore(d *dataProcess) {
 		}
 		view, record := o.log[max(1, o.countEntriesUpTo(d.viewIndex))-1], o.blobs[id]
 		node := view.placementMap.FindNodeByDisk(d.registration.Disk)
+		wasCommitted := record != nil && record.stagedAt <= d.viewIndex
 		// If a retired node's blob is committed later, checkBlobCopies reports the missing copy.
 		switch isRetired := node != nil && node.State == ring.NodeRetired; {
-		case id.GetGeneration() >= view.floor && !isRetired:
-			reportViolation("I5: %s deleted blob %s, which is not below the floor %d", d.host.name, id, view.floor)
+		case id.GetGeneration() >= view.floor && !isRetired && !wasCommitted:
+			reportViolation("I5: %s deleted blob %s, which is neither committed nor below the floor %d",
+				d.host.name, id, view.floor)
 		case record == nil:
 			o.countPath(pathOrphanDeleted)
 		case record.state == blobPurged:

@@ -42,16 +42,6 @@ func TestMoveCachesTheBlobsThatReadersWillAskTheReceiverFor(t *testing.T) {
 	}
 }
 
-func TestMovedCopiesAboveTheFloorStayUntilItPasses(t *testing.T) {
-	f := newFixture(t, 3)
-	f.writeBlobs(20, 100)
-	f.moveAll(2, 3)
-	f.runFor(time.Minute)
-	require.EqualValues(t, 20, f.getNode(1).store.GetUsage().Blobs)
-	f.passGrace()
-	f.requireConverged()
-}
-
 func TestRestartComparesDigestsAndListsOnlyRecentBlobs(t *testing.T) {
 	f := newFixture(t, 2)
 	old := f.writeBlobs(400, 100)

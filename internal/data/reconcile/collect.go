@@ -115,7 +115,7 @@ func (r *Reconciler) isAssigned(partition model.PartitionID) bool {
 	return isFound
 }
 
-// planDrops covers the blobs that are below the floor now. Later sweeps find the others.
+// planDrops covers the blobs that are indexed or below the floor now. Later sweeps find the others.
 func (r *Reconciler) planDrops() {
 	c := &r.collection
 	if c.dropping == nil {
@@ -123,9 +123,10 @@ func (r *Reconciler) planDrops() {
 	}
 	for _, partition := range r.Store.ListPartitions() {
 		_, isPlanned := c.dropping[partition]
-		if !isPlanned && !r.isAssigned(partition) && r.hasBlobs(partition, 0, r.state.Floor) {
+		if !isPlanned && !r.isAssigned(partition) {
 			c.dropping[partition] = struct{}{}
-			c.tasks = append(c.tasks, &collectionTask{scan: r.newScan(partition, 0, 0, false), kind: collectDrop})
+			recentBlobs := r.newScan(partition, r.state.Floor, unboundedGeneration, false)
+			c.tasks = append(c.tasks, &collectionTask{scan: recentBlobs, kind: collectDrop})
 		}
 	}
 }

@@ -154,3 +154,16 @@ func TestRestoredIndexDeletesNothingUntilCollectionIsEnabledAndTheDiskIsSalvaged
 	f.passGenerations(1)
 	f.requireConverged()
 }
+
+func TestMovedPartitionLosesItsIndexedBlobsAtOnceAndItsOrphansBelowTheFloor(t *testing.T) {
+	f := newFixture(t, 3)
+	f.writeBlobs(30, 100)
+	orphan := f.writeOrphan(100)
+	f.moveAll(2, 3)
+	f.writeBlobs(200, 100) // The index then has several pages for each of the former owner's partitions.
+	f.runFor(5 * time.Second)
+	require.EqualValues(t, 1, f.getNode(1).store.GetUsage().Blobs)
+	require.True(t, f.hasBlob(1, orphan))
+	f.passGrace()
+	f.requireConverged()
+}

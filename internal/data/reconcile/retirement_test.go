@@ -17,7 +17,7 @@ func (n *testNode) EraseKeys(selectKeys func() ([]model.DataKey, error)) error {
 	return err
 }
 
-// retireFirstNode returns node 1, which still has its blobs and has not heard that it is retired.
+// retireFirstNode returns node 1, which still has its uncommitted blobs and has not heard that it is retired.
 func (f *fixture) retireFirstNode() *testNode {
 	f.changeMap(ring.Change{Retire: []model.NodeID{1}})
 	f.moveAll(2, 3)
@@ -35,11 +35,11 @@ func (f *fixture) cancelRetirement() model.BlobRef {
 
 func TestRetiredDiskIsErasedOnlyAfterSalvageHasSearchedIt(t *testing.T) {
 	f := newFixture(t, 3)
-	f.writeBlobs(10, 100)
+	f.writeOrphan(100)
 	node := f.retireFirstNode()
 	f.state.Lineage++
 	f.passGrace()
-	require.EqualValues(t, 10, node.store.GetUsage().Blobs)
+	require.EqualValues(t, 1, node.store.GetUsage().Blobs)
 	require.False(t, node.areKeysErased)
 
 	node.reconciler.ReportSalvage(f.state.Lineage)
@@ -51,7 +51,7 @@ func TestRetiredDiskIsErasedOnlyAfterSalvageHasSearchedIt(t *testing.T) {
 func TestRetiredDiskIsErasedBesideAMemberOfTheFirstRelease(t *testing.T) {
 	f := newFixture(t, 3)
 	f.state.Format = model.Format1
-	f.writeBlobs(10, 100)
+	f.writeOrphan(100)
 	node := f.retireFirstNode()
 	f.runFor(time.Second)
 	require.Zero(t, node.store.GetUsage().Blobs)
@@ -73,7 +73,7 @@ func TestOutdatedHeartbeatOfARetirementErasesNothing(t *testing.T) {
 
 func TestViewOfARetirementCoversNoLaterBlob(t *testing.T) {
 	f := newFixture(t, 3)
-	earlier := f.writeBlobs(1, 100)[0]
+	earlier := f.writeOrphan(100)
 	node := f.retireFirstNode()
 	var later model.BlobRef
 	f.editAnswer = func(results []indexquery.QueryResult, _ *indexquery.State) error {

@@ -122,8 +122,10 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 	r.metrics.listedRows.Add(float64(len(page.Blobs)))
 	result := comparison{page: page, owner: page.Record.FindOwner(r.assignment.Node.ID)}
 	if !isHolder(page, &r.assignment.Node) {
-		_, dropped := diffBlobs(nil, r.listStored(s.partition, model.BlobID{}, model.FirstBlobID(v.state.Floor)))
-		return result, r.deleteBlobs(v, dropped, reasonMoved)
+		if r.hasBlobs(s.partition, v.state.Floor, s.until) {
+			result.next = page.Next
+		}
+		return result, r.deleteMovedBlobs(v, page)
 	}
 	if s.isProbing {
 		s.isProbing = false
@@ -143,6 +145,18 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 	var unindexed []model.BlobID
 	result.missing, unindexed = diffBlobs(page.Blobs[:indexedCount], r.listStored(s.partition, s.from, end))
 	return result, r.deleteBlobs(v, unindexed, reasonOrphan)
+}
+
+// deleteMovedBlobs requires that the node is no holder in page. A blob that page lists needs no floor: it has
+// been committed, so the partition's holders have it (I1, I3), and it cannot be committed again (I2).
+func (r *Reconciler) deleteMovedBlobs(v *view, page *indexquery.PartitionPage) error {
+	_, ids := diffBlobs(nil, r.listStored(page.Record.ID, model.BlobID{}, model.FirstBlobID(v.state.Floor)))
+	for _, ref := range page.Blobs {
+		if ref.ID.GetGeneration() >= v.state.Floor {
+			ids = append(ids, ref.ID)
+		}
+	}
+	return r.deleteBlobsBelow(v, ids, unboundedGeneration, reasonMoved)
 }
 
 // isHolder reports whether the node must keep the partition's blobs. It also matches by disk,

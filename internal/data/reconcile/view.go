@@ -83,15 +83,20 @@ func (r *Reconciler) isDeletionAllowed(settings model.Settings) bool {
 	return settings.CollectionEnabled && !r.checkpoint.NeedsSalvage
 }
 
-// deleteBlobs and deleteRetiredBlobs alone delete. The caller has shown from v that each blob is
-// absent from the index, or that the node is not a holder of it.
+// deleteBlobs takes blobs that are absent from v, and keeps those that can still be committed (I4).
 func (r *Reconciler) deleteBlobs(v *view, ids []model.BlobID, reason string) error {
+	return r.deleteBlobsBelow(v, ids, v.state.Floor, reason)
+}
+
+// deleteBlobsBelow and deleteRetiredBlobs alone delete. The caller has shown from v that each blob is
+// absent from the index, or that the node is not a holder of it.
+func (r *Reconciler) deleteBlobsBelow(v *view, ids []model.BlobID, end model.Generation, reason string) error {
 	if !v.isDeletionAllowed || len(ids) == 0 {
 		return nil
 	}
 	var stored []model.BlobID
 	for _, id := range ids {
-		if _, err := r.Store.Stat(id); err == nil && id.GetGeneration() < v.state.Floor {
+		if _, err := r.Store.Stat(id); err == nil && id.GetGeneration() < end {
 			stored = append(stored, id)
 		}
 	}
