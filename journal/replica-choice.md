@@ -1,6 +1,6 @@
 # Choosing replicas by their disks' queues
 
-This supersedes the thresholds of [routing-around-data-nodes.md](routing-around-data-nodes.md).
+This supersedes the thresholds of [routing-around-data-nodes.md](routing-around-data-nodes.md). Its rules for writes are superseded by [write-stalls.md](write-stalls.md).
 
 ## Problem
 

@@ -1,7 +1,7 @@
 # Hedged writes on saturated disks
 
 The entry [Writing 2 MiB objects](large-writes.md) states the problem and the method.
-[The choice of replicas](replica-choice.md) has the present design.
+[Telling a stalled disk from a busy one](write-stalls.md) has the present design.
 
 ## Hedges and uneven queues
 
