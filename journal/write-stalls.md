@@ -53,6 +53,8 @@ in three runs that alternated with 0.2.0, whose figures are in parentheses:
 | 40 ms | 545 to 641 (638 to 686) | 50 to 53 (50 to 58) | 514 to 561 (502 to 578) | 91 to 105 (103 to 109) |
 | 25 ms (f664c2d, chosen) | 856 to 1,164 (868 to 1,061) | 22 to 34 (46 to 48) | 899 to 1,158 (637 to 883) | 62 to 83 (78 to 91) |
 
+A slow disk also ranks behind any number of busy ones. While they ranked equally, two slow disks beside four saturated ones took 133 writes in the model of `write_plan_test.go`, and now they take fewer than 50.
+
 The price is that [moves](even-bytes.md) must bring the slow disks more of their share afterwards.
 
 ## A test that depended on its seed

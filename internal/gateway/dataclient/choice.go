@@ -19,10 +19,11 @@ import (
 // one in twenty qualifies, as with three suspect nodes of six.
 const maxPartitionDraws = 64
 
-// A write prefers any number of busy owners to one that has failed or stalled.
+// A write prefers any number of busy owners to a slow one, and of those to one that has failed or stalled.
 const (
 	busyOwnerPenalty    = 1
-	failingOwnerPenalty = ring.MaxReplicaCount + 1
+	slowOwnerPenalty    = ring.MaxReplicaCount + 1
+	failingOwnerPenalty = slowOwnerPenalty * slowOwnerPenalty
 )
 
 const (
@@ -159,8 +160,9 @@ func (s *NodeSelector) computePenalty(now time.Duration, health *nodeHealth) int
 	switch {
 	case health.isFailing(now) || health.disk.mayExceed(now, s.getStallDelay()):
 		return failingOwnerPenalty
-	case health.disk.mayExceed(now, max(usualLatency, negligibleWriteLatency)) ||
-		latency > max(lateFactor*usualLatency, negligibleWriteLatency):
+	case latency > max(lateFactor*usualLatency, negligibleWriteLatency):
+		return slowOwnerPenalty
+	case health.disk.mayExceed(now, max(usualLatency, negligibleWriteLatency)):
 		return busyOwnerPenalty
 	}
 	return 0

@@ -82,7 +82,10 @@ func (m *saturationModel) advanceClient(t *testing.T, index int) {
 	}
 	for _, call := range step.Calls {
 		disk := &m.disks[call.GetNode().ID-1]
-		disk.queue = append(disk.queue, func() { plan.RecordOutcome(m.now, call, model.Ack{}, nil) })
+		disk.queue = append(disk.queue, func() {
+			call.call.queueTime = time.Duration(len(disk.queue)) * m.commitDuration / modelBatchCount
+			plan.RecordOutcome(m.now, call, model.Ack{}, nil)
+		})
 	}
 }
 
