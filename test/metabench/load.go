@@ -124,7 +124,7 @@ func (s *stream) printSummary(label string, ended interval, duration time.Durati
 }
 
 // buildCommits returns an operation of 80% new keys, 10% overwrites and 10% deletes.
-func (d dataset) buildCommits(groupSize int, placement *indexcmd.Placement) operation {
+func (d dataset) buildCommits(groupSize int, placement *indexcmd.PlacementProof) operation {
 	return func(ctx context.Context, client *metaclient.Client, random *rand.Rand) error {
 		commands := make([]indexcmd.Command, groupSize)
 		generation := client.GetState().Generation

@@ -103,7 +103,7 @@ func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client
 		return nil, err
 	}
 	// The cluster has as many data nodes as replicas, so each owns every partition.
-	placement := &indexcmd.Placement{Epoch: placementMap.GetEpoch()}
+	placement := &indexcmd.PlacementProof{Epoch: placementMap.GetEpoch()}
 	for node := range placementMap.Nodes() {
 		placement.Acks = append(placement.Acks, model.Ack{Node: node.ID, Incarnation: node.Incarnation})
 	}

@@ -50,7 +50,7 @@ type blobWrite struct {
 
 // writeBlob stores random bytes. With probability partialWriteRate it returns an attempt that the plan
 // has given up or hedged, which the index must refuse.
-func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.Placement, error) {
+func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.PlacementProof, error) {
 	data := make([]byte, minBlobBytes+g.random.IntN(maxBlobBytes-minBlobBytes))
 	g.drawBytes(data)
 	blob := model.BlobRef{Size: uint32(len(data)), CRC: model.ComputeCRC(data)}
@@ -92,7 +92,9 @@ func (w *blobWrite) awaitOutcome(timeout time.Duration) {
 func (w *blobWrite) sendCall(call dataclient.WriteCall) {
 	blob := blobstore.Blob{Ref: call.GetBlob(), Bucket: bucketName, Key: w.key, Data: w.data}
 	if w.first.Ref.Size == 0 {
-		w.first = dataclient.StoredBlob{Ref: blob.Ref, Placement: indexcmd.Placement{Epoch: w.placementMap.GetEpoch()}}
+		w.first = dataclient.StoredBlob{
+			Ref: blob.Ref, Placement: indexcmd.PlacementProof{Epoch: w.placementMap.GetEpoch()},
+		}
 	}
 	w.oracle.contents[blob.Ref.ID] = w.data
 	target := w.findDataNode(call.GetNode().Address)

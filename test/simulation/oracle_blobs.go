@@ -32,7 +32,7 @@ type blobRecord struct {
 }
 
 // stageBlob checks a blob that the index has just accepted.
-func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexcmd.Placement) {
+func (o *oracle) stageBlob(id model.BlobID, upload model.UploadID, proof *indexcmd.PlacementProof) {
 	state, placementMap := o.reference.GetState(), o.reference.GetMap()
 	if o.blobs[id] != nil {
 		reportViolation("I2: blob %s entered the index twice", id)

@@ -151,8 +151,8 @@ func (c *Command) GetObjectKey() (ObjectKey, bool) {
 	return ObjectKey{}, false
 }
 
-// Placement proves that a blob is durable on its partition's owners (invariant I1).
-type Placement struct {
+// PlacementProof proves that a blob is durable on its partition's owners (invariant I1).
+type PlacementProof struct {
 	_     struct{} `cbor:",toarray"`
 	Epoch model.Epoch
 	Acks  []model.Ack
@@ -177,7 +177,7 @@ type PutObject struct {
 	Bucket model.BucketID `cbor:"1,keyasint"`
 	Object model.Object   `cbor:"2,keyasint"`
 	// Placement belongs to the last blob of Object. Without it that blob is staged like the others.
-	Placement *Placement `cbor:"3,keyasint,omitempty"`
+	Placement *PlacementProof `cbor:"3,keyasint,omitempty"`
 	// Upload is the internal upload under which blobs were staged, or zero. The command ends it.
 	Upload    model.UploadID `cbor:"4,keyasint,omitempty"`
 	Condition Condition      `cbor:"5,keyasint,omitzero"`
@@ -240,9 +240,9 @@ type CreateUpload struct {
 // StageBlob enters a blob into the index under an upload, and postpones the upload's expiry.
 // With a nil Placement it only postpones the expiry.
 type StageBlob struct {
-	Upload    UploadRef     `cbor:"1,keyasint"`
-	Blob      model.BlobRef `cbor:"2,keyasint"`
-	Placement *Placement    `cbor:"3,keyasint,omitempty"`
+	Upload    UploadRef       `cbor:"1,keyasint"`
+	Blob      model.BlobRef   `cbor:"2,keyasint"`
+	Placement *PlacementProof `cbor:"3,keyasint,omitempty"`
 }
 
 // PutPart adds or replaces a part of a multipart upload.
@@ -250,7 +250,7 @@ type PutPart struct {
 	Upload UploadRef  `cbor:"1,keyasint"`
 	Part   model.Part `cbor:"2,keyasint"`
 	// Placement belongs to the last blob of Part. The other blobs are staged under Upload.
-	Placement *Placement `cbor:"3,keyasint,omitempty"`
+	Placement *PlacementProof `cbor:"3,keyasint,omitempty"`
 }
 
 // CompleteUpload links parts into a new version and ends the upload. The state machine takes the
@@ -263,7 +263,7 @@ type CompleteUpload struct {
 	Condition Condition `cbor:"4,keyasint,omitzero"`
 	// Placement, unless nil, belongs to the only blob of Object, which has no content and follows
 	// the parts' blobs. Its descriptor records the completion on the data disks. It needs model.Format2.
-	Placement *Placement `cbor:"10,keyasint,omitempty"`
+	Placement *PlacementProof `cbor:"10,keyasint,omitempty"`
 }
 
 // UpdateBucket replaces the given settings of a bucket.

@@ -30,6 +30,6 @@ type ReplaceBlobs struct {
 	Blobs       []model.BlobRef `cbor:"4,keyasint"`
 	Seals       model.Seals     `cbor:"5,keyasint"`
 	// Placement and Upload are as in PutObject.
-	Placement *Placement     `cbor:"6,keyasint,omitempty"`
-	Upload    model.UploadID `cbor:"7,keyasint,omitempty"`
+	Placement *PlacementProof `cbor:"6,keyasint,omitempty"`
+	Upload    model.UploadID  `cbor:"7,keyasint,omitempty"`
 }

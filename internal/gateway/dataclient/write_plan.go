@@ -64,7 +64,7 @@ type WritePlan struct {
 // StoredBlob is a blob that is durable on all owners of its partition.
 type StoredBlob struct {
 	Ref       model.BlobRef
-	Placement indexcmd.Placement
+	Placement indexcmd.PlacementProof
 }
 
 // writeAttempt sends a blob, under one ID, to the owners of one partition.
@@ -214,7 +214,7 @@ func (p *WritePlan) addAttempt(
 	attempt := &writeAttempt{
 		stored: StoredBlob{
 			Ref: p.blob,
-			Placement: indexcmd.Placement{
+			Placement: indexcmd.PlacementProof{
 				Epoch: placementMap.GetEpoch(), Acks: make([]model.Ack, 0, len(partition.Owners)),
 			},
 		},

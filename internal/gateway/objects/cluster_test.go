@@ -135,7 +135,7 @@ func (c *testCluster) WriteBlob(
 	ref := model.BlobRef{ID: model.NewBlobID(state.Generation, 0, 1, entropy), Size: uint32(data.Len())}
 	c.blobs[ref.ID] = slices.Clone(data.Bytes)
 	return dataclient.StoredBlob{
-		Ref: ref, Placement: indexcmd.Placement{Epoch: state.Epoch, Acks: []model.Ack{ack}},
+		Ref: ref, Placement: indexcmd.PlacementProof{Epoch: state.Epoch, Acks: []model.Ack{ack}},
 	}, nil
 }
 

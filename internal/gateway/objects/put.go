@@ -63,7 +63,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 	upload.sealer.requester = request.Requester
 	upload.sealer.recordCondition(request.Condition)
 	result, err := upload.storeAndCommit(ctx,
-		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			object = model.Object{
 				Key: request.Key, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
 				Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
@@ -97,7 +97,7 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 		},
 	}
 	result, err := upload.storeAndCommit(ctx,
-		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			part = model.Part{
 				Number: request.Number, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
 				Blobs: blobs, Seals: upload.sealer.seals,

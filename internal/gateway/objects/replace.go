@@ -31,7 +31,7 @@ func (s *Store) ReplaceBlobs(
 		}},
 	}
 	_, err := upload.storeAndCommit(ctx,
-		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command {
+		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{
 				Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Key},
 				Version: version.Version, IfFirstBlob: version.Blobs[0].ID,

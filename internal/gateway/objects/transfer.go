@@ -67,7 +67,9 @@ func (b *pendingBlob) releaseBuffer() {
 }
 
 // commandBuilder returns the final command. placement belongs to the last blob, if there is one.
-type commandBuilder func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.Placement) indexcmd.Command
+type commandBuilder func(
+	hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof,
+) indexcmd.Command
 
 func (t *transfer) storeAndCommit(
 	ctx context.Context, buildCommand commandBuilder,
@@ -254,7 +256,7 @@ func (t *transfer) commitLastBlob(
 			return indexcmd.CommandResult{}, err
 		}
 	}
-	buildFinalCommand := func(placement *indexcmd.Placement, last ...model.BlobRef) (indexcmd.Command, error) {
+	buildFinalCommand := func(placement *indexcmd.PlacementProof, last ...model.BlobRef) (indexcmd.Command, error) {
 		for len(t.staging) > 0 {
 			if err := t.awaitOldestBlob(); err != nil {
 				return indexcmd.Command{}, err

@@ -185,8 +185,8 @@ func (f *fixture) drawBlob() model.BlobRef {
 	return model.BlobRef{ID: id, Size: 1 + f.random.Uint32N(1000), CRC: f.random.Uint32()}
 }
 
-func (f *fixture) buildPlacement() *indexcmd.Placement {
-	return &indexcmd.Placement{
+func (f *fixture) buildPlacement() *indexcmd.PlacementProof {
+	return &indexcmd.PlacementProof{
 		Epoch: f.GetState().Epoch, Acks: []model.Ack{{Node: 1, Incarnation: f.GetMap().GetNode(1).Incarnation}},
 	}
 }

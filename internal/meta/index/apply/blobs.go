@@ -21,7 +21,7 @@ func (t *Transaction) checkIndexSpace() error {
 }
 
 // checkNewBlob enforces invariants I1, I2 and I4 for a blob that is to enter the index.
-func (t *Transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Placement) error {
+func (t *Transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.PlacementProof) error {
 	if blob.Size == 0 || blob.Size > model.MaxBlobSize {
 		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d",
 			blob.ID, blob.Size, model.MaxBlobSize)
@@ -47,7 +47,7 @@ func (t *Transaction) insertBlob(blob model.BlobRef) {
 // linkBlobs hands the blobs of an object or a part over to it. The last blob is new if placement
 // is set, and all others must be staged under upload. It changes nothing if it fails.
 func (t *Transaction) linkBlobs(
-	upload model.UploadID, blobs []model.BlobRef, seals model.Seals, size int64, placement *indexcmd.Placement,
+	upload model.UploadID, blobs []model.BlobRef, seals model.Seals, size int64, placement *indexcmd.PlacementProof,
 ) error {
 	if err := t.checkIndexSpace(); err != nil {
 		return err

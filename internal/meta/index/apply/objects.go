@@ -40,7 +40,7 @@ func (t *Transaction) checkPut(command *indexcmd.PutObject, key keyState) error 
 
 // linkUploadedBlobs hands its blobs over to object, and ends their internal upload unless uploadID is zero.
 func (t *Transaction) linkUploadedBlobs(
-	target indexcmd.ObjectKey, uploadID model.UploadID, object *model.Object, placement *indexcmd.Placement,
+	target indexcmd.ObjectKey, uploadID model.UploadID, object *model.Object, placement *indexcmd.PlacementProof,
 ) (err error) {
 	var upload *rows.Upload
 	if uploadID != 0 {
