@@ -29,7 +29,7 @@ measure_feed() {
 
 measure_cpu() {
   GATEWAY_CPUS=${server_cpus%%,*} server_cpus=${server_cpus#*,} start_cluster --gateways 1
-  measure_overloads --photos 20000 --concurrency 128 --duration 8s "$@"
+  measure_overloads --photos 20000 --concurrency 128 --duration 20s "$@"
 }
 
 measure_disks() {

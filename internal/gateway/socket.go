@@ -44,6 +44,8 @@ type clientSocket struct {
 	// The remaining fields belong to the current request.
 	request   *http.Request
 	admission admission.Request
+	// previousKey is the access key whose signature the previous request had, or empty.
+	previousKey string
 	// skipsBody is set after a refusal for lack of bandwidth, which the refused body must not use either.
 	skipsBody bool
 	// requester is nil unless the request is a mutation.
@@ -54,6 +56,7 @@ type clientSocket struct {
 
 func (s *clientSocket) beginRequest(request *http.Request) {
 	s.request, s.admission.Name, s.skipsBody = request, "", false
+	s.previousKey, s.admission.VerifiedKey = s.admission.VerifiedKey, ""
 	s.readWait.resetWait()
 	s.writeWait.resetWait()
 	s.isInRequest.Store(true)
