@@ -74,16 +74,17 @@ func (c *congestionControl) admitTransfer(ctx context.Context, size int64, isDel
 // checkLoss is called every lossInterval. It costs a gateway that serves only thumbnails nothing.
 func (c *congestionControl) checkLoss() {
 	var loss rpc.Loss
-	if c.hasNewTransfer.Swap(false) {
+	wasCongested := c.isCongested.Load()
+	if c.hasNewTransfer.Swap(false) || wasCongested {
 		loss = c.measureLoss()
 	}
 	c.sentBytes = lossRetention*c.sentBytes + float64(loss.SentBytes)
 	c.lostBytes = lossRetention*c.lostBytes + float64(loss.RetransmittedBytes)
-	ratio := congestedLossRatio
-	if c.isCongested.Load() {
-		ratio = recoveredLossRatio
+	threshold := max(minLostBytes, congestedLossRatio*c.sentBytes)
+	if wasCongested {
+		threshold = recoveredLossRatio * c.sentBytes
 	}
-	if loss.RetransmittedBytes > 0 && c.lostBytes >= max(minLostBytes, ratio*c.sentBytes) {
+	if loss.RetransmittedBytes > 0 && c.lostBytes >= threshold {
 		c.congestedAt = time.Now()
 	}
 	c.isCongested.Store(time.Since(c.congestedAt) < congestionDuration)

@@ -22,7 +22,13 @@ func runCongestionControl(
 	t *testing.T, measureLoss func() rpc.Loss, check func(t *testing.T, sendPhoto func(deliver func()) error),
 ) {
 	synctest.Test(t, func(t *testing.T) {
-		control := &congestionControl{link: dataclient.NewLink(1<<30, nil), measureLoss: measureLoss}
+		var isIdle atomic.Bool
+		control := &congestionControl{link: dataclient.NewLink(1<<30, nil), measureLoss: func() rpc.Loss {
+			if isIdle.Load() {
+				return rpc.Loss{}
+			}
+			return measureLoss()
+		}}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go wait.Repeat(ctx, lossInterval, control.checkLoss)
@@ -38,6 +44,7 @@ func runCongestionControl(
 			}
 			return err
 		})
+		isIdle.Store(true)
 		time.Sleep(2 * congestionDuration)
 		assert.False(t, control.isActive())
 	})

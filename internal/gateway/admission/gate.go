@@ -123,17 +123,13 @@ func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
 	return Permit{gate: g, weight: weight, isHeld: true}, true
 }
 
-// WaitBehindBacklog waits in the queue of the access key of ctx, if that is long or overloaded, and takes no units.
-func (g *Gate) WaitBehindBacklog(ctx context.Context) error {
+// HasBacklog reports whether the access key of ctx has a long or overloaded queue of bytes in flight.
+func (g *Gate) HasBacklog(ctx context.Context) bool {
 	name := getQueueName(ctx)
 	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	_, hasBacklog := g.findBacklog(name, time.Now())
-	g.mutex.Unlock()
-	if !hasBacklog {
-		return nil
-	}
-	_, err := g.Acquire(ctx, 0)
-	return err
+	return hasBacklog
 }
 
 // IsFull reports whether a request would have to wait, or one has just been refused. It writes to no shared memory.
@@ -240,7 +236,7 @@ func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 
 func (g *Gate) admitWaiters(now time.Time) {
 	for g.waiterCount.Load() > 0 && g.used.Load() < g.capacity.Load() {
-		chosen := g.chooseQueue()
+		chosen := g.chooseQueue(now)
 		next := chosen.chooseWaiter(now, g.config.IsCPUSaturated())
 		if !g.takeUnits(next.weight) {
 			return
@@ -253,11 +249,11 @@ func (g *Gate) admitWaiters(now time.Time) {
 }
 
 // chooseQueue returns the non-empty queue whose requests hold the fewest units.
-func (g *Gate) chooseQueue() (chosen *queue) {
+func (g *Gate) chooseQueue(now time.Time) (chosen *queue) {
 	largeInProgress := g.queues[queueKey{name: inProgress}]
 	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
 	for key, candidate := range g.queues {
-		isEligible := admitsNewLarge || (key.isSmall && candidate.refusedAt.IsZero()) || key.name == inProgress
+		isEligible := admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now)) || key.name == inProgress
 		if isEligible && candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate
 		}

@@ -69,6 +69,12 @@ func (q *queue) getOldest() *waiter { return q.waiters.Front().Value.(*waiter) }
 
 func (q *queue) isOverloaded(now time.Time) bool { return now.Sub(q.refusedAt) < overloadInterval }
 
+// mayResumeOverload reports whether a long queue of transfers continues a recent overload. Transfers pass several
+// gates, so a backlog at an earlier one can interrupt the refusals of a later one.
+func (q *queue) mayResumeOverload(now time.Time) bool {
+	return q.units != Requests && now.Sub(q.refusedAt) < MaxWait
+}
+
 func (q *queue) isLong() bool { return q.waiters.Len() > maxParallelTransfers }
 
 // chooseWaiter returns the next waiter to admit. A saturated CPU leaves the queue long, so taking the
@@ -101,7 +107,7 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 		isBacklogOld := now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline)
 		beginsOverload = isBacklogOld || (wait >= stallTimeout && !isCPUSaturated)
 	} else {
-		beginsOverload = wait >= stallTimeout && q.isLong()
+		beginsOverload = q.isLong() && (wait >= stallTimeout || q.mayResumeOverload(now))
 	}
 	if isCPUSaturated {
 		beginsOverload = beginsOverload && q.refusalCredit == maxRefusalCredit
@@ -127,5 +133,5 @@ func (q *queue) precedes(other *queue) bool {
 }
 
 func (q *queue) isUnused(now time.Time) bool {
-	return q.waiters.Len() == 0 && q.heldWeight.Load() == 0 && !q.isOverloaded(now)
+	return q.waiters.Len() == 0 && q.heldWeight.Load() == 0 && !q.isOverloaded(now) && !q.mayResumeOverload(now)
 }

@@ -81,13 +81,18 @@ func (d *linkDirection) recordTransfer(size int) {
 	d.SetCapacity(min(max(bound, d.windowBytes.Add(computeCallBytes(size))), d.maxBytes))
 }
 
-// waitBehindBacklog does not wait in a direction that completes nothing. That is not overloaded but unavailable,
-// which must not stop the other (promise P6).
+// hasBacklog is false for a direction that completes nothing. That is not overloaded but unavailable, which must
+// not stop the other (promise P6).
+func (d *linkDirection) hasBacklog(ctx context.Context) bool {
+	return d.IsFull() && !d.isStalled() && d.HasBacklog(ctx)
+}
+
+// waitBehindBacklog takes no bytes.
 func (d *linkDirection) waitBehindBacklog(ctx context.Context) error {
-	if !d.IsFull() || d.isStalled() {
+	if !d.hasBacklog(ctx) {
 		return nil
 	}
-	if err := d.WaitBehindBacklog(ctx); !d.isStalled() {
+	if _, err := d.Acquire(ctx, 0); !d.isStalled() {
 		return err
 	}
 	return nil
@@ -106,6 +111,9 @@ func (l *Link) AdmitUpload(ctx context.Context, size int) error {
 		permit, err := l.writes.Acquire(ctx, computeCallBytes(size))
 		if err != nil {
 			return err
+		}
+		if l.reads.hasBacklog(ctx) {
+			permit.Release() // That backlog spaces the uploads out, and may refuse this one.
 		}
 		time.AfterFunc(linkTargetDelay, permit.Release)
 	}

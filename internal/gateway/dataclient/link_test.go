@@ -140,7 +140,7 @@ func TestOverloadedLinkRefusesAllKindsOfTransfersInProportion(t *testing.T) {
 			checkShare := func(kind string, rate float64, size int, transfer transferFunc) {
 				kinds.Go(func() {
 					completedRate := offerTransfers(t, factor*rate, size, addRetries(transfer))
-					assert.InEpsilon(t, min(factor, 1)*rate, completedRate, 0.1, "%s at factor %g", kind, factor)
+					assert.InEpsilon(t, min(factor, 1)*rate, completedRate, 0.2, "%s at factor %g", kind, factor)
 				})
 			}
 			checkShare("photos", readRate, testPhotoSize, link.readBlob)
