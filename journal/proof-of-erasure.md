@@ -23,6 +23,7 @@ An older time uses the oldest record, which only asks for more.
 - `photostore_index_erased_until_seconds` could be an hour too late, because the record of a completed multipart upload keeps its key for that long. It now stops at the oldest such record.
 - A member dated its passes by its own clock. One that was cut off from its group therefore reported an erasure 7 s past a delete that it had not applied.
   A pass now has the time of the member's applied state, and a snapshot, which brings another member's files, cancels the earlier passes (a746ace).
+- The [fault schedule](recovery-under-faults.md) found a key in the checkpoint that a member kept for a killed backup. A pass now ends only once the earlier checkpoints are gone.
 - A segment of the archive was dated by its last write, up to ten minutes after its first. Its frames now have a time (7271397).
 
 ## Mirrors

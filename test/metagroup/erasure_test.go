@@ -97,3 +97,25 @@ func TestMemberReportsNoErasureThatItsFilesLack(t *testing.T) {
 	passes = waitForErasurePasses(t, cluster, "meta-3", 1)
 	require.Greater(t, passes[0].EndedAt, restartedAt, "a pass before the snapshot says nothing about its files")
 }
+
+func TestErasureCoversTheCheckpointOfAnAbandonedBackup(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1,
+		Arguments: map[string][]string{"meta": {"--erasure-interval=1s"}},
+	})
+	bucket, key := cluster.CreateBucket("photos"), rand.Text()
+	bucket.PutRandomObject(key, 100)
+	_, err := wire.MethodOpenCheckpoint.Call(t.Context(), cluster.ConnectMetadata().GetTransport(),
+		cluster.GetNode("meta-1").Address, &wire.OpenCheckpointRequest{})
+	require.NoError(t, err)
+	require.NoError(t, bucket.DeleteObject(t.Context(), key))
+	deletedAt := float64(time.Now().Unix())
+	harness.WaitUntil(t, func() error {
+		if until := cluster.ReadMetric("meta-1", "photostore_index_erased_until_seconds"); until <= deletedAt {
+			return fmt.Errorf("the member has erased until %.0f, expected after %.0f", until, deletedAt)
+		}
+		return nil
+	})
+	require.Empty(t, harness.ListFilesContaining(t, key, cluster.Dev.GetNodeDirectory("meta-1")))
+}

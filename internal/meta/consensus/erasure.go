@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"time"
 
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
@@ -13,4 +14,9 @@ func (n *Node) EraseLog(
 	ctx context.Context, index model.LogIndex, cursor pebblewipe.Cursor,
 ) (pebblewipe.Cursor, error) {
 	return n.storage.EraseLog(ctx, uint64(index), cursor)
+}
+
+// CloseIdleCheckpoints is checkpoint.Source.CloseIdle. It must return before Close is called.
+func (n *Node) CloseIdleCheckpoints(createdBefore time.Time, maxIdleTime time.Duration) (isNoneLeft bool, err error) {
+	return n.checkpoints.CloseIdle(createdBefore, maxIdleTime)
 }

@@ -33,6 +33,8 @@ const (
 	maxErasureStepsPerInterval = 8640
 	minErasurePause            = 10 * time.Millisecond
 	maxRecordedPassCount       = 400
+	// minCheckpointIdleTime keeps a short interval from ending a transfer that is only slow.
+	minCheckpointIdleTime = 10 * time.Second
 )
 
 // erasureMark is an instant, and the log index that the node had applied by then.
@@ -55,6 +57,8 @@ type erasureProgress struct {
 	PreviousStart erasureMark       `json:"previous_start"`
 	Log           pebblewipe.Cursor `json:"log"`
 	Index         pebblewipe.Cursor `json:"index"`
+	// RewrittenAt is set while a pass waits for the earlier checkpoints, which keep the former files.
+	RewrittenAt time.Time `json:"rewritten_at,omitzero"`
 	// OldestCompletion is when the oldest multipart upload that had its record at Start was completed.
 	// That record keeps the key and the attributes of an object that may have been deleted since.
 	OldestCompletion time.Time `json:"oldest_completion,omitzero"`
@@ -69,10 +73,11 @@ type erasureProgress struct {
 // isPassDue reports whether a pass is in progress or should start.
 func (p *erasureProgress) isPassDue(now time.Time, interval time.Duration) bool {
 	// The absolute value keeps a clock that was wrong from postponing the pass.
-	return !p.Index.IsDone || now.Sub(p.Start.Time).Abs() >= interval
+	return !p.Index.IsDone || !p.RewrittenAt.IsZero() || now.Sub(p.Start.Time).Abs() >= interval
 }
 
 func (p *erasureProgress) recordCompletePass(now time.Time) {
+	p.RewrittenAt = time.Time{}
 	p.ErasedUntil = cmp.Or(p.PreviousStart.AppliedUntil, p.ErasedUntil)
 	if !p.OldestCompletion.IsZero() && p.OldestCompletion.Before(p.ErasedUntil) {
 		p.ErasedUntil = p.OldestCompletion
@@ -86,6 +91,7 @@ func (p *erasureProgress) recordCompletePass(now time.Time) {
 func (p *erasureProgress) recordDatabase(name string) {
 	if name != "" && p.Database != "" && name != p.Database {
 		p.ErasedUntil, p.Passes, p.Index = time.Time{}, nil, pebblewipe.Cursor{IsDone: true}
+		p.RewrittenAt = time.Time{}
 	}
 	p.Database = cmp.Or(name, p.Database)
 }
@@ -151,7 +157,7 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		start := time.Now()
 		if progress.isPassDue(start, interval) {
-			err := errors.Join(n.runErasureStep(ctx, &progress), progress.storeProgress(path))
+			err := errors.Join(n.runErasureStep(ctx, &progress, interval), progress.storeProgress(path))
 			if err != nil && ctx.Err() == nil {
 				n.logger.Warn("a step of erasure failed and will be repeated", "error", err)
 			}
@@ -161,7 +167,14 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	})
 }
 
-func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress) (err error) {
+func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress, interval time.Duration) (err error) {
+	if !progress.RewrittenAt.IsZero() {
+		isNoneLeft, err := n.group.CloseIdleCheckpoints(progress.RewrittenAt, max(interval, minCheckpointIdleTime))
+		if isNoneLeft {
+			progress.recordCompletePass(time.Now())
+		}
+		return err
+	}
 	if progress.Index.IsDone {
 		uploads, _, err := n.index.Read([]indexquery.Query{{OldestCompletion: true}})
 		if err != nil {
@@ -179,7 +192,7 @@ func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress) (e
 	}
 	progress.Index, err = n.index.EraseDeletedRows(ctx, progress.Index)
 	if progress.Index.IsDone {
-		progress.recordCompletePass(time.Now())
+		progress.RewrittenAt = time.Now()
 	}
 	return err
 }

@@ -43,8 +43,8 @@ type Source struct {
 }
 
 type lease struct {
-	checkpoint *wire.Checkpoint
-	usedAt     time.Time
+	checkpoint        *wire.Checkpoint
+	createdAt, usedAt time.Time
 }
 
 // NewSource deletes the checkpoints that an earlier process left in directory. create writes a
@@ -70,6 +70,7 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	}
 	checkpoint := &wire.Checkpoint{ID: wire.CheckpointID(model.DrawID())}
 	directory := s.getDirectory(checkpoint.ID)
+	createdAt := time.Now()
 	var err error
 	checkpoint.Position, err = s.create(directory)
 	if err == nil {
@@ -80,7 +81,7 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leases[checkpoint.ID] = &lease{checkpoint: checkpoint, usedAt: time.Now()}
+	s.leases[checkpoint.ID] = &lease{checkpoint: checkpoint, createdAt: createdAt, usedAt: time.Now()}
 	return checkpoint, nil
 }
 
@@ -122,14 +123,36 @@ func (s *Source) Close(id wire.CheckpointID) error {
 // CloseExpired deletes the checkpoints that have not been used for idleTimeout.
 func (s *Source) CloseExpired() error { return s.closeUnused(maxCheckpointCount) }
 
-// closeUnused deletes the expired checkpoints, and the least recently used ones beyond keptCount.
-func (s *Source) closeUnused(keptCount int) error {
-	var leases []lease
+// CloseIdle deletes the checkpoints from before createdBefore that have not been used for maxIdleTime, and
+// reports whether those were all from before that time.
+func (s *Source) CloseIdle(createdBefore time.Time, maxIdleTime time.Duration) (isNoneLeft bool, err error) {
+	s.createMutex.Lock()
+	defer s.createMutex.Unlock()
+	isNoneLeft = true
+	for _, lease := range s.listLeases() {
+		switch {
+		case lease.createdAt.After(createdBefore):
+		case time.Since(lease.usedAt) > maxIdleTime:
+			err = errors.Join(err, s.Close(lease.checkpoint.ID))
+		default:
+			isNoneLeft = false
+		}
+	}
+	return isNoneLeft && err == nil, err
+}
+
+func (s *Source) listLeases() (leases []lease) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, lease := range s.leases {
 		leases = append(leases, *lease)
 	}
-	s.mutex.Unlock()
+	return leases
+}
+
+// closeUnused deletes the expired checkpoints, and the least recently used ones beyond keptCount.
+func (s *Source) closeUnused(keptCount int) error {
+	leases := s.listLeases()
 	slices.SortFunc(leases, func(a, b lease) int { return b.usedAt.Compare(a.usedAt) })
 	var err error
 	for index, lease := range leases {
