@@ -41,6 +41,12 @@ func (c *blockCache) setTableBytes(byteCount int64) {
 	c.updateReservation()
 }
 
+func (c *blockCache) getTableBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tableBytes
+}
+
 func (c *blockCache) updateReservation() {
 	if byteCount := min(c.filterBytes+c.tableBytes, c.maxReservedBytes); byteCount != c.reservedBytes {
 		c.releaseReservation()

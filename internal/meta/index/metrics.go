@@ -38,6 +38,8 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 		func(m *pebble.Metrics) float64 { return float64(m.ReadAmp()) })
 	exportStorageGauge("block_cache_bytes", "Size of the blocks in the block cache.",
 		func(m *pebble.Metrics) float64 { return float64(m.BlockCache.Size) })
+	exportStorageGauge("table_metadata_bytes", "Memory of the Bloom filters and block positions of the table files.",
+		func(*pebble.Metrics) float64 { return float64(index.cache.getTableBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "generation", Help: "Current write generation."},
 		func() float64 { return float64(index.GetState().Generation) })
 	factory.NewGaugeFunc(

@@ -6,7 +6,7 @@
 // its index blocks in memory, and reads a data block into a reused buffer. journal/table-reads.md has
 // the measurements.
 //
-// It sees no memtable and no range deletion, and needs Pebble's default comparer and key schema.
+// It sees no memtable and no range deletion, and needs Pebble's default comparer and key schema. No key is empty.
 package tableread
 
 import (
@@ -58,9 +58,10 @@ type Config struct {
 	// Options and Directory are those with which Database was opened.
 	Options   *pebble.Options
 	Directory string
-	// A Version answers for the keys from LowerBound to before UpperBound.
-	LowerBound, UpperBound []byte
-	// No further table is opened once the open ones have reached MaxMemoryBytes or MaxTableCount.
+	// A Version answers only for the keys that begin with one of FirstBytes.
+	FirstBytes []byte
+	// No further table is opened once the open ones have reached MaxMemoryBytes or MaxTableCount. The last
+	// level stops an eighth earlier, because a table above it lies in the way of many more keys.
 	MaxMemoryBytes int64
 	MaxTableCount  int
 }
@@ -90,9 +91,12 @@ func (l *Loader) GetMemoryBytes() int64 { return l.memoryBytes }
 // LoadVersion returns the database's current tables, of which it opens the new ones with workerCount
 // goroutines. A version that comes with an error is valid, but lacks some open tables.
 func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
-	levels, err := l.config.Database.SSTables(pebble.WithKeyRangeFilter(l.config.LowerBound, l.config.UpperBound))
+	levels, err := l.config.Database.SSTables()
 	if err != nil {
 		return nil, err
+	}
+	for level := range levels {
+		levels[level] = slices.DeleteFunc(levels[level], l.isIrrelevant)
 	}
 	// The tables of level 0 overlap, and Pebble lists them from the oldest to the newest.
 	runs := slices.Collect(slices.Chunk(levels[0], 1))
@@ -103,11 +107,11 @@ func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
 	version := &Version{}
 	var workers errgroup.Group
 	workers.SetLimit(workerCount)
-	for _, descriptions := range runs {
+	for position, descriptions := range runs {
 		run := make([]tableRange, len(descriptions))
 		for i := range descriptions {
 			description := &descriptions[i]
-			opened, isDue := l.findTable(description)
+			opened, isDue := l.findTable(description, position == len(runs)-1)
 			run[i] = tableRange{description.Smallest.UserKey, description.Largest.UserKey, opened}
 			if isDue {
 				workers.Go(func() error { return l.openTable(description, &run[i]) })
@@ -116,6 +120,12 @@ func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
 		version.runs = append(version.runs, run)
 	}
 	return version, errors.Join(closeErr, workers.Wait())
+}
+
+func (l *Loader) isIrrelevant(description pebble.SSTableInfo) bool {
+	return !slices.ContainsFunc(l.config.FirstBytes, func(first byte) bool {
+		return description.Smallest.UserKey[0] <= first && first <= description.Largest.UserKey[0]
+	})
 }
 
 // retainTables closes the replaced tables, and replaces those that runs lacks.
@@ -144,11 +154,15 @@ func (l *Loader) retainTables(runs [][]pebble.SSTableInfo) (err error) {
 }
 
 // findTable returns the open table, or reports whether it should be opened.
-func (l *Loader) findTable(description *pebble.SSTableInfo) (opened *table, isDue bool) {
+func (l *Loader) findTable(description *pebble.SSTableInfo, isLastLevel bool) (opened *table, isDue bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	opened, isKnown := l.tables[description.FileNum]
-	hasRoom := l.memoryBytes < l.config.MaxMemoryBytes && len(l.tables) < l.config.MaxTableCount
+	maxBytes, maxCount := l.config.MaxMemoryBytes, l.config.MaxTableCount
+	if isLastLevel {
+		maxBytes, maxCount = maxBytes-maxBytes/8, maxCount-maxCount/8
+	}
+	hasRoom := l.memoryBytes < maxBytes && len(l.tables) < maxCount
 	return opened, !isKnown && hasRoom && !description.Virtual
 }
 
