@@ -92,7 +92,7 @@ func (v *view) findAbsentBlobs(batches []*sharedBatch, caches *apply.Caches) map
 	}
 	isAbsent := make([]bool, len(blobs))
 	v.readInParallel(newWorkerSlots(), len(blobs), func(reader *view, i int) {
-		isAbsent[i] = reader.readDirectRow(rows.EncodeBlobKey(reader.LocateBlob(blobs[i]), blobs[i])) == nil
+		isAbsent[i] = reader.Get(rows.EncodeBlobKey(reader.LocateBlob(blobs[i]), blobs[i])) == nil
 	})
 	absentBlobs := make(map[model.BlobID]bool, len(blobs))
 	for i, id := range blobs {

@@ -23,7 +23,7 @@ const (
 	// These give the largest shares that a key filter, the tables' metadata and a memtable take from the
 	// block cache.
 	keyFilterDivisor     = 4
-	tableMetadataDivisor = 3
+	tableMetadataDivisor = 4
 	memTableDivisor      = 12
 	// minBlockCacheDivisor leaves room for the Bloom filters of the upper levels. Without those, each read
 	// through Pebble allocates hundreds of KiB.

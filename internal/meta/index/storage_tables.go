@@ -15,7 +15,7 @@ import (
 	"photostore/internal/meta/index/tableread"
 )
 
-// A view reads a row of one of directTables straight from the table files, unless a memtable may hold it:
+// A view reads a row of rows.TableCurrent straight from the table files, unless a memtable may hold it:
 //
 //  1. Apply adds the key of each such row that it writes to a filter of recent keys.
 //  2. A goroutine reads the log index F of the last flushed transaction, and then loads the list of tables.
@@ -23,11 +23,7 @@ import (
 //
 // Invariant: for a key that is in none of a view's filters, the view's tables have the view's row. They hold
 // nothing newer, because they were listed before the view was published. They lack nothing older, because
-// Pebble flushes whole transactions in order. No command deletes a range of directTables.
-
-// directTables are read by key for most commands and lookups. Through Pebble, a read of a blob's row needs
-// Bloom filters of up to a megabyte, of which a shard of a small block cache holds only one or two.
-var directTables = []byte{byte(rows.TableCurrent), byte(rows.TableBlob)}
+// Pebble flushes whole transactions in order. No command deletes a range of rows.TableCurrent.
 
 const (
 	// A filter of recent keys takes 1/recentKeyFilterDivisor of Config.CacheBytes, up to maxRecentKeyCount
@@ -83,9 +79,11 @@ type tableTracker struct {
 
 // startTableTracker takes the arguments with which x.database was opened, and its applied log index.
 func (x *Index) startTableTracker(options *pebble.Options, directory string, applied model.LogIndex) *tableTracker {
+	prefix := rows.TableCurrent.EncodePrefix()
 	ctx, stop := context.WithCancel(context.Background())
 	tracker := &tableTracker{index: x, stop: stop, loader: tableread.NewLoader(tableread.Config{
-		Database: x.database, Options: options, Directory: directory, FirstBytes: directTables,
+		Database: x.database, Options: options, Directory: directory,
+		LowerBound: prefix, UpperBound: rows.ComputePrefixEnd(prefix),
 		MaxMemoryBytes: x.config.CacheBytes / tableMetadataDivisor, MaxTableCount: getOpenFileLimit() / 2,
 	})}
 	if x.config.Tuning.DisablesTableReads {
@@ -109,9 +107,6 @@ func (x *Index) startTableTracker(options *pebble.Options, directory string, app
 
 // recordWrite is step 1.
 func (t *tableTracker) recordWrite(rowKey []byte, logIndex model.LogIndex) {
-	if !slices.Contains(directTables, rowKey[0]) {
-		return
-	}
 	var newest *recentKeys
 	if len(t.recentKeys) > 0 {
 		newest = t.recentKeys[len(t.recentKeys)-1]

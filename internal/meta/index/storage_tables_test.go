@@ -18,15 +18,11 @@ func TestTablesGiveEachViewItsOwnRows(t *testing.T) {
 	f := initializeFixture(t, openConfiguredIndex(t, config), 1, testPartitionCount, model.NewestFormat)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownCount := 0
-	var rowKeys [][]byte
-	for number := range keyCount {
-		target := indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)}
-		rowKeys = append(rowKeys, rows.TableCurrent.EncodeObjectKey(target))
-	}
 	compareRows := func(v *view) {
-		for _, key := range rowKeys {
+		for number := range keyCount {
+			key := rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)})
 			if value, isKnown := v.pinned.tables.appendRow(nil, key); isKnown {
-				require.Equal(t, v.Get(key), value, "row %q at log index %d", key, v.Position.Index)
+				require.Equal(t, v.Get(key), value, "key %d at log index %d", number, v.Position.Index)
 				knownCount++
 			}
 		}
@@ -38,10 +34,7 @@ func TestTablesGiveEachViewItsOwnRows(t *testing.T) {
 			if key := formatKey(f.random.IntN(keyCount)); f.random.IntN(3) == 0 {
 				f.requireCommit(buildDelete(bucket, key, model.LatestVersion))
 			} else {
-				put := f.buildPut(bucket, key)
-				id := put.PutObject.Object.Blobs[0].ID
-				rowKeys = append(rowKeys, rows.EncodeBlobKey(id.Partition(testPartitionCount), id))
-				f.requireCommit(put)
+				f.requireCommit(f.buildPut(bucket, key))
 			}
 			if f.random.IntN(8) == 0 {
 				require.NoError(t, f.database.Flush())
@@ -54,5 +47,5 @@ func TestTablesGiveEachViewItsOwnRows(t *testing.T) {
 		}
 		compareRows(f.openView())
 	}
-	require.Greater(t, knownCount, len(rowKeys)*stepCount/2, "too few rows were read from the tables")
+	require.Greater(t, knownCount, keyCount*stepCount/2, "too few rows were read from the tables")
 }

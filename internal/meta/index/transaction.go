@@ -81,8 +81,8 @@ func (w *transactionWriter) writeRow(kind pebble.InternalKeyKind, key, value []b
 	w.writes.addWrite(kind, key, value)
 	if rows.Table(key[0]) == rows.TableCurrent {
 		w.index.rowCache.write(key, value, w.logIndex)
+		w.index.tableTracker.recordWrite(key, w.logIndex)
 	}
-	w.index.tableTracker.recordWrite(key, w.logIndex)
 }
 
 func (w *transactionWriter) DeleteRange(lower, upper []byte) {

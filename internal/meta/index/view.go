@@ -125,21 +125,16 @@ func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *rows.Version {
 		return row
 	}
 	key := rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
-	value := v.readDirectRow(key)
+	var isKnown bool
+	v.buffer, isKnown = v.pinned.tables.appendRow(key, key)
+	value := v.buffer[len(key):]
+	if !isKnown {
+		value = v.Get(key)
+	} else if len(value) == 0 {
+		value = nil
+	}
 	if v.Err() == nil {
 		v.rowCache.fill(key, value, v.Position.Index)
 	}
 	return v.DecodeVersion(target.Key, value, rows.TableCurrent)
-}
-
-// readDirectRow is Get for a row of directTables. It appends to key, which becomes the view's buffer.
-func (v *view) readDirectRow(key []byte) []byte {
-	var isKnown bool
-	switch v.buffer, isKnown = v.pinned.tables.appendRow(key, key); {
-	case !isKnown:
-		return v.Get(key)
-	case len(v.buffer) == len(key):
-		return nil
-	}
-	return v.buffer[len(key):]
 }

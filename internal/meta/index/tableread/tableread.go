@@ -6,7 +6,7 @@
 // its index blocks in memory, and reads a data block into a reused buffer. journal/table-reads.md has
 // the measurements.
 //
-// It sees no memtable and no range deletion, and needs Pebble's default comparer and key schema. No key is empty.
+// It sees no memtable and no range deletion, and needs Pebble's default comparer and key schema.
 package tableread
 
 import (
@@ -58,10 +58,10 @@ type Config struct {
 	// Options and Directory are those with which Database was opened.
 	Options   *pebble.Options
 	Directory string
-	// A Version answers only for the keys that begin with one of FirstBytes.
-	FirstBytes []byte
+	// A Version answers for the keys from LowerBound to before UpperBound.
+	LowerBound, UpperBound []byte
 	// No further table is opened once the open ones have reached MaxMemoryBytes or MaxTableCount. The last
-	// level stops an eighth earlier, because a table above it lies in the way of many more keys.
+	// level stops an eighth earlier, because many more reads pass through a table of an upper level.
 	MaxMemoryBytes int64
 	MaxTableCount  int
 }
@@ -91,12 +91,9 @@ func (l *Loader) GetMemoryBytes() int64 { return l.memoryBytes }
 // LoadVersion returns the database's current tables, of which it opens the new ones with workerCount
 // goroutines. A version that comes with an error is valid, but lacks some open tables.
 func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
-	levels, err := l.config.Database.SSTables()
+	levels, err := l.config.Database.SSTables(pebble.WithKeyRangeFilter(l.config.LowerBound, l.config.UpperBound))
 	if err != nil {
 		return nil, err
-	}
-	for level := range levels {
-		levels[level] = slices.DeleteFunc(levels[level], l.isIrrelevant)
 	}
 	// The tables of level 0 overlap, and Pebble lists them from the oldest to the newest.
 	runs := slices.Collect(slices.Chunk(levels[0], 1))
@@ -120,12 +117,6 @@ func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
 		version.runs = append(version.runs, run)
 	}
 	return version, errors.Join(closeErr, workers.Wait())
-}
-
-func (l *Loader) isIrrelevant(description pebble.SSTableInfo) bool {
-	return !slices.ContainsFunc(l.config.FirstBytes, func(first byte) bool {
-		return description.Smallest.UserKey[0] <= first && first <= description.Largest.UserKey[0]
-	})
 }
 
 // retainTables closes the replaced tables, and replaces those that runs lacks.

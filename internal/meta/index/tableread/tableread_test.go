@@ -30,7 +30,7 @@ func newTestLoader(t *testing.T) (*pebble.DB, *Loader) {
 	database, err := pebble.Open("database", options)
 	require.NoError(t, err)
 	loader := NewLoader(Config{
-		Database: database, Options: options, Directory: "database", FirstBytes: []byte("k"),
+		Database: database, Options: options, Directory: "database", LowerBound: []byte("k"), UpperBound: []byte("l"),
 		MaxMemoryBytes: 1 << 30, MaxTableCount: 1 << 20,
 	})
 	t.Cleanup(func() {
