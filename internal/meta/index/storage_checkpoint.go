@@ -23,6 +23,8 @@ import (
 const (
 	markerName     = "database"
 	databasePrefix = "database-"
+	// maxRetainedReplayBytes counts compressed bytes.
+	maxRetainedReplayBytes = 64 << 10
 )
 
 // openDirectory opens the database that the marker names, or creates the first one.
@@ -49,13 +51,27 @@ func (x *Index) getNextDatabaseName() string {
 	return fmt.Sprintf("%s%06d", databasePrefix, x.marker.NextIter())
 }
 
+// openDatabase opens the database a second time if the first has replayed much of its write-ahead log. The
+// array behind Pebble's queue of memtables keeps the replayed ones reachable for minutes. Without cgo they
+// then take the room below the heap limit, and the garbage collector runs without pause.
+func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	database, err := pebble.Open(directory, options)
+	if err != nil || database.Metrics().Levels[0].TableBytesFlushed < maxRetainedReplayBytes {
+		return database, err
+	}
+	if err := database.Close(); err != nil {
+		return nil, err
+	}
+	return pebble.Open(directory, options)
+}
+
 // switchDatabase opens and loads a database, makes it the durable choice, and removes all others.
 func (x *Index) switchDatabase(name string, mustExist bool) error {
 	options := buildOptions(&x.config, x.cache.Cache)
 	options.ErrorIfNotExists = mustExist
 	directory := x.config.FS.PathJoin(x.config.Directory, name)
 	x.eraser = pebblewipe.Configure(options, directory)
-	database, err := pebble.Open(directory, options)
+	database, err := openDatabase(directory, options)
 	if err != nil {
 		return err
 	}
