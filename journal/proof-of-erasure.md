@@ -34,9 +34,12 @@ its change would double the queue's writes. Instead a pass waits for the last ta
 
 S3 offers no proof of erasure, and a versioned destination keeps what the source has removed. The destination therefore stays a holder until the operator says otherwise.
 
-## Limit
+## Hidden versions
 
-A version that a delete marker hid before the given time, and that expired after it, is not noticed while its blobs are in the grace period. The index does not keep
-when a removed version was hidden. The command therefore counts from a version's removal, and says so.
+A version that a delete marker hid before the given time may expire long after it. The first version of the command then reported the erasure at once, although the bytes
+were still on the disks, and only its wording excluded that case. With the recommended versioning and expiry, it is the usual case.
+
+The index could record the last removal of a version that was hidden before each time. That was not built: other users' expiries would advance it for 30 days, so an
+account whose versions were removed by ID could not be proved erased any sooner. The command instead asks for a second time, and prints a valid one.
 
 On a virtual machine with 8 cores and six data nodes, one check of a bucket with a million keys and 7 million versions and markers took 24 s.

@@ -17,6 +17,7 @@ type checkErasedCommand struct {
 	adminFlags
 	Target              string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
 	Before              pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
+	VersionsGone        pastTime      `placeholder:"TIME" help:"For buckets with versioning, a time by which the deleted versions had expired or been removed."`
 	Backups             []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
 	NoBackups           bool          `xor:"backups" help:"State that no backup is left."`
 	CheckedDestinations bool          `help:"State that you have checked the destination of every mirror."`
@@ -52,13 +53,13 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
 		HasCheckedDestinations: c.CheckedDestinations, FindOldestBackupFile: archive.FindOldestFile,
-		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(),
+		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(), VersionsGoneAt: c.VersionsGone.Time,
 	})
 }
 
 func printDeletionProof(report *deletionproof.Report) error {
 	if report.IsErased {
-		fmt.Printf("Every version that was removed before %s has left the data disks, their flash caches,\n"+
+		fmt.Printf("Everything that was deleted before %s has left the data disks, their flash caches,\n"+
 			"the metadata nodes, the backups and the mirrors. Logs and forgotten nodes are not covered.\n",
 			formatTime(report.Before))
 		return nil

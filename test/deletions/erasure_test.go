@@ -55,23 +55,25 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	marker, err := versioned.Client.DeleteObject(t.Context(),
 		&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key)})
 	require.NoError(t, err)
-	require.Subset(t, c.ListErasureHolders(markTime()), []string{"bucket:versioned", "backup:"})
+	deletedAt := markTime()
+	require.Subset(t, c.ListErasureHolders(deletedAt), []string{"bucket:versioned", "backup:"})
 	for _, id := range []*string{harness.ListVersions(t, versioned)[0].VersionId, marker.VersionId} {
 		_, err := versioned.Client.DeleteObject(t.Context(),
 			&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key), VersionId: id})
 		require.NoError(t, err)
 	}
-	deletedAt := markTime()
-	waitForHolders(t, c, deletedAt, []string{"data_node:data-1", "metadata_node:" + leader}, "--no-backups")
+	require.Contains(t, c.ListErasureHolders(deletedAt), "bucket:versioned", "the versions were removed after that")
+	gone := "--versions-gone=" + markTime().Format(time.RFC3339Nano)
+	waitForHolders(t, c, deletedAt, []string{"data_node:data-1", "metadata_node:" + leader}, gone, "--no-backups")
 	require.NotEmpty(t, harness.ListFilesContaining(t, key, directories...))
 
 	c.Start(leader, "data-1")
-	waitForHolders(t, c, deletedAt, nil, "--no-backups")
+	waitForHolders(t, c, deletedAt, nil, gone, "--no-backups")
 	require.Empty(t, harness.ListFilesContaining(t, key, directories[1:]...))
 	require.Empty(t, harness.ListFilesContaining(t, ciphertext, directories...))
-	require.Len(t, c.ListErasureHolders(deletedAt, "--backups", backups), 1)
+	require.Len(t, c.ListErasureHolders(deletedAt, gone, "--backups", backups), 1)
 	c.Run("backup", "--keep=1", backups)
-	require.Empty(t, c.ListErasureHolders(deletedAt, "--backups", backups))
+	require.Empty(t, c.ListErasureHolders(deletedAt, gone, "--backups", backups))
 	require.Empty(t, harness.ListFilesContaining(t, key, directories...))
 	load.Stop()
 	load.ReadBack()

@@ -23,14 +23,14 @@ func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
 	if err != nil {
 		return nil, err
 	}
-	generation, isPurged := findPurgedGeneration(log.GenerationLog, c.Before.UnixMilli())
+	generation, isPurged := findPurgedGeneration(log.GenerationLog, c.removedBefore.UnixMilli())
 	if !isPurged {
 		result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
 		if err != nil {
 			return nil, err
 		}
 		grace := result.Settings.GCGrace
-		end := c.Before.Add(grace + collectionGenerations*grace/model.GenerationsPerGrace)
+		end := c.removedBefore.Add(grace + collectionGenerations*grace/model.GenerationsPerGrace)
 		reason := fmt.Sprintf("the data nodes keep deleted blobs for %v of the cluster's running time", grace)
 		if end.After(time.Now()) {
 			reason += "; check again after " + formatTime(end.UnixMilli())

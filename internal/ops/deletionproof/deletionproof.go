@@ -24,6 +24,9 @@ import (
 // Options configure a check.
 type Options struct {
 	Before time.Time
+	// VersionsGoneAt is a time by which the buckets had removed the versions that were hidden before Before, or
+	// zero if that is unknown. The index keeps no record of it.
+	VersionsGoneAt time.Time
 	// Bucket and Prefix, unless empty, limit the search for old versions. All disks are checked in any case.
 	Bucket, Prefix string
 	// BackupDirectories hold every backup that still exists. HasNoBackups states that none does.
@@ -70,11 +73,16 @@ type Report struct {
 type checker struct {
 	Options
 	index *metaclient.Client
+	// removedBefore is the time from which the stages after the first count.
+	removedBefore time.Time
 }
 
 // Run fails only if the index or a backup directory cannot be read.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (*Report, error) {
-	c := &checker{Options: options, index: index}
+	c := &checker{Options: options, index: index, removedBefore: options.Before}
+	if options.VersionsGoneAt.After(options.Before) {
+		c.removedBefore = options.VersionsGoneAt
+	}
 	stages := []func(context.Context) ([]Holder, error){c.checkVersions, c.checkBlobs, c.checkMetadata, c.checkMirrors}
 	holders := make([][]Holder, len(stages))
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -94,3 +102,6 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 func formatTime(milliseconds int64) string {
 	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
 }
+
+// formatPresent keeps the fraction of the second, because the result must follow everything that the check has seen.
+func formatPresent() string { return time.Now().UTC().Format(time.RFC3339Nano) }

@@ -49,13 +49,13 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 	return holders, err
 }
 
-// findErasureTime returns when member first was without the keys that were deleted before c.Before.
+// findErasureTime returns when member first was without the keys that were deleted before c.removedBefore.
 func (c *checker) findErasureTime(ctx context.Context, member statusapi.MetaNodeStatus) (int64, error) {
 	passes, err := wire.MethodListErasurePasses.Call(ctx, c.index.GetTransport(), member.Address, &rpc.Empty{})
 	if err != nil {
 		return 0, fmt.Errorf("it does not answer: %w", err)
 	}
-	coversTime := func(pass wire.ErasurePass) bool { return pass.ErasedUntil >= c.Before.UnixMilli() }
+	coversTime := func(pass wire.ErasurePass) bool { return pass.ErasedUntil >= c.removedBefore.UnixMilli() }
 	if index := slices.IndexFunc(*passes, coversTime); index >= 0 {
 		return (*passes)[index].EndedAt, nil
 	}

@@ -3,7 +3,6 @@ package deletionproof
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/rpc"
@@ -18,12 +17,12 @@ func (c *checker) checkMirrors(ctx context.Context) (holders []Holder, err error
 	for _, mirror := range status.Mirrors {
 		var reason string
 		switch {
-		case !mirror.ErasedUntil.Before(c.Before) && c.HasCheckedDestinations:
+		case !mirror.ErasedUntil.Before(c.removedBefore) && c.HasCheckedDestinations:
 			continue
-		case !mirror.ErasedUntil.Before(c.Before):
+		case !mirror.ErasedUntil.Before(c.removedBefore):
 			holders = append(holders, Holder{KindDestination, mirror.Destination, fmt.Sprintf(
 				"it has received the deletes, but may keep old versions; check it for the time %s, "+
-					"and then give --checked-destinations", formatTime(time.Now().Add(time.Second).UnixMilli()))})
+					"and then give --checked-destinations", formatPresent())})
 			continue
 		case !mirror.IsUp:
 			reason = "it is down; start it, or remove its directory and its copies and run `photostore mirror forget`"

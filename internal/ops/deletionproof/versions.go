@@ -47,6 +47,9 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		}
 		if heldCount > 0 {
 			holders = append(holders, Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)})
+		} else if c.VersionsGoneAt.IsZero() {
+			holders = append(holders, Holder{KindBucket, bucket.Name, "it has no version of that time left, but may " +
+				"have removed one just now; check again with --versions-gone " + formatPresent()})
 		}
 	}
 	return holders, nil
