@@ -294,3 +294,15 @@ func TestDeletedBlobsDoNotCountAsUsedBytes(t *testing.T) {
 		require.Zero(t, f.GetStatistics().UsedBytes)
 	})
 }
+
+func TestStartErasesABlobThatARollbackOfOnlyItsDataFileRestored(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		blobs := f.putBlobs(2, 5000)
+		oldContent, err := os.ReadFile(f.listFiles(dataSuffix)[0])
+		require.NoError(t, err)
+		f.deleteBlobs(blobs[:1])
+		f.restartCache(func(*Config) { f.rewriteFiles(dataSuffix, func([]byte) []byte { return oldContent }) })
+		require.False(t, bytes.Contains(f.readAllFiles(), blobs[0].data))
+		require.Equal(t, 1, f.countHits(blobs))
+	})
+}

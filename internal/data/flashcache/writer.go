@@ -128,9 +128,7 @@ func (c *Cache) loadRegions() error {
 // indexRecord consults the catalog last, because a deletion before AppendRecord finds nothing to remove.
 func (c *Cache) indexRecord(record policy.Record, ref model.BlobRef) {
 	c.mutex.Lock()
-	if isAdded := c.index.AppendRecord(record); record.ID == erasedID {
-		c.index.RemoveBlob(erasedID)
-	} else if !isAdded {
+	if !c.index.AppendRecord(record) {
 		c.unerased[record.Region] = append(c.unerased[record.Region], record)
 	}
 	c.mutex.Unlock()
