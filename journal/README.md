@@ -97,6 +97,9 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Keep the preferred reader after a miss](flash-cache.md#the-gateway-defeated-the-cache) | Kept | Hits from 82 to 92% of the lookups | `gateway/dataclient/read_order.go` | 5c0291f |
 | [No commit delay behind flash](flash-cache.md#why-the-rates-fall-short) | Kept | A shorter delay lowered the PUT p99 by 18%; none at all was not isolated | `data/diskqueue/batching.go` | add7711 |
 | [Fewer hedged writes behind flash](flash-cache.md#why-the-rates-fall-short) | Open; code not kept | From about 950 to at least 1,250 requests/s | `gateway/dataclient/write_plan.go` | None |
+| [Commits and reads on a busy hard disk](hard-disk-commits.md) | Commits take arriving writes, and reads and writes avoid write backlogs. | Together, the PUT p99 falls from 307 to 248 ms at 1,700 requests/s. Each part is isolated only in a model. | `data/blobstore/open_commit.go` | 39de3fc, 1fa6def |
+| [Photos in blocks of their own](hard-disk-commits.md#options) | A hole erases a photo without a seek. | The erasure is 85 MB behind instead of 542. | `data/blobstore/batch_layout.go` | 39de3fc |
+| [Short write pieces, reads by size, time slots](hard-disk-commits.md#options) | Rejected. | None in a model, or under 6%. | - | The code was not kept. |
 
 ## Gateways and the transport
 

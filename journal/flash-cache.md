@@ -54,6 +54,19 @@ The index took 64 to 76 bytes of heap for each blob after five turnovers, includ
 
 The default write limit is an absolute 1 TiB a day. A multiple of the cache's size would starve a small cache, whose writes follow the uploads and not its size.
 
+## The ideal
+
+The same benchmark computes what a cache would save that knew the probability of every read, and kept the blobs with the most disk time for each byte.
+
+| Workload | Shipped and ideal at 0.5% | At 2% | At 10% |
+|---|--:|--:|--:|
+| feed | 73.1 and 73.3% | 83.7 and 84.1% | 95.3 and 95.4% |
+| zipf | 72.1 and 77.5% | 82.5 and 87.0% | 94.5 and 96.6% |
+| originals | 38.3 and 38.7% | 49.0 and 49.4% | 67.4 and 67.8% |
+| unread-previews | 45.4 and 48.0% | 61.5 and 64.5% | 91.7 and 92.3% |
+
+A priority queue as in RIPQ was therefore not built. In `zipf` a real cache must first learn which photos are popular.
+
 ## The gateway defeated the cache
 
 The first cluster run hit in 85% of the lookups, far below the trace's figure. A miss takes longer than the hedge delay, which made the node suspect. Its hits then went to
@@ -70,7 +83,9 @@ without a timely answer between them, and served 97% of the GETs from flash.
 
 ## Why the rates fall short
 
-The goals were 1,200 requests/s with 2% flash and 1,700 with 10%. [The measured rates](../docs/performance.md#hard-disks-with-flash) reach the latency limits at about 650 and 950.
+[Commits and reads on a busy hard disk](hard-disk-commits.md) supersedes this section.
+
+The goals were 1,200 requests/s with 2% flash and 1,700 with 10%. The rates reached the latency limits at about 650 and 950.
 The disks do complete 1,500 requests/s with 10%, at a GET p99 of 46 ms, but the PUT p99 is then 360 to 510 ms.
 
 A trace of one disk at 1,200 requests/s with 10% flash accounts for its time:
@@ -103,3 +118,9 @@ Machines with 8 cores were a wrong choice for these rates: they saturated while 
 
 A review found three ways in which deleted bytes could stay: the disk fails and deletes nothing more, the node restarts with another flash directory, or a
 retired node is switched off within the erasure interval. 5791ef8 closes them. A hole in a file does not erase an SSD's cells, but the blobs are sealed and the flash holds no key.
+
+## Errors after a restart
+
+Caches counted errors after restarts, for two reasons. A power loss tears the unsynced copies, and each is then one error and a miss. And an erased blob kept its index entry, so if the blob
+returned to the disk, the next start preferred its zeros to a newer copy. The erasure now marks the entry (e2a3b5f). That commit also let a start skip the marked records, until a review showed
+that a rollback of only the data file would then keep deleted bytes. c9f547a erases them again.

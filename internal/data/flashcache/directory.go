@@ -158,7 +158,7 @@ func (d directory) readRecord(
 }
 
 // eraseRecords durably replaces records of one region with holes, or with zeros where there are none.
-// It then marks their index entries, so that a start neither serves nor erases them again.
+// It then marks their index entries, so that a start does not serve them.
 func (d directory) eraseRecords(records []policy.Record) error {
 	err := d.useFile(d.getRegionPath(records[0].Region, dataSuffix), os.O_WRONLY, func(file *os.File) error {
 		for _, record := range records {
