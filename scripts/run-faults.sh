@@ -12,20 +12,35 @@ shift 3
 cd "$(dirname "$0")/.."
 # The new network namespace cannot download modules.
 go mod download
-exit_status=0
+test_flags=("$@")
+
+# run_test SEED TEST runs the test in namespaces of its own.
+run_test() {
+	local seed=$1 test=$2 evidence_directory=$output_directory/$1/$2
+	mkdir -p "$evidence_directory"
+	if ! go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' \
+		-args -namespaces -seed="$seed" -episodes=20 -groups=16 -evidence="$evidence_directory" \
+		"${test_flags[@]}" >"$evidence_directory/test.log" 2>&1; then
+		echo "seed $seed of $test FAILED: see $evidence_directory"
+		return 1
+	fi
+	echo "seed $seed of $test passed"
+}
+
+# Each test gets eight cores.
+max_running_count=$((($(nproc) + 7) / 8)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
-	# Each test needs namespaces of its own.
 	for test in TestHistoryUnderFaults TestPartialFaults TestRecoveryUnderFaults; do
-		evidence_directory=$output_directory/$seed/$test
-		mkdir -p "$evidence_directory"
-		if go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' -args -namespaces \
-			-seed="$seed" -episodes=20 -groups=16 -evidence="$evidence_directory" "$@" >"$evidence_directory/test.log" 2>&1; then
-			echo "seed $seed of $test passed"
-		else
-			echo "seed $seed of $test FAILED: see $evidence_directory"
-			exit_status=1
+		run_test "$seed" "$test" &
+		pids+=($!)
+		if ((${#pids[@]} == max_running_count)); then
+			wait "${pids[0]}" || exit_status=1
+			pids=("${pids[@]:1}")
 		fi
 	done
+done
+for pid in "${pids[@]}"; do
+	wait "$pid" || exit_status=1
 done
 cat "$output_directory"/*/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups|restores|undos|erasures|mirrored)=[0-9]+' |
 	awk -F= '{ totals[$1] += $2 } END { for (name in totals) printf "%s=%d", name, totals[name]; print "" }'
