@@ -90,13 +90,14 @@ func findFailure(group *Group) string {
 	}
 	var operations []porcupine.Operation
 	for _, operation := range splitCopies(group.Operations) {
-		end := int64(operation.End)
+		// The odd times make the search try an indeterminate mutation last among those with equal starts.
+		start, end := 2*int64(operation.Start), 2*int64(operation.End)+1
 		if operation.Outcome == outcomeIndeterminate {
-			end = math.MaxInt64
+			start, end = 2*int64(findEarliestEffect(group, &operation))+1, math.MaxInt64
 		}
 		if operation.Outcome != outcomeFailed {
 			operations = append(operations, porcupine.Operation{
-				Input: &operation, Call: int64(operation.Start), Return: end,
+				Input: &operation, Call: start, Return: end,
 			})
 		}
 	}

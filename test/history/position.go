@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // position is what the listings of versions reveal about when a value was written.
@@ -41,6 +42,22 @@ func collectPositions(group *Group) map[Value]*position {
 		}
 	}
 	return positions
+}
+
+// findEarliestEffect returns a time before which an indeterminate mutation had no effect. A put whose version no
+// client has deleted can only follow each listing that lacks it. This too only removes orders.
+func findEarliestEffect(group *Group, mutation *Operation) time.Duration {
+	earliest := mutation.Start
+	for _, other := range group.Operations {
+		switch {
+		case mutation.Kind != kindPut, other.Kind == kindDeleteVersion && other.Value == mutation.Value:
+			return mutation.Start
+		case other.Kind == kindListVersions && len(other.Listing) > 0 &&
+			!slices.Contains(other.Listing[mutation.Key], mutation.Value):
+			earliest = max(earliest, other.Start)
+		}
+	}
+	return earliest
 }
 
 // matchesVersions reports whether versions can be the state right after the put of value.

@@ -68,3 +68,20 @@ func TestPrunedSearchAgreesWithExhaustiveSearch(t *testing.T) {
 	t.Logf("%d legal and %d illegal groups", verdictCounts[true], verdictCounts[false])
 	require.Len(t, verdictCounts, 2)
 }
+
+func TestSearchPostponesAbandonedPutsThatNoListingHas(t *testing.T) {
+	const abandonedCount, putCount = 10, 50
+	group := &Group{IsVersioned: true, KeyCount: 1, IsReadBack: true}
+	listing := Operation{Kind: kindListVersions, Outcome: outcomeSucceeded, Listing: [][]Value{nil}}
+	listing.Start, listing.End = 900, 901
+	for value := Value(1); value <= putCount; value++ {
+		put := Operation{Kind: kindPut, Value: value, Outcome: outcomeIndeterminate, End: 1000}
+		if value > abandonedCount {
+			put.Outcome, put.Start, put.End = outcomeSucceeded, time.Duration(2*value), time.Duration(2*value+1)
+			listing.Listing[0] = append(listing.Listing[0], value)
+		}
+		group.Operations = append(group.Operations, put)
+	}
+	group.Operations = append(group.Operations, listing)
+	require.Empty(t, findFailure(group))
+}
