@@ -30,5 +30,9 @@ The suspects had been the clock in admission, the disk queue, the leader's table
 | `GOGC=400` on every node, without shrinking stacks | 1.025 and 0.996 | Rejected |
 | Twice the interval between a busy gateway's commits | 1.045 and 1.026 | Rejected; the code was not kept |
 | The longer commit interval of a data node from 300 writes/s instead of 5,000 | 0.993 and 1.036 | Rejected; the code was not kept |
+| A timer slack of 800 µs instead of 300 | 0.970, 1.006 and 0.974 against 17cd21c, where the same code with 300 µs gave 1.021, 1.026 and 1.018 | Rejected; the code was not kept. It gains under 5%, delays every timer, and its cost to reads from disks was not measured |
 
 On 16 cores, closed loops then reached 130,600 and 136,100 requests/s, against 133,300 to 139,000 for 17cd21c.
+
+With [the slabs](cache-marking.md), a request still takes about 2% more CPU time than at 17cd21c (333f9a3). The profile shows two differences of that size.
+One is the members' page faults while their heaps first grow, and the other is `fdatasync` and `pwrite` on the data nodes.
