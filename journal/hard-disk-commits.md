@@ -64,3 +64,8 @@ With 2% flash, the PUT p99 grows by about 12 ms for each further percent of work
 | Commits without a journal write | 14% | A file system logs the first write to each block, also after `fallocate`. Writing zeros ahead would cost 30% |
 | A raw device | 14% | The store would need its own allocator, and operators would lose their tools |
 | Commits to flash first | Up to 19% | [The flash would hold the only copies](flash-cache.md#design) |
+
+Extending a commit for three times its fixed cost instead of two was better in the model, but not on the emulator. Three runs had a PUT p99 of 254 to 261 ms with 10%, and 295 to 305 ms with 2% at 1,200 requests/s.
+
+All percentages here are shares of the preloaded bytes. The uploads of a run about double those, so "2%" is 1.5% of the stored bytes in the middle of the run, and "10%" is 6.5%.
+With 2% in the middle of the run, 1,200 requests/s were within the limits in three runs of 45 s.
