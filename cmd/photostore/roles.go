@@ -94,7 +94,9 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
-		hugepages.AdviseHeap(int64(c.Memory))
+		// The kernel refills the pages that the runtime releases within advised memory. The runtime releases
+		// from the top of the heap, so that part stays unadvised.
+		hugepages.AdviseHeap(int64(c.Memory) / 4 * 3)
 		metanode.ReserveProcessorsForDiskReads()
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
