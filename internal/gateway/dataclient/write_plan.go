@@ -15,6 +15,10 @@ const (
 	// controller takes to detect a failure and change owners.
 	placementTimeout = 4 * time.Second
 
+	// Before minWriteHedgeDelay, a sixth of the latency limit for a PUT, a late owner is only avoided by other
+	// writes. A hedge would leave surplus copies on the fastest nodes for the grace period.
+	minWriteHedgeDelay = 40 * time.Millisecond
+
 	// maxActiveAttempts bounds the attempts of one blob in flight. maxBlockedAttempts applies instead
 	// if the newest is blocked: each further one may select another node that is not detected yet.
 	maxActiveAttempts  = 3
@@ -171,7 +175,7 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if isBlocked {
 		attemptLimit = maxBlockedAttempts
 	}
-	if !isNewestLate || len(p.active) >= attemptLimit {
+	if !isNewestLate || len(p.active) >= attemptLimit || now-p.startedAt < minWriteHedgeDelay {
 		return nil
 	}
 	partition, penalty := p.selector.choosePartition(now, placementMap, lateNodes)
