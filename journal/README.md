@@ -166,9 +166,11 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [The console](console.md) | It is a command of its own. | - | `ops/console` | 60f320a |
 | [The local cluster](local-cluster.md) | Each node inherits a file lock. | - | `ops/devcluster` | 9e7b7e6 |
 | [A blocked standard error](blocked-logs.md) | A log line waits for at most 50 ms. | - | `base/logwriter` | 94aece2 |
-| [An archive of the log](log-archive.md) | Kept | A restore loses under 0.2 s of writes instead of up to 6 h | `meta/archive/follower.go` | 2c9c92b |
-| [Mirror with its own queue of keys](mirror.md) | Kept | At most 2.2 s behind at 8,000 writes/s, 80 ms away | `ops/mirror/mirror.go` | b1cb60e |
+| [An archive of the log](log-archive.md) | Kept | A restore loses under 0.3 s of writes instead of up to 6 h | `meta/archive/follower.go` | 2c9c92b |
+| [Mirror with its own queue of keys](mirror.md) | Kept | At most 1.6 s behind at 8,000 writes/s, 80 ms away | `ops/mirror/mirror.go` | b1cb60e |
 | [Caching the SDK's endpoints in the mirror](mirror.md) | Rejected: it crashed | A tenth of its CPU in a profile | - | 851400c, removed in 7f9aa75 |
+| [The mirror's PUTs without the SDK's client](mirror.md#long-outages) | Kept. A buffer for small bodies was rejected, and its code not kept | 3 cores instead of 4.4 at 8,000 writes/s | `ops/mirror/upload.go` | 58af1aa |
+| [Joining uploads across late disks](restore-late-disks.md#uploads-that-early-and-late-disks-share) | Kept: fragments keep their descriptors | - | `ops/salvage/fragments.go` | 0362339 |
 | [Disks that return after a restore](restore-late-disks.md) | Kept: each disk deletes nothing until it has been searched | 0 of 2,000 objects erased, down from 146 | `data/reconcile/checkpoint.go` | 654647c |
 | [A restored cluster is closed](restore-closed-cluster.md) | Kept: the index refuses the lookups | - | `meta/index/apply/restore.go` | 654647c |
 | [Deleted or lost](restore-deleted-or-lost.md) | Kept: deletion log and restore points. Suspending the purge was rejected, without code | A restore with 50,000 deletes ends in 40 s | `ops/salvage/deletions.go` | a326726 |
@@ -184,6 +186,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [The simulation](simulation.md) | Production code runs on a seeded event queue. | - | `test/simulation` | 568a736 |
 | [Simulated gateways](simulated-gateways.md) | The simulation runs the production metadata client. | - | `test/simulation/gateway.go` | 615e1d9 |
 | [The history checker](history-checker.md) | It checks small groups of keys. | - | `test/history` | 2875fbe |
+| [Recovery under the fault schedule](recovery-under-faults.md) | A restored index is one read at an earlier time of the history. | - | `test/history/prefix.go` | 93237ca |
 | [Checks beyond the bounds of P1](checks-beyond-the-bounds.md) | Scripted disasters run under a weaker oracle. | - | `test/disasters` | 74fbc84 |
 | [The load generator](load-generator.md) | A finished goroutine takes the next due request. | - | `ops/bench` | 9e7b7e6 |
 | [Dependable tests](dependable-tests.md) | Tests run in stages, without privileges. | - | `scripts/test.sh` | f19316f |
