@@ -91,6 +91,13 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Progress file and batched erasure](disk-flushes.md) | Kept | Together, 2.1 to 1.9 flushes a PUT; the file alone, GET p99 44 to 39 ms in a model | `data/blobstore/progress.go` | a7c5fcd |
 | [Erasing a retired disk](retired-disks.md) | Kept. A view of the retirement replaces the floor | Object names left on the disk: 226 to 0 | `data/reconcile/retirement.go` | d629157 |
 | [Earlier compaction when space is low](space-reclamation.md) | Kept | 7% failed PUTs to none at 79% live data | `data/blobstore/space.go` | 7290ba2 |
+| [Compaction beside a long erasure, in long steps](compaction-on-hard-disks.md) | Kept | On hard disks with 79% live data, 22% failed PUTs to none | `data/datanode/maintainer.go` | 8d89009, 9e7c3d9 |
+| [Copies written before their commit is due](repair-speed.md) | Kept | A repair goes from 14 to 19 MB/s, and within the latency limits | `data/blobstore/commit.go` | f78de3c |
+| [A share of each commit for copies](repair-speed.md) | Deleted | A large share took the PUT p99 to 356 ms | - | deleted in f78de3c |
+| [Small blobs in the partition of the next large one](repair-speed.md) | Kept | A repair goes from 14.8 to 19 MB/s | `gateway/dataclient/partition_run.go` | 99a22f6 |
+| [No copies beside a backlog of writes](repair-speed.md) | Kept | PUT p99 258 to 210 ms during a repair behind flash | `data/diskqueue/scheduler.go` | 7f1d6fb |
+| [Copied blobs enter the flash cache](repair-speed.md) | Kept | Misses during a join fall from 7.5 to 4.5% | `data/reconcile/pull.go` | 18186de |
+| [Background work throttled by late reads](repair-speed.md) | Rejected | A third of the speed, for 1 ms of GET p99 | - | not committed |
 | [Erasure in idle time](disk-flushes.md) | Kept | GET p99 182 to 47 ms at 457 requests/s, on a shared machine | `data/blobstore/erase.go` | 5262b48 |
 | [Flash cache](flash-cache.md) | Kept: a FIFO queue of regions for each size class | From 200 to about 650 requests/s with 2% flash, and 950 with 10%, together with the disk queue | `data/flashcache` | 996eeb9, dc50f7e |
 | [Flash cache: LRU, a size threshold, admitting every miss](flash-cache.md#policies) | Rejected | 56, 75 and 83% of the disk time saved, against 84%; the last writes twice as much | `data/flashcache/policy/trace_test.go` | 996eeb9 |
