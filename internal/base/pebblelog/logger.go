@@ -48,10 +48,17 @@ var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.
 // NewEventListener returns a listener that ends the process when the disk fails a flush or a compaction.
 // Pebble would repeat it without a pause, and neither Open nor Close would return meanwhile.
 func (l Logger) NewEventListener() *pebble.EventListener {
-	return &pebble.EventListener{BackgroundError: func(err error) {
+	listener := &pebble.EventListener{BackgroundError: func(err error) {
 		if slices.ContainsFunc(diskErrors, func(diskError error) bool { return errors.Is(err, diskError) }) {
 			l.Fatalf("a flush or compaction failed: %v", err)
 		}
 		l.Errorf("background error: %v", err)
 	}}
+	// Pebble panics after this failure, in a way that loses the error's text.
+	listener.WALCreated = func(info pebble.WALCreateInfo) {
+		if info.Err != nil {
+			l.Errorf("cannot create a write-ahead log: %v", info.Err)
+		}
+	}
+	return listener
 }
