@@ -5,7 +5,8 @@
 //
 //  1. Tables. The pass compacts the key space, one chunk at a time, into the last level. A table that
 //     arrives there without a merge, or under a snapshot, keeps its dead rows and tombstones. The pass
-//     then deletes a probe key inside that table, whose compaction rewrites it.
+//     then deletes a probe key inside that table, whose compaction rewrites it. It waits until Pebble has
+//     removed the former tables.
 //  2. Write-ahead logs. A recycled log keeps its old tail. The pass flushes, with recycling off, until
 //     every log has been replaced.
 //  3. Manifests, which name the first and last key of each table. The flushes go on until they too have
@@ -51,6 +52,8 @@ type Eraser struct {
 	vfs.FS
 	directory  string
 	chunkBytes uint64
+	// replacedTables has the names of the files whose removal the pass awaits. It is nil during the compactions.
+	replacedTables map[string]bool
 
 	mutex sync.Mutex
 	// lastOldFile, unless zero, is the highest number of the logs and manifests that must be replaced.
@@ -104,6 +107,7 @@ func (e *Eraser) RunStep(ctx context.Context, database *pebble.DB, cursor Cursor
 		}
 		return cursor, err
 	}
+	e.replacedTables = nil
 	if database.Metrics().Snapshots.Count > 0 {
 		return cursor, nil
 	}
@@ -168,6 +172,9 @@ func buildProbeKey(key []byte) []byte {
 
 // replaceLogs flushes once, unless every log and manifest is newer than the first call of the pass.
 func (e *Eraser) replaceLogs(database *pebble.DB) (isDone bool, err error) {
+	if hasTables, err := e.hasReplacedTables(database); hasTables || err != nil {
+		return false, err
+	}
 	isDone, err = e.checkLogsReplaced()
 	if isDone || err != nil {
 		return isDone, err
@@ -177,6 +184,28 @@ func (e *Eraser) replaceLogs(database *pebble.DB) (isDone bool, err error) {
 		return false, err
 	}
 	return false, database.Flush()
+}
+
+// hasReplacedTables reports whether a table that was no longer live at the first call of the pass is still on the
+// disk. An open iterator keeps such a table.
+func (e *Eraser) hasReplacedTables(database *pebble.DB) (bool, error) {
+	names, err := e.List(e.directory)
+	levels, tablesErr := database.SSTables()
+	if err := errors.Join(err, tablesErr); err != nil {
+		return false, err
+	}
+	isReplaced := map[string]bool{}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".sst") && (e.replacedTables == nil || e.replacedTables[name]) {
+			isReplaced[name] = true
+		}
+	}
+	// This also removes the output of a compaction that was running at the first call.
+	for _, table := range slices.Concat(levels...) {
+		delete(isReplaced, table.BackingSSTNum.String()+".sst")
+	}
+	e.replacedTables = isReplaced
+	return len(isReplaced) > 0, nil
 }
 
 func (e *Eraser) checkLogsReplaced() (bool, error) {

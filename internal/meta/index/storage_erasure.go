@@ -30,8 +30,13 @@ func (x *Index) EraseDeletedRows(ctx context.Context, cursor pebblewipe.Cursor) 
 	defer cancel()
 	x.cancelErasure.Store(&cancel)
 	err := x.useDatabase(func() (err error) {
-		cursor, err = x.eraser.RunStep(ctx, x.database, cursor)
-		return err
+		if cursor, err = x.eraser.RunStep(ctx, x.database, cursor); err != nil {
+			return err
+		}
+		// The newest view pins the replaced tables, and a member that is cut off publishes no other.
+		x.transactionLock.Lock()
+		defer x.transactionLock.Unlock()
+		return x.publishView(x.state.Load())
 	})
 	return cursor, err
 }
