@@ -372,9 +372,11 @@ func (c *Core) issueTask(task AppendTask) {
 
 // CompleteAppend takes tasks that Storage.Append has executed.
 func (c *Core) CompleteAppend(tasks []AppendTask) {
-	c.appends = taskQueue{count: c.appends.count - len(tasks)}
+	slowTicks := c.appends.countSlowTicks()
+	c.appends = taskQueue{count: c.appends.count - len(tasks), previousSlowTicks: c.appends.previousSlowTicks}
 	for _, task := range tasks {
 		if len(task.entries) > 0 {
+			c.appends.previousSlowTicks = slowTicks
 			c.proposals.writeCount--
 		}
 		if task.Install != nil {

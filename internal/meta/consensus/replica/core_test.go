@@ -140,6 +140,25 @@ func TestStalledLeaderTransfersLeadership(t *testing.T) {
 	c.requireConverged()
 }
 
+// A request waits for up to three writes of the log, and would time out although none of them stalls.
+func TestLeaderTransfersLeadershipAfterTwoSlowWritesInARow(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	writeSlowly := func() {
+		leader.isDiskStalled = true
+		c.startProposal(leader)
+		c.runTicks(ticksPerSecond * 5 / 4)
+		leader.isDiskStalled = false
+		c.runTicks(2)
+	}
+	writeSlowly()
+	c.commit(1)
+	writeSlowly()
+	require.Same(t, leader, c.waitForLeader())
+	writeSlowly()
+	require.NotEqual(t, leader.name, c.waitForLeader().name)
+}
+
 func TestLeaderStaysWhenAllDisksStall(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	leader := c.waitForLeader()

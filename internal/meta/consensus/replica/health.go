@@ -28,6 +28,8 @@ type taskQueue struct {
 	// the value of idleTicks at which a leader first saw that its successor had reached that index.
 	requiredIndex  uint64
 	overtakenTicks int
+	// previousSlowTicks is countSlowTicks for the last write of entries. Two slow ones in a row count as one stall.
+	previousSlowTicks int
 }
 
 // tick takes the highest log index that a task in the queue can hold.
@@ -47,7 +49,16 @@ func (q *taskQueue) isOvertaken(otherIndex uint64) bool {
 	if q.overtakenTicks == 0 && otherIndex >= q.requiredIndex {
 		q.overtakenTicks = q.idleTicks
 	}
-	return q.overtakenTicks > 0 && q.idleTicks >= max(stallTicks, 2*q.overtakenTicks)
+	slowTicks := q.countSlowTicks()
+	return slowTicks+min(slowTicks, q.previousSlowTicks) >= stallTicks
+}
+
+// countSlowTicks returns idleTicks, or zero unless the successor took at most half as long.
+func (q *taskQueue) countSlowTicks() int {
+	if q.overtakenTicks == 0 || q.idleTicks < 2*q.overtakenTicks {
+		return 0
+	}
+	return q.idleTicks
 }
 
 // Status is a summary of one member. Two values can be compared with ==.
