@@ -40,6 +40,9 @@ But each evicted blob is then garbage, which was a quarter of all allocation, so
 
 A higher request limit and longer intervals made no difference beyond the noise. They were settings of a trial build, whose code was not kept.
 
+A repetition on 27e1cc7 was void. The guest's CPUs waited for the host for 91 to 188 s in each run of 30 s, and both binaries missed the limits at 80,000 requests/s:
+8, 67 and 6% of the requests were late with 17cd21c, and 89, 11 and 4% with 27e1cc7.
+
 ## Stacks
 
 A request needs a stack of 16 KiB, and a waiting connection uses under a quarter of that. Each collection therefore copied every such stack to a smaller one, and the

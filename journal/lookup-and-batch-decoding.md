@@ -34,5 +34,10 @@ The suspects had been the clock in admission, the disk queue, the leader's table
 
 On 16 cores, closed loops then reached 130,600 and 136,100 requests/s, against 133,300 to 139,000 for 17cd21c.
 
-With [the slabs](cache-marking.md), a request still takes about 2% more CPU time than at 17cd21c (333f9a3). The profile shows two differences of that size.
-One is the members' page faults while their heaps first grow, and the other is `fdatasync` and `pwrite` on the data nodes.
+## Result
+
+With [the slabs](cache-marking.md), bc4e43b gave 0.992, 1.035 and 1.051 against 17cd21c, and 1.018, 0.989, 0.957 and 1.013 when the two clusters exchanged their ports and their order of starting.
+The mean is 1.008, so the CPU time is level, with no margin. In the last four runs, the data nodes' writes and context switches were within 3% of each other.
+
+All other ratios in this entry and in [the next](small-mechanisms-alone.md) had the variant in the second position, and may therefore be too high by about 0.015.
+The members' page faults remain, and add about 1% while their heaps first grow.
