@@ -5,9 +5,9 @@
 # Usage: scripts/bench-overload.sh BOTTLENECK [FLAGS OF photostore bench]
 #
 #   cpu    small objects, and a local cluster whose one gateway has one CPU
-#   disks  a photo feed, and a local cluster on emulated hard disks. See bench-hard-disks.sh for the requirements
+#   disks  a photo feed, and a local cluster on emulated hard disks, which take 25 GB of memory. See bench-hard-disks.sh
 #   link   a photo feed, and a running cluster whose gateway has a slow link. S3_ENDPOINTS, AWS_ACCESS_KEY_ID and
-#          AWS_SECRET_ACCESS_KEY select it. A run stores about 100 times the bytes that the link carries in a second
+#          AWS_SECRET_ACCESS_KEY select it. A run stores about 150 times the bytes that the link carries in a second
 #
 # The flags override the script's. Environment, besides that of bench-functions.sh:
 #   RUN_COUNT  number of runs (default: 3)
@@ -24,7 +24,7 @@ measure_overloads() {
 }
 
 measure_feed() {
-  measure_overloads --photos "$photo_count" --renditions --sizes "$sizes" --keys newest:2,library:1 --duration 20s "$@"
+  measure_overloads --photos "$photo_count" --renditions --sizes "$sizes" --keys library --duration 20s "$@"
 }
 
 measure_cpu() {
@@ -34,18 +34,20 @@ measure_cpu() {
 
 measure_disks() {
   local number directory_flags=()
-  [ -e "$disks_directory" ] || mount_disks
-  set_slowdown 0
-  remove_cluster
+  mount_disks
   for number in $(seq "$disk_count"); do
-    rm -rf "$disks_directory/disk-$number/data"
     directory_flags+=(--node-flag "data-$number:--dir=$disks_directory/disk-$number/data")
   done
   # With uniform keys, the gateways' small caches serve little more than the probe's thumbnail.
   start_cluster --data-nodes "$disk_count" --node-flag gateway:--cache-size=32MiB "${directory_flags[@]}"
   measure_feed --concurrency 128 --seed 1 "$@" --preload-only
   set_slowdown 1
-  measure_feed --concurrency 128 --seed 1 --keys library --duration 15s "$@" --skip-preload
+  measure_feed --concurrency 128 --seed 1 --duration 15s "$@" --skip-preload
+  remove_cluster
+  # A disk keeps the memory of deleted files.
+  unmount_disks
+  disks_pids=()
+  rm -rf "$disks_directory" "$disks_directory-ready"
 }
 
 measure_link() {
