@@ -1,5 +1,7 @@
 # Bytes in flight on a gateway's link
 
+This bound is superseded by [proportional-shedding.md](proportional-shedding.md) and [congested-link.md](congested-link.md).
+
 ## Problem
 
 When a gateway's link was the limit, an overload cost half of its throughput or more. The transfers shared the link until they timed out, and lost

@@ -2,6 +2,8 @@
 
 This supersedes the queue and the weights of [admission-control.md](admission-control.md). The limits still never fall with latency.
 
+Its treatment of a saturated CPU is superseded by [saturated-cpu.md](saturated-cpu.md), and that of transfers by [proportional-shedding.md](proportional-shedding.md).
+
 ## Problem
 
 A request held its slot while it waited for a disk, and a photo weighed 31 slots. A gateway therefore admitted 32 photos. It served

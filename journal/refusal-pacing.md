@@ -1,7 +1,7 @@
 # The cost of refusals
 
 The entry [Admission control in the gateway](admission-control.md) states the problem and the method.
-[One rule for the queues](gateway-queues.md) has the present design.
+The pacing was deleted for [one rule for the queues](gateway-queues.md), and then [restored in a simpler form](saturated-cpu.md).
 
 ## Refusals are not free
 
