@@ -38,6 +38,8 @@ var limitRelations = []struct{ relation, purpose string }{
 		"a stopping gateway finishes the writes that wait in a queue"},
 	{"2*dataclient.transferTimeout + metaclient.requestTimeout < gateway.drainTimeout",
 		"a stopping gateway finishes the writes that it has received"},
+	{"gateway.congestionDuration + gateway.lossInterval + 3*gateway.scanInterval < admission.stallTimeout",
+		"one burst of packet loss causes no refusal"},
 	{"gateway.stallTimeout < gateway.idleTimeout", "a stalled request is closed before an idle connection"},
 	{"2 * wire.GatewayHeartbeatInterval < wire.GatewayTimeout", "one lost heartbeat marks no gateway down"},
 	{"controller.StepInterval < controller.maxClockStep", "an ordinary step is not taken for a pause"},

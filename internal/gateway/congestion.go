@@ -21,7 +21,7 @@ const (
 	minLostBytes       = 256 << 10
 	congestedLossRatio = 0.05
 	recoveredLossRatio = 0.01
-	congestionDuration = 2 * time.Second
+	congestionDuration = 1700 * time.Millisecond
 	// maxDeliveryTime bounds the time for which a slow client counts against a congested link.
 	maxDeliveryTime = 2 * time.Second
 )
