@@ -131,7 +131,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [The request log](request-log.md) | A bounded buffer drops lines and marks the gap. | - | `gateway/requestlog` | 941ac62 |
 | [The S3 subset](s3-subset.md) | Unknown parameters are refused. | - | `gateway/s3/routes.go` | 68a2e41 |
 | [Copying an object onto itself](s3-copy.md) | The copy takes over the blobs. | A copy of 64 MiB takes 5 ms instead of 241. | `gateway/s3/copy.go` | 68a2e41 |
-| [The cost of refusals](refusal-pacing.md) | Superseded by [one rule for the queues](gateway-queues.md). | A flood kept 94% of the throughput instead of 20%, in one run. | `gateway/admission` | 879f93a |
+| [The cost of refusals](refusal-pacing.md) | Deleted, and [restored in a simpler form](saturated-cpu.md). | A flood kept 94% of the throughput instead of 20%, in one run. | `gateway/admission` | 879f93a |
 | [The descriptor table](descriptor-table.md) | Each process grows it at its start. | The p99 of a new process fell from 375 to 9 ms. | `base/descriptors` | - |
 | [Slabs in the blob cache](cache-slabs.md) | Deleted, and then [restored](cache-marking.md). | Near the highest rate, under half as many requests are late. | `gateway/dataclient/cache_slab.go` | f965556, dce06e6, b4c5a6e |
 | [One heap object for each cached blob](cache-marking.md#options) | Replaced by the slabs. | Marking took about 28 ms instead of 42, and 16 with slabs. | - | 9568aa2 |
@@ -145,7 +145,12 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Hedges on saturated disks](write-hedges.md) | Superseded by [the choice of replicas](replica-choice.md). | PUTs rose from 60 to 71 a second, in one run. | - | 1fa28fa |
 | [One rule for a gateway's queues](gateway-queues.md) | Kept; supersedes the queue of admission-control.md | 610 to 850 photos/s, with the disk queue | `gateway/admission/queue.go` | 9209ce0 |
 | [A fixed 128 MiB in flight](bytes-in-flight.md) | Replaced | 12-26 to 35-43 MB/s in an overloaded link | - | 9209ce0 |
-| [Bytes in flight follow the link's peak](bytes-in-flight.md) | Kept | 35-43 to 60-65 MB/s, with one routing fix | `gateway/dataclient/link.go` | 6e22dd9 |
+| [Bytes in flight follow the link's peak](bytes-in-flight.md) | Superseded by [a bound that can fall](proportional-shedding.md). | 35-43 to 60-65 MB/s, with one routing fix | - | 6e22dd9 |
+| [Paced refusals on a saturated CPU](saturated-cpu.md) | One request is refused for 16 answers. | The p99 of admitted GETs fell from 4 s to 50 to 150 ms, in one run. | `gateway/admission/queue.go` | 9bc1aa5 |
+| [Photos on a saturated CPU](saturated-cpu.md#photos) | Each round of the scheduler starts 8 MiB for each core. | An overload completed 108% or more instead of 75%, in single runs. | `gateway/transfer_pacer.go` | 6a472f3 |
+| [Shedding in proportion](proportional-shedding.md) | Both directions wait behind a key's backlog. | PUTs take 112 to 121% of their rate at the capacity instead of 202%. | `gateway/dataclient/link.go` | 9bc1aa5 |
+| [A congested link](congested-link.md) | Loss between nodes turns on a bound on the clients' transfers. | While it is on, the median PUT takes 0.4 s instead of 3 s. A gain in bytes is within the noise. | `gateway/congestion.go` | 6a472f3 |
+| [The host's retransmission counters](congested-link.md#options) | Rejected, because other traffic dilutes them. | None | - | Not kept |
 | [Deadlines, cancellation, redirects and relative hedge delays](replica-choice.md) | Kept | Not measured apart from the disk queue | `gateway/dataclient/read_order.go` | 935080a |
 | [Hedge a write when reads find its disk stalled](replica-choice.md) | Kept | PUT p99 1,671 to 245 ms | `gateway/dataclient/disk_queue.go` | 31641a9, 5430ef4 |
 | [Write latency averaged over all owners](replica-choice.md) | Replaced | Halved the uploads on mixed disks | - | 935080a, e680a9a |

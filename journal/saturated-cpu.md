@@ -42,6 +42,7 @@ the capacity completed 77 and 87%, and had refusals. A third run timed out while
 A request that names the key of its connection's previous request now enters that key's queue unchecked. [An earlier entry](admission-control.md#options-for-the-queue) rejected
 that because proxies share connections, but the trust ends after one request, so forgeries can at most double a key's load. Its gain rests on the profile, and was not
 measured alone. The benchmark's overloads now last 20 s, which dilutes the costs that occur once. [The manual](../docs/performance.md#overload) has those figures.
+One of its runs at five times the capacity had not drained after 430 s. That machine's load average was above 8 on 8 cores, and the cause was not identified.
 
 ## Photos
 
@@ -54,8 +55,8 @@ The first guess was that spooling the apparently slow clients took the CPU. Thes
 | No spool | 74% and 77% | Not run |
 | 8 MiB for each core and round of the scheduler (chosen) | 106% and 74% | 108 and 134% of the bytes, and 729 and 165 ms |
 
-The feed's closed loops were 5,600 requests/s without the bound and 3,700 with it. The host's speed varied that much, and the second overload with the bound completed 5,800,
-but a cost of the bound to a closed loop is not ruled out by these runs. A weighted slot, as in release 0.2.0, cannot tell a thumbnail from a photo before the lookup. A permit for the whole
+The feed's closed loops were 5,600 requests/s without the bound and 3,700 with it. That was the host: in four alternating runs of GETs on another, busy machine,
+one core served 4,853 to 5,429 a second with the bound, and 3,517 to 4,937 without. A weighted slot, as in release 0.2.0, cannot tell a thumbnail from a photo before the lookup. A permit for the whole
 response would let slow clients exhaust the limit.
 
 ## A request that need not wait
