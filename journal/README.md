@@ -49,7 +49,14 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [The memory of a metadata node with cgo](metadata-memory-with-cgo.md) | Kept | 1,122 to 762 MiB at `--memory 1GiB` | `meta/metanode/memory_cgo.go` | 8131284, 49bca2d |
 | [Copying the index to a new member](snapshot-transfer.md) | Kept | 17.7 to 2.9 s for 1.46 GB | `meta/consensus/checkpoint/window.go` | 44ce95c, d5a506a |
 | [A share of the lookups for each member](lookup-shares.md) | Kept | Lookup p99 41 to 24 ms; commit p99 58 to 77 ms | `cluster/quorumread/shares.go` | cc49ae2 |
-| [Less log in flight for a lagging member](lookup-shares.md#where-the-rest-goes) | Rejected | Within the noise | - | f431c11, b9c828a |
+| [Less log in flight for a lagging member](catch-up-window.md) | Kept, after a first test had rejected it | The worst second of commits is 66 to 80 ms instead of 236 to 618 | `meta/consensus/replica/core.go` | a4c9e4e |
+| [Reading rows straight from the table files](table-reads.md) | Kept | The lookup p99 is 13 ms instead of 19 | `meta/index/tableread` | acfb403 |
+| [Direct I/O for lookups, and less read-ahead](table-reads.md#rejected) | Rejected | A tenth of a member's CPU time | - | The code was not kept. |
+| [Blob rows from the table files](table-reads.md#a-wrong-guess-blob-rows) | Reverted | None | - | 67aa641, 3e812ef |
+| [A follower as the snapshot's source](snapshot-transfer.md#a-follower-as-the-source) | Kept | Not measured by itself | `meta/consensus/replica/snapshot_source.go` | ab3add1 |
+| [Slowing the leader for its followers](follower-backpressure.md) | Kept | - | `meta/consensus/replica/backpressure.go` | 4e7877c |
+| [More goroutines and larger memtables for Apply](apply-path.md#with-table-reads) | Rejected | Within the noise | - | The code was not kept. |
+| [Huge pages and the heap limit](huge-pages-and-the-heap-limit.md) | Three quarters of a metadata node's memory are advised | - | `cmd/photostore/roles.go` | 1ca3ef3 |
 | [Keeping every table of a large index open](open-index-tables.md) | Kept | 3.06 to 0.80 file reads for a lookup, in a scale model of 1.4 TB | `meta/index/storage_options.go` | c938e8c |
 
 ## Placement and repair

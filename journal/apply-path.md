@@ -88,3 +88,18 @@ With the digest and the table writes changed, on the same group grown to about 1
 
 The leader used 5.2 cores, and its apply loop was busy for 92% of the time. Three followers applied only 50,000 to 65,000 a second and fell behind, so the whole group
 does not sustain these rates. The goal of 100,000 is missed. No profile was taken of this build.
+
+## With table reads
+
+With [table reads](table-reads.md), one decoding of each batch and [backpressure](follower-backpressure.md), five members with `--memory 8GiB` sustained 81,000 to 88,000 commits/s for 40 s. One interval of another run reached 107,000.
+The apply loop was busy all the time, on members that used 3.5 to 4 of their 8 cores. Its 11 µs for each commit were 4.7 for the commands, 4 for sorting and inserting the rows, and 2 for finding the prefetched rows and the rest.
+Nearly all of that is waiting for memory. At a tenth of the memory, reads and compactions raise a member's CPU time to 70 to 80 µs for each commit, so 100,000 would take all of its cores.
+
+| Approach | Commits/s without | With |
+|---|--:|--:|
+| In a large transaction, the caches are searched and updated, and the tables sorted, by other goroutines. One member, alternating | 137,000; 104,000; 122,000 | 146,000; 122,000; 109,000 |
+| The same without the sorting, on five members. Two intervals of one run | 82,000; 107,000 | 86,000; 94,000 |
+| Also memtables of 256 MiB, and table writes of 256 KiB | | 77,000; 87,000 |
+| Also no compression above the last level, transactions of 8 MiB and 8 MiB of log in flight | | 55,000; 77,000 |
+
+None was kept, nor was its code. A sole member exceeds the goal, but a group runs at the pace of its leader and of its slowest needed follower.

@@ -31,7 +31,7 @@ The kill of the first version was not repeated as such. Three feedback loops wer
 
 A ten-minute run also met the first rebuild of a full filter. Every member evicted and allocated 195 MB in Apply at the same log index, and clients waited 1.5 s. A goroutine now does that,
 and the worst second of a forced rebuild had a commit p99 of 121 ms. In the last four minutes of that run the members also grew by 130 MB, to 1.97 GB of 2.15, at a constant live heap.
-That is not explained. Five minutes of another rebuild did not show it.
+[Huge pages](huge-pages-and-the-heap-limit.md) later caused the same growth. Five minutes of another rebuild did not show it.
 
 ### The tail
 

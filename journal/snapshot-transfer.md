@@ -23,10 +23,23 @@ The disk of the first row copied the same bytes with `dd` in 1.2 to 1.7 s. The r
 Under load, the worst second of a transfer and its install had a p99 of 189 ms for lookups and 162 ms for commits before the change, apart from the first seconds after the
 generators' start. The second that [an earlier run](index-beyond-memory.md) had seen did not recur. In a profile of the leader after the install, reading old log entries took 2.6% of its CPU time.
 After the change, the transfer's worst seconds were 89 and 218 ms. That leader had a slow host, and with another one the commit p99 fell from 150 to between 46 and 66 ms. A follower as the source
-looks better on both counts, and is not built: it needs a check that the follower has the leader's history.
+looked better on both counts, and [was built later](#a-follower-as-the-source).
 
 ## Two faults that the runs found
 
 - **An election during the transfer wasted it.** Only the leader kept the log that follows the snapshot. The receiver installed 14 GB, was offered the next snapshot, and had no room for it.
   Followers now keep what their leader reports (d5a506a). In the repeated run, with two elections, the member voted after one copy.
 - **A crash during a rename could leave a file under both names.** A resumed transfer now removes the temporary one.
+
+## A follower as the source
+
+The leader's offer now names the first healthy follower whose applied entry its own log continues (ab3add1). The choice is stable, because only the same source can resume a transfer. The offer also carries
+the leader's group and history, and the receiver installs only a checkpoint that they contain. After three failures it asks the leader. The gateways need no rule for this, because a source that answers late loses a share of its lookups.
+
+With the leader as the source, the intervals of one copy had a lookup p99 of 49 to 989 ms and a commit p99 of 77 to 373 ms. That group had a slow host, read through Pebble, and was already at 75 and 95 ms before the copy.
+With a follower and [table reads](table-reads.md), the first 50 s of a copy had 15 to 21 and 25 to 29 ms, against 13 and 24 before it. The source was not varied by itself.
+
+That run then ended early: the source keeps the files that its compactions replace, 2.3 GB in 150 s, and its small disk reached the reserve, so the group refused new objects.
+A second run is void for its first 110 s, because of [the replayed memtables](table-reads.md#a-wrong-guess-blob-rows). From then on, through the install and the catch-up, its worst seconds were 40 and 71 ms. The manual has the third.
+
+Without load, copies reached 385 of 426 MB/s and 121 of 129 MB/s, which is 90% and 94% of four plain TCP streams between the same machines.

@@ -7,8 +7,8 @@ A profile of a follower had 2.0 of its 4.7 cores in point reads. Each took about
 passes every block through its cache. Those blocks were 62% of all allocations. A data block is almost never read twice, because hot rows stay in the row cache.
 While a key filter was being rebuilt, data blocks also evicted index blocks, which then took 18% of the time in `pread`.
 
-Five members on virtual machines with 8 AMD EPYC vCPUs held 100 to 120 million objects, with `--memory 1200MiB` in a cgroup of 1.45 GB. Two generators sent 120,000 lookups/s and
-16,000 commits/s. Four machines were replaced between runs, because their hosts took a vCPU or more, or because their links were slow: one generator had a lookup p99 of 16 ms at 1,000 lookups/s, where the other had 5.
+Five members on virtual machines with 8 AMD EPYC vCPUs held 100 to 125 million objects, with `--memory 1200MiB` in a cgroup of 1.45 GB. Two generators sent 120,000 lookups/s and
+16,000 commits/s. Five machines were replaced between runs, because their hosts took a vCPU or more, or because their links were slow: one generator had a lookup p99 of 16 ms at 1,000 lookups/s, where the other had 5.
 
 ## Decision
 
@@ -24,7 +24,10 @@ block's checksum. A key that a memtable may hold, and every error, go to Pebble.
 | Lookups/s in a closed loop, beside 16,000 commits/s | 308,000 | 335,000 |
 | Commits/s in a closed loop | 44,000 to 54,000 | 60,000 to 61,000 |
 
-The second column's build also decodes each batch only once, which saved another 0.1 cores. The metadata takes at most 0.7 bytes for each object: 97 MB at 146 million objects, in a build that also covered the blob rows.
+The second column's build also decodes each batch only once, which saved another 0.1 cores. The metadata took 89 MB at 121 million objects.
+
+Small objects through S3 are unaffected. With this change, [backpressure](follower-backpressure.md) and [the smaller window](catch-up-window.md), a closed loop on 16 cores reached 127,939, 132,025, 133,551 and 132,396 requests/s.
+Alternating runs without them reached 105,085, 135,712, 132,426 and 135,068.
 
 ## Rejected
 
@@ -50,5 +53,9 @@ flushes later. That start had replayed the log of an experiment with larger memt
 
 ## What remains
 
-Single seconds exceed the limits while every interval keeps them. In traces of three members under the whole load, the apply loop and the log's writer were descheduled or in a system call for 10 to 25 ms a few times a second.
+Single seconds exceed the limits, and so do most intervals while two of five members are away. In traces of three members under the whole load, the apply loop and the log's writer were descheduled or in a system call for 10 to 25 ms a few times a second.
 With `--memory 2GiB`, marking took 25 to 39 ms every 4 s. The hosts took up to 1.5 vCPUs from a member for minutes.
+
+A follower now uses 3.5 cores: 1.06 in point reads, of which 0.67 in `pread`, 0.8 in flushes and compactions, 0.5 in the apply loop and 0.05 in garbage collection.
+
+One cold start of the whole group came directly after 4 million commits at the ceiling. Its first 20 s had a p99 of 0.4 to 0.9 s, and the next 10 s a commit p99 of 340 ms. The saturated blob filter is the suspected cause.
