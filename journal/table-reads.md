@@ -8,7 +8,7 @@ passes every block through its cache. Those blocks were 62% of all allocations. 
 While a key filter was being rebuilt, data blocks also evicted index blocks, which then took 18% of the time in `pread`.
 
 Five members on virtual machines with 8 AMD EPYC vCPUs held 100 to 125 million objects, with `--memory 1200MiB` in a cgroup of 1.45 GB. Two generators sent 120,000 lookups/s and
-16,000 commits/s. Five machines were replaced between runs, because their hosts took a vCPU or more, or because their links were slow: one generator had a lookup p99 of 16 ms at 1,000 lookups/s, where the other had 5.
+16,000 commits/s. Four machines were replaced between runs, because their hosts took a vCPU or more, or because their links were slow: one generator had a lookup p99 of 16 ms at 1,000 lookups/s, where the other had 5.
 
 ## Decision
 
