@@ -58,7 +58,7 @@ deleted ones, with 950 buckets and access keys, and on ten times that. It leaves
 | A page of manifests, which does not use gaps, or of unlinked blobs | 8 to 10 ms | 0.4 to 15 ms |
 
 The benchmark later gained the four commands of format 3, which take 8 to 23 µs on the history and 11 to 38 µs on ten times that. Without [the listing gaps](listing-gaps.md), a page behind fresh tombstones takes up to 10 ms.
-`OldestCompletion` reads the uploads of the last hour, off the apply loop, and only for an operator's command.
+`OldestCompletion` reads the uploads of the last hour, off the apply loop, for the erasure of deleted keys.
 
 On a cluster, deleting the versions of one key newest first took 7.5 s for 100,000 and 74 s for a million. GETs of another bucket had a p99 of 10 and 5 ms, and the leader stayed.
 
