@@ -72,6 +72,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Node directories](node-directories.md) | Only an empty directory on a mounted disk becomes a node. | - | `base/nodedir` | ae4757f |
 | [Even bytes: moves with hysteresis](even-bytes.md) | Kept; supersedes equal vnode counts in placement-planner.md | Mixed disks: 0.15 to 1.89 times the share became 0.995 to 1.005 | `meta/planner/bytes.go` | 61eec28 |
 | [Even bytes: steering of new blobs](even-bytes.md) | Kept | Simulated: 10 TB of copies become 0 without churn; none with churn | `meta/planner/steering.go` | 61eec28 |
+| [Deleting moved blobs without the grace period](even-bytes.md#with-default-flags) | An indexed blob needs no floor. | - | `data/reconcile/scan.go` | 371d49b |
 | [Repairs while disks join](repair-during-joins.md) | Kept | Mean time without the third copy: 175 to 71 minutes in five simulated years | `meta/planner/bytes.go` | 3c19100 |
 | [A killed data node's delayed heartbeat](delayed-heartbeats.md) | Kept | A restart makes one incarnation instead of three | `meta/controller/failure_detector.go` | 940a6fe |
 | [A status that says what clients see](status-for-clients.md) | Kept | - | `meta/controller/results.go` | f083c22 |
@@ -110,7 +111,6 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Flash cache: LRU, a size threshold, admitting every miss](flash-cache.md#policies) | Rejected | 56, 75 and 83% of the disk time saved, against 84%; the last writes twice as much | `data/flashcache/policy/trace_test.go` | 996eeb9 |
 | [Keep the preferred reader after a miss](flash-cache.md#the-gateway-defeated-the-cache) | Kept | Hits from 82 to 92% of the lookups | `gateway/dataclient/read_order.go` | 5c0291f |
 | [No commit delay behind flash](flash-cache.md#why-the-rates-fall-short) | Kept | A shorter delay lowered the PUT p99 by 18%; none at all was not isolated | `data/diskqueue/batching.go` | add7711 |
-| [Fewer hedged writes behind flash](flash-cache.md#why-the-rates-fall-short) | Open; code not kept | From about 950 to at least 1,250 requests/s | `gateway/dataclient/write_plan.go` | None |
 | [Commits and reads on a busy hard disk](hard-disk-commits.md) | Commits take arriving writes, and reads and writes avoid write backlogs. | Together, the PUT p99 falls from 307 to 248 ms at 1,700 requests/s. Each part is isolated only in a model. | `data/blobstore/open_commit.go` | 39de3fc, 1fa6def |
 | [Photos in blocks of their own](hard-disk-commits.md#options) | A hole erases a photo without a seek. | The erasure is 85 MB behind instead of 542. | `data/blobstore/batch_layout.go` | 39de3fc |
 | [Short write pieces, reads by size, time slots](hard-disk-commits.md#options) | Rejected. | None in a model, or under 6%. | - | The code was not kept. |
@@ -159,7 +159,9 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [A congested link](congested-link.md) | Loss between nodes turns on a bound on the clients' transfers. | While it is on, the median PUT takes 0.4 s instead of 3 s. A gain in bytes is within the noise. | `gateway/congestion.go` | 6a472f3 |
 | [The host's retransmission counters](congested-link.md#options) | Rejected, because other traffic dilutes them. | None | - | Not kept |
 | [Deadlines, cancellation, redirects and relative hedge delays](replica-choice.md) | Kept | Not measured apart from the disk queue | `gateway/dataclient/read_order.go` | 935080a |
-| [Hedge a write when reads find its disk stalled](replica-choice.md) | Kept | PUT p99 1,671 to 245 ms | `gateway/dataclient/disk_queue.go` | 31641a9, 5430ef4 |
+| [Hedge a write when reads find its disk stalled](replica-choice.md) | It is superseded by the next row. | The PUT p99 fell from 1,671 to 245 ms. | `gateway/dataclient/disk_queue.go` | 31641a9, 5430ef4 |
+| [Telling a stalled disk from a busy one](write-stalls.md) | A hedge needs a silent node. | Healthy busy disks draw no hedges instead of 1 to 6%. | `gateway/dataclient/write_plan.go` | 937dc59, 0cbc220 |
+| [Avoiding slow disks by their predicted latency](write-stalls.md#the-limit-for-a-slow-disk) | The limit is 25 ms; 40 ms was replaced. | The PUT p99 on mixed disks is half that of 0.2.0. | `gateway/dataclient/write_latency.go` | 937dc59, f664c2d |
 | [Write latency averaged over all owners](replica-choice.md) | Replaced | Halved the uploads on mixed disks | - | 935080a, e680a9a |
 | [Writes outside TLS](transport-mechanisms.md) | Kept | 10% of the CPU of a 2 MB PUT | `cluster/rpc/stream/bypass.go` | 17cd21c |
 | [Connecting to data nodes in advance](transport-mechanisms.md) | Kept | GET p99 of a new gateway 208 to 28 ms | `gateway/dataclient/preconnect.go` | e65b81d |

@@ -38,7 +38,7 @@ In the planner's test, growing from 300 to 330 nodes copies 9.05 to 9.09% of the
 
 **PUT latency.** Those machines were bound by CPU, so the latency comes from a busy machine of 32 cores, with 250 KB. Moves during the uploads hurt it, presumably because they leave
 fewer partitions without a slow owner: the p99 was 105, 147 and 125 ms, against 88, 99 and 94 ms with background work paused. Moves now wait up to 30 s while the gap widens.
-In three further pairs, release 0.2.0 had a p99 of 136, 143 and 115 ms at 1,640 to 2,450 uploads/s, and this design 104, 123 and 153 ms at 1,470 to 2,120/s. The noise exceeds the difference.
+[Later measurements](#with-default-flags) supersede the following ones. In three further pairs, release 0.2.0 had a p99 of 136, 143 and 115 ms at 1,640 to 2,450 uploads/s, and this design 104, 123 and 153 ms at 1,470 to 2,120/s. The noise exceeds the difference.
 A lasting load above what the slow disks can take has no such remedy, since even bytes mean that they must store their share.
 
 ## Simulation
@@ -56,6 +56,34 @@ For the same reason even vnodes drift only to 2.5%.
 
 Steering pays in a fleet that fills without such churn. In a variant with 90 disks, three years, no joins or faults, and a third of the disks avoided in 10% of the draws,
 moves alone copied 9.4 to 10.1 TB over three seeds, and the spread was 0.982 to 1.013. With steering nothing was copied, and it was 0.988 to 1.007. That variant's code was not kept.
+
+Four further seeds of the first row gave a spread of 0.982 to 1.017 while settled, 1.032 to 1.035 times the minimum, and a load of at most 1.10.
+
+## With default flags
+
+The runs above used a grace period of 10 s, and waited for the collection. That hid a fault: a former owner kept the blobs above the floor, so with the default of 15 minutes
+its disk still held all that had been moved away when the status said `settled`. Making `settled` wait was rejected on paper, because every join would then take 15 minutes.
+The floor only shows that a blob can no longer be committed, and a view that lists the blob shows the same. A former owner now deletes such blobs at once (371d49b).
+
+The next error was the surplus copies of hedges, which stay for the grace period and land on the fast disks. They left the mixed run at 0.983 to 1.018. With
+[no hedge in the first 40 ms](write-stalls.md#hedges-on-fast-disks), it ends at 0.989 to 1.011. In a cluster that is seconds old they can still add to a drift that is just below 1.8%:
+before that change, two runs were settled at 0.978 and 0.979 by the disks' own bytes.
+
+Three alternating runs on a quiet machine with 32 cores, with [the new choice of partitions](write-stalls.md):
+
+| Uploads | Release 0.2.0, a second | p50; p99, ms | ffb3702, a second | p50; p99, ms |
+|---|--:|--:|--:|--:|
+| 250 KB | 1,354; 3,002; 3,249 | 11 to 26; 88 to 145 | 3,078; 4,200; 3,653 | 14 to 19; 42 to 57 |
+| 500 KB | 1,261; 2,591; 2,383 | 16 to 37; 101 to 128 | 2,232; 2,911; 2,221 | 21 to 27; 50 to 66 |
+
+The hard disks now get 3% of their share during that burst, so 48% of the bytes move afterwards. In three further bursts, each after the correction of the one before, the p99 stayed
+between 77 and 103 ms on a busy machine. A single slow disk among twelve had 1.5 times its vnodes after three corrections.
+
+Growing from 300 to 330 real processes after a rack outage copied 9.06% in each of three runs.
+
+The choice by queue time (1fa6def) works against the steering. With three of six disks 1.5 times slower, at 280 requests/s for 120 s, moves copied 2.0% of the bytes with it and 0.8% without, in one run each.
+
+Unequal racks of 1 GiB disks that were filled to 96% within seconds took every upload, but often did not settle. The drift and the surplus copies had filled a disk, which blocks its moves.
 
 ## The threshold
 

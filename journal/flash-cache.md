@@ -105,10 +105,10 @@ of three disks. With 2% flash a sixth of the GETs miss, and the GET p99 is a lar
 |---|--:|--:|---|
 | A shorter wait for further writes, at 1,300/s, three runs | 338 to 387 | 276 to 291 | Replaced by the next row, and not committed |
 | No wait and no yielding to reads, at 1,300/s, one run on a busy machine | 362 | 213 | A node with a cache does not wait (add7711). A quiet machine did not show it to be better than the shorter wait |
-| No hedge of a write unless an owner is down or hung, at 1,250/s, three runs | 301 to 725 | 213 to 242 | Open, and not committed |
+| No hedge of a write unless an owner is down or hung, at 1,250/s, three runs | 301 to 725 | 213 to 242 | Superseded by [a test for stalls](write-stalls.md), and not committed |
 | A floor of 75 ms on the queue time that makes a write late, at 1,200/s, one run on a busy machine | 442 | 477 | Rejected: the hedges did not fall |
 
-The third row passed in all three runs, so it is the next step. Gateways hedge about a tenth of the PUTs on healthy disks, and the disks write 11% more. Those hedges
+The third row passed in all three runs, so it was [the next step](write-stalls.md). Gateways hedge about a tenth of the PUTs on healthy disks, and the disks write 11% more. Those hedges
 also keep the PUT p99 within its limit beside a [slow disk](replica-choice.md), so they need a better trigger and cannot just be deleted.
 These figures precede 5262b48, which spreads out the erasure. After it, one run on a busy machine passed at 1,250 requests/s with 10% flash, and one with 2% had a GET p99 of 53 ms at 800.
 

@@ -57,6 +57,18 @@ A slow disk also ranks behind any number of busy ones. While they ranked equally
 
 The price is that [moves](even-bytes.md) must bring the slow disks more of their share afterwards.
 
+## Hedges on fast disks
+
+A trace of the mixed run showed that 2.4% of the uploads were hedged, mostly after 20 to 50 ms and just before they would have completed. A late owner is still avoided from 10 ms on,
+but the hedge now waits until 40 ms (0b71e61), which leaves 0.3 to 0.9%. With small objects and a killed node, 4b5abb5 hedged about 3% of the PUTs, and this build at most 0.2%.
+
+That gives up a gain beside a frozen node. The figures are the PUT p99 of the worst second in ms, with small objects, in alternating runs:
+
+| Build | Frozen node | Release 0.2.0 | Killed node | Release 0.2.0 |
+|---|--:|--:|--:|--:|
+| ffb3702, 70,000 requests/s on 32 cores | 22, 28, 26 | 84, 53, 52 | 30, 27, 44 | 29, 31, 42 |
+| 0b71e61, 12,000 requests/s on 8 cores | 94, 50, 57 | 61, 67, 52 | 40, 46, 42 | 73, 40, 44 |
+
 ## A test that depended on its seed
 
 `TestSaturatedDisksStayBusyEvenlyAndWithFewHedges` required 93% of 1,600 blobs, and its seeds gave as few as 1,476. The test was wrong. Its clock rounded every commit up, which took 3% from
