@@ -17,6 +17,7 @@ Four full runs of `.ci/run` on release 0.2.0 each failed in another test, and `g
 | Two race tests skipped their assertion in each refused round | Most rounds must reach it |
 | The tests of stored formats run one after another, and each queued for processors. They ended the race stage 140 s after the others | Their process reserves processors once |
 | Each user had its own lock files for ports, so the tests of two users took the same ports | The locks are abstract sockets, whose scope is that of the ports |
+| A test transferred the leadership to a new member before its promotion, in 6 of 240 runs on contended cores | It waits until the leader lists no learner |
 | The tests ran as root, which hid that a gateway needed `CAP_NET_ADMIN` | CI runs them in a user namespace as user 65534, without capabilities |
 
 A real second account was the other way to drop the privileges. It needs its own Go caches and its own copy of the clients, and was not built.

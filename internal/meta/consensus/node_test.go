@@ -94,6 +94,16 @@ func TestMemberMethods(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "meta-4", added.Name)
 	require.Contains(t, g.readValues(joiner), "before")
+	g.waitUntil("the leader has promoted meta-4", func() bool {
+		members, err := callLeader(g, wire.MethodListMembers, rpc.Empty{})
+		require.NoError(t, err)
+		for _, member := range *members {
+			if member.IsLearner {
+				return false
+			}
+		}
+		return true
+	})
 
 	_, err = callLeader(g, wire.MethodTransferLeadership, "meta-4")
 	require.NoError(t, err)
