@@ -221,6 +221,8 @@ func TestDroppedObjectsReturnWithTheDisksThatTheBackupDidNotKnow(t *testing.T) {
 
 	c.startLateDisks(newNames...)
 	c.Run("finish-restore")
+	require.Empty(t, listVersionKeys(t, c.photos), "a client may have deleted the dropped objects")
+	c.openBucket("salvaged-photos").RequireObjects(objects)
 	c.copyBackKeys(objects)
 	c.photos.RequireObjects(objects)
 }
