@@ -19,7 +19,7 @@ run_test() {
 	local seed=$1 test=$2 evidence_directory=$output_directory/$1/$2
 	mkdir -p "$evidence_directory"
 	if ! go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' \
-		-args -namespaces -seed="$seed" -episodes=20 -groups=16 -evidence="$evidence_directory" \
+		-args -namespaces -seed="$seed" -episodes=20 -groups=16 -max-archive-lag=1s -evidence="$evidence_directory" \
 		"${test_flags[@]}" >"$evidence_directory/test.log" 2>&1; then
 		echo "seed $seed of $test FAILED: see $evidence_directory"
 		return 1
