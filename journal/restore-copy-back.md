@@ -48,6 +48,17 @@ The first fix stored in each descriptor the log index that the gateway knew, and
 refuted it with its fifth seed: a gateway can store an abandoned PUT's blob after the DELETE, and only the commit is refused. It can even do so after the backup,
 so the descriptor now has the time at which the request arrived (9f5bdfc). That is compared with the backup's last write or delete, because its clock step can be a second earlier (98cf567).
 
+A further review reproduced two more cases, in which `finish-restore` returned a deleted key as a private object.
+
+| Steps | Cause | Fix |
+|---|---|---|
+| A PUT is refused, a DELETE follows, and the log forks | The rule applied only to backups | It also applies to the branch that is kept. Its margin of 15 minutes holds there only for delete markers, because every upload of another branch precedes the restore point, and acknowledged edits would stay too |
+| A gateway is paused for over two grace periods, and then stores an abandoned PUT | The blob had a new generation, but the index had dropped the record of the DELETE | An upload stays if its deadline passed more than a grace period before the backup |
+
+After a fork, an upload below the floor still returns, because the kept branch may have run alone for that long. It can be a failed one that collection had not reached,
+which normally takes up to half a grace period more. Keeping the recent changes for a third period would cover that time. It was not built: it changes a replicated rule,
+and the deletes of the other branches are lost in any case.
+
 ## Moving or copying
 
 | Option | Verdict |

@@ -129,3 +129,47 @@ func TestDelayedUploadIsCopiedBackBeforeTheOneThatOvertookIt(t *testing.T) {
 	c.runDrill(backup)
 	c.photos.RequireObject("photo", later)
 }
+
+func TestUploadThatIsDelayedBeyondTheGracePeriodDoesNotUndoADelete(t *testing.T) {
+	c := startCluster(t, 3)
+	finishPut := startDelayedPut(t, c.Cluster, "photo")
+	c.Run("background", "gc-grace", "4s")
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+	c.WaitForGracePeriods(3)
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(0) })
+	backup := c.takeBackup()
+	c.Run("background", "gc-grace", "15m")
+	finishPut()
+
+	c.runDrill(backup)
+	require.Empty(t, listVersionKeys(t, c.photos))
+	c.openBucket("salvaged-photos").RequireObject("photo", []byte("abandoned"))
+}
+
+func TestRefusedUploadDoesNotUndoADeleteAfterAFork(t *testing.T) {
+	c := startCluster(t, 3)
+	c.Run("background", "gc-grace", "15m")
+	c.putText(c.photos, "edited", "original", "")
+	c.putText(c.photos, "deleted", "original", "")
+	_, err := c.photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &c.photos.Name, Key: new("deleted"), Body: strings.NewReader("refused"), IfNoneMatch: new("*"),
+	})
+	require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted"))
+	c.Terminate("meta-1")
+	oldDisk := c.SnapshotDisk("meta-1")
+	c.Start("meta-1")
+	c.WaitForReadiness(c.listAllNames()...)
+	c.putText(c.photos, "edited", "blurred", "")
+
+	c.RollBackDisk("meta-1", oldDisk)
+	c.Start("meta-1")
+	c.waitForFence()
+	c.Run("member", "resolve", "meta-1")
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	require.Equal(t, []string{"edited"}, listVersionKeys(t, c.photos))
+	c.photos.RequireObject("edited", []byte("blurred"))
+	c.openBucket("salvaged-photos").RequireObject("deleted", []byte("refused"))
+}

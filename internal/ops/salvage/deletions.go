@@ -47,8 +47,9 @@ const maxRequestAge = 15 * time.Minute
 // mayUndoChange reports whether found could undo a change that the backup has (invariant I6). An upload that
 // began before the backup, and that the backup lacks, was either in flight or has failed. The disks do not show
 // when its client gave up, so any recent change to its key or bucket may have followed that.
+// After a fork, the backup is the index of the branch that was kept. An adoption has no restore point.
 func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName, key string) (bool, error) {
-	if found.last == nil || !s.isRestoredFromBackup {
+	if found.last == nil {
 		return false, nil
 	}
 	arrivedAt := time.UnixMicro(found.writtenAt).UnixMilli() - found.last.RequestAge
@@ -56,9 +57,7 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	if arrivedAt > max(point.Time, point.MutationTime) {
 		return false, nil
 	}
-	// The index has forgotten the changes below the backup's floor, and all of them once the restore is finished.
-	generation := found.pieces[len(found.pieces)-1].records[0].Ref.ID.GetGeneration()
-	if len(s.trustedPoints) > 0 || generation < point.Floor {
+	if s.isRestoredFromBackup && s.precedesRecentChanges(found, point) {
 		return true, nil
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
@@ -66,7 +65,7 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 		return false, err
 	}
 	versions, err := indexread.ReadKey(ctx, s.index, bucket, key)
-	if err != nil || (len(versions) > 0 && versions[0].ModifiedAt > arrivedAt-maxRequestAge.Milliseconds()) {
+	if err != nil || (len(versions) > 0 && s.mayFollowRequest(versions[0], arrivedAt)) {
 		return true, err
 	}
 	query := &indexquery.RestoredChangeQuery{Name: bucketName}
@@ -75,6 +74,23 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	}
 	result, _, err := s.index.Query(ctx, indexquery.Query{RestoredChange: query})
 	return result.HasRestoredChange, err
+}
+
+// precedesRecentChanges reports whether RestoredChangeQuery may lack a change that followed found. The index
+// keeps changes for at least one grace period, and drops all of them once the restore is finished.
+func (s *salvager) precedesRecentChanges(found *upload, point indexquery.RestorePoint) bool {
+	generation := found.pieces[len(found.pieces)-1].records[0].Ref.ID.GetGeneration()
+	return len(s.trustedPoints) > 0 || generation < point.Floor ||
+		time.UnixMicro(found.getEffectiveAt()).Add(s.gracePeriod).Before(time.UnixMilli(point.Time))
+}
+
+// mayFollowRequest reports whether version may be newer than a request that a gateway received at arrivedAt.
+// After a fork, the margin of maxRequestAge would also exclude the acknowledged overwrites of the other branches.
+func (s *salvager) mayFollowRequest(version *model.Object, arrivedAt int64) bool {
+	if s.isRestoredFromBackup || version.IsDeleteMarker {
+		arrivedAt -= maxRequestAge.Milliseconds()
+	}
+	return version.ModifiedAt > arrivedAt
 }
 
 // markDeletedBlobs reads the whole deletion log. It runs after the scan, so it includes every blob

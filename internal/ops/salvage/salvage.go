@@ -27,6 +27,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -107,6 +108,7 @@ type salvager struct {
 	trustedPoints []indexquery.RestorePoint
 	// isRestoredFromBackup is false after a fork or an adoption, when the index may lack uploads of any age.
 	isRestoredFromBackup bool
+	gracePeriod          time.Duration
 	keys                 map[model.DataKeyID]*model.DataKey
 
 	mutex          sync.Mutex
@@ -195,6 +197,7 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.isRestoredFromBackup = result.Settings.RestoreKind != model.RestoreUnknown
+	s.gracePeriod = result.Settings.GCGrace
 	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
 	result, state, err = s.index.Query(ctx, indexquery.Query{DataKeys: true})
 	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
