@@ -100,7 +100,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Erasing a retired disk](retired-disks.md) | Kept. A view of the retirement replaces the floor | Object names left on the disk: 226 to 0 | `data/reconcile/retirement.go` | d629157 |
 | [Earlier compaction when space is low](space-reclamation.md) | Kept | 7% failed PUTs to none at 79% live data | `data/blobstore/space.go` | 7290ba2 |
 | [Compaction beside a long erasure, in long steps](compaction-on-hard-disks.md) | Kept | On hard disks with 79% live data, 22% failed PUTs to none | `data/datanode/maintainer.go` | 8d89009, 9e7c3d9 |
-| [Copies written before their commit is due](repair-speed.md) | Kept | A repair goes from 14 to 19 MB/s, and within the latency limits | `data/blobstore/commit.go` | f78de3c |
+| [Copies written before their commit is due](repair-speed.md) | Kept | With the runs below, a repair goes from 14.6 to 18.6 MB/s, and the GET p99 from 56 to 41 ms | `data/blobstore/commit.go` | f78de3c |
 | [A share of each commit for copies](repair-speed.md) | Deleted | A large share took the PUT p99 to 356 ms | - | deleted in f78de3c |
 | [Small blobs in the partition of the next large one](repair-speed.md) | Kept | A repair goes from 14.8 to 19 MB/s | `gateway/dataclient/partition_run.go` | 99a22f6 |
 | [No copies beside a backlog of writes](repair-speed.md) | Kept | PUT p99 258 to 210 ms during a repair behind flash | `data/diskqueue/scheduler.go` | 7f1d6fb |

@@ -10,12 +10,14 @@ idle time, and that a receiver spent half of each step waiting for its writes.
 Unless stated, a figure is one run at 225 requests/s, with one of six emulated disks lost, on a virtual machine with 8 cores. Such runs vary by about 1 MB/s,
 3 ms of GET p99 and 10 ms of PUT p99. [docs/repair.md](../docs/repair.md#speed-on-hard-disks) has the final figures.
 
-All changes together, in alternating runs on such a machine whose host was slow at times:
+All changes together, in alternating runs. The host of the machine with 8 cores was slow at times.
 
 | Build | MB/s | Share of the idle time | GET p99 | PUT p99 |
 |---|--:|--:|--:|--:|
-| Before (4b5abb5) | 9.2, 13.8, 12.0 | 55, 49, 38% | 66, 60, 63 | 256, 244, 260 |
-| After | 17.3, 15.0, 13.7 | 78, 69, 64% | 43, 49, 55 | 208, 222, 230 |
+| Before (4b5abb5), 32 cores | 14.6, 14.2, 14.9 | 69, 68, 74% | 57, 56, 55 | 242, 252, 266 |
+| After (7763b9e), 32 cores | 18.6, 17.6, 19.7 | 84, 85, 85% | 42, 41, 41 | 203, 214, 208 |
+| Before, 8 cores | 9.2, 13.8, 12.0 | 55, 49, 38% | 66, 60, 63 | 256, 244, 260 |
+| After, 8 cores | 17.3, 15.0, 13.7 | 78, 69, 64% | 43, 49, 55 | 208, 222, 230 |
 
 ## When copies are written
 
