@@ -93,8 +93,8 @@ func (c *finishRestoreCommand) runSteps(
 		return err
 	}
 	if result.Settings.RestoreKind == model.RestoreRollback {
-		fmt.Fprintln(output, "These uploads stay there, because they may be the mistake that --until took back.\n"+
-			"Delete those that are, and then run `photostore copy-back`.")
+		fmt.Fprintln(output, "No salvaged upload is copied back, since it may be the mistake that --until undid.\n"+
+			"Delete any that are, and then run `photostore copy-back`.")
 	} else {
 		if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing); err != nil {
 			return err
