@@ -140,6 +140,7 @@ func TestSaturatedDisksStayBusyEvenlyAndWithFewHedges(t *testing.T) {
 			len(m.plans), m.commitDuration, m.storedCount, maxStoredCount, hedgeCount, writeCounts, m.maxLatency)
 		assert.Greater(t, m.storedCount, maxStoredCount*95/100)
 		assert.Less(t, hedgeCount, m.storedCount/100)
+		assert.Less(t, m.countHedges(), m.storedCount/20, "hedges, including those of the start")
 		assert.Less(t, slices.Max(writeCounts), slices.Min(writeCounts)*115/100)
 	}
 }
