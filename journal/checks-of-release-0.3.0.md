@@ -104,3 +104,17 @@ In 240 s all hosts lost power seven times, including during a repair and a retir
 
 No answer was wrong, `fsck --deep` found no fault, and the members' indexes were equal. Every failure fell within about 9 s of a loss of all hosts.
 The retired disk kept no segment and no key.
+
+## Check of the blob store
+
+A model that had written none of it read the blob store's changes since 4b5abb5. Each test fails without its fix.
+
+| Fault | Test |
+|---|---|
+| `Sync` skipped the deletions that the previous process had appended without an fsync, so a power loss revived their blobs | `TestSyncCoversTheUnsyncedDeletionsOfThePreviousProcess` |
+| Since compaction no longer waits for the erasure, it could deallocate such records on a full disk. A power loss then left entries for holes | `TestCompactionDeallocatesNoRecordBeforeItsRecoveredDeletionIsDurable` |
+| A merged erasure counted earlier holes as freed again, so the store reported too little used space until the segment was removed | `TestMergedErasureDoesNotCountEarlierHolesAsFreedAgain` |
+
+The crash test copied each segment in one step, and so never reached `mergeCopiedErasures`. It now interleaves erasure with short steps of compaction.
+A merged extent that is 100 bytes too long fails 57 of its 80 seeds, and a missing fsync of the directory fails 39. Without these mutations it passed 1,800 further seeds.
+Its file system has neither holes nor direct I/O, so it does not cover commits of several writes.

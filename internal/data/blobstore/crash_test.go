@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -39,7 +40,10 @@ type crashSimulation struct {
 	remainingCalls int
 	blobs          []Blob
 	states         map[model.BlobID]blobState
-	copiedBytes    int64
+	// isSpaceLow limits each step of compaction to minStepBytes, so that a segment takes several.
+	isSpaceLow bool
+	// mergedBytes is the size of the extents that mergeCopiedErasures has scheduled.
+	copiedBytes, mergedBytes int64
 }
 
 func (c *crashSimulation) injectError(op errorfs.Op) error {
@@ -141,20 +145,35 @@ func (c *crashSimulation) runRandomOperation() {
 		}
 	default:
 		for range 3 {
-			progress, _ := c.store.reclaimStep()
-			c.copiedBytes += progress.Bytes
+			c.runMaintenanceStep()
 		}
 	}
 }
 
+// runMaintenanceStep interleaves erasure and compaction in any order, as a node's maintainer may.
+func (c *crashSimulation) runMaintenanceStep() {
+	if c.generator.IntN(2) == 0 {
+		if space := &c.store.space; c.isSpaceLow {
+			space.isLow, space.headroomBytes = true, -space.freeBytes
+		}
+		progress, _ := c.store.CompactStep()
+		c.copiedBytes += progress.Bytes
+		return
+	}
+	running := cmp.Or(c.store.compaction, &compaction{})
+	previousOffset := running.freedOffset
+	_, _ = c.store.EraseStep()
+	c.mergedBytes += running.freedOffset - previousOffset
+}
+
 func TestCrashesLoseNoAcknowledgedBlobAndRestoreNoSyncedDeletion(t *testing.T) {
 	t.Parallel()
-	var copiedBytes int64
-	for seed := range uint64(40) {
+	var copiedBytes, mergedBytes int64
+	for seed := range uint64(80) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			c := &crashSimulation{
 				t: t, generator: newBlobGenerator(seed), disk: vfs.NewCrashableMem(),
-				states: map[model.BlobID]blobState{},
+				states: map[model.BlobID]blobState{}, isSpaceLow: seed%2 == 1,
 			}
 			require.NoError(t, openStore(t, Options{FS: c.disk}).Close())
 			for range 12 {
@@ -164,8 +183,10 @@ func TestCrashesLoseNoAcknowledgedBlobAndRestoreNoSyncedDeletion(t *testing.T) {
 					c.runRandomOperation()
 				}
 			}
-			copiedBytes += c.copiedBytes
+			copiedBytes, mergedBytes = copiedBytes+c.copiedBytes, mergedBytes+c.mergedBytes
 		})
 	}
 	require.Positive(t, copiedBytes, "no compaction ran")
+	require.Positive(t, mergedBytes, "no erasure ran during a compaction")
+	t.Logf("%d bytes copied, %d bytes erased in merged extents", copiedBytes, mergedBytes)
 }

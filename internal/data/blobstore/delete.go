@@ -43,12 +43,12 @@ func (s *Store) Sync() error {
 	return s.runWithReserve(s.syncDeletions)
 }
 
-// syncDeletions appends the unsynced deletions of every segment to its deletion file. The caller
-// holds maintenanceMutex.
+// syncDeletions appends the unsynced deletions of every segment to its deletion file, and makes those of an
+// earlier process durable. The caller holds maintenanceMutex.
 func (s *Store) syncDeletions() error {
 	s.mutex.RLock()
 	segments := slices.DeleteFunc(s.catalog.ListChangedSegments(), func(seg *catalog.Segment) bool {
-		return len(seg.UnsyncedDeletions) == 0
+		return len(seg.UnsyncedDeletions) == 0 && !seg.HasRecoveredDeletions
 	})
 	s.mutex.RUnlock()
 	for batch := range slices.Chunk(segments, maxFilesPerBatch) {
@@ -64,9 +64,15 @@ func (s *Store) syncDeletionBatch(segments []*catalog.Segment) error {
 	defer files.close()
 	deletions := make([][]segment.Entry, len(segments))
 	for index, seg := range segments {
+		if err := files.syncRecoveredDeletions(seg); err != nil {
+			return err
+		}
 		s.mutex.RLock()
 		deletions[index] = seg.UnsyncedDeletions
 		s.mutex.RUnlock()
+		if len(deletions[index]) == 0 {
+			continue
+		}
 		seg.HasPartialAppend = true
 		if err := files.appendElements(seg.Number, segment.EncodeDeletions(deletions[index])); err != nil {
 			return err
@@ -117,6 +123,17 @@ func (b *fileBatch) appendElements(number segment.Number, content []byte) error 
 		return err
 	}
 	return writeBack(file, segment.Extent{Start: offset, End: offset + int64(len(content))})
+}
+
+// syncRecoveredDeletions calls rewriteDeletions once for a segment that needs it. The caller holds maintenanceMutex.
+func (b *fileBatch) syncRecoveredDeletions(seg *catalog.Segment) error {
+	if !seg.HasRecoveredDeletions {
+		return nil
+	}
+	b.job.BeginOperation(diskqueue.Other, 0)
+	err := b.directory.rewriteDeletions(seg.Number)
+	seg.HasRecoveredDeletions = err != nil
+	return err
 }
 
 // rewriteDeletions makes the deletions of an earlier process durable. An fsync alone would not do,

@@ -186,11 +186,8 @@ func (s *Store) recordErasure(erasure *segmentErasure) (isComplete bool) {
 // eraseExtents punches the holes, and overwrites the rest of the extents. It syncs nothing.
 func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) error {
 	seg := erasure.segment
-	if seg.HasRecoveredErasures {
-		files.job.BeginOperation(diskqueue.Other, 0)
-		if err := s.directory.rewriteDeletions(seg.Number); err != nil {
-			return err
-		}
+	if err := files.syncRecoveredDeletions(seg); err != nil {
+		return err
 	}
 	file, err := files.openSegment(seg.Number)
 	if file == nil {
@@ -237,9 +234,10 @@ func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage se
 	if hole.GetSize() <= 0 {
 		return noHole, nil
 	}
-	// Only the extents of the previous process can be holes already.
+	// Only the extents of the previous process and those of a segment in compaction can overlap earlier holes.
+	mayOverlapHoles := seg.HasRecoveredErasures || (s.compaction != nil && s.compaction.segment == seg)
 	freedBytes := hole.GetSize()
-	if seg.HasRecoveredErasures {
+	if mayOverlapHoles {
 		freedBytes = measureBlockBytes(file)
 	}
 	if err := punchHole(file, hole); errors.Is(err, errors.ErrUnsupported) {
@@ -250,7 +248,7 @@ func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage se
 	if s.directory.holesKeepSpace {
 		return hole, nil // It counts as garbage, which compaction reclaims.
 	}
-	if seg.HasRecoveredErasures {
+	if mayOverlapHoles {
 		freedBytes = max(0, freedBytes-measureBlockBytes(file))
 	}
 	s.mutex.Lock()

@@ -95,6 +95,25 @@ func TestErasureDuringACompactionTakesTheCopiedPartAsOneExtent(t *testing.T) {
 	})
 }
 
+func TestMergedErasureDoesNotCountEarlierHolesAsFreedAgain(t *testing.T) {
+	t.Parallel()
+	store, generator := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()}), newBlobGenerator(1)
+	largeBlobs := putBlobs(t, store, generator, 4, 1<<20)
+	smallBlobs := putBlobs(t, store, generator, 1000, 30_000)
+	deleteBlobs(t, store, largeBlobs)
+	runUntilDone(t, store.EraseStep)
+	kept := deleteAllButEvery(t, store, smallBlobs, 2)
+	for store.compaction == nil || len(store.compaction.remaining) == len(kept) {
+		_, err := store.CompactStep()
+		require.NoError(t, err)
+	}
+	runUntilDone(t, store.EraseStep)
+	seg := store.compaction.segment
+	info, err := store.directory.statSegment(seg.Number)
+	require.NoError(t, err)
+	require.Greater(t, seg.AllocatedBytes, getAllocatedBytes(info)-2*maxZeroFillBytes)
+}
+
 // This is also the state of a directory whose previous program erased nothing.
 func TestRestartErasesTheEarlierDeletions(t *testing.T) {
 	t.Parallel()

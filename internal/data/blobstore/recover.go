@@ -181,7 +181,7 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	} else {
 		seg.ScheduleErasure(pending.Records...)
 	}
-	seg.HasRecoveredErasures = seg.NeedsErasure()
+	seg.HasRecoveredErasures, seg.HasRecoveredDeletions = seg.NeedsErasure(), seg.NeedsErasure()
 	return seg, entries, nil
 }
 

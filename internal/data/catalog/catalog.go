@@ -33,9 +33,10 @@ type Segment struct {
 	PendingErasures []segment.Extent
 	// UnerasedBytes is the size of PendingErasures.
 	UnerasedBytes int64
-	// HasRecoveredErasures means that PendingErasures has extents from before this start. Their
-	// deletions may be in the page cache only, and their erasure may be partly done.
+	// HasRecoveredErasures means that PendingErasures has extents from before this start, which may be partly erased.
 	HasRecoveredErasures bool
+	// HasRecoveredDeletions means that the deletions of those extents may be in the page cache only.
+	HasRecoveredDeletions bool
 	// HasPartialAppend means that the deletion file may already hold some of UnsyncedDeletions.
 	HasPartialAppend bool
 	// HasUnsavedFlags means that a record's corrupt flag has changed since the index file was written.
