@@ -61,7 +61,7 @@ not running, `finish-restore` drops the version, and collection deletes its othe
 
 After the first check, the release gained [backdated writes](backdated-writes.md), reads from table files, snapshots from a follower, commits with several
 writes for each fsync, and the erasure of a [retired disk](retired-disks.md) without the floor. A model that had written none of that code read the changes since 4b5abb5.
-It did not read the changes to admission control, the benchmarks and the console.
+It did not read the benchmarks and the console, nor most changes to admission control and to the choice of replicas.
 
 ### Faults
 
@@ -81,8 +81,9 @@ Each test fails without its fix.
 | A retired disk needs no floor (I5) | The amendment stays. The node has left every partition before the view, so I1 rejects an upload in flight, also after a cancellation. A restore stops all erasure until salvage has searched the disk. No test had a cancellation or a pending salvage. Three now do, each fails when its guard is removed, and the simulation cancels finished retirements |
 | The flash cache changes no answer | By reading: each block's checksum is seeded with the ID, size and CRC from the disk's catalog, and a read consults that catalog first |
 | It hides no lost copy | By reading: only the two methods that read a blob for a client or for salvage use it. Repair, the scrub, confirmations and `fsck` use others |
-| Deleted bytes leave it | An entry is marked as erased only after the fsync of its hole. In the run below, the retired node's cache held only zeros. One gap remains: if a cache is copied file by file while it runs, and the copy is then used, a blob that was deleted between a region's two files stays until that region is evicted |
-| Table reads, shared batches, snapshots from a follower and backpressure | Reading found no fault |
+| Deleted bytes leave it | An entry is marked as erased only after the fsync of its hole. In the run below, the retired node's cache held only zeros. A rollback of only a region's data file brought erased bytes back until the region's eviction. c9f547a fixes that |
+| Table reads, shared batches, snapshots from a follower and backpressure | Reading found no fault. A quorum read gets a cached batch's effects only if the entry's bytes are equal, and they are computed before the batch is applied |
+| A queued request uses its connection's previous access key (09c5d98) | That key selects only the queue. The signature is still verified before the request is served |
 | Mixed releases | Clusters with members, data nodes and a gateway of 0.1.0 or 0.2.0 beside 0.3.0 ran 40 s of load each. Three members were wiped in turn under old and new leaders, and two nodes retired. No request failed, every key read back, and the indexes were equal |
 
 | Changed test | Verdict |
@@ -91,7 +92,9 @@ Each test fails without its fix.
 | 69465ac | It exempts only the key filter's path counters from the replay. The trace is still compared |
 | 5014992 | The corrupt member is still the snapshot's source, now as a follower |
 | 2c3adad | It is weaker by default: the archive's lag is limited only on request. The runs below set the limit of 1 s |
-| 9bc1aa5 | `TestBurstThatSaturatesTheProcessCausesNoRefusal` now caps its burst, because a larger one gets paced refusals by design |
+| 9bc1aa5 | `TestBurstThatSaturatesTheProcessCausesNoRefusal` now caps its burst, because a larger one gets paced refusals by design. The relation for the drain timeout is weaker: a write that meets every timeout in turn takes 32 s, and a stopping gateway waits for 30 s. It would then get no answer |
+| bc4e43b | The history check only excludes more orders, so it accepts no new history |
+| 371d49b | A node that is no holder may delete an indexed blob without the floor. That is safe by I1 to I3, and its test and oracle are as strict as before |
 
 ### Power loss
 
@@ -104,6 +107,26 @@ In 240 s all hosts lost power seven times, including during a repair and a retir
 
 No answer was wrong, `fsck --deep` found no fault, and the members' indexes were equal. Every failure fell within about 9 s of a loss of all hosts.
 The retired disk kept no segment and no key.
+
+### Simulation and fault schedules
+
+Machines of 8 cores ran two fault tests at a time. Each seed ran the three tests of `scripts/run-faults.sh`, and seeds 114 to 116, 124 and 125 had five metadata nodes.
+
+| Commit | Simulation seeds | Failed | Fault seeds | Faults | Checked operations | Wrong answers | Failed tests |
+|---|--:|--:|---|--:|--:|--:|--:|
+| 67fc003 | 10,000 above 12000000 | 0 | 101 to 108 | 831 | 4,327,335 | 0 | 0 of 24 |
+| 9079303 | 16,000 above 13000000 | 0 | 111 to 118 | 833 | 3,706,491 | 0 | 3 of 24 |
+| 27e1cc7 | 20,000 above 14000000 | 0 | 121 to 125 | 533 | 2,151,801 | 0 | 1 of 15 |
+| 7763b9e, with the fixes | 8,000 above 15000000 | 0 | 114 and 118 | Not summed | Not summed | 0 | 0 of 6 |
+
+| Seed and test | Fault | Fix |
+|---|---|---|
+| 118, recovery | `check-erased` cleared an isolated member while a replaced table still held the key. Its newest view pinned the table, and it applied no further entry | 3aaf2e8 renews the view, and waits until those tables are gone |
+| 118, history | The leader's fsyncs took 1.28 s, which is below the stall limit. It led for 65 s, and one PUT got 503 after 4 s | 7763b9e transfers leadership after two slow writes in a row. A lower limit for one write was rejected on paper, because every short stall would then move the leadership |
+| 114, recovery | A member whose fsync failed stopped, as it must, but Pebble's panic lost the error's text | bd09fe8 logs the error first. A failure while Pebble closes the previous log has no such hook |
+| 125, recovery | The restore's time fell into an episode that had paused repair. The restored cluster kept that setting, so 17 blobs that had probably moved since stayed unreadable | `test/restore` requires that a restore keeps the pause, and the status names it. The fault test now resumes repair after a restore. This seed was not run again |
+
+The first three have unit tests that cover their fixes. A seed does not fix the timing, so its passing again proves less than those do.
 
 ## Check of the blob store
 
