@@ -52,6 +52,10 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		output = os.Stderr
 	}
+	if status.Settings.BackgroundPaused {
+		fmt.Fprintln(output, "Background work is paused, so blobs that have moved since the backup stay unreadable.\n"+
+			"Run `photostore background resume`.")
+	}
 	var report finishRestoreReport
 	if salvage.IsNeeded(status) {
 		if err := c.runSteps(ctx, client, status, output, &report); err != nil {
