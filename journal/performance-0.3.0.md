@@ -1,14 +1,26 @@
 # Release 0.3.0 beside 0.2.0
 
-[The manual](../docs/performance.md) has the runs. Small objects were measured on bd8cdf4, and hard disks on c6198af.
+[The manual](../docs/performance.md) has the current runs. Its small objects were measured on 7370727.
 
 ## Small objects are slower
+
+These runs are from bd8cdf4:
+
+| Release | Highest rate, requests/s | Closed loop of 1,024 clients, requests/s |
+|---|---|---|
+| 0.3.0 | 111,628; 105,221; 109,029 | 122,525; 130,632; 131,830 |
+| 0.2.0 | 101,251; 117,956; 118,452 | 110,885; 136,761; 138,699 |
 
 In the two pairs that the host did not disturb, the highest rate was 11 and 8% below that of 17cd21c, and a closed loop 4.5 and 5% below.
 In the first pair, 17cd21c waited 22 s for the host's CPUs and was the slower one. Later profiles found the causes, in [decoding](lookup-and-batch-decoding.md) and [garbage collection](cache-marking.md).
 
 [An earlier single pair](small-gains-add-up.md) was level. Since then the slabs of the blob cache were deleted again (dce06e6), and each admission reads
 the clock (6abe49a). The disk queue and the leader's table of arrival times are the other new costs of a request.
+
+With those causes removed, the CPU time for a request was 1.008 times that of 17cd21c on eight cores. The guess that the highest rate would follow was not confirmed.
+On 7370727, it was 1, 7 and 16% lower in three pairs. Both runs of the first pair waited over 80 s for the host's CPUs.
+The last search ended at 103,358 requests/s with a GET p99 of only 13 ms, so one bad step of 2 s may have ended it early. Its steps were not kept.
+The commit path and the admission changed after the comparison of CPU time, and have not been profiled with small objects.
 
 ## Flash on f50fbb5
 
