@@ -124,7 +124,7 @@ Machines of 8 cores ran two fault tests at a time. Each seed ran the three tests
 | 118, recovery | `check-erased` cleared an isolated member while a replaced table still held the key. Its newest view pinned the table, and it applied no further entry | 3aaf2e8 renews the view, and waits until those tables are gone |
 | 118, history | The leader's fsyncs took 1.28 s, which is below the stall limit. It led for 65 s, and one PUT got 503 after 4 s | 7763b9e transfers leadership after two slow writes in a row. A lower limit for one write was rejected on paper, because every short stall would then move the leadership |
 | 114, recovery | A member whose fsync failed stopped, as it must, but Pebble's panic lost the error's text | bd09fe8 logs the error first. A failure while Pebble closes the previous log has no such hook |
-| 125, recovery | The restore's time fell into an episode that had paused repair. The restored cluster kept that setting, so 17 blobs that had probably moved since stayed unreadable | `test/restore` requires that a restore keeps the pause, and the status names it. The fault test now resumes repair after a restore. This seed was not run again |
+| 125, recovery | The restore's time fell into an episode that had paused repair. The restored cluster kept that setting, so 17 blobs that had probably moved since stayed unreadable | `test/restore` requires that a restore keeps the pause, and the status names it. The fault test now resumes repair after a restore. The seed then passed once on 5f1443e, where `finish-restore` also names the pause |
 
 The first three have unit tests that cover their fixes. A seed does not fix the timing, so its passing again proves less than those do.
 
