@@ -7,7 +7,7 @@ import (
 )
 
 // release is the version in CHANGELOG.md.
-const release = "0.3.0"
+const release = "0.4.0"
 
 // formatVersion returns the release, the commit if the build recorded one, and the toolchain.
 func formatVersion() string {

@@ -43,6 +43,7 @@ type release struct {
 var releases = []release{
 	{"0.1.0", "PHOTOSTORE_TEST_BINARY_0_1_0", model.Format1, []string{"data nodes last", "random order"}},
 	{"0.2.0", "PHOTOSTORE_TEST_BINARY_0_2_0", model.Format2, []string{"gateways last", "metadata nodes last"}},
+	{"0.3.0", "PHOTOSTORE_TEST_BINARY_0_3_0", model.Format3, []string{"metadata nodes last", "random order"}},
 }
 
 // Each role is last once. The random order also mixes the roles.

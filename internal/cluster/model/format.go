@@ -14,6 +14,8 @@ const (
 	Format2 Format = 2
 	// Format3 is the format of release 0.3.0.
 	Format3 Format = 3
+	// Format4 is the format of release 0.4.0.
+	Format4 Format = 4
 	// NewestFormat is the format of a new cluster.
-	NewestFormat = Format3
+	NewestFormat = Format4
 )
