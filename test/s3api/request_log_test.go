@@ -45,7 +45,8 @@ func TestRequestLog(t *testing.T) {
 	formVersion := c.postForm(writer.presignForm(formLifetime), nil, "hello").header.Get("x-amz-version-id")
 	c.send("GET", "uploads/cat.jpg", "").expectBody("hello")
 	forger.send("DELETE", "key", "").expectStatus(403)
-	marker := writer.send("POST", "?delete", buildDeleteDocument(false, "key", "", ""), "X-Amz-Copy-Source: a/b").
+	writer.send("POST", "?delete", buildDeleteDocument(false, "key"), "X-Amz-Copy-Source: a/b").expectStatus(501)
+	marker := writer.send("POST", "?delete", buildDeleteDocument(false, "key", "", "")).
 		findTexts("Deleted/DeleteMarkerVersionId")[0]
 	c.sendToURL("DELETE", writer.presignURL("DELETE", "uploads/cat.jpg?versionId="+formVersion), "").expectStatus(204)
 	writer.send("DELETE", "key?versionId="+marker, "").expectStatus(204)
@@ -63,6 +64,7 @@ func TestRequestLog(t *testing.T) {
 			Operation: "DeleteObjects", AccessKey: writerID, Key: "key", Version: marker, Status: 200,
 			Effect: "marker_added",
 		},
+		{Operation: "DeleteObjects", AccessKey: writerID, Status: 501, Error: "NotImplemented"},
 		{Operation: "DeleteObjects", AccessKey: writerID, Status: 200, Error: "InvalidArgument", KeyCount: 2},
 		{
 			Operation: "DeleteObject", AccessKey: writerID, Key: "uploads/cat.jpg", Version: formVersion, Status: 204,

@@ -132,6 +132,14 @@ type Upload struct {
 	// Completed is the resulting object, without blobs, once the upload is complete. The record
 	// stays for a while, so that a repeated Complete gets the same answer and has no effect.
 	Completed *Object `cbor:"7,keyasint,omitempty"`
+
+	// The remaining fields need Format4.
+
+	// IfMatch and IfAbsent are the conditions of CreateMultipartUpload, which the gateway adds to the completion.
+	IfMatch  string `cbor:"110,keyasint,omitempty"`
+	IfAbsent bool   `cbor:"111,keyasint,omitempty"`
+	// IsSealed means that every blob of Completed is sealed.
+	IsSealed bool `cbor:"112,keyasint,omitempty"`
 }
 
 // Part is one uploaded part of a multipart upload.

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"io"
@@ -59,7 +60,16 @@ func (e *expectedDigests) buildPayload(reader io.Reader, size, maxSize int64) ob
 	}
 }
 
-// parseExpectedDigests reads Content-MD5 and the checksum header.
+// selectAlgorithm fails if the request has already named another checksum algorithm.
+func (e *expectedDigests) selectAlgorithm(algorithm model.ChecksumAlgorithm) error {
+	if e.checksum.Algorithm != model.ChecksumNone && e.checksum.Algorithm != algorithm {
+		return newAlgorithmConflictError(e.checksum.Algorithm, algorithm)
+	}
+	e.checksum.Algorithm = algorithm
+	return nil
+}
+
+// parseExpectedDigests reads Content-MD5 and the checksum headers.
 func parseExpectedDigests(header http.Header) (expected expectedDigests, err error) {
 	if values, isPresent := header["Content-Md5"]; isPresent {
 		expected.md5, err = base64.StdEncoding.DecodeString(values[0])
@@ -69,11 +79,10 @@ func parseExpectedDigests(header http.Header) (expected expectedDigests, err err
 		}
 	}
 	algorithm, text, err := findChecksumHeader(header)
-	if err != nil || algorithm == model.ChecksumNone {
-		return expected, err
-	}
 	expected.checksum.Algorithm = algorithm
-	expected.checksum.Value, err = decodeChecksum(algorithm, text)
+	if err == nil && text != "" {
+		expected.checksum.Value, err = decodeChecksum(algorithm, text)
+	}
 	return expected, err
 }
 
@@ -89,14 +98,13 @@ func (r *request) openPayload(maxSize int64) (objects.Payload, error) {
 		return objects.Payload{}, err
 	}
 	if body.TrailerName != "" {
-		if expected.checksum.Algorithm != model.ChecksumNone {
+		if expected.checksum.Value != nil {
 			return objects.Payload{}, model.Errorf(model.CodeInvalidRequest,
 				"the request has both a checksum header and a checksum trailer")
 		}
 		expected.trailer = body
-		algorithmName := strings.TrimPrefix(body.TrailerName, "x-amz-checksum-")
-		expected.checksum.Algorithm, err = parseChecksumAlgorithm(algorithmName)
-		if err != nil {
+		algorithm, err := parseChecksumAlgorithm(strings.TrimPrefix(body.TrailerName, "x-amz-checksum-"))
+		if err = cmp.Or(err, expected.selectAlgorithm(algorithm)); err != nil {
 			return objects.Payload{}, err
 		}
 	}

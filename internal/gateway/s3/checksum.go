@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
@@ -45,8 +46,9 @@ func parseChecksumAlgorithm(name string) (model.ChecksumAlgorithm, error) {
 }
 
 // findChecksumHeader returns the algorithm and value of the one x-amz-checksum-* header, if any.
+// text is empty if x-amz-checksum-algorithm only requests a checksum.
 func findChecksumHeader(header http.Header) (algorithm model.ChecksumAlgorithm, text string, err error) {
-	for name, values := range header {
+	for name := range header {
 		suffix, isChecksum := strings.CutPrefix(name, checksumHeaderPrefix)
 		if !isChecksum || suffix == "Algorithm" || suffix == "Type" || suffix == "Mode" {
 			continue
@@ -58,9 +60,27 @@ func findChecksumHeader(header http.Header) (algorithm model.ChecksumAlgorithm, 
 		if err != nil {
 			return 0, "", err
 		}
-		text = values[0]
+		text = getCondition(header, name)
 	}
-	return algorithm, text, nil
+	requested, err := parseChecksumAlgorithm(header.Get(checksumHeaderPrefix + "Algorithm"))
+	if algorithm != model.ChecksumNone && requested != model.ChecksumNone && algorithm != requested {
+		err = newAlgorithmConflictError(algorithm, requested)
+	}
+	return cmp.Or(algorithm, requested), text, err
+}
+
+func newAlgorithmConflictError(first, second model.ChecksumAlgorithm) error {
+	return model.Errorf(model.CodeInvalidRequest, "the request names the checksum algorithms %s and %s",
+		describeChecksum(first).name, describeChecksum(second).name)
+}
+
+// checkFullObjectType refuses any other checksum type for an object that has no parts.
+func checkFullObjectType(header http.Header) error {
+	if text := header.Get(checksumHeaderPrefix + "Type"); text != "" && !strings.EqualFold(text, "FULL_OBJECT") {
+		return model.Errorf(model.CodeInvalidRequest,
+			"the checksum type of an upload without parts is FULL_OBJECT, not %.64q", text)
+	}
+	return nil
 }
 
 func decodeChecksum(algorithm model.ChecksumAlgorithm, text string) ([]byte, error) {

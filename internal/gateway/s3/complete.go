@@ -27,6 +27,7 @@ type partList struct {
 			Value   string `xml:",chardata"`
 		} `xml:",any" max:"16"`
 	} `xml:"Part" max:"10000"`
+	Other *xmldoc.Unsupported `xml:",any"`
 }
 
 // computeMD5 validates the list and returns the digest of its parts' digests.
@@ -106,6 +107,7 @@ func (r *request) takeObjectClaims() (claims objectClaims, err error) {
 	claims.checksumType, claims.size = r.getChecksumType(), r.getHeader("X-Amz-Mp-Object-Size")
 	claims.algorithm, claims.checksum, err = findChecksumHeader(r.Header)
 	r.Header.Del(describeChecksum(claims.algorithm).header)
+	r.Header.Del(checksumHeaderPrefix + "Algorithm")
 	return claims, err
 }
 
@@ -122,7 +124,7 @@ func (c objectClaims) getChecksumKind(upload *model.Upload) model.Checksum {
 func (c objectClaims) verifyObject(object *model.Object) error {
 	checksum := object.Checksum
 	// Clients send a composite checksum with or without the number of parts.
-	hasSameValue := c.checksum == formatChecksum(checksum, object.PartCount) ||
+	hasSameValue := c.checksum == "" || c.checksum == formatChecksum(checksum, object.PartCount) ||
 		c.checksum == formatChecksum(checksum, 0)
 	switch {
 	case c.size != "" && c.size != strconv.FormatInt(object.Size, 10):
@@ -181,6 +183,9 @@ func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *
 	}
 	// The bucket's settings may have changed since the upload was created.
 	if err := r.bucket.CheckNewACL(page.Upload.Attributes.IsPublic); err != nil {
+		return err
+	}
+	if err := addCondition(&command.Condition, page.Upload.IfMatch, page.Upload.IfAbsent); err != nil {
 		return err
 	}
 	parts, err := list.selectParts(page.Parts)

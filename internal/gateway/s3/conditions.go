@@ -74,27 +74,42 @@ func parseIfMatch(text string) (string, error) {
 }
 
 // parseWriteCondition returns the condition that the index evaluates at commit.
-func (r *request) parseWriteCondition() (condition indexcmd.Condition, err error) {
+func (r *request) parseWriteCondition() (indexcmd.Condition, error) {
+	condition, err := parseETagConditions(r.Header)
 	condition.IfReversible = r.accessKey.DeniesDestruction
-	if r.Header["If-Unmodified-Since"] != nil {
-		return condition, apierror.Unsupported("If-Unmodified-Since on a write")
-	}
-	if text := r.getCondition("If-None-Match"); text != "" {
+	return condition, err
+}
+
+func parseETagConditions(header http.Header) (condition indexcmd.Condition, err error) {
+	if text := getCondition(header, "If-None-Match"); text != "" {
 		condition.IfAbsent = unquoteETag(text) == "*"
 		if !condition.IfAbsent {
 			return condition, apierror.Unsupported("an If-None-Match other than * on a write")
 		}
 	}
-	if text := r.getCondition("If-Match"); text != "" {
+	if text := getCondition(header, "If-Match"); text != "" {
 		condition.IfMatch, err = parseIfMatch(text)
 	}
 	return condition, err
 }
 
+// addCondition makes condition also require what an earlier request or a form's field has asked for.
+func addCondition(condition *indexcmd.Condition, ifMatch string, ifAbsent bool) error {
+	condition.IfAbsent = condition.IfAbsent || ifAbsent
+	switch {
+	case condition.IfMatch == "" || condition.IfMatch == "*":
+		condition.IfMatch = cmp.Or(ifMatch, condition.IfMatch)
+	case ifMatch != "" && ifMatch != "*" && ifMatch != condition.IfMatch:
+		return model.Errorf(model.CodePreconditionFailed,
+			"If-Match requires both %q and %q", ifMatch, condition.IfMatch)
+	}
+	return nil
+}
+
 // getCondition returns the entity tags in all lines of a header, or "" if there is no such header.
 // An empty header gives the empty entity tag, which no object has.
-func (r *request) getCondition(canonicalName string) string {
-	values := r.Header[canonicalName]
+func getCondition(header http.Header, canonicalName string) string {
+	values := header[canonicalName]
 	if values == nil {
 		return ""
 	}

@@ -66,9 +66,16 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	} else if err != nil {
 		return source, err
 	}
+	for _, name := range []string{"-If-Modified-Since", "-If-Unmodified-Since"} {
+		text := getCondition(r.Header, copySourceHeader+name)
+		if _, isValid := parseDate(text); text != "" && !isValid {
+			return source, model.Errorf(model.CodeInvalidArgument,
+				"%s must be an HTTP date, not %.64q", strings.ToLower(copySourceHeader+name), text)
+		}
+	}
 	isModified, err := readConditions{
-		ifMatch:           r.getCondition(copySourceHeader + "-If-Match"),
-		ifNoneMatch:       r.getCondition(copySourceHeader + "-If-None-Match"),
+		ifMatch:           getCondition(r.Header, copySourceHeader+"-If-Match"),
+		ifNoneMatch:       getCondition(r.Header, copySourceHeader+"-If-None-Match"),
 		ifModifiedSince:   r.getHeader(copySourceHeader + "-If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
 	}.evaluate(source.object)
@@ -191,7 +198,7 @@ func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model
 	if err != nil {
 		return err
 	}
-	selected, err := parseCopyRange(r.getHeader(copySourceHeader+"-Range"), source.object.Size)
+	selected, err := parseCopyRange(getCondition(r.Header, copySourceHeader+"-Range"), source.object.Size)
 	if err != nil {
 		return err
 	}

@@ -19,9 +19,6 @@ func (h *Handler) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if condition.IfAbsent {
-		return apierror.Unsupported("If-None-Match on a delete")
-	}
 	command := &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}
 	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{DeleteObject: command})
 	if err != nil {
@@ -56,6 +53,7 @@ type deleteList struct {
 	XMLName xml.Name      `xml:"Delete"`
 	Entries []deleteEntry `xml:"Object"`
 	Quiet   bool
+	Other   *xmldoc.Unsupported `xml:",any"`
 }
 
 type deleteEntry struct {

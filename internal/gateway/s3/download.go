@@ -51,8 +51,8 @@ func (r *request) requireObject() error {
 // evaluateReadConditions answers with status 304 itself, and then returns false.
 func (r *request) evaluateReadConditions(overrides []model.Pair) (isModified bool, err error) {
 	isModified, err = readConditions{
-		ifMatch:           r.getCondition("If-Match"),
-		ifNoneMatch:       r.getCondition("If-None-Match"),
+		ifMatch:           getCondition(r.Header, "If-Match"),
+		ifNoneMatch:       getCondition(r.Header, "If-None-Match"),
 		ifModifiedSince:   r.getHeader("If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader("If-Unmodified-Since"),
 	}.evaluate(r.object)
@@ -97,7 +97,8 @@ func (r *request) selectBytes() (selected selection, err error) {
 	}
 	// A client that resumes a download of an older version gets the whole new one (promise P3).
 	// A date never matches, because two versions can be written in one second.
-	if validator := r.getCondition("If-Range"); validator != "" && unquoteETag(validator) != r.object.FormatETag() {
+	validator := getCondition(r.Header, "If-Range")
+	if validator != "" && unquoteETag(validator) != r.object.FormatETag() {
 		rangeText = ""
 	}
 	selected.byteRange, err = parseRange(rangeText, r.object.Size)

@@ -179,7 +179,15 @@ func (h *Handler) authorizeAndServe(r *request) (err error) {
 			return err
 		}
 	}
+	err = r.moveQueryToHeaders()
+	if err != nil {
+		return err
+	}
 	err = checkHeaders(r.Header)
+	if err != nil {
+		return err
+	}
+	err = r.checkConstraints(r.Header, r.getAppliedConstraints())
 	if err != nil {
 		return err
 	}
@@ -240,10 +248,7 @@ func (h *Handler) verifySignature(r *request) error {
 		return err
 	}
 	r.markAuthenticated()
-	if err := r.checkVersion2Coverage(); err != nil {
-		return err
-	}
-	return r.moveQueryToHeaders()
+	return r.checkVersion2Coverage()
 }
 
 // markAuthenticated follows the verification of a signature. The request then queues under its access key.

@@ -8,6 +8,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -59,6 +60,14 @@ func (h *Handler) createUpload(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	condition, err := parseETagConditions(r.Header)
+	if err != nil {
+		return err
+	}
+	if condition != (indexcmd.Condition{}) && r.format < model.Format4 {
+		return apierror.Unsupported("a condition in CreateMultipartUpload before every process has been upgraded")
+	}
+	upload.IfMatch, upload.IfAbsent = condition.IfMatch, condition.IfAbsent
 	command := &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}
 	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CreateUpload: command})
 	if err != nil {

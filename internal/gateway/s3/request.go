@@ -123,11 +123,13 @@ func (r *request) getHeader(canonicalName string) string {
 }
 
 // moveQueryToHeaders restores the headers that a presigner moved into the query string.
-// Version 4 signs them, so they hold against a header that it does not sign.
+// Version 4 signs them, so a content header holds against one that it does not sign.
+// Of an anonymous request it takes only the constraints.
 func (r *request) moveQueryToHeaders() error {
 	for _, parameter := range r.query {
 		isStandard := isUploadHeader(parameter.Name) && (r.Method == http.MethodPut || r.Method == http.MethodPost)
-		if !isStandard && !hasPrefixFold(parameter.Name, "x-amz-") {
+		isPresignedHeader := r.signature != nil && (isStandard || hasPrefixFold(parameter.Name, "x-amz-"))
+		if !isPresignedHeader && classifyParameter(parameter.Name, parameter.Value) == 0 {
 			continue
 		}
 		if err := validateHeader(parameter.Name, parameter.Value); err != nil {
@@ -135,7 +137,8 @@ func (r *request) moveQueryToHeaders() error {
 		}
 		name := http.CanonicalHeaderKey(parameter.Name)
 		// The JavaScript SDK signs the checksum of an empty body into a URL for any body.
-		if name == "X-Amz-Checksum-Crc32" && parameter.Value == "AAAAAA==" && !r.signature.IsVersion2 {
+		if name == "X-Amz-Checksum-Crc32" && parameter.Value == "AAAAAA==" && isPresignedHeader &&
+			!r.signature.IsVersion2 {
 			continue
 		}
 		values, isPresent := r.Header[name]
@@ -151,13 +154,9 @@ func (r *request) moveQueryToHeaders() error {
 	return nil
 }
 
-// isUploadHeader reports whether a presigner may move a standard header into the query string.
+// isUploadHeader reports whether a presigner may move a content header into the query string.
 // Expires is not among them, because Version 2 uses that name for the lifetime of the URL.
 func isUploadHeader(name string) bool {
-	switch strings.ToLower(name) {
-	case "content-md5", "if-match", "if-none-match":
-		return true
-	}
 	canonicalName := getContentHeaderName(name)
 	return canonicalName != "" && canonicalName != "Expires"
 }

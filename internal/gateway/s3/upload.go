@@ -2,12 +2,14 @@ package s3
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/objects"
@@ -30,6 +32,9 @@ func (h *Handler) putObject(r *request) (err error) {
 	}
 	if r.isCopy() {
 		return h.copyObject(r, put)
+	}
+	if err := checkFullObjectType(r.Header); err != nil {
+		return err
 	}
 	put.Payload, err = r.openObjectPayload()
 	if err != nil {
@@ -170,11 +175,16 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 		}
 		header.Set(name, value)
 	}
-	if err := checkHeaders(header); err != nil {
+	err = cmp.Or(checkHeaders(header), r.checkConstraints(header, uploadConstraints), checkFullObjectType(header))
+	if err != nil {
 		return put, err
 	}
+	form.CheckLateField = refuseLateConstraint
 	put.Requester, put.Bucket, put.Key = r.requester, r.bucket, r.key
-	put.Condition.IfReversible = r.accessKey.DeniesDestruction
+	put.Condition, err = r.parseFormCondition(header)
+	if err != nil {
+		return put, err
+	}
 	put.Attributes, err = h.parseAttributes(r.bucket, header)
 	if err != nil {
 		return put, err
@@ -191,6 +201,22 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 		put.Payload.MaxSize = min(r.ContentLength, maxPayloadSize)
 	}
 	return put, err
+}
+
+// parseFormCondition joins the conditions in the request's header and in the form's fields.
+func (r *request) parseFormCondition(fields http.Header) (indexcmd.Condition, error) {
+	condition, headerErr := r.parseWriteCondition()
+	inFields, fieldErr := parseETagConditions(fields)
+	err := cmp.Or(headerErr, fieldErr, addCondition(&condition, inFields.IfMatch, inFields.IfAbsent))
+	return condition, err
+}
+
+// refuseLateConstraint checks a field that follows the file, and therefore has no effect.
+func refuseLateConstraint(name string) error {
+	if classifyConstraint(http.CanonicalHeaderKey(name)) != 0 {
+		return fmt.Errorf("the field %.64q must precede the file", name)
+	}
+	return nil
 }
 
 func (r *request) writeFormResult(fields map[string]string, etag string) error {

@@ -11,6 +11,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/jsondoc"
 )
 
 // MaxSize is the largest policy in bytes, as in S3.
@@ -85,8 +86,8 @@ func Parse(data []byte, bucket string) (Policy, error) {
 		Version, ID string
 		Statement   oneOrMany[statement]
 	}
-	if !json.Valid(data) {
-		return Policy{}, model.Errorf(apierror.MalformedPolicy, "the policy is not valid JSON")
+	if err := jsondoc.Validate(data); err != nil {
+		return Policy{}, model.Errorf(apierror.MalformedPolicy, "the policy is not valid: %s", err)
 	}
 	if err := decodeStrictly(data, &document); err != nil {
 		return Policy{}, model.Errorf(apierror.MalformedPolicy, "the policy is not valid: %.200s", err)

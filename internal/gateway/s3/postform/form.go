@@ -24,6 +24,8 @@ type Form struct {
 	// Fields are the fields that precede the file, by lower-case name. S3 ignores the later ones.
 	// ${filename} is expanded in them, and templates holds them as sent.
 	Fields, templates map[string]string
+	// CheckLateField, unless nil, receives the name of each field after the file. Its error fails Read.
+	CheckLateField func(name string) error
 
 	source *io.LimitedReader
 	parts  *multipart.Reader
@@ -158,7 +160,11 @@ func (f *Form) Read(buffer []byte) (int, error) {
 func (f *Form) discardRest() (err error) {
 	f.source.N = MaxFieldsSize
 	for err == nil {
-		_, err = f.parts.NextRawPart()
+		var part *multipart.Part
+		part, err = f.parts.NextRawPart()
+		if err == nil && f.CheckLateField != nil {
+			err = f.CheckLateField(part.FormName())
+		}
 	}
 	if errors.Is(err, io.EOF) {
 		_, err = io.Copy(io.Discard, f.source)

@@ -10,6 +10,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/jsondoc"
 )
 
 // condition requires that a field has a value, or starts with it.
@@ -82,16 +83,20 @@ func (f *Form) parsePolicy() (time.Time, []condition, error) {
 	// A map keeps the names case-sensitive, as they are in S3.
 	var document map[string]json.RawMessage
 	data, err := base64.StdEncoding.DecodeString(f.Fields["policy"])
-	if err != nil || json.Unmarshal(convertToStrictJSON(data), &document) != nil {
+	data = convertToStrictJSON(data)
+	if err != nil || json.Unmarshal(data, &document) != nil {
 		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument,
 			"the POST policy is not a JSON object in base64")
+	}
+	if err := jsondoc.Validate(data); err != nil {
+		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument, "the POST policy is not valid: %s", err)
 	}
 	var expiration time.Time
 	var entries []json.RawMessage
 	if json.Unmarshal(document["expiration"], &expiration) != nil ||
-		json.Unmarshal(document["conditions"], &entries) != nil {
+		json.Unmarshal(document["conditions"], &entries) != nil || len(document) != 2 {
 		return time.Time{}, nil, model.Errorf(apierror.InvalidPolicyDocument,
-			"the POST policy needs an ISO 8601 expiration and a list of conditions")
+			"the POST policy must consist of an ISO 8601 expiration and a list of conditions")
 	}
 	var conditions []condition
 	for _, entry := range entries {

@@ -2,6 +2,7 @@ package xmldoc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (v *tokenValidator) Token() (xml.Token, error) {
 	depth := len(v.openElements)
 	switch token := token.(type) {
 	case xml.StartElement:
-		err = v.enterElement(token.Name.Local)
+		err = cmp.Or(checkAttributes(token), v.enterElement(token.Name.Local))
 	case xml.EndElement:
 		v.openElements = v.openElements[:max(depth-1, 0)]
 	case xml.CharData:
@@ -105,6 +106,18 @@ func (v *tokenValidator) enterElement(name string) (err error) {
 	}
 	v.openElements = append(v.openElements, element)
 	return err
+}
+
+// checkAttributes admits only namespaces and the type of a grantee. Were other attributes ignored,
+// <Filter Prefix="tmp/"/> would select every object.
+func checkAttributes(element xml.StartElement) error {
+	for _, attribute := range element.Attr {
+		name := attribute.Name
+		if name.Space == "" && name.Local != "xmlns" && element.Name.Local != "Grantee" {
+			return fmt.Errorf("%.64s cannot have the attribute %.64s", element.Name.Local, name.Local)
+		}
+	}
+	return nil
 }
 
 func startsWithOversizedTag(data []byte) bool {
