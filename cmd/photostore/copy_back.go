@@ -75,10 +75,11 @@ func runCopyBack(
 	}
 	options.IsPublicByPolicy = isPublicByPolicy
 	printProgress, uploadCount := newProgressPrinter(), 0
-	options.OnUpload = func(name salvage.ObjectName, outcome salvage.Outcome) {
-		fmt.Fprintf(listing, "%s\t%s\n", outcome, formatObjectName(name.Bucket, name.Key))
+	options.OnUpload = func(name salvage.ObjectName, outcome salvage.Outcome) error {
 		uploadCount++
 		printProgress("compared %d salvaged uploads with their buckets", uploadCount)
+		_, err := fmt.Fprintf(listing, "%s\t%s\n", outcome, formatObjectName(name.Bucket, name.Key))
+		return err
 	}
 	return salvage.CopyBack(ctx, client, options)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -56,13 +55,20 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(output, "Background work is paused, so blobs that have moved since the backup stay unreadable.\n"+
 			"Run `photostore background resume`.")
 	}
+	listing, err := os.OpenFile(cmp.Or(c.Report, os.DevNull), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
 	var report finishRestoreReport
 	if salvage.IsNeeded(status) {
-		if err := c.runSteps(ctx, client, status, output, &report); err != nil {
-			return fmt.Errorf("%w; `photostore finish-restore` continues where it stopped", err)
-		}
+		err = c.runSteps(ctx, client, status, output, listing, &report)
 	} else {
+		// `salvage` and `collection on` end a restore without copying back.
 		fmt.Fprintln(output, "No disk holds uploads that a restore has taken from the index.")
+		report.CopyBack, err = copyBackUnlessRolledBack(ctx, client, output, listing)
+	}
+	if err := errors.Join(err, listing.Close()); err != nil {
+		return fmt.Errorf("%w; `photostore finish-restore` continues where it stopped", err)
 	}
 	report.IsClosed = client.GetState().IsClosed
 	if report.IsClosed {
@@ -77,38 +83,23 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 // runSteps copies back before it drops. An edit of an object without bytes then still finds that its key
 // existed, and whether it was public.
 func (c *finishRestoreCommand) runSteps(
-	ctx context.Context, client *metaclient.Client, status *statusapi.Status, output io.Writer,
+	ctx context.Context, client *metaclient.Client, status *statusapi.Status, output, listing io.Writer,
 	report *finishRestoreReport,
 ) (err error) {
-	file, err := os.OpenFile(cmp.Or(c.Report, os.DevNull), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	listing := bufio.NewWriter(file)
-	defer func() { err = errors.Join(err, listing.Flush(), file.Close()) }()
 	if err := waitForFormat3(ctx, client); err != nil {
 		return err
 	}
 	if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {
 		return err
 	}
-	result, _, err := client.Query(ctx, indexquery.Query{Settings: true})
-	if err != nil {
+	if report.CopyBack, err = copyBackUnlessRolledBack(ctx, client, output, listing); err != nil {
 		return err
-	}
-	if result.Settings.RestoreKind == model.RestoreRollback {
-		fmt.Fprintln(output, "No salvaged upload is copied back, since it may be the mistake that --until undid.\n"+
-			"Delete any that are, and then run `photostore copy-back`.")
-	} else {
-		if report.CopyBack, err = runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing); err != nil {
-			return err
-		}
-		writeCopyBackReport(output, report.CopyBack)
 	}
 	if status.Settings.NeedsSalvage {
 		report.Dropped, err = runDropLost(ctx, client, salvage.DropOptions{
-			IgnoresUnreachableNodes: c.Force, OnVersion: func(version fsck.LostVersion) {
-				fmt.Fprintf(listing, "dropped\t%s\n", formatObjectName(version.Bucket, version.Object.Key))
+			IgnoresUnreachableNodes: c.Force, OnVersion: func(version fsck.LostVersion) error {
+				_, err := fmt.Fprintf(listing, "dropped\t%s\n", formatObjectName(version.Bucket, version.Object.Key))
+				return err
 			},
 		})
 		if err != nil {
@@ -116,6 +107,7 @@ func (c *finishRestoreCommand) runSteps(
 		}
 		fmt.Fprintf(output, "Dropped %d versions and %d unfinished uploads whose bytes are on no disk.\n",
 			report.Dropped.VersionCount, report.Dropped.UploadCount)
+		report.Salvage.ExcludeNodes(report.Dropped.UnansweredNodes)
 		if report.Dropped.RemainingBlobCount > 0 {
 			fmt.Fprintln(output, "Some of them lack only a part of their bytes, which a late disk may have.")
 			if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {
@@ -127,7 +119,7 @@ func (c *finishRestoreCommand) runSteps(
 			"run `photostore collection on`")
 	}
 	if !status.Settings.CollectionEnabled {
-		if err := errors.Join(listing.Flush(), waitForVerifiedCopies(ctx, client)); err != nil {
+		if err := waitForVerifiedCopies(ctx, client); err != nil {
 			return err
 		}
 	}
@@ -136,6 +128,26 @@ func (c *finishRestoreCommand) runSteps(
 	}
 	fmt.Fprintln(output, "Garbage collection is on.")
 	return nil
+}
+
+// copyBackUnlessRolledBack returns a nil report after `restore --until`.
+func copyBackUnlessRolledBack(
+	ctx context.Context, client *metaclient.Client, output, listing io.Writer,
+) (*salvage.CopyBackReport, error) {
+	result, _, err := client.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return nil, err
+	}
+	if result.Settings.RestoreKind == model.RestoreRollback {
+		fmt.Fprintln(output, "No salvaged upload is copied back, since it may be the mistake that --until undid.\n"+
+			"Delete any that are, and then run `photostore copy-back`.")
+		return nil, nil
+	}
+	report, err := runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing)
+	if err == nil {
+		writeCopyBackReport(output, report)
+	}
+	return report, err
 }
 
 func (c *finishRestoreCommand) salvageUploads(

@@ -26,7 +26,7 @@ type fsckCommand struct {
 func (c *fsckCommand) Run(ctx context.Context) error {
 	client, err := c.connect()
 	if err != nil {
-		return err
+		return incompleteAuditError{err}
 	}
 	defer client.Close()
 	printProgress := newProgressPrinter()
@@ -46,10 +46,13 @@ func (c *fsckCommand) Run(ctx context.Context) error {
 	} else {
 		err = writeFsckReport(os.Stdout, report)
 	}
-	if err == nil && !report.IsClean() {
+	if err != nil {
+		return incompleteAuditError{err}
+	}
+	if !report.IsClean() {
 		return errors.New("the audit found faults")
 	}
-	return err
+	return nil
 }
 
 // incompleteAuditError has an exit status of its own, because status 1 means that faults were found.

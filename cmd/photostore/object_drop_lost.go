@@ -13,7 +13,7 @@ import (
 type objectDropLostCommand struct {
 	adminFlags
 	DryRun bool `help:"List the versions, and remove nothing."`
-	Force  bool `help:"Treat the disks of the data nodes that do not answer as lost."`
+	Force  bool `help:"Treat the replaced disks, and those of the data nodes that do not answer, as lost."`
 }
 
 func (c *objectDropLostCommand) Run(ctx context.Context) error {
@@ -24,10 +24,11 @@ func (c *objectDropLostCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	report, err := runDropLost(ctx, client, salvage.DropOptions{
 		IsDryRun: c.DryRun, IgnoresUnreachableNodes: c.Force,
-		OnVersion: func(version fsck.LostVersion) {
+		OnVersion: func(version fsck.LostVersion) (err error) {
 			if !c.JSON {
-				fmt.Printf("%s\t%s\n", version.VersionID, formatObjectName(version.Bucket, version.Object.Key))
+				_, err = fmt.Printf("%s\t%s\n", version.VersionID, formatObjectName(version.Bucket, version.Object.Key))
 			}
+			return err
 		},
 	})
 	if err != nil {

@@ -38,10 +38,7 @@ func startMovedCluster(t *testing.T) *movedCluster {
 		key := fmt.Sprint("photo-", index)
 		c.objects[key] = c.bucket.PutRandomObject(key, 1000)
 	}
-	// The restored cluster starts paused, so that it copies nothing before restoreBackup has looked.
-	c.Run("background", "pause")
 	c.Run("backup", c.backup)
-	c.Run("background", "resume")
 
 	c.newNames = c.AddNodes(harness.RoleData, 3)
 	c.retireOldNodes()
@@ -63,15 +60,19 @@ func (c *movedCluster) retireOldNodes() {
 	c.Run(append([]string{"node", "retire", "--wait"}, c.oldNames...)...)
 }
 
-func (c *movedCluster) restoreBackup(t *testing.T) {
-	c.restorePausedBackup(t)
+func (c *movedCluster) restoreBackup(t *testing.T, runningNames ...string) {
+	c.restorePausedBackup(t, runningNames...)
 	c.Run("background", "resume")
 }
 
-func (c *movedCluster) restorePausedBackup(t *testing.T) {
+// restorePausedBackup stops the running data nodes meanwhile, so that they copy nothing before the pause.
+func (c *movedCluster) restorePausedBackup(t *testing.T, runningNames ...string) {
+	c.Pause(runningNames...)
 	c.Wipe("meta-1")
 	c.Start("meta-1")
 	c.Run("restore", "--open", c.backup)
+	c.Run("background", "pause")
+	c.Resume(runningNames...)
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "only copies")
 	require.Equal(t, statusapi.SafetyUnavailable, c.GetStatus().Safety)
 }
@@ -86,7 +87,7 @@ func (c *movedCluster) collectAndVerify(t *testing.T) {
 func TestRestoreFindsBlobsThatMovedAfterTheBackup(t *testing.T) {
 	t.Parallel()
 	cluster := startMovedCluster(t)
-	cluster.restoreBackup(t)
+	cluster.restoreBackup(t, cluster.ListNames(harness.RoleData)...)
 	cluster.collectAndVerify(t)
 }
 
@@ -94,7 +95,7 @@ func TestRestoreFindsMovedBlobsWithoutTheOldOwners(t *testing.T) {
 	t.Parallel()
 	cluster := startMovedCluster(t)
 	cluster.Kill(cluster.oldNames...)
-	cluster.restoreBackup(t)
+	cluster.restoreBackup(t, cluster.newNames...)
 	cluster.retireOldNodes()
 	cluster.collectAndVerify(t)
 }
@@ -103,7 +104,7 @@ func TestRestoreFindsBlobsOnNodesThatStartLate(t *testing.T) {
 	t.Parallel()
 	cluster := startMovedCluster(t)
 	cluster.Kill(cluster.newNames...)
-	cluster.restoreBackup(t)
+	cluster.restoreBackup(t, cluster.oldNames...)
 	harness.WaitUntil(t, func() error {
 		lostCount := cluster.ReadMetric(cluster.oldNames[0], "photostore_lost_blobs_total")
 		if int(lostCount) < len(cluster.objects) {
@@ -123,7 +124,7 @@ func TestRestoreFindsBlobsOnNodesThatStartLate(t *testing.T) {
 func TestEmptyFormerOwnersAreNoCopiesAfterARestore(t *testing.T) {
 	t.Parallel()
 	cluster := startMovedCluster(t)
-	cluster.restorePausedBackup(t)
+	cluster.restorePausedBackup(t, cluster.ListNames(harness.RoleData)...)
 	for _, name := range cluster.newNames {
 		cluster.WaitForState(name, "up")
 	}

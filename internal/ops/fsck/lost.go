@@ -64,6 +64,8 @@ type Losses struct {
 	Blobs   []model.BlobID
 	// UnreachableNodes is as in Report. Those nodes may still hold the blobs.
 	UnreachableNodes map[string]string
+	// UnansweredNodes are those nodes, and the replaced disks that did not answer.
+	UnansweredNodes []*ring.Node
 }
 
 // WalkLosses passes to visit the versions and uploads that have a blob without any valid copy. Unlike
@@ -94,7 +96,10 @@ func (a *audit) findLostVersions(ctx context.Context, manifests []indexquery.Man
 	if err != nil {
 		return Losses{}, err
 	}
-	losses := Losses{Blobs: slices.Collect(maps.Keys(lost)), UnreachableNodes: a.nodes.describeFailures()}
+	losses := Losses{
+		Blobs:            slices.Collect(maps.Keys(lost)),
+		UnreachableNodes: a.nodes.describeFailures(), UnansweredNodes: a.nodes.listFailedNodes(),
+	}
 	objects = slices.DeleteFunc(objects, func(object checkedObject) bool {
 		return !slices.ContainsFunc(object.manifest.Blobs, func(ref model.BlobRef) bool {
 			_, isLost := lost[ref.ID]
@@ -124,7 +129,7 @@ func (a *audit) findLostUploads(ctx context.Context, cursor []byte) (losses Loss
 	for id := range lost {
 		losses.Blobs, losses.Uploads = append(losses.Blobs, id), append(losses.Uploads, uploads[id])
 	}
-	losses.UnreachableNodes = a.nodes.describeFailures()
+	losses.UnreachableNodes, losses.UnansweredNodes = a.nodes.describeFailures(), a.nodes.listFailedNodes()
 	return losses, page.Next, err
 }
 

@@ -77,6 +77,13 @@ func (c *nodeClient) describeFailures() map[string]string {
 	return descriptions
 }
 
+func (c *nodeClient) listFailedNodes() (nodes []*ring.Node) {
+	for _, failure := range c.failures {
+		nodes = append(nodes, failure.node)
+	}
+	return nodes
+}
+
 // blobCopies is a blob, some nodes, and the state of the copy on each of them.
 type blobCopies struct {
 	ref    model.BlobRef

@@ -31,13 +31,17 @@ type piece struct {
 
 func (p *piece) getSize() int64 { return int64(p.seal.GetContentSize(p.records[0].Ref)) }
 
-// isLost reports whether this piece was written before the restore, and the index has none of its IDs.
+// isLost reports whether this piece was dropped, or was written before the restore and the index has none of its IDs.
 // Unsealed records with equal content can be separate uploads, so one ID that the index lacks is enough.
 func (p *piece) isLost(lineage model.Lineage) bool {
 	if p.descriptor == nil {
 		return slices.ContainsFunc(p.records, func(r record) bool { return !r.IsIndexed })
 	}
-	return p.descriptor.Lineage != lineage && !p.isIndexed()
+	return p.isDropped() || (p.descriptor.Lineage != lineage && !p.isIndexed())
+}
+
+func (p *piece) isDropped() bool {
+	return slices.ContainsFunc(p.records, func(r record) bool { return r.isDropped })
 }
 
 // hasSiblings reports whether the piece's upload has further blobs.
@@ -128,8 +132,19 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	uploads = slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
 		return !u.hasLostSibling && !hasLostPiece(u.pieces, lineage)
 	})
-	return slices.CompactFunc(uploads, func(a, b *upload) bool { return a.id == b.id })
+	// An upload and its salvaged copy have one ID. If one of them was dropped, the other's receipt is outdated.
+	var distinct []*upload
+	for _, found := range uploads {
+		if last := len(distinct) - 1; last < 0 || distinct[last].id != found.id {
+			distinct = append(distinct, found)
+		} else if found.isDropped() {
+			distinct[last] = found
+		}
+	}
+	return distinct
 }
+
+func (u *upload) isDropped() bool { return slices.ContainsFunc(u.pieces, (*piece).isDropped) }
 
 // markSupersededUploads takes the uploads oldest first.
 func markSupersededUploads(uploads []*upload) {

@@ -39,8 +39,9 @@ type CopyBackOptions struct {
 	IncludesAbsentKeys bool
 	// IsPublicByPolicy reports whether the bucket's policy lets everyone read the key.
 	IsPublicByPolicy func(bucket *model.Bucket, key string) bool
-	// OnUpload receives the outcome of each upload. It is not called concurrently.
-	OnUpload func(ObjectName, Outcome)
+	// OnUpload receives the outcome of each upload before it leaves the salvage bucket, so an interrupted run
+	// omits none that the next one does not see. Its error ends the run. It is not called concurrently.
+	OnUpload func(ObjectName, Outcome) error
 }
 
 // CopyBackReport is the outcome of CopyBack.
@@ -151,10 +152,14 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 		if err := c.linkUploads(ctx, source, bucket, uploads, steps, target); err != nil {
 			return err
 		}
-		if err := c.removeCopiedUploads(ctx, source, name, uploads, steps); err != nil {
-			return err
-		}
 	}
+	if err := c.reportSteps(name, bucket, steps); err != nil || c.IsDryRun {
+		return err
+	}
+	return c.removeCopiedUploads(ctx, source, name, uploads, steps)
+}
+
+func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copyStep) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if bucket.Creator == recreatedBucketCreator && !slices.Contains(c.report.CreatedBuckets, bucket.Name) {
@@ -162,7 +167,9 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 	}
 	for _, step := range steps {
 		c.report.UploadCounts[step.outcome]++
-		c.OnUpload(name, step.outcome)
+		if err := c.OnUpload(name, step.outcome); err != nil {
+			return err
+		}
 	}
 	return nil
 }

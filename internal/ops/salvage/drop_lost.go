@@ -3,7 +3,6 @@ package salvage
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/ops/fsck"
 )
 
@@ -19,9 +19,9 @@ type DropOptions struct {
 	IsDryRun bool
 	// IgnoresUnreachableNodes declares the disks of the nodes that do not answer lost.
 	IgnoresUnreachableNodes bool
-	// OnVersion receives each version after its removal, and OnProgress the number of checked versions.
-	// They are not called concurrently.
-	OnVersion  func(fsck.LostVersion)
+	// OnVersion receives each version before its removal, so an interrupted run omits none. Its error ends the run.
+	// OnProgress receives the number of checked versions. They are not called concurrently.
+	OnVersion  func(fsck.LostVersion) error
 	OnProgress func(objectCount int64)
 }
 
@@ -32,37 +32,47 @@ type DropReport struct {
 	UploadCount int64 `json:"uploads"`
 	// RemainingBlobCount counts the blobs of those versions and uploads that a disk still has.
 	RemainingBlobCount int64 `json:"-"`
+	// UnansweredNodes may hold dropped blobs.
+	UnansweredNodes []*ring.Node `json:"-"`
 }
 
 // DropLostObjects removes exactly the versions, and aborts the multipart uploads, that have a blob of
 // which no disk has a valid copy. Their partitions cannot be confirmed before that.
 func DropLostObjects(ctx context.Context, index *metaclient.Client, options DropOptions) (*DropReport, error) {
-	toleratedCount, err := countToleratedNodes(ctx, index)
+	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
 	if err != nil {
 		return nil, err
 	}
+	placementMap, err := index.RefreshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isRestoring := result.Settings.NeedsSalvage(state.Lineage)
 	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
 	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
-		if len(losses.UnreachableNodes) > toleratedCount && !options.IgnoresUnreachableNodes {
-			return fmt.Errorf("the data nodes %s do not answer, and may hold the only copies of some objects; "+
-				"start them, or give --force if their disks are lost",
-				strings.Join(slices.Sorted(maps.Keys(losses.UnreachableNodes)), ", "))
-		}
-		if !options.IsDryRun {
-			if err := dropVersions(ctx, buckets, losses); err != nil {
+		report.UnansweredNodes = losses.UnansweredNodes
+		// A dry run lists what the replaced disks leave lost, so that the operator can decide on --force.
+		if !options.IgnoresUnreachableNodes && (!options.IsDryRun || len(losses.UnreachableNodes) > 0) {
+			err := checkUnansweredNodes(losses.UnansweredNodes, placementMap.GetReplicaCount(), isRestoring)
+			if err != nil {
 				return err
 			}
 		}
 		for _, version := range losses.Versions {
 			report.VersionCount++
 			report.RemainingBlobCount += int64(len(version.Object.Blobs))
-			options.OnVersion(version)
+			if err := options.OnVersion(version); err != nil {
+				return err
+			}
 		}
 		report.RemainingBlobCount -= int64(len(losses.Blobs))
 		for _, upload := range losses.Uploads {
 			lostUploads[upload] = true
 		}
-		return nil
+		if options.IsDryRun {
+			return nil
+		}
+		return dropVersions(ctx, buckets, losses)
 	})
 	if err != nil || len(lostUploads) == 0 {
 		return report, err
@@ -88,18 +98,32 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 	return report, commitCommands(ctx, index, aborts)
 }
 
-// countToleratedNodes returns how many nodes may be unreachable. During a restore they cannot hold all
-// copies of an object, and they delete nothing when they return. At any other time they would.
-func countToleratedNodes(ctx context.Context, index *metaclient.Client) (int, error) {
-	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
-	if err != nil || !result.Settings.NeedsSalvage(state.Lineage) {
-		return 0, err
+// checkUnansweredNodes fails if nodes, which did not answer a search, may hold the blobs that it did not find.
+//
+// During a restore, a disk that was not searched deletes nothing, and a later salvage returns what was dropped. It
+// then suffices that nodes cannot hold all copies of an object. At any other time, a returning disk deletes them.
+func checkUnansweredNodes(nodes []*ring.Node, replicaCount int, isReversible bool) error {
+	var unreachableNames, replacedNames, causes []string
+	for _, node := range nodes {
+		if node.State == ring.NodeReplaced {
+			replacedNames = append(replacedNames, node.Name)
+		} else {
+			unreachableNames = append(unreachableNames, node.Name)
+		}
 	}
-	placementMap, err := index.RefreshMap(ctx)
-	if err != nil {
-		return 0, err
+	if len(nodes) == 0 || (isReversible && !mayHoldEveryCopy(len(unreachableNames), len(replacedNames), replicaCount)) {
+		return nil
 	}
-	return placementMap.GetReplicaCount() - 1, nil
+	for prefix, names := range map[string][]string{
+		"the data nodes ": unreachableNames, "the replaced disks of ": replacedNames,
+	} {
+		if slices.Sort(names); len(names) > 0 {
+			causes = append(causes, prefix+strings.Join(names, ", "))
+		}
+	}
+	slices.Sort(causes)
+	return fmt.Errorf("%s do not answer, and may hold the only copies of some objects; "+
+		"start them, or give --force if those disks are lost", strings.Join(causes, " and "))
 }
 
 func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses) error {

@@ -74,7 +74,7 @@ func (s *salvager) listReceiptKeys(found *upload, bucket, key string) (keys []st
 	}
 	for _, id := range ids {
 		// The dropped version may be the copy for which an earlier restore has left its receipt.
-		if slices.ContainsFunc(first.records, func(r record) bool { return r.isDropped }) {
+		if found.isDropped() {
 			id = fmt.Sprint(id, "/", s.report.Lineage)
 		}
 		keys = append(keys, formatReceiptKey(salvagedPrefix, bucket, key, id))

@@ -153,12 +153,16 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	if err := errors.Join(visitErr, ctx.Err()); err != nil {
 		return nil, err
 	}
-	// A replaced disk may have held the other copies of a blob whose last copy is on an unreachable node.
-	unreachableCount := len(s.report.UnreachableNodes)
-	s.report.MayMissUploads = unreachableCount > 0 &&
-		unreachableCount+s.replacedDiskCount >= s.placementMap.GetReplicaCount()
+	s.report.MayMissUploads = mayHoldEveryCopy(
+		len(s.report.UnreachableNodes), s.replacedDiskCount, s.placementMap.GetReplicaCount())
 	s.report.searchedNodes = s.reachableNodes
 	return &s.report, nil
+}
+
+// mayHoldEveryCopy reports whether the unreachable nodes may hold the last copies of a blob. The replaced disks
+// may have held the others.
+func mayHoldEveryCopy(unreachableCount, replacedCount, replicaCount int) bool {
+	return unreachableCount > 0 && unreachableCount+replacedCount >= replicaCount
 }
 
 // loadCluster reads the nodes, and the data keys after the nodes have imported theirs.

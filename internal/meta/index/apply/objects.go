@@ -309,6 +309,9 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	if err := t.applySelfCopy(key, command.Source, &command.Attributes); err != nil {
 		return result, err
 	}
+	if err := t.checkRestoredBlobs(key.current.Blobs); err != nil {
+		return result, err
+	}
 	object := key.current.Object
 	object.Attributes = command.Attributes
 	// The blobs pass to the new version, so the replaced one releases none.

@@ -30,6 +30,8 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
 	t.Settings.RestoreKind = kind
+	// A blob that has moved since the backup is unreadable until background work has copied it.
+	t.Settings.BackgroundPaused = false
 	if t.PlacementMap != nil {
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
@@ -43,6 +45,18 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 
 func (t *Transaction) skipIDsOfEarlierLineages() {
 	t.LastID = max(t.LastID+RestoreIDGap, uint64(t.Lineage)*idsPerMillisecond)
+}
+
+// checkRestoredBlobs refuses a write whose content is blobs of the backup, which may have been collected since.
+// The end of the restore removes the versions and uploads that have such a blob.
+func (t *Transaction) checkRestoredBlobs(blobs []model.BlobRef) error {
+	for _, blob := range blobs {
+		if t.Format >= model.Format4 && t.IsFromBackup(blob.ID.GetGeneration()) {
+			return model.Errorf(model.CodeUnavailable, "blob %s precedes the restore of the index, and may no longer "+
+				"exist; repeat the request after `photostore finish-restore`", blob.ID)
+		}
+	}
+	return nil
 }
 
 // updateClosure applies the fields of command that open a restored cluster.
