@@ -171,6 +171,7 @@ func formatMirror(status statusapi.MirrorStatus) string {
 		}
 	}
 	addCount(status.PendingCount, "pending change")
+	addCount(status.RecheckCount, "pending recheck")
 	addCount(status.FailedCount, "failed change")
 	addCount(status.HeldCount, "held change")
 	addCount(status.DelayedCount, "delayed delete")

@@ -130,7 +130,43 @@ func TestMirrorToMinIO(t *testing.T) {
 	s := connectSites(t, source,
 		source.NewS3Client("gateway-1", func(options *s3.Options) { options.BaseEndpoint = new("http://" + address) }))
 	s.lacksACLs = true
-	testFirstCopyAndChanges(t, s)
+	requireKeysStayDistinct(t, s, testFirstCopyAndChanges(t, s))
+}
+
+// requireKeysStayDistinct changes keys that MinIO takes for "a/b", or refuses.
+func requireKeysStayDistinct(t *testing.T, s *sites, bucket *harness.Bucket) {
+	bucket.PutRandomObject("a/b", 100)
+	s.requireConvergence("photos")
+	expected := s.describeBucket(s.destination, "photos")
+	aliases := []string{"/a/b", "a//b", "a/./b", "a/c/../b"}
+	for _, key := range aliases {
+		bucket.PutRandomObject(key, 100)
+	}
+	s.source.WaitForMirror(func(mirror statusapi.MirrorStatus) bool { return int(mirror.FailedCount) == len(aliases) })
+	require.Equal(t, expected, s.describeBucket(s.destination, "photos"))
+	harness.DeleteKeys(t, bucket, aliases)
+	s.requireConvergence("photos")
+}
+
+func TestMirrorCannotHideAnotherCopy(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	s.source.CreateBucket("photos").PutRandomObject("photo", 100)
+	s.source.CreateBucket("videos")
+	s.startMirror("photos", "videos")
+	s.requireConvergence("photos")
+	s.killMirror()
+	requireRefusal := func(expected string, arguments ...string) {
+		command := s.newMirrorCommand(arguments...)
+		timeout := time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() })
+		defer timeout.Stop()
+		require.Contains(t, harness.RunCommand(t, command).Stderr, expected)
+	}
+	requireRefusal("also copies photos=photos", "videos")
+	requireRefusal("belongs to the mirror from "+s.directory, "photos=copy", "--dir", t.TempDir())
+
+	s.source.Run("mirror", "forget", "second")
+	s.startMirror("videos")
+	s.source.WaitForMirror(harness.IsMirrorComplete)
 }
 
 func TestBucketSettingThatHidesObjectsHidesTheirCopies(t *testing.T) {

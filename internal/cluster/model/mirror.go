@@ -10,7 +10,7 @@ type MirrorReport struct {
 	Directory   string `cbor:"3,keyasint,omitempty"`
 	// ReportedAt is assigned at commit.
 	ReportedAt int64 `cbor:"4,keyasint,omitempty"`
-	// Every change before CurrentAt has been mirrored, or is counted as failed, delayed or held, or waits for the scan.
+	// Every change before CurrentAt has been mirrored, or is counted as failed, delayed, held or to be rechecked.
 	CurrentAt    int64  `cbor:"5,keyasint,omitempty"`
 	PendingCount int64  `cbor:"6,keyasint,omitempty"`
 	FailedCount  int64  `cbor:"7,keyasint,omitempty"`
@@ -24,4 +24,8 @@ type MirrorReport struct {
 	LastError    string `cbor:"14,keyasint,omitempty"`
 	// Every delete before ErasedUntil has reached the destination, and its key has left the mirror's files.
 	ErasedUntil int64 `cbor:"15,keyasint,omitempty"`
+	// RecheckCount counts the comparisons that follow writes without a definite answer. It is stored from Format4.
+	RecheckCount int64 `cbor:"16,keyasint,omitempty"`
+	// Buckets has SOURCE=TARGET for each bucket, in sorted order. It is stored from Format4.
+	Buckets []string `cbor:"17,keyasint,omitempty"`
 }

@@ -29,7 +29,7 @@ func DescribeMirrors(now time.Time, reports []model.MirrorReport) []statusapi.Mi
 			LagSeconds:   float64(max(0, now.UnixMilli()-report.CurrentAt)) / 1000,
 			PendingCount: report.PendingCount, FailedCount: report.FailedCount, DelayedCount: report.DelayedCount,
 			HeldCount: report.HeldCount, HoldReason: report.HoldReason, LastError: report.LastError,
-			ErasedUntil: time.UnixMilli(report.ErasedUntil).UTC(),
+			ErasedUntil: time.UnixMilli(report.ErasedUntil).UTC(), RecheckCount: report.RecheckCount,
 		}
 		if report.IsScanning {
 			mirror.Scan = &statusapi.MirrorScan{DoneCount: report.ScannedCount, ObjectCount: report.ObjectCount}
@@ -67,6 +67,9 @@ func adviseOnMirrors(status *statusapi.Status) (all []statusapi.Advice) {
 			advice.Command = formatCommand("photostore mirror forget", []string{mirror.Name})
 		case status.Settings.IsClosed:
 			continue // The mirror waits for `photostore open`.
+		case lag > maxMirrorLag && mirror.Scan != nil && mirror.LastError == "":
+			advice.Problem = fmt.Sprintf("is %s behind until it has compared every object", lag)
+			advice.Remedy = "do not fail over before that"
 		case lag > maxMirrorLag:
 			advice.Problem = fmt.Sprintf("is %s behind: %s", lag, cmp.Or(mirror.LastError, "no request has failed"))
 			advice.Remedy = "check the destination and the link to it"

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -14,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"photostore/internal/cluster/model"
@@ -39,6 +41,8 @@ type destination struct {
 	client     *s3.Client
 	httpClient *http.Client
 	signer     *v4.Signer
+	// keptProbeKeys has each result of probeKey by its key.
+	keptProbeKeys sync.Map
 }
 
 // location names an object of the destination.
@@ -59,7 +63,7 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
 	})
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	return &destination{config, client, httpClient, signer}
+	return &destination{DestinationConfig: config, client: client, httpClient: httpClient, signer: signer}
 }
 
 // withUnsignedBody lets a body stream. Its Content-MD5 is signed.
@@ -71,6 +75,14 @@ func getStatus(err error) int {
 		return failure.HTTPStatusCode()
 	}
 	return 0
+}
+
+// getErrorCode returns the S3 error code of err, or an empty string.
+func getErrorCode(err error) string {
+	if failure, hasCode := errors.AsType[smithy.APIError](err); hasCode {
+		return failure.ErrorCode()
+	}
+	return ""
 }
 
 // isRefusal reports whether a request has certainly had no effect.

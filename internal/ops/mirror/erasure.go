@@ -44,20 +44,40 @@ func (m *mirror) awaitChanges(ctx context.Context, before int64) error {
 		oldestChange, err := m.queue.findOldestChange()
 		return oldestChange >= before, err
 	})
-	for _, selected := range []lane{laneDeletions, laneRechecks} {
-		var lastRowKey []byte
-		if err == nil {
-			lastRowKey, err = m.queue.findLastTask(selected, encodeTaskKey(selected+1, 0, 0))
+	if err == nil {
+		err = m.awaitDeletions(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	lastRowKey, err := m.queue.findLastTask(laneRechecks, encodeTaskKey(laneRechecks+1, 0, 0))
+	if err != nil || lastRowKey == nil {
+		return err
+	}
+	return m.awaitTasksUpTo(ctx, laneRechecks, lastRowKey)
+}
+
+// awaitDeletions returns when the deletions that wait now have been sent. A later change of a key restarts
+// the delay with another task, which is awaited too.
+func (m *mirror) awaitDeletions(ctx context.Context) error {
+	lastRowKey, err := m.queue.findLastTask(laneDeletions, encodeTaskKey(laneDeletions+1, 0, 0))
+	if err != nil || lastRowKey == nil {
+		return err
+	}
+	newestTime, _ := decodeTaskKey(lastRowKey)
+	for err == nil && lastRowKey != nil {
+		if err = m.awaitTasksUpTo(ctx, laneDeletions, lastRowKey); err == nil {
+			lastRowKey, err = m.queue.findLastDeletion(int64(newestTime))
 		}
-		if err != nil || lastRowKey == nil {
-			continue
-		}
-		err = m.awaitSettledQueue(ctx, func() (bool, error) {
-			remaining, err := m.queue.findLastTask(selected, append(lastRowKey, 0))
-			return remaining == nil, err
-		})
 	}
 	return err
+}
+
+func (m *mirror) awaitTasksUpTo(ctx context.Context, selected lane, lastRowKey []byte) error {
+	return m.awaitSettledQueue(ctx, func() (bool, error) {
+		remaining, err := m.queue.findLastTask(selected, append(lastRowKey, 0))
+		return remaining == nil, err
+	})
 }
 
 // awaitSettledQueue returns when isDone holds, and afterwards no scan runs and no task has failed or is held.

@@ -47,54 +47,81 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		return errors.New("a mirror needs every process of the source cluster to be upgraded to release 0.3.0")
 	}
 	stored, _ := m.queue.getState()
-	for name, targetName := range m.Buckets {
-		target := m.Destination.Endpoint + "/" + targetName
-		if stored.Buckets[name].Target == target {
+	isEmptyByName := map[string]bool{}
+	for name := range m.Buckets {
+		if stored.Buckets[name].Target == m.formatTarget(name) {
 			continue
 		}
 		if sources[name] == nil {
 			return fmt.Errorf("the source has no bucket %q; `photostore bucket list` shows its buckets", name)
 		}
-		var isEmpty bool
-		err := m.repeatUntilSuccess(ctx, func() (err error) {
-			isEmpty, err = m.destination.prepareBucket(ctx, targetName, sources[name])
-			return err
-		})
-		if err == nil && !isEmpty {
-			err = m.beginHold(fmt.Sprintf("the destination bucket %s was not empty", targetName))
-		}
-		if err == nil {
-			err = m.queue.updateState(func(s *state, _ *update) {
-				s.Buckets[name] = bucketState{
-					Target: target, IgnoresACLs: m.ignoresACLs(sources[name]),
-					Scan: scanCursor{Phase: phaseSource, IsFirstCopy: isEmpty},
-				}
-			})
-		}
-		if err != nil {
+		if isEmptyByName[name], err = m.prepareTarget(ctx, sources[name]); err != nil {
 			return err
 		}
 	}
-	return m.queue.updateState(func(s *state, _ *update) {
+	// The source must know of a copy before it exists, and may refuse the buckets that the stored state would lose.
+	if err := m.registerTargets(ctx, sources, isEmptyByName); err != nil {
+		return err
+	}
+	for name, isEmpty := range isEmptyByName {
+		if isEmpty {
+			continue
+		}
+		if err := m.beginHold(fmt.Sprintf("the destination bucket %s was not empty", m.Buckets[name])); err != nil {
+			return err
+		}
+	}
+	return m.queue.updateState(func(s *state, u *update) {
 		maps.DeleteFunc(s.Buckets, func(name string, _ bucketState) bool { return m.Buckets[name] == "" })
-		m.recordBuckets(s, sources)
+		if s.ScanCoversAfter == 0 { // Release 0.3.0 does not store it.
+			s.ScanCoversAfter = findOldestCreation(sources)
+		}
+		for name, isEmpty := range isEmptyByName {
+			s.Buckets[name] = bucketState{Target: m.formatTarget(name), IgnoresACLs: m.ignoresACLs(sources[name])}
+			s.restartScan(u, name, sources[name].CreatedAt)
+			s.editBucket(name, func(bucket *bucketState) { bucket.Scan.IsFirstCopy = isEmpty })
+			s.ErasedUntil = 0
+		}
+		m.recordBuckets(s, u, sources)
 		if s.FollowedAt == 0 {
 			s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, time.Now().UnixMilli()
 		}
 	})
 }
 
+// formatTarget returns bucketState.Target for the name of a source bucket.
+func (m *mirror) formatTarget(name string) string {
+	return m.Destination.Endpoint + "/" + m.Buckets[name]
+}
+
+func (m *mirror) prepareTarget(ctx context.Context, source *model.Bucket) (isEmpty bool, err error) {
+	err = m.repeatUntilSuccess(ctx, func() (err error) {
+		isEmpty, err = m.destination.prepareBucket(ctx, m.Buckets[source.Name], source)
+		return err
+	})
+	return isEmpty, err
+}
+
+// findOldestCreation returns a time, in milliseconds since the Unix epoch, that precedes every object of sources.
+func findOldestCreation(sources map[string]*model.Bucket) int64 {
+	oldest := time.Now().UnixMilli()
+	for _, source := range sources {
+		oldest = min(oldest, source.CreatedAt)
+	}
+	return oldest
+}
+
 // recordBuckets notes a bucket that was created again, and a change to the effect of its objects' ACLs.
-func (m *mirror) recordBuckets(s *state, sources map[string]*model.Bucket) {
+func (m *mirror) recordBuckets(s *state, u *update, sources map[string]*model.Bucket) {
 	for name, source := range sources {
+		if m.ignoresACLs(source) != s.Buckets[name].IgnoresACLs {
+			s.restartScan(u, name, s.FollowedAt)
+		}
 		s.editBucket(name, func(bucket *bucketState) {
 			if !slices.Contains(bucket.IDs, source.ID) {
 				bucket.IDs = append(slices.Clip(bucket.IDs), source.ID)
 			}
-			if ignoresACLs := m.ignoresACLs(source); ignoresACLs != bucket.IgnoresACLs {
-				bucket.IgnoresACLs = ignoresACLs
-				bucket.restartScan()
-			}
+			bucket.IgnoresACLs = m.ignoresACLs(source)
 		})
 	}
 }
@@ -152,7 +179,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 	}
 	changedKeys := changelog.ListChangedKeys(page.Entries)
 	return m.queue.updateState(func(s *state, u *update) {
-		m.recordBuckets(s, sources)
+		m.recordBuckets(s, u, sources)
 		namesByID, isAdded := map[model.BucketID]string{}, map[objectName]bool{}
 		for name, bucket := range s.Buckets {
 			for _, id := range bucket.IDs {
@@ -164,6 +191,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 			if name.Bucket != "" && !isAdded[name] {
 				isAdded[name] = true
 				u.addTask(laneChanges, 0, task{Name: name, ChangedAfter: s.FollowedAt})
+				u.restartDeletionDelay(name)
 			}
 		}
 		s.Position = page.End
@@ -185,14 +213,13 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 			return err
 		}
 	}
-	return m.queue.updateState(func(s *state, _ *update) {
-		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
+	return m.queue.updateState(func(s *state, u *update) {
 		for name := range s.Buckets {
-			s.editBucket(name, func(bucket *bucketState) {
-				bucket.IDs = nil
-				bucket.restartScan()
-			})
+			s.editBucket(name, func(bucket *bucketState) { bucket.IDs = nil })
+			s.restartScan(u, name, s.FollowedAt)
 		}
-		m.recordBuckets(s, sources)
+		m.recordBuckets(s, u, sources)
+		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
+		s.GapEndedAt = time.Now().UnixMilli()
 	})
 }

@@ -61,7 +61,8 @@ func (m *mirror) appendHeldKeys(lines []byte) error {
 		return err
 	}
 	_, err = file.Write(lines)
-	return errors.Join(err, file.Close())
+	// The queue notes that a change is listed, and must not outlast the line.
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // endAcceptedHold releases laneHeld if the operator has called AcceptSource.

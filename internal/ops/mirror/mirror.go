@@ -127,6 +127,7 @@ func (m *mirror) run(ctx context.Context) (err error) {
 		group.Go(func() error { return m.runScans(groupCtx) })
 		group.Go(func() error { return m.runReports(groupCtx) })
 		group.Go(func() error { return m.runErasure(groupCtx) })
+		group.Go(func() error { return m.runTargetChecks(groupCtx) })
 		for selected := range laneCount {
 			group.Go(func() error { return m.dispatchTasks(groupCtx, group, selected) })
 		}

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -38,7 +40,7 @@ var mockSourceBucket = &model.Bucket{ID: 1, Name: "photos"}
 // mockSites is a source and a destination in memory.
 type mockSites struct {
 	mutex               sync.Mutex
-	source, destination map[string]string
+	source, destination map[string]string // destination is nil if its bucket does not exist.
 	log                 []wire.LogEntry
 	report              model.MirrorReport
 	isUnreachable       bool
@@ -68,6 +70,7 @@ func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.Version
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.Format3}}
+	resolution.State.Witness.Index = model.LogIndex(len(s.log))
 	if content, exists := s.source[key]; exists {
 		resolution.Object = &model.Object{Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content))}
 	}
@@ -79,8 +82,14 @@ func openMockContent(_ context.Context, object *model.Object, _, _ int64) (io.Re
 	return io.NopCloser(strings.NewReader(object.Key)), nil
 }
 
-func (*mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryResult, indexquery.State, error) {
-	return indexquery.QueryResult{Objects: &indexquery.ObjectPage{}}, indexquery.State{}, nil
+func (s *mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryResult, indexquery.State, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	page := &indexquery.ObjectPage{}
+	for _, key := range slices.Sorted(maps.Keys(s.source)) {
+		page.Objects = append(page.Objects, indexquery.ListedObject{Key: key})
+	}
+	return indexquery.QueryResult{Objects: page}, indexquery.State{}, nil
 }
 
 func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
@@ -109,6 +118,11 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	switch {
 	case s.isUnreachable:
 		return nil, errors.New("connection refused")
+	case !isObject && request.Method == http.MethodPut:
+		s.destination = map[string]string{}
+	case s.destination == nil:
+		response.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(response, "<Error><Code>NoSuchBucket</Code></Error>")
 	case !isObject:
 		fmt.Fprint(response, "<ListBucketResult/>")
 	case request.Method == http.MethodGet:
@@ -131,8 +145,13 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 // startMockMirror runs a mirror in the caller's synctest bubble until stop is called.
 func startMockMirror(t *testing.T, deleteDelay time.Duration) (s *mockSites, m *mirror, stop func()) {
 	s = &mockSites{source: map[string]string{}, destination: map[string]string{}}
+	m, stop = s.startMirror(t, t.TempDir(), deleteDelay)
+	return s, m, stop
+}
+
+func (s *mockSites) startMirror(t *testing.T, directory string, deleteDelay time.Duration) (m *mirror, stop func()) {
 	m = newMirror(Config{
-		Directory: t.TempDir(), Index: s, Log: s, OpenContent: openMockContent, DeleteDelay: deleteDelay,
+		Directory: directory, Index: s, Log: s, OpenContent: openMockContent, DeleteDelay: deleteDelay,
 		Destination: DestinationConfig{
 			Endpoint: "http://127.0.0.1", Region: defaultRegion, AccessKeyID: "a", SecretAccessKey: "b",
 		},
@@ -143,7 +162,7 @@ func startMockMirror(t *testing.T, deleteDelay time.Duration) (s *mockSites, m *
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, m.run(ctx)) })
 	synctest.Wait()
-	return s, m, func() {
+	return m, func() {
 		cancel()
 		running.Wait()
 	}

@@ -46,10 +46,13 @@ const (
 const (
 	rowState    = 'S'
 	rowCounters = 'C'
-	// rowDeletion maps a key to the time at which the delay of its newest deletion began.
+	// rowDeletion maps a key whose deletion waits to the start of its delay, which follows every change
+	// of the key that the queue has stored. At least one task names the key.
 	rowDeletion = 'D'
 	// rowHeld marks a key that has its one task in laneHeld.
 	rowHeld = 'H'
+	// rowHeldAction maps such a key to its newest action in HeldKeysFile.
+	rowHeldAction = 'A'
 )
 
 // objectName names an object of the source.
@@ -74,6 +77,8 @@ type task struct {
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
 	// MayHaveLateWrite means that the key needs its rechecks once the task has succeeded.
 	MayHaveLateWrite bool `cbor:"6,keyasint,omitempty"`
+	// FirstDelayedAt is zero unless the task continues one of laneDeletions. It is the time of the first of them.
+	FirstDelayedAt int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.
@@ -89,6 +94,8 @@ type counters struct {
 	_            struct{} `cbor:",toarray"`
 	LastSequence uint64
 	TaskCounts   [laneCount]int64
+	// deletionCount counts the rows of kind rowDeletion. It is not stored.
+	deletionCount int64
 }
 
 // queue is the durable state of a mirror. It is safe for concurrent use.
@@ -124,6 +131,9 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 		q.floors[selected], q.cursors[selected] = encodeTaskKey(selected, 0, 0), encodeTaskKey(selected, 0, 0)
 	}
 	err = errors.Join(q.readRow([]byte{rowState}, &q.state), q.readRow([]byte{rowCounters}, &q.counters))
+	if err == nil {
+		q.counters.deletionCount, err = q.countDeletions()
+	}
 	if err == nil && q.state.Format > model.NewestFormat {
 		err = fmt.Errorf("the queue in %s has format %d, which needs a newer release", directory, q.state.Format)
 	}
@@ -175,10 +185,17 @@ func (u *update) deleteRow(rowKey []byte) { u.err = errors.Join(u.err, u.batch.D
 
 // addTask makes a task without a delay independent of the clock.
 func (u *update) addTask(selected lane, delay time.Duration, added task) {
-	dueAt, _ := decodeTaskKey(u.queue.cursors[selected])
+	var earliest int64
 	if delay > 0 {
-		dueAt = max(dueAt, uint64(time.Now().Add(delay).UnixMilli()))
+		earliest = time.Now().Add(delay).UnixMilli()
 	}
+	u.addTaskAt(selected, earliest, added)
+}
+
+// addTaskAt takes a time in milliseconds since the Unix epoch.
+func (u *update) addTaskAt(selected lane, earliest int64, added task) {
+	dueAt, _ := decodeTaskKey(u.queue.cursors[selected])
+	dueAt = max(dueAt, uint64(earliest))
 	u.counters.LastSequence++
 	u.counters.TaskCounts[selected]++
 	u.setRow(encodeTaskKey(selected, dueAt, u.counters.LastSequence), &added)

@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,23 +42,56 @@ func (m *mirror) runReports(ctx context.Context) error {
 		}
 		wasScanning = report.IsScanning
 		// Without a report, the status shows the mirror as down. The follower logs an unreachable source.
-		_, _ = m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report}})
+		if refusal, isRefused := errors.AsType[configurationError](m.commitReport(ctx, report)); isRefused {
+			return refusal
+		}
 		if err := wait.Sleep(ctx, reportInterval); err != nil {
 			return err
 		}
 	}
 }
 
+// registerTargets stores the first report of this process. addedTargets has the buckets that the queue lacks.
+func (m *mirror) registerTargets(
+	ctx context.Context, sources map[string]*model.Bucket, addedTargets map[string]bool,
+) error {
+	report, err := m.buildReport()
+	if err != nil {
+		return err
+	}
+	if len(addedTargets) > 0 || report.IsScanning {
+		report.IsScanning, report.ErasedUntil, report.CurrentAt = true, 0, findOldestCreation(sources)
+	}
+	return m.repeatUntilSuccess(ctx, func() error { return m.commitReport(ctx, report) })
+}
+
+// commitReport returns a configurationError if the source refuses the mirror's name or buckets.
+func (m *mirror) commitReport(ctx context.Context, report model.MirrorReport) error {
+	_, err := m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report}})
+	if code := model.CodeOf(err); code == model.CodeInvalidRequest || code == model.CodeInvalidArgument {
+		return configurationError{err}
+	}
+	return err
+}
+
 func (m *mirror) buildReport() (model.MirrorReport, error) {
 	oldestChange, err := m.queue.findOldestChange()
 	stored, counts := m.queue.getState()
+	if stored.hasUnfinishedScan(counts) {
+		oldestChange = min(oldestChange, stored.ScanCoversAfter)
+	}
 	taskCounts := counts.TaskCounts
 	report := model.MirrorReport{
 		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,
 		PendingCount: taskCounts[laneChanges], FailedCount: taskCounts[laneRetries],
-		DelayedCount: taskCounts[laneDeletions], HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
-		IsScanning: taskCounts[laneScan] > 0 || stored.isScanning(), ErasedUntil: stored.ErasedUntil,
+		DelayedCount: counts.deletionCount, HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
+		IsScanning: stored.hasUnfinishedScan(counts), ErasedUntil: stored.ErasedUntil,
+		RecheckCount: taskCounts[laneRechecks],
 	}
+	for name, targetName := range m.Buckets {
+		report.Buckets = append(report.Buckets, name+"="+targetName)
+	}
+	slices.Sort(report.Buckets)
 	for _, bucket := range stored.Buckets {
 		report.ScannedCount += bucket.Scan.ListedCount
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -20,6 +21,10 @@ type state struct {
 	Buckets map[string]bucketState `cbor:"6,keyasint,omitempty"`
 	// ErasedUntil is model.MirrorReport.ErasedUntil.
 	ErasedUntil int64 `cbor:"7,keyasint,omitempty"`
+	// ScanCoversAfter precedes every change that a running scan has yet to send.
+	ScanCoversAfter int64 `cbor:"8,keyasint,omitempty"`
+	// GapEndedAt follows every change that the mirror has missed in the log.
+	GapEndedAt int64 `cbor:"9,keyasint,omitempty"`
 }
 
 type bucketState struct {
@@ -52,13 +57,30 @@ type scanCursor struct {
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
 }
 
-func (b *bucketState) restartScan() {
-	b.Scan = scanCursor{Phase: phaseSource, Number: b.Scan.Number + 1}
+// restartScan begins the scan of a bucket whose changes after a time may be missing at the destination.
+func (s *state) restartScan(u *update, name string, changedAfter int64) {
+	if s.hasUnfinishedScan(u.counters) {
+		changedAfter = min(changedAfter, s.ScanCoversAfter)
+	}
+	s.ScanCoversAfter = changedAfter
+	s.editBucket(name, func(bucket *bucketState) {
+		bucket.Scan = scanCursor{Phase: phaseSource, Number: bucket.Scan.Number + 1}
+	})
+}
+
+// hasUnfinishedScan reports whether a scan has keys left to list or to compare.
+func (s *state) hasUnfinishedScan(counts counters) bool {
+	return counts.TaskCounts[laneScan] > 0 || s.isScanning()
 }
 
 func (s *state) isScanning() bool {
 	return slices.ContainsFunc(s.listBucketNames(),
 		func(name string) bool { return s.Buckets[name].Scan.Phase != phaseDone })
+}
+
+// followsHistory reports whether source belongs to the log that the mirror follows.
+func (s *state) followsHistory(source *indexquery.State) bool {
+	return source.Lineage == s.Lineage && source.Witness.Group == s.Position.Group
 }
 
 func (s *state) listBucketNames() []string { return slices.Sorted(maps.Keys(s.Buckets)) }

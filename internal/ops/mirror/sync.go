@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ const (
 	outcomeEqual
 	outcomeDeletionDelayed
 	outcomeHeld
+	// outcomeHeldAgain means that the key keeps its task in laneHeld.
+	outcomeHeldAgain
 )
 
 // keySync makes one key equal, on behalf of all its loaded tasks.
@@ -46,16 +49,20 @@ type keySync struct {
 	*mirror
 	name  objectName
 	bytes *semaphore.Weighted
-	// hasChanged means that the key may have changed since it was last made equal.
-	hasChanged bool
 	// ifAbsent is task.IfAbsent of all tasks.
 	ifAbsent bool
 	// mayBeEqual means that a comparison may save the write.
 	mayBeEqual bool
 	// mayHaveLateWrite means that a write had no definite answer.
 	mayHaveLateWrite bool
-	// isDeletionDue means that the key has a rowDeletion whose time has come.
-	isDeletionDue bool
+	// delayedAt is the start of the delay of the key's deletion, or zero if the key has no rowDeletion.
+	delayedAt int64
+	// firstDelayedAt is the oldest storedTask.getFirstDelayTime of the tasks, or zero.
+	firstDelayedAt int64
+	// continuesDeletion means that every task is from laneDeletions.
+	continuesDeletion bool
+	// heldAction is the action of outcomeHeld or outcomeHeldAgain.
+	heldAction string
 	// hasHeldTask means that one of the tasks is from laneHeld.
 	hasHeldTask bool
 }
@@ -63,14 +70,17 @@ type keySync struct {
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
 // if ctx ends or the queue fails.
 func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequence uint64) error {
-	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true}
+	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true, continuesDeletion: true}
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
+		s.continuesDeletion = s.continuesDeletion && loaded.lane == laneDeletions
+		if delayedAt := loaded.getFirstDelayTime(); delayedAt != 0 {
+			s.firstDelayedAt = min(delayedAt, cmp.Or(s.firstDelayedAt, delayedAt))
+		}
 		if loaded.lane != laneChanges || loaded.sequence > syncedSequence {
 			isNeeded, failureCount = true, max(failureCount, loaded.FailureCount)
-			s.hasChanged = s.hasChanged || loaded.ChangedAfter != 0
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
@@ -105,23 +115,26 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 	}
 	if s.hasHeldTask {
 		u.deleteRow(s.name.encodeRowKey(rowHeld))
+		u.deleteRow(s.name.encodeRowKey(rowHeldAction))
 	}
 	switch {
 	case err != nil:
-		retry := task{Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite}
-		if s.hasChanged {
-			retry.ChangedAfter = time.Now().UnixMilli()
+		retry := task{
+			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
+			FirstDelayedAt: s.firstDelayedAt,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
-	case result == outcomeHeld:
+	case result == outcomeHeld || result == outcomeHeldAgain:
 		u.setRow(s.name.encodeRowKey(rowHeld), true)
-		u.deleteRow(s.name.encodeRowKey(rowDeletion))
-		u.addTask(laneHeld, 0, task{Name: s.name})
+		u.setRow(s.name.encodeRowKey(rowHeldAction), s.heldAction)
+		u.removeDeletion(s.name)
+		if result == outcomeHeld {
+			u.addTask(laneHeld, 0, task{Name: s.name})
+		}
 	case result == outcomeDeletionDelayed:
-		u.setRow(s.name.encodeRowKey(rowDeletion), time.Now().UnixMilli())
-		u.addTask(laneDeletions, time.Millisecond, task{Name: s.name, IfAbsent: true})
-	case s.isDeletionDue:
-		u.deleteRow(s.name.encodeRowKey(rowDeletion))
+		u.delayDeletion(task{Name: s.name, IfAbsent: true, FirstDelayedAt: s.firstDelayedAt}, s.delayedAt)
+	case result == outcomeEqual || s.Buckets[s.name.Bucket] == "":
+		u.removeDeletion(s.name)
 	}
 }
 
@@ -163,20 +176,15 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	}
 	// A hold begins before the stored lineage changes.
 	stored, _ := s.queue.getState()
-	if resolution.State.Lineage != stored.Lineage || resolution.State.Witness.Group != stored.Position.Group {
+	if !stored.followsHistory(resolution.State) {
 		return 0, errOtherLineage
 	}
-	var delayedAt int64
-	if s.DeleteDelay > 0 || s.ifAbsent {
-		if err := s.queue.readRow(s.name.encodeRowKey(rowDeletion), &delayedAt); err != nil {
-			return 0, err
-		}
+	if s.delayedAt, err = s.queue.readDeletion(s.name); err != nil {
+		return 0, err
 	}
-	s.isDeletionDue = delayedAt != 0 && time.Since(time.UnixMilli(delayedAt)) >= s.DeleteDelay
-
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
 	switch {
-	case exists && s.ifAbsent:
+	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil
 	case exists:
 		object := *resolution.Object
@@ -184,10 +192,10 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return s.syncObject(ctx, &object, isHolding)
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
-	case s.DeleteDelay > 0 && (s.hasChanged || delayedAt == 0):
-		return outcomeDeletionDelayed, nil
-	case s.DeleteDelay > 0 && !s.isDeletionDue:
-		return outcomeSkipped, nil // The newest deletion has its own task.
+	case s.DeleteDelay > 0:
+		if isDue, err := s.checkDeletionDue(ctx, resolution.State); err != nil || !isDue {
+			return outcomeDeletionDelayed, err
+		}
 	}
 	return s.syncDeletion(ctx, isHolding)
 }
@@ -195,6 +203,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket], s.name.Key} }
 
 func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHolding bool) (outcome, error) {
+	if err := s.destination.checkKey(ctx, s.getTarget()); err != nil {
+		return 0, err
+	}
 	found := difference{isMissing: true}
 	if s.mayBeEqual || isHolding || object.Size > maxUncomparedSize {
 		var err error
@@ -215,6 +226,11 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 }
 
 func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, error) {
+	if err := s.destination.checkKey(ctx, s.getTarget()); errors.Is(err, errKeyNotStorable) {
+		return outcomeEqual, nil // The destination has no object with this key.
+	} else if err != nil {
+		return 0, err
+	}
 	// In a bucket with versioning, each needless delete would add a marker.
 	if s.mayBeEqual || isHolding {
 		header, err := s.destination.headObject(ctx, s.getTarget())
@@ -230,10 +246,19 @@ func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, er
 
 func (s *keySync) holdChange(action string) (outcome, error) {
 	var isHeld bool
-	if err := s.queue.readRow(s.name.encodeRowKey(rowHeld), &isHeld); err != nil || (isHeld && !s.hasHeldTask) {
-		return outcomeSkipped, err
+	var listedAction string
+	s.heldAction = action
+	err := errors.Join(s.queue.readRow(s.name.encodeRowKey(rowHeld), &isHeld),
+		s.queue.readRow(s.name.encodeRowKey(rowHeldAction), &listedAction))
+	switch {
+	case err != nil:
+		return 0, err
+	case !isHeld || s.hasHeldTask:
+		return outcomeHeld, s.recordHeldChange(s.name, action)
+	case listedAction != action:
+		return outcomeHeldAgain, s.recordHeldChange(s.name, action)
 	}
-	return outcomeHeld, s.recordHeldChange(s.name, action)
+	return outcomeHeldAgain, nil
 }
 
 // recordWrite takes and returns the error of a write to the destination.

@@ -171,11 +171,15 @@ func (d *destination) putMultipartObject(ctx context.Context, target location, c
 		})
 	}
 	if err != nil {
-		// If this fails too, the destination's expiry of uploads frees the parts.
-		_, _ = d.client.AbortMultipartUpload(ctx,
-			&s3.AbortMultipartUploadInput{Bucket: &target.bucket, Key: &target.key, UploadId: upload.UploadId})
+		d.abortUpload(ctx, target, upload.UploadId)
 	}
 	return err
+}
+
+// abortUpload ignores a failure, after which the destination's expiry of uploads frees the parts.
+func (d *destination) abortUpload(ctx context.Context, target location, uploadID *string) {
+	_, _ = d.client.AbortMultipartUpload(ctx,
+		&s3.AbortMultipartUploadInput{Bucket: &target.bucket, Key: &target.key, UploadId: uploadID})
 }
 
 func (d *destination) uploadParts(

@@ -15,6 +15,9 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) error {
 		return err
 	}
 	report.ReportedAt = t.batch.time
+	if t.Format < model.Format4 {
+		report.RecheckCount, report.Buckets = 0, nil
+	}
 	index, exists := slices.BinarySearchFunc(reports, report.Name,
 		func(stored model.MirrorReport, name string) int { return cmp.Compare(stored.Name, name) })
 	switch {
@@ -23,6 +26,9 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) error {
 	case command.Forget:
 		return model.Errorf(model.CodeNotFound, "no mirror named %q has reported", report.Name)
 	case exists:
+		if err := checkSameMirror(&reports[index], &report); err != nil && t.Format >= model.Format4 {
+			return err
+		}
 		reports[index] = report
 	case len(reports) == model.MaxMirrorCount:
 		return model.Errorf(model.CodeInvalidRequest, "the cluster has %d mirrors, which is the limit", len(reports))
@@ -31,5 +37,21 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) error {
 	}
 	t.Mirrors = reports
 	t.setRecord(rows.TableMirrors.EncodePrefix(), reports)
+	return nil
+}
+
+// checkSameMirror refuses a report that would hide a queue or a copy of stored, on which `check-erased` relies.
+func checkSameMirror(stored, report *model.MirrorReport) error {
+	const remedy = "choose another --name, or run `photostore mirror forget` if nothing will update that copy again"
+	if stored.Directory != report.Directory || stored.Destination != report.Destination {
+		return model.Errorf(model.CodeInvalidRequest, "the name %q belongs to the mirror from %s to %s; %s",
+			stored.Name, stored.Directory, stored.Destination, remedy)
+	}
+	for _, bucket := range stored.Buckets {
+		if _, isKept := slices.BinarySearch(report.Buckets, bucket); !isKept {
+			return model.Errorf(model.CodeInvalidRequest, "the mirror %q also copies %s, which is not given now; "+
+				"add it, %s", stored.Name, bucket, remedy)
+		}
+	}
 	return nil
 }

@@ -1,0 +1,116 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/indexquery"
+)
+
+// checkDeletionDue reports whether the key, which is absent in source, has had no change for Config.DeleteDelay.
+// It updates keySync.delayedAt.
+func (s *keySync) checkDeletionDue(ctx context.Context, source *indexquery.State) (bool, error) {
+	isDue := func() bool { return s.delayedAt != 0 && time.Since(time.UnixMilli(s.delayedAt)) >= s.DeleteDelay }
+	if !isDue() {
+		return false, nil
+	}
+	// The log that is still unread may hold a newer upload and deletion of the key.
+	for {
+		stored, _ := s.queue.getState()
+		if !stored.followsHistory(source) {
+			return false, errOtherLineage
+		}
+		if stored.Position.Index >= source.Witness.Index {
+			delayedAt, err := s.queue.readDeletion(s.name)
+			s.delayedAt = max(delayedAt, stored.GapEndedAt)
+			return isDue(), err
+		}
+		if err := wait.Sleep(ctx, changelog.PollInterval); err != nil {
+			return false, err
+		}
+	}
+}
+
+// readDeletion returns the value of the key's rowDeletion, or zero.
+func (q *queue) readDeletion(name objectName) (delayedAt int64, err error) {
+	err = q.readRow(name.encodeRowKey(rowDeletion), &delayedAt)
+	return delayedAt, err
+}
+
+func (u *update) hasDeletion(name objectName) bool {
+	if u.counters.deletionCount == 0 {
+		return false
+	}
+	delayedAt, err := u.queue.readDeletion(name)
+	u.err = errors.Join(u.err, err)
+	return delayedAt != 0
+}
+
+// delayDeletion adds a task for the delay that began at delayedAt, or for a new one if that is zero.
+func (u *update) delayDeletion(added task, delayedAt int64) {
+	if !u.hasDeletion(added.Name) {
+		delayedAt = time.Now().UnixMilli()
+		u.setRow(added.Name.encodeRowKey(rowDeletion), delayedAt)
+		u.counters.deletionCount++
+	}
+	u.addTaskAt(laneDeletions, delayedAt+1, added)
+}
+
+// restartDeletionDelay is called for each change of a key in the log.
+func (u *update) restartDeletionDelay(name objectName) {
+	if u.hasDeletion(name) {
+		u.setRow(name.encodeRowKey(rowDeletion), time.Now().UnixMilli())
+	}
+}
+
+func (u *update) removeDeletion(name objectName) {
+	if u.hasDeletion(name) {
+		u.deleteRow(name.encodeRowKey(rowDeletion))
+		u.counters.deletionCount--
+	}
+}
+
+func (q *queue) countDeletions() (count int64, err error) {
+	rows, err := q.database.NewIter(
+		&pebble.IterOptions{LowerBound: []byte{rowDeletion}, UpperBound: []byte{rowDeletion + 1}})
+	if err != nil {
+		return 0, err
+	}
+	for hasRow := rows.First(); hasRow; hasRow = rows.Next() {
+		count++
+	}
+	return count, rows.Close()
+}
+
+// getFirstDelayTime returns the time of the first task of laneDeletions that t is or continues, or zero.
+func (t *storedTask) getFirstDelayTime() int64 {
+	if t.lane != laneDeletions || t.FirstDelayedAt != 0 {
+		return t.FirstDelayedAt
+	}
+	dueAt, _ := decodeTaskKey(t.rowKey)
+	return int64(dueAt)
+}
+
+// findLastDeletion returns the row key of the last task of laneDeletions whose getFirstDelayTime is at most
+// newestTime, or nil.
+func (q *queue) findLastDeletion(newestTime int64) (rowKey []byte, err error) {
+	rows, err := q.database.NewIter(
+		&pebble.IterOptions{LowerBound: []byte{byte(laneDeletions)}, UpperBound: []byte{byte(laneDeletions + 1)}})
+	if err != nil {
+		return nil, err
+	}
+	for hasRow := rows.Last(); hasRow && rowKey == nil && err == nil; hasRow = rows.Prev() {
+		stored := storedTask{lane: laneDeletions, rowKey: rows.Key()}
+		if err = codec.Unmarshal(rows.Value(), &stored.task); stored.getFirstDelayTime() <= newestTime {
+			rowKey = slices.Clone(rows.Key())
+		}
+	}
+	return rowKey, errors.Join(err, rows.Close())
+}

@@ -1,0 +1,66 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+var errKeyNotStorable = errors.New("the destination refuses such a key, or takes it for another")
+
+// invalidKeyCodes are MinIO's refusals of a key. Any other error proves nothing, and fails the change.
+var invalidKeyCodes = []string{"XMinioInvalidObjectName", "XMinioInvalidResourceName"}
+
+// listProbeKeys returns a key for each part of key that a store may change if it treats keys as file paths.
+func listProbeKeys(key string) (probeKeys []string) {
+	addProbe := func(isNeeded bool, probeKey string) {
+		if isNeeded {
+			probeKeys = append(probeKeys, probeKey)
+		}
+	}
+	addProbe(strings.HasPrefix(key, "/"), "/photostore-probe")
+	addProbe(strings.Contains(key, "//"), "photostore//probe")
+	addProbe(strings.Contains("/"+key+"/", "/./"), "photostore/./probe")
+	addProbe(strings.Contains("/"+key+"/", "/../"), "photostore/x/../probe")
+	addProbe(strings.Contains(key, `\`), `photostore\probe`)
+	return probeKeys
+}
+
+// checkKey returns errKeyNotStorable if a request for target could read, replace or delete another key's object.
+func (d *destination) checkKey(ctx context.Context, target location) error {
+	for _, probeKey := range listProbeKeys(target.key) {
+		isKept, isKnown := d.keptProbeKeys.Load(probeKey)
+		if !isKnown {
+			var err error
+			if isKept, err = d.probeKey(ctx, location{target.bucket, probeKey}); err != nil {
+				return fmt.Errorf("test whether the destination keeps the key %q: %w", probeKey, err)
+			}
+			d.keptProbeKeys.Store(probeKey, isKept)
+		}
+		if !isKept.(bool) {
+			return fmt.Errorf("%w, as a test with %q has shown", errKeyNotStorable, probeKey)
+		}
+	}
+	return nil
+}
+
+// probeKey reports whether the store keeps the key of target unchanged. It begins a multipart upload, because
+// the response names the key as the store has read it, and no object changes.
+func (d *destination) probeKey(ctx context.Context, target location) (isKept bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	upload, err := d.client.CreateMultipartUpload(ctx,
+		&s3.CreateMultipartUploadInput{Bucket: &target.bucket, Key: &target.key})
+	if slices.Contains(invalidKeyCodes, getErrorCode(err)) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	d.abortUpload(ctx, target, upload.UploadId)
+	return aws.ToString(upload.Key) == target.key, nil
+}

@@ -1,0 +1,153 @@
+package mirror
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// changeAndWait returns when the mirror has read the change and has had time to send it.
+func (s *mockSites) changeAndWait(key, content string) {
+	s.changeSource(key, content)
+	time.Sleep(2 * logReadDuration)
+}
+
+func TestDeleteAfterAStopGetsItsOwnDelay(t *testing.T) {
+	for name, isUploadMirrored := range map[string]bool{"upload mirrored": true, "upload unread": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, time.Hour)
+				s.changeAndWait("photo", "first")
+				s.changeAndWait("photo", "")
+				if isUploadMirrored {
+					s.changeAndWait("photo", "second")
+				}
+				stop()
+				s.changeSource("photo", "second")
+				time.Sleep(2 * time.Hour)
+				s.changeSource("photo", "")
+				_, stop = s.startMirror(t, m.Directory, time.Hour)
+				defer stop()
+				time.Sleep(time.Hour - time.Second)
+				s.runLocked(func() { require.Contains(t, s.destination, "photo") })
+				time.Sleep(4 * logReadDuration)
+				s.runLocked(func() { require.Empty(t, s.destination) })
+			})
+		})
+	}
+}
+
+func TestDelayedCountIsTheNumberOfDeletedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 24*time.Hour)
+		for range 3 {
+			s.changeAndWait("photo", "content")
+			s.runLocked(func() { require.Zero(t, s.report.DelayedCount) })
+			s.changeAndWait("photo", "")
+			s.runLocked(func() { require.EqualValues(t, 1, s.report.DelayedCount) })
+		}
+		stop()
+		_, stop = s.startMirror(t, m.Directory, 24*time.Hour)
+		defer stop()
+		s.runLocked(func() { require.EqualValues(t, 1, s.report.DelayedCount) })
+	})
+}
+
+func TestErasureWaitsForADeleteWhoseDelayRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, time.Hour)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		s.changeSource("photo", "")
+		deletedAt := time.Now().UnixMilli()
+		for range 6 {
+			time.Sleep(time.Hour / 2)
+			s.changeSource("photo", "")
+			s.runLocked(func() {
+				require.Contains(t, s.destination, "photo")
+				require.LessOrEqual(t, s.report.ErasedUntil, deletedAt)
+			})
+		}
+		time.Sleep(2 * time.Hour)
+		s.runLocked(func() { require.Greater(t, s.report.ErasedUntil, deletedAt) })
+	})
+}
+
+func TestLagCoversObjectsThatTheScanHasNotCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &mockSites{source: map[string]string{"photo": "content"}, writeStatus: http.StatusServiceUnavailable}
+		writtenAt := time.Now().UnixMilli()
+		_, stop := s.startMirror(t, t.TempDir(), 0)
+		defer stop()
+		time.Sleep(4 * logReadDuration)
+		s.runLocked(func() {
+			require.LessOrEqual(t, s.report.CurrentAt, writtenAt)
+			s.writeStatus = 0
+		})
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() {
+			require.Equal(t, s.source, s.destination)
+			require.Greater(t, s.report.CurrentAt, writtenAt)
+		})
+	})
+}
+
+func TestLostDestinationIsFilledAgain(t *testing.T) {
+	for name, destination := range map[string]map[string]string{"removed": nil, "emptied": {}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 0)
+				s.changeSource("other", "content")
+				s.changeAndWait("photo", "content")
+				stop()
+				s.destination = destination
+				_, stop = s.startMirror(t, m.Directory, 0)
+				defer stop()
+				time.Sleep(4 * logReadDuration)
+				s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+			})
+		})
+	}
+}
+
+func TestHeldFileListsTheDeleteOfAHeldKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "first")
+		require.NoError(t, m.beginHold("a test"))
+		for _, content := range []string{"second", "third", ""} {
+			s.changeAndWait("photo", content)
+		}
+		lines, err := os.ReadFile(filepath.Join(m.Directory, HeldKeysFile))
+		require.NoError(t, err)
+		require.Equal(t, `{"action":"replace","bucket":"photos","key":"photo"}`+"\n"+
+			`{"action":"delete","bucket":"photos","key":"photo"}`+"\n", string(lines))
+		s.runLocked(func() { require.EqualValues(t, 1, s.report.HeldCount) })
+	})
+}
+
+func TestReportCountsRechecksUntilALateWriteIsImpossible(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		s.runLocked(func() { s.writeStatus = http.StatusGatewayTimeout })
+		s.changeAndWait("photo", "content")
+		s.runLocked(func() { s.writeStatus = 0 })
+		s.changeAndWait("photo", "")
+		s.runLocked(func() {
+			s.destination["photo"] = "content" // The write without an answer arrives.
+			require.Positive(t, s.report.RecheckCount)
+		})
+		time.Sleep(time.Hour)
+		s.runLocked(func() {
+			require.Zero(t, s.report.RecheckCount)
+			require.Empty(t, s.destination)
+		})
+	})
+}
