@@ -80,6 +80,20 @@ func (m *Map) MeasureRedundancy(partition *Partition, excluded ...model.NodeID) 
 	return lowest
 }
 
+// CountVerifiedCopies returns the CopyCount of a partition with owners, for a caller that has no map.
+// holders are the records of all its holders, from the same epoch.
+func CountVerifiedCopies(partition *Partition, holders []*Node) int {
+	var maxID model.NodeID
+	for _, holder := range holders {
+		maxID = max(maxID, holder.ID)
+	}
+	partial := &Map{header: Header{ReplicaCount: len(partition.Owners)}, nodes: make([]*Node, maxID)}
+	for _, holder := range holders {
+		partial.nodes[holder.ID-1] = holder
+	}
+	return partial.MeasureRedundancy(partition).CopyCount
+}
+
 // measureRedundancyAt returns the redundancy of the blobs that were committed at epoch.
 func (m *Map) measureRedundancyAt(ranges []CopyRange, epoch model.Epoch) (measured Redundancy) {
 	holders := make([]*Node, 0, 2*MaxReplicaCount)

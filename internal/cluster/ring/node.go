@@ -57,6 +57,9 @@ type Health struct {
 	DownSince int64 `cbor:"5,keyasint,omitempty"`
 	// ReturnCount is how often the node has restarted or resumed its heartbeats during the outage.
 	ReturnCount int `cbor:"6,keyasint,omitempty"`
+	// HasFailedDisk means that the node is down only because of its disk: its process sends heartbeats and
+	// serves what it can read. It is never set before format 4.
+	HasFailedDisk bool `cbor:"7,keyasint,omitempty"`
 }
 
 // crashLoopReturnCount returns within one outage are a crash loop.
@@ -93,6 +96,9 @@ type Node struct {
 
 // CanStore reports whether a write to the node is expected to succeed.
 func (n *Node) CanStore() bool { return !n.Health.IsDown && !n.Health.IsFull }
+
+// IsRunning reports whether the node's process is expected to answer a read.
+func (n *Node) IsRunning() bool { return !n.Health.IsDown || n.Health.HasFailedDisk }
 
 // IsMember reports whether the node keeps a share of the ring, even if it is briefly down.
 func (n *Node) IsMember() bool { return n.State == NodeActive && !n.Health.IsDead }

@@ -17,12 +17,12 @@ func (m *Map) RevokeAllConfirmations(format model.Format) *Map {
 	return next.Map
 }
 
-// ListOtherNodes returns the live nodes that are not holders of the partition, newest first. After
-// a restore, any of them may have the blobs, and most likely one that joined after the backup.
+// ListOtherNodes returns the running nodes that are not holders of the partition, newest first. Any of them
+// may have the blobs: an old disk that has returned, or after a restore a node that joined after the backup.
 func (m *Map) ListOtherNodes(partition *Partition) []*Node {
 	var nodes []*Node
 	for node := range m.Nodes() {
-		if !node.Health.IsDown && !partition.IsHolder(node.ID) {
+		if node.IsRunning() && !partition.IsHolder(node.ID) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -76,7 +76,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
-		NeedsSalvage: m.config.Reconciler.GetSavedCheckpoint().NeedsSalvage,
+		NeedsSalvage: m.config.Reconciler.NeedsSalvage(),
 		NeedsErasure: !progress.IsErasureSettled && usage.Failure == nil,
 	}
 	if progress.Epoch != m.assignmentEpoch {

@@ -300,8 +300,9 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 	case task.firstFailure != nil:
 		minDelay, maxDelay := minBackfillRetryDelay, maxBackfillRetryDelay
 		// Collection is off after a restore, whose map does not know where blobs have moved since.
-		task.includesOtherNodes = !r.settings.CollectionEnabled
-		if task.includesOtherNodes {
+		// At any time, an old disk that has returned may have a blob that no holder supplies.
+		task.includesOtherNodes = !r.settings.CollectionEnabled || task.lacksSource
+		if !r.settings.CollectionEnabled {
 			minDelay = minSearchDelay
 		} else if !task.lacksSource {
 			maxDelay = maxBusyRetryDelay

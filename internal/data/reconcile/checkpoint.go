@@ -68,6 +68,20 @@ func (r *Reconciler) ReportSalvage(lineage model.Lineage) {
 	wait.Notify(r.wakeup)
 }
 
+// NeedsSalvage reports whether the disk may hold uploads that a restore has taken from the index. A failed disk
+// saves no checkpoint, so its answer follows the last heartbeat and lasts only as long as the process.
+func (r *Reconciler) NeedsSalvage() bool {
+	usage := r.Store.GetUsage()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	saved, lineage := &r.savedCheckpoint, r.events.state.Lineage
+	if usage.Failure == nil || r.events.assignment == nil {
+		return saved.NeedsSalvage
+	}
+	isUnsearched := saved.NeedsSalvage || (saved.Lineage < lineage && usage.Blobs > 0)
+	return isUnsearched && r.events.salvagedLineage != lineage
+}
+
 func (r *Reconciler) getCheckpointDueTime() time.Time {
 	switch saved := r.GetSavedCheckpoint(); {
 	case r.checkpoint.withoutWitness() == saved.withoutWitness():

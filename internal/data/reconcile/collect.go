@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -19,6 +20,9 @@ const (
 	// auditInterval is the period of the digest comparison of all partitions. It finds what the
 	// incremental mechanisms have missed.
 	auditInterval = 6 * time.Hour
+	// The delay before another attempt to drop a partition doubles between these bounds.
+	minDropRetryDelay = 250 * time.Millisecond
+	maxDropRetryDelay = 4 * time.Second
 )
 
 type collectionKind uint8
@@ -37,6 +41,8 @@ type collectionTask struct {
 	scan
 	kind  collectionKind
 	dueAt time.Time
+	// backoff spaces the attempts of a deferred drop.
+	backoff wait.Backoff
 }
 
 type collectionState struct {
@@ -226,11 +232,16 @@ func (r *Reconciler) collectGarbage(ctx context.Context) error {
 	if !v.isDeletionAllowed {
 		return errCollectionDisabled
 	}
-	var unfinished []*collectionTask
+	var unfinished, deferred []*collectionTask
 	for index, result := range comparisons {
 		task := c.tasks[index]
 		if len(result.missing) > 0 && result.owner != nil && result.owner.Confirmed == r.assignment.Node.Incarnation {
 			r.losses[task.partition] = struct{}{}
+		}
+		if task.kind == collectDrop && result.isDropDeferred && r.hasBlobs(task.partition, 0, unboundedGeneration) {
+			task.dueAt = now.Add(task.backoff.Advance(minDropRetryDelay, maxDropRetryDelay))
+			deferred = append(deferred, task)
+			continue
 		}
 		if result.next == nil {
 			r.finishCollection(task)
@@ -240,6 +251,10 @@ func (r *Reconciler) collectGarbage(ctx context.Context) error {
 		unfinished = append(unfinished, task)
 	}
 	c.tasks = slices.Replace(c.tasks, 0, len(comparisons), unfinished...)
+	if len(deferred) > 0 {
+		c.tasks = append(c.tasks, deferred...)
+		c.sortTasks()
+	}
 	return nil
 }
 

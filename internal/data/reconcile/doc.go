@@ -12,9 +12,9 @@
 //   - Heartbeats only schedule work. Every deletion and confirmation rests on a view: one
 //     linearizable read of the index that checkView has accepted (I10).
 //   - A blob is deleted only below the view's floor, where it can no longer be committed (I4), and
-//     only if the view shows that it is not indexed or that the node is no holder (I5). A node that
-//     is no holder needs no floor for an indexed blob. A view in which the node is retired covers all
-//     blobs that were stored before it.
+//     only if the view shows that it is not indexed or that the node is no holder and the holders have
+//     N verified copies (I5). In the second case an indexed blob needs no floor, and a view in which the
+//     node is retired covers all blobs that were stored before it.
 //   - A deletion or a copy happens in the step that read its view, and steps never overlap. Copying
 //     and deleting therefore cannot race, and a blob that is purged during its copy is found in
 //     the deletion log afterwards.

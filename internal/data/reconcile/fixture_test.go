@@ -319,6 +319,9 @@ func (f *fixture) readPartition(query *indexquery.PartitionQuery) *indexquery.Pa
 	record := f.placementMap.GetPartition(query.Partition)
 	page := &indexquery.PartitionPage{Record: *record}
 	page.Holders, _ = f.placementMap.AppendReadOrder(nil, record)
+	if query.IncludeOtherNodes {
+		page.OtherNodes = f.placementMap.ListOtherNodes(record)
+	}
 	for _, ref := range f.listIndexed(query.Partition) {
 		switch {
 		case ref.ID.Compare(query.From) < 0:

@@ -27,6 +27,8 @@ const (
 	maxIdleDelay = time.Minute
 	// errorDelay, with as much jitter again, follows a step that failed.
 	errorDelay = 500 * time.Millisecond
+	// detectionIntervalCount heartbeat intervals exceed the time that a new leader takes to mark a node as down.
+	detectionIntervalCount = 12
 )
 
 // Index is the metadata group. *metaclient.Client implements it.
@@ -73,6 +75,8 @@ type pendingEvents struct {
 	state      indexquery.State
 	settings   model.Settings
 	assignment *ring.Assignment
+	// heartbeatInterval is the interval in the last reply.
+	heartbeatInterval time.Duration
 	// salvagedLineage is the newest argument of ReportSalvage.
 	salvagedLineage model.Lineage
 	// auditRequest is nil unless a caller of RunAudit waits for an audit to start.
@@ -121,6 +125,10 @@ type Reconciler struct {
 	collection collectionState
 	// runningAudit is nil unless a caller of RunAudit waits for the audit in progress.
 	runningAudit *auditRequest
+	// earliestDropAt is when the leader has noticed every holder that stopped before this node's last return.
+	earliestDropAt time.Time
+	// erasure is the progress of a retired node through its partitions.
+	erasure erasureCursor
 	// areKeysErased is valid for the current record of this node in the assignment.
 	areKeysErased bool
 	// retryAt delays all work after an error.
@@ -156,7 +164,7 @@ func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 	if reply.Assignment != nil || reply.State.Index != r.events.state.Index || reply.Settings != r.events.settings {
 		wait.Notify(r.wakeup)
 	}
-	r.events.state, r.events.settings = reply.State, reply.Settings
+	r.events.state, r.events.settings, r.events.heartbeatInterval = reply.State, reply.Settings, reply.Interval
 	if reply.Assignment != nil {
 		r.events.assignment = reply.Assignment
 	}
@@ -276,6 +284,9 @@ func (r *Reconciler) adoptEvents() {
 			// A crash loses the part of the count that was confirmed but not saved.
 			r.checkpoint.CopiedBytes = max(r.checkpoint.CopiedBytes, node.CopiedBytes)
 			r.backfill = backfillState{peerRetryAt: map[model.NodeID]time.Time{}}
+		}
+		if isNewIncarnation || previous.Node.Health.ReturnCount < node.Health.ReturnCount {
+			r.earliestDropAt = r.Clock().Add(detectionIntervalCount * received.heartbeatInterval)
 		}
 		r.areKeysErased = r.areKeysErased && !isNewLineage && previous.Node.Version == node.Version
 		r.planSkippedComparisons()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -15,6 +16,14 @@ import (
 type KeyEraser interface {
 	// EraseKeys stops acknowledging blobs under the stored keys, then calls selectKeys and erases its result.
 	EraseKeys(selectKeys func() ([]model.DataKey, error)) error
+}
+
+// erasureCursor is the position of a retired node's pass over its partitions.
+type erasureCursor struct {
+	partition model.PartitionID
+	// retryAt is the start of the next pass, which follows one that has kept blobs.
+	retryAt time.Time
+	backoff wait.Backoff
 }
 
 // IsRetired reports whether the last heartbeat has shown this node as retired.
@@ -32,13 +41,13 @@ func (r *Reconciler) getRetirementDueTime() time.Time {
 	if r.Keys == nil || r.assignment.Node.State != ring.NodeRetired || r.isErasureSettled() {
 		return dueNever
 	}
-	return dueNow
+	return r.erasure.retryAt
 }
 
 // eraseRetiredDisk deletes one page of blobs. When none is left, it erases their bytes and then the data keys.
 func (r *Reconciler) eraseRetiredDisk(ctx context.Context) error {
-	if ids := r.listFirstBlobs(); len(ids) > 0 {
-		return r.deleteRetiredBlobs(ctx, ids)
+	if r.Store.GetUsage().Blobs > 0 {
+		return r.deleteRetiredBlobs(ctx)
 	}
 	err := r.Store.WaitUntilErased(ctx)
 	if err == nil {
@@ -50,36 +59,69 @@ func (r *Reconciler) eraseRetiredDisk(ctx context.Context) error {
 	return err
 }
 
-func (r *Reconciler) listFirstBlobs() (ids []model.BlobID) {
+// listNextBlobs returns one page of the stored blobs from the cursor on, with a query for each of their partitions.
+func (r *Reconciler) listNextBlobs() (queries []indexquery.Query, ids [][]model.BlobID) {
+	rowCount := 0
 	for _, partition := range r.Store.ListPartitions() {
-		for _, stored := range r.Store.List(partition, model.BlobID{}, maxRowsPerRead-len(ids)) {
-			ids = append(ids, stored.Ref.ID)
+		if partition < r.erasure.partition {
+			continue
 		}
-		if len(ids) == maxRowsPerRead {
+		var partitionIDs []model.BlobID
+		for _, stored := range r.Store.List(partition, model.BlobID{}, maxRowsPerRead-rowCount) {
+			partitionIDs = append(partitionIDs, stored.Ref.ID)
+		}
+		queries = append(queries, indexquery.Query{Partition: &indexquery.PartitionQuery{Partition: partition}})
+		ids, rowCount = append(ids, partitionIDs), rowCount+len(partitionIDs)
+		if rowCount == maxRowsPerRead || len(queries) == maxScansPerRead {
 			break
 		}
 	}
-	return ids
+	return queries, ids
 }
 
-// deleteRetiredBlobs needs no floor (I5), because ids were stored before its view.
-func (r *Reconciler) deleteRetiredBlobs(ctx context.Context, ids []model.BlobID) error {
-	if _, err := r.confirmRetirement(ctx); err != nil {
+// deleteRetiredBlobs needs no floor (I5), because the blobs were stored before its view. It passes over the
+// partitions for which canDrop is false, and returns to them after a delay.
+func (r *Reconciler) deleteRetiredBlobs(ctx context.Context) error {
+	queries, ids := r.listNextBlobs()
+	if len(queries) == 0 {
+		r.erasure.partition = 0
+		r.erasure.retryAt = r.Clock().Add(r.erasure.backoff.Advance(minDropRetryDelay, maxDropRetryDelay))
+		return nil
+	}
+	v, err := r.readRetiredView(ctx, queries)
+	if err != nil {
 		return err
 	}
-	r.metrics.deletedBlobs.WithLabelValues(reasonMoved).Add(float64(len(ids)))
-	return r.Store.Delete(ids...)
+	var droppedIDs []model.BlobID
+	for index, result := range v.results {
+		r.erasure.partition = result.Partition.Record.ID
+		if r.canDrop(result.Partition) {
+			droppedIDs = append(droppedIDs, ids[index]...)
+		} else {
+			r.erasure.partition++
+		}
+	}
+	r.metrics.deletedBlobs.WithLabelValues(reasonMoved).Add(float64(len(droppedIDs)))
+	return r.Store.Delete(droppedIDs...)
 }
 
-// confirmRetirement returns the index's data keys, if the same view shows the node as retired and allows
-// deletion. No acknowledgement from before that view can be committed any more (I1), so I11 still holds.
+// confirmRetirement returns the index's data keys from a view in which the node is retired. No acknowledgement
+// from before that view can be committed any more (I1), so I11 still holds.
 func (r *Reconciler) confirmRetirement(ctx context.Context) ([]model.DataKey, error) {
-	mapQuery := indexquery.Query{MapSince: &r.assignment.Header.Epoch}
-	v, err := r.readView(ctx, []indexquery.Query{mapQuery})
 	// Format 1 has no data keys, and a member of release 0.1.0 refuses the query for them.
-	if err == nil && v.state.Format >= model.Format2 {
-		v, err = r.readView(ctx, []indexquery.Query{mapQuery, {DataKeys: true}})
+	if v, err := r.readRetiredView(ctx, nil); err != nil || v.state.Format < model.Format2 {
+		return nil, err
 	}
+	v, err := r.readRetiredView(ctx, []indexquery.Query{{DataKeys: true}})
+	if err != nil {
+		return nil, err
+	}
+	return v.results[0].DataKeys, nil
+}
+
+// readRetiredView answers queries, if the same view shows the node as retired and allows deletion.
+func (r *Reconciler) readRetiredView(ctx context.Context, queries []indexquery.Query) (*view, error) {
+	v, err := r.readView(ctx, append([]indexquery.Query{{MapSince: &r.assignment.Header.Epoch}}, queries...))
 	if err != nil {
 		return nil, err
 	}
@@ -92,5 +134,6 @@ func (r *Reconciler) confirmRetirement(ctx context.Context) ([]model.DataKey, er
 	if changes := v.results[0].Map; changes == nil || slices.ContainsFunc(changes.Nodes, isActiveAgain) {
 		return nil, errors.New("the index does not show this node as retired")
 	}
-	return v.results[len(v.results)-1].DataKeys, nil
+	v.results = v.results[1:]
+	return v, nil
 }

@@ -44,6 +44,8 @@ type comparison struct {
 	owner *ring.Owner
 	// missing are in the index, and are absent or corrupt on the disk.
 	missing []model.BlobRef
+	// isDropDeferred means that the node is no holder, and keeps the indexed blobs because canDrop is false.
+	isDropDeferred bool
 	// next is where the scan continues, or nil if it is complete.
 	next *model.BlobID
 }
@@ -121,12 +123,13 @@ func (r *Reconciler) compareScans(ctx context.Context, scans []*scan) (*view, []
 func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPage) (comparison, error) {
 	r.metrics.listedRows.Add(float64(len(page.Blobs)))
 	result := comparison{page: page, owner: page.Record.FindOwner(r.assignment.Node.ID)}
-	if !isHolder(page, &r.assignment.Node) {
+	if r.canDrop(page) {
 		if r.hasBlobs(s.partition, v.state.Floor, s.until) {
 			result.next = page.Next
 		}
 		return result, r.deleteMovedBlobs(v, page)
 	}
+	result.isDropDeferred = !isHolder(page, &r.assignment.Node)
 	if s.isProbing {
 		s.isProbing = false
 		if page.DigestBefore != r.Store.ComputeDigestBelow(s.partition, s.from.GetGeneration()) {
@@ -147,8 +150,15 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 	return result, r.deleteBlobs(v, unindexed, reasonOrphan)
 }
 
-// deleteMovedBlobs requires that the node is no holder in page. A blob that page lists needs no floor: it has
-// been committed, so the partition's holders have it (I1, I3), and it cannot be committed again (I2).
+// canDrop reports whether the node may delete indexed blobs of the page's partition (I5). The holders had
+// N copies when the node was released, but may have lost all of them since.
+func (r *Reconciler) canDrop(page *indexquery.PartitionPage) bool {
+	return !isHolder(page, &r.assignment.Node) && !r.Clock().Before(r.earliestDropAt) &&
+		ring.CountVerifiedCopies(&page.Record, page.Holders) == len(page.Record.Owners)
+}
+
+// deleteMovedBlobs requires canDrop. A blob that page lists needs no floor: it has been
+// committed, so the partition's holders have it (I1, I3), and it cannot be committed again (I2).
 func (r *Reconciler) deleteMovedBlobs(v *view, page *indexquery.PartitionPage) error {
 	_, ids := diffBlobs(nil, r.listStored(page.Record.ID, model.BlobID{}, model.FirstBlobID(v.state.Floor)))
 	for _, ref := range page.Blobs {

@@ -182,7 +182,8 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 		if err := d.placementMap.CheckRegistration(&registration); err != nil {
 			return nil, err
 		}
-		if request.Report.DiskError == "" && len(d.registrations) < maxRegistrationCount {
+		// A disk with an error registers too, because it may hold the only copies. Its next heartbeat marks it as dead.
+		if len(d.registrations) < maxRegistrationCount {
 			d.registrations[registration.Disk] = pendingRegistration{*request, d.clock}
 		}
 		return reply, nil

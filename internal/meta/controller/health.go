@@ -27,7 +27,10 @@ func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View
 		return node.Health
 	case seen.report.DiskError != "":
 		downSince := cmp.Or(node.Health.DownSince, now.UnixMilli())
-		return ring.Health{IsDown: true, IsDead: true, DownSince: downSince, ReturnCount: node.Health.ReturnCount}
+		return ring.Health{
+			IsDown: true, IsDead: true, DownSince: downSince, ReturnCount: node.Health.ReturnCount,
+			HasFailedDisk: view.State.Format >= model.Format4,
+		}
 	}
 	health := d.assessRunningNode(now, node, view)
 	health.IsFull, health.IsSlow = seen.report.IsFull, seen.report.IsSlow
@@ -35,7 +38,7 @@ func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View
 }
 
 func assessSilentNode(now time.Time, health ring.Health, repairDelay time.Duration) ring.Health {
-	health.IsDown, health.IsFull, health.IsSlow = true, false, false
+	health.IsDown, health.IsFull, health.IsSlow, health.HasFailedDisk = true, false, false, false
 	// A wall clock that jumped backward must not postpone the repair.
 	if health.DownSince == 0 || time.UnixMilli(health.DownSince).After(now.Add(repairDelay)) {
 		health.DownSince = now.UnixMilli()
