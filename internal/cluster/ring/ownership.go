@@ -68,7 +68,7 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 			if kept := previous.FindOwner(claim.Node); kept != nil {
 				owner = *kept
 			} else {
-				partition.ChangedEpoch = b.GetEpoch()
+				partition.ChangedEpoch, owner.Confirmed = b.GetEpoch(), b.findRevokedConfirmation(previous, claim.Node)
 			}
 			partition.Owners[index] = owner
 		}
@@ -93,6 +93,18 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 			}
 		}
 	}
+}
+
+// findRevokedConfirmation returns the earlier incarnation in which a former owner was confirmed, or zero.
+// Such a node has erased nothing since, so it returns like a restarted owner and need not read its copies.
+func (b *mapBuilder) findRevokedConfirmation(partition *Partition, id model.NodeID) model.Incarnation {
+	for _, retained := range partition.RetainedRanges {
+		isRevoked := retained.Node == id && retained.From == 0 && retained.Incarnation != b.GetNode(id).Incarnation
+		if isRevoked && b.environment.Format >= model.Format4 {
+			return retained.Incarnation
+		}
+	}
+	return 0
 }
 
 func (b *mapBuilder) confirmPartitions(confirm *Confirm) error {

@@ -55,22 +55,3 @@ func (a *Auditor) getFileSize(number segment.Number) int64 {
 	}
 	return size
 }
-
-// checkActiveSegment handles the removal of the active segment's file by another program. Writes
-// through its open descriptor would still succeed, so it seals the segment and flags its blobs.
-func (s *Store) checkActiveSegment() {
-	s.mutex.RLock()
-	active := s.catalog.ActiveSegment
-	s.mutex.RUnlock()
-	if active == nil {
-		return
-	}
-	if _, err := s.directory.statSegment(active.Number); !isNotExist(err) {
-		return
-	}
-	s.sealSegment(active)
-	auditor := s.NewAuditor()
-	for _, e := range s.collectEntries(active.Number) {
-		_ = auditor.CheckBlob(e.GetRef(), false) // The check reports through OnCorrupt.
-	}
-}

@@ -103,11 +103,11 @@ func (s *Store) selectSegmentToCopy() *catalog.Segment {
 		garbageBytes := seg.GetGarbageBytes() - s.countFutureHoleBytes(seg)
 		isCopyable := seg.CorruptCount == 0 && !seg.HasUnreadablePages
 		hasEnoughGarbage := garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.AllocatedBytes*minPercent
-		if isCopyable && hasEnoughGarbage {
+		if isCopyable && (hasEnoughGarbage || seg.UnerasedPageCount > 0) {
 			if best == nil || garbageBytes*best.AllocatedBytes > bestGarbageBytes*seg.AllocatedBytes {
 				best, bestGarbageBytes = seg, garbageBytes
 			}
-		} else if len(seg.UnsyncedDeletions) == 0 && !seg.NeedsErasure() && !seg.HasUnsavedFlags {
+		} else if len(seg.UnsyncedDeletions)+seg.UnerasedPageCount == 0 && !seg.NeedsErasure() && !seg.HasUnsavedFlags {
 			delete(s.catalog.ChangedSegments, seg.Number)
 		}
 	}

@@ -31,6 +31,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
+	"photostore/internal/cluster/model"
 	"photostore/internal/data/catalog"
 	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/segment"
@@ -64,7 +65,7 @@ func (s *Store) CountUnerasedBytes() (totalBytes int64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, seg := range s.catalog.ChangedSegments {
-		totalBytes += seg.UnerasedBytes
+		totalBytes += seg.UnerasedBytes + int64(seg.UnerasedPageCount)*pageSize
 	}
 	return totalBytes
 }
@@ -82,6 +83,12 @@ func (s *Store) WaitUntilErased(ctx context.Context) error {
 				return err
 			})
 		}
+	}
+	hasUnerasedPages := func(seg *catalog.Segment) bool { return seg.UnerasedPageCount > 0 }
+	if seg := s.findChangedSegment(hasUnerasedPages); err == nil && seg != nil {
+		return model.Errorf(model.CodeUnavailable,
+			"%s has unreadable pages that hold deleted bytes until compaction has removed the file",
+			seg.Number.FormatFileName(segment.RecordSuffix))
 	}
 	return err
 }
@@ -170,7 +177,7 @@ func (s *Store) runErasures(erasures []*segmentErasure) error {
 	return err
 }
 
-// recordErasure reports whether the segment has no further pending erasure.
+// recordErasure reports whether all durable deletions of the segment are erased.
 func (s *Store) recordErasure(erasure *segmentErasure) (isComplete bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -180,7 +187,7 @@ func (s *Store) recordErasure(erasure *segmentErasure) (isComplete bool) {
 	if !seg.NeedsErasure() {
 		seg.PendingErasures, seg.HasRecoveredErasures = nil, false
 	}
-	return !seg.NeedsErasure()
+	return !seg.NeedsErasure() && seg.UnerasedPageCount == 0
 }
 
 // eraseExtents punches the holes, and overwrites the rest of the extents. It syncs nothing.
@@ -208,9 +215,13 @@ func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) error {
 		}
 		for _, edge := range []segment.Extent{{Start: erased.Start, End: hole.Start}, {Start: hole.End,
 			End: erased.End}} {
-			if err := overwriteWithZeros(files.job, file, edge); err != nil {
+			unreadablePageCount, err := overwriteWithZeros(files.job, file, edge)
+			if err != nil {
 				return err
 			}
+			s.mutex.Lock()
+			seg.UnerasedPageCount += unreadablePageCount
+			s.mutex.Unlock()
 		}
 	}
 	return nil
@@ -259,31 +270,32 @@ func (s *Store) deallocateBlocks(seg *catalog.Segment, file vfs.File, garbage se
 
 // overwriteWithZeros writes only where a page is readable and not zero. It therefore fills no hole,
 // extends no file, and does not fail on the bad sector for which a record was replaced.
-func overwriteWithZeros(job *diskqueue.Job, file vfs.File, erased segment.Extent) error {
+func overwriteWithZeros(job *diskqueue.Job, file vfs.File, erased segment.Extent) (unreadablePageCount int, _ error) {
 	const chunkBytes = 1 << 20
+	reader := zeroFillingReader{file: file}
 	content := buffer.Get(int(min(erased.GetSize(), chunkBytes)))
 	defer content.Release()
 	for start := erased.Start; start < erased.End; start += chunkBytes {
 		chunk := content.Bytes[:min(erased.End-start, chunkBytes)]
 		beginCachedRead(job, file, segment.Extent{Start: start, End: start + int64(len(chunk))})
-		length, err := (&zeroFillingReader{file: file}).ReadAt(chunk, start)
+		length, err := reader.ReadAt(chunk, start)
 		if err != nil && !errors.Is(err, io.EOF) {
-			return err
+			return 0, err
 		}
 		for _, run := range findNonzeroPages(chunk[:length], start) {
 			zeros := chunk[run.Start-start : run.End-start]
 			clear(zeros)
 			if _, err := file.WriteAt(zeros, run.Start); err != nil {
-				return err
+				return 0, err
 			}
 			// Dirty pages that accumulated would reach the disk in one burst, with the fsync of a commit.
 			job.BeginOperation(diskqueue.Write, run.GetSize())
 			if err := writeBack(file, run); err != nil {
-				return err
+				return 0, err
 			}
 		}
 	}
-	return nil
+	return reader.unreadablePageCount, nil
 }
 
 // findNonzeroPages returns the runs of pages that hold a byte other than zero, in content that was

@@ -11,6 +11,8 @@ type Entry struct {
 	// Corrupt is set when the copy failed a verification. The copy is kept, since it may be the only
 	// one, until PutAsync replaces it, Delete removes it or Verify succeeds.
 	Corrupt bool
+	// IsRecovered means that an earlier process wrote the record. Open may know it only from an index file.
+	IsRecovered bool
 }
 
 // ListPartitions returns the partitions that hold blobs, in ascending order.
@@ -33,7 +35,7 @@ func (s *Store) List(id model.PartitionID, from model.BlobID, limit int) []Entry
 	page := s.listEntries(id, from, limit)
 	result := make([]Entry, len(page))
 	for index, e := range page {
-		result[index] = Entry{Ref: e.GetRef(), Corrupt: e.IsCorrupt()}
+		result[index] = Entry{Ref: e.GetRef(), Corrupt: e.IsCorrupt(), IsRecovered: e.Segment <= s.lastRecoveredNumber}
 	}
 	return result
 }

@@ -23,7 +23,7 @@ func (s *Store) recoverState() error {
 	for _, name := range names {
 		if number, ok := segment.ParseFileName(name, segment.RecordSuffix); ok {
 			numbers = append(numbers, number)
-			s.writer.lastNumber = number
+			s.writer.lastNumber, s.lastRecoveredNumber = number, number
 		}
 	}
 	stored, err := s.directory.readIdentity()
@@ -146,16 +146,28 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	if err != nil {
 		return nil, nil, err
 	}
-	seg := &catalog.Segment{Number: number}
+	seg := &catalog.Segment{Number: number, Inode: getInode(info), MinFileSize: info.Size()}
+	deletions, err := d.readFile(number.FormatFileName(segment.DeletionSuffix), nil)
+	areDeletionsLost := isUnreadable(err)
+	if areDeletionsLost {
+		l.store.options.Logger.Error("deletion file is unreadable; scanning its segment",
+			"segment", number, "error", err)
+		deletions, err = nil, d.discardDeletionFile(number)
+	}
+	if err != nil && !isNotExist(err) {
+		return nil, nil, err
+	}
 	// An index file of zeros has a valid checksum only when empty, and an empty one saves no scan.
 	content, err := d.readChecksummedFile(number.FormatFileName(segment.IndexSuffix), l.content)
-	if err == nil && len(content) > 0 {
+	if err == nil && len(content) > 0 && !areDeletionsLost {
 		l.content, l.entries = content, segment.DecodeIndexFile(l.entries[:0], number, content)
 	} else {
 		l.entries, err = l.store.rebuildIndexFile(seg, info.Size())
 		if err != nil {
 			return nil, nil, fmt.Errorf("scan %s: %w", number.FormatFileName(segment.RecordSuffix), err)
 		}
+		// The scan may have appended this marker to the file.
+		deletions = append(deletions[:len(deletions)-len(deletions)%segment.DeletionSize], segment.StrayBytesMarker...)
 	}
 	entries := l.entries
 	seg.IsolatesAlignedRecords = !seg.HasUnreadablePages && areAlignedRecordsIsolated(entries, d.geometry)
@@ -168,11 +180,8 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	if !d.holesKeepSpace {
 		seg.AllocatedBytes = min(seg.AllocatedBytes, getAllocatedBytes(info))
 	}
-	deletions, err := d.readFile(number.FormatFileName(segment.DeletionSuffix), l.content)
-	if isNotExist(err) {
+	if len(deletions) == 0 {
 		return seg, entries, nil
-	} else if err != nil {
-		return nil, nil, err
 	}
 	entries, pending := segment.ApplyDeletions(entries, deletions)
 	// A gap in a segment with unreadable pages may hold a record that the scan could not see.
@@ -181,8 +190,23 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	} else {
 		seg.ScheduleErasure(pending.Records...)
 	}
-	seg.HasRecoveredErasures, seg.HasRecoveredDeletions = seg.NeedsErasure(), seg.NeedsErasure()
+	seg.HasRecoveredErasures, seg.HasRecoveredDeletions = seg.NeedsErasure(), seg.NeedsErasure() && !areDeletionsLost
 	return seg, entries, nil
+}
+
+// discardDeletionFile removes the index file first, because that lists the erased records too. A scan
+// finds only the deleted records that are not erased yet, and the comparison with the index deletes them again.
+func (d *directory) discardDeletionFile(number segment.Number) error {
+	if d.isReadOnly {
+		return nil
+	}
+	if err := d.removeFile(number.FormatFileName(segment.IndexSuffix)); err != nil {
+		return err
+	}
+	if err := d.sync(); err != nil {
+		return err
+	}
+	return d.removeFile(number.FormatFileName(segment.DeletionSuffix))
 }
 
 // rebuildIndexFile scans a segment on the medium. It syncs the segment first, because a killed

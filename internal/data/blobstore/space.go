@@ -100,12 +100,12 @@ func (s *Store) reportDeletedBytes(recordBytes int64) {
 }
 
 // CheckDisk measures the free space, and fails the disk if the directory was wiped, replaced or
-// unmounted. It returns the disk's failure. Call it about once a second.
+// unmounted. It also calls checkSegmentFiles. It returns the disk's failure. Call it about once a second.
 func (s *Store) CheckDisk() error {
 	if err := s.checkDirectory(); err != nil {
 		return s.classifyWriteError(err)
 	}
-	s.checkActiveSegment()
+	s.checkSegmentFiles()
 	totalBytes, freeBytes := int64(unlimitedBytes), int64(unlimitedBytes)
 	if usage, err := s.directory.fs.GetDiskUsage(s.directory.path); err == nil {
 		totalBytes, freeBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)

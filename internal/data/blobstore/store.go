@@ -69,7 +69,8 @@ type Options struct {
 
 // Store is an open data directory.
 //
-// Lock order: maintenanceMutex, commitMutex, identityMutex, mutex. No I/O happens under mutex.
+// Lock order: fileCheckMutex, maintenanceMutex, commitMutex, identityMutex, mutex. No I/O happens
+// under mutex.
 type Store struct {
 	options   Options
 	diskID    model.DiskID
@@ -78,6 +79,13 @@ type Store struct {
 	queue     commitQueue
 
 	admission cacheAdmission
+
+	// lastRecoveredNumber is the highest segment number that Open found.
+	lastRecoveredNumber segment.Number
+
+	// fileCheckMutex serializes checkSegmentFiles, and guards uncheckedSegments: the rest of its pass.
+	fileCheckMutex    sync.Mutex
+	uncheckedSegments []*catalog.Segment
 
 	// identityMutex serializes the uses of the identity and progress files, and guards their contents.
 	identityMutex  sync.Mutex

@@ -1,6 +1,8 @@
 package blobstore
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/buffer"
@@ -47,7 +49,8 @@ type segmentWriter struct {
 	directEnd, syncedOffset int64
 	sizeLimit               int64
 	entries                 []segment.Entry
-	// hasFailedWrite withholds the index file, so that the next start looks for that write's bytes.
+	// hasFailedWrite withholds the index file, so that the next start looks for that write's bytes. A write
+	// to a file that has lost its name counts as failed too.
 	hasFailedWrite bool
 }
 
@@ -79,7 +82,10 @@ func (s *Store) appendBatch(job *diskqueue.Job, batch requestList, isDirect bool
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		w.segment.ScheduleErasure(segment.Extent{Start: layout.start, End: layout.writeEnd})
-		s.catalog.ChangedSegments[w.segment.Number] = w.segment
+		// A scan would find a complete record of this write, even after the deletion of a later copy of its blob.
+		for _, e := range entries[len(w.entries):] {
+			s.catalog.DiscardRecord(e)
+		}
 		return err
 	}
 	w.entries, w.offset, w.fileSize = entries, layout.recordsEnd, max(w.fileSize, layout.writeEnd)
@@ -126,8 +132,12 @@ func (s *Store) createSegment() error {
 	if err != nil {
 		return err
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
 	*w = segmentWriter{lastNumber: number, file: file}
-	w.segment = &catalog.Segment{Number: number, IsolatesAlignedRecords: true}
+	w.segment = &catalog.Segment{Number: number, IsolatesAlignedRecords: true, Inode: getInode(info)}
 	if directFile, err := s.directory.openForWriting(name); err == nil {
 		if uncached.EnableDirectIO(directFile) == nil {
 			w.directFile = directFile

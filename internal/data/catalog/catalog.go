@@ -22,6 +22,9 @@ func compareIDs(a, b *model.BlobID) int {
 // Segment accounts for one segment file.
 type Segment struct {
 	Number segment.Number
+	// Inode and MinFileSize describe the file in which the live records are known to be.
+	Inode       uint64
+	MinFileSize int64
 	// AllocatedBytes is the length of the file's records, less the holes.
 	AllocatedBytes int64
 	// LiveBytes, LiveCount and CorruptCount describe the records that the catalog refers to.
@@ -33,6 +36,9 @@ type Segment struct {
 	PendingErasures []segment.Extent
 	// UnerasedBytes is the size of PendingErasures.
 	UnerasedBytes int64
+	// UnerasedPageCount is the number of pages that the erasure could not read, and so has not overwritten.
+	// Their bytes leave the disk with the segment, which compaction copies for that purpose.
+	UnerasedPageCount int
 	// HasRecoveredErasures means that PendingErasures has extents from before this start, which may be partly erased.
 	HasRecoveredErasures bool
 	// HasRecoveredDeletions means that the deletions of those extents may be in the page cache only.

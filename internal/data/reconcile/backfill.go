@@ -79,7 +79,7 @@ func (r *Reconciler) planSkippedComparisons() {
 			continue
 		}
 		id := assigned.Partition
-		b.isConfirmed[id] = true
+		b.isConfirmed[id], r.verifications[id] = true, verification{isDone: true}
 		isCompared := wasConfirmed[id] || (b.tasks[id] != nil && b.tasks[id].isDone)
 		if !isCompared && r.hasBlobs(id, 0, r.checkpoint.SweptFloor) {
 			oldest[id] = 0
@@ -99,11 +99,7 @@ func (r *Reconciler) planBackfill() {
 		}
 		task := previous[assigned.Partition]
 		if task == nil || task.assigned.Since != assigned.Since {
-			from := r.checkpoint.SweptFloor
-			if !r.hasBlobs(assigned.Partition, 0, from) {
-				from = 0
-			}
-			task = &backfillTask{scan: r.newScan(assigned.Partition, from, unboundedGeneration, true)}
+			task = &backfillTask{scan: r.newBackfillScan(assigned.Partition)}
 		}
 		task.assigned, b.tasks[assigned.Partition] = assigned, task
 		if !task.isDone {
@@ -111,6 +107,14 @@ func (r *Reconciler) planBackfill() {
 		}
 	}
 	b.sortQueue()
+}
+
+func (r *Reconciler) newBackfillScan(partition model.PartitionID) scan {
+	from := r.checkpoint.SweptFloor
+	if !r.hasBlobs(partition, 0, from) {
+		from = 0
+	}
+	return r.newScan(partition, from, unboundedGeneration, true)
 }
 
 // getPriority ranks the task, most urgent first. A task that has met a blob without a source comes
@@ -192,6 +196,8 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 		return err
 	}
 	var pulls []*pull
+	var compared []int
+	var verifiedBytes int64
 	for index, task := range tasks {
 		result := &comparisons[index]
 		task.firstEpoch = cmp.Or(task.firstEpoch, v.state.Epoch)
@@ -199,7 +205,18 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 			task.isDone = true
 			continue
 		}
-		pulls = append(pulls, r.planPulls(task, result, &available)...)
+		availableBytes := available.bytes
+		isVerified, err := r.verifyRecoveredBlobs(task, result.owner, &available)
+		verifiedBytes += availableBytes - available.bytes
+		if err != nil {
+			return err
+		}
+		if isVerified {
+			pulls, compared = append(pulls, r.planPulls(task, result, &available)...), append(compared, index)
+		}
+	}
+	if verifiedBytes > 0 {
+		b.rateCap.ChargeBytes(start, verifiedBytes, r.settings.BackgroundBytesPerSecond)
 	}
 	if len(pulls) > 0 {
 		copiedBytes := r.copyBlobs(ctx, pulls)
@@ -212,8 +229,8 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	for _, p := range pulls {
 		r.recordPull(p)
 	}
-	for index, task := range tasks {
-		if !task.isDone && task.pending.isEmpty() {
+	for _, index := range compared {
+		if task := tasks[index]; task.pending.isEmpty() {
 			r.advanceBackfill(task, comparisons[index].next)
 		}
 	}

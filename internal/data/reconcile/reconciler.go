@@ -120,9 +120,11 @@ type Reconciler struct {
 	// isCheckpointDeferred means that the disk was busy at the last checkpoint.
 	isCheckpointDeferred bool
 	// losses are the partitions whose confirmation has to be revoked.
-	losses     map[model.PartitionID]struct{}
-	backfill   backfillState
-	collection collectionState
+	losses map[model.PartitionID]struct{}
+	// verifications outlives the backfill tasks, each of which ends when its owner reports a loss.
+	verifications map[model.PartitionID]verification
+	backfill      backfillState
+	collection    collectionState
 	// runningAudit is nil unless a caller of RunAudit waits for the audit in progress.
 	runningAudit *auditRequest
 	// earliestDropAt is when the leader has noticed every holder that stopped before this node's last return.
@@ -147,7 +149,8 @@ func New(config Config) (*Reconciler, error) {
 			corruptPartitions: map[model.PartitionID]struct{}{},
 			lateWrites:        map[model.PartitionID]model.Generation{},
 		},
-		losses: map[model.PartitionID]struct{}{},
+		losses:        map[model.PartitionID]struct{}{},
+		verifications: map[model.PartitionID]verification{},
 	}
 	if err := config.Store.DecodeIdentity(&r.savedCheckpoint); err != nil {
 		return nil, fmt.Errorf("decode the reconcile checkpoint: %w", err)
