@@ -50,7 +50,7 @@ func (s proxySetup) configureHAProxy() []string {
 
 func (s proxySetup) configureNginx() []string {
 	listeners := map[string]string{"listen 443": "listen " + s.httpAddress + "; listen " + s.httpsAddress}
-	main := "daemon off; master_process off; pid nginx.pid; error_log stderr crit; events { worker_connections " +
+	main := "daemon off; master_process off; pid nginx.pid; error_log stderr; events { worker_connections " +
 		"4096; } http { "
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += module + "_temp_path " + module + "; "

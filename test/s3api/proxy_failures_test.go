@@ -1,0 +1,151 @@
+package s3api
+
+import (
+	"bufio"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+// startProxyForHandlers runs a shipped configuration in front of two handlers. A nil handler is a stopped
+// gateway. The proxy's standard error is in the file "log".
+func startProxyForHandlers(
+	t *testing.T, program string, configure func(proxySetup) []string, handlers ...http.HandlerFunc,
+) proxySetup {
+	harness.SkipWithoutPrograms(t)
+	t.Parallel()
+	port := harness.ReservePorts(t)
+	setup := proxySetup{
+		t: t, directory: t.TempDir(),
+		httpAddress: fmt.Sprintf("127.0.0.1:%d", port), httpsAddress: fmt.Sprintf("127.0.0.1:%d", port+1),
+	}
+	for _, handler := range handlers {
+		address := fmt.Sprintf("127.0.0.1:%d", port+2)
+		if handler != nil {
+			gateway := httptest.NewServer(handler)
+			t.Cleanup(gateway.Close)
+			address = gateway.Listener.Addr().String()
+		}
+		setup.gatewayAddresses = append(setup.gatewayAddresses, address)
+	}
+	setup.writeFile("proxy.pem", generateCertificate(t))
+	logFile, err := os.Create(filepath.Join(setup.directory, "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	proxy := harness.NewCommand(t, nil, program, configure(setup)...)
+	proxy.Stderr = logFile
+	require.NoError(t, proxy.Start())
+	t.Cleanup(func() { _ = proxy.Wait() }) // The end of the test kills it.
+	harness.WaitUntil(t, func() error {
+		connection, err := net.Dial("tcp", setup.httpAddress)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
+	return setup
+}
+
+// generateCertificate returns a certificate and its key in PEM.
+func generateCertificate(t *testing.T) string {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})) +
+		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
+}
+
+// sendInOneWrite lets the proxy receive the body together with the header.
+func (s proxySetup) sendInOneWrite(request string) (*http.Response, string) {
+	connection, err := net.Dial("tcp", s.httpAddress)
+	require.NoError(s.t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, request)
+	require.NoError(s.t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(s.t, err)
+	return response, string(body)
+}
+
+// listWrites returns requests for target, with sizes on both sides of nginx's buffers.
+func listWrites(target string) []string {
+	const format = "%s %s HTTP/1.1\r\nHost: proxy\r\n%s\r\n%s"
+	requests := []string{fmt.Sprintf(format, "DELETE", target, "", "")}
+	for _, size := range []int{1, 20_000, 99_999, 100_000} {
+		body := strings.Repeat("a", size)
+		chunked := fmt.Sprintf("Transfer-Encoding: chunked\r\nX-Amz-Decoded-Content-Length: %d\r\n", size)
+		requests = append(requests,
+			fmt.Sprintf(format, "PUT", target, fmt.Sprintf("Content-Length: %d\r\n", size), body),
+			fmt.Sprintf(format, "PUT", target, chunked, fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", size, body)))
+	}
+	return requests
+}
+
+func TestNginxSendsNoWriteTwice(t *testing.T) {
+	for index, request := range listWrites("/photos/key") {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			var receivedCount atomic.Int32
+			crashAfterCommit := func(_ http.ResponseWriter, request *http.Request) {
+				_, err := io.Copy(io.Discard, request.Body)
+				assert.NoError(t, err)
+				receivedCount.Add(1)
+				panic(http.ErrAbortHandler)
+			}
+			setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, crashAfterCommit, crashAfterCommit)
+			response, _ := setup.sendInOneWrite(request)
+			require.Equal(t, http.StatusBadGateway, response.StatusCode)
+			require.EqualValues(t, 1, receivedCount.Load())
+		})
+	}
+}
+
+func TestNginxSkipsAStoppedGatewayAndLogsNoQuery(t *testing.T) {
+	const target = "/photos/a//%2F/../b?X-Amz-Signature=secret"
+	setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, nil,
+		func(writer http.ResponseWriter, request *http.Request) {
+			_, err := io.Copy(io.Discard, request.Body)
+			assert.NoError(t, err)
+			fmt.Fprint(writer, request.Method, " ", request.RequestURI)
+		})
+	for _, request := range append(listWrites(target), "GET "+target+" HTTP/1.1\r\nHost: proxy\r\n\r\n") {
+		for range 2 {
+			response, body := setup.sendInOneWrite(request)
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			require.True(t, strings.HasPrefix(request, body+" HTTP/1.1"), "the gateway received %q", body)
+		}
+	}
+	logText, err := os.ReadFile(filepath.Join(setup.directory, "log"))
+	require.NoError(t, err)
+	require.NotContains(t, string(logText), "secret")
+}
+
+func TestHAProxyAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
+	refuseUpload := func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	}
+	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, refuseUpload, refuseUpload)
+	response, _ := setup.sendInOneWrite(
+		"PUT /missing/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: 100000\r\nExpect: 100-continue\r\n\r\n")
+	require.Equal(t, http.StatusNotFound, response.StatusCode)
+	require.True(t, response.Close)
+}
