@@ -15,6 +15,9 @@ import (
 	"photostore/internal/gateway/spool"
 )
 
+// maxSmallUploadSize is the largest body for which an HTTPS connection needs no full record buffer.
+const maxSmallUploadSize = 16 << 10
+
 const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
 	`<Error><Code>SlowDown</Code><Message>The gateway is overloaded. Reduce the request rate.</Message></Error>`
 
@@ -72,9 +75,9 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 	gate, client := s.readGate, metaclient.NoRequester
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
-		socket.requester = s.newRequester(socket, request, startedAt)
+		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
-		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxUnblockedBodySize) {
+		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
 		}
 	}

@@ -1,83 +1,59 @@
 package gateway
 
 import (
+	"errors"
 	"sync"
 	"time"
 
+	"photostore/internal/base/suspend"
 	"photostore/internal/cluster/metaclient"
 )
 
-const (
-	// minStall is the shortest time without progress of the process that counts as a delay of the
-	// requests. It is twice the interval at which the server records progress.
-	minStall = 100 * time.Millisecond
-	// minPause is the shortest stall that gives metaclient.ErrPaused.
-	minPause = 2 * time.Second
-	// backlogWindow is how long after a stall a request may come from a socket buffer.
-	backlogWindow = 250 * time.Millisecond
-)
+// minPause is the shortest time without progress of the process that gives metaclient.ErrPaused.
+const minPause = 2 * time.Second
 
-// pauseHistory summarizes the stalls of the process up to some instant.
-type pauseHistory struct {
-	// pauseCount counts the stalls of at least minPause, the last of which ended at resumedAt.
-	pauseCount int
-	resumedAt  uptime
-	// stallTime is the total length of all stalls.
-	stallTime time.Duration
-	// stallStart and stallEnd enclose the last series of stalls with gaps below backlogWindow.
-	stallStart, stallEnd uptime
-}
+var errSuspended = errors.New("the gateway's host was suspended while the request was waiting")
 
-func (h *pauseHistory) hasStallBacklog(now uptime) bool {
-	return h.stallTime > 0 && now < h.stallEnd+backlogWindow
-}
-
-// pauseDetector finds the requests that waited while the process was stopped (invariant I6).
-// Their clients may have given up without a trace on the socket, as they do behind a proxy.
+// pauseDetector finds the requests that waited while the process was stopped or its host was suspended
+// (invariant I6). Their clients may have given up without a trace on the socket, as they do behind a proxy.
 //
 // The monitor's ticks and the mutations themselves count as progress, so the outcome does not
 // depend on which goroutine runs first after a pause, and a busy process does not look paused.
 // journal/pause-detection.md has the alternatives.
 type pauseDetector struct {
-	mutex      sync.Mutex
-	progressAt uptime
-	history    pauseHistory
+	// measureSuspendedTime is suspend.MeasureTotal.
+	measureSuspendedTime func() time.Duration
+
+	mutex         sync.Mutex
+	progressAt    uptime
+	suspendedTime time.Duration
+	ends          pauseEnds
 }
 
-// recordProgress returns the stalls up to now.
-func (d *pauseDetector) recordProgress(now uptime) pauseHistory {
+// pauseEnds has the instants at which the last pause and the last suspension were detected.
+type pauseEnds struct{ pause, suspension uptime }
+
+func (d *pauseDetector) recordProgress(now uptime) pauseEnds {
+	suspendedTime := d.measureSuspendedTime()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	gap := now - d.progressAt
-	if gap >= minStall {
-		if !d.history.hasStallBacklog(d.progressAt) {
-			d.history.stallStart = d.progressAt
-		}
-		d.history.stallEnd = now
-		d.history.stallTime += gap
-	}
-	if gap >= minPause {
-		d.history.pauseCount++
-		d.history.resumedAt = now
+	if now-d.progressAt >= minPause {
+		d.ends.pause = now
 	}
 	d.progressAt = max(d.progressAt, now)
-	return d.history
-}
-
-// beginRequest returns the history up to now, whose pauseCount omits a pause that the request may
-// have waited for. maxAge bounds the time that the request has spent in the kernel.
-func (d *pauseDetector) beginRequest(now uptime, maxAge time.Duration) pauseHistory {
-	history := d.recordProgress(now)
-	hasBacklog := history.pauseCount > 0 && now < history.resumedAt+backlogWindow
-	if hasBacklog && maxAge >= minPause {
-		history.pauseCount--
+	if suspendedTime > d.suspendedTime+suspend.Resolution {
+		d.suspendedTime, d.ends.suspension = suspendedTime, d.progressAt
 	}
-	return history
+	return d.ends
 }
 
-// checkRequest takes the result of beginRequest.
-func (d *pauseDetector) checkRequest(earlier pauseHistory, now uptime) error {
-	if d.recordProgress(now).pauseCount != earlier.pauseCount {
+// checkRequest takes a request that arrived no earlier than earliestArrival, and whose header was read at
+// startedAt. The uptime stops during a suspension, so no deadline can account for one.
+func (d *pauseDetector) checkRequest(earliestArrival, startedAt, now uptime) error {
+	switch ends := d.recordProgress(now); {
+	case ends.suspension > 0 && earliestArrival <= ends.suspension:
+		return errSuspended
+	case ends.pause > 0 && (startedAt < ends.pause || earliestArrival+minPause <= ends.pause):
 		return metaclient.ErrPaused
 	}
 	return nil

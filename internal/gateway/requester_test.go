@@ -12,7 +12,7 @@ func TestReadingALargeBodyIsNoDelayWhileTheClientStillSends(t *testing.T) {
 	var client requester
 	for readCount := 1; readCount <= 500; readCount++ {
 		now := time.Duration(readCount) * readInterval
-		client.recordRead(readBytes, now, now)
+		client.recordRead(readBytes, now)
 		// From this read on, the buffers can have held all bytes up to the newest read.
 		firstBuffered := max(0, now-maxBufferedBytes/readBytes*readInterval)
 		lag := firstBuffered - uptime(client.sendingAt.Load())

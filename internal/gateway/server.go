@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"photostore/internal/base/suspend"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/gateway/admission"
@@ -30,7 +31,7 @@ const (
 	readTargetDelay  = 15 * time.Millisecond
 	writeTargetDelay = 75 * time.Millisecond
 
-	scanInterval = minStall / 2
+	scanInterval = 50 * time.Millisecond
 	// certificateInterval separates checks of the certificate files.
 	certificateInterval = time.Second
 
@@ -72,6 +73,7 @@ func newServer(config Config, spoolFile *spool.File) *server {
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
 		sockets: map[*clientSocket]socketMemory{},
 	}
+	s.pauses.measureSuspendedTime, s.pauses.suspendedTime = suspend.MeasureTotal, suspend.MeasureTotal()
 	s.metrics = newServerMetrics(config.Metrics, s)
 	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
 		return admission.NewGate(admission.Config{

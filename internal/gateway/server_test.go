@@ -338,18 +338,21 @@ func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
 }
 
 func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
-	var detector pauseDetector
+	var suspendedTime time.Duration
+	detector := pauseDetector{measureSuspendedTime: func() time.Duration { return suspendedTime }}
 	const pausedAt, resumedAt = time.Second, time.Second + minPause
-	beginRequest := detector.beginRequest
-	early := beginRequest(0, time.Hour)
-	assert.NoError(t, detector.checkRequest(early, pausedAt))
-	assert.Error(t, detector.checkRequest(early, resumedAt), "started before the pause, and the monitor has not run")
+	assert.NoError(t, detector.checkRequest(-time.Hour, 0, pausedAt))
+	assert.ErrorIs(t, detector.checkRequest(0, 0, resumedAt), metaclient.ErrPaused, "the monitor has not run")
 
-	buffered, fresh := beginRequest(resumedAt, minPause), beginRequest(resumedAt, time.Millisecond)
-	now := resumedAt + backlogWindow
-	assert.Error(t, detector.checkRequest(buffered, now))
-	assert.NoError(t, detector.checkRequest(fresh, now))
-	assert.NoError(t, detector.checkRequest(beginRequest(now, time.Hour), now))
+	const now = resumedAt + time.Second
+	assert.ErrorIs(t, detector.checkRequest(pausedAt, resumedAt, now), metaclient.ErrPaused)
+	assert.ErrorIs(t, detector.checkRequest(pausedAt, now, now), metaclient.ErrPaused, "the header was read late")
+	assert.NoError(t, detector.checkRequest(resumedAt-time.Millisecond, resumedAt, now))
+	assert.NoError(t, detector.checkRequest(now, now, now))
+
+	suspendedTime = time.Second
+	assert.ErrorIs(t, detector.checkRequest(now, now, now+1), errSuspended)
+	assert.NoError(t, detector.checkRequest(now+2, now+2, now+3))
 }
 
 func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {

@@ -27,7 +27,9 @@ var errClientGone = errors.New("the client has closed its connection")
 // handler and the socket's I/O on one goroutine.
 type clientSocket struct {
 	*rawsocket.Conn
-	table *socketTable
+	table      *socketTable
+	descriptor int
+	receive    receiveTimer
 
 	// The table's scan reads the fields of this group from another goroutine. readWait covers the
 	// request body during a request, and the wait for the next request otherwise.
@@ -57,6 +59,7 @@ type clientSocket struct {
 func (s *clientSocket) beginRequest(request *http.Request) {
 	s.request, s.admission.Name, s.skipsBody = request, "", false
 	s.previousKey, s.admission.VerifiedKey = s.admission.VerifiedKey, ""
+	s.receive.isBetweenRequests = false
 	s.readWait.resetWait()
 	s.writeWait.resetWait()
 	s.isInRequest.Store(true)
@@ -69,6 +72,7 @@ func (s *clientSocket) endRequest(now uptime) {
 	s.admission.Slot.SetPermit(admission.Permit{}, true)
 	s.spooled.Close()
 	s.request, s.requester, s.spooled = nil, nil, nil
+	s.receive.isBetweenRequests = true
 	s.canSpool.Store(false)
 	s.isInRequest.Store(false)
 	s.readWait.resetWait()
@@ -77,7 +81,7 @@ func (s *clientSocket) endRequest(now uptime) {
 
 func (s *clientSocket) Read(data []byte) (int, error) {
 	if s.request == nil {
-		return s.Conn.Read(data)
+		return s.receiveBytes(data, s.table.clock.getUptime())
 	}
 	s.admission.Slot.BeginWait()
 	defer s.admission.Slot.EndWait()
@@ -87,12 +91,20 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	}
 	startedAt := s.table.clock.getUptime()
 	s.readWait.beginWait(startedAt)
-	count, err := s.Conn.Read(data)
-	endedAt := s.table.clock.getUptime()
-	s.readWait.endWait(endedAt, count)
+	count, err := s.receiveBytes(data, startedAt)
+	s.readWait.endWait(s.table.clock.getUptime(), count)
 	if s.requester != nil {
-		s.requester.recordRead(count, startedAt, endedAt)
+		s.requester.recordRead(count, startedAt)
 	}
+	return count, err
+}
+
+func (s *clientSocket) receiveBytes(data []byte, startedAt uptime) (int, error) {
+	if err := s.awaitBytes(startedAt); err != nil {
+		return 0, err
+	}
+	count, err := s.Conn.Read(data)
+	s.receive.readBytes += uint64(count)
 	return count, err
 }
 

@@ -42,8 +42,9 @@ type socketTable struct {
 
 	// isFullOfTransfers is the latest scan's comparison with maxTransferUtilization.
 	isFullOfTransfers atomic.Bool
-	// scanMutex guards each socket's stallDetector. It is taken before mutex.
+	// scanMutex guards poller and each socket's stallDetector. It is taken before mutex.
 	scanMutex sync.Mutex
+	poller    emptinessPoller
 
 	mutex sync.Mutex
 	// sockets has the memory of each connection, and usedBytes their sum.
@@ -62,9 +63,12 @@ func (t *socketTable) getUtilization(size int) float64 {
 	return float64(size) / float64(t.maxCount*connectionBytes)
 }
 
-// addSocket returns nil if the table is full.
+// addSocket returns nil if the table is full, or if the kernel does not describe the connection.
 func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t}
+	if added.beginReceiving() != nil {
+		return nil
+	}
 	added.readWait.beginWait(t.clock.getUptime())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -140,6 +144,7 @@ func (t *socketTable) inspectSockets(now uptime, shouldSpool bool) (waiting []wa
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for open, memory := range t.sockets {
+		t.poller.addSocket(open)
 		writeWait, isInRequest := open.writeWait.getWait(now), open.isInRequest.Load()
 		wait := max(writeWait, open.readWait.getWait(now))
 		if writeWait >= spool.SlowWait && open.canSpool.Load() {
@@ -166,7 +171,9 @@ func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
 	defer t.scanMutex.Unlock()
 	var expired, evictable []waitingSocket
 	now := t.clock.getUptime()
-	for _, waiting := range t.inspectSockets(now, scarce.shouldSpool) {
+	waitingSockets := t.inspectSockets(now, scarce.shouldSpool)
+	t.poller.pollSockets(t.clock.getUptime())
+	for _, waiting := range waitingSockets {
 		open := waiting.socket
 		isEvictable := scarce.areConnectionsScarce
 		if waiting.isInRequest {

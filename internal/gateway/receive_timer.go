@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxUnblockedBytes of unread bytes leave room in every receive window.
+	maxUnblockedBytes = 16 << 10
+	// minProbeDelay is less than the 200 ms after which a sender probes a full window, and may add bytes to it.
+	minProbeDelay = 150 * time.Millisecond
+	// maxKernelTick is the resolution of the ages in TCP_INFO.
+	maxKernelTick = 10 * time.Millisecond
+)
+
+// receiveTimer keeps a lower bound on the time at which a connection's current request would have arrived
+// completely if the gateway had never kept its sender waiting (invariant I6).
+//
+// The arrival of the newest bytes is no such bound: they may have waited for the receive window, a TLS
+// handshake or "100 Continue". So the bound starts at an instant that precedes the request, and advances
+// only by the time for which the gateway wanted bytes and the kernel shows that none had arrived.
+//
+// Example: a connection starts at 0 ms, and its ClientHello arrives at 1 ms. The gateway is paused until
+// 3,000 ms, answers, and waits 2 ms for the request. The bound is 3 ms.
+type receiveTimer struct {
+	// emptyAt is an instant at which the socket had no unread byte. The table's scan raises it too.
+	emptyAt atomic.Int64
+	// sendingAt is the bound. It may be read from another goroutine.
+	sendingAt atomic.Int64
+	// isBetweenRequests means that the next bytes begin a request, which earlier delays have not affected.
+	isBetweenRequests        bool
+	receivedBytes, readBytes uint64
+}
+
+// beginConnection takes a TCP_INFO that was read after now, and before the gateway has sent a byte.
+func (t *receiveTimer) beginConnection(now uptime, info *unix.TCPInfo) {
+	establishedAt := now - time.Duration(info.Last_data_sent)*time.Millisecond - maxKernelTick
+	t.emptyAt.Store(int64(establishedAt))
+	t.sendingAt.Store(int64(establishedAt))
+	t.isBetweenRequests = true
+}
+
+func (t *receiveTimer) hasUnreadBytes() bool { return t.receivedBytes > t.readBytes }
+
+// recordSample takes a TCP_INFO that was read after now, during a wait for bytes that began at waitStart.
+// No read lies between waitStart and the sample. It reports whether the wait has ended.
+func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (isReadable bool) {
+	t.receivedBytes = info.Bytes_received
+	if !t.hasUnreadBytes() {
+		t.emptyAt.Store(int64(now))
+		return info.State != unix.BPF_TCP_ESTABLISHED
+	}
+	waitEnd, lastArrival := uptime(t.emptyAt.Load()), now-time.Duration(info.Last_data_recv)*time.Millisecond
+	if t.receivedBytes-t.readBytes <= maxUnblockedBytes {
+		waitEnd = max(waitEnd, lastArrival)
+	} else if lastArrival-waitEnd < minProbeDelay {
+		waitEnd = max(waitEnd, lastArrival-maxKernelTick)
+	}
+	if t.isBetweenRequests {
+		waitStart, t.isBetweenRequests = t.getSendingAt(), false
+	}
+	t.sendingAt.Add(int64(max(0, waitEnd-waitStart)))
+	return true
+}
+
+func (t *receiveTimer) getSendingAt() uptime { return uptime(t.sendingAt.Load()) }
+
+func (s *clientSocket) beginReceiving() error {
+	return useDescriptor(s, func(descriptor int) error {
+		now := s.table.clock.getUptime()
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			s.descriptor = descriptor
+			s.receive.beginConnection(now, info)
+		}
+		return err
+	})
+}
+
+// awaitBytes returns when a read of the socket would not block.
+func (s *clientSocket) awaitBytes(waitStart uptime) error {
+	if s.receive.hasUnreadBytes() {
+		return nil
+	}
+	socket, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return socket.Read(func(descriptor uintptr) (isDone bool) {
+		now := s.table.clock.getUptime()
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err != nil || s.receive.recordSample(waitStart, now, info)
+	})
+}
+
+// emptinessPoller raises receiveTimer.emptyAt of all sockets with one system call. Without it, a large
+// request on an idle connection would only be known to follow the previous one.
+type emptinessPoller struct {
+	sockets []*clientSocket
+	events  []unix.PollFd
+}
+
+func (p *emptinessPoller) addSocket(socket *clientSocket) {
+	p.sockets = append(p.sockets, socket)
+	p.events = append(p.events, unix.PollFd{Fd: int32(socket.descriptor), Events: unix.POLLIN})
+}
+
+// pollSockets forgets the sockets. A descriptor may have been reused, but its socket is then closed.
+func (p *emptinessPoller) pollSockets(now uptime) {
+	if _, err := unix.Poll(p.events, 0); err == nil {
+		for index, socket := range p.sockets {
+			if p.events[index].Revents == 0 {
+				socket.receive.emptyAt.Store(int64(now))
+			}
+		}
+	}
+	clear(p.sockets)
+	p.sockets, p.events = p.sockets[:0], p.events[:0]
+}

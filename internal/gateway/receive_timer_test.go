@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestSchedulingDelayDuringAReadIsNotTheClientsTime(t *testing.T) {
+	var timer receiveTimer
+	// Each read finds the socket empty. The window fills at once, and the goroutine runs 50 ms later.
+	for now := uptime(0); now < 5*time.Second; now += 50 * time.Millisecond {
+		info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Bytes_received: timer.readBytes}
+		require.False(t, timer.recordSample(now, now, &info))
+		info.Bytes_received, info.Last_data_recv = info.Bytes_received+64<<10, 48
+		require.True(t, timer.recordSample(now, now+50*time.Millisecond, &info))
+		timer.readBytes = info.Bytes_received
+	}
+	require.Zero(t, timer.getSendingAt())
+}
+
+func TestBytesOfAWindowProbeDoNotDateARequest(t *testing.T) {
+	var timer receiveTimer
+	timer.beginConnection(3*time.Second, &unix.TCPInfo{Last_data_sent: 2000})
+	require.True(t, timer.recordSample(3*time.Second, 3*time.Second,
+		&unix.TCPInfo{Bytes_received: 100_000, Last_data_recv: 600}))
+	require.Equal(t, time.Second-maxKernelTick, timer.getSendingAt())
+}
