@@ -70,8 +70,14 @@ func generateCertificate(t *testing.T) string {
 		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
 }
 
+type proxyResponse struct {
+	status    int
+	body      string
+	isClosing bool
+}
+
 // sendInOneWrite lets the proxy receive the body together with the header.
-func (s proxySetup) sendInOneWrite(request string) (*http.Response, string) {
+func (s proxySetup) sendInOneWrite(request string) proxyResponse {
 	connection, err := net.Dial("tcp", s.httpAddress)
 	require.NoError(s.t, err)
 	defer connection.Close()
@@ -82,7 +88,7 @@ func (s proxySetup) sendInOneWrite(request string) (*http.Response, string) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(s.t, err)
-	return response, string(body)
+	return proxyResponse{response.StatusCode, string(body), response.Close}
 }
 
 // listWrites returns requests for target, with sizes on both sides of nginx's buffers.
@@ -110,8 +116,8 @@ func TestNginxSendsNoWriteTwice(t *testing.T) {
 				panic(http.ErrAbortHandler)
 			}
 			setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, crashAfterCommit, crashAfterCommit)
-			response, _ := setup.sendInOneWrite(request)
-			require.Equal(t, http.StatusBadGateway, response.StatusCode)
+			response := setup.sendInOneWrite(request)
+			require.Equal(t, http.StatusBadGateway, response.status)
 			require.EqualValues(t, 1, receivedCount.Load())
 		})
 	}
@@ -127,9 +133,9 @@ func TestNginxSkipsAStoppedGatewayAndLogsNoQuery(t *testing.T) {
 		})
 	for _, request := range append(listWrites(target), "GET "+target+" HTTP/1.1\r\nHost: proxy\r\n\r\n") {
 		for range 2 {
-			response, body := setup.sendInOneWrite(request)
-			require.Equal(t, http.StatusOK, response.StatusCode)
-			require.True(t, strings.HasPrefix(request, body+" HTTP/1.1"), "the gateway received %q", body)
+			response := setup.sendInOneWrite(request)
+			require.Equal(t, http.StatusOK, response.status)
+			require.True(t, strings.HasPrefix(request, response.body+" HTTP/1.1"), "the gateway got %q", response.body)
 		}
 	}
 	logText, err := os.ReadFile(filepath.Join(setup.directory, "log"))
@@ -144,8 +150,8 @@ func TestHAProxyAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
 		}
 	}
 	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, refuseUpload, refuseUpload)
-	response, _ := setup.sendInOneWrite(
+	response := setup.sendInOneWrite(
 		"PUT /missing/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: 100000\r\nExpect: 100-continue\r\n\r\n")
-	require.Equal(t, http.StatusNotFound, response.StatusCode)
-	require.True(t, response.Close)
+	require.Equal(t, http.StatusNotFound, response.status)
+	require.True(t, response.isClosing)
 }
