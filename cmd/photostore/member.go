@@ -191,6 +191,8 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 		} else if member.Checksum.Index != uint64(*index) {
 			err = errors.Join(err,
 				fmt.Errorf("%s was not compared: it is down, catching up or was restarted", member.Name))
+		} else if member.Checksum.IsUnreadable {
+			err = errors.Join(err, fmt.Errorf("%s could not verify its index; its log names the error", member.Name))
 		}
 	}
 	if err == nil && !c.JSON {

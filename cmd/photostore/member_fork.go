@@ -30,6 +30,9 @@ type memberHistory struct {
 	// LastWrite is known for a member that is fenced or has seen the fork.
 	LastWrite model.EntryID `json:"last_client_write,omitzero"`
 	Fence     model.Fence   `json:"fence,omitzero"`
+
+	group   uint64
+	members []model.Member
 }
 
 // requestHistories asks the nodes at addresses, and every member that one of them names. It needs no leader.
@@ -57,6 +60,7 @@ func requestHistories(ctx context.Context, transport *rpc.Client, addresses []st
 		row := memberHistory{
 			Name: report.Name, Address: report.Address, State: formatReportState(report),
 			LastEntry: report.LastEntry, LastWrite: report.LastWrite, Fence: report.Fence,
+			group: report.Group, members: report.Members,
 		}
 		if report.Group != 0 {
 			branches, row.Branch = assignBranch(branches, report.History)
@@ -147,6 +151,11 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	if err := checkMemberFormats(ctx, transport, append([]string{chosenAddress}, peerAddresses...)); err != nil {
 		return err
 	}
+	_, err = consensus.CallStartingNode(ctx, transport, wire.MethodCheckResolution,
+		chosenAddress, &rpc.Empty{}, nodeStartTimeout)
+	if err != nil {
+		return fmt.Errorf("no index was discarded, because that of %s cannot be kept: %w", c.Name, err)
+	}
 	for _, address := range peerAddresses {
 		_, err := wire.MethodDiscardState.WithOperator(getOperator()).Call(ctx, transport, address, &rpc.Empty{})
 		if err != nil {
@@ -188,5 +197,19 @@ func planResolution(rows []memberHistory, name string) (chosenAddress string, pe
 	if !isStopped {
 		return "", nil, errors.New("no member is fenced or empty, so the group can elect a leader by itself")
 	}
-	return chosenAddress, peerAddresses, nil
+	return chosenAddress, peerAddresses, checkSameGroup(rows, chosenAddress)
+}
+
+// checkSameGroup returns an error if a row has the index of another group, and is no member of the chosen one.
+func checkSameGroup(rows []memberHistory, chosenAddress string) error {
+	chosen := rows[slices.IndexFunc(rows, func(row memberHistory) bool { return row.Address == chosenAddress })]
+	for _, row := range rows {
+		isMember := slices.ContainsFunc(chosen.members,
+			func(member model.Member) bool { return member.Address == row.Address })
+		if row.group != 0 && row.group != chosen.group && !isMember {
+			return fmt.Errorf("--meta names two metadata groups: %s and %s do not belong to the same one; "+
+				"remove the wrong entries", row.Address, chosen.Address)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -52,18 +53,28 @@ func checkAdvertisedAddress(address string) error {
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
 
+// findLocalHost returns this host's address on the route to the first of peers that resolves and has a route.
+func findLocalHost(peers []string) (host string, failures error) {
+	for _, peer := range peers {
+		// Connecting a UDP socket selects a route and sends nothing.
+		socket, err := net.Dial("udp", peer)
+		if err == nil {
+			return socket.LocalAddr().(*net.UDPAddr).IP.String(), socket.Close()
+		}
+		failures = errors.Join(failures, err)
+	}
+	return "", failures
+}
+
 // completeAddresses sets the defaults of --listen and --advertise. A node that listens on every
 // interface advertises the one that reaches the metadata nodes.
 func (c *dataCommand) completeAddresses() error {
 	host, port, _ := net.SplitHostPort(c.Listen) // net.Listen reports an invalid address.
 	if c.Listen == "" || (c.Advertise == "" && port != "" && isWildcardHost(host)) {
-		// Connecting a UDP socket selects a route and sends nothing.
-		socket, err := net.Dial("udp", c.Meta[0])
-		if err != nil {
+		var err error
+		if host, err = findLocalHost(c.Meta); err != nil {
 			return fmt.Errorf("find the interface that reaches --meta: %w", err)
 		}
-		defer socket.Close()
-		host = socket.LocalAddr().(*net.UDPAddr).IP.String()
 		if c.Listen == "" {
 			c.Listen = net.JoinHostPort(host, "0")
 		} else {

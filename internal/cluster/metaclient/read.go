@@ -116,24 +116,31 @@ func (c *Client) startMemberRead(
 	ctx context.Context, address string, queries []indexquery.Query, complete func(readOutcome),
 ) {
 	known, startTime := c.state.Load(), time.Now()
+	finishRead := func(response *wire.ReadResponse, latency time.Duration, err error) {
+		switch {
+		case err == nil:
+			c.lastReadError.Store(nil)
+			c.router.recordLatency(address, latency)
+			c.ObserveState(response.State)
+		case ctx.Err() == nil:
+			c.lastReadError.Store(new(err))
+			c.router.recordLatency(address, failurePenalty)
+		case latency >= minLookupHedgeDelay:
+			// Another member answered first. This one would have taken longer still.
+			c.router.recordLatency(address, hedgeFactor*latency)
+		}
+		complete(readOutcome{address, response, err})
+	}
 	wire.MethodRead.Start(ctx, c.transport, address, &wire.ReadRequest{Witness: known.Witness, Queries: queries}, nil,
 		func(response *wire.ReadResponse, _ *buffer.Buffer, err error) {
 			latency := time.Since(startTime)
 			if err == nil {
 				err = c.CheckLinearizableState(known, &response.State)
 			}
-			switch {
-			case err == nil:
-				c.lastReadError.Store(nil)
-				c.router.recordLatency(address, latency)
-				c.ObserveState(response.State)
-			case ctx.Err() == nil:
-				c.lastReadError.Store(new(err))
-				c.router.recordLatency(address, failurePenalty)
-			case latency >= minLookupHedgeDelay:
-				// Another member answered first. This one would have taken longer still.
-				c.router.recordLatency(address, hedgeFactor*latency)
+			if err == nil && known.Cluster == 0 {
+				go func() { finishRead(response, latency, c.checkFirstState(&response.State)) }()
+				return
 			}
-			complete(readOutcome{address, response, err})
+			finishRead(response, latency, err)
 		})
 }

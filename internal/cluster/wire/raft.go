@@ -47,6 +47,8 @@ var (
 	MethodRequestChecksum = rpc.Method[rpc.Empty, model.LogIndex]{Name: "raft.checksum"}
 	// MethodRestore creates a group from a backup. It is sent to one of the empty metadata nodes.
 	MethodRestore = rpc.Method[RestoreRequest, RestoreResponse]{Name: "raft.restore"}
+	// MethodCheckResolution fails unless the receiver's state is intact and MethodResolveFork can use it.
+	MethodCheckResolution = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.resolve.check"}
 	// MethodDiscardState makes a member without a leader an empty node.
 	MethodDiscardState = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.discard"}
 	// MethodResolveFork creates a group with a new lineage from the receiver's own state. It takes
@@ -122,6 +124,8 @@ type MemberReport struct {
 	MajorityChecksum StateChecksum `cbor:"45,keyasint,omitzero"`
 	// DiffersFromMajority is set if the node knows that its index differs from the majority's.
 	DiffersFromMajority bool `cbor:"46,keyasint,omitempty"`
+	// DisputedIndex is the index of the newest checksum on which the reachable voters differ without a majority.
+	DisputedIndex uint64 `cbor:"80,keyasint,omitempty"`
 	// RetainedIndex is the index after which a leader keeps its log for other members. It is nil for a
 	// follower, and before release 0.3.0.
 	RetainedIndex *uint64 `cbor:"50,keyasint,omitempty"`
@@ -131,7 +135,7 @@ type MemberReport struct {
 type StateChecksum struct {
 	Index uint64 `cbor:"1,keyasint,omitempty" json:"index"`
 	Value uint64 `cbor:"2,keyasint,omitempty" json:"value,string"`
-	// IsUnreadable is set instead of Value if the member's index is corrupt.
+	// IsUnreadable is set instead of Value if the member's index is corrupt or could not be verified.
 	IsUnreadable bool `cbor:"3,keyasint,omitempty" json:"unreadable,omitempty"`
 }
 

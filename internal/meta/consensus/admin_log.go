@@ -8,9 +8,9 @@ import (
 	"photostore/internal/cluster/rpc"
 )
 
-// logAdminAction logs an operator's request with its outcome. A request that only reached the
+// LogAdminAction logs an operator's request with its outcome. A request that only reached the
 // wrong member is not logged.
-func (n *Node) logAdminAction(action, details, operator string, err error) {
+func (n *Node) LogAdminAction(action, details, operator string, err error) {
 	outcome := "done"
 	if err != nil {
 		outcome = "failed: " + err.Error()
@@ -29,7 +29,7 @@ func handleAdminAction[Request, Response any](
 	method.HandleWithOperator(n.config.Server,
 		func(ctx context.Context, operator string, request *Request) (*Response, error) {
 			response, err := serve(ctx, request)
-			n.logAdminAction(action, fmt.Sprintf("%+v", *request), operator, err)
+			n.LogAdminAction(action, fmt.Sprintf("%+v", *request), operator, err)
 			return response, err
 		})
 }

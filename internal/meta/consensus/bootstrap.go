@@ -84,6 +84,18 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire
 	return &response, n.createGroup(ctx, begin, storeState)
 }
 
+// checkResolution reads everything that resolveFork needs from this member's disk, and changes nothing.
+func (n *Node) checkResolution(ctx context.Context) error {
+	_, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.CheckResolution() })
+	if err == nil {
+		err = n.verifyFiles(ctx)
+	}
+	if err == nil {
+		err = n.storage.CheckUnappliedEntries()
+	}
+	return err
+}
+
 // resolveFork is Restore with this member's own state. peerAddresses names the other members.
 func (n *Node) resolveFork(ctx context.Context, peerAddresses []string) error {
 	peers, err := n.collectEmptyReports(ctx, peerAddresses)

@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"photostore/internal/base/buffer"
@@ -26,10 +28,10 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 		return nil, n.checkpoints.Close(*id)
 	})
 	wire.MethodVerifyIndex.Handle(server, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
-		return nil, n.runAsWorker(ctx, func(ctx context.Context) error {
-			n.verifyFiles(ctx)
-			return nil
-		})
+		return nil, n.runAsWorker(ctx, n.verifyFiles)
+	})
+	wire.MethodCheckResolution.Handle(server, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
+		return nil, n.runAsWorker(ctx, n.checkResolution)
 	})
 
 	wire.MethodReadLog.Handle(server, n.handleReadLog)
@@ -77,7 +79,7 @@ func (n *Node) handleOpenCheckpoint(
 	}
 	opened, err := n.openCheckpoint(ctx, request)
 	if operator != "" || request.MustBeCurrent {
-		n.logAdminAction("Backup", fmt.Sprint("allow_stale=", !request.MustBeCurrent), operator, err)
+		n.LogAdminAction("Backup", fmt.Sprint("allow_stale=", !request.MustBeCurrent), operator, err)
 	}
 	return opened, err
 }
@@ -157,9 +159,39 @@ func (n *Node) addMember(ctx context.Context, address string) (model.Member, err
 }
 
 func (n *Node) removeMember(ctx context.Context, name string) (rpc.Empty, error) {
-	_, _, err := n.awaitProposal(ctx,
-		func(core *replica.Core, done replica.ProposalCallback) { core.RemoveMember(name, done) })
+	members, err := queryCore(n, (*replica.Core).ListMembers)
+	if err != nil {
+		return rpc.Empty{}, err
+	}
+	silentIDs := n.listSilentMembers(ctx,
+		slices.DeleteFunc(members, func(member wire.MemberStatus) bool { return member.Name == name }))
+	_, _, err = n.awaitProposal(ctx,
+		func(core *replica.Core, done replica.ProposalCallback) { core.RemoveMember(name, done, silentIDs...) })
 	return rpc.Empty{}, err
+}
+
+// listSilentMembers returns the IDs of the members that do not answer a probe now. A member counts as
+// reachable for a while after its last message.
+func (n *Node) listSilentMembers(ctx context.Context, members []wire.MemberStatus) []uint64 {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	ids := make([]uint64, len(members))
+	for index, member := range members {
+		ids[index] = member.ID
+		if member.IsLeader {
+			ids[index] = 0
+		} else if member.IsReachable {
+			probes.Go(func() {
+				report, err := wire.MethodRaftProbe.Call(ctx, n.client, member.Address, &wire.MemberReport{})
+				if err == nil && report.ID == member.ID {
+					ids[index] = 0
+				}
+			})
+		}
+	}
+	probes.Wait()
+	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
 }
 
 func (n *Node) transferLeadership(ctx context.Context, name string) (rpc.Empty, error) {

@@ -341,7 +341,7 @@ func (n *Node) CheckWitness(witness model.Witness) error {
 	return err
 }
 
-// CheckDiskSpace returns model.CodeDiskFull if the disk of any member is nearly full. Only the
+// CheckDiskSpace returns model.CodeDiskFull if the disk of any voter is nearly full. Only the
 // leader knows about the other members.
 func (n *Node) CheckDiskSpace() error {
 	if name := n.status.Load().LowDiskMember; name != "" {

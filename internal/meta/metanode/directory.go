@@ -2,9 +2,12 @@ package metanode
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,6 +33,22 @@ func checkDirectory(directory string) error {
 			return strings.HasPrefix(name, "staged")
 		}),
 	)
+}
+
+// lockDirectory creates the directory, and excludes other processes from it until the result is closed.
+func lockDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		err = fmt.Errorf("lock %s, which another process may be using: %w", directory, err)
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 func hasEntry(directory, prefix string) bool {

@@ -2,6 +2,7 @@ package metanode
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -101,7 +102,8 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 
 func (n *node) handleInitialize(
 	ctx context.Context, operator string, request *wire.InitializeRequest,
-) (*rpc.Empty, error) {
+) (_ *rpc.Empty, err error) {
+	defer func() { n.group.LogAdminAction("Initialize", fmt.Sprint(request.Addresses), operator, err) }()
 	// A Raft group cannot be created twice, so the command is checked before the group exists.
 	if err := request.Command.Validate(); err != nil {
 		return nil, err
@@ -130,8 +132,6 @@ func (n *node) handleInitialize(
 	case result.Results[0].Error != nil:
 		return nil, result.Results[0].Error
 	}
-	n.logger.Info("admin action",
-		"action", "Initialize", "details", request.Addresses, "operator", operator, "outcome", "done")
 	return nil, nil
 }
 

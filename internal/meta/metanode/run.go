@@ -82,6 +82,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := checkDirectory(config.Directory); err != nil {
 		return err
 	}
+	lock, err := lockDirectory(config.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err

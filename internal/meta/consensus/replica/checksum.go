@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"go.etcd.io/raft/v3"
+
 	"photostore/internal/cluster/wire"
 )
 
@@ -20,6 +22,8 @@ type checksumState struct {
 	startedIndex uint64
 	// divergedIndex is the index of the last checksum that a peer contradicted.
 	divergedIndex uint64
+	// disputedIndex is MemberReport.DisputedIndex.
+	disputedIndex uint64
 	// retryAt is the value of Core.now before which no checksum is scheduled.
 	retryAt int
 }
@@ -41,6 +45,10 @@ func (c *Core) scheduleChecksum() {
 func (c *Core) CompleteChecksum(checksum wire.StateChecksum) {
 	if checksum.Index > c.health.checksums.last.Index {
 		c.health.checksums.last, c.state.TicksSinceChecksum = checksum, 0
+		if checksum.IsUnreadable && !c.health.isCorrupt {
+			// A verification that could not run is repeated after checksumRetryTicks.
+			c.state.TicksSinceChecksum = checksumIntervalTicks - checksumRetryTicks
+		}
 		c.compareWithMajority()
 	}
 }
@@ -77,7 +85,35 @@ func (c *Core) compareChecksum(report wire.MemberReport) {
 	if report.Checksum.Index > checksums.majority.Index && c.isMajorityChecksum(report.Checksum) {
 		checksums.majority = report.Checksum
 	}
+	checksums.disputedIndex = max(checksums.disputedIndex, report.DisputedIndex)
+	if c.role == raft.StateLeader && c.isDisputed(report.Checksum) {
+		checksums.disputedIndex = max(checksums.disputedIndex, report.Checksum.Index)
+	}
 	c.compareWithMajority()
+}
+
+// isDisputed reports whether a voter contradicts checksum, no majority agrees at its index, and no reachable
+// voter has yet to report there. Only a leader has the reports of all voters.
+func (c *Core) isDisputed(checksum wire.StateChecksum) (isContradicted bool) {
+	if c.health.checksums.majority.Index >= checksum.Index {
+		return false
+	}
+	for _, member := range c.record.Members {
+		report := c.getPeer(member.ID).report
+		if member.ID == c.state.ID {
+			own := &c.health.checksums
+			report.Applied, report.Checksum, report.IsComputingChecksum = c.record.Applied, own.last, own.isComputing()
+		}
+		isPending := report.Applied.Index < checksum.Index || report.IsComputingChecksum
+		switch {
+		case member.IsLearner:
+		case isPending && c.isReachable(member.ID):
+			return false
+		case areDifferent(report.Checksum, checksum):
+			isContradicted = true
+		}
+	}
+	return isContradicted
 }
 
 func (c *Core) isMajorityChecksum(checksum wire.StateChecksum) bool {
@@ -98,16 +134,19 @@ func (c *Core) isMajorityChecksum(checksum wire.StateChecksum) bool {
 //
 // Such a member answers no read, takes no proposal and provides no snapshot. Its log is still right,
 // so it stores entries and votes, and may win an election in order to pass its log to a successor.
-// It keeps its state for the operator, because several members can diverge in the same way.
+// It keeps its state for the operator, because several members can diverge in the same way. While a
+// checksum is disputed, nothing says which state is right, so each member that computed one counts as differing.
 func (c *Core) compareWithMajority() {
 	own, majority := c.health.checksums.last, c.health.checksums.majority
-	isComparable := own.Index != 0 && own.Index == majority.Index && !own.IsUnreadable
+	hasVerdict := own.Index == majority.Index || own.Index == c.health.checksums.disputedIndex
+	isComparable := own.Index != 0 && hasVerdict && !own.IsUnreadable
 	if !isComparable || c.snapshot.isInstalling || c.state.DiffersFromMajority == (own != majority) {
 		return
 	}
 	if own != majority {
 		c.config.Logger.Error("this member's index differs from the majority's; it stops answering",
-			"index", own.Index, "checksum", own.Value, "majority_checksum", majority.Value)
+			"index", own.Index, "checksum", own.Value, "majority_checksum", majority.Value,
+			"has_majority", own.Index == majority.Index)
 	}
 	c.storeDivergence(own != majority)
 }

@@ -72,11 +72,28 @@ func TestMemberThatDiffersPassesItsLogToASuccessor(t *testing.T) {
 	c.commit(1)
 }
 
-func TestMembersKeepAnsweringIfNoMajorityAgrees(t *testing.T) {
+func TestMembersStopAnsweringIfNoMajorityAgrees(t *testing.T) {
 	c := newCluster(t, 1, 3)
+	leader := c.waitForLeader()
 	for _, m := range c.listFollowers() {
 		c.damageState(m)
 	}
-	require.Len(t, c.compareChecksums(), 2)
-	require.NoError(t, c.waitForOutcome(c.startRead(c.waitForLeader())))
+	require.NoError(t, c.waitForOutcome(c.submit(leader, leader.core.RequestChecksum)))
+	c.runTicks(3 * ticksPerSecond)
+	c.requireRefusal()
+}
+
+func TestAbsentMemberDecidesDisputedChecksum(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, damaged, absent := c.waitForLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	c.damageState(damaged)
+	c.crash(absent)
+	require.NoError(t, c.waitForOutcome(c.submit(leader, leader.core.RequestChecksum)))
+	c.runTicks(3 * ticksPerSecond)
+	c.requireRefusal()
+	c.start(absent)
+	c.runTicks(5 * ticksPerSecond)
+	c.commit(1)
+	require.NoError(t, c.waitForOutcome(c.startRead(leader)))
+	require.ErrorContains(t, c.waitForOutcome(c.startRead(damaged)), "differs")
 }

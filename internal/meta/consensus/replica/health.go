@@ -123,7 +123,7 @@ func (c *Core) checkServing() error {
 	case c.leader == raft.None && c.isWritePossiblyMissing():
 		reason = "has a log that has forked from another member's"
 	case c.state.DiffersFromMajority:
-		reason = "has an index that differs from the majority's"
+		reason = "has an index that differs from the majority's, or with which no majority agrees"
 	case c.health.isCorrupt && c.leader != c.state.ID:
 		reason = "has a corrupt index"
 	case c.record.Group == 0:
@@ -172,20 +172,23 @@ func (c *Core) ReportCorruption() { c.health.isCorrupt = true }
 // chooseDiscardedMember returns the ID of a member with a corrupt index, if this member leads and
 // the other voters with an intact index are a reachable majority. Otherwise it returns zero.
 func (c *Core) chooseDiscardedMember() (id uint64) {
-	if !c.isEstablishedLeader() || c.health.isCorrupt || countVoters(c.record.Members) < len(c.record.Members) {
+	if !c.isEstablishedLeader() || c.health.isCorrupt {
 		return raft.None
 	}
 	intactCount := 1
 	for _, member := range c.record.Members {
 		switch peer := c.peers[member.ID]; {
 		case member.ID == c.state.ID || peer == nil || !c.isReachable(member.ID) || peer.report.ID != member.ID:
+		case member.IsLearner:
+			// It is about to vote, and may be the member that was discarded last.
+			return raft.None
 		case peer.report.IsCorrupt:
 			id = member.ID
 		default:
 			intactCount++
 		}
 	}
-	if intactCount <= len(c.record.Members)/2 {
+	if intactCount <= countVoters(c.record.Members)/2 {
 		return raft.None
 	}
 	return id
@@ -199,7 +202,9 @@ func (c *Core) findLowDiskMember() string {
 		return c.config.Name
 	}
 	for _, member := range c.record.Members {
-		if peer := c.peers[member.ID]; peer != nil && peer.report.IsDiskLow && c.now-peer.reportedAt < diskReportTicks {
+		// No commit waits for a learner.
+		peer := c.peers[member.ID]
+		if !member.IsLearner && peer != nil && peer.report.IsDiskLow && c.now-peer.reportedAt < diskReportTicks {
 			return member.Name
 		}
 	}

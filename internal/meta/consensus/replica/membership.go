@@ -29,15 +29,8 @@ func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Re
 // BeginResolution is BeginBootstrap for a member whose own state an operator has chosen as the first
 // state of a new group. The record is for Storage.StartLineage.
 func (c *Core) BeginResolution(peers []wire.MemberReport) (Record, error) {
-	if err := c.checkLeaderless(); err != nil {
+	if err := c.CheckResolution(); err != nil {
 		return Record{}, err
-	}
-	isApplying := c.node == nil || c.appends.count > 0 || c.applies.count > 0
-	if c.record.Group == 0 {
-		return Record{}, model.Errorf(model.CodeInvalidRequest, "metadata node %s is empty", c.config.Name)
-	} else if isApplying {
-		return Record{}, model.Errorf(model.CodeUnavailable,
-			"metadata node %s is still applying its log", c.config.Name)
 	}
 	record, err := c.beginGroup(peers, c.lastEntry)
 	if err != nil {
@@ -47,6 +40,21 @@ func (c *Core) BeginResolution(peers []wire.MemberReport) (Record, error) {
 	c.recovery.isBootstrapping = true
 	record.Members[0].ID = c.state.ID
 	return record, nil
+}
+
+// CheckResolution returns an error unless this member's state can become the first state of a new group.
+func (c *Core) CheckResolution() error {
+	switch err := c.checkLeaderless(); {
+	case err != nil:
+		return err
+	case c.record.Group == 0:
+		return model.Errorf(model.CodeInvalidRequest, "metadata node %s is empty", c.config.Name)
+	case c.health.isCorrupt:
+		return model.Errorf(model.CodeInvalidRequest, "the index of %s is corrupt", c.config.Name)
+	case c.node == nil || c.appends.count > 0 || c.applies.count > 0:
+		return model.Errorf(model.CodeUnavailable, "metadata node %s is still applying its log", c.config.Name)
+	}
+	return nil
 }
 
 func (c *Core) beginGroup(peers []wire.MemberReport, base model.EntryID) (Record, error) {
@@ -125,16 +133,18 @@ func (c *Core) AddMember(report wire.MemberReport, done ProposalCallback) {
 }
 
 // RemoveMember removes the named member, unless the rest would have no reachable majority. A leader
-// that is asked to remove itself starts a transfer and fails with model.CodeNotLeader.
-func (c *Core) RemoveMember(name string, done ProposalCallback) {
+// that is asked to remove itself starts a transfer and fails with model.CodeNotLeader. silentIDs names
+// the members that have not answered since the request arrived.
+func (c *Core) RemoveMember(name string, done ProposalCallback, silentIDs ...uint64) {
 	c.changeMembers(done, func() ([]model.Member, error) {
 		index := findMemberByName(c.record.Members, name)
 		if index < 0 {
 			return nil, newNoMemberError(name)
 		}
 		members := slices.Delete(slices.Clone(c.record.Members), index, index+1)
-		reachable := slices.DeleteFunc(slices.Clone(members),
-			func(member model.Member) bool { return !c.isReachable(member.ID) })
+		reachable := slices.DeleteFunc(slices.Clone(members), func(member model.Member) bool {
+			return !c.isReachable(member.ID) || slices.Contains(silentIDs, member.ID)
+		})
 		if countVoters(reachable) <= countVoters(members)/2 {
 			return nil, model.Errorf(model.CodeInvalidRequest,
 				"without %q only %d of %d voters are reachable, which is no majority",

@@ -101,6 +101,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		History:             c.getCommittedHistory().SliceNewestTerms(reportedTermCount),
 		Fence:               c.state.Fence,
 		MajorityChecksum:    c.health.checksums.majority,
+		DisputedIndex:       c.health.checksums.disputedIndex,
 		DiffersFromMajority: c.state.DiffersFromMajority,
 		IsCorrupt:           c.health.isCorrupt,
 		DiscardedID:         c.chooseDiscardedMember(),

@@ -1,0 +1,50 @@
+package metagroup
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/rpc/rpctest"
+	"photostore/test/harness"
+)
+
+func TestResolveWithCorruptIndexDiscardsNothing(t *testing.T) {
+	cluster := startCluster(t)
+	bucket := cluster.CreateBucket("photos")
+	objects := bucket.PutRandomObjects("photo-", 100, 100)
+	corruptLeaderTables(t, cluster, bucket, objects)
+	cluster.Wipe("meta-2")
+	cluster.Wipe("meta-3")
+	cluster.Start("meta-2", "meta-3")
+	waitForHistories(t, cluster, "empty", 2)
+	waitForHistories(t, cluster, "leader", 0)
+
+	result := cluster.TryRun("member", "resolve", "meta-1")
+	require.Contains(t, result.Stderr, "is corrupt")
+	require.NotContains(t, cluster.ReadLog("meta-2"), "DiscardState")
+}
+
+func TestRefusedCommandsChangeNothingAndAreLogged(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	directory := cluster.Dev.GetNodeDirectory("meta-1")
+	t.Run("second start", func(t *testing.T) {
+		checkpoint := filepath.Join(directory, "raft", "checkpoints", "in-use")
+		require.NoError(t, os.Mkdir(checkpoint, 0o700))
+		require.NotZero(t, cluster.TryRun("meta", "--dir", directory, "--listen", rpctest.ReserveAddress(t)).ExitCode)
+		require.DirExists(t, checkpoint)
+	})
+	t.Run("init", func(t *testing.T) {
+		require.NotZero(t, cluster.TryRun("init").ExitCode)
+		harness.WaitUntil(t, func() error {
+			if strings.Count(cluster.ReadLog("meta-1"), "action=Initialize") != 2 {
+				return os.ErrNotExist
+			}
+			return nil
+		})
+	})
+}
