@@ -32,6 +32,8 @@ type commandLine struct {
 	Fsck  fsckCommand  `cmd:"" help:"Compare the index with what the disks hold, online."`
 	Bench benchCommand `cmd:"" help:"Send verified load to any S3 endpoint."`
 
+	CheckMigration checkMigrationCommand `cmd:"" help:"Compare the keys, bytes and metadata of a bucket with those of rclone's copy."`
+
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
 	Console    consoleCommand    `cmd:"" help:"Serve a read-only web page of the status."`
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes, and check that they may be stopped."`

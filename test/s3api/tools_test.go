@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"encoding/json"
-	"fmt"
 	"mime"
 	"net/url"
 	"os"
@@ -101,10 +100,7 @@ func TestOpenTofu(t *testing.T) {
 // TestMigrationWithRclone runs the commands of docs/migration.md, and checks its table.
 func (c client) TestMigrationWithRclone(t *testing.T) {
 	w, source := c.newWorkspace(), c.withNewBucket()
-	for _, remote := range []string{"OLD", "NEW"} {
-		w.variables = append(w.variables, fmt.Sprintf("RCLONE_CONFIG_%s_TYPE=s3", remote))
-	}
-	w.variables = append(w.variables, "SOURCE=old:"+source.bucket, "TARGET=new:"+w.bucket)
+	copyCommands, switchCommands := w.prepareMigration(source.bucket)
 	headers := []string{
 		"Content-Type: image/png", "Cache-Control: max-age=60", "Content-Disposition: inline", "Content-Language: fi",
 		"Content-Encoding: identity", "X-Amz-Meta-Camera: x",
@@ -118,12 +114,10 @@ func (c client) TestMigrationWithRclone(t *testing.T) {
 	source.putKeys("a//b", "deleted")
 	source.send("PUT", "directory/", "").expectStatus(200)
 
-	blocks := readShellBlocks(t, "migration.md", "rclone ")
-	require.Len(t, blocks, 3)
-	w.runProgram("bash", "-ec", blocks[0]+blocks[1])
+	w.runProgram("bash", "-ec", copyCommands)
 	source.send("DELETE", "deleted", "").expectStatus(204)
 	source.putKeys("late")
-	w.runProgram("bash", "-ec", blocks[2])
+	w.runProgram("bash", "-ec", switchCommands)
 
 	w.send("GET", "?versions", "").expectTexts("Version/Key", "a//b", "lake view+.jpg", "late", "multipart")
 	copied := w.send("GET", "lake%20view%2B.jpg", "").expectBody("hello").expectHeader("ETag", helloETag)
@@ -146,7 +140,7 @@ func (c client) TestDeployGuideProtectsTheBucket(t *testing.T) {
 }
 
 // readShellBlocks returns the sh code blocks of a page of docs/ that start with prefix.
-func readShellBlocks(t *testing.T, page, prefix string) (blocks []string) {
+func readShellBlocks(t testing.TB, page, prefix string) (blocks []string) {
 	data, err := os.ReadFile(filepath.Join(harness.GetRepositoryRoot(), "docs", page))
 	require.NoError(t, err)
 	for _, rest := range strings.Split(string(data), "```sh\n")[1:] {

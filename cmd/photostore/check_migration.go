@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+
+	"photostore/internal/ops/migration"
+)
+
+type checkMigrationCommand struct {
+	Source      string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"The old bucket, as rclone names it."`
+	Target      string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"Its copy."`
+	Dir         string `required:"" type:"path" help:"Directory that remembers the equal objects, so that a later run reads only the changed ones."`
+	Concurrency int    `default:"64" help:"Objects that are compared at once."`
+}
+
+func (c *checkMigrationCommand) Run(ctx context.Context) error {
+	report, err := c.runCheck(ctx)
+	if err != nil {
+		return incompleteAuditError{err}
+	}
+	fmt.Fprintf(os.Stderr, "%d objects are equal. rclone has skipped %d empty objects whose keys end in a slash.\n",
+		report.EqualCount, report.SkippedCount)
+	if report.DifferentCount > 0 {
+		return fmt.Errorf("%d keys differ between %s and %s", report.DifferentCount, c.Source, c.Target)
+	}
+	return nil
+}
+
+func (c *checkMigrationCommand) runCheck(ctx context.Context) (report migration.Report, err error) {
+	if c.Concurrency < 1 {
+		return report, fmt.Errorf("--concurrency is %d, expected at least 1", c.Concurrency)
+	}
+	dump := exec.CommandContext(ctx, "rclone", "config", "dump")
+	dump.Stdin, dump.Stderr = os.Stdin, os.Stderr
+	var remotes migration.RcloneConfig
+	output, err := dump.Output()
+	if err == nil {
+		err = json.Unmarshal(output, &remotes)
+	}
+	if err != nil {
+		return report, fmt.Errorf("read the remotes with `rclone config dump`: %w", err)
+	}
+	printProgress := newProgressPrinter()
+	options := migration.Options{
+		Directory: c.Dir, Concurrency: c.Concurrency,
+		OnDifference: func(key, reason string) {
+			fmt.Println(key)
+			fmt.Fprintf(os.Stderr, "%q: %s\n", key, reason)
+		},
+		OnProgress: func(report migration.Report) {
+			printProgress("%d objects are equal, and %d keys differ", report.EqualCount, report.DifferentCount)
+		},
+	}
+	if options.Source, err = migration.OpenRemote(ctx, remotes, c.Source); err != nil {
+		return report, err
+	}
+	if options.Target, err = migration.OpenRemote(ctx, remotes, c.Target); err != nil {
+		return report, err
+	}
+	return migration.Check(ctx, options)
+}

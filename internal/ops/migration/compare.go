@@ -1,0 +1,81 @@
+package migration
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// addedFields are the metadata that rclone adds to a copy.
+var addedFields = []string{"x-amz-meta-mtime", "x-amz-meta-btime", "x-amz-meta-md5chksum"}
+
+var errChanged = errors.New("it has changed since it was listed")
+
+// content is what a migration preserves of an object.
+type content struct {
+	digest []byte
+	fields map[string]string
+	// isSettled means that a later change of the object gives its listed entry another time. A store may list
+	// whole seconds, and a change of metadata keeps the ETag.
+	isSettled bool
+}
+
+// readContent returns errChanged if the object no longer has the ETag of listed.
+func (r *Remote) readContent(ctx context.Context, listed *entry) (content, error) {
+	object, err := r.client.GetObject(ctx,
+		&s3.GetObjectInput{Bucket: &r.bucket, Key: new(r.prefix + listed.key), IfMatch: &listed.etag})
+	if failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse &&
+		slices.Contains([]int{http.StatusNotFound, http.StatusPreconditionFailed}, failure.HTTPStatusCode()) {
+		return content{}, errChanged
+	}
+	digest := sha256.New()
+	if err == nil {
+		defer object.Body.Close()
+		_, err = io.Copy(digest, object.Body)
+	}
+	if err != nil {
+		return content{}, fmt.Errorf("read %q of %s: %w", listed.key, r.path, err)
+	}
+	fields := map[string]string{
+		"Content-Type": aws.ToString(object.ContentType), "Cache-Control": aws.ToString(object.CacheControl),
+		"Content-Disposition": aws.ToString(object.ContentDisposition),
+		"Content-Encoding":    aws.ToString(object.ContentEncoding),
+		"Content-Language":    aws.ToString(object.ContentLanguage),
+	}
+	for name, value := range object.Metadata {
+		fields["x-amz-meta-"+strings.ToLower(name)] = value
+	}
+	readAt, _ := awsmiddleware.GetServerTime(object.ResultMetadata)
+	return content{digest.Sum(nil), fields, readAt.Unix() > time.UnixMilli(listed.modifiedAt).Unix()}, nil
+}
+
+// describeDifference returns an empty string if target preserves source.
+func describeDifference(source, target content) string {
+	if !bytes.Equal(source.digest, target.digest) {
+		return "the bytes differ"
+	}
+	for _, name := range slices.Sorted(maps.Keys(source.fields)) {
+		if value, exists := target.fields[name]; !exists || value != source.fields[name] {
+			return fmt.Sprintf("%s is %q at the target, expected %q", name, value, source.fields[name])
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(target.fields)) {
+		if _, exists := source.fields[name]; !exists && !slices.Contains(addedFields, name) {
+			return "only the target has " + name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,145 @@
+// Package migration compares a bucket with the copy that rclone has made of it.
+//
+// rclone treats keys as file paths, uses some metadata names for itself, and compares multipart objects by
+// their size. Its own check shares those limits, so this one reads both stores through the S3 API.
+package migration
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"photostore/internal/base/pebblelog"
+)
+
+// Options configure a check.
+type Options struct {
+	Source, Target *Remote
+	// Directory remembers the objects that were equal. They are read again only if a listing shows a change.
+	Directory   string
+	Concurrency int
+	// OnDifference receives a key relative to the prefixes. It and OnProgress are not called concurrently.
+	OnDifference func(key, reason string)
+	OnProgress   func(Report)
+}
+
+// Report counts the keys of both remotes.
+type Report struct {
+	EqualCount, DifferentCount int64
+	// SkippedCount counts the empty objects with a key that ends in a slash, which rclone does not copy.
+	SkippedCount int64
+}
+
+type checker struct {
+	Options
+	// equalObjects maps a key to the digest of the listed entries with which it was found equal.
+	equalObjects *pebble.DB
+	mutex        sync.Mutex
+	report       Report
+}
+
+// Check fails if it could not compare every key. It can be interrupted and repeated.
+func Check(ctx context.Context, options Options) (_ Report, err error) {
+	c := &checker{Options: options}
+	logger := pebblelog.Logger{Target: slog.New(slog.DiscardHandler), Database: "migration"}
+	if c.equalObjects, err = pebble.Open(options.Directory, &pebble.Options{Logger: logger}); err != nil {
+		return Report{}, fmt.Errorf("open %s, which only one check may use: %w", options.Directory, err)
+	}
+	defer func() { err = errors.Join(err, c.equalObjects.Close()) }()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(options.Concurrency + 1)
+	group.Go(func() error {
+		return c.walkKeys(ctx, func(source, target *entry) {
+			group.Go(func() error { return c.checkKey(ctx, source, target) })
+		})
+	})
+	err = group.Wait()
+	return c.report, err
+}
+
+// walkKeys passes the entries of each key to visit. One of them is nil if its remote lacks the key.
+func (c *checker) walkKeys(ctx context.Context, visit func(source, target *entry)) error {
+	sources, targets := c.Source.openListing(), c.Target.openListing()
+	for ctx.Err() == nil {
+		source, sourceErr := sources.peekEntry(ctx)
+		target, targetErr := targets.peekEntry(ctx)
+		if err := cmp.Or(sourceErr, targetErr); err != nil || (source == nil && target == nil) {
+			return err
+		}
+		if source != nil && target != nil && source.key < target.key {
+			target = nil
+		} else if source != nil && target != nil && source.key > target.key {
+			source = nil
+		}
+		if source != nil {
+			sources.entries = sources.entries[1:]
+		}
+		if target != nil {
+			targets.entries = targets.entries[1:]
+		}
+		visit(source, target)
+	}
+	return ctx.Err()
+}
+
+func (c *checker) checkKey(ctx context.Context, source, target *entry) (err error) {
+	var reason string
+	count := &c.report.EqualCount
+	switch {
+	case target == nil && source.size == 0 && strings.HasSuffix(c.Source.prefix+source.key, "/"):
+		count = &c.report.SkippedCount
+	case target == nil:
+		reason = "the target lacks it"
+	case source == nil:
+		reason = "only the target has it"
+	case source.size != target.size:
+		reason = fmt.Sprintf("it has %d bytes at the target, expected %d", target.size, source.size)
+	default:
+		if reason, err = c.compareObjects(ctx, source, target); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if reason != "" {
+		count = &c.report.DifferentCount
+		c.OnDifference(cmp.Or(source, target).key, reason)
+	}
+	*count++
+	c.OnProgress(c.report)
+	return nil
+}
+
+// compareObjects returns how the objects differ, or an empty string.
+func (c *checker) compareObjects(ctx context.Context, source, target *entry) (reason string, err error) {
+	listed := sha256.Sum256(fmt.Appendf(nil, "%q %#v %q %#v", c.Source.path, *source, c.Target.path, *target))
+	if stored, closer, err := c.equalObjects.Get([]byte(source.key)); err == nil {
+		isUnchanged := slices.Equal(stored, listed[:])
+		if err := closer.Close(); err != nil || isUnchanged {
+			return "", err
+		}
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return "", err
+	}
+	sourceContent, sourceErr := c.Source.readContent(ctx, source)
+	targetContent, targetErr := c.Target.readContent(ctx, target)
+	if err := cmp.Or(sourceErr, targetErr); errors.Is(err, errChanged) {
+		return err.Error(), nil
+	} else if err != nil {
+		return "", err
+	}
+	reason = describeDifference(sourceContent, targetContent)
+	if reason != "" || !sourceContent.isSettled || !targetContent.isSettled {
+		return reason, nil
+	}
+	return "", c.equalObjects.Set([]byte(source.key), listed[:], pebble.NoSync)
+}
