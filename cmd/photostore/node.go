@@ -58,7 +58,7 @@ type nodeChange struct {
 	// prepare, unless nil, runs before the commit.
 	prepare func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error
 	// wait, unless nil, runs after the commit.
-	wait func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error
+	wait func(ctx context.Context, client *metaclient.Client, ids []model.NodeID, names []string) error
 	// message is the output on success without --json.
 	message string
 }
@@ -91,7 +91,7 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 		return err
 	}
 	if command.wait != nil {
-		if err := command.wait(ctx, client, ids); err != nil {
+		if err := command.wait(ctx, client, ids, names); err != nil {
 			return err
 		}
 	}
@@ -152,14 +152,31 @@ func (c *nodeRetireCommand) Run(ctx context.Context) error {
 
 // waitForRetirement reports progress on standard error until the map shows the nodes as retired,
 // which it does only when other nodes have confirmed all their partitions. It outlasts elections.
-func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
+func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID, names []string) error {
 	err := waitWithProgress(ctx,
 		func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
-		func(status *statusapi.Status) (string, bool, error) { return describeRetirement(status, ids) })
+		func(status *statusapi.Status) (string, bool, error) {
+			if err := checkNamesUnchanged(status, ids, names); err != nil {
+				return "", false, err
+			}
+			return describeRetirement(status, ids)
+		})
 	if err != nil {
 		return err
 	}
 	return checkNothingToSalvage(ctx, client, ids)
+}
+
+// checkNamesUnchanged returns an error if one of names belongs to a node outside ids. The verdict
+// names the nodes, and an operator would switch off the process that has the name now.
+func checkNamesUnchanged(status *statusapi.Status, ids []model.NodeID, names []string) error {
+	for _, node := range status.DataNodes {
+		if node.State != "replaced" && slices.Contains(names, node.Name) && !slices.Contains(ids, node.ID) {
+			return fmt.Errorf("do not switch off %s: it has started on another disk, and the former disk was not "+
+				"erased; repeat this command to retire the new disk", node.Name)
+		}
+	}
+	return nil
 }
 
 // describeRetirement counts a node that has left the map as done: only one that holds nothing can.

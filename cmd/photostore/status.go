@@ -164,6 +164,9 @@ func formatSafety(status *statusapi.Status) string {
 	isFaulty := func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }
 	if slices.ContainsFunc(status.MetaNodes, isFaulty) {
 		details = append(details, "a metadata node is down or faulty")
+	} else if slices.ContainsFunc(status.MetaNodes,
+		func(node statusapi.MetaNodeStatus) bool { return node.Role == "learner" }) {
+		details = append(details, "a metadata node is catching up")
 	}
 	if partitions.Writable < partitions.Total {
 		details = append(details, fmt.Sprintf("%d partitions take writes", partitions.Writable))

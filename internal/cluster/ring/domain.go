@@ -2,24 +2,18 @@ package ring
 
 import "photostore/internal/cluster/model"
 
-// The results of CountSharedDomains other than zero.
-const (
-	sharedRack        = 1
-	sharedRackAndHost = 2
-)
-
 // DomainKey identifies a rack or a host.
 type DomainKey struct {
 	rack, host string
 	node       model.NodeID
 }
 
-// GetHostKey returns the node's host. A node without a host label is a host of its own.
+// GetHostKey returns the node's host, whatever its rack. A node without a host label is a host of its own.
 func (n *Node) GetHostKey() DomainKey {
 	if n.Host == "" {
-		return DomainKey{rack: n.Rack, node: n.ID}
+		return DomainKey{node: n.ID}
 	}
-	return DomainKey{rack: n.Rack, host: n.Host}
+	return DomainKey{host: n.Host}
 }
 
 // GetRackKey returns the node's rack. A host without a rack label is a rack of its own.
@@ -30,15 +24,23 @@ func (n *Node) GetRackKey() DomainKey {
 	return DomainKey{rack: n.Rack}
 }
 
-// CountSharedDomains returns 2 for nodes on one host, 1 for other nodes in one rack, and else 0.
-func CountSharedDomains(a, b *Node) int {
-	switch {
-	case a.Rack != b.Rack:
-		return 0
-	case a.GetHostKey() == b.GetHostKey():
-		return sharedRackAndHost
-	case a.Rack != "":
-		return sharedRack
+func isSameHost(a, b *Node) bool { return a.GetHostKey() == b.GetHostKey() }
+
+// isSameRack takes a node without a rack label to be in the rack of the other nodes on its host.
+func isSameRack(a, b *Node) bool {
+	if a.Rack == "" || b.Rack == "" {
+		return isSameHost(a, b)
 	}
-	return 0
+	return a.Rack == b.Rack
+}
+
+// CountSharedDomains counts one for a common host and one for a common rack.
+func CountSharedDomains(a, b *Node) (count int) {
+	if isSameHost(a, b) {
+		count++
+	}
+	if isSameRack(a, b) {
+		count++
+	}
+	return count
 }

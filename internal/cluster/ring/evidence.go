@@ -102,15 +102,11 @@ func (m *Map) measureRedundancyAt(ranges []CopyRange, epoch model.Epoch) (measur
 		if epoch < candidate.From || epoch >= candidate.Until || slices.Contains(holders, node) {
 			continue
 		}
-		sharedCount := 0
-		for _, other := range holders {
-			sharedCount = max(sharedCount, CountSharedDomains(node, other))
-		}
 		measured.CopyCount++
-		if sharedCount < sharedRackAndHost {
+		if !slices.ContainsFunc(holders, func(other *Node) bool { return isSameHost(node, other) }) {
 			measured.HostCount++
 		}
-		if sharedCount < sharedRack {
+		if !slices.ContainsFunc(holders, func(other *Node) bool { return isSameRack(node, other) }) {
 			measured.RackCount++
 		}
 		holders = append(holders, node)

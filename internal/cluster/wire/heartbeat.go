@@ -33,6 +33,9 @@ type HeartbeatRequest struct {
 	// KnownEpoch is the epoch in the last reply to this process, and so proves that it was running then.
 	// Releases before 0.3.0 do not send it.
 	KnownEpoch *model.Epoch `cbor:"75,keyasint,omitempty"`
+	// IsAddressUnverified means that MethodCheckAddress has not succeeded yet, or keeps failing. The heartbeat
+	// then neither registers the node nor keeps it up. A leader of release 0.3.0 ignores the field.
+	IsAddressUnverified bool `cbor:"76,keyasint,omitempty"`
 }
 
 // NodeReport is a data node's usage, health and background work.

@@ -79,6 +79,7 @@ type node struct {
 	metrics      *metrics
 	health       diskHealthTracker
 	load         loadMeter
+	reachability reachability
 
 	// flash is nil without a cache.
 	flash       *flashcache.Cache
@@ -189,6 +190,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodReportSalvage.Handle(server, n.handleReportSalvage)
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
+	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())
 	server.SetQueueTimeSource(n.queue.GetQueueTime)
@@ -199,7 +201,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
-		n.eraseFormerFlash,
+		n.eraseFormerFlash, n.checkAddress,
 	} {
 		background.Go(func() { run(ctx) })
 	}
@@ -231,6 +233,9 @@ func (n *node) handleCorruption(id model.BlobID) {
 func (n *node) checkReadiness() error {
 	if err := n.store.GetUsage().Failure; err != nil {
 		return err
+	}
+	if err := n.reachability.failure.Load(); err != nil {
+		return *err
 	}
 	if err := n.heartbeatError.Load(); err != nil && *err != nil {
 		return fmt.Errorf("the last heartbeat failed: %w", *err)

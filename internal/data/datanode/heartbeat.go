@@ -30,6 +30,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		request := n.membership.BuildRequest()
 		n.addHealth(&request.Report)
+		request.IsAddressUnverified = !n.reachability.isVerified.Load()
 		sentAt := time.Now()
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)
 		if err == nil {

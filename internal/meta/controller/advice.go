@@ -25,8 +25,8 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 // listAdvice returns first what stops clients, then what is at risk, and then everything else.
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
 	all := slices.Concat(adviseOnRestore(status), adviseOnClients(status), adviseOnRedundancy(status),
-		adviseOnDataNodes(status), adviseOnSpace(status), adviseOnSettings(status), adviseOnErrors(status),
-		adviseOnBackup(status), adviseOnMirrors(status))
+		adviseOnDataNodes(status), adviseOnRackLabels(status), adviseOnSpace(status), adviseOnSettings(status),
+		adviseOnErrors(status), adviseOnBackup(status), adviseOnMirrors(status))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
 }
 

@@ -176,6 +176,9 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 	defer d.mutex.Unlock()
 	d.followMap(view.Map)
 	reply := &wire.HeartbeatReply{State: view.State, Settings: view.Settings, Interval: d.interval}
+	if request.IsAddressUnverified {
+		return reply, nil
+	}
 	registration := request.Registration
 	node := d.nodesByDisk[registration.Disk]
 	if node == nil || node.StartID != registration.StartID || node.State == ring.NodeReplaced {

@@ -39,26 +39,22 @@ func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi
 	}
 }
 
-// assessStop allows the stop if every partition that the nodes hold has N verified copies now, and
-// keeps one without them, and if N other nodes can take writes. The nodes in silentIDs count as down.
+// assessStop allows the stop if every partition that the nodes hold has N verified copies now, if
+// every partition keeps one without them, and if N other nodes can take writes. The nodes in silentIDs count as
+// down. A node that is down is no exception, because one with a failed disk still serves reads.
 func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessment {
 	placementMap, replicaCount := view.Map, view.Map.GetReplicaCount()
 	absentIDs := slices.Concat(ids, silentIDs)
 	assessment := &statusapi.StopAssessment{
 		RemainingCopies: replicaCount, RepairDelaySeconds: view.Settings.RepairDelay.Seconds(),
 	}
-	isRunning := func(id model.NodeID) bool {
-		node := placementMap.GetNode(id)
-		return node != nil && !node.Health.IsDown
-	}
-	// Stopping a node that is already down changes nothing.
-	runningIDs := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !isRunning(id) })
-	degradedCount := 0
+	degradedCount, unavailableCount := 0, 0
 	for partition := range placementMap.Partitions() {
-		if !slices.ContainsFunc(runningIDs, partition.IsHolder) {
-			continue
+		copyCount := placementMap.MeasureRedundancy(partition, silentIDs...).CopyCount
+		if copyCount == 0 {
+			unavailableCount++
 		}
-		if placementMap.MeasureRedundancy(partition, silentIDs...).CopyCount < replicaCount {
+		if copyCount < replicaCount && slices.ContainsFunc(ids, partition.IsHolder) {
 			degradedCount++
 		}
 		remainingCount := placementMap.MeasureRedundancy(partition, absentIDs...).CopyCount
@@ -74,6 +70,9 @@ func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessm
 	case degradedCount > 0:
 		assessment.Reason = fmt.Sprintf("%d of their partitions have fewer than %d verified copies",
 			degradedCount, replicaCount)
+	case unavailableCount > 0:
+		assessment.Reason = fmt.Sprintf("%d partitions have no verified copy, and any disk may hold their blobs",
+			unavailableCount)
 	case assessment.RemainingCopies == 0:
 		assessment.Reason = "they hold every copy of some partitions; stop fewer nodes at a time"
 	case writableCount < replicaCount:

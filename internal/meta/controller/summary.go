@@ -19,6 +19,8 @@ func Summarize(status *statusapi.Status) {
 			}
 		}
 	}
+	// A learner is a member that cannot vote yet, whether it is up or not.
+	isGroupWhole := liveVoterCount == len(status.MetaNodes)
 	minCopyCount := slices.IndexFunc(status.Partitions.ByCopyCount, func(count int) bool { return count > 0 })
 	status.FailuresTolerated = statusapi.FailuresTolerated{
 		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, liveVoterCount-voterCount/2-1),
@@ -26,7 +28,7 @@ func Summarize(status *statusapi.Status) {
 	switch {
 	case minCopyCount == 0 || status.Partitions.Writable == 0:
 		status.Safety = statusapi.SafetyUnavailable
-	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || liveVoterCount < voterCount:
+	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole:
 		status.Safety = statusapi.SafetyDegraded
 	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
 		status.Safety = statusapi.SafetyUnknown

@@ -14,6 +14,7 @@ import (
 )
 
 func (n *node) registerControllerHandlers(server *rpc.Server) {
+	wire.MethodCheckAddress.Handle(server, n.checkAddress)
 	handleOnLeader(n, server, wire.MethodHeartbeat, n.handleHeartbeat)
 	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, n.handleGatewayHeartbeat)
 	handleOnLeader(n, server, wire.MethodPreviewChange, previewChange)

@@ -95,6 +95,9 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	}
 	plan.MinRackCount = (plan.replicaCount + builder.rackLimit - 1) / builder.rackLimit
 	plan.MinHostCount = (plan.replicaCount + builder.hostLimit - 1) / builder.hostLimit
+	if builder.isSingleHost {
+		plan.MinHostCount = 1
+	}
 	hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" })
 	switch {
 	case hasRacks && builder.rackCount > 1:

@@ -33,6 +33,21 @@ type topology struct {
 	members              []member
 	rackLimit, hostLimit int
 	rackCount, hostCount int
+	// isSingleHost means that all members are on one host. Its copies cannot be separated by host, so the
+	// tree follows the rack labels, and has the host once in each rack.
+	isSingleHost bool
+}
+
+// assignRacks gives each host the first rack label among its nodes, so that a host is one domain even if
+// its nodes differ in that label.
+func assignRacks(nodes []*ring.Node) map[ring.DomainKey]ring.DomainKey {
+	racksByHost := map[ring.DomainKey]ring.DomainKey{}
+	for _, node := range slices.Backward(nodes) {
+		if _, exists := racksByHost[node.GetHostKey()]; !exists || node.Rack != "" {
+			racksByHost[node.GetHostKey()] = node.GetRackKey()
+		}
+	}
+	return racksByHost
 }
 
 // newTopology needs at least replicaCount nodes.
@@ -40,18 +55,25 @@ func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology
 	root := &domain{ownerLimit: replicaCount}
 	result := &topology{root: root, members: make([]member, len(nodes))}
 	var hosts []*domain
-	rackIndexes, hostIndexes := map[ring.DomainKey]int{}, map[ring.DomainKey]int{}
+	racksByHost := assignRacks(nodes)
+	result.isSingleHost = len(racksByHost) == 1
+	rackIndexes, hostIndexes := map[ring.DomainKey]int{}, map[[2]ring.DomainKey]int{}
 	for index, node := range nodes {
-		rack, exists := rackIndexes[node.GetRackKey()]
+		rackKey := racksByHost[node.GetHostKey()]
+		if result.isSingleHost && node.Rack != "" {
+			rackKey = node.GetRackKey()
+		}
+		rack, exists := rackIndexes[rackKey]
 		if !exists {
 			rack = len(root.children)
-			rackIndexes[node.GetRackKey()] = rack
+			rackIndexes[rackKey] = rack
 			root.children = append(root.children, &domain{})
 		}
-		host, exists := hostIndexes[node.GetHostKey()]
+		hostKey := [2]ring.DomainKey{rackKey, node.GetHostKey()}
+		host, exists := hostIndexes[hostKey]
 		if !exists {
 			host = len(hosts)
-			hostIndexes[node.GetHostKey()] = host
+			hostIndexes[hostKey] = host
 			hosts = append(hosts, &domain{})
 			root.children[rack].children = append(root.children[rack].children, hosts[host])
 		}

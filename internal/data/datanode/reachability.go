@@ -1,0 +1,74 @@
+package datanode
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// An address that worked is checked again after addressCheckInterval, and one that failed after addressRetryDelay.
+	addressCheckInterval = 10 * time.Second
+	addressRetryDelay    = time.Second
+	// maxAddressFailureCount failed checks in a row revoke an earlier success.
+	maxAddressFailureCount = 3
+)
+
+// reachability knows whether other processes can connect to the advertised address. Heartbeats and backfill
+// use only outgoing connections, so without it a node that nobody can read from would count as a copy.
+type reachability struct {
+	isVerified atomic.Bool
+	// failure is nil unless the checks have failed and isVerified is false.
+	failure atomic.Pointer[error]
+
+	// These belong to the checking goroutine.
+	failureCount int
+	errorLog     rate.Sometimes
+}
+
+// recordCheck returns the delay until the next check.
+func (r *reachability) recordCheck(address, failure string, logger *slog.Logger) time.Duration {
+	if failure == "" {
+		r.failureCount = 0
+		r.failure.Store(nil)
+		r.isVerified.Store(true)
+		return addressCheckInterval
+	}
+	r.failureCount++
+	if r.failureCount >= maxAddressFailureCount || !r.isVerified.Load() {
+		var err error = model.Errorf(model.CodeUnavailable,
+			"no metadata node can connect to the advertised address %s (%s): check --advertise and the firewall",
+			address, failure)
+		r.failure.Store(&err)
+		r.isVerified.Store(false)
+		r.errorLog.Do(func() { logger.Error("this node counts as down", "error", err) })
+	}
+	return addressRetryDelay
+}
+
+// checkAddress keeps the last result while no metadata node answers.
+func (n *node) checkAddress(ctx context.Context) {
+	var backoff wait.Backoff
+	n.reachability.errorLog.Interval = errorLogInterval
+	request := &wire.CheckAddressRequest{Address: n.registration.Address, StartID: n.registration.StartID}
+	wait.RunSteps(ctx, nil, func() time.Duration {
+		response, err := n.meta.CheckAddress(ctx, request)
+		if err != nil || ctx.Err() != nil {
+			return backoff.Advance(minHeartbeatDelay, maxRetryDelay)
+		}
+		backoff.Reset()
+		return n.reachability.recordCheck(request.Address, response.Failure, n.logger)
+	})
+}
+
+func (n *node) handleGetStartID(context.Context, *rpc.Empty) (*uint64, error) {
+	return &n.registration.StartID, nil
+}

@@ -1,0 +1,18 @@
+# A node that accepted no connection counted as a copy
+
+**Found by** the independent test of the operator's work.
+
+**Symptom.** Three nodes joined with a wrong `--advertise`. They received vnodes and the status was `SAFE`, while a tenth of the objects got 503.
+After the retirement of the other nodes no object was readable.
+
+**Cause.** Heartbeats, backfill and confirmations need only outgoing connections. Nothing ever called the advertised address.
+
+**Fix.** A node asks the metadata nodes to open a new connection to that address, where its own start ID must answer. Until one succeeds, and after three
+failed rounds in a row, its heartbeats say so, and the leader neither registers it nor counts them. A round without any answer changes nothing.
+
+**Cost.** One TLS handshake for each node every 10 s, and one before it registers. Metadata nodes must reach the data nodes' ports, as the manual has always
+required. A firewall that closes later is noticed within about 30 s. A route that works for the metadata nodes and not for any gateway is not detected.
+
+**Rejected.** A check by the leader alone would take a node down in a partial partition, which the relays otherwise hide.
+
+**Tests.** `TestDataNodeThatAcceptsNoConnectionCountsAsDown` in `test/operations`, and `TestOnlyRepeatedFailuresRevokeAVerifiedAddress` in `internal/data/datanode`.
