@@ -15,6 +15,7 @@ type checkMigrationCommand struct {
 	Target      string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"Its copy."`
 	Dir         string `required:"" type:"path" help:"Directory that remembers the equal objects, so that a later run reads only the changed ones."`
 	Concurrency int    `default:"64" help:"Objects that are compared at once."`
+	outputFlags
 }
 
 func (c *checkMigrationCommand) Run(ctx context.Context) error {
@@ -22,12 +23,16 @@ func (c *checkMigrationCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return incompleteAuditError{err}
 	}
-	fmt.Fprintf(os.Stderr, "%d objects are equal. rclone has skipped %d empty objects whose keys end in a slash.\n",
-		report.EqualCount, report.SkippedCount)
-	if report.DifferentCount > 0 {
+	if c.JSON {
+		err = printJSON(report)
+	} else {
+		fmt.Fprintf(os.Stderr, "%d objects are equal, and %d empty directory objects were not copied.\n",
+			report.EqualCount, report.SkippedCount)
+	}
+	if err == nil && report.DifferentCount > 0 {
 		return fmt.Errorf("%d keys differ between %s and %s", report.DifferentCount, c.Source, c.Target)
 	}
-	return nil
+	return err
 }
 
 func (c *checkMigrationCommand) runCheck(ctx context.Context) (report migration.Report, err error) {
@@ -48,7 +53,9 @@ func (c *checkMigrationCommand) runCheck(ctx context.Context) (report migration.
 	options := migration.Options{
 		Directory: c.Dir, Concurrency: c.Concurrency,
 		OnDifference: func(key, reason string) {
-			fmt.Println(key)
+			if !c.JSON {
+				fmt.Println(key)
+			}
 			fmt.Fprintf(os.Stderr, "%q: %s\n", key, reason)
 		},
 		OnProgress: func(report migration.Report) {

@@ -25,7 +25,7 @@ func (w *workspace) prepareMigration(sourceBucket string) (copyCommands, switchC
 	return blocks[1] + blocks[2], blocks[3]
 }
 
-func (c client) TestMigrationCopiesWhatRcloneOverlooks(t *testing.T) {
+func (c client) TestMigrationCopiesWhatRcloneOverlooks(*testing.T) {
 	w, source := c.newWorkspace(), c.withNewBucket()
 	copyCommands, switchCommands := w.prepareMigration(source.bucket)
 	putMultipartObject := func(content string) {

@@ -34,9 +34,10 @@ type Options struct {
 
 // Report counts the keys of both remotes.
 type Report struct {
-	EqualCount, DifferentCount int64
+	EqualCount     int64 `json:"equal"`
+	DifferentCount int64 `json:"different"`
 	// SkippedCount counts the empty objects with a key that ends in a slash, which rclone does not copy.
-	SkippedCount int64
+	SkippedCount int64 `json:"skipped"`
 }
 
 type checker struct {
