@@ -35,7 +35,7 @@ type rightsFlags struct {
 	Write       []string `placeholder:"BUCKET" help:"Buckets in which the key may write and delete objects. Add --read to read them too."`
 	Owner       []string `placeholder:"BUCKET" help:"Buckets that the key may read, write, create, configure and delete."`
 	Prefix      []string `sep:"none" help:"Limit --read and --write to the object keys that start with this text. It can be repeated."`
-	DenyDeletes bool     `help:"Refuse to delete objects and versions. An overwrite still replaces an object unless the bucket has versioning."`
+	DenyDeletes bool     `help:"Refuse to delete objects and versions, and to overwrite an object without versioning."`
 	DenyDestroy bool     `help:"Refuse whatever destroys a version: deleting it by its ID, and deleting or overwriting an object without versioning. A delete marker is allowed."`
 }
 

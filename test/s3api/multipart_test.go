@@ -78,7 +78,7 @@ func (c client) TestPartListIsValidated(_ *testing.T) {
 	c.send("GET", "key", "", fmt.Sprintf("Range: bytes=%d-%d", minPartSize-2, minPartSize+1)).
 		expectBody(large[minPartSize-2:] + large[:2])
 	c.send("GET", "key?attributes", "", "X-Amz-Object-Attributes: ObjectParts,ObjectSize").
-		expectTexts("ObjectParts/Part/PartNumber", "1", "5", "9")
+		expectTexts("ObjectParts/Part/PartNumber", "1", "2", "3")
 
 	id = c.createUpload("empty")
 	c.completeUpload("empty", id, c.uploadPart("empty", id, 1, "")).expectStatus(200)

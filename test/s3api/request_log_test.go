@@ -51,6 +51,8 @@ func TestRequestLog(t *testing.T) {
 	c.sendToURL("DELETE", writer.presignURL("DELETE", "uploads/cat.jpg?versionId="+formVersion), "").expectStatus(204)
 	writer.send("DELETE", "key?versionId="+marker, "").expectStatus(204)
 	c.send("PUT", escapeKey(unusualKey)+"?acl", "", publicACLHeader).expectStatus(200)
+	longSource := c.bucket + "/" + escapeKey(strings.Repeat("ä", 512)) + "?versionId=null"
+	c.send("PUT", "copy", "", "X-Amz-Copy-Source: "+longSource).expectStatus(404)
 	c.cluster.Terminate("gateway-1")
 	text := c.cluster.ReadLog("gateway-1")
 	// A line is added after its response is sent, so the next request can overtake it.
@@ -63,6 +65,10 @@ func TestRequestLog(t *testing.T) {
 		{
 			Operation: "DeleteObjects", AccessKey: writerID, Key: "key", Version: marker, Status: 200,
 			Effect: "marker_added",
+		},
+		{
+			Operation: "PutObject", AccessKey: owner, Key: "copy", CopySource: longSource, Status: 404,
+			Error: "NoSuchVersion",
 		},
 		{Operation: "DeleteObjects", AccessKey: writerID, Status: 501, Error: "NotImplemented"},
 		{Operation: "DeleteObjects", AccessKey: writerID, Status: 200, Error: "InvalidArgument", KeyCount: 2},

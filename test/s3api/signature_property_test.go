@@ -157,6 +157,12 @@ func (c client) listSignedRequests() map[string]rawRequest {
 	}
 }
 
+func removeHeaders(request rawRequest, prefix string) rawRequest {
+	request.header = slices.DeleteFunc(slices.Clone(request.header),
+		func(header field) bool { return strings.HasPrefix(header.name, prefix) })
+	return request
+}
+
 // No change to a signed request changes its effect and keeps its signature.
 func TestSignatureDeterminesEffect(t *testing.T) {
 	t.Parallel()
@@ -170,10 +176,20 @@ func TestSignatureDeterminesEffect(t *testing.T) {
 				if strings.HasPrefix(kind, "Version4") {
 					sign, mayChangeBody = c.signVersion4, request.body != ""
 				}
-				requireSameEffects(c, sign(request, strings.HasSuffix(kind, "URL")),
-					func(random *rand.Rand, signed rawRequest) rawRequest {
-						return mutateRequest(random, signed, mayChangeBody)
-					}, c.sendRawRequest)
+				requests := []rawRequest{request}
+				if operation == "PutObject" && kind == "Version2URL" {
+					// Such a URL may have metadata or tags, but not both.
+					c.sendRawRequest(sign(request, true)).expectError(400, "InvalidArgument")
+					requests = []rawRequest{
+						removeHeaders(request, "X-Amz-Meta-"), removeHeaders(request, "X-Amz-Tagging"),
+					}
+				}
+				for _, request := range requests {
+					requireSameEffects(c, sign(request, strings.HasSuffix(kind, "URL")),
+						func(random *rand.Rand, signed rawRequest) rawRequest {
+							return mutateRequest(random, signed, mayChangeBody)
+						}, c.sendRawRequest)
+				}
 			})
 		}
 	}

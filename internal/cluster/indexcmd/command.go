@@ -105,7 +105,20 @@ type Command struct {
 	// delete of its key, or fails with model.CodeConflict. Both fields need model.Format3.
 	IsBackdated      bool       `cbor:"85,keyasint,omitempty"`
 	ForbidBackdating *UploadRef `cbor:"86,keyasint,omitempty"`
+
+	// AccessKey may accompany any command, which then fails unless that key still exists. It needs model.Format4.
+	AccessKey AccessKeyRef `cbor:"110,keyasint,omitzero"`
 }
+
+// AccessKeyRef names one creation of an access key, whose rights never change.
+type AccessKeyRef struct {
+	_         struct{} `cbor:",toarray"`
+	ID        string
+	CreatedAt int64
+}
+
+// ErrAccessKeyRevoked is a stored result, which a gateway recognizes by its message.
+var ErrAccessKeyRevoked = model.Errorf(model.CodeAccessDenied, "the access key was revoked during the request")
 
 // CommandResult is the outcome of one Command. A command that fails changes nothing that a query reads.
 type CommandResult struct {

@@ -46,6 +46,7 @@ func (c *Client) CommitAllFor(
 			return nil, err
 		}
 	}
+	c.attachAccessKey(requester, commands)
 	checkClient := func() error {
 		if err := ctx.Err(); err != nil {
 			return err

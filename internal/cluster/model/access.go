@@ -51,7 +51,7 @@ type AccessKey struct {
 
 	// Prefixes, unless empty, limits Rights to the object keys that start with one of them.
 	Prefixes []string `cbor:"6,keyasint,omitempty"`
-	// DeniesDeletes removes the deletion of objects and versions from RightWrite.
+	// DeniesDeletes removes from RightWrite the deletion of objects and versions, and overwrites that destroy one.
 	DeniesDeletes bool `cbor:"7,keyasint,omitempty"`
 	// DeniesDestruction removes from RightWrite whatever removes a version for good. It needs Format3.
 	DeniesDestruction bool `cbor:"40,keyasint,omitempty"`

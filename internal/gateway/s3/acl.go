@@ -137,12 +137,19 @@ func (h *Handler) putObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	// Whoever publishes an object can then read it.
+	if err := r.authorizeACLChange(isPublic); err != nil {
+		return err
+	}
+	return h.updateObject(r, indexcmd.UpdateObject{IsPublic: &isPublic}, http.StatusOK)
+}
+
+// authorizeACLChange applies to an existing object. Whoever publishes it can then read it.
+func (r *request) authorizeACLChange(isPublic bool) error {
 	if isPublic && !r.hasObjectRight(r.bucketName, r.key, model.RightRead) {
 		return model.Errorf(apierror.AccessDenied,
 			"the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
 	}
-	return h.updateObject(r, indexcmd.UpdateObject{IsPublic: &isPublic}, http.StatusOK)
+	return nil
 }
 
 func (h *Handler) updateObject(r *request, update indexcmd.UpdateObject, status int) error {

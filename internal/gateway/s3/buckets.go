@@ -58,9 +58,10 @@ func (h *Handler) listBuckets(r *request) error {
 	prefix, lastName := r.query.GetValue("prefix"), r.query.GetValue("continuation-token")
 	document := xmldoc.NewBuilder("ListAllMyBucketsResult", 0)
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><Buckets>")
-	isTruncated := false
+	isTruncated, requestedRegion := false, r.query.GetValue("bucket-region")
 	for _, bucket := range result.Buckets {
-		isInRange := bucket.Name > lastName && strings.HasPrefix(bucket.Name, prefix)
+		isInRange := bucket.Name > lastName && strings.HasPrefix(bucket.Name, prefix) &&
+			(requestedRegion == "" || requestedRegion == region)
 		if !isInRange || !r.hasBucketRight(bucket.Name, model.RightRead|model.RightWrite) {
 			continue
 		}

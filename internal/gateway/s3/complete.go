@@ -15,6 +15,9 @@ import (
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
+// maxCompletionAttempts bounds how often a completion reads the parts again because one was replaced.
+const maxCompletionAttempts = 8
+
 // partList is the body of CompleteMultipartUpload.
 type partList struct {
 	XMLName xml.Name `xml:"CompleteMultipartUpload"`
@@ -77,6 +80,28 @@ func (l *partList) selectParts(stored []model.Part) ([]model.Part, error) {
 		}
 	}
 	return selected, nil
+}
+
+// isRepetitionOf reports whether the list, whose computeMD5 is digest, names the parts of completed.
+// A part's checksum is compared if the object has kept one of that algorithm.
+func (l *partList) isRepetitionOf(completed *model.Object, digest [md5.Size]byte) bool {
+	if digest != completed.MD5 || len(l.Parts) != len(completed.Parts) {
+		return false
+	}
+	checksumElement := "Checksum" + describeChecksum(completed.Checksum.Algorithm).name
+	for index, listed := range l.Parts {
+		part := completed.Parts[index]
+		if listed.PartNumber != part.Number || len(unquoteETag(listed.ETag)) != hex.EncodedLen(md5.Size) {
+			return false
+		}
+		storedValue := formatChecksum(model.Checksum{Value: part.Checksum}, 0)
+		for _, checksum := range listed.Checksums {
+			if checksum.XMLName.Local == checksumElement && checksum.Value != "" && checksum.Value != storedValue {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // assembleObject fills in the size, parts and checksum of command.Object, and the parts' revisions.
@@ -161,11 +186,13 @@ func (h *Handler) completeUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	for {
-		if err := h.linkParts(r, command, &list, claims); !errors.Is(err, errPartChanged) {
+	for range maxCompletionAttempts {
+		if err := h.linkParts(r, new(*command), &list, claims); !errors.Is(err, errPartChanged) {
 			return err
 		}
 	}
+	return model.Errorf(model.CodeUnavailable,
+		"the upload's parts were replaced during each of %d attempts to complete it", maxCompletionAttempts)
 }
 
 func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *partList, claims objectClaims) error {
@@ -175,10 +202,14 @@ func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *
 		return err
 	}
 	if completed := page.Upload.Completed; completed != nil {
-		if completed.MD5 != object.MD5 {
+		if !list.isRepetitionOf(completed, object.MD5) {
 			return model.Errorf(model.CodeNoSuchUpload,
 				"the upload %s has been completed with other parts", r.formatUploadID(page.Upload.ID))
 		}
+		if err := claims.verifyObject(completed); err != nil {
+			return err
+		}
+		r.setEncryptionHeader(page.Upload.IsSealed)
 		return r.writeCompletion(completed)
 	}
 	// The bucket's settings may have changed since the upload was created.
@@ -202,7 +233,10 @@ func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *
 		return err
 	}
 	result, err := h.objects.CompleteUpload(r.Context(), r.requester, r.bucket, *command)
-	if err != nil {
+	if model.CodeOf(err) == model.CodeInvalidPart {
+		// The new part may have the listed ETag too, which the next attempt decides.
+		return errPartChanged
+	} else if err != nil {
 		return err
 	}
 	object.Version, object.IsNullVersion, object.ModifiedAt = result.Version, result.IsNullVersion, result.ModifiedAt

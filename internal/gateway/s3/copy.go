@@ -127,40 +127,61 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 		return err
 	}
 	isSelfCopy := source.bucket.ID == r.bucket.ID && source.object.Key == r.key
-	if isSelfCopy && replacesTags && r.accessKey.DeniesDeletes {
-		return model.Errorf(apierror.AccessDenied,
-			"the access key %s may not delete, so it may not replace the tags of an existing object", r.accessKey.ID)
-	}
 	if isSelfCopy {
-		put.Source.Version = source.object.Version
-	}
-	if isSelfCopy && source.isLatest {
-		changesStorage := r.getHeader("X-Amz-Storage-Class") != "" || r.asksForEncryption()
-		if !replacesHeaders && !replacesTags && algorithm == model.ChecksumNone && !changesStorage {
+		hasChange := replacesHeaders || replacesTags || algorithm != model.ChecksumNone || r.asksForEncryption() ||
+			r.getHeader("X-Amz-Storage-Class") != "" || r.getHeader("X-Amz-Acl") != ""
+		if source.isLatest && !hasChange {
 			return model.Errorf(model.CodeInvalidRequest,
-				"a copy of an object onto itself must replace its metadata, tags, checksum or encryption")
+				"a copy of an object onto itself must replace its metadata, tags, ACL, checksum or encryption")
 		}
-		put.Condition.IfVersion = source.object.Version
+		if err := h.prepareSelfCopy(r, &put, source, replacesTags); err != nil {
+			return err
+		}
 	}
 	if !replacesHeaders {
 		put.Attributes.Headers = source.object.Attributes.Headers
 	}
-	// A public object's tags are not public.
+	// A public object's tags are not public, so they reach another key only with the right to read.
 	if !replacesTags {
 		put.Attributes.Tags = nil
-		if r.hasObjectRight(source.bucket.Name, source.object.Key, model.RightRead) {
+		if isSelfCopy || r.hasObjectRight(source.bucket.Name, source.object.Key, model.RightRead) {
 			put.Attributes.Tags = source.object.Attributes.Tags
-			put.Source.KeepsTags = isSelfCopy
 		}
 	}
 	object, err := h.storeCopy(r, put, source, cmp.Or(algorithm, source.object.Checksum.Algorithm))
-	if err != nil {
+	if isSelfCopy && model.CodeOf(err) == model.CodeNoSuchKey {
+		return model.Errorf(model.CodePreconditionFailed, "the key %q was deleted during the copy", r.key)
+	} else if err != nil {
 		return err
 	}
 	r.describeNewVersion(object)
 	document := buildCopyResult("CopyObjectResult", object.MD5, object.PartCount, object.ModifiedAt, object.Checksum)
 	addChecksumType(document, object.Checksum)
 	return r.writeDocument(document)
+}
+
+// prepareSelfCopy authorizes a copy within one key as a change to an existing object, and makes it atomic.
+func (h *Handler) prepareSelfCopy(r *request, put *objects.PutRequest, source copySource, replacesTags bool) error {
+	if replacesTags && r.accessKey.DeniesDeletes {
+		return model.Errorf(apierror.AccessDenied,
+			"the access key %s may not delete, so it may not replace the tags of an existing object", r.accessKey.ID)
+	}
+	if err := r.authorizeACLChange(put.Attributes.IsPublic); err != nil {
+		return err
+	}
+	put.Source = indexcmd.SelfCopy{Version: source.object.Version, KeepsTags: !replacesTags}
+	isCurrent := source.isLatest
+	if !isCurrent && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled {
+		current, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), r.bucketName, r.key, model.LatestVersion)
+		if err != nil {
+			return err
+		}
+		isCurrent = current.Object != nil && current.Object.Version == source.object.Version
+	}
+	if isCurrent {
+		put.Condition.IfVersion = source.object.Version
+	}
+	return nil
 }
 
 // storeCopy writes new blobs, unless the copy replaces its own source and keeps its checksum.

@@ -125,14 +125,15 @@ func (h *Handler) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	var serverError error
+	var requestError error
 	for index, result := range results {
 		entry, logged := &list.Entries[entryIndexes[index]], &r.loggedDeletions[index]
 		logged.err = checkDeletion(commands[index].DeleteObject, result)
 		if logged.err != nil {
 			entry.addError(document, logged.err)
-			if _, status := apierror.Classify(logged.err); status >= http.StatusInternalServerError {
-				serverError = logged.err
+			_, status := apierror.Classify(logged.err)
+			if status >= http.StatusInternalServerError || logged.err.Error() == indexcmd.ErrAccessKeyRevoked.Message {
+				requestError = logged.err
 			}
 			continue
 		}
@@ -145,8 +146,8 @@ func (h *Handler) deleteObjects(r *request) error {
 		}
 	}
 	// Clients retry a failed request, but many never read the errors in a 200.
-	if serverError != nil {
-		return serverError
+	if requestError != nil {
+		return requestError
 	}
 	return r.writeDocument(document)
 }

@@ -239,17 +239,15 @@ func (r *request) addObjectParts(document *xmldoc.Builder) error {
 	document.Open("ObjectParts")
 	document.AddInteger("PartsCount", int64(r.object.PartCount))
 	lastNumber, count, isTruncated := page.afterNumber, 0, false
-	for _, part := range r.object.Parts {
-		if part.Number <= lastNumber {
-			continue
-		}
+	// An object's parts are numbered by position, as in partNumber, whatever numbers they were uploaded with.
+	for _, part := range r.object.Parts[min(page.afterNumber, len(r.object.Parts)):] {
 		if count == page.limit {
 			isTruncated = true
 			break
 		}
-		lastNumber, count = part.Number, count+1
+		lastNumber, count = lastNumber+1, count+1
 		document.Open("Part")
-		document.AddInteger("PartNumber", int64(part.Number))
+		document.AddInteger("PartNumber", int64(lastNumber))
 		document.AddInteger("Size", part.Size)
 		addChecksum(document, model.Checksum{Algorithm: r.object.Checksum.Algorithm, Value: part.Checksum}, 0)
 		document.Close("Part")

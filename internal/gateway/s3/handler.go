@@ -251,10 +251,15 @@ func (h *Handler) verifySignature(r *request) error {
 	return r.checkVersion2Coverage()
 }
 
-// markAuthenticated follows the verification of a signature. The request then queues under its access key.
+// markAuthenticated follows the verification of a signature. The request then queues under its access key,
+// and the index refuses its commands once that key is revoked.
 func (r *request) markAuthenticated() {
 	admission.RecordAccessKey(r.Context(), r.accessKey.ID)
 	r.isAuthenticated = true
+	if r.isMutation() {
+		accessKey := indexcmd.AccessKeyRef{ID: r.accessKey.ID, CreatedAt: r.accessKey.CreatedAt}
+		r.requester = metaclient.AuthenticatedRequester{Requester: r.requester, AccessKey: accessKey}
+	}
 }
 
 func (h *Handler) writeError(r *request, err error) {

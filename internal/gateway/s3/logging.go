@@ -16,6 +16,8 @@ import (
 const (
 	// maxLoggedTextSize bounds each field that a client controls. It holds every valid key.
 	maxLoggedTextSize = model.MaxKeySize
+	// maxLoggedSourceSize holds every valid x-amz-copy-source: a percent-encoded key, a bucket and a version.
+	maxLoggedSourceSize = 3*model.MaxKeySize + 512
 	// maxLoggedAddressesSize bounds X-Forwarded-For, which every line of DeleteObjects repeats.
 	maxLoggedAddressesSize = 128
 )
@@ -100,7 +102,9 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 		}
 		addText("effect", subject.effect)
 		addText("acl", r.loggedACL)
-		addText("copy_source", copySource)
+		if copySource != "" {
+			fields = append(fields, slog.String("copy_source", copySource[:min(len(copySource), maxLoggedSourceSize)]))
+		}
 		fields = append(fields, slog.Int("status", r.status))
 		// A request that has changed nothing must not displace the record of a change.
 		priority, isRefused := requestlog.LowPriority, false

@@ -80,7 +80,7 @@ func (h *Handler) createUpload(r *request) (err error) {
 	r.setEncryptionHeader(h.objects.IsSealing())
 	document := xmldoc.NewBuilder("InitiateMultipartUploadResult", 0)
 	document.AddText("Bucket", r.bucketName)
-	document.AddText("Key", r.key)
+	document.AddRepresentableText("Key", r.key)
 	document.AddText("UploadId", r.formatUploadID(result.Upload))
 	return r.writeDocument(document)
 }
@@ -178,7 +178,7 @@ func (h *Handler) listParts(r *request) error {
 	}
 	document := xmldoc.NewBuilder("ListPartsResult", len(page.Parts)*listedEntrySize)
 	document.AddText("Bucket", r.bucketName)
-	document.AddText("Key", r.key)
+	document.AddRepresentableText("Key", r.key)
 	r.addUploadFields(document, &page.Upload)
 	lastNumber := selected.afterNumber
 	for _, part := range page.Parts {

@@ -247,6 +247,6 @@ func (r *request) writeFormResult(fields map[string]string, etag string) error {
 func (r *request) addObjectLocation(document *xmldoc.Builder, etag string) {
 	document.AddText("Location", r.getObjectURL())
 	document.AddText("Bucket", r.bucketName)
-	document.AddText("Key", r.key)
+	document.AddRepresentableText("Key", r.key)
 	document.AddText("ETag", etag)
 }

@@ -63,6 +63,11 @@ func verifyRequestV2(request *http.Request, signature *Signature, secret, hostBu
 	if err != nil {
 		return err
 	}
+	if signature.IsPresigned {
+		if err := checkInjectionV2(request.Header, signature.query); err != nil {
+			return err
+		}
+	}
 	if matchesV2(secret, prefix+path+subresources, signature.value) {
 		return nil
 	}

@@ -140,6 +140,12 @@ func appendHeaderValue(message []byte, request *http.Request, query Query, name 
 		if values == nil {
 			return strconv.AppendInt(message, request.ContentLength, 10)
 		}
+	case "expect":
+		values = request.Header["Expect"]
+		if values == nil {
+			// A proxy that answers the expectation removes the header, which has no other valid value.
+			return append(message, "100-continue"...)
+		}
 	case "x-amz-date":
 		values = request.Header["X-Amz-Date"]
 	case "x-amz-content-sha256":

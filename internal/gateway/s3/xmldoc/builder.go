@@ -4,6 +4,7 @@ package xmldoc
 import (
 	"encoding/xml"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -76,6 +77,16 @@ func (b *Builder) AddText(name, text string) {
 // AddOptionalText appends an element unless text is empty.
 func (b *Builder) AddOptionalText(name, text string) {
 	if text != "" {
+		b.AddText(name, text)
+	}
+}
+
+// AddRepresentableText appends an element unless text has a character that XML 1.0 cannot carry.
+func (b *Builder) AddRepresentableText(name, text string) {
+	isForbidden := func(c rune) bool {
+		return (c < ' ' && c != '\t' && c != '\n' && c != '\r') || c == 0xfffe || c == 0xffff
+	}
+	if !strings.ContainsFunc(text, isForbidden) {
 		b.AddText(name, text)
 	}
 }

@@ -219,6 +219,9 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 }
 
 func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.CommandResult, err error) {
+	if err := t.checkAccess(command); err != nil {
+		return result, err
+	}
 	switch {
 	case t.isBatchFull():
 		err = errBatchFull

@@ -17,7 +17,9 @@ type versionContext struct {
 	// newerCount counts the newer versions, and successorTime is the timestamp of the oldest of them.
 	newerCount    int
 	successorTime int64
-	hasOlder      bool
+	// newerNoncurrentCount counts those of them that are noncurrent and no delete markers.
+	newerNoncurrentCount int
+	hasOlder             bool
 }
 
 func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
@@ -25,7 +27,12 @@ func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context 
 	case !rule.MatchesObject(object):
 		return false
 	case context.newerCount > 0:
-		return context.newerCount > rule.NewerNoncurrentVersions &&
+		// A delete marker takes the place of no retained object.
+		retainedCount := context.newerNoncurrentCount
+		if object.IsDeleteMarker {
+			retainedCount = context.newerCount - 1
+		}
+		return retainedCount >= rule.NewerNoncurrentVersions &&
 			rows.HasAge(context.successorTime, rule.NoncurrentDays, now)
 	case object.IsDeleteMarker:
 		return !context.hasOlder &&
@@ -173,7 +180,10 @@ func (s *lifecycleScan) scanBucket(
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireVersion: expiry})
 		}
 		position.version = row.Version
-		position.context = versionContext{newerCount: context.newerCount + 1, successorTime: row.ModifiedAt}
+		if context.newerCount > 0 && !row.IsDeleteMarker {
+			position.context.newerNoncurrentCount++
+		}
+		position.context.newerCount, position.context.successorTime = context.newerCount+1, row.ModifiedAt
 	}
 	return true
 }

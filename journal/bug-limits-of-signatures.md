@@ -1,0 +1,13 @@
+# Limits of the signature protocols
+
+**Found by** the developers of the signature tests. These are open, because each change below refuses honest requests or admits forged ones.
+They were judged on paper and not built.
+
+| Limit | Possible change | Why not |
+|---|---|---|
+| The sender chooses unsigned standard headers, `Range`, conditions and the body | Refuse or drop what is not signed | Browsers add `Content-Type` and `Range` to presigned requests. A signer that needs a value fixed can sign it |
+| Version 4 ignores repeated spaces in a value | Store the reduced value | That alters honest metadata |
+| Version 2 refuses a quoted file name beside `text/plain; charset="utf-8"` | Accept it | The file name `a"&response-content-type=text/plain; charset="utf-8` has the same signature, so quoting would no longer make every name safe |
+| Version 2 refuses a presigned listing and GetObjectAttributes | Accept them | It signs neither `prefix` nor `attributes`, so one URL would list the whole bucket |
+
+**Test.** `TestKnownBugLimitsOfSignatures` in `test/s3api`, which is expected to fail.
