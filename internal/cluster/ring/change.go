@@ -29,6 +29,9 @@ type Change struct {
 	Forget []model.NodeID `cbor:"10,keyasint,omitempty"`
 	// FullDisks accompanies Register, and names the entries whose disk is full. Format 1 ignores it.
 	FullDisks []model.DiskID `cbor:"11,keyasint,omitempty"`
+	// CheckedEpoch accompanies Register from format 4 on, and is the epoch of the map with which the leader
+	// compared the entries. An entry that would undo a later start or removal is skipped.
+	CheckedEpoch model.Epoch `cbor:"12,keyasint,omitempty"`
 }
 
 // HealthChange replaces the health of one incarnation of a node.
@@ -102,7 +105,7 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 	var err error
 	switch {
 	case len(change.Register) > 0:
-		next.registerNodes(change.Register, change.FullDisks)
+		next.registerNodes(change)
 	case len(change.Health) > 0:
 		next.setHealth(change.Health)
 	case len(change.Moves) > 0:

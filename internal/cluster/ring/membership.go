@@ -61,10 +61,11 @@ func (m *Map) countNodes(matches func(*Node) bool) int {
 	return count
 }
 
-func (b *mapBuilder) registerNodes(registrations []Registration, fullDisks []model.DiskID) {
-	for _, registration := range registrations {
-		if b.CheckRegistration(&registration) == nil {
-			b.registerNode(registration, slices.Contains(fullDisks, registration.Disk))
+func (b *mapBuilder) registerNodes(change *Change) {
+	for _, registration := range change.Register {
+		isOutdated := change.CheckedEpoch != 0 && b.base.GetSupersededEpoch(&registration) > change.CheckedEpoch
+		if !isOutdated && b.CheckRegistration(&registration) == nil {
+			b.registerNode(registration, slices.Contains(change.FullDisks, registration.Disk))
 		}
 	}
 }
@@ -78,6 +79,7 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	}
 	if other := b.FindNodeByName(registration.Name); other != nil && other.ID != node.ID {
 		other = b.editNode(other)
+		other.WasRetiring = other.State != NodeActive && b.environment.Format >= model.Format4
 		other.State, other.Health = NodeReplaced, Health{IsDown: true, IsDead: true}
 	}
 	node = b.editNode(node)
@@ -88,7 +90,9 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	}
 	node.Health.IsFull = isFull && b.environment.Format >= model.Format2
 	b.startIncarnation(node)
-	if node.State == NodeReplaced {
+	if node.WasRetiring {
+		node.State, node.WasRetiring = NodeRetiring, false
+	} else if node.State == NodeReplaced {
 		node.State = NodeActive
 	}
 }

@@ -1,6 +1,10 @@
 package ring
 
-import "photostore/internal/cluster/model"
+import (
+	"fmt"
+
+	"photostore/internal/cluster/model"
+)
 
 // NodeState is the membership state of a data node. The values are stored.
 type NodeState uint8
@@ -92,6 +96,8 @@ type Node struct {
 	CopiedBytes int64 `cbor:"13,keyasint,omitempty"`
 	// IncarnationSince is the epoch at which Incarnation began, or zero if that was in format 1.
 	IncarnationSince model.Epoch `cbor:"14,keyasint,omitempty"`
+	// WasRetiring means that the node was retiring or retired when it was replaced. It is never set before format 4.
+	WasRetiring bool `cbor:"15,keyasint,omitempty"`
 }
 
 // CanStore reports whether a write to the node is expected to succeed.
@@ -125,6 +131,11 @@ func (n *Node) FormatState() string {
 		return "slow"
 	}
 	return "up"
+}
+
+// FormatAlternativeName returns the name under which a disk joins while another disk has its own.
+func (r *Registration) FormatAlternativeName() string {
+	return fmt.Sprintf("%s-%08x", r.Name, uint32(r.Disk))
 }
 
 func (r *Registration) validate() error {

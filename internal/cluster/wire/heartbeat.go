@@ -50,6 +50,8 @@ type NodeReport struct {
 
 	IsFull bool `cbor:"6,keyasint,omitempty"`
 	IsSlow bool `cbor:"7,keyasint,omitempty"`
+	// IsHung means that the disk has completed nothing for seconds. The node is down until it does.
+	IsHung bool `cbor:"77,keyasint,omitempty"`
 	// DiskError, unless empty, is why the disk has failed. Its partitions are repaired at once.
 	DiskError string `cbor:"8,keyasint,omitempty"`
 

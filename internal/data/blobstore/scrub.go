@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// scrubSaveIntervalBytes is the amount of verified data after which the position is stored.
+	// scrubSaveIntervalBytes is the amount of verified data after which the position is stored. A small
+	// store saves it sooner, and Close always does.
 	scrubSaveIntervalBytes = 256 << 20
 )
 
@@ -68,13 +69,21 @@ func (s *Store) ScrubStep() (Progress, error) {
 		cursor.remaining, cursor.Offset = nil, 0
 		cursor.Segment, progress.Done = s.findNextSegment(cursor.Segment)
 	}
-	if cursor.unsavedBytes >= scrubSaveIntervalBytes && s.getFailure() == nil {
-		cursor.unsavedBytes = 0
-		if err := s.directory.writeChecksummedFile(scrubFileName, codec.Marshal(cursor), false); err != nil {
-			s.options.Logger.Warn("cannot store the scrub position", "error", err)
-		}
+	if cursor.unsavedBytes >= min(scrubSaveIntervalBytes, s.GetUsage().FileBytes/minStepCount) {
+		s.saveScrubCursor()
 	}
 	return progress, nil
+}
+
+// saveScrubCursor stores the position if it has advanced. The caller holds maintenanceMutex.
+func (s *Store) saveScrubCursor() {
+	if s.scrubCursor.unsavedBytes == 0 || s.getFailure() != nil {
+		return
+	}
+	s.scrubCursor.unsavedBytes = 0
+	if err := s.directory.writeChecksummedFile(scrubFileName, codec.Marshal(&s.scrubCursor), false); err != nil {
+		s.options.Logger.Warn("cannot store the scrub position", "error", err)
+	}
 }
 
 func (s *Store) containsRecord(e segment.Entry) bool {

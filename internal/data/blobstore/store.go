@@ -158,6 +158,7 @@ func (s *Store) Close() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.sealActiveSegment()
+	s.saveScrubCursor()
 	s.staging.Release()
 	s.staging = nil
 	s.readers.close()

@@ -16,6 +16,8 @@ const (
 	slowdownFactor      = 4
 	slowSampleCount     = 3
 	recoverySampleCount = 10
+	// A disk that has completed nothing for hungDuration takes its node down, so that substitutes get its writes.
+	hungDuration = 8 * time.Second
 	// A disk counts as failed while no request has completed for stalledSampleCount samples.
 	stalledSampleCount = 120
 )
@@ -43,19 +45,20 @@ func (m *loadMeter) takeSample() (hasClients bool, meanRoundTrip time.Duration) 
 
 type diskHealth struct {
 	isSlow    bool
+	isHung    bool
 	isStalled bool
 }
 
 // diskHealthTracker judges the disk by its own past speed, so a busy disk is not a slow one.
 type diskHealthTracker struct {
-	isSlow, isStalled atomic.Bool
+	isSlow, isHung, isStalled atomic.Bool
 
 	// These count consecutive samples, and belong to the sampling goroutine.
 	slowSamples, normalSamples, stalledSamples int
 }
 
 func (m *diskHealthTracker) getHealth() diskHealth {
-	return diskHealth{isSlow: m.isSlow.Load(), isStalled: m.isStalled.Load()}
+	return diskHealth{isSlow: m.isSlow.Load(), isHung: m.isHung.Load(), isStalled: m.isStalled.Load()}
 }
 
 func (m *diskHealthTracker) addSample(sample diskqueue.Sample) {
@@ -64,6 +67,8 @@ func (m *diskHealthTracker) addSample(sample diskqueue.Sample) {
 
 	m.stalledSamples = extendRun(m.stalledSamples, isStalled)
 	m.slowSamples, m.normalSamples = extendRun(m.slowSamples, isSlow), extendRun(m.normalSamples, !isSlow)
+	// Counting the samples keeps a pause of the process from being taken for one of the disk.
+	m.isHung.Store(sample.StallTime >= hungDuration && m.stalledSamples >= slowSampleCount)
 	m.isStalled.Store(m.stalledSamples >= stalledSampleCount)
 	isRecovering := m.isSlow.Load() && m.normalSamples < recoverySampleCount
 	m.isSlow.Store(m.slowSamples >= slowSampleCount || isRecovering)
@@ -79,7 +84,11 @@ func extendRun(length int, continues bool) int {
 // sampleRequests updates what follows the load: the disk's health, the backfill's window and the heap's limit.
 func (n *node) sampleRequests(ctx context.Context) {
 	wait.Repeat(ctx, sampleInterval, func() {
+		wasHung := n.health.isHung.Load()
 		n.health.addSample(n.queue.TakeSample())
+		if !wasHung && n.health.isHung.Load() {
+			n.logger.Error("the disk hangs; this node counts as down until it answers", "duration", hungDuration)
+		}
 		n.reconciler.ObserveLoad(n.load.takeSample())
 		if n.setHeapLimit != nil {
 			n.setHeapLimit(n.memory.computeHeapLimit(n.store.CountCatalogHeapBytes()))

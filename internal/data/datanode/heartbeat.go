@@ -56,7 +56,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 // addHealth adds what the health tracker has measured of the disk.
 func (n *node) addHealth(report *wire.NodeReport) {
 	health := n.health.getHealth()
-	report.IsSlow = health.isSlow
+	report.IsSlow, report.IsHung = health.isSlow, health.isHung
 	report.DiskUtilization, report.Flash = n.queue.GetUtilization().GetTotal(), n.describeFlash()
 	report.NeedsErasure = report.NeedsErasure || n.isFlashErasing()
 	if report.DiskError == "" && health.isStalled {

@@ -1,7 +1,6 @@
 package datanode
 
 import (
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -144,7 +143,7 @@ func (m *Membership) ApplyRefusal(err error) {
 	}
 	m.conflictCount++
 	if m.conflictCount == maxConflictCount {
-		m.registration.Name = fmt.Sprintf("%s-%08x", m.config.Registration.Name, uint32(m.registration.Disk))
+		m.registration.Name = m.config.Registration.FormatAlternativeName()
 		m.config.Logger.Warn("the leader refuses this disk's name; registering under another",
 			"name", m.registration.Name, "error", err)
 	}

@@ -205,6 +205,10 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 			task.isDone = true
 			continue
 		}
+		if len(result.missing) > 0 && result.owner.Confirmed != 0 && r.Store.GetUsage().Full {
+			// The leader takes a restarted owner to be complete, and replaces a full one only after a loss.
+			r.losses[task.partition] = struct{}{}
+		}
 		availableBytes := available.bytes
 		isVerified, err := r.verifyRecoveredBlobs(task, result.owner, &available)
 		verifiedBytes += availableBytes - available.bytes

@@ -57,6 +57,7 @@ type testNode struct {
 	epoch                 model.Epoch
 	isUnreachable, isBusy bool
 	areKeysErased         bool
+	capacityBytes         int64
 	// editPayload, if set, changes the bytes that the node sends to a peer.
 	editPayload func([]byte)
 }
@@ -85,7 +86,7 @@ func (f *fixture) getNode(id model.NodeID) *testNode { return f.nodes[id-1] }
 
 func (f *fixture) startNode(node *testNode) {
 	store, err := blobstore.Open(blobstore.Options{
-		FS: node.fs, Directory: "data", ManualCommit: true, Random: f.source,
+		FS: node.fs, Directory: "data", ManualCommit: true, Random: f.source, CapacityBytes: node.capacityBytes,
 		OnCorrupt: func(id model.BlobID) { node.reconciler.ReportCorruption(id) },
 	})
 	require.NoError(f.t, err)

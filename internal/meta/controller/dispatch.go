@@ -124,6 +124,14 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 			d.isOffPlan = true
 			return claims
 		}
+	} else if d.isRetirementBlocked(partition) {
+		claims := d.selector.replaceOwners(partition,
+			func(node *ring.Node) bool { return !node.IsMember() || isFullReceiver(partition, node) })
+		keepsSpread := d.countOverlaps(claims) <= d.countOverlaps(listCurrentClaims(d.placementMap, partition))
+		if keepsSpread && d.reserveWindows(pending, claims) {
+			d.isOffPlan = true
+			return claims
+		}
 	}
 	plannedIDs := d.plan.GetOwners(partition.ID)
 	planned := make([]ring.Claim, len(plannedIDs))

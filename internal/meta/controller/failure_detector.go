@@ -182,12 +182,19 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 	registration := request.Registration
 	node := d.nodesByDisk[registration.Disk]
 	if node == nil || node.StartID != registration.StartID || node.State == ring.NodeReplaced {
+		// The process does not know that its disk has joined under that name, and would replace the other disk.
+		if node != nil && node.Name == registration.FormatAlternativeName() &&
+			d.placementMap.FindNodeByName(registration.Name) != nil {
+			registration.Name = node.Name
+		}
 		if err := d.placementMap.CheckRegistration(&registration); err != nil {
 			return nil, err
 		}
 		// A disk with an error registers too, because it may hold the only copies. Its next heartbeat marks it as dead.
 		if len(d.registrations) < maxRegistrationCount {
-			d.registrations[registration.Disk] = pendingRegistration{*request, d.clock}
+			pending := pendingRegistration{*request, d.clock}
+			pending.Registration = registration
+			d.registrations[registration.Disk] = pending
 		}
 		return reply, nil
 	}
@@ -234,6 +241,9 @@ func (d *failureDetector) takeRegistrations(format model.Format) *ring.Change {
 	}
 	if len(change.Register) == 0 {
 		return nil
+	}
+	if format >= model.Format4 {
+		change.CheckedEpoch = d.placementMap.GetEpoch()
 	}
 	return &change
 }

@@ -31,6 +31,8 @@ func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View
 			IsDown: true, IsDead: true, DownSince: downSince, ReturnCount: node.Health.ReturnCount,
 			HasFailedDisk: view.State.Format >= model.Format4,
 		}
+	case seen.report.IsHung:
+		return assessSilentNode(now, node.Health, view.Settings.RepairDelay)
 	}
 	health := d.assessRunningNode(now, node, view)
 	health.IsFull, health.IsSlow = seen.report.IsFull, seen.report.IsSlow

@@ -50,8 +50,17 @@ func isFullReceiver(partition *ring.Partition, node *ring.Node) bool {
 
 // isRepairBlocked reports whether the partition lacks a copy, has a source, and has a full receiver.
 func (s *placementSummary) isRepairBlocked(partition *ring.Partition, copyCount int) bool {
-	isRepairable := copyCount > 0 && copyCount < s.placementMap.GetReplicaCount()
-	return isRepairable && slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {
+	return copyCount > 0 && copyCount < s.placementMap.GetReplicaCount() && s.hasFullReceiver(partition)
+}
+
+// isRetirementBlocked reports whether a retiring former owner of the partition waits for a full receiver.
+func (s *placementSummary) isRetirementBlocked(partition *ring.Partition) bool {
+	isRetiring := func(id model.NodeID) bool { return s.placementMap.GetNode(id).State == ring.NodeRetiring }
+	return slices.ContainsFunc(partition.FormerOwners, isRetiring) && s.hasFullReceiver(partition)
+}
+
+func (s *placementSummary) hasFullReceiver(partition *ring.Partition) bool {
+	return slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool {
 		return isFullReceiver(partition, s.placementMap.GetNode(owner.Node))
 	})
 }
@@ -191,6 +200,8 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 	}
 	if s.isRepairBlocked(partition, copyCount) {
 		isPending, move.kind = true, moveRepair
+	} else if s.isRetirementBlocked(partition) {
+		isPending, move.kind = true, min(move.kind, moveRetire)
 	}
 	// Without a verified source a retirement or a rebalancing could not end, so it waits for one.
 	if isPending && copyCount == 0 && move.kind >= moveRetire {

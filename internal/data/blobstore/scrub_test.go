@@ -1,0 +1,26 @@
+package blobstore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestScrubOfASmallStoreEndsDespiteRestarts(t *testing.T) {
+	t.Parallel()
+	options := Options{FS: vfs.NewMem()}
+	store := openStore(t, options)
+	blobs := putBlobs(t, store, newBlobGenerator(1), 40, 5000)
+	flipRecordByte(t, store, blobs[len(blobs)-1].Ref.ID, 1000)
+	for range blobs {
+		// The first step of a pass only finds the first segment.
+		for range 2 {
+			_, err := store.ScrubStep()
+			require.NoError(t, err)
+		}
+		require.NoError(t, store.Close())
+		store = openStore(t, options)
+	}
+	require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
+}
