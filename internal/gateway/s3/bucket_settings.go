@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/cors"
+	"photostore/internal/gateway/s3/lifecycle"
 	"photostore/internal/gateway/s3/policy"
 )
 
@@ -21,6 +22,8 @@ type bucketSettings struct {
 	policy policy.Policy
 	// isListable is the bucket ACL public-read, which as in S3 grants listing and not reading.
 	isListable bool
+	// getLifecycleDocument needs a stored document, which it decodes on its first call.
+	getLifecycleDocument func() ([]byte, error)
 }
 
 // parseSettings relies on stored documents being valid. A missing one fails to parse and leaves the zero value.
@@ -31,6 +34,9 @@ func parseSettings(bucket *model.Bucket) *bucketSettings {
 		cors:        cors.Load(documents[model.DocumentCORS]),
 		ignoresACLs: bucket.IgnoresACLs(),
 	}
+	settings.getLifecycleDocument = sync.OnceValues(func() ([]byte, error) {
+		return lifecycle.NormalizeFilters(documents[model.DocumentLifecycle])
+	})
 	_ = xml.Unmarshal(documents[model.DocumentPublicAccessBlock], &settings.block)
 	if !settings.block.RestrictPublicBuckets {
 		settings.policy, _ = policy.Parse(documents[model.DocumentPolicy], bucket.Name)

@@ -250,8 +250,21 @@ func (h *Handler) putLifecycle(r *request) error {
 }
 
 func (h *Handler) getLifecycle(r *request) error {
-	r.setHeader(transitionSizeHeader, lifecycle.GetTransitionSize(r.bucket.Documents[model.DocumentLifecycle]))
-	return getDocument(model.DocumentLifecycle, apierror.NoSuchLifecycleConfiguration)(h, r)
+	stored := r.bucket.Documents[model.DocumentLifecycle]
+	r.setHeader(transitionSizeHeader, lifecycle.GetTransitionSize(stored))
+	if stored == nil {
+		return r.newMissingDocumentError(model.DocumentLifecycle, apierror.NoSuchLifecycleConfiguration)
+	}
+	document, err := h.settings.getSettings(r.bucket).getLifecycleDocument()
+	if err != nil {
+		return err
+	}
+	r.writeBody(http.StatusOK, "application/xml", document)
+	return nil
+}
+
+func (r *request) newMissingDocumentError(kind model.DocumentKind, code model.Code) error {
+	return model.Errorf(code, "the bucket %q has no %s configuration", r.bucketName, kind)
 }
 
 // getDocument returns the operation that reads a bucket document, or fails with missingCode.
@@ -263,7 +276,7 @@ func getDocument(kind model.DocumentKind, missingCode model.Code) step {
 	return func(_ *Handler, r *request) error {
 		document := r.bucket.Documents[kind]
 		if document == nil {
-			return model.Errorf(missingCode, "the bucket %q has no %s configuration", r.bucketName, kind)
+			return r.newMissingDocumentError(kind, missingCode)
 		}
 		r.writeBody(http.StatusOK, contentType, document)
 		return nil

@@ -111,8 +111,41 @@ func Parse(data []byte, transitionSize string) ([]model.LifecycleRule, []byte, e
 			return nil, nil, err
 		}
 	}
-	normalized, err := xml.Marshal(&document)
+	normalized, err := document.encode()
 	return rules, normalized, err
+}
+
+// NormalizeFilters returns a stored document as Parse writes it. Release 0.3.0 stored filters as they were sent.
+func NormalizeFilters(stored []byte) ([]byte, error) {
+	var document configuration
+	if err := xml.Unmarshal(stored, &document); err != nil {
+		return nil, err
+	}
+	return document.encode()
+}
+
+// encode moves the predicates of a filter that has several into And. A client that edits the document
+// relies on S3's schema and writes back only one of them, so that the rule would expire more.
+func (c *configuration) encode() ([]byte, error) {
+	for _, entry := range c.Rules {
+		if filter := entry.Filter; filter != nil && filter.countPredicates() > 1 {
+			filter.And, filter.predicates = new(filter.predicates), predicates{}
+		}
+	}
+	return xml.Marshal(c)
+}
+
+// countPredicates omits an empty prefix, which selects every key.
+func (p *predicates) countPredicates() int {
+	count := len(p.Tags)
+	for _, isSet := range []bool{
+		p.Prefix != nil && *p.Prefix != "", p.ObjectSizeGreaterThan != nil, p.ObjectSizeLessThan != nil,
+	} {
+		if isSet {
+			count++
+		}
+	}
+	return count
 }
 
 // GetTransitionSize returns the transitionSize with which Parse produced document, or its default.
@@ -132,9 +165,7 @@ func (r *rule) convertFilter(converted *model.LifecycleRule) error {
 	filter := predicates{Prefix: r.Prefix}
 	if r.Filter != nil {
 		filter = r.Filter.predicates
-		hasPredicate := (filter.Prefix != nil && *filter.Prefix != "") || len(filter.Tags) > 0 ||
-			filter.ObjectSizeGreaterThan != nil || filter.ObjectSizeLessThan != nil
-		if (r.Prefix != nil && *r.Prefix != "") || (r.Filter.And != nil && hasPredicate) {
+		if (r.Prefix != nil && *r.Prefix != "") || (r.Filter.And != nil && filter.countPredicates() > 0) {
 			return model.Errorf(apierror.MalformedXML,
 				"rule %q must have all its predicates in one of Prefix, Filter and And", r.ID)
 		}
@@ -145,7 +176,15 @@ func (r *rule) convertFilter(converted *model.LifecycleRule) error {
 	if filter.Prefix != nil {
 		converted.Prefix = *filter.Prefix
 	}
+	// These predicates select nothing, but a client that edits the document drops them as empty.
+	if limit := filter.ObjectSizeLessThan; limit != nil && *limit < 1 {
+		return model.Errorf(model.CodeInvalidArgument,
+			"ObjectSizeLessThan in rule %q is %d and must be at least 1", r.ID, *limit)
+	}
 	for _, tag := range filter.Tags {
+		if tag.Key == "" {
+			return model.Errorf(apierror.InvalidTag, "a Tag in rule %q has no Key", r.ID)
+		}
 		converted.Tags = append(converted.Tags, model.Pair{Name: tag.Key, Value: tag.Value})
 	}
 	converted.SizeGreaterThan, converted.SizeLessThan = filter.ObjectSizeGreaterThan, filter.ObjectSizeLessThan

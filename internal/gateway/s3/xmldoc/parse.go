@@ -2,7 +2,6 @@ package xmldoc
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -80,7 +79,10 @@ func (v *tokenValidator) Token() (xml.Token, error) {
 	depth := len(v.openElements)
 	switch token := token.(type) {
 	case xml.StartElement:
-		err = cmp.Or(checkAttributes(token), v.enterElement(token.Name.Local))
+		err = v.enterElement(token.Name.Local)
+		if err == nil && depth > 0 {
+			err = checkAttributes(token)
+		}
 	case xml.EndElement:
 		v.openElements = v.openElements[:max(depth-1, 0)]
 	case xml.CharData:
@@ -108,7 +110,7 @@ func (v *tokenValidator) enterElement(name string) (err error) {
 	return err
 }
 
-// checkAttributes admits only namespaces and the type of a grantee. Were other attributes ignored,
+// checkAttributes admits only namespaces and the type of a grantee below the root. Were other attributes ignored,
 // <Filter Prefix="tmp/"/> would select every object.
 func checkAttributes(element xml.StartElement) error {
 	for _, attribute := range element.Attr {
