@@ -25,13 +25,14 @@ var outcomeDescriptions = []struct {
 	{salvage.OutcomeAbsent, "stay, because clients may have deleted them since the restore (see --absent-keys)"},
 	{salvage.OutcomeOlder, "stay, because they may have failed or been replaced before the backup"},
 	{salvage.OutcomePrecondition, "stay, because their If-Match or If-None-Match does not hold"},
+	{salvage.OutcomeFailed, "stay, because their clients got an error"},
 	{salvage.OutcomeChanged, "stay, because their keys have been written since the restore"},
 }
 
 type copyBackCommand struct {
 	adminFlags
 	DryRun     bool   `help:"Change nothing. Print each upload's outcome, a tab and BUCKET/KEY."`
-	Keys       string `type:"existingfile" placeholder:"FILE" help:"Lines of BUCKET/KEY that your application still has. Their uploads return with their original ACL."`
+	Keys       string `type:"existingfile" placeholder:"FILE" help:"Lines of BUCKET/KEY that your application still has. Their uploads return with their original ACL, but replace no version that may be newer."`
 	AbsentKeys bool   `help:"In an open cluster, also copy back the keys that a bucket lacks, although clients may have deleted them since the restore."`
 }
 

@@ -37,6 +37,7 @@ func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version)
 	_, err := s.writers.Put(ctx, objects.PutRequest{
 		Requester: metaclient.NoRequester, Key: version.Key, Attributes: version.Attributes,
 		Bucket: &model.Bucket{ID: version.Bucket, Name: version.OriginalBucketName}, IsSalvageCopy: true,
+		Condition: version.Condition,
 		Payload: objects.Payload{
 			Reader: version.Content, Size: version.Size, ChecksumAlgorithm: version.ChecksumAlgorithm,
 		},

@@ -45,6 +45,12 @@ type Descriptor struct {
 	// OverdueTime is how many milliseconds before WrittenAt that request's deadline had passed (invariant I6).
 	// It cannot have taken effect after a request that arrived since.
 	OverdueTime int64 `cbor:"10,keyasint,omitempty"`
+	// RecordsFailure means that the gateway stores a further blob if the request fails. That blob has no content,
+	// the same Transfer, and the request's error as its Failure. Both fields need model.Format4.
+	RecordsFailure bool       `cbor:"11,keyasint,omitempty"`
+	Failure        model.Code `cbor:"12,keyasint,omitempty"`
+	// ReplacedSalt is set with ResealedVersion, and is the salt of that version's former first blob.
+	ReplacedSalt []byte `cbor:"13,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

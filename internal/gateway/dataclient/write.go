@@ -19,6 +19,8 @@ type Label struct {
 	Bucket, Key string
 	// Descriptor is empty unless the blob is sealed.
 	Descriptor []byte
+	// Sibling, unless nil, is a blob whose partition gets the first attempt, if it is writable.
+	Sibling *model.BlobID
 }
 
 // blobWrite is the hedge.Plan that runs a WritePlan on the network. An outcome is the winner, or nil
@@ -64,6 +66,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		data:    data,
 		plan:    c.PlanWrite(c.getTime(), blob),
 	}
+	write.plan.sibling = label.Sibling
 	// A small payload shares its TLS record and its system call with others, which saves more.
 	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {
 		write.payloadTag = rpc.GeneratePayloadTag(data.Bytes)

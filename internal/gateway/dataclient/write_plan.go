@@ -51,6 +51,8 @@ type WritePlan struct {
 	selector  *NodeSelector
 	blob      model.BlobRef
 	startedAt time.Duration
+	// sibling is Label.Sibling until the first attempt.
+	sibling *model.BlobID
 
 	// active is in order of start, and has no failed attempt.
 	active []*writeAttempt
@@ -140,6 +142,12 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 	}
 	if now-p.failedAt >= failurePenalty {
 		p.failedNodes = nil // They may have restarted.
+	}
+	if sibling := p.sibling; sibling != nil {
+		p.sibling = nil
+		if partition := placementMap.LocateBlob(*sibling); placementMap.GetWritability(partition) != ring.Unwritable {
+			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
+		}
 	}
 	if !p.needsMap {
 		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes)

@@ -38,12 +38,19 @@ func (s *Store) CompleteUpload(
 	data := allocateBlob(0)
 	defer data.Release()
 	blob := completion.sealer.prepareBlob(data, &summary)
-	return completion.writeAndCommit(ctx, blob, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+	buildCommand := func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+		completion.lastBlobID = &stored.Ref.ID
 		attempt := command
 		attempt.Object.Blobs, attempt.Object.Seals = []model.BlobRef{stored.Ref}, completion.sealer.seals
 		attempt.Placement = &stored.Placement
 		return indexcmd.Command{CompleteUpload: &attempt}, nil
-	})
+	}
+	result, err := completion.writeAndCommit(ctx, blob, buildCommand)
+	// If the commit has taken effect, a repetition of the request is acknowledged without another blob.
+	if err != nil && model.CodeOf(err) != model.CodeOutcomeUnknown {
+		err = completion.recordFailure(ctx, err)
+	}
+	return result, err
 }
 
 // IsSealing reports whether new objects are encrypted at rest.

@@ -75,6 +75,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 			}}
 		})
 	if err != nil {
+		err = upload.recordFailure(ctx, err)
 		if upload.uploadID != 0 {
 			err = upload.abandonInternalUpload(ctx, err)
 		}

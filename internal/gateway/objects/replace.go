@@ -30,6 +30,9 @@ func (s *Store) ReplaceBlobs(
 			ResealedVersion: version.Version, FirstWrittenAt: time.UnixMilli(version.ModifiedAt).UnixMicro(),
 		}},
 	}
+	if first := version.Seals.GetSeal(0); !first.IsZero() {
+		upload.sealer.common.ReplacedSalt = first.Salt[:]
+	}
 	_, err := upload.storeAndCommit(ctx,
 		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{

@@ -32,6 +32,8 @@ type sealer struct {
 	dataKey *model.DataKey
 	label   dataclient.Label
 	seals   model.Seals
+	// hasLastBlob means that a disk may hold the blob with the summary.
+	hasLastBlob bool
 }
 
 // outgoingBlob is a blob that is about to be written.
@@ -54,6 +56,9 @@ func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (e
 	s.common.Transfer = rand.Uint64()
 	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
+	// The salvage of an older release would take the record of a failure for a part of the upload.
+	s.common.RecordsFailure = s.requester != nil && !s.common.IsSalvageCopy &&
+		store.index.GetState().Format >= model.Format4
 	return err
 }
 
@@ -74,6 +79,7 @@ func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoin
 	descriptor, now := s.common, time.Now()
 	descriptor.WrittenAt, descriptor.Index, descriptor.Summary = now.UnixMicro(), len(s.seals), summary
 	if summary != nil {
+		s.hasLastBlob = true
 		trimAttributes(summary)
 		if timing := cmp.Or(s.requester, metaclient.NoRequester).GetTiming(); !timing.ArrivedAt.IsZero() {
 			descriptor.RequestAge = now.Sub(timing.ArrivedAt).Milliseconds()

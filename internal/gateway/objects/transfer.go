@@ -48,6 +48,8 @@ type transfer struct {
 	// staging has the blobs in flight, oldest first. They follow those in staged.
 	staging []chan stageOutcome
 	staged  []model.BlobRef
+	// lastBlobID is nil until the last blob is stored.
+	lastBlobID *model.BlobID
 }
 
 type stageOutcome struct {
@@ -272,6 +274,7 @@ func (t *transfer) commitLastBlob(
 	if data.Len() > 0 {
 		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes),
 			func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+				t.lastBlobID = &stored.Ref.ID
 				return buildFinalCommand(&stored.Placement, stored.Ref)
 			})
 	}

@@ -67,6 +67,8 @@ type upload struct {
 	overdueTime time.Duration
 	// isSuperseded means that the index has had a later change to the key, such as a retry or a DELETE.
 	isSuperseded bool
+	// failure is the error that the gateway has recorded for the request, or empty.
+	failure model.Code
 	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
 	hasLostSibling bool
 }
@@ -99,11 +101,14 @@ func (t transfer) isWhole() bool {
 // the uploads that the restore did not affect.
 func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	var unsealed []*piece
-	transfers := map[uint64]transfer{}
+	transfers, failures := map[uint64]transfer{}, map[uint64]model.Code{}
 	for _, found := range pieces {
-		if found.descriptor == nil {
+		switch {
+		case found.descriptor == nil:
 			unsealed = append(unsealed, found)
-		} else {
+		case found.descriptor.Failure != "":
+			failures[found.descriptor.Transfer] = found.descriptor.Failure
+		default:
 			transfers[found.descriptor.Transfer] = append(transfers[found.descriptor.Transfer], found)
 		}
 	}
@@ -122,7 +127,13 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		}
 	}
 	for _, written := range multipartUploads {
-		uploads = append(uploads, assembleMultipart(written, lineage)...)
+		uploads = append(uploads, assembleMultipart(written, failures, lineage)...)
+	}
+	for _, found := range uploads {
+		// The index has had a dropped upload, whatever its client was told.
+		if found.last != nil && !found.isDropped() {
+			found.failure = failures[found.last.Transfer]
+		}
 	}
 	slices.SortFunc(uploads, func(a, b *upload) int {
 		return cmp.Or(cmp.Compare(a.getEffectiveAt(), b.getEffectiveAt()), cmp.Compare(a.id, b.id))
@@ -141,7 +152,7 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 			distinct[last] = found
 		}
 	}
-	return distinct
+	return removeReencryptedDuplicates(distinct)
 }
 
 func (u *upload) isDropped() bool { return slices.ContainsFunc(u.pieces, (*piece).isDropped) }
@@ -187,7 +198,7 @@ func splitIntoFragments(pieces []*piece, lineage model.Lineage) (fragments []*up
 
 // assembleMultipart returns the object that a multipart upload became, or else its fragments. The
 // parts that a completion replaced or left out are what the client discarded.
-func assembleMultipart(written []transfer, lineage model.Lineage) []*upload {
+func assembleMultipart(written []transfer, failures map[uint64]model.Code, lineage model.Lineage) []*upload {
 	slices.SortFunc(written, func(a, b transfer) int {
 		return cmp.Compare(b.getDescriptor().WrittenAt, a.getDescriptor().WrittenAt)
 	})
@@ -205,10 +216,11 @@ func assembleMultipart(written []transfer, lineage model.Lineage) []*upload {
 			continue
 		}
 		pieces, isFound := selectParts(completion, parts)
+		earlier := completed[completion.Summary.MD5]
 		switch object := newObject(completion, append(pieces, candidate...)); {
 		case candidate[0].isIndexed():
 			return []*upload{newObject(completion, candidate)}
-		case isFound && completed[completion.Summary.MD5] == nil:
+		case isFound && (earlier == nil || failures[earlier.last.Transfer] != ""):
 			completed[completion.Summary.MD5] = object
 		}
 	}

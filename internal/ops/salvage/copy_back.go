@@ -25,6 +25,8 @@ const (
 	replacedRetentionDays = 30
 	// recreatedBucketCreator marks an original bucket that the index lacked.
 	recreatedBucketCreator = "photostore copy-back"
+	// confirmedBucketCreator replaces it if a client may have deleted the bucket, and with it the keys' history.
+	confirmedBucketCreator = "photostore copy-back --keys"
 )
 
 // ObjectName is a key in an original bucket.
@@ -33,7 +35,7 @@ type ObjectName struct{ Bucket, Key string }
 // CopyBackOptions configure CopyBack.
 type CopyBackOptions struct {
 	IsDryRun bool
-	// ConfirmedKeys get their uploads back with the original ACL, unless a client has written them since.
+	// ConfirmedKeys should exist. They get their uploads back with the original ACL, as planCopies decides.
 	ConfirmedKeys map[ObjectName]bool
 	// IncludesAbsentKeys copies the uploads that would otherwise have OutcomeAbsent.
 	IncludesAbsentKeys bool
@@ -140,29 +142,43 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 		Bucket: cmp.Or(findHeader(uploads[0], bucketHeader), strings.TrimPrefix(source.Name, objectBucketPrefix)),
 		Key:    key,
 	}
-	bucket, target, err := c.readTarget(ctx, name)
-	if err == nil && len(uploads) > 1 {
-		target.replacedVersions, err = c.readReplacedVersions(ctx, name)
-	}
+	bucket, target, err := c.readTarget(ctx, name, uploads)
 	if err != nil {
 		return err
 	}
 	steps := planCopies(uploads, target)
-	if !c.IsDryRun {
-		if err := c.linkUploads(ctx, source, bucket, uploads, steps, target); err != nil {
+	if c.IsDryRun {
+		return c.reportSteps(name, bucket, steps)
+	}
+	if bucket.ID == 0 && slices.ContainsFunc(steps, func(step copyStep) bool { return step.needsLink }) {
+		if err := c.recreateBucket(ctx, bucket); err != nil {
 			return err
 		}
+		return c.copyKey(ctx, source, key) // Somebody else may have created the bucket first.
 	}
-	if err := c.reportSteps(name, bucket, steps); err != nil || c.IsDryRun {
+	receipts, err := c.linkUploads(ctx, source, bucket, uploads, steps, target)
+	if err != nil {
 		return err
 	}
-	return c.removeCopiedUploads(ctx, source, name, uploads, steps)
+	if err := c.reportSteps(name, bucket, steps); err != nil {
+		return err
+	}
+	return c.removeCopiedUploads(ctx, source, name, uploads, steps, receipts)
+}
+
+func (c *copier) recreateBucket(ctx context.Context, template *model.Bucket) error {
+	if _, err := c.buckets.ensureBucket(ctx, *template); err != nil {
+		return err
+	}
+	return writeReceipts(ctx, c.buckets, []string{formatReceiptKey(recreatedPrefix, template.Name, "", "")})
 }
 
 func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copyStep) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if bucket.Creator == recreatedBucketCreator && !slices.Contains(c.report.CreatedBuckets, bucket.Name) {
+	isRecreated := bucket.Creator == recreatedBucketCreator || bucket.Creator == confirmedBucketCreator
+	if isRecreated && slices.ContainsFunc(steps, func(step copyStep) bool { return step.outcome.IsCopied() }) &&
+		!slices.Contains(c.report.CreatedBuckets, bucket.Name) {
 		c.report.CreatedBuckets = append(c.report.CreatedBuckets, bucket.Name)
 	}
 	for _, step := range steps {
@@ -174,28 +190,58 @@ func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copy
 	return nil
 }
 
-// readTarget creates the original bucket if the index lacks it, except in a dry run.
-func (c *copier) readTarget(ctx context.Context, name ObjectName) (bucket *model.Bucket, target targetKey, err error) {
+// readTarget returns a bucket without an ID, the template for its creation, if the index lacks it.
+func (c *copier) readTarget(
+	ctx context.Context, name ObjectName, uploads []*model.Object,
+) (bucket *model.Bucket, target targetKey, err error) {
 	if bucket, err = c.buckets.findBucket(ctx, name.Bucket); err != nil {
 		return nil, target, err
 	}
 	if target.versions, err = indexread.ReadKey(ctx, c.index, bucket, name.Key); err != nil {
 		return nil, target, err
 	}
+	hasClients := !c.index.GetState().IsClosed || c.hasAdmittedKey
 	if bucket == nil {
 		bucket = &model.Bucket{Name: name.Bucket, Creator: recreatedBucketCreator, Versioning: model.VersioningEnabled}
-		if !c.IsDryRun {
-			if bucket, err = c.buckets.ensureBucket(ctx, *bucket); err != nil {
-				return nil, target, err
-			}
+		// An adopted index begins without buckets, so a client can delete only one that an earlier run has created.
+		mayBeDeleted := hasClients
+		if c.lastRestoredID == 0 {
+			mayBeDeleted, err = hasReceipt(ctx, c.buckets, formatReceiptKey(recreatedPrefix, name.Bucket, "", ""))
+		}
+		if mayBeDeleted {
+			bucket.Creator = confirmedBucketCreator
 		}
 	}
 	target.lastRestoredID, target.isConfirmed = c.lastRestoredID, c.ConfirmedKeys[name]
 	target.completeUntil = c.completeUntil
 	target.isPublicByPolicy = c.IsPublicByPolicy(bucket, name.Key)
-	target.mayBeDeleted = (!c.index.GetState().IsClosed || c.hasAdmittedKey) &&
-		bucket.Creator != recreatedBucketCreator && !c.IncludesAbsentKeys
-	return bucket, target, nil
+	target.mayBeDeleted = hasClients && bucket.Creator != recreatedBucketCreator && !c.IncludesAbsentKeys
+	if err == nil {
+		err = c.readEarlierRuns(ctx, name, uploads, &target)
+	}
+	return bucket, target, err
+}
+
+// readEarlierRuns sets the fields of target that describe what CopyBack has done to the key.
+func (c *copier) readEarlierRuns(
+	ctx context.Context, name ObjectName, uploads []*model.Object, target *targetKey,
+) (err error) {
+	target.copiedUploads = map[string]bool{}
+	for _, upload := range uploads {
+		isCopied, err := hasReceipt(ctx, c.buckets, formatCopiedKey(name, upload))
+		if err != nil {
+			return err
+		}
+		target.copiedUploads[formatUploadIdentity(upload)] = isCopied && findHeader(upload, idHeader) != ""
+	}
+	if len(target.versions) == 0 || uint64(target.versions[0].Version) <= c.lastRestoredID {
+		return nil
+	}
+	target.linkedReceipt, err = findReceipt(ctx, c.buckets, formatLinkedKey(name, target.versions[0].Version))
+	if err == nil {
+		target.replacedVersions, err = c.readReplacedVersions(ctx, name)
+	}
+	return err
 }
 
 func (c *copier) readReplacedVersions(ctx context.Context, name ObjectName) ([]*model.Object, error) {
@@ -206,9 +252,10 @@ func (c *copier) readReplacedVersions(ctx context.Context, name ObjectName) ([]*
 	return indexread.ReadKey(ctx, c.index, archive, name.Key)
 }
 
+// linkUploads returns the receipts for the versions that it, or an interrupted run, has created.
 func (c *copier) linkUploads(
 	ctx context.Context, source, bucket *model.Bucket, uploads []*model.Object, steps []copyStep, target targetKey,
-) error {
+) (receipts []model.Object, err error) {
 	var newestVersion, nullVersion model.VersionID
 	for _, version := range slices.Backward(target.versions) {
 		newestVersion = version.Version
@@ -217,12 +264,16 @@ func (c *copier) linkUploads(
 		}
 	}
 	for index, upload := range uploads {
+		name := ObjectName{Bucket: bucket.Name, Key: upload.Key}
 		if !steps[index].needsLink {
+			if version := findSharingVersion(target.versions, upload); version != nil {
+				receipts = append(receipts, buildLinkedReceipt(name, version.Version, upload))
+			}
 			continue
 		}
 		if bucket.Versioning != model.VersioningEnabled && nullVersion != 0 {
 			if err := c.keepReplacedVersion(ctx, bucket, upload.Key, nullVersion); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		result, err := c.index.Commit(ctx, indexcmd.Command{LinkVersion: &indexcmd.LinkVersion{
@@ -231,11 +282,12 @@ func (c *copier) linkUploads(
 			Attributes: buildOriginalAttributes(upload, steps[index].outcome), KeepsKeyPrivate: !target.isConfirmed,
 		}})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		newestVersion, nullVersion = result.Version, result.Version
+		receipts = append(receipts, buildLinkedReceipt(name, result.Version, upload))
 	}
-	return nil
+	return receipts, nil
 }
 
 // keepReplacedVersion saves a version that is about to be overwritten, because the upload that replaces
@@ -272,20 +324,21 @@ func (c *copier) keepReplacedVersion(
 // the object frees and erases its bytes. A salvage that was interrupted may not have written the receipts.
 func (c *copier) removeCopiedUploads(
 	ctx context.Context, source *model.Bucket, name ObjectName, uploads []*model.Object, steps []copyStep,
+	receipts []model.Object,
 ) error {
-	var receipts []string
 	var deletions []indexcmd.Command
 	for index, upload := range uploads {
 		if steps[index].outcome.IsCopied() {
+			salvagedKey := formatReceiptKey(salvagedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader))
 			receipts = append(receipts,
-				formatReceiptKey(salvagedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader)))
+				model.Object{Key: formatCopiedKey(name, upload)}, model.Object{Key: salvagedKey})
 			deletions = append(deletions, buildVersionDeletion(source, upload))
 		}
 	}
 	if len(receipts) == 0 {
 		return nil
 	}
-	if err := writeReceipts(ctx, c.buckets, receipts); err != nil {
+	if err := storeReceipts(ctx, c.buckets, receipts); err != nil {
 		return err
 	}
 	return commitCommands(ctx, c.index, deletions)
@@ -313,6 +366,10 @@ func (c *copier) publishKey(ctx context.Context, name ObjectName) error {
 	}
 	versions, err := indexread.ReadKey(ctx, c.index, bucket, name.Key)
 	if len(versions) == 0 || HoldsCopies(bucket) || !hadPublicACL(versions[0]) || versions[0].Attributes.IsPublic {
+		return err
+	}
+	// A client's copy of the version has aclHeader too.
+	if isOwn, err := hasReceipt(ctx, c.buckets, formatLinkedKey(name, versions[0].Version)); !isOwn {
 		return err
 	}
 	receipt := formatReceiptKey(publishedPrefix, name.Bucket, name.Key, versions[0].FormatETag())

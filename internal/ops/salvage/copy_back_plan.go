@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,8 +29,10 @@ const (
 	OutcomeAbsent Outcome = "absent"
 	// OutcomeOlder means that the upload is not known to be newer than the backup and the key's other uploads.
 	OutcomeOlder Outcome = "older"
-	// OutcomePrecondition means that the upload's If-Match or If-None-Match does not hold.
+	// OutcomePrecondition means that the upload's If-Match or If-None-Match did not hold, or may not have.
 	OutcomePrecondition Outcome = "precondition"
+	// OutcomeFailed means that the upload's client got another error.
+	OutcomeFailed Outcome = "failed"
 )
 
 // IsCopied reports whether the upload is back in its bucket.
@@ -42,13 +46,17 @@ const maxCommitDelay = time.Minute
 type targetKey struct {
 	// versions are newest first.
 	versions []*model.Object
-	// replacedVersions are those that CopyBack has overwritten. They are read only for a key with several uploads.
+	// replacedVersions are those that CopyBack has overwritten. They are read only if it may have done so.
 	replacedVersions []*model.Object
+	// linkedReceipt is the receipt of the newest version, if CopyBack has created that since the restore.
+	linkedReceipt *model.Object
+	// copiedUploads has the results of formatUploadIdentity for the uploads that an earlier run has finished.
+	copiedUploads map[string]bool
 	// lastRestoredID is the highest version that the backup can have had.
 	lastRestoredID uint64
 	// completeUntil is the time up to which the index has every commit. It is zero if that is unknown.
 	completeUntil time.Time
-	// isConfirmed means that the operator has stated that the key should have its last upload.
+	// isConfirmed means that the operator has stated that the key should exist.
 	isConfirmed bool
 	// mayBeDeleted means that a DELETE since the restore would have left no trace.
 	mayBeDeleted     bool
@@ -61,36 +69,94 @@ type copyStep struct {
 	needsLink bool
 }
 
+// formatUploadIdentity is the same for all salvaged versions of one upload, until the index drops that upload.
+func formatUploadIdentity(upload *model.Object) string {
+	return findHeader(upload, idHeader) + "/" + findHeader(upload, droppedHeader)
+}
+
+// replay is the state of a key while planCopies applies uploads to it.
+type replay struct {
+	targetKey
+	// newest is nil if the key has no version.
+	newest *model.Object
+	// previousUpload has the times of newest, if that is a salvaged upload.
+	previousUpload *model.Object
+	// knownVersions are the versions that the key is known to have had.
+	knownVersions []*model.Object
+	isPublic      bool
+}
+
+func (r *replay) exists() bool { return r.newest != nil && !r.newest.IsDeleteMarker }
+
+// linkUpload makes upload the newest version.
+func (r *replay) linkUpload(upload *model.Object) copyStep {
+	r.newest, r.previousUpload, r.knownVersions = upload, upload, append(r.knownVersions, upload)
+	r.isPublic = hadPublicACL(upload) && (r.isPublic || r.isConfirmed)
+	return copyStep{outcome: r.describeCopy(upload), needsLink: true}
+}
+
+func (r *replay) describeCopy(upload *model.Object) Outcome {
+	if hadPublicACL(upload) && !r.isPublic {
+		return OutcomeCopiedPrivate
+	}
+	return OutcomeCopied
+}
+
 // planCopies replays a key's salvaged uploads, oldest first, on its restored state.
 func planCopies(uploads []*model.Object, target targetKey) []copyStep {
 	steps := make([]copyStep, len(uploads))
-	var newest *model.Object
+	r := &replay{
+		targetKey: target, previousUpload: target.linkedReceipt,
+		knownVersions: slices.Concat(target.versions, target.replacedVersions),
+	}
 	if len(target.versions) > 0 {
-		newest = target.versions[0]
+		r.newest, r.isPublic = target.versions[0], target.versions[0].Attributes.IsPublic
 	}
 	// An interrupted run has linked or skipped the uploads up to the one that is now the newest version.
-	linkedCount := 1 + slices.IndexFunc(uploads, func(upload *model.Object) bool { return sharesBlobs(upload, newest) })
-	isReplaying := linkedCount > 0
-	isPublic := newest != nil && newest.Attributes.IsPublic
-	keptVersions := slices.Concat(target.versions, target.replacedVersions)
+	linkedCount := 1 + slices.IndexFunc(uploads, func(upload *model.Object) bool {
+		return sharesBlobs(upload, r.newest)
+	})
+	if linkedCount > 0 {
+		r.newest, r.previousUpload = uploads[linkedCount-1], uploads[linkedCount-1]
+	}
+	isCopied := map[string]bool{}
+	maps.Copy(isCopied, target.copiedUploads)
 	for index, upload := range uploads {
-		step := &steps[index]
-		if index >= linkedCount {
-			if step.outcome = findObstacle(upload, newest, isReplaying, target); step.outcome != "" {
-				continue
+		step, identity := &steps[index], formatUploadIdentity(upload)
+		switch {
+		case isCopied[identity], index < linkedCount && findSharingVersion(r.knownVersions, upload) != nil:
+			step.outcome = r.describeCopy(upload)
+		case index < linkedCount:
+			step.outcome = cmp.Or(findFailure(upload), OutcomeOlder)
+		default:
+			if step.outcome = r.findObstacle(upload); step.outcome == "" {
+				*step = r.linkUpload(upload)
 			}
-			step.needsLink, newest, isReplaying = true, upload, true
-			isPublic = hadPublicACL(upload) && (isPublic || target.isConfirmed)
-		} else if !slices.ContainsFunc(keptVersions, func(v *model.Object) bool { return sharesBlobs(upload, v) }) {
-			step.outcome = OutcomeOlder
-			continue
 		}
-		step.outcome = OutcomeCopied
-		if hadPublicACL(upload) && !isPublic {
-			step.outcome = OutcomeCopiedPrivate
+		// An operator may have written a version without an ID into the salvage bucket.
+		isCopied[identity] = step.outcome.IsCopied() && findHeader(upload, idHeader) != ""
+	}
+	// A confirmed key should exist. Only if nothing else provides it does it get an upload that may be outdated.
+	for index, upload := range slices.Backward(uploads) {
+		if !r.isConfirmed || r.exists() || steps[index].outcome == OutcomeChanged || steps[index].outcome.IsCopied() {
+			break
+		}
+		failure := model.Code(findHeader(upload, failureHeader))
+		if failure == "" || failure == model.CodeOutcomeUnknown {
+			steps[index] = r.linkUpload(upload)
 		}
 	}
 	return steps
+}
+
+// findSharingVersion returns the last of versions that has the blobs of upload, or nil.
+func findSharingVersion(versions []*model.Object, upload *model.Object) *model.Object {
+	for _, version := range slices.Backward(versions) {
+		if sharesBlobs(upload, version) {
+			return version
+		}
+	}
+	return nil
 }
 
 func sharesBlobs(upload, version *model.Object) bool {
@@ -99,33 +165,76 @@ func sharesBlobs(upload, version *model.Object) bool {
 
 func hadPublicACL(upload *model.Object) bool { return findHeader(upload, aclHeader) != "" }
 
-// findObstacle returns why upload must not follow newest, which may be nil, or the empty Outcome.
-// isReplaying means that newest is an earlier salvaged upload.
-func findObstacle(upload, newest *model.Object, isReplaying bool, target targetKey) Outcome {
-	exists := newest != nil && !newest.IsDeleteMarker
-	// An upload of format 1 has no time, and so counts as older than any version.
-	writtenAt := getWrittenAt(upload)
-	ifMatch, ifAbsent := findHeader(upload, ifMatchHeader), findHeader(upload, ifNoneMatchHeader) != ""
-	switch {
-	case newest != nil && !isReplaying && uint64(newest.Version) > target.lastRestoredID:
-		return OutcomeChanged
-	case target.isConfirmed:
+// findFailure returns the empty Outcome unless the gateway has recorded that upload failed.
+func findFailure(upload *model.Object) Outcome {
+	switch model.Code(findHeader(upload, failureHeader)) {
+	case "":
 		return ""
-	case uint64(upload.Version) <= target.lastRestoredID:
-		// The backup has it from an earlier salvage, so it precedes deletes of which the backup has no record.
-		return OutcomeOlder
-	case newest != nil && !isReplaying && writtenAt.UnixMilli() < newest.ModifiedAt,
-		!writtenAt.IsZero() && writtenAt.Add(maxCommitDelay).Before(target.completeUntil),
-		findHeader(upload, supersededHeader) != "":
-		return OutcomeOlder
-	case ifAbsent && exists, ifMatch != "" && (!exists || (ifMatch != "*" && ifMatch != getOriginalETag(newest))):
+	case model.CodePreconditionFailed, model.CodeNoSuchKey:
 		return OutcomePrecondition
-	case !exists && target.isPublicByPolicy:
+	default:
+		return OutcomeFailed
+	}
+}
+
+// findObstacle returns why upload must not become the newest version, or the empty Outcome.
+func (r *replay) findObstacle(upload *model.Object) Outcome {
+	switch {
+	case r.newest != nil && r.previousUpload == nil && uint64(r.newest.Version) > r.lastRestoredID:
+		return OutcomeChanged
+	case findFailure(upload) != "":
+		return findFailure(upload)
+	case r.precedesNewestVersion(upload):
+		return OutcomeOlder
+	case findHeader(upload, droppedHeader) != "":
+		// The index has had it, but a client may have deleted its key while its disks were away.
+		if !r.isConfirmed {
+			return OutcomeOlder
+		}
+	case r.mayPrecedeDelete(upload):
+		return OutcomeOlder
+	case r.mayHaveBeenRefused(upload):
+		return OutcomePrecondition
+	case !r.isConfirmed && !r.exists() && r.isPublicByPolicy:
 		return OutcomePublic
-	case newest == nil && target.mayBeDeleted:
+	case !r.isConfirmed && r.newest == nil && r.mayBeDeleted:
 		return OutcomeAbsent
 	}
 	return ""
+}
+
+// precedesNewestVersion is true for an upload of format 1, which has no time, and any version of the backup.
+func (r *replay) precedesNewestVersion(upload *model.Object) bool {
+	if r.previousUpload != nil {
+		return getEffectiveAt(upload).Before(getEffectiveAt(r.previousUpload))
+	}
+	return r.newest != nil && getWrittenAt(upload).UnixMilli() < r.newest.ModifiedAt
+}
+
+// mayPrecedeDelete reports whether the backup may lack upload because it had failed or been deleted.
+func (r *replay) mayPrecedeDelete(upload *model.Object) bool {
+	writtenAt := getWrittenAt(upload)
+	// What the backup has from an earlier salvage precedes deletes of which the backup has no record.
+	return uint64(upload.Version) <= r.lastRestoredID || findHeader(upload, supersededHeader) != "" ||
+		(!writtenAt.IsZero() && writtenAt.Add(maxCommitDelay).Before(r.completeUntil))
+}
+
+// mayHaveBeenRefused evaluates the precondition of upload. The replay lacks the deletes and the versions that were
+// collected, so it decides only if the gateway would not have recorded a refusal, or if upload has lost a race.
+func (r *replay) mayHaveBeenRefused(upload *model.Object) bool {
+	ifMatch, ifAbsent := findHeader(upload, ifMatchHeader), findHeader(upload, ifNoneMatchHeader) != ""
+	matches := func(version *model.Object) bool {
+		return !version.IsDeleteMarker && ifMatch == getOriginalETag(version)
+	}
+	switch {
+	case !r.exists() && ifMatch == "",
+		r.exists() && !ifAbsent && (ifMatch == "" || ifMatch == "*" || matches(r.newest)):
+		return false
+	case findHeader(upload, noRefusalHeader) != "":
+		return slices.ContainsFunc(r.knownVersions, matches)
+	}
+	// An adopted index has no version with which a key's first upload could be compared.
+	return r.newest != nil || r.lastRestoredID != 0
 }
 
 func getOriginalETag(version *model.Object) string {

@@ -32,6 +32,13 @@ func TestPlanCopies(t *testing.T) {
 	update := buildUpload(8000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()})
 	salvagedEarlier := buildUpload(6000)
 	salvagedEarlier.Version = lastRestoredID
+	identity := model.Pair{Name: idHeader, Value: "1"}
+	noRefusal, dropped := model.Pair{Name: noRefusalHeader, Value: "true"}, model.Pair{Name: droppedHeader, Value: "1"}
+	superseded := model.Pair{Name: supersededHeader, Value: "true"}
+	unknownETag := model.Pair{Name: ifMatchHeader, Value: "collected"}
+	unanswered := model.Pair{Name: failureHeader, Value: string(model.CodeOutcomeUnknown)}
+	refused := model.Pair{Name: failureHeader, Value: string(model.CodePreconditionFailed)}
+	older := copyStep{outcome: OutcomeOlder}
 	linked, linkedPrivate := copyStep{OutcomeCopied, true}, copyStep{OutcomeCopiedPrivate, true}
 	type versions = []*model.Object
 	for name, test := range map[string]struct {
@@ -82,6 +89,43 @@ func TestPlanCopies(t *testing.T) {
 			versions{upload, later},
 			targetKey{completeUntil: time.UnixMilli(6500).Add(maxCommitDelay)},
 			[]copyStep{{outcome: OutcomeOlder}, linked},
+		},
+		"confirmed key with a version that may be newer": {
+			versions{
+				buildUpload(backupTime - 2), buildUpload(backupTime-1, dropped),
+				buildUpload(6000, superseded), creation,
+			},
+			targetKey{versions: versions{restored}, isConfirmed: true},
+			[]copyStep{older, older, older, {outcome: OutcomePrecondition}},
+		},
+		"confirmed key with only outdated uploads": {
+			versions{buildUpload(6000, superseded), buildUpload(7000, unanswered), buildUpload(8000, refused)},
+			targetKey{isConfirmed: true},
+			[]copyStep{older, linked, {outcome: OutcomePrecondition}},
+		},
+		"dropped": {versions{buildUpload(6000, dropped)}, targetKey{versions: versions{restored}}, []copyStep{older}},
+		"dropped and confirmed": {
+			versions{buildUpload(6000, dropped, superseded)},
+			targetKey{versions: versions{restored}, isConfirmed: true},
+			[]copyStep{linked},
+		},
+		"update of a collected version": {
+			versions{buildUpload(6000, unknownETag), buildUpload(7000, unknownETag, noRefusal)},
+			targetKey{versions: versions{restored}},
+			[]copyStep{{outcome: OutcomePrecondition}, linked},
+		},
+		"update that has lost a race": {
+			versions{
+				buildUpload(6000, model.Pair{Name: etagHeader, Value: "winner"}),
+				buildUpload(7000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()}, noRefusal),
+			},
+			targetKey{versions: versions{restored}},
+			[]copyStep{linked, {outcome: OutcomePrecondition}},
+		},
+		"salvaged twice": {
+			versions{buildUpload(6000, identity)},
+			targetKey{copiedUploads: map[string]bool{"1/": true}},
+			[]copyStep{{outcome: OutcomeCopied}},
 		},
 		"interrupted run": {
 			versions{upload, later},

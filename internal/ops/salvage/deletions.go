@@ -54,10 +54,14 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	}
 	arrivedAt := time.UnixMicro(found.writtenAt).UnixMilli() - found.last.RequestAge
 	point := s.history.GetLastPoint()
+	if s.isPartlyCollected(found, point) {
+		return true, nil
+	}
 	if arrivedAt > max(point.Time, point.MutationTime) {
 		return false, nil
 	}
-	if s.isRestoredFromBackup && s.precedesRecentChanges(found, point) {
+	// The end of a restore drops the recent changes, and lets the index trim its deletion log.
+	if s.isFinished || (s.isRestoredFromBackup && s.precedesRecentChanges(found, point)) {
 		return true, nil
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
@@ -76,11 +80,21 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	return result.HasRestoredChange, err
 }
 
+// isPartlyCollected reports whether found is old enough for collection, and has fewer copies than an acknowledged
+// upload although every disk was searched. It has then failed or was deleted, and survives on a disk that was down.
+// After a fork, nothing else tells it from an upload of a discarded branch.
+func (s *salvager) isPartlyCollected(found *upload, point indexquery.RestorePoint) bool {
+	return len(s.report.UnreachableNodes)+s.replacedDiskCount == 0 &&
+		!slices.ContainsFunc(found.pieces[len(found.pieces)-1].records, func(stored record) bool {
+			return stored.Ref.ID.GetGeneration() >= point.Floor || len(stored.Nodes) >= s.placementMap.GetReplicaCount()
+		})
+}
+
 // precedesRecentChanges reports whether RestoredChangeQuery may lack a change that followed found. The index
-// keeps changes for at least one grace period, and drops all of them once the restore is finished.
+// keeps changes for at least one grace period.
 func (s *salvager) precedesRecentChanges(found *upload, point indexquery.RestorePoint) bool {
 	generation := found.pieces[len(found.pieces)-1].records[0].Ref.ID.GetGeneration()
-	return len(s.trustedPoints) > 0 || generation < point.Floor ||
+	return generation < point.Floor ||
 		time.UnixMicro(found.getEffectiveAt()).Add(s.gracePeriod).Before(time.UnixMilli(point.Time))
 }
 

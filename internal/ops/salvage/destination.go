@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"fmt"
 	"io"
 	"mime"
 	"path"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
@@ -22,6 +24,9 @@ const (
 	ifMatchHeader     = metadataPrefix + "if-match"
 	ifNoneMatchHeader = metadataPrefix + "if-none-match"
 	supersededHeader  = metadataPrefix + "superseded"
+	failureHeader     = metadataPrefix + "failure"
+	noRefusalHeader   = metadataPrefix + "no-refusal"
+	droppedHeader     = metadataPrefix + "dropped"
 	aclHeader         = metadataPrefix + "acl"
 	publicACL         = "public-read"
 )
@@ -37,6 +42,8 @@ type Version struct {
 	ChecksumAlgorithm  model.ChecksumAlgorithm
 	Size               int64
 	Content            io.Reader
+	// Condition names the key's current version, so that concurrent runs do not both write the upload.
+	Condition indexcmd.Condition
 }
 
 // findHeader returns the empty string if version lacks the header.
@@ -73,11 +80,20 @@ func removeSalvageHeaders(headers []model.Pair) []model.Pair {
 
 // formatDestination returns the bucket and key under which an upload is salvaged.
 func (u *upload) formatDestination(bucket, key string) (string, string) {
+	if u.isFragmentCopy(bucket) {
+		return bucket, key
+	}
 	if u.position == "" {
 		return formatBucketName(objectBucketPrefix, bucket), key
 	}
 	shortenedKey := strings.ToValidUTF8(key[:min(len(key), model.MaxKeySize-len(u.position)-1)], "")
 	return formatBucketName(fragmentBucketPrefix, bucket), shortenedKey + "/" + u.position
+}
+
+// isFragmentCopy reports whether an earlier salvage has written u, whose blob has the label bucket, as a fragment.
+func (u *upload) isFragmentCopy(bucket string) bool {
+	return u.last != nil && u.last.IsSalvageCopy && strings.HasPrefix(bucket, fragmentBucketPrefix) &&
+		decodeFragmentDescriptor(u.last.Summary.Attributes) != nil
 }
 
 // buildVersion keeps the upload's attributes, but never makes it public.
@@ -106,6 +122,11 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		if u.last.IfAbsent {
 			addHeader(ifNoneMatchHeader, "*")
 		}
+		if u.failure != "" {
+			addHeader(failureHeader, string(u.failure))
+		} else if u.last.RecordsFailure && (u.last.IfMatch != "" || u.last.IfAbsent) {
+			addHeader(noRefusalHeader, "true")
+		}
 	} else if contentType := mime.TypeByExtension(path.Ext(key)); contentType != "" {
 		addHeader("content-type", contentType)
 	}
@@ -126,4 +147,13 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 
 func (u *upload) isSalvagedAs(version *model.Object) bool {
 	return findHeader(version, idHeader) == u.id
+}
+
+// markDroppedVersion records that the index has dropped the upload in lineage. The upload may be the copy of one
+// that an earlier restore has dropped.
+func markDroppedVersion(attributes *model.Attributes, lineage model.Lineage) {
+	headers := slices.DeleteFunc(slices.Clone(attributes.Headers), func(header model.Pair) bool {
+		return header.Name == droppedHeader
+	})
+	attributes.Headers = append(headers, model.Pair{Name: droppedHeader, Value: fmt.Sprint(lineage)})
 }

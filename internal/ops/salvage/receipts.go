@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
@@ -21,8 +22,14 @@ const (
 	receiptBucketName = model.InternalBucketPrefix + "salvage-receipts"
 	// salvagedPrefix marks an upload that is not salvaged again, even if its copy has been deleted since.
 	salvagedPrefix = "salvaged/"
+	// copiedPrefix marks an upload that CopyBack has linked. Concurrent runs can salvage it a second time.
+	copiedPrefix = "copied/"
+	// linkedPrefix marks a version that CopyBack has created, and has the times of its upload as metadata.
+	linkedPrefix = "linked/"
 	// publishedPrefix marks a version that got its public ACL back. A client may have made it private since.
 	publishedPrefix = "published/"
+	// recreatedPrefix marks a bucket that CopyBack has created. If it is missing later, a client has deleted it.
+	recreatedPrefix = "recreated/"
 	// droppedPrefix marks each blob of a version that left the index because no disk showed one of them.
 	droppedPrefix = "dropped/"
 
@@ -36,15 +43,23 @@ func formatReceiptKey(prefix, bucket, key, id string) string {
 }
 
 func writeReceipts(ctx context.Context, buckets *bucketCache, keys []string) error {
+	receipts := make([]model.Object, len(keys))
+	for index, key := range keys {
+		receipts[index].Key = key
+	}
+	return storeReceipts(ctx, buckets, receipts)
+}
+
+// storeReceipts takes objects that have only a key and attributes.
+func storeReceipts(ctx context.Context, buckets *bucketCache, receipts []model.Object) error {
 	bucket, err := buckets.ensureOwnBucket(ctx, model.Bucket{Name: receiptBucketName})
 	if err != nil {
 		return err
 	}
-	commands := make([]indexcmd.Command, len(keys))
-	for index, key := range keys {
-		commands[index].PutObject = &indexcmd.PutObject{
-			Bucket: bucket.ID, Object: model.Object{Key: key, MD5: md5.Sum(nil)},
-		}
+	commands := make([]indexcmd.Command, len(receipts))
+	for index, receipt := range receipts {
+		receipt.MD5 = md5.Sum(nil)
+		commands[index].PutObject = &indexcmd.PutObject{Bucket: bucket.ID, Object: receipt}
 	}
 	return commitCommands(ctx, buckets.index, commands)
 }
@@ -82,11 +97,39 @@ func (s *salvager) listReceiptKeys(found *upload, bucket, key string) (keys []st
 	return keys
 }
 
+// formatCopiedKey returns the key of the receipt for a salvaged upload. One that was dropped is copied again.
+func formatCopiedKey(name ObjectName, upload *model.Object) string {
+	return formatReceiptKey(copiedPrefix, name.Bucket, name.Key, formatUploadIdentity(upload))
+}
+
+func formatLinkedKey(name ObjectName, version model.VersionID) string {
+	return formatReceiptKey(linkedPrefix, name.Bucket, name.Key, fmt.Sprint(version))
+}
+
+// buildLinkedReceipt returns the receipt for the version that upload has become.
+func buildLinkedReceipt(name ObjectName, version model.VersionID, upload *model.Object) model.Object {
+	headers := slices.DeleteFunc(slices.Clone(upload.Attributes.Headers), func(header model.Pair) bool {
+		return header.Name != writtenAtHeader && header.Name != overdueHeader
+	})
+	return model.Object{Key: formatLinkedKey(name, version), Attributes: model.Attributes{Headers: headers}}
+}
+
+// findReceipt returns nil if key does not exist.
+func findReceipt(ctx context.Context, buckets *bucketCache, key string) (*model.Object, error) {
+	// The cache would hide that another run has created the bucket.
+	lookups := []indexquery.ResolveQuery{{Bucket: receiptBucketName, Key: key}}
+	receipts, err := indexread.ResolveVersions(ctx, buckets.index, lookups)
+	if err != nil {
+		return nil, err
+	}
+	return receipts[0], nil
+}
+
 // hasReceipt reports whether any of keys exists.
 func hasReceipt(ctx context.Context, buckets *bucketCache, keys ...string) (bool, error) {
 	for _, key := range keys {
-		if versions, err := buckets.listVersions(ctx, receiptBucketName, key); len(versions) > 0 || err != nil {
-			return len(versions) > 0, err
+		if receipt, err := findReceipt(ctx, buckets, key); receipt != nil || err != nil {
+			return receipt != nil, err
 		}
 	}
 	return false, nil

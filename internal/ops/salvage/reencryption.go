@@ -1,22 +1,79 @@
 package salvage
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"time"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
-// findResealedVersion returns the one of indexed whose re-encrypted content u is, or nil.
-func (u *upload) findResealedVersion(indexed []*model.Object) *model.Object {
-	for _, version := range indexed {
-		if u.last != nil && version.Version == u.last.ResealedVersion && version.Size == u.getSize() {
-			return version
+// removeReencryptedDuplicates leaves one of the uploads that hold the content of one version: the client's
+// upload, or else the newest re-encryption.
+func removeReencryptedDuplicates(uploads []*upload) []*upload {
+	reencryptions := map[model.VersionID][]*upload{}
+	for _, found := range uploads {
+		if found.last != nil && found.last.ResealedVersion != 0 {
+			reencryptions[found.last.ResealedVersion] = append(reencryptions[found.last.ResealedVersion], found)
 		}
 	}
-	return nil
+	// Versions can share the blobs of one upload, which stands for the oldest of them.
+	isDuplicate, isMatched := map[*upload]bool{}, map[*upload]bool{}
+	for _, version := range slices.Sorted(maps.Keys(reencryptions)) {
+		group := reencryptions[version]
+		kept := slices.MaxFunc(group, func(a, b *upload) int { return cmp.Compare(a.last.WrittenAt, b.last.WrittenAt) })
+		for _, original := range uploads {
+			if !isMatched[original] && slices.ContainsFunc(group, original.isReencryptedAs) {
+				// Only a committed version is re-encrypted.
+				kept, isMatched[original], original.failure = original, true, ""
+			}
+		}
+		// The receipt of another upload of the group would hide that a dropped one must be salvaged again.
+		if index := slices.IndexFunc(group, (*upload).isDropped); index >= 0 {
+			isDuplicate[kept], kept = true, group[index]
+		}
+		for _, found := range group {
+			isDuplicate[found] = found != kept
+		}
+	}
+	return slices.DeleteFunc(uploads, func(found *upload) bool { return isDuplicate[found] })
 }
 
-// repeatReencryption repairs a version that was re-encrypted after the backup, and whose former blobs may
+func (u *upload) isReencryptedAs(other *upload) bool {
+	return u.last != nil && u.last.ResealedVersion == 0 &&
+		bytes.Equal(u.pieces[0].seal.Salt[:], other.last.ReplacedSalt)
+}
+
+// listResealedVersions returns those of indexed whose content u has under another seal. u is then a re-encryption,
+// or the copy that the salvage after a restore to an earlier time has made of their upload.
+func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.RestorePoint) []*model.Object {
+	writtenAt := time.UnixMicro(u.writtenAt).UnixMilli()
+	var original *model.Object
+	for _, version := range slices.Backward(indexed) {
+		if u.last == nil || version.Size != u.getSize() {
+			continue
+		}
+		if version.Version == u.last.ResealedVersion {
+			return []*model.Object{version}
+		}
+		// Of the versions with this content, the upload became the first that is not older than it. The time of a
+		// version can be from a slow clock, so the last one stands in.
+		if u.last.IsSalvageCopy && uint64(version.Version) <= point.LastID &&
+			findHeader(u.last.Summary, etagHeader) == version.FormatETag() &&
+			writtenAt <= max(version.ModifiedAt, point.Time) && (original == nil || original.ModifiedAt < writtenAt) {
+			original = version
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(indexed), func(version *model.Object) bool {
+		return !sharesBlobs(version, original)
+	})
+}
+
+// repeatReencryption repairs a version whose content was sealed again after the backup, and whose former blobs may
 // have been collected. The version keeps its ID and attributes, and nothing goes to a salvage bucket.
 func (s *salvager) repeatReencryption(ctx context.Context, found *upload, bucketName string, version *model.Object) {
 	if version.Blobs[0].ID.GetGeneration() > s.history.GetLastPoint().Generation {
@@ -25,6 +82,9 @@ func (s *salvager) repeatReencryption(ctx context.Context, found *upload, bucket
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
 	if err == nil && s.Writer != nil {
 		err = s.Writer.ReplaceBlobs(ctx, bucket, version, &contentReader{ctx: ctx, salvager: s, pieces: found.pieces})
+	}
+	if model.CodeOf(err) == model.CodePreconditionFailed {
+		return // The version has been deleted or has got new blobs since it was read.
 	}
 	isWritten := err == nil && s.Writer != nil
 	if !isWritten {

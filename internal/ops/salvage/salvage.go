@@ -108,8 +108,10 @@ type salvager struct {
 	trustedPoints []indexquery.RestorePoint
 	// isRestoredFromBackup is false after a fork or an adoption, when the index may lack uploads of any age.
 	isRestoredFromBackup bool
-	gracePeriod          time.Duration
-	keys                 map[model.DataKeyID]*model.DataKey
+	// isFinished means that the run is for disks that have missed the end of the restore.
+	isFinished  bool
+	gracePeriod time.Duration
+	keys        map[model.DataKeyID]*model.DataKey
 
 	mutex          sync.Mutex
 	reachableNodes map[model.NodeID]*ring.Node
@@ -201,6 +203,7 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.isRestoredFromBackup = result.Settings.RestoreKind != model.RestoreUnknown
+	s.isFinished = !result.Settings.NeedsSalvage(state.Lineage)
 	s.gracePeriod = result.Settings.GCGrace
 	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
 	result, state, err = s.index.Query(ctx, indexquery.Query{DataKeys: true})
@@ -229,16 +232,14 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
-	salvagedObjects, err := s.buckets.listVersions(ctx, formatBucketName(objectBucketPrefix, bucket), key)
-	if err != nil {
-		return err
-	}
 	for _, found := range assembleUploads(s.addFragments(pieces, fragments), s.report.Lineage) {
-		if version := found.findResealedVersion(indexedVersions); version != nil {
-			s.repeatReencryption(ctx, found, bucket, version)
+		if versions := found.listResealedVersions(indexedVersions, s.history.GetLastPoint()); len(versions) > 0 {
+			for _, version := range versions {
+				s.repeatReencryption(ctx, found, bucket, version)
+			}
 			continue
 		}
-		isDone, err := s.salvageUpload(ctx, found, bucket, key, salvagedObjects)
+		isDone, err := s.salvageUpload(ctx, found, bucket, key)
 		if first := found.pieces[0]; isDone && found.position == "" && first.hasSiblings() {
 			err = s.removeFragments(ctx, fragments, formatOrigin(first.descriptor))
 		}
@@ -250,17 +251,16 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 }
 
 // salvageUpload reports whether this run or an earlier one has salvaged found.
-func (s *salvager) salvageUpload(
-	ctx context.Context, found *upload, bucket, key string, salvagedVersions []*model.Object,
-) (isDone bool, err error) {
+func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key string) (isDone bool, err error) {
 	destinationBucket, destinationKey := found.formatDestination(bucket, key)
 	receipts := s.listReceiptKeys(found, bucket, key)
 	checkedReceipts, writtenReceipts := receipts[:1], receipts
 	if found.position != "" {
 		checkedReceipts, writtenReceipts = receipts, receipts[:1]
-		if salvagedVersions, err = s.buckets.listVersions(ctx, destinationBucket, destinationKey); err != nil {
-			return false, err
-		}
+	}
+	salvagedVersions, err := s.buckets.listVersions(ctx, destinationBucket, destinationKey)
+	if err != nil {
+		return false, err
 	}
 	wasSalvaged, isWritten := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs), false
 	if !wasSalvaged {
@@ -268,7 +268,10 @@ func (s *salvager) salvageUpload(
 			return isDone, err
 		}
 		if s.Writer != nil {
-			err = s.writeUpload(ctx, found, bucket, key)
+			err = s.writeUpload(ctx, found, bucket, key, salvagedVersions)
+		}
+		if code := model.CodeOf(err); code == model.CodePreconditionFailed || code == model.CodeNoSuchKey {
+			return s.salvageUpload(ctx, found, bucket, key) // Another run has changed the key since it was read.
 		}
 		if isWritten = s.Writer != nil && err == nil; !isWritten {
 			s.recordFailure(bucket, key, err)
@@ -347,7 +350,9 @@ func openRecord(stored record, keys map[model.DataKeyID]*model.DataKey) (opened 
 	return opened, err
 }
 
-func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, key string) error {
+func (s *salvager) writeUpload(
+	ctx context.Context, found *upload, bucketName, key string, salvagedVersions []*model.Object,
+) error {
 	destinationName, destinationKey := found.formatDestination(bucketName, key)
 	destination, err := s.buckets.ensureOwnBucket(ctx,
 		model.Bucket{Name: destinationName, Versioning: model.VersioningEnabled})
@@ -362,6 +367,13 @@ func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, k
 		}
 	}
 	version := found.buildVersion(destination.ID, bucketName, destinationKey)
+	if found.isDropped() {
+		markDroppedVersion(&version.Attributes, s.report.Lineage)
+	}
+	version.Condition.IfAbsent = len(salvagedVersions) == 0 || salvagedVersions[0].IsDeleteMarker
+	if !version.Condition.IfAbsent {
+		version.Condition.IfVersion = salvagedVersions[0].Version
+	}
 	version.Content = &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
 	return s.Writer.WriteVersion(ctx, version)
 }

@@ -1,0 +1,46 @@
+package salvage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/seal"
+	"photostore/internal/cluster/wire"
+)
+
+func TestUploadThatTheKeptBranchMayHaveDeletedIsSuperseded(t *testing.T) {
+	point := indexquery.RestorePoint{Floor: 10, Generation: 18, Time: backupTime}
+	for name, test := range map[string]struct {
+		generation                  model.Generation
+		writtenAt                   int64
+		copyCount, replacedCount    int
+		isFinished, expectedVerdict bool
+	}{
+		"late disk": {
+			generation: 12, writtenAt: backupTime - 1, copyCount: 1, isFinished: true, expectedVerdict: true,
+		},
+		"late disk with a newer upload": {generation: 12, writtenAt: backupTime + 1, copyCount: 1, isFinished: true},
+		"partly collected":              {generation: 9, writtenAt: backupTime + 1, copyCount: 2, expectedVerdict: true},
+		"on all disks":                  {generation: 9, writtenAt: backupTime + 1, copyCount: 3},
+		"missing on a replaced disk":    {generation: 9, writtenAt: backupTime + 1, copyCount: 2, replacedCount: 1},
+	} {
+		placementMap, err := ring.NewMap(16, 3)
+		require.NoError(t, err)
+		s := &salvager{
+			placementMap: placementMap, history: &indexquery.RestoreHistory{Points: []indexquery.RestorePoint{point}},
+			isFinished: test.isFinished, replacedDiskCount: test.replacedCount,
+		}
+		stored := record{
+			StoredRecord: wire.StoredRecord{Ref: model.BlobRef{ID: model.FirstBlobID(test.generation)}},
+			Nodes:        make([]model.NodeID, test.copyCount),
+		}
+		found := newObject(&seal.Descriptor{WrittenAt: 1000 * test.writtenAt}, []*piece{{records: []record{stored}}})
+		verdict, err := s.mayUndoChange(t.Context(), found, "photos", "photo")
+		require.NoError(t, err)
+		require.Equal(t, test.expectedVerdict, verdict, name)
+	}
+}

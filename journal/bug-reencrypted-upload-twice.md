@@ -1,0 +1,19 @@
+# A re-encrypted upload returned as two versions
+
+**Found by.** The independent test of the recovery tools.
+
+**Symptom.** An upload was made and re-encrypted after the backup. It returned twice, so a delete by ID left it readable. Two re-encryptions of a
+version of the backup made a run fail with 'does not begin with blob'.
+
+**Cause.** Salvage identifies an upload by its request, and each re-encryption is another request.
+
+**Fix.** A re-encryption records the salt of the blob that it replaces. Salvage keeps the client's upload, or else the newest re-encryption of each
+version.
+
+**Cost.** 18 bytes in such a descriptor.
+
+**Alternatives.** Equal content does not identify an upload: clients write the same bytes twice, and the digest of a multipart object changes.
+
+**What remains.** A re-encryption by release 0.3.0 has no salt. An upload also returns twice if one of its two forms is only on late disks.
+
+**Tests.** `TestReencryptedUploadReturnsAsOneVersion` in test/salvage.
