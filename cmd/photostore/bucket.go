@@ -21,16 +21,16 @@ func (c *bucketListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	result, _, err := client.Query(ctx, indexquery.Query{BucketUsage: true})
+	usage, err := client.ReadBucketUsage(ctx)
 	if err != nil {
 		return fmt.Errorf("read the usage of the buckets: %w", err)
 	}
 	if c.JSON {
-		return printJSON(append([]indexquery.BucketUsage{}, result.BucketUsage...))
+		return printJSON(append([]indexquery.BucketUsage{}, usage...))
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tOBJECTS\tSIZE\tOLD VERSIONS\tOLD SIZE\tDELETE MARKERS")
-	for _, bucket := range result.BucketUsage {
+	for _, bucket := range usage {
 		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%s\t%d\n", bucket.Name, bucket.Objects, formatBytes(bucket.Bytes),
 			bucket.NoncurrentVersions, formatBytes(bucket.NoncurrentBytes), bucket.DeleteMarkers)
 	}

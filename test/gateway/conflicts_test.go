@@ -93,7 +93,9 @@ func TestOvertakenLargePutTakesEffectBeforeTheLaterWrite(t *testing.T) {
 		requester := waitingRequester{time.Now()}
 		time.Sleep(2 * metaclient.MaxUndetectedDelay)
 		defer bucket.RequireObject(key, bucket.PutRandomObject(key, 100))
-		if isListed {
+		if key == "counted" {
+			cluster.Run("bucket", "list")
+		} else if isListed {
 			require.Equal(t, 1, countVersions(key))
 		}
 		_, err = client.CommitFor(t.Context(), requester, indexcmd.Command{PutObject: &indexcmd.PutObject{
@@ -110,4 +112,5 @@ func TestOvertakenLargePutTakesEffectBeforeTheLaterWrite(t *testing.T) {
 	// Promise P2: the listing has shown that nothing precedes the later version.
 	require.ErrorContains(t, commitOvertakenPut("listed", true), "would undo a newer one")
 	require.Equal(t, 1, countVersions("listed"))
+	require.ErrorContains(t, commitOvertakenPut("counted", true), "would undo a newer one")
 }

@@ -12,6 +12,9 @@ import (
 // delayedKnownIndexesField is the CBOR key of Batch.DelayedKnownIndexes.
 const delayedKnownIndexesField = 11
 
+// ExemptKnownIndex is the known index of a command that cannot conflict.
+const ExemptKnownIndex model.LogIndex = math.MaxInt64
+
 // ExemptFromConflicts returns the encoded Batch with a known index that no change exceeds for the commands at
 // positions. It does not decode the commands. It returns a malformed batch unchanged, for the index to refuse.
 func ExemptFromConflicts(encoded []byte, positions []int) []byte {
@@ -29,7 +32,7 @@ func ExemptFromConflicts(encoded []byte, positions []int) []byte {
 		}
 	}
 	for _, position := range positions {
-		knownIndexes[position] = math.MaxInt64
+		knownIndexes[position] = ExemptKnownIndex
 	}
 	fields[delayedKnownIndexesField] = codec.Marshal(knownIndexes)
 	return codec.Marshal(fields)

@@ -7,7 +7,7 @@ import (
 )
 
 // Maintenance is one bounded step of the index's own maintenance. Only the leader proposes it.
-// Exactly one field is set. Every step is checked again when it is applied, so a late or repeated
+// Exactly one step is set. Every step is checked again when it is applied, so a late or repeated
 // one does no harm.
 type Maintenance struct {
 	AdvanceClock *AdvanceClock `cbor:"1,keyasint,omitempty"`
@@ -22,6 +22,8 @@ type Maintenance struct {
 	CountUsage bool `cbor:"6,keyasint,omitempty"`
 	// SetIDSecret creates the cluster's model.IDKey, unless it has one. It changes the ConfigVersion.
 	SetIDSecret *[16]byte `cbor:"7,keyasint,omitempty"`
+	// LatestWallTime accompanies AdvanceClock, and needs model.Format4. The clocks of a majority have not passed it.
+	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
 }
 
 // AdvanceClock moves the replicated clocks, and with them the generation (invariant I4).
@@ -29,7 +31,8 @@ type AdvanceClock struct {
 	_ struct{} `cbor:",toarray"`
 	// Uptime is the monotonic time for which the cluster has had a leader.
 	Uptime time.Duration
-	// WallTime is the leader's clock in milliseconds since the Unix epoch.
+	// WallTime is a time that the clocks of a majority of the members have reached, in milliseconds since
+	// the Unix epoch. Before release 0.4.0 it was the leader's clock.
 	WallTime int64
 }
 

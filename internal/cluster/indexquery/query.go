@@ -58,6 +58,8 @@ type QueryResult struct {
 	Manifests  *ManifestPage     `cbor:"14,keyasint,omitempty"`
 	// BucketUsage is sorted by name.
 	BucketUsage []BucketUsage `cbor:"40,keyasint,omitempty"`
+	// OvertakenUploads accompanies BucketUsage. See ObjectPage.OvertakenUploads.
+	OvertakenUploads []indexcmd.UploadRef `cbor:"110,keyasint,omitempty"`
 	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
 	DataKeys          []model.DataKey   `cbor:"20,keyasint,omitempty"`
 	UnlinkedBlobs     *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`

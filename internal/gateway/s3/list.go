@@ -4,8 +4,8 @@ import (
 	"encoding/base64"
 	"strings"
 
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/xmldoc"
 )
@@ -99,29 +99,13 @@ func (h *Handler) queryObjects(r *request, query indexquery.ListObjectsQuery) (*
 	}
 	for {
 		result, _, err := h.index.Query(r.Context(), indexquery.Query{ListObjects: &query})
-		if err == nil && len(result.Objects.OvertakenUploads) > 0 {
-			err = h.forbidBackdating(r, result.Objects.OvertakenUploads)
+		if err == nil {
+			err = metaclient.ForbidBackdating(r.Context(), h.index, r.requester, result.Objects.OvertakenUploads)
 		}
 		if model.CodeOf(err) != model.CodeNoSuchUpload {
 			return result.Objects, err
 		}
 	}
-}
-
-// forbidBackdating keeps uploads from adding versions below those that a page shows (promise P2). It fails
-// with model.CodeNoSuchUpload if one may have done so since the page was read.
-func (h *Handler) forbidBackdating(r *request, uploads []indexcmd.UploadRef) error {
-	commands := make([]indexcmd.Command, len(uploads))
-	for index := range uploads {
-		commands[index].ForbidBackdating = &uploads[index]
-	}
-	results, err := h.index.CommitAllFor(r.Context(), r.requester, commands)
-	for _, result := range results {
-		if result.Error != nil {
-			return result.Error
-		}
-	}
-	return err
 }
 
 func (h *Handler) listObjectsV1(r *request) error {

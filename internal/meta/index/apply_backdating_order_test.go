@@ -89,7 +89,7 @@ func (r *requestReplay) sendRequests(count int) {
 // finishPut commits the large PUT, whose label is zero.
 func (r *requestReplay) finishPut(isBackdated bool) indexcmd.CommandResult {
 	r.command.IsBackdated, r.command.PutObject.Object.MD5[0] = isBackdated, 0
-	return r.commit(r.command)
+	return r.commitPut()
 }
 
 // Promise P2: an ordinary PUT at some time during the upload gives every request the same answer.

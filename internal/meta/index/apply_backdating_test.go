@@ -9,6 +9,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/indextest"
+	"photostore/internal/meta/index/rows"
 )
 
 // overtakenPut is a key with one version, and a PUT of that key whose upload has begun.
@@ -18,6 +19,8 @@ type overtakenPut struct {
 	oldVersion model.VersionID
 	upload     indexcmd.UploadRef
 	command    indexcmd.Command
+	// knownIndex is the one at the PUT's deadline.
+	knownIndex model.LogIndex
 }
 
 func beginOvertakenPut(t *testing.T, versioning model.Versioning) *overtakenPut {
@@ -36,6 +39,17 @@ func (p *overtakenPut) beginUpload() {
 	}).Upload
 	p.command = p.buildPut(p.bucket, "video")
 	p.command.PutObject.Upload, p.command.IsBackdated = p.upload.ID, true
+	p.knownIndex = p.GetState().Index
+}
+
+func (p *overtakenPut) commitPut() indexcmd.CommandResult {
+	return p.commitKnowing(p.knownIndex, p.command)
+}
+
+func (p *overtakenPut) requirePut() model.VersionID {
+	result := p.commitPut()
+	require.Nil(p, result.Error)
+	return result.Version
 }
 
 func (p *overtakenPut) putVersion(condition indexcmd.Condition) model.VersionID {
@@ -87,7 +101,7 @@ func TestBackdatedPutLeavesTheLaterChangesInEffect(t *testing.T) {
 				overtake(p)
 				expectedObject := p.resolveObject("photos", "video", model.LatestVersion)
 				expected, _ := p.listVersions()
-				version := p.requireCommit(p.command).Version
+				version := p.requirePut()
 				if versioning == model.VersioningEnabled {
 					expected = append(expected[:len(expected)-1], version, p.oldVersion)
 					require.Equal(t, p.command.PutObject.Object.MD5, p.resolveObject("photos", "video", version).MD5)
@@ -118,6 +132,13 @@ func TestPutIsNotBackdatedIfNoOrderExplainsIt(t *testing.T) {
 			p.deleteVersion(model.LatestVersion, always)
 			p.command.PutObject.Condition.IfAbsent = true
 		},
+		"change before the deadline": func(p *overtakenPut) {
+			p.putVersion(always)
+			p.knownIndex = p.GetState().Index
+		},
+		"delayed earlier put": func(p *overtakenPut) {
+			require.Nil(p, p.commitKnowing(p.knownIndex-1, p.buildPut(p.bucket, "video")).Error)
+		},
 		"listing": func(p *overtakenPut) {
 			p.putVersion(always)
 			p.requireCommit(indexcmd.Command{ForbidBackdating: &p.upload})
@@ -127,7 +148,7 @@ func TestPutIsNotBackdatedIfNoOrderExplainsIt(t *testing.T) {
 			for _, versioning := range []model.Versioning{model.VersioningOff, model.VersioningEnabled} {
 				p := beginOvertakenPut(t, versioning)
 				prepare(p)
-				p.requireRejection(model.CodeConflict, p.command)
+				require.Equal(t, model.CodeConflict, getCode(p.commitPut().Error))
 			}
 		})
 	}
@@ -141,6 +162,41 @@ func TestVersionIsNotBackdatedAboveADeleteThatPrecededItsDelayedUpload(t *testin
 	p.beginUpload()
 	p.putVersion(indexcmd.Condition{})
 	require.Equal(t, model.CodeConflict, getCode(p.commitKnowing(knownIndex, p.command).Error))
+}
+
+func TestVersionIsNotBackdatedBelowAWriteThatPrecededItsDeadline(t *testing.T) {
+	t.Parallel()
+	p := beginOvertakenPut(t, model.VersioningEnabled)
+	p.putVersion(indexcmd.Condition{})
+	p.knownIndex = p.GetState().Index
+	p.deleteVersion(model.LatestVersion, indexcmd.Condition{})
+	require.Equal(t, model.CodeConflict, getCode(p.commitPut().Error))
+}
+
+func TestChangeWithTheSameHashIsNoDeleteOfTheKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	// This key has the change hash of the bucket's multipart uploads.
+	bucket, key := f.createBucket(model.Bucket{Name: "photos"}), string(rows.EncodePartKey(0, 0))
+	createUpload := func(upload model.Upload) model.UploadID {
+		creation := &indexcmd.CreateUpload{Bucket: bucket, Upload: upload}
+		return f.requireCommit(indexcmd.Command{CreateUpload: creation}).Upload
+	}
+	command := f.buildPut(bucket, key)
+	command.PutObject.Upload, command.IsBackdated = createUpload(model.Upload{Key: key, IsInternal: true}), true
+	knownIndex := f.GetState().Index
+	createUpload(model.Upload{Key: "other"})
+	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, command).Error))
+}
+
+func TestUploadStaysBackdatableAcrossARestart(t *testing.T) {
+	t.Parallel()
+	p := &overtakenPut{fixture: newFixture(t, 1)}
+	p.bucket = p.createBucket(model.Bucket{Name: "photos"})
+	p.beginUpload()
+	p.restart()
+	p.deleteVersion(model.LatestVersion, indexcmd.Condition{})
+	p.requirePut()
 }
 
 // The later delete has left no version, so one that is inserted now would follow it (I6).
@@ -165,8 +221,9 @@ func TestListingNamesTheUploadsThatCouldChangeItsOrder(t *testing.T) {
 	p.putVersion(indexcmd.Condition{IfReversible: true})
 	_, overtaken = p.listVersions()
 	require.Equal(t, []indexcmd.UploadRef{p.upload}, overtaken)
+	require.Equal(t, overtaken, p.query(indexquery.Query{BucketUsage: true}).OvertakenUploads)
 
-	p.requireCommit(p.command)
+	p.requirePut()
 	p.requireRejection(model.CodeNoSuchUpload, indexcmd.Command{ForbidBackdating: &p.upload})
 }
 
@@ -175,7 +232,7 @@ func TestPlannedExpiryOfADeleteMarkerRevealsNoBackdatedVersion(t *testing.T) {
 	p := beginOvertakenPut(t, model.VersioningEnabled)
 	marker := p.deleteVersion(model.LatestVersion, indexcmd.Condition{})
 	knownIndex := p.GetState().Index
-	p.requireCommit(p.command)
+	p.requirePut()
 	p.expireVersion(marker, knownIndex)
 	require.True(t, p.resolveObject("photos", "video", model.LatestVersion).IsDeleteMarker)
 }

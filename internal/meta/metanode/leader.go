@@ -3,6 +3,7 @@ package metanode
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -24,6 +25,8 @@ type leaderTerm struct {
 	// client commits the leader's own commands, by the same path as any other client's. It ends with
 	// the term, because its witness may belong to a branch of the log that the node discards later.
 	client *metaclient.Client
+	// clock is nil until a majority has answered pollClocks.
+	clock atomic.Pointer[groupClock]
 }
 
 // runLeaderDuties runs a new controller and a new maintenance planner for each term that this node leads.
@@ -43,6 +46,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		n.controller.Store(runner)
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
+		duties.Go(func() { term.runClockPolls(termCtx) })
 		duties.Go(func() { term.runMaintenance(termCtx) })
 		duties.Go(func() { term.runGatewayUpdates(termCtx) })
 		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
@@ -58,7 +62,16 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	planner := index.NewMaintenancePlanner(n.index)
 	start := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		commands := append(planner.Plan(time.Since(start), time.Now()), n.planIDKey()...)
+		earliest, latest, isKnown := n.readWallTime()
+		if !isKnown {
+			return clockWaitInterval
+		}
+		commands := append(planner.Plan(time.Since(start), earliest), n.planIDKey()...)
+		for _, command := range commands {
+			if step := command.Maintenance; step != nil && step.AdvanceClock != nil {
+				step.LatestWallTime = latest.UnixMilli()
+			}
+		}
 		if update := n.planIndexFull(); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}

@@ -13,8 +13,9 @@ import (
 )
 
 // registerQuorumReadHandler answers a probe, and lookups of cached rows, on the connection's goroutine.
-// Any other request starts again on a worker.
+// Any other request starts again on a worker. It also answers the leader's poll of the clocks.
 func (n *node) registerQuorumReadHandler(server *rpc.Server) {
+	wire.MethodReadClock.Handle(server, handleReadClock)
 	var clients quorumread.ClientCounter
 	answer := func(request *quorumread.Request, lookUp replica.LookupFunc) (*quorumread.Response, error) {
 		response, err := n.group.AnswerQuorumRead(request, lookUp)

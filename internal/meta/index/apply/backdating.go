@@ -1,8 +1,8 @@
 package apply
 
 import (
-	"encoding/binary"
 	"math"
+	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -27,7 +27,17 @@ func encodeBackdatableKey(upload indexcmd.UploadRef) []byte {
 }
 
 func (t *Transaction) allowBackdating(upload indexcmd.UploadRef) {
-	t.setRow(encodeBackdatableKey(upload), binary.AppendUvarint(nil, uint64(t.batch.index)))
+	t.setRow(encodeBackdatableKey(upload), rows.Backdatable{CreatedIndex: t.batch.index}.Encode())
+	t.backdatableUploads[upload.Target] = append(t.backdatableUploads[upload.Target], upload.ID)
+}
+
+func (t *Transaction) endBackdating(upload indexcmd.UploadRef) {
+	t.deleteRow(encodeBackdatableKey(upload))
+	ids := slices.DeleteFunc(t.backdatableUploads[upload.Target],
+		func(id model.UploadID) bool { return id == upload.ID })
+	if t.backdatableUploads[upload.Target] = ids; len(ids) == 0 {
+		delete(t.backdatableUploads, upload.Target)
+	}
 }
 
 // forbidBackdating fails if the upload has ended, since it may then have been backdated already.
@@ -63,6 +73,29 @@ func (t *Transaction) forbidBackdatingInBucket(bucket model.BucketID) {
 func (t *Transaction) recordCondition(key keyState, condition indexcmd.Condition, namedVersion model.VersionID) {
 	if dependsOnKey(condition, namedVersion, key.bucket.Versioning != model.VersioningEnabled) {
 		t.recordDependentChange(key.ObjectKey)
+	} else if t.Format >= model.Format4 {
+		t.recordOvertaking(key)
+	}
+}
+
+// recordOvertaking notes in each upload of key which change it can precede. With versioning enabled that is the
+// first one, because the upload's ID is its position. Otherwise each change replaces the one before.
+//
+// The change's client must have waited until the upload was created. If not, the upload may be that client's
+// next request, which the change must not undo (I6). An exemption hides how long it has waited.
+func (t *Transaction) recordOvertaking(key keyState) {
+	keepsVersions := key.bucket.Versioning == model.VersioningEnabled
+	for _, id := range t.backdatableUploads[key.ObjectKey] {
+		rowKey := encodeBackdatableKey(indexcmd.UploadRef{Target: key.ObjectKey, ID: id})
+		row := t.ReadBackdatable(rowKey)
+		switch {
+		case row == nil || (keepsVersions && row.OvertakenIndex != 0):
+		case t.batch.knownIndex >= row.CreatedIndex && t.batch.knownIndex != indexcmd.ExemptKnownIndex:
+			row.OvertakenIndex = t.batch.index
+			t.setRow(rowKey, row.Encode())
+		case keepsVersions:
+			t.deleteRow(rowKey)
+		}
 	}
 }
 
@@ -105,13 +138,13 @@ func dependsOnKey(condition indexcmd.Condition, namedVersion model.VersionID, is
 // findSuccessor returns the version in front of which upload can be backdated, or nil. A delete without
 // versioning leaves no version, so it is returned as a null delete marker.
 func (t *Transaction) findSuccessor(key keyState, upload model.UploadID) *rows.Version {
-	value := t.Get(encodeBackdatableKey(indexcmd.UploadRef{Target: key.ObjectKey, ID: upload}))
-	if value == nil {
+	row := t.ReadBackdatable(encodeBackdatableKey(indexcmd.UploadRef{Target: key.ObjectKey, ID: upload}))
+	// A change up to the known index came while the client was sending or waiting, so the upload must follow it.
+	if row == nil || (t.Format >= model.Format4 && row.OvertakenIndex <= t.batch.knownIndex) {
 		return nil
 	}
-	createdIndex, _ := t.DecodeUvarint(value)
 	// A later request can precede an upload that the store has delayed. The version would then follow it (I6).
-	if key.bucket.Versioning != model.VersioningOff && model.LogIndex(createdIndex) > t.batch.knownIndex {
+	if key.bucket.Versioning != model.VersioningOff && row.CreatedIndex > t.batch.knownIndex {
 		return nil
 	}
 	var oldestValue []byte
@@ -128,9 +161,9 @@ func (t *Transaction) findSuccessor(key keyState, upload model.UploadID) *rows.V
 	case key.current != nil || key.bucket.Versioning != model.VersioningOff:
 		return nil
 	}
-	// Before RecentChangesStart, a change may belong to another key.
-	exactIndex := max(model.LogIndex(createdIndex), t.RecentChangesStart)
-	if t.findChangeAfter(rows.HashChange(key.Bucket, key.Key), exactIndex) == 0 {
+	// Before RecentChangesStart, a change may belong to another key. From model.Format4 on, the row has proved it.
+	exactIndex := max(row.CreatedIndex, t.RecentChangesStart)
+	if t.Format < model.Format4 && t.findChangeAfter(rows.HashChange(key.Bucket, key.Key), exactIndex) == 0 {
 		return nil
 	}
 	return &rows.Version{Object: model.Object{IsNullVersion: true, IsDeleteMarker: true, ModifiedAt: t.batch.time}}

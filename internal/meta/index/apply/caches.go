@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -17,6 +18,8 @@ type Caches struct {
 	storedUsage map[model.BucketID]indexquery.Usage
 	newBlobs    *blobFilter
 	gaps        rows.HistoryGaps
+	// backdatableUploads has every row of rows.TableBackdatable, and may have active uploads that lost theirs.
+	backdatableUploads map[indexcmd.ObjectKey][]model.UploadID
 }
 
 // LoadCaches reads the caches from the rows. LoadRecentBlobs must follow for each partition.
@@ -28,6 +31,12 @@ func LoadCaches(reader *rows.Reader, stored *rows.Header, blobFilterBytes int64)
 		storedUsage:   map[model.BucketID]indexquery.Usage{},
 		newBlobs:      newBlobFilter(blobFilterBytes, stored.Generation),
 		gaps:          rows.HistoryGaps{},
+
+		backdatableUploads: map[indexcmd.ObjectKey][]model.UploadID{},
+	}
+	for key := range reader.ScanPrefix(rows.TableBackdatable.EncodePrefix()) {
+		upload := rows.DecodeUploadRef(key)
+		loaded.backdatableUploads[upload.Target] = append(loaded.backdatableUploads[upload.Target], upload.ID)
 	}
 	for key, value := range reader.ScanPrefix(rows.TableDigest.EncodePrefix()) {
 		row := reader.DecodeDigestRow(value)

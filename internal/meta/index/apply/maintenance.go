@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxClientClockLag is how far Batch.Time may trail the wall time and still be stored.
-	maxClientClockLag = time.Minute
 	// DeletionLogGenerations is how long a data node may be away and still catch up from the
 	// deletion log: two hours at the default grace period.
 	DeletionLogGenerations = 8 * model.GenerationsPerGrace
@@ -20,7 +18,7 @@ const (
 func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 	switch {
 	case command.AdvanceClock != nil:
-		t.advanceClock(command.AdvanceClock)
+		t.advanceClock(command.AdvanceClock, command.LatestWallTime)
 	case command.PurgeBlobs:
 		t.purgeBlobs()
 	case command.DropSession != 0:
@@ -50,14 +48,20 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 // advanceClock moves the uptime forward, and starts at most one new generation: however far the
 // uptime jumps, the floor passes a generation only after several further commits.
 //
-// The wall time never exceeds the leader's clock, and gains on the uptime only as far as a gateway's
-// clock agrees. One wrong clock therefore expires nothing early.
-func (t *Transaction) advanceClock(command *indexcmd.AdvanceClock) {
+// The wall time never exceeds the clocks of a majority of the members, and gains on the uptime only as far
+// as a gateway's clock agrees. One host's wrong clock therefore expires nothing early.
+func (t *Transaction) advanceClock(command *indexcmd.AdvanceClock, latestWallTime int64) {
 	if command.Uptime <= t.Uptime {
 		return
 	}
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
 	t.WallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime))
+	if t.Format >= model.Format4 {
+		t.MinTimestamp = latestWallTime
+		if command.Uptime/time.Second > t.Uptime/time.Second {
+			t.UptimeSecondIndex = t.batch.index
+		}
+	}
 	t.Uptime = command.Uptime
 	if t.Format >= model.Format2 {
 		t.LeaderTime = command.WallTime
@@ -86,16 +90,6 @@ func (t *Transaction) recordGenerationEnd() {
 	if t.Generation >= DeletionLogGenerations {
 		t.deleteRow(rows.TableGenerationLog.EncodeNumber(uint64(t.Generation - DeletionLogGenerations)))
 	}
-}
-
-// selectTimestamp returns the timestamp for the records of a batch whose client's clock read
-// clientTime. A slow clock would make them older than they are, and lifecycle rules would expire them
-// early, so the leader's clock replaces it.
-func (t *Transaction) selectTimestamp(clientTime int64) int64 {
-	if t.Format >= model.Format2 && clientTime < t.WallTime-maxClientClockLag.Milliseconds() {
-		return max(t.WallTime, t.LeaderTime)
-	}
-	return clientTime
 }
 
 // trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.

@@ -119,7 +119,7 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 // addVersion makes object, which may be a delete marker, the newest version of the key. It assigns
 // the object's version and timestamp.
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
-	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.batch.time
+	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	var replaced *rows.Version
 	if object.IsNullVersion {
@@ -139,6 +139,9 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 	if object.IsDeleteMarker {
 		t.insertHistoryRow(key.ObjectKey, row)
 		t.replaceCurrentRow(key, nil)
+		if t.Format >= model.Format4 {
+			t.MaxMarkerTime = max(t.MaxMarkerTime, object.ModifiedAt)
+		}
 	} else {
 		t.replaceCurrentRow(key, row)
 		t.GatewayTime = t.batch.clientTime

@@ -222,6 +222,9 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 	if err := t.checkAccess(command); err != nil {
 		return result, err
 	}
+	if err := t.checkAdminScope(command); err != nil {
+		return result, err
+	}
 	switch {
 	case t.isBatchFull():
 		err = errBatchFull

@@ -204,6 +204,6 @@ func (t *Transaction) removeUpload(upload *rows.Upload) {
 	}
 	t.deleteRow(upload.EncodeKey())
 	if upload.Upload.IsInternal {
-		t.deleteRow(encodeBackdatableKey(upload.GetRef()))
+		t.endBackdating(upload.GetRef())
 	}
 }

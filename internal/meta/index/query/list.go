@@ -1,7 +1,6 @@
 package query
 
 import (
-	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -113,12 +112,7 @@ func (v *View) listOvertakenUploads(
 			cursor.SeekKey(key)
 		}
 		for ; cursor.IsValid() && cursor.GetKey() == key; cursor.Advance() {
-			target, rowKey := indexcmd.ObjectKey{Bucket: bucket.ID, Key: key}, cursor.iterator.Key()
-			id := binary.BigEndian.Uint64(rowKey[len(rowKey)-8:])
-			newest := v.FindVersion(bucket, key, v.ReadCurrent(target), model.LatestVersion)
-			if newest != nil && uint64(newest.Version) > id {
-				uploads = append(uploads, indexcmd.UploadRef{Target: target, ID: model.UploadID(id)})
-			}
+			uploads = v.appendIfOvertaken(uploads, bucket, rows.DecodeUploadRef(cursor.iterator.Key()))
 		}
 	}
 	cursor.SeekKey(query.Range.After)
@@ -127,6 +121,27 @@ func (v *View) listOvertakenUploads(
 	}
 	for index := range objects {
 		addUploads(objects[index].Key)
+	}
+	return uploads
+}
+
+// listAllOvertakenUploads returns the uploads that could add a version below a counted one.
+func (v *View) listAllOvertakenUploads() (uploads []indexcmd.UploadRef) {
+	for rowKey := range v.ScanPrefix(rows.TableBackdatable.EncodePrefix()) {
+		upload := rows.DecodeUploadRef(rowKey)
+		if bucket := v.BucketsByID[upload.Target.Bucket]; bucket != nil && bucket.Versioning != model.VersioningOff {
+			uploads = v.appendIfOvertaken(uploads, bucket, upload)
+		}
+	}
+	return uploads
+}
+
+func (v *View) appendIfOvertaken(
+	uploads []indexcmd.UploadRef, bucket *model.Bucket, upload indexcmd.UploadRef,
+) []indexcmd.UploadRef {
+	newest := v.FindVersion(bucket, upload.Target.Key, v.ReadCurrent(upload.Target), model.LatestVersion)
+	if id := uint64(upload.ID); newest != nil && uint64(newest.Version) > id {
+		return append(uploads, upload)
 	}
 	return uploads
 }

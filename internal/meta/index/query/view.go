@@ -44,6 +44,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		}
 	case query.BucketUsage:
 		result.BucketUsage, err = v.ListUsage()
+		result.OvertakenUploads = v.listAllOvertakenUploads()
 		result.BucketUsage = slices.DeleteFunc(result.BucketUsage,
 			func(usage indexquery.BucketUsage) bool { return model.IsInternalBucket(usage.Name) })
 	case query.ListAccessKeys:

@@ -46,7 +46,7 @@ type Header struct {
 	// ChangePeriodStart.
 	RecentChangesStart model.LogIndex `cbor:"40,keyasint,omitempty"`
 	ChangePeriodStart  model.LogIndex `cbor:"41,keyasint,omitempty"`
-	// LeaderTime is the leader's clock at the last advance of WallTime.
+	// LeaderTime is the last indexcmd.AdvanceClock.WallTime.
 	LeaderTime int64       `cbor:"42,keyasint,omitempty"`
 	IDKey      model.IDKey `cbor:"43,keyasint,omitzero"`
 	// UsageCursor and IsUsageComplete say which versions TableUsage counts. See apply/usage.go.
@@ -59,6 +59,15 @@ type Header struct {
 	RestorePoints []indexquery.RestorePoint `cbor:"55,keyasint,omitempty"`
 	// SharedListCount is the number of rows in TableSharedBlobs.
 	SharedListCount int64 `cbor:"56,keyasint,omitempty"`
+
+	// The remaining fields need model.Format4. See apply/timestamps.go.
+
+	// MinTimestamp is the last indexcmd.Maintenance.LatestWallTime.
+	MinTimestamp int64 `cbor:"110,keyasint,omitempty"`
+	// UptimeSecondIndex is the log index at which Uptime last passed a whole second.
+	UptimeSecondIndex model.LogIndex `cbor:"111,keyasint,omitempty"`
+	// MaxMarkerTime bounds the timestamps of the delete markers.
+	MaxMarkerTime int64 `cbor:"112,keyasint,omitempty"`
 }
 
 // State is the part of the index that is also held in memory. Its size does not depend on the

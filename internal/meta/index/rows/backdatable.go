@@ -1,0 +1,44 @@
+package rows
+
+import (
+	"encoding/binary"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// Backdatable is a row of TableBackdatable.
+type Backdatable struct {
+	CreatedIndex model.LogIndex
+	// OvertakenIndex, unless zero, is that of the change that the upload can precede. It needs model.Format4.
+	OvertakenIndex model.LogIndex
+}
+
+// Encode returns the row's value.
+func (b Backdatable) Encode() []byte {
+	value := binary.AppendUvarint(nil, uint64(b.CreatedIndex))
+	if b.OvertakenIndex == 0 {
+		return value
+	}
+	return binary.AppendUvarint(value, uint64(b.OvertakenIndex))
+}
+
+// ReadBackdatable returns nil if there is no row with rowKey.
+func (r *Reader) ReadBackdatable(rowKey []byte) *Backdatable {
+	value := r.Get(rowKey)
+	if value == nil {
+		return nil
+	}
+	var overtakenIndex uint64
+	createdIndex, rest := r.DecodeUvarint(value)
+	if len(rest) > 0 {
+		overtakenIndex, _ = r.DecodeUvarint(rest)
+	}
+	return &Backdatable{model.LogIndex(createdIndex), model.LogIndex(overtakenIndex)}
+}
+
+// DecodeUploadRef decodes a key of TableBackdatable.
+func DecodeUploadRef(rowKey []byte) indexcmd.UploadRef {
+	id := binary.BigEndian.Uint64(rowKey[len(rowKey)-8:])
+	return indexcmd.UploadRef{Target: DecodeObjectKey(rowKey), ID: model.UploadID(id)}
+}

@@ -1,0 +1,100 @@
+package metanode
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	clockPollInterval = time.Second
+	clockPollTimeout  = 500 * time.Millisecond
+	// clockWaitInterval separates the checks whether a term's first poll has ended.
+	clockWaitInterval = 5 * time.Millisecond
+)
+
+// groupClock bounds the wall time by the clocks of a majority of the voters, so that no minority of wrong
+// clocks makes an object seem older than it is. The bounds are equal if an odd group has answered completely.
+type groupClock struct {
+	// At measuredAt, a majority was at or after earliest, and a majority at or before latest. Both are in
+	// milliseconds since the Unix epoch.
+	measuredAt       time.Time
+	earliest, latest int64
+}
+
+// newGroupClock returns nil unless readings, which it sorts, has a majority of voterCount.
+func newGroupClock(measuredAt time.Time, readings []int64, voterCount int) *groupClock {
+	majority := voterCount/2 + 1
+	if len(readings) < majority {
+		return nil
+	}
+	slices.Sort(readings)
+	return &groupClock{measuredAt, readings[len(readings)-majority], readings[majority-1]}
+}
+
+// readBounds extrapolates with the monotonic clock.
+func (c *groupClock) readBounds(now time.Time) (earliest, latest time.Time) {
+	elapsed := now.Sub(c.measuredAt)
+	return time.UnixMilli(c.earliest).Add(elapsed), time.UnixMilli(c.latest).Add(elapsed)
+}
+
+func handleReadClock(context.Context, *rpc.Empty) (*wire.ClockReading, error) {
+	return &wire.ClockReading{Time: time.Now().UnixMilli()}, nil
+}
+
+func (n *leaderTerm) runClockPolls(ctx context.Context) {
+	wait.RunSteps(ctx, nil, func() time.Duration {
+		if n.pollClocks(ctx); n.clock.Load() == nil {
+			return maintenanceInterval
+		}
+		return clockPollInterval
+	})
+}
+
+// pollClocks keeps the previous clock if no majority answers.
+func (n *leaderTerm) pollClocks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
+	defer cancel()
+	voters := slices.DeleteFunc(n.group.ListMembers(),
+		func(member statusapi.MetaNodeStatus) bool { return member.Role == "learner" })
+	startedAt := time.Now()
+	var mutex sync.Mutex
+	var readings []int64
+	var calls sync.WaitGroup
+	for _, voter := range voters {
+		calls.Go(func() {
+			reading, err := wire.MethodReadClock.Call(ctx, n.client.GetTransport(), voter.Address, &rpc.Empty{})
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			readings = append(readings, reading.Time-time.Since(startedAt).Milliseconds())
+			// A paused member must not delay the first step of a term.
+			clock := newGroupClock(startedAt, readings, len(voters))
+			if clock != nil && clock.latest-clock.earliest <= clockPollTimeout.Milliseconds() {
+				n.clock.Store(clock)
+			}
+		})
+	}
+	calls.Wait()
+	if clock := newGroupClock(startedAt, readings, len(voters)); clock != nil {
+		n.clock.Store(clock)
+	}
+}
+
+// readWallTime returns the bounds of groupClock. Before model.Format4, a majority may lack the method.
+func (n *leaderTerm) readWallTime() (earliest, latest time.Time, isKnown bool) {
+	if clock := n.clock.Load(); clock != nil {
+		earliest, latest = clock.readBounds(time.Now())
+		return earliest, latest, true
+	}
+	return time.Now(), time.Now(), n.index.GetState().Format < model.Format4
+}

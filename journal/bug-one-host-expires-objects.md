@@ -1,0 +1,16 @@
+# One host's clock made lifecycle rules destroy new objects
+
+**Found by** the independent test with real clients. The case after a stop was known from [a reading](delayed-mutations.md#a-slow-clock).
+
+**How it showed.** A host with the leader and a gateway was 40 days fast for 18 s, and a rule of 30 days destroyed 20 of 20 new objects. With a slow
+clock, the objects that it wrote were destroyed once it was corrected. After a stop of D days, a gateway that was less than D days slow was believed too.
+
+**Cause.** The leader's clock and the last writer's counted as independent witnesses, although roles may share a host.
+
+**Fix.** The leader reads every voter's clock once a second. Rules use a time that a majority has reached, and from format 4 on no timestamp is below
+a time that a majority has not passed. With all three members those are the median. With two that disagree, each bound errs towards keeping objects.
+Taking the later of the leader's and the gateway's clock was rejected: one fast leader would date every object in the future.
+
+**Cost.** One small call to each member every second. A group of one member has no second opinion.
+
+**Tests.** `TestMinorityOfWrongClocksCannotAgeAnObject`, `TestTimestampTakesTheLaterOfTwoMembersClocks` and `TestSlowGatewayIsNotBelievedAfterALongStop`.
