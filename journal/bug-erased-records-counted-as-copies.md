@@ -14,6 +14,8 @@ was replaced during a restart, as by a substitute, keeps that standing when it r
 
 **Cost.** One read of those records in each process, under the cap and the pause of backfill. A restart during a backfill reads again what was copied.
 
+**Limit.** A restored map can show a node as the confirmed owner of a partition that it erased after the backup. If that disk has also lost its deletion files, only the scrub or a read finds it.
+
 **Rejected.** Detecting the loss at the start: the files of released formats have no second record of a deletion, and after a scan it is normal that an element matches no record.
 
 **Tests.** `TestRegainedPartitionIsNotConfirmedFromErasedRecords` and `TestHolderThatReturnsAfterARestartConfirmsDuringAPause` in `internal/data/reconcile`.

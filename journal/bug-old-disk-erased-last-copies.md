@@ -11,6 +11,7 @@ and says nothing about the present. Repair also asked nodes other than the holde
 **Fix.** One predicate, `canDrop`, guards both the drop of a moved partition and the erasure of a retired disk: the view that allows the deletion
 must show N verified copies. Otherwise the node deletes only what the index lacks, and asks again every 4 s at most. The map shows a holder as up for a
 moment after it has stopped, so a node also drops nothing for 12 heartbeat intervals after its own return. A backfill that finds no source among the holders asks every running node.
+While a partition has no copy, the status no longer advises the removal of such a disk.
 
 **Cost.** The space of moved copies returns only when the partition is whole, and `node retire --wait` waits for a node that is down. A blob without a
 source costs a request to each node in every attempt.

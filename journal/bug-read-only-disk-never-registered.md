@@ -9,8 +9,9 @@
 only from a checkpoint, which a failed disk cannot save.
 
 **Fix.** Such a process registers like any other, and its next heartbeat marks it as dead. From format 4 on, `Health.HasFailedDisk` tells it from a
-stopped node, so repair asks it even if it is no holder. It reports its need for salvage from memory.
+stopped node, so repair asks it even if it is no holder. It reports its need for salvage from memory, and offers its data keys to a salvage.
 
 **Cost.** The node is up for one heartbeat, and writes that reach it then are repeated elsewhere. It asks for salvage again after each restart.
 
-**Tests.** `TestDiskWithAnErrorRegistersAsASourceAndOwnsNothing` in `internal/meta/controller`, and `TestFailedDiskNeedsSalvageAfterARestore` in `internal/data/reconcile`.
+**Tests.** `TestFailedDiskOffersItsDataKeys` in `internal/data/datanode`,
+`TestDiskWithAnErrorRegistersAsASourceAndOwnsNothing` in `internal/meta/controller`, and `TestFailedDiskNeedsSalvageAfterARestore` in `internal/data/reconcile`.

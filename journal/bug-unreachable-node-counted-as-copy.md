@@ -15,4 +15,7 @@ required. A firewall that closes later is noticed within about 30 s. A route tha
 
 **Rejected.** A check by the leader alone would take a node down in a partial partition, which the relays otherwise hide.
 
-**Tests.** `TestDataNodeThatAcceptsNoConnectionCountsAsDown` in `test/operations`, and `TestOnlyRepeatedFailuresRevokeAVerifiedAddress` in `internal/data/datanode`.
+The first version of the cluster test passed without the fix: a process at a new address waits until its predecessor is down, and the test saw that state.
+
+**Tests.** `TestHeartbeatsFromAnUnverifiedAddressCountForNothing` in `internal/meta/controller`,
+`TestDataNodeThatAcceptsNoConnectionCountsAsDown` in `test/operations`, and `TestOnlyRepeatedFailuresRevokeAVerifiedAddress` in `internal/data/datanode`.

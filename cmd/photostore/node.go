@@ -194,7 +194,11 @@ func describeRetirement(status *statusapi.Status, ids []model.NodeID) (progress 
 		isDone, heldCount = false, heldCount+node.VnodeCount+node.RetainedVnodes
 	}
 	if isDone && isErasing {
-		return "all partitions are handed over; erasing the blobs and data keys", false, nil
+		progress = "all partitions are handed over; erasing the blobs and data keys"
+		if status.Safety != statusapi.SafetySafe {
+			progress += "\n  the blobs of a partition stay until it has all its copies again; see photostore status"
+		}
+		return progress, false, nil
 	}
 	progress = fmt.Sprintf("%d partitions left to hand over; cluster: %s", heldCount, formatMovement(status))
 	for _, advice := range status.Advice {

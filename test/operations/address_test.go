@@ -18,6 +18,7 @@ func TestDataNodeThatAcceptsNoConnectionCountsAsDown(t *testing.T) {
 	addresses := map[string]string{"data-1": rpctest.ReserveAddress(t), "data-2": cluster.GetNode("data-3").Address}
 	for name, address := range addresses {
 		cluster.Terminate(name)
+		cluster.WaitForState(name, "down")
 		cluster.SetArguments(name, "--advertise="+address)
 		cluster.Start(name)
 	}
@@ -28,9 +29,7 @@ func TestDataNodeThatAcceptsNoConnectionCountsAsDown(t *testing.T) {
 			}
 			return nil
 		})
-		cluster.WaitForState(name, "down")
 	}
-	require.NotEqualValues(t, "safe", cluster.GetStatus().Safety)
 
 	for name := range addresses {
 		cluster.Terminate(name)
@@ -38,4 +37,9 @@ func TestDataNodeThatAcceptsNoConnectionCountsAsDown(t *testing.T) {
 		cluster.Start(name)
 	}
 	cluster.WaitUntilSettled()
+	for _, node := range cluster.GetStatus().DataNodes {
+		if addresses[node.Name] != "" {
+			require.EqualValues(t, 2, node.Incarnation, "the unreachable process of %s has registered", node.Name)
+		}
+	}
 }

@@ -34,8 +34,10 @@ type keySynchronizer struct {
 	store    *keystore.Store
 	wrappers []seal.Wrapper
 	index    keyring.Index
-	// checkDisk returns an error unless the disk has joined a cluster and may be written.
+	// checkDisk returns an error unless the disk has joined a cluster.
 	checkDisk func() error
+	// getDiskFailure returns nil if the disk may be written.
+	getDiskFailure func() error
 	// failDisk stops all writes to the disk, and returns the error that reports it.
 	failDisk func(cause error) error
 	// isRetired reports whether the node is retired, and so stores no further key.
@@ -59,7 +61,7 @@ func (k *keySynchronizer) run(ctx context.Context) {
 		state := k.index.GetState()
 		version := keyVersion{state.Lineage, state.DataKeyCount, k.isRetired()}
 		isCurrent := version == synchronized && time.Since(verifiedAt) < keyVerifyInterval
-		if isCurrent || state.Format < model.Format2 || k.checkDisk() != nil {
+		if isCurrent || state.Format < model.Format2 || k.checkDisk() != nil || k.getDiskFailure() != nil {
 			return
 		}
 		_, err := k.synchronizeKeys(ctx)
@@ -86,9 +88,8 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 	if k.isRetired() {
 		added = nil
 	}
-	// A full disk can store no key, and must still offer those that it has.
-	inventory, saveErr := k.store.Save(added)
-	saveErr = k.classifyError(saveErr)
+	// A full or failed disk can store no key, and must still offer those that it has.
+	inventory, saveErr := k.saveKeys(added)
 	response := &wire.SyncDataKeysResponse{Locked: inventory.Locked}
 	for _, key := range inventory.Keys {
 		response.Keys = append(response.Keys, key.ID)
@@ -109,6 +110,16 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 		response.Wrappers = append(response.Wrappers, wrapper.ID)
 	}
 	return response, saveErr
+}
+
+// saveKeys is keystore.Store.Save, but only reads a failed disk.
+func (k *keySynchronizer) saveKeys(added []model.DataKey) (keystore.Inventory, error) {
+	if failure := k.getDiskFailure(); failure != nil {
+		inventory, err := k.store.ReadInventory()
+		return inventory, errors.Join(failure, err)
+	}
+	inventory, err := k.store.Save(added)
+	return inventory, k.classifyError(err)
 }
 
 // EraseKeys implements reconcile.KeyEraser.
@@ -160,8 +171,9 @@ func (n *node) openDataKeys(config *Config) {
 			if n.store.GetIdentity().ClusterID == 0 {
 				return n.membership.CheckRegistered()
 			}
-			return n.store.GetUsage().Failure
+			return nil
 		},
+		getDiskFailure: func() error { return n.store.GetUsage().Failure },
 	}
 	if _, err := n.keys.store.Save(nil); err != nil {
 		n.logger.Error("cannot wrap the data keys under every cluster secret", "error", n.keys.classifyError(err))

@@ -109,16 +109,29 @@ func (s *Store) Save(added []model.DataKey) (Inventory, error) {
 		}
 		keys[key.ID] = key
 	}
+	inventory := buildInventory(keys, isIntact)
+	if err := s.writeFiles(inventory.Keys, isIntact); err != nil {
+		return inventory, fmt.Errorf("store the data keys in %s: %w", s.directory, err)
+	}
+	return inventory, nil
+}
+
+// ReadInventory writes nothing, and so works on a failed disk.
+func (s *Store) ReadInventory() (Inventory, error) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	keys, isIntact, err := s.readFiles()
+	return buildInventory(keys, isIntact), err
+}
+
+func buildInventory(keys map[model.DataKeyID]model.DataKey, isIntact map[keyFile]bool) Inventory {
 	inventory := Inventory{Keys: slices.SortedFunc(maps.Values(keys), model.CompareDataKeys)}
 	for file := range isIntact {
 		if _, isOpen := keys[file.key]; !isOpen && !slices.Contains(inventory.Locked, file.key) {
 			inventory.Locked = append(inventory.Locked, file.key)
 		}
 	}
-	if err := s.writeFiles(inventory.Keys, isIntact); err != nil {
-		return inventory, fmt.Errorf("store the data keys in %s: %w", s.directory, err)
-	}
-	return inventory, nil
+	return inventory
 }
 
 // readFiles returns the keys that it can open, and for every key file whether it opened.

@@ -193,8 +193,8 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	}
 	isDown := node.State == "down" || node.State == "dead"
 	isEmpty := node.VnodeCount+node.RetainedVnodes == 0
-	// After a restore, a disk that the map shows as empty may have the only copies.
-	mayHoldOnlyCopies := !status.Settings.CollectionEnabled && status.Partitions.ByCopyCount[0] > 0
+	// After a restore or the loss of all holders, a disk that the map shows as empty may have the only copies.
+	mayHoldOnlyCopies := status.Partitions.ByCopyCount[0] > 0
 	switch {
 	case isEmpty && mayHoldOnlyCopies:
 		return nodeDiagnosis{}

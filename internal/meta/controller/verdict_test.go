@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/controller"
 )
 
@@ -97,4 +98,32 @@ func TestClusterOnOneHostFollowsItsRackLabels(t *testing.T) {
 	f := newFleet(t, partitionCount, registrations)
 	f.requireBalanced()
 	require.Equal(t, 3, f.getStatus().Spread.VerifiedDomainCount)
+}
+
+func TestHeartbeatsFromAnUnverifiedAddressCountForNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 4))
+	f.stopNodes(1)
+	for range 5 * time.Second / controller.StepInterval {
+		for _, number := range []int{1, 5} {
+			request := wire.HeartbeatRequest{Registration: ringtest.NewRegistration(number), IsAddressUnverified: true}
+			_, err := f.controller.HandleHeartbeat(f.view, &request)
+			require.NoError(t, err)
+		}
+		f.runStep()
+	}
+	require.Len(t, f.getStatus().DataNodes, 4)
+	require.Equal(t, "down", f.getStatus().DataNodes[0].State)
+}
+
+func TestStatusAdvisesNoRemovalOfADiskWhileAPartitionHasNoCopy(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 4))
+	f.stopNodes(1)
+	f.runFor(repairDelay)
+	f.requireBalanced()
+	require.Contains(t, fmt.Sprint(f.getStatus().Advice), "node forget data-1")
+	f.stopNodes(2, 3, 4)
+	f.runFor(5 * time.Second)
+	require.NotContains(t, fmt.Sprint(f.getStatus().Advice), "node forget")
 }
