@@ -191,6 +191,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
+	n.registerWitnessHandler(server)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())
 	server.SetQueueTimeSource(n.queue.GetQueueTime)

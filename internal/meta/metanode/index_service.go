@@ -92,7 +92,11 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 		return nil, err
 	}
 	// A new leader takes proposals before it can tell whether its log holds the witness.
-	if err := n.group.CheckWitness(request.Witness); err != nil {
+	err = n.group.CheckWitness(request.Witness)
+	if err == nil && needsWitness(request) {
+		err = n.witnesses.awaitRound(ctx)
+	}
+	if err != nil {
 		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err)
 	}
 	return &wire.CommitResponse{

@@ -70,6 +70,7 @@ type node struct {
 	// controller is nil unless this node leads the group.
 	controller atomic.Pointer[controller.Runner]
 	gateways   gatewayRegistry
+	witnesses  *witnessWriter
 }
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
@@ -127,7 +128,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.clientConfig = metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials}
 	relayClient := rpc.NewClient(config.Credentials)
 	defer relayClient.Close()
-	n.server = server
+	n.server, n.witnesses = server, newWitnessWriter(n, relayClient)
 	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
@@ -142,6 +143,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
+	// The commits that are in progress during a handover still need it.
+	witnessCtx, stopWitnesses := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWitnesses()
+	go n.witnesses.run(witnessCtx)
 	workers.Go(func() { n.runErasure(ctx, indexDirectory, &config) })
 	if isPebbleOffHeap {
 		workers.Go(func() { memory.followOffHeapBytes(ctx, n.index.GetPebbleBytes, config.SetHeapLimit) })

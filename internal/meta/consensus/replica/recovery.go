@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// witnessWaitTicks is how long a restarted member collects witnesses if too few peers answer.
+	// witnessWaitTicks is how long a restarted member collects witnesses if no leader or too few peers answer.
 	witnessWaitTicks = 3 * ticksPerSecond
 	// peerLogTicks is how long a peer's report of its log restricts this member's votes.
 	peerLogTicks = 2 * ticksPerSecond
@@ -24,9 +24,10 @@ const (
 // any majority with intact disks must restart unaided, so the rules rest on evidence from others:
 // the reports of peers, and the witnesses of clients.
 //
-//  1. It takes no part in Raft until it has a report from a peer in every majority to which it
-//     belongs, or until witnessWaitTicks have passed. A sole voter always waits that long, because
-//     the group may have grown. It then casts no vote in any term that it knows of.
+//  1. It takes no part in Raft until it has a report from a leader and from a peer in every majority
+//     to which it belongs, or until witnessWaitTicks have passed. Without a leader, every peer may be
+//     behind or on an old disk too. A sole voter always waits that long, because the group may have
+//     grown. It then casts no vote in any term that it knows of.
 //  2. If a peer holds an acknowledgement that its log contradicts, it takes a new ID. The leader
 //     replaces the old ID by the new one, as a learner. The log stays, as it is a valid prefix.
 //  3. It grants no vote or pre-vote, also to itself, if the candidate's last entry precedes
@@ -78,7 +79,7 @@ func (c *Core) startNodeIfReady() {
 		if c.now < witnessWaitTicks {
 			return
 		}
-		c.config.Logger.Warn("too few members answered to rule out an old disk; relying on witnesses",
+		c.config.Logger.Warn("no leader or too few members answered to rule out an old disk; relying on witnesses",
 			"last_index", c.lastEntry.Index, "witnessed_index", c.recovery.knownCommittedEntry.Index)
 	}
 	c.recovery.isVerifying = false
@@ -97,18 +98,23 @@ func (c *Core) startNodeIfReady() {
 	}
 }
 
-// hasConclusiveReports reports whether this member and the silent voters are less than a majority.
+// hasConclusiveReports reports whether a peer leads, and this member and the silent voters are less than a majority.
 func (c *Core) hasConclusiveReports() bool {
 	if countVoters(c.record.Members) == 1 && isVoter(c.record.Members, c.state.ID) {
 		return false
 	}
-	silentCount := 0
+	silentCount, hasLeader := 0, false
 	for _, member := range c.record.Members {
-		if !member.IsLearner && member.ID != c.state.ID && c.getPeer(member.ID).report.ID != member.ID {
+		if member.ID == c.state.ID {
+			continue
+		}
+		report := c.getPeer(member.ID).report
+		hasLeader = hasLeader || report.IsLeader
+		if !member.IsLearner && report.ID != member.ID {
 			silentCount++
 		}
 	}
-	return silentCount == 0 || silentCount+1 <= countVoters(c.record.Members)/2
+	return hasLeader && (silentCount == 0 || silentCount+1 <= countVoters(c.record.Members)/2)
 }
 
 // renewID leaves Raft and returns under a new ID once the pending tasks have completed.

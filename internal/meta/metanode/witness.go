@@ -1,0 +1,209 @@
+package metanode
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/base/hedge"
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// A round keeps witnessFanout calls going, and ends when witnessCopyCount data nodes have stored the witness.
+	witnessFanout    = 3
+	witnessCopyCount = 2
+	// witnessHedgeDelay is the wait after which a round calls one more node.
+	witnessHedgeDelay = 50 * time.Millisecond
+	// witnessTimeout bounds a round and each of its calls.
+	witnessTimeout = time.Second
+	// maxWitnessCallsPerNode keeps the rounds from waiting for a frozen node again and again.
+	maxWitnessCallsPerNode = 2
+	witnessLogInterval     = time.Minute
+)
+
+// witnessWriter records each commit on the data nodes' disks before it is acknowledged (invariant I8). Metadata
+// disks that are rolled back then meet a witness of every acknowledged write, whichever processes have crashed.
+//
+// One round runs at a time, on nodes drawn at random, and covers all commits that were applied before it began.
+// A round that reaches too few nodes still succeeds, so that deletes and admin commands work without data nodes.
+type witnessWriter struct {
+	node      *node
+	transport *rpc.Client
+	wakeups   chan struct{}
+	runner    hedge.Runner[witnessOutcome]
+	// shortageLog samples the rounds that stored too few copies.
+	shortageLog rate.Sometimes
+
+	mutex sync.Mutex
+	// nextRound has not begun. It is nil while no commit waits for one.
+	nextRound *witnessRound
+	// callCounts holds the number of calls in flight, by address.
+	callCounts map[string]int
+}
+
+func newWitnessWriter(n *node, transport *rpc.Client) *witnessWriter {
+	return &witnessWriter{
+		node: n, transport: transport, wakeups: make(chan struct{}, 1), callCounts: map[string]int{},
+		shortageLog: rate.Sometimes{Interval: witnessLogInterval},
+	}
+}
+
+// needsWitness is false for the commands that the leader and the data nodes derive again if they are lost.
+func needsWitness(request *wire.CommitRequest) bool {
+	var batch indexcmd.Batch
+	return request.Operator != "" || codec.Unmarshal(request.Batch, &batch) != nil ||
+		slices.ContainsFunc(batch.Commands, func(command indexcmd.Command) bool {
+			return command.Maintenance == nil && command.MapChange == nil
+		})
+}
+
+// awaitRound returns after a round that covers every entry that was applied before the call. It fails if a data
+// node knows an entry that this member's log lacks.
+func (w *witnessWriter) awaitRound(ctx context.Context) error {
+	w.mutex.Lock()
+	if w.nextRound == nil {
+		w.nextRound = &witnessRound{writer: w, done: make(chan struct{})}
+	}
+	round := w.nextRound
+	w.mutex.Unlock()
+	wait.Notify(w.wakeups)
+	select {
+	case <-round.done:
+		return round.conflict
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *witnessWriter) run(ctx context.Context) {
+	for {
+		select {
+		case <-w.wakeups:
+		case <-ctx.Done():
+			return
+		}
+		w.mutex.Lock()
+		round := w.nextRound
+		w.nextRound = nil
+		w.mutex.Unlock()
+		if round != nil {
+			round.run(ctx)
+		}
+	}
+}
+
+// listCandidates returns the addresses of the data nodes that are up, in random order with the busy ones last.
+func (w *witnessWriter) listCandidates(placementMap *ring.Map) (addresses []string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for node := range placementMap.Nodes() {
+		isUp := !node.Health.IsDown && (node.State == ring.NodeActive || node.State == ring.NodeRetiring)
+		if isUp && w.callCounts[node.Address] < maxWitnessCallsPerNode {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	slices.SortStableFunc(addresses, func(a, b string) int { return cmp.Compare(w.callCounts[a], w.callCounts[b]) })
+	return addresses
+}
+
+func (w *witnessWriter) countCall(address string, change int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.callCounts[address] += change; w.callCounts[address] == 0 {
+		delete(w.callCounts, address)
+	}
+}
+
+// witnessOutcome is the result of the calls to one data node. At most one of its errors is set.
+type witnessOutcome struct{ callErr, conflict error }
+
+// storeWitness offers state to one node. A node whose witness is of another term returns it instead, and accepts
+// the offer once this member has found that witness in its log.
+func (w *witnessWriter) storeWitness(ctx context.Context, address string, state indexquery.State) witnessOutcome {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	for request := (wire.StoreWitnessRequest{State: state}); ; {
+		stored, err := wire.MethodStoreWitness.Call(ctx, w.transport, address, &request)
+		if err != nil {
+			return witnessOutcome{callErr: err}
+		}
+		if err := w.node.group.CheckWitness(*stored); err != nil || stored.Index >= state.Witness.Index {
+			return witnessOutcome{conflict: err}
+		}
+		request.CheckedWitness = *stored
+	}
+}
+
+// witnessRound is a hedge.Plan.
+type witnessRound struct {
+	writer *witnessWriter
+	// done is closed when conflict is final.
+	done     chan struct{}
+	conflict error
+
+	ctx                        context.Context
+	state                      indexquery.State
+	candidates                 []string
+	inFlightCount, storedCount int
+	lastErr                    error
+}
+
+func (r *witnessRound) run(ctx context.Context) {
+	defer close(r.done)
+	w := r.writer
+	placementMap := w.node.index.GetMap()
+	r.ctx, r.state = ctx, w.node.addGroupStatus(w.node.index.GetState())
+	if r.state.Format < model.Format4 || placementMap == nil {
+		return
+	}
+	if r.candidates = w.listCandidates(placementMap); len(r.candidates) == 0 {
+		return
+	}
+	expectedCount := min(witnessCopyCount, len(r.candidates))
+	roundCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	_, err := w.runner.Run(roundCtx, r)
+	if r.conflict = cmp.Or(r.conflict, ctx.Err()); r.conflict == nil && r.storedCount < expectedCount {
+		w.shortageLog.Do(func() {
+			w.node.logger.Warn("too few data nodes stored the witness of a commit",
+				"stored", r.storedCount, "expected", expectedCount, "error", cmp.Or(r.lastErr, err))
+		})
+	}
+}
+
+func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], isLate bool) (time.Duration, error) {
+	for ; len(r.candidates) > 0 && (isLate || r.inFlightCount+r.storedCount < witnessFanout); isLate = false {
+		address := r.candidates[0]
+		r.candidates, r.inFlightCount = r.candidates[1:], r.inFlightCount+1
+		r.writer.countCall(address, 1)
+		go func() {
+			outcome := r.writer.storeWitness(r.ctx, address, r.state)
+			r.writer.countCall(address, -1)
+			reporter.Report(outcome)
+		}()
+	}
+	return witnessHedgeDelay, nil
+}
+
+func (r *witnessRound) AcceptOutcome(outcome witnessOutcome) bool {
+	r.inFlightCount--
+	r.conflict, r.lastErr = outcome.conflict, cmp.Or(outcome.callErr, r.lastErr)
+	if outcome.callErr == nil {
+		r.storedCount++
+	}
+	return r.conflict != nil || r.storedCount == witnessCopyCount || r.inFlightCount+len(r.candidates) == 0
+}

@@ -1,0 +1,65 @@
+package metagroup
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+// The leader and the only gateway crash right after a DELETE, which one follower has missed and the other loses.
+func TestRolledBackFollowerDoesNotForkWhileDataNodesRun(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("deleted", 100)
+	leader, followers := splitMetadataNodes(cluster)
+	cluster.Kill(followers[0])
+	oldDisk := copyRunningDisk(cluster, followers[1])
+	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+	cluster.Kill(leader, "gateway-1", followers[1])
+	cluster.RollBackDisk(followers[1], oldDisk)
+
+	cluster.Start(append(followers, "gateway-1")...)
+	harness.WaitUntil(t, func() error {
+		if !strings.Contains(cluster.ReadLog(followers[1]), "relying on witnesses") {
+			return errors.New("the rolled-back member still waits for witnesses")
+		}
+		return nil
+	})
+	_, err := bucket.GetObject(t.Context(), "deleted")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+
+	cluster.Start(leader)
+	cluster.WaitForReadiness("gateway-1")
+	_, err = bucket.GetObject(t.Context(), "deleted")
+	require.Equal(t, http.StatusNotFound, harness.GetHTTPStatus(err), "%v", err)
+}
+
+// Every process crashes right after a DELETE, and the metadata disks lose it. No heartbeat has carried its witness.
+func TestShortRollbackOfAllMembersIsNoticed(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("deleted", 100)
+	metaNames := cluster.ListNames(harness.RoleMeta)
+	cluster.Pause(metaNames...)
+	oldDisks := map[string]string{}
+	for _, name := range metaNames {
+		oldDisks[name] = cluster.SnapshotDisk(name)
+	}
+	cluster.Resume(metaNames...)
+	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+	cluster.KillAll()
+	for _, name := range metaNames {
+		cluster.RollBackDisk(name, oldDisks[name])
+	}
+
+	cluster.Start(slices.Concat(cluster.ListNames(harness.RoleData, harness.RoleGateway), metaNames)...)
+	waitForHistories(t, cluster, "fenced", 3)
+	_, err := bucket.GetObject(t.Context(), "deleted")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+}
