@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -42,6 +43,14 @@ func (l Logger) Fatalf(format string, arguments ...any) {
 	panic(l.Database + " storage failed: " + fmt.Sprintf(format, arguments...))
 }
 
+// CorruptionMarkerName is the empty file that is left beside a corrupt table before the process ends.
+const CorruptionMarkerName = "CORRUPT"
+
+// MarkCorrupt creates CorruptionMarkerName in directory. If a power loss undoes that, the next read repeats it.
+func MarkCorrupt(directory string) error {
+	return os.WriteFile(filepath.Join(directory, CorruptionMarkerName), nil, 0o600)
+}
+
 // diskErrors are the failures of a write or a read that no immediate retry overcomes.
 var diskErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EACCES, syscall.EIO}
 
@@ -54,6 +63,12 @@ func (l Logger) NewEventListener() *pebble.EventListener {
 		}
 		l.Errorf("background error: %v", err)
 	}}
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		if err := MarkCorrupt(filepath.Dir(info.Path)); err != nil {
+			l.Errorf("cannot record the corruption for the next start: %v", err)
+		}
+		l.Fatalf("%s", info)
+	}
 	// Pebble panics after this failure, in a way that loses the error's text.
 	listener.WALCreated = func(info pebble.WALCreateInfo) {
 		if info.Err != nil {

@@ -59,6 +59,7 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire
 	}
 	defer n.stagedMutex.Unlock()
 	var backup replica.Record
+	var tail *replica.Tail
 	scratchDirectory := n.config.FS.PathJoin(n.config.Directory, "checkpoints", "restore")
 	position, response, err := n.config.StageBackup(ctx, request, scratchDirectory, n.storage.GetStagedDirectory())
 	if err == nil {
@@ -67,20 +68,24 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire
 	if err == nil {
 		backup, err = replica.DecodeRecord(position)
 	}
+	if err == nil {
+		tail, err = n.storage.TakeStagedTail(backup.Applied)
+	}
 	if err != nil {
 		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %w",
 			n.config.Name, err)
 	}
+	defer tail.Close()
 	peers, err := n.collectPeerReports(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
-	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, backup.Applied) }
+	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, tail.LastEntry) }
 	kind := model.RestoreBackup
 	if request.Until != nil {
 		kind = model.RestoreRollback
 	}
-	storeState := func(record replica.Record) error { return n.storage.RestoreGroup(record, kind) }
+	storeState := func(record replica.Record) error { return n.storage.RestoreGroup(record, kind, tail) }
 	return &response, n.createGroup(ctx, begin, storeState)
 }
 

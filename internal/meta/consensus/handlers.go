@@ -77,7 +77,7 @@ func (n *Node) handleOpenCheckpoint(
 		return nil, model.Errorf(model.CodeUnavailable,
 			"the index of metadata node %s differs from the majority's", n.config.Name)
 	}
-	opened, err := n.openCheckpoint(ctx, request)
+	opened, err := n.openCheckpoint(ctx, request, operator != "" && !request.MustBeCurrent)
 	if operator != "" || request.MustBeCurrent {
 		n.LogAdminAction("Backup", fmt.Sprint("allow_stale=", !request.MustBeCurrent), operator, err)
 	}
@@ -120,7 +120,7 @@ func (n *Node) requestChecksum(ctx context.Context, _ rpc.Empty) (model.LogIndex
 }
 
 func (n *Node) openCheckpoint(
-	ctx context.Context, request *wire.OpenCheckpointRequest,
+	ctx context.Context, request *wire.OpenCheckpointRequest, isStaleBackup bool,
 ) (opened *wire.Checkpoint, err error) {
 	if !n.GetStatus().IsInitialized {
 		return nil, model.Errorf(model.CodeUnavailable, "metadata node %s is empty", n.config.Name)
@@ -134,7 +134,11 @@ func (n *Node) openCheckpoint(
 		}
 	}
 	err = n.runAsWorker(ctx, func(context.Context) (err error) {
-		opened, err = n.checkpoints.Open(request.ResumedID)
+		if isStaleBackup {
+			opened, err = n.checkpoints.Create(n.storage.CheckpointWithTail)
+		} else {
+			opened, err = n.checkpoints.Open(request.ResumedID)
+		}
 		return err
 	})
 	return opened, err

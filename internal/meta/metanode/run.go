@@ -14,11 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"photostore/internal/base/pebblelog"
 	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -88,6 +90,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer lock.Close()
+	if err := discardCorruptState(ctx, &config); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err
@@ -95,6 +100,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer listener.Close()
 
 	indexDirectory, raftDirectory := filepath.Join(config.Directory, "index"), filepath.Join(config.Directory, "raft")
+	defer func() {
+		if pebble.IsCorruptionError(err) {
+			err = errors.Join(err, pebblelog.MarkCorrupt(indexDirectory))
+		}
+	}()
 	if err := consensus.RemoveCheckpoints(vfs.Default, raftDirectory); err != nil {
 		return err
 	}

@@ -63,6 +63,11 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	if checkpoint := s.renewLease(resumedID); checkpoint != nil {
 		return checkpoint, nil
 	}
+	return s.Create(s.create)
+}
+
+// Create returns a new checkpoint, which create writes to a new directory.
+func (s *Source) Create(create func(directory string) (model.AppliedPosition, error)) (*wire.Checkpoint, error) {
 	s.createMutex.Lock()
 	defer s.createMutex.Unlock()
 	if err := s.closeUnused(maxCheckpointCount - 1); err != nil {
@@ -72,7 +77,7 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	directory := s.getDirectory(checkpoint.ID)
 	createdAt := time.Now()
 	var err error
-	checkpoint.Position, err = s.create(directory)
+	checkpoint.Position, err = create(directory)
 	if err == nil {
 		checkpoint.Files, err = listFiles(s.fileSystem, directory)
 	}

@@ -1,0 +1,121 @@
+package metanode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"photostore/internal/base/pebblelog"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// leaderProbeTimeout bounds the wait for a leader's probe, and for its list of the members.
+	leaderProbeTimeout = 3 * time.Second
+	// discardedName holds the corrupt files until they are removed, so that no start finds half of a database.
+	discardedName = ".discarded"
+)
+
+// discardCorruptState empties the directory if the previous process ended at a corrupt file, and the intact members
+// are a majority. Opening that state could end this process too, before a leader has told it to discard it.
+// Without such a majority the state stays, and the node starts on it.
+func discardCorruptState(ctx context.Context, config *Config) error {
+	discardedDirectory := filepath.Join(config.Directory, discardedName)
+	if err := os.RemoveAll(discardedDirectory); err != nil {
+		return err
+	}
+	if isMarked, err := takeCorruptionMarkers(config.Directory); err != nil || !isMarked {
+		return err
+	}
+	if err := checkIntactMajority(ctx, config); err != nil {
+		config.Logger.Error("a file of this member is corrupt, but the group cannot spare its state", "cause", err)
+		return nil
+	}
+	config.Logger.Warn("discarding the corrupt index and rejoining as a learner")
+	if err := os.Mkdir(discardedDirectory, 0o700); err != nil {
+		return err
+	}
+	// A log without an index is an empty node's.
+	for _, name := range []string{"index", "raft"} {
+		err := os.Rename(filepath.Join(config.Directory, name), filepath.Join(discardedDirectory, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return os.RemoveAll(discardedDirectory)
+}
+
+// takeCorruptionMarkers removes the markers below directory, and reports whether it found one.
+func takeCorruptionMarkers(directory string) (isMarked bool, err error) {
+	for _, pattern := range []string{"index/", "index/database-*/", "raft/log/"} {
+		names, _ := fs.Glob(os.DirFS(directory), pattern+pebblelog.CorruptionMarkerName) // The pattern is valid.
+		for _, name := range names {
+			isMarked, err = true, errors.Join(err, os.Remove(filepath.Join(directory, name)))
+		}
+	}
+	return isMarked, err
+}
+
+// checkIntactMajority returns nil if a leader lists this node as a member, and a majority of the voters as intact.
+func checkIntactMajority(ctx context.Context, config *Config) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	leaderAddress, err := awaitLeaderProbe(ctx, config)
+	if err != nil {
+		return err
+	}
+	client := rpc.NewClient(config.Credentials)
+	defer client.Close()
+	members, err := wire.MethodListMembers.Call(ctx, client, leaderAddress, &rpc.Empty{})
+	if err != nil {
+		return err
+	}
+	voterCount, intactCount, isMember := 0, 0, false
+	for _, member := range *members {
+		isOwn := member.Name == config.Name && member.Address == config.AdvertiseAddress
+		if isMember = isMember || isOwn; member.IsLearner {
+			continue
+		}
+		if voterCount++; !isOwn && member.IsReachable && member.DescribeProblem() == "" {
+			intactCount++
+		}
+	}
+	if !isMember || intactCount <= voterCount/2 {
+		return fmt.Errorf("%d of %d voters are intact, and this node is a member: %t", intactCount, voterCount, isMember)
+	}
+	return nil
+}
+
+// awaitLeaderProbe returns the address of the first leader that probes this node, whose own member list is unread.
+func awaitLeaderProbe(ctx context.Context, config *Config) (string, error) {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	server, leaderAddresses := rpc.NewServer(config.Credentials, config.Logger), make(chan string, 1)
+	defer server.Close()
+	wire.MethodRaftProbe.Handle(server, func(_ context.Context, report *wire.MemberReport) (*wire.MemberReport, error) {
+		if report.IsLeader {
+			select {
+			case leaderAddresses <- report.Address:
+			default:
+			}
+		}
+		return nil, model.Errorf(model.CodeUnavailable, "metadata node %s has a corrupt index", config.Name)
+	})
+	go func() { _ = server.Serve(listener) }() // After a failure, no probe arrives.
+	select {
+	case address := <-leaderAddresses:
+		return address, nil
+	case <-ctx.Done():
+		return "", fmt.Errorf("no leader has contacted this node: %w", ctx.Err())
+	}
+}
