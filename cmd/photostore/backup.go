@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/archive"
@@ -85,12 +86,18 @@ func (c *backupCommand) writeSingleBackup(
 	ctx context.Context, client *metaclient.Client, writer archive.BackupWriter,
 ) (err error) {
 	addresses := c.Meta
+	var pendingKey *model.DataKey
 	if !c.AllowStale {
 		state, err := client.RefreshState(ctx)
 		if err != nil {
 			return fmt.Errorf("%w; --allow-stale copies one member without a majority", err)
 		}
 		addresses = state.Members
+		if state.Format >= model.Format4 {
+			if pendingKey, err = keyring.FindPendingKey(ctx, client); err != nil {
+				return err
+			}
+		}
 	}
 	var backup *checkpoint.Backup
 	writeBackup := func(directory string) (err error) {
@@ -111,6 +118,11 @@ func (c *backupCommand) writeSingleBackup(
 		if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
 			fmt.Fprintf(os.Stderr,
 				"The backup is complete, but its time was not recorded for the alert on its age: %v\n", err)
+		}
+	}
+	if pendingKey != nil {
+		if err := keyring.ActivateKey(ctx, client, *pendingKey); err != nil {
+			return fmt.Errorf("the backup is complete, but data key %s may still await one: %w", pendingKey.ID, err)
 		}
 	}
 	summary := backupSummary{Directory: directory, CreatedAt: backup.CreatedAt, LogIndex: backup.Index}

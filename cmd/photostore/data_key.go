@@ -13,6 +13,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -25,7 +26,7 @@ const keySyncTimeout = 30 * time.Second
 
 type dataKeyCommand struct {
 	List      dataKeyListCommand      `cmd:"" default:"withargs" help:"List the data keys, without their secrets."`
-	Rotate    dataKeyRotateCommand    `cmd:"" help:"Create a key that seals all new objects. The older keys stay."`
+	Rotate    dataKeyRotateCommand    `cmd:"" help:"Create a key that seals all new objects once a backup has it. The older keys stay."`
 	Sync      dataKeySyncCommand      `cmd:"" help:"Succeed only if every data disk holds every key under every secret in --secret-file."`
 	Reencrypt dataKeyReencryptCommand `cmd:"" help:"Count the objects that are unencrypted or under a former data key, and encrypt them under the current one."`
 }
@@ -34,16 +35,33 @@ type dataKeySummary struct {
 	ID        string    `json:"id"`
 	CreatedAt time.Time `json:"created_at"`
 	IsSealing bool      `json:"sealing"`
+	// AwaitsBackup is set for the newest key until a backup holds it.
+	AwaitsBackup bool `json:"awaits_backup,omitempty"`
 }
 
 type dataKeyListCommand struct{ adminFlags }
 
 func (c *dataKeyListCommand) Run(ctx context.Context) error { return c.listDataKeys(ctx, nil) }
 
-type dataKeyRotateCommand struct{ adminFlags }
+type dataKeyRotateCommand struct {
+	adminFlags
+	Now bool `help:"Use the key at once, although no backup has it yet."`
+}
 
 func (c *dataKeyRotateCommand) Run(ctx context.Context) error {
-	return c.listDataKeys(ctx, &indexcmd.AddDataKey{Key: model.GenerateDataKey()})
+	key := model.GenerateDataKey()
+	key.AwaitsBackup = !c.Now
+	return c.listDataKeys(ctx, &indexcmd.AddDataKey{Key: key})
+}
+
+// checkNoPendingKey returns an error while the last rotation has not taken effect.
+func checkNoPendingKey(ctx context.Context, client *metaclient.Client) error {
+	key, err := keyring.FindPendingKey(ctx, client)
+	if key != nil {
+		return fmt.Errorf("data key %s seals nothing until a backup holds it; run `photostore backup`, "+
+			"or `photostore data-key rotate --now`", key.ID)
+	}
+	return err
 }
 
 func checkSealingFormat(ctx context.Context, client *metaclient.Client) error {
@@ -74,10 +92,14 @@ func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKe
 		return err
 	}
 	summaries := []dataKeySummary{}
-	for _, key := range result.DataKeys {
+	for index, key := range result.DataKeys {
 		summaries = append(summaries, dataKeySummary{
 			key.ID.String(), time.UnixMilli(key.CreatedAt).UTC(), key.ID == state.SealingKey,
+			key.AwaitsBackup && index == len(result.DataKeys)-1,
 		})
+	}
+	if err := checkNoPendingKey(ctx, client); err != nil {
+		fmt.Fprintln(os.Stderr, "Note:", err)
 	}
 	if c.JSON {
 		return printJSON(summaries)
@@ -85,8 +107,8 @@ func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKe
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tCREATED\tUSE")
 	for _, key := range summaries {
-		fmt.Fprintf(table, "%s\t%s\t%s\n",
-			key.ID, key.CreatedAt.Format(time.RFC3339), selectText(key.IsSealing, "seals and opens", "opens"))
+		use := selectText(key.IsSealing, "seals and opens", selectText(key.AwaitsBackup, "awaits a backup", "opens"))
+		fmt.Fprintf(table, "%s\t%s\t%s\n", key.ID, key.CreatedAt.Format(time.RFC3339), use)
 	}
 	return table.Flush()
 }

@@ -30,6 +30,9 @@ func (c *dataKeyReencryptCommand) Run(ctx context.Context) error {
 	if err := checkFormat3(ctx, client); err != nil {
 		return err
 	}
+	if err := checkNoPendingKey(ctx, client); err != nil {
+		return err
+	}
 	printProgress := newProgressPrinter()
 	options := reencrypt.Options{Concurrency: c.Concurrency, OnProgress: func(checkedCount, reencryptedCount int64) {
 		printProgress("checked %d versions, re-encrypted %d", checkedCount, reencryptedCount)

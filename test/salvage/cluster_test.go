@@ -198,7 +198,7 @@ func (c *testCluster) checkCopyCount(expected int64) error {
 
 // rotateDataKey returns once the gateway knows the new key. A small PUT before that would be stored twice.
 func (c *testCluster) rotateDataKey() {
-	c.Run("data-key", "rotate")
+	c.Run("data-key", "rotate", "--now")
 	_, err := c.photos.Client.HeadBucket(c.t.Context(), &s3.HeadBucketInput{Bucket: &c.photos.Name})
 	require.NoError(c.t, err)
 }

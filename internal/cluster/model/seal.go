@@ -45,6 +45,9 @@ type DataKey struct {
 	// The key with the highest Sequence seals new blobs.
 	Sequence  uint32 `cbor:"3,keyasint,omitempty"`
 	CreatedAt int64  `cbor:"4,keyasint,omitempty"`
+	// AwaitsBackup keeps the key from sealing until a backup holds it, from Format4 on. Adding the key again
+	// without it clears it.
+	AwaitsBackup bool `cbor:"5,keyasint,omitempty"`
 }
 
 // GenerateDataKey returns a random key.

@@ -176,6 +176,7 @@ func (f *follower) followChain(ctx context.Context, current *chain) error {
 	defer cancel()
 	workers.Go(func() { f.runCheckpoints(ctx, current) })
 	workers.Go(func() { f.runReports(ctx) })
+	workers.Go(func() { f.runKeyActivation(ctx) })
 	f.Logger.Info("archiving the log", "directory", current.directory, "after_index", current.EndIndex,
 		"encrypted", f.Writer.PublicKey != nil)
 	writer := &logWriter{chainRecord: current.chainRecord, directory: current.directory, publicKey: f.Writer.PublicKey}
@@ -214,13 +215,20 @@ func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
 	}
 }
 
+// getRestorableTime returns currentAt, or zero while checkpoints are missing or overdue.
+func (f *follower) getRestorableTime() int64 {
+	if time.Since(time.UnixMilli(f.checkpointAt.Load())) >= f.Retention+2*f.CheckpointInterval {
+		return 0
+	}
+	return f.currentAt.Load()
+}
+
 // runReports records up to when the archive can restore the index. It records nothing while checkpoints
 // are overdue, because the log then grows without a bound.
 func (f *follower) runReports(ctx context.Context) {
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		currentAt, checkpointAge := f.currentAt.Load(), time.Since(time.UnixMilli(f.checkpointAt.Load()))
-		isRestorable := currentAt != 0 && checkpointAge < f.Retention+2*f.CheckpointInterval
-		if !isRestorable || f.Client.GetState().Format < model.Format2 {
+		currentAt := f.getRestorableTime()
+		if currentAt == 0 || f.Client.GetState().Format < model.Format2 {
 			return changelog.PollInterval
 		}
 		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: currentAt}}

@@ -88,7 +88,8 @@ func checkIntactMajority(ctx context.Context, config *Config) error {
 		}
 	}
 	if !isMember || intactCount <= voterCount/2 {
-		return fmt.Errorf("%d of %d voters are intact, and this node is a member: %t", intactCount, voterCount, isMember)
+		return fmt.Errorf("%d of %d voters are intact, and this node is a member: %t",
+			intactCount, voterCount, isMember)
 	}
 	return nil
 }

@@ -61,7 +61,8 @@ func (s *Storage) TakeStagedTail(applied model.EntryID) (*Tail, error) {
 	err = tail.scanEntries(func(entries []*raftpb.Entry) error {
 		for _, entry := range entries {
 			if entry.GetIndex() != tail.LastEntry.Index+1 {
-				return fmt.Errorf("%s has entry %d after entry %d", tailFileName, entry.GetIndex(), tail.LastEntry.Index)
+				return fmt.Errorf("%s has entry %d after entry %d",
+					tailFileName, entry.GetIndex(), tail.LastEntry.Index)
 			}
 			tail.LastEntry = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		}

@@ -22,6 +22,12 @@ func (t *Transaction) addDataKey(command *indexcmd.AddDataKey) error {
 		return model.Errorf(model.CodeInvalidArgument, "data key %s has the secret of key %s", key.ID, key.ComputeID())
 	case existing != nil && existing.Secret != key.Secret:
 		return model.Errorf(model.CodeInvalidArgument, "another data key has the ID %s", key.ID)
+	case existing != nil && existing.AwaitsBackup && !key.AwaitsBackup:
+		// A backup holds the key now.
+		key = *existing
+		key.AwaitsBackup = false
+		t.storeDataKey(key)
+		return nil
 	case existing != nil, command.IfFirst && len(known.Keys) > 0:
 		return nil
 	case !isImport && len(known.Keys) >= maxDataKeyCount:
@@ -30,13 +36,22 @@ func (t *Transaction) addDataKey(command *indexcmd.AddDataKey) error {
 	}
 	if !isImport {
 		key.Sequence, key.CreatedAt = 1, t.batch.time
-		if newest := known.KeysByID[known.GetSealingKey()]; newest != nil {
-			key.Sequence = newest.Sequence + 1
+		if len(known.Keys) > 0 {
+			key.Sequence = known.Keys[len(known.Keys)-1].Sequence + 1
 		}
 	}
-	t.DataKeys = rows.NewDataKeySet(append(slices.Clone(known.Keys), key))
-	t.setRecord(rows.TableDataKey.EncodeNumber(uint64(key.ID)), &key)
+	// An imported key may have sealed before the restore. Without backups, none would ever end the wait.
+	key.AwaitsBackup = key.AwaitsBackup && t.Format >= model.Format4 && !isImport && len(known.Keys) > 0 &&
+		t.Settings.LastBackupAt != 0
+	t.storeDataKey(key)
 	return nil
+}
+
+func (t *Transaction) storeDataKey(key model.DataKey) {
+	others := slices.DeleteFunc(slices.Clone(t.DataKeys.Keys),
+		func(other model.DataKey) bool { return other.ID == key.ID })
+	t.DataKeys = rows.NewDataKeySet(append(others, key))
+	t.setRecord(rows.TableDataKey.EncodeNumber(uint64(key.ID)), &key)
 }
 
 // linkCompletionBlob appends the blob that records a completion, if command has one, to the blobs

@@ -31,12 +31,14 @@ func loadDataKeys(reader *Reader) DataKeySet {
 	return NewDataKeySet(keys)
 }
 
-// GetSealingKey returns the ID of the newest key, or zero.
+// GetSealingKey returns the ID of the newest key that awaits no backup, or zero.
 func (s DataKeySet) GetSealingKey() model.DataKeyID {
-	if len(s.Keys) == 0 {
-		return 0
+	for _, key := range slices.Backward(s.Keys) {
+		if !key.AwaitsBackup {
+			return key.ID
+		}
 	}
-	return s.Keys[len(s.Keys)-1].ID
+	return 0
 }
 
 // CheckSeals ensures that no manifest depends on a data key that the index lacks (invariant I11).

@@ -1,0 +1,25 @@
+package keyring
+
+import (
+	"context"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// FindPendingKey returns the newest data key if it awaits a backup, and otherwise nil.
+func FindPendingKey(ctx context.Context, index Index) (*model.DataKey, error) {
+	result, _, err := index.Query(ctx, indexquery.Query{DataKeys: true})
+	if keys := result.DataKeys; err == nil && len(keys) > 0 && keys[len(keys)-1].AwaitsBackup {
+		return &keys[len(keys)-1], nil
+	}
+	return nil, err
+}
+
+// ActivateKey lets key seal new blobs. The caller has completed a backup that began after FindPendingKey returned it.
+func ActivateKey(ctx context.Context, index Index, key model.DataKey) error {
+	key.AwaitsBackup = false
+	_, err := index.Commit(ctx, indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: key}})
+	return err
+}

@@ -1,0 +1,42 @@
+package metagroup
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/test/harness"
+)
+
+func TestRotatedDataKeySealsOnlyOnceABackupHoldsIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	cluster.CreateBucket("photos").PutRandomObject("first", 100)
+	client := cluster.ConnectMetadata()
+	getSealingKey := func() model.DataKeyID {
+		state, err := client.RefreshState(t.Context())
+		require.NoError(t, err)
+		return state.SealingKey
+	}
+	cluster.Run("backup", filepath.Join(t.TempDir(), "before"))
+	firstKey := getSealingKey()
+	cluster.Run("data-key", "rotate")
+	require.Equal(t, firstKey, getSealingKey())
+	require.Contains(t, cluster.TryRun("data-key", "reencrypt").Stderr, "until a backup holds it")
+
+	cluster.Run("backup", filepath.Join(t.TempDir(), "after"))
+	secondKey := getSealingKey()
+	require.NotEqual(t, firstKey, secondKey)
+
+	cluster.Run("data-key", "rotate")
+	cluster.StartBackupFollower(filepath.Join(t.TempDir(), "archive"))
+	harness.WaitUntil(t, func() error {
+		if getSealingKey() == secondKey {
+			return errors.New("the archive has not activated the third key")
+		}
+		return nil
+	})
+}
