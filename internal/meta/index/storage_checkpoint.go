@@ -14,6 +14,7 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"photostore/internal/base/fsync"
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/apply"
@@ -70,6 +71,9 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	options := buildOptions(&x.config, x.cache.Cache)
 	options.ErrorIfNotExists = mustExist
 	directory := x.config.FS.PathJoin(x.config.Directory, name)
+	if err := pebblecheck.ProtectManifest(options, directory); err != nil {
+		return err
+	}
 	x.eraser = pebblewipe.Configure(options, directory)
 	database, err := openDatabase(directory, options)
 	if err != nil {

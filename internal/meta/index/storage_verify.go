@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 )
@@ -83,15 +82,5 @@ func verifyManifest(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	defer file.Close()
-	for records := record.NewReader(file, 0); ; {
-		content, err := records.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if _, err := io.Copy(io.Discard, content); err != nil {
-			return err
-		}
-	}
+	return pebblecheck.VerifyRecords(file)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblelog"
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/base/wait"
@@ -120,6 +121,9 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 	}
 	options := &pebble.Options{FS: vfs.Default, Logger: pebblelog.Logger{Target: logger, Database: "queue"}}
 	databaseDirectory := filepath.Join(directory, "queue")
+	if err := pebblecheck.ProtectManifest(options, databaseDirectory); err != nil {
+		return nil, fmt.Errorf("open the queue in %s: %w", directory, err)
+	}
 	eraser := pebblewipe.Configure(options, databaseDirectory)
 	database, err := pebble.Open(databaseDirectory, options)
 	if err != nil {

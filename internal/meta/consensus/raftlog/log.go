@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblelog"
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/model"
@@ -77,6 +78,9 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State
 	}
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	if err := pebblecheck.ProtectManifest(options, directory); err != nil {
+		return nil, State{}, fmt.Errorf("open the Raft log in %s: %w", directory, err)
+	}
 	eraser := pebblewipe.Configure(options, directory)
 	database, err := pebble.Open(directory, options)
 	if err != nil {
