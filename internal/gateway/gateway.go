@@ -13,6 +13,7 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/keyring"
+	"photostore/internal/cluster/memberclock"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -57,6 +58,8 @@ func Run(ctx context.Context, config Config) error {
 	})
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
+	var clock memberclock.Clock
+	store.GetClockOffset = clock.GetOffset
 	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)
 	defer requestLog.Close()
 	handler := s3.NewHandler(s3.Config{
@@ -81,6 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
 	status := statusapi.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
+	heartbeats.Go(func() { clock.FollowMembers(heartbeatCtx, metadata) })
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {
 		var window trafficWindow

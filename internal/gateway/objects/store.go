@@ -5,6 +5,7 @@ package objects
 import (
 	"context"
 	"sync"
+	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexcmd"
@@ -32,6 +33,9 @@ type Blobs interface {
 
 // Store is safe for concurrent use.
 type Store struct {
+	// GetClockOffset returns the correction of the times in descriptors. It is set before the first write.
+	GetClockOffset func() time.Duration
+
 	index  Index
 	blobs  Blobs
 	keys   Keys
@@ -42,7 +46,9 @@ type Store struct {
 
 // NewStore returns a store whose transfers hold their blobs within memory.
 func NewStore(index Index, blobs Blobs, keys Keys, memory *Memory) *Store {
-	return &Store{index: index, blobs: blobs, keys: keys, memory: memory}
+	return &Store{
+		GetClockOffset: func() time.Duration { return 0 }, index: index, blobs: blobs, keys: keys, memory: memory,
+	}
 }
 
 // Close waits for the commits that outlive their requests.

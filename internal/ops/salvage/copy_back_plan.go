@@ -208,7 +208,10 @@ func (r *replay) precedesNewestVersion(upload *model.Object) bool {
 	if r.previousUpload != nil {
 		return getEffectiveAt(upload).Before(getEffectiveAt(r.previousUpload))
 	}
-	return r.newest != nil && getWrittenAt(upload).UnixMilli() < r.newest.ModifiedAt
+	writtenAt := getWrittenAt(upload)
+	followsBackup := findHeader(upload, noFailureHeader) != "" && !r.completeUntil.IsZero() &&
+		writtenAt.After(r.completeUntil.Add(maxClockStep))
+	return r.newest != nil && !followsBackup && writtenAt.UnixMilli() < r.newest.ModifiedAt
 }
 
 // mayPrecedeDelete reports whether the backup may lack upload because it had failed or been deleted.
@@ -230,7 +233,7 @@ func (r *replay) mayHaveBeenRefused(upload *model.Object) bool {
 	case !r.exists() && ifMatch == "",
 		r.exists() && !ifAbsent && (ifMatch == "" || ifMatch == "*" || matches(r.newest)):
 		return false
-	case findHeader(upload, noRefusalHeader) != "":
+	case findHeader(upload, noFailureHeader) != "":
 		return slices.ContainsFunc(r.knownVersions, matches)
 	}
 	// An adopted index has no version with which a key's first upload could be compared.

@@ -33,7 +33,7 @@ func TestPlanCopies(t *testing.T) {
 	salvagedEarlier := buildUpload(6000)
 	salvagedEarlier.Version = lastRestoredID
 	identity := model.Pair{Name: idHeader, Value: "1"}
-	noRefusal, dropped := model.Pair{Name: noRefusalHeader, Value: "true"}, model.Pair{Name: droppedHeader, Value: "1"}
+	noFailure, dropped := model.Pair{Name: noFailureHeader, Value: "true"}, model.Pair{Name: droppedHeader, Value: "1"}
 	superseded := model.Pair{Name: supersededHeader, Value: "true"}
 	unknownETag := model.Pair{Name: ifMatchHeader, Value: "collected"}
 	unanswered := model.Pair{Name: failureHeader, Value: string(model.CodeOutcomeUnknown)}
@@ -110,17 +110,22 @@ func TestPlanCopies(t *testing.T) {
 			[]copyStep{linked},
 		},
 		"update of a collected version": {
-			versions{buildUpload(6000, unknownETag), buildUpload(7000, unknownETag, noRefusal)},
+			versions{buildUpload(6000, unknownETag), buildUpload(7000, unknownETag, noFailure)},
 			targetKey{versions: versions{restored}},
 			[]copyStep{{outcome: OutcomePrecondition}, linked},
 		},
 		"update that has lost a race": {
 			versions{
 				buildUpload(6000, model.Pair{Name: etagHeader, Value: "winner"}),
-				buildUpload(7000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()}, noRefusal),
+				buildUpload(7000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()}, noFailure),
 			},
 			targetKey{versions: versions{restored}},
 			[]copyStep{linked, {outcome: OutcomePrecondition}},
+		},
+		"version from a fast gateway": {
+			versions{buildUpload(6000, noFailure), buildUpload(8000, noFailure)},
+			targetKey{versions: versions{{Version: 1, ModifiedAt: 60_000}}, completeUntil: time.UnixMilli(backupTime)},
+			[]copyStep{older, linked},
 		},
 		"salvaged twice": {
 			versions{buildUpload(6000, identity)},

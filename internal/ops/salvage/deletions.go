@@ -44,6 +44,10 @@ func (s *salvager) mayHaveLostDuplicate(id model.BlobID) bool {
 // maxRequestAge is how long a request can have waited, for example for a paused gateway, and still be authentic.
 const maxRequestAge = 15 * time.Minute
 
+// maxClockStep bounds how far RestorePoint.Time trails the members' clocks. From model.Format4 on, uploads have
+// their times from those clocks, while a version or a mutation can have a later one from a fast gateway.
+const maxClockStep = 2 * time.Second
+
 // mayUndoChange reports whether found could undo a change that the backup has (invariant I6). An upload that
 // began before the backup, and that the backup lacks, was either in flight or has failed. The disks do not show
 // when its client gave up, so any recent change to its key or bucket may have followed that.
@@ -57,7 +61,11 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	if s.isPartlyCollected(found, point) {
 		return true, nil
 	}
-	if arrivedAt > max(point.Time, point.MutationTime) {
+	lastChangeTime := max(point.Time, point.MutationTime)
+	if found.last.RecordsFailure {
+		lastChangeTime = min(lastChangeTime, point.Time+maxClockStep.Milliseconds())
+	}
+	if arrivedAt > lastChangeTime {
 		return false, nil
 	}
 	// The end of a restore drops the recent changes, and lets the index trim its deletion log.

@@ -24,9 +24,11 @@ func TestUploadThatTheKeptBranchMayHaveDeletedIsSuperseded(t *testing.T) {
 			generation: 12, writtenAt: backupTime - 1, copyCount: 1, isFinished: true, expectedVerdict: true,
 		},
 		"late disk with a newer upload": {generation: 12, writtenAt: backupTime + 1, copyCount: 1, isFinished: true},
-		"partly collected":              {generation: 9, writtenAt: backupTime + 1, copyCount: 2, expectedVerdict: true},
-		"on all disks":                  {generation: 9, writtenAt: backupTime + 1, copyCount: 3},
-		"missing on a replaced disk":    {generation: 9, writtenAt: backupTime + 1, copyCount: 2, replacedCount: 1},
+		"partly collected": {
+			generation: 9, writtenAt: backupTime + 1, copyCount: 2, expectedVerdict: true,
+		},
+		"on all disks":               {generation: 9, writtenAt: backupTime + 1, copyCount: 3},
+		"missing on a replaced disk": {generation: 9, writtenAt: backupTime + 1, copyCount: 2, replacedCount: 1},
 	} {
 		placementMap, err := ring.NewMap(16, 3)
 		require.NoError(t, err)

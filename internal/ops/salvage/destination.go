@@ -25,7 +25,7 @@ const (
 	ifNoneMatchHeader = metadataPrefix + "if-none-match"
 	supersededHeader  = metadataPrefix + "superseded"
 	failureHeader     = metadataPrefix + "failure"
-	noRefusalHeader   = metadataPrefix + "no-refusal"
+	noFailureHeader   = metadataPrefix + "no-failure"
 	droppedHeader     = metadataPrefix + "dropped"
 	aclHeader         = metadataPrefix + "acl"
 	publicACL         = "public-read"
@@ -124,8 +124,8 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		}
 		if u.failure != "" {
 			addHeader(failureHeader, string(u.failure))
-		} else if u.last.RecordsFailure && (u.last.IfMatch != "" || u.last.IfAbsent) {
-			addHeader(noRefusalHeader, "true")
+		} else if u.last.RecordsFailure {
+			addHeader(noFailureHeader, "true")
 		}
 	} else if contentType := mime.TypeByExtension(path.Ext(key)); contentType != "" {
 		addHeader("content-type", contentType)
