@@ -18,6 +18,13 @@ import (
 	"photostore/test/harness"
 )
 
+// deleteAndCollectOnlyObject first waits for the object's copies, since the status may be older than its PUT.
+func (c *testCluster) deleteAndCollectOnlyObject(key string) {
+	harness.WaitUntil(c.t, func() error { return c.checkCopyCount(int64(c.GetLayout().Options.ReplicaCount)) })
+	require.NoError(c.t, c.photos.DeleteObject(c.t.Context(), key))
+	harness.WaitUntil(c.t, func() error { return c.checkCopyCount(0) })
+}
+
 func TestRestoreDropsNothingWhileUnreachableAndReplacedDisksMayHoldEveryCopy(t *testing.T) {
 	c := startCluster(t, 3)
 	objects := c.photos.PutRandomObjects("photo", 5, 100)
@@ -55,8 +62,7 @@ func TestDiskThatMissedTheSearchForLostVersionsKeepsItsBlobs(t *testing.T) {
 	c := startCluster(t, 3)
 	c.photos.PutRandomObject("deleted", 100)
 	backup := c.takeBackup()
-	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted"))
-	harness.WaitUntil(t, func() error { return c.checkCopyCount(0) })
+	c.deleteAndCollectOnlyObject("deleted")
 	c.photos.PutRandomObject("new", 100)
 	c.wipeMembers()
 	c.Run("restore", "--open", backup)
@@ -115,8 +121,7 @@ func TestReportListsEveryObjectAfterAnInterruption(t *testing.T) {
 	c := startCluster(t, 3)
 	c.photos.PutRandomObject("deleted", 100)
 	backup := c.takeBackup()
-	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted"))
-	harness.WaitUntil(t, func() error { return c.checkCopyCount(0) })
+	c.deleteAndCollectOnlyObject("deleted")
 	c.photos.PutRandomObject("new", 100)
 	c.wipeMembers()
 	c.Run("restore", backup)

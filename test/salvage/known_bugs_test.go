@@ -86,8 +86,7 @@ func TestKnownBugRestoreCannotReturnCollectedBytes(t *testing.T) {
 	c := startUnreplicatedCluster(t, 1)
 	c.photos.PutRandomObject("deleted by mistake", 100)
 	backup := c.takeBackup()
-	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted by mistake"))
-	harness.WaitUntil(t, func() error { return c.checkCopyCount(0) })
+	c.deleteAndCollectOnlyObject("deleted by mistake")
 	c.runDrill(backup)
 	knownbug.ExpectFailure(t, c.checkStatus("deleted by mistake", http.StatusOK))
 }

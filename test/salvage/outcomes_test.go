@@ -75,28 +75,31 @@ func TestConditionalUploadsReturnExactlyIfTheyWereAcknowledged(t *testing.T) {
 
 func TestCompletionThatTheRestoredIndexRefusesIsNotCopiedBack(t *testing.T) {
 	c := startCluster(t, 3)
-	c.Run("background", "gc-grace", "15m")
 	previous := c.photos.PutRandomObject("video", 100)
 	upload := c.createUpload("video")
 	part := upload.uploadPart(1, 100)
 	backup := c.takeBackup()
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 2) })
 	_, err := c.photos.Client.UploadPart(t.Context(), &s3.UploadPartInput{
 		Bucket: &c.photos.Name, Key: &upload.key, UploadId: upload.id, PartNumber: new(int32(1)),
 		Body: bytes.NewReader(part),
 	})
 	require.NoError(t, err)
-	c.restoreBackup(backup)
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 3) })
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 2) })
+	c.wipeMembers()
+	c.Run("restore", "--open", backup)
+	c.WaitForReadiness(c.listAllNames()...)
 	_, err = c.photos.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
 		Bucket: &c.photos.Name, Key: &upload.key, UploadId: upload.id,
 		MultipartUpload: &types.CompletedMultipartUpload{
 			Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: upload.etags[1]}},
 		},
 	})
-	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err))
+	require.ErrorContains(t, err, "precedes the restore")
 
 	c.Run("finish-restore")
 	c.photos.RequireObject("video", previous)
-	c.photos.RequireObject("video", upload.completeUpload(1))
 }
 
 func TestConfirmedKeysPublishNoObjectThatAClientHasWritten(t *testing.T) {
