@@ -12,6 +12,8 @@
 | DeleteObjects, PutObjectTagging or PutObjectAcl with a false `If-Match` | The change was made |
 | CopyObject with `x-amz-copy-source-range` | The whole source was copied |
 | PUT with only `x-amz-checksum-algorithm` | No checksum was stored |
+| GET with `If-Unmodified-Since` and a day of one digit or `+0000` | The date did not parse, and was ignored |
+| POST form with two files | Only the first was stored |
 
 **Cause.** Each handler read the headers that it knew, and a list named those to refuse. Whatever was in neither was accepted.
 
@@ -26,4 +28,4 @@ A correct digest of an empty body is accepted on any request.
 **Cost.** A request that relied on an ignored header gets 501, such as a copy or a CreateMultipartUpload with the object's `Content-MD5`.
 
 **Tests.** In `test/s3api`: `TestAPI/MutationAppliesOrRefusesEachConstraint`, `FormAppliesOrRefusesEachConstraint`,
-`ConstraintsInQueryOfReadAndDelete` and `RequestedChecksumIsStored`.
+`ConstraintsInQueryOfReadAndDelete`, `DateConditionInMailFormatIsApplied`, `FormWithSecondFileIsRefused` and `RequestedChecksumIsStored`.

@@ -73,3 +73,12 @@ func (c client) TestListBucketsFiltersByRegion(_ *testing.T) {
 		c.sendRequest(request).expectStatus(200).expectTexts("Buckets/Bucket/Name", names...)
 	}
 }
+
+func (c client) TestRepeatedCompletionNamesEncryption(_ *testing.T) {
+	id := c.createUpload("key")
+	part := c.uploadPart("key", id, 1, "hello")
+	complete := func(sender client, _ int) reply { return sender.completeUpload("key", id, part) }
+	for _, result := range append(c.sendConcurrently(4, complete), complete(c, 0)) {
+		result.expectStatus(200).expectHeader("x-amz-server-side-encryption", "AES256")
+	}
+}

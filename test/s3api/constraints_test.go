@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/knownbug"
 )
 
 // listFalseConstraints returns conditions, ranges and checksums that no mutation of an existing object satisfies.
@@ -173,4 +175,33 @@ func (c client) TestDocumentWithIgnoredRestrictionIsRefused(_ *testing.T) {
 			"signature": c.computeVersion2Signature(policy),
 		}, nil, "hello").expectStatus(status)
 	}
+}
+
+func (c client) TestFormWithSecondFileIsRefused(_ *testing.T) {
+	form := rawForm{content: "hello", trailingFields: []field{{"file", "second"}}}
+	for name, value := range c.presignFormForKey("key", time.Minute) {
+		form.leadingFields = append(form.leadingFields, field{name, value})
+	}
+	c.postRawForm(form).expectError(400, "MalformedPOSTRequest")
+	c.send("GET", "key", "").expectError(404, "NoSuchKey")
+}
+
+func (c client) TestDateConditionInMailFormatIsApplied(_ *testing.T) {
+	c.putKeys("key")
+	for _, date := range []string{
+		"Mon, 1 Jan 2001 00:00:00 GMT", "Mon, 01 Jan 2001 00:00:00 UTC", "Mon, 01 Jan 2001 00:00:00 +0000",
+	} {
+		c.send("GET", "key", "", "If-Unmodified-Since: "+date).expectError(412, "PreconditionFailed")
+	}
+}
+
+func TestKnownBugDateConditionMissesReturnOfOlderVersion(t *testing.T) {
+	t.Parallel()
+	c := startEnvironment(t, 0).newClient(t, "http")
+	c.enableVersioning()
+	c.putKeys("key")
+	version := c.send("PUT", "key", "newer").header.Get("x-amz-version-id")
+	lastModified := c.send("HEAD", "key", "").header.Get("Last-Modified")
+	c.send("DELETE", "key?versionId="+version, "").expectStatus(204)
+	knownbug.ExpectFailure(t, checkStatus(c.send("GET", "key", "", "If-Modified-Since: "+lastModified), 200))
 }

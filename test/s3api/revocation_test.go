@@ -74,3 +74,14 @@ func (c client) TestKeyWithoutDeletesDestroysNothingByOverwriting(_ *testing.T) 
 	uploader.send("PUT", key, "hello").expectStatus(200)
 	c.send("GET", key+"?versionId=null", "").expectBody(key)
 }
+
+func (c client) TestRestrictedKeyChangesNoObjectWhileVersioningIsSuspended(_ *testing.T) {
+	c.enableVersioning()
+	c.putKeys("key")
+	c.send("PUT", "?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>").
+		expectStatus(200)
+	application := c.withNewKey("--write", c.bucket, "--deny-destroy")
+	application.send("PUT", "key", "hello").expectError(403, "AccessDenied")
+	application.send("DELETE", "key", "").expectError(403, "AccessDenied")
+	application.putKeys("new")
+}

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"net/http"
+	"net/mail"
 	"strings"
 	"time"
 
@@ -42,6 +43,9 @@ func parseDate(text string) (seconds int64, isValid bool) {
 		return 0, false
 	}
 	date, err := http.ParseTime(text)
+	if err != nil {
+		date, err = mail.ParseDate(text) // Clients also write a day of one digit, or another name for GMT.
+	}
 	return date.Unix(), err == nil
 }
 

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -179,7 +180,7 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 	if err != nil {
 		return put, err
 	}
-	form.CheckLateField = refuseLateConstraint
+	form.CheckLateField = checkLateField
 	put.Requester, put.Bucket, put.Key = r.requester, r.bucket, r.key
 	put.Condition, err = r.parseFormCondition(header)
 	if err != nil {
@@ -211,10 +212,13 @@ func (r *request) parseFormCondition(fields http.Header) (indexcmd.Condition, er
 	return condition, err
 }
 
-// refuseLateConstraint checks a field that follows the file, and therefore has no effect.
-func refuseLateConstraint(name string) error {
+// checkLateField checks a field that follows the file, and therefore has no effect.
+func checkLateField(name string) error {
 	if classifyConstraint(http.CanonicalHeaderKey(name)) != 0 {
 		return fmt.Errorf("the field %.64q must precede the file", name)
+	}
+	if strings.EqualFold(name, "file") {
+		return errors.New("it has a second file")
 	}
 	return nil
 }

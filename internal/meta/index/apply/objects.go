@@ -69,11 +69,13 @@ func (t *Transaction) checkWriteCondition(condition indexcmd.Condition, key keyS
 }
 
 // checkReversible evaluates condition.IfReversible for a write, or for a delete that names no version.
+// From model.Format4 on, it also protects a current version that is not the null version.
 func (t *Transaction) checkReversible(condition indexcmd.Condition, key keyState) error {
 	if !condition.IfReversible || t.Format < model.Format3 || key.bucket.Versioning == model.VersioningEnabled {
 		return nil
 	}
-	if row := t.findKeyVersion(key, model.NullVersion); row == nil || row.IsDeleteMarker {
+	changesObject := key.current != nil && t.Format >= model.Format4
+	if row := t.findKeyVersion(key, model.NullVersion); !changesObject && (row == nil || row.IsDeleteMarker) {
 		return nil
 	}
 	return model.Errorf(model.CodeAccessDenied,

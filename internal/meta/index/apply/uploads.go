@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"slices"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -106,8 +108,10 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 		return result, err
 	}
 	object := command.Object
-	if completed := upload.Upload.Completed; completed != nil && completed.MD5 == object.MD5 {
-		return describeVersion(completed), nil
+	if completed := upload.Upload.Completed; completed != nil && t.isSameCompletion(completed, &object) {
+		result = describeVersion(completed)
+		result.IsSealed = upload.Upload.IsSealed
+		return result, nil
 	} else if completed != nil || upload.Upload.IsInternal {
 		return result, rows.ErrNoSuchUpload
 	}
@@ -147,8 +151,18 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	result.IsSealed = len(object.Seals) > 0 && object.IsSealed()
 	object.Blobs, object.Seals = nil, nil
 	upload.Upload.Completed, upload.BlobCount = &object, 0
+	upload.Upload.IsSealed = result.IsSealed && t.Format >= model.Format4
 	t.storeUpload(upload)
 	return result, nil
+}
+
+// isSameCompletion reports whether a CompleteUpload for object repeats the one that gave completed.
+func (t *Transaction) isSameCompletion(completed, object *model.Object) bool {
+	hasSameNumber := func(left, right model.PartSummary) bool { return left.Number == right.Number }
+	hasSameDetails := slices.EqualFunc(completed.Parts, object.Parts, hasSameNumber) &&
+		completed.Checksum.Algorithm == object.Checksum.Algorithm &&
+		slices.Equal(completed.Checksum.Value, object.Checksum.Value)
+	return completed.MD5 == object.MD5 && (hasSameDetails || t.Format < model.Format4)
 }
 
 // collectPartBlobs returns the blobs of the parts that a CompleteUpload names, in order.
