@@ -13,6 +13,6 @@ programs and left the stored rules as they were. minio-go also drops `ObjectSize
 that selects nothing into one that selects everything, so both are refused.
 
 **Cost.** A gateway keeps a second copy of a lifecycle document once a client has read it. A stored rule with one of the two refused
-predicates is still returned as it is.
+predicates is returned as disabled.
 
 **Tests.** `TestFilterSurvivesEditByClient` in `internal/gateway/s3/lifecycle`, and `TestAPI/LifecycleFilterIsReturnedUnderAnd` in `test/s3api`.

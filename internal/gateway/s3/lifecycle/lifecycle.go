@@ -121,6 +121,12 @@ func NormalizeFilters(stored []byte) ([]byte, error) {
 	if err := xml.Unmarshal(stored, &document); err != nil {
 		return nil, err
 	}
+	// A stored filter that is refused today selects nothing, and must not come to select everything by an edit.
+	for index := range document.Rules {
+		if entry := &document.Rules[index]; entry.Filter != nil && entry.convertFilter(&model.LifecycleRule{}) != nil {
+			entry.Status = "Disabled"
+		}
+	}
 	return document.encode()
 }
 

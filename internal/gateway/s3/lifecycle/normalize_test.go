@@ -41,6 +41,9 @@ func TestPredicateThatClientsTakeAsAbsentIsRefused(t *testing.T) {
 	for _, filter := range []string{"<ObjectSizeLessThan>0</ObjectSizeLessThan>", "<Tag><Key/><Value>a</Value></Tag>"} {
 		_, _, err := Parse(buildFilteredDocument(filter), "")
 		require.Error(t, err, filter)
+		storedByOlderRelease, err := NormalizeFilters(buildFilteredDocument(filter))
+		require.NoError(t, err)
+		require.Contains(t, string(storedByOlderRelease), "<Status>Disabled</Status>")
 	}
 }
 
