@@ -10,8 +10,9 @@ orphans.
 index, over the gap. It then writes a clean manifest, so no later verification finds anything. The databases of the Raft log and of the mirror's queue had the same
 fault.
 
-**Fix.** After each sync of a manifest, its size is written to the file `synced-manifest`. Damage within that size fails the next start
-as corruption, and the member then replaces its index. A record beyond it is a torn write, as before.
+**Fix.** After each sync of a manifest, its size is written to the file `synced-manifest`. Damage within that size is corruption.
+The member replaces its index, or refuses to start if the group cannot spare it.
+A record beyond it is a torn write, as before.
 
 **Cost.** One small unsynced write for each flush and compaction. The first start on an older release's directory has no size to check,
 and neither has one after a power loss that took the file.

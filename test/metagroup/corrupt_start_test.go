@@ -31,10 +31,10 @@ func TestMemberThatExitsAtCorruptFileHealsAtNextStart(t *testing.T) {
 			content[selectOffset(content)] ^= 1
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
-		node := cluster.GetNode("meta-1")
-		result := cluster.TryRun("meta", "--name", "meta-1", "--dir", cluster.Dev.GetNodeDirectory("meta-1"),
-			"--listen", node.Address)
-		require.Contains(t, result.Stderr, "corrupt")
+		if pattern == "*.sst" {
+			cluster.Start("meta-1")
+			cluster.WaitForExit("meta-1")
+		}
 
 		cluster.Start("meta-1")
 		cluster.WaitForReadiness("meta-1")

@@ -30,14 +30,15 @@ func ProtectManifest(options *pebble.Options, directory string) error {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	if err := checkManifest(options.FS, directory); err != nil {
+	if err := CheckManifest(options.FS, directory); err != nil {
 		return err
 	}
 	options.FS = recordingFS{FS: options.FS, sizePath: options.FS.PathJoin(directory, sizeFileName)}
 	return nil
 }
 
-func checkManifest(fileSystem vfs.FS, directory string) error {
+// CheckManifest is the check of ProtectManifest.
+func CheckManifest(fileSystem vfs.FS, directory string) error {
 	content, err := readFile(fileSystem, fileSystem.PathJoin(directory, sizeFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

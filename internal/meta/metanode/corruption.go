@@ -10,6 +10,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblelog"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -23,7 +27,7 @@ const (
 	discardedName = ".discarded"
 )
 
-// discardCorruptState empties the directory if the previous process ended at a corrupt file, and the intact members
+// discardCorruptState empties the directory if it is known to hold a corrupt file, and the intact members
 // are a majority. Opening that state could end this process too, before a leader has told it to discard it.
 // Without such a majority the state stays, and the node starts on it.
 func discardCorruptState(ctx context.Context, config *Config) error {
@@ -31,8 +35,8 @@ func discardCorruptState(ctx context.Context, config *Config) error {
 	if err := os.RemoveAll(discardedDirectory); err != nil {
 		return err
 	}
-	if isMarked, err := takeCorruptionMarkers(config.Directory); err != nil || !isMarked {
-		return err
+	if !detectCorruption(config) {
+		return nil
 	}
 	if err := checkIntactMajority(ctx, config); err != nil {
 		config.Logger.Error("a file of this member is corrupt, but the group cannot spare its state", "cause", err)
@@ -52,15 +56,19 @@ func discardCorruptState(ctx context.Context, config *Config) error {
 	return os.RemoveAll(discardedDirectory)
 }
 
-// takeCorruptionMarkers removes the markers below directory, and reports whether it found one.
-func takeCorruptionMarkers(directory string) (isMarked bool, err error) {
-	for _, pattern := range []string{"index/", "index/database-*/", "raft/log/"} {
-		names, _ := fs.Glob(os.DirFS(directory), pattern+pebblelog.CorruptionMarkerName) // The pattern is valid.
-		for _, name := range names {
-			isMarked, err = true, errors.Join(err, os.Remove(filepath.Join(directory, name)))
+// detectCorruption checks the databases' manifests, and removes the markers that the previous process has left.
+func detectCorruption(config *Config) (isCorrupt bool) {
+	names, _ := fs.Glob(os.DirFS(config.Directory), "index/database-*") // The pattern is valid.
+	for _, name := range append(names, "index", "raft/log") {
+		directory := filepath.Join(config.Directory, name)
+		if err := pebblecheck.CheckManifest(vfs.Default, directory); pebble.IsCorruptionError(err) {
+			config.Logger.Error("this member's index is corrupt", "error", err)
+			isCorrupt = true
 		}
+		err := os.Remove(filepath.Join(directory, pebblelog.CorruptionMarkerName))
+		isCorrupt = isCorrupt || err == nil
 	}
-	return isMarked, err
+	return isCorrupt
 }
 
 // checkIntactMajority returns nil if a leader lists this node as a member, and a majority of the voters as intact.
