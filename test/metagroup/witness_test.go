@@ -7,9 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 // The leader and the only gateway crash right after a DELETE, which one follower has missed and the other loses.
@@ -62,4 +64,25 @@ func TestShortRollbackOfAllMembersIsNoticed(t *testing.T) {
 	waitForHistories(t, cluster, "fenced", 3)
 	_, err := bucket.GetObject(t.Context(), "deleted")
 	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+}
+
+// The data nodes hold the witness of the DELETE, but stay down. The rolled-back member cannot tell that from a
+// cluster with an intact disk and dead data nodes, which must serve.
+func TestKnownBugRollbackIsUnnoticedWhileAllWitnessesAreDown(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("deleted", 100)
+	oldDisk := copyRunningDisk(cluster, "meta-1")
+	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+	cluster.KillAll()
+	cluster.RollBackDisk("meta-1", oldDisk)
+	cluster.Start("meta-1", "gateway-1")
+	cluster.WaitForReadiness("meta-1", "gateway-1")
+
+	var violation error
+	listing, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name})
+	if err == nil && len(listing.Contents) > 0 {
+		violation = errors.New("a listing has the object whose DELETE was acknowledged")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

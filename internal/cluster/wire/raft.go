@@ -188,6 +188,8 @@ type SnapshotOffer struct {
 	History model.History `cbor:"2,keyasint"`
 	// SourceAddress names the follower from which to copy the checkpoint. If it is empty, the leader provides it.
 	SourceAddress string `cbor:"3,keyasint,omitempty"`
+	// FirstIndex is the first entry in the leader's log. It is zero before release 0.4.0.
+	FirstIndex uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // CheckpointID names a checkpoint on the member that created it.

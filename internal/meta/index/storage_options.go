@@ -40,7 +40,7 @@ func buildOptions(config *Config, cache *pebble.Cache) *pebble.Options {
 	memTableBytes := config.getMemTableBytes()
 	logger := pebblelog.Logger{Target: config.Logger, Database: "index"}
 	options := &pebble.Options{
-		FS:                          config.FS,
+		FS:                          logger.WrapFS(config.FS),
 		Cache:                       cache,
 		Logger:                      logger,
 		EventListener:               logger.NewEventListener(),

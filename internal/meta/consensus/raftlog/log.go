@@ -68,7 +68,7 @@ type Log struct {
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State, error) {
 	pebbleLogger := pebblelog.Logger{Target: logger, Database: "Raft log"}
 	options := &pebble.Options{
-		FS:                          fileSystem,
+		FS:                          pebbleLogger.WrapFS(fileSystem),
 		Logger:                      pebbleLogger,
 		EventListener:               pebbleLogger.NewEventListener(),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,

@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/meta/consensus/replica"
 )
 
 func TestDeadLearnerDoesNotBlockReplacementOfCorruptIndex(t *testing.T) {
@@ -14,6 +17,27 @@ func TestDeadLearnerDoesNotBlockReplacementOfCorruptIndex(t *testing.T) {
 	require.NoError(t, c.addMember(report))
 	corrupt.core.ReportCorruption()
 	c.waitUntil("the index is replaced", func() bool { return !corrupt.core.GetStatus().IsCorrupt })
+}
+
+func TestOfferAfterInstallStartsNoSecondTransfer(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, learner := c.waitForLeader(), c.addEmptyNode()
+	report := learner.core.GetReport()
+	c.submit(leader, func(done replica.ProposalCallback) { leader.core.AddMember(report, done) })
+	// The leader commits more before the acknowledgement of the install reaches it.
+	learner.isDiskStalled = true
+	c.waitUntil("the install is issued", func() bool {
+		isInstalling := slices.ContainsFunc(learner.appends,
+			func(task replica.AppendTask) bool { return task.Install != nil })
+		learner.isIsolated = isInstalling
+		c.executeAppends(learner)
+		return isInstalling
+	})
+	learner.isDiskStalled = false
+	c.commit(3)
+	learner.isIsolated = false
+	c.requireConverged()
+	require.Equal(t, 1, learner.core.GetStatus().InstallCount)
 }
 
 func TestLowDiskOfLearnerStopsNoUpload(t *testing.T) {

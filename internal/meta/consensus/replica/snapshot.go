@@ -61,6 +61,12 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 		return true
 	}
 	offer := decodeSnapshotOffer(message.GetSnapshot())
+	if offer.FirstIndex != 0 && offer.Group == c.record.Group && offer.FirstIndex <= c.state.Commit+1 {
+		// The leader's log continues this member's, but the leader has not heard of the last install. Raft
+		// declines this member's own state, which tells it.
+		message.Snapshot = c.record.buildSnapshot()
+		return true
+	}
 	if snapshot.staged == nil {
 		if !snapshot.isFetching && c.now >= snapshot.retryAt {
 			snapshot.isFetching = true

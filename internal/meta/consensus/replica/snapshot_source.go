@@ -19,9 +19,10 @@ const (
 // buildSnapshotOffer returns the snapshot of a leader's MsgSnap. Its data is a wire.SnapshotOffer.
 func (c *Core) buildSnapshotOffer() *raftpb.Snapshot {
 	snapshot := c.record.buildSnapshot()
+	firstIndex, _ := c.log.FirstIndex() // It returns no error.
 	snapshot.Data = codec.Marshal(wire.SnapshotOffer{
 		Group: c.record.Group, History: c.getCommittedHistory().SliceNewestTerms(reportedTermCount),
-		SourceAddress: c.chooseSnapshotSource(),
+		SourceAddress: c.chooseSnapshotSource(), FirstIndex: firstIndex,
 	})
 	return snapshot
 }
