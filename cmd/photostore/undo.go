@@ -30,16 +30,25 @@ func (c *undoCommand) Run(ctx context.Context) error {
 		return err
 	}
 	bucket, prefix := splitBucketAndPrefix(c.Target)
-	listing, printProgress, startTime := bufio.NewWriter(os.Stdout), newProgressPrinter(), time.Now()
+	listing, printProgress := bufio.NewWriter(os.Stdout), newProgressPrinter()
+	printKey := func(label, key string) {
+		if !c.JSON {
+			fmt.Fprintf(listing, "%s\t%s\n", label, formatObjectName(bucket, key))
+		}
+	}
 	report, err := undo.Run(ctx, client, undo.Options{
 		Bucket: bucket, Prefix: prefix, Time: c.To.Time, UndoesOnlyDeletes: c.DeletesOnly, IsDryRun: c.DryRun,
 		OnKey: func(key string, action undo.Action) {
-			if !c.JSON && (c.DryRun || action == undo.ActionSkip) {
-				fmt.Fprintf(listing, "%s\t%s\n", action, formatObjectName(bucket, key))
+			if c.DryRun || action == undo.ActionSkip || action == undo.ActionUnknown {
+				printKey(string(action), key)
 			}
 		},
-		OnProgress: func(report *undo.Report) { printProgress("%s", formatUndoCounts(report)) },
+		OnPrivateKey: func(key string) { printKey("private", key) },
+		OnProgress:   func(report *undo.Report) { printProgress("%s", formatUndoCounts(report)) },
 	})
+	if err != nil && report != nil && !c.DryRun {
+		err = fmt.Errorf("%w; to continue, run the undo again with --to %s", err, c.To.UTC().Format(time.RFC3339Nano))
+	}
 	if err := errors.Join(err, listing.Flush()); err != nil {
 		return err
 	}
@@ -50,17 +59,26 @@ func (c *undoCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Dry run for %s: %s.\n", formatTime(c.To.Time), formatUndoCounts(report))
 	default:
 		fmt.Printf("Returned to %s: %s.\n", formatTime(c.To.Time), formatUndoCounts(report))
-		fmt.Printf("No version was destroyed. An undo with --to %s reverses this one.\n",
-			startTime.UTC().Truncate(time.Millisecond).Add(-time.Millisecond).Format(time.RFC3339Nano))
+		if !report.ReversalTime.IsZero() {
+			fmt.Printf("No version was destroyed. An undo with --to %s reverses this one.\n",
+				report.ReversalTime.Format(time.RFC3339Nano))
+		}
 	}
 	return nil
 }
 
 func formatUndoCounts(report *undo.Report) string {
 	counts := report.ActionCounts
-	return fmt.Sprintf("%d keys, of which %d undeleted, %d reverted, %d hidden by a delete marker, "+
+	text := fmt.Sprintf("%d keys, of which %d undeleted, %d reverted, %d hidden by a delete marker, "+
 		"and %d skipped because clients changed them meanwhile", report.KeyCount,
 		counts[undo.ActionUndelete], counts[undo.ActionRevert], counts[undo.ActionHide], counts[undo.ActionSkip])
+	if count := counts[undo.ActionUnknown]; count > 0 {
+		text += fmt.Sprintf("; %d unchanged, because a version that they may have had then was removed", count)
+	}
+	if report.PrivateCount > 0 {
+		text += fmt.Sprintf("; %d made private, because the bucket refuses public ACLs", report.PrivateCount)
+	}
+	return text
 }
 
 // splitBucketAndPrefix accepts BUCKET, BUCKET/PREFIX and their s3:// URLs.

@@ -18,6 +18,11 @@ type LinkVersion struct {
 	Attributes *model.Attributes `cbor:"5,keyasint,omitempty"`
 	// KeepsKeyPrivate makes the new version private unless Target's current version is public.
 	KeepsKeyPrivate bool `cbor:"6,keyasint,omitempty"`
+	// UndoTarget becomes model.VersionOrigin.UndoTarget. It is ignored before model.Format4.
+	UndoTarget int64 `cbor:"20,keyasint,omitempty"`
+	// IfUnchangedAfter, unless zero, fails the command with model.CodePreconditionFailed if Target's current version
+	// was written, or got other tags or another ACL, after that log index. It is ignored before model.Format4.
+	IfUnchangedAfter model.LogIndex `cbor:"21,keyasint,omitempty"`
 }
 
 // ReplaceBlobs gives a version other blobs with the same content, and changes nothing else. It fails

@@ -101,6 +101,8 @@ type ListObjectsQuery struct {
 	AllVersions bool      `cbor:"2,keyasint,omitempty"`
 	// AfterVersion, unless zero, starts the page at the versions of Range.After that are older.
 	AfterVersion model.VersionID `cbor:"3,keyasint,omitempty"`
+	// IncludesOrigins asks for ObjectPage.Origins.
+	IncludesOrigins bool `cbor:"10,keyasint,omitempty"`
 }
 
 // ListedObject is the part of a manifest that a listing shows.
@@ -115,6 +117,8 @@ type ListedObject struct {
 	Size           int64
 	MD5            [16]byte
 	PartCount      int
+	// Origin is sent in ObjectPage.Origins, because a release before 0.4.0 refuses a longer array.
+	Origin model.VersionOrigin `cbor:"-"`
 }
 
 // ObjectPage answers a ListObjectsQuery. If IsTruncated is set, NextKey and NextVersion are the
@@ -127,6 +131,8 @@ type ObjectPage struct {
 	NextVersion    model.VersionID `cbor:"5,keyasint,omitempty"`
 	// OvertakenUploads could still be backdated to versions that belong on this page.
 	OvertakenUploads []indexcmd.UploadRef `cbor:"6,keyasint,omitempty"`
+	// Origins is empty, or has ListedObject.Origin for each of Objects.
+	Origins []model.VersionOrigin `cbor:"10,keyasint,omitempty"`
 }
 
 // ListUploadsQuery lists the multipart uploads in progress by key, oldest first.

@@ -50,6 +50,25 @@ type Object struct {
 	// Parts has PartCount entries, except in a listing.
 	Parts []PartSummary
 	Seals Seals
+	// Origin is assigned at commit from Format4, in a bucket that has or had versioning. Otherwise it is zero.
+	Origin VersionOrigin
+}
+
+// VersionOrigin records how a version became the newest, which the remaining versions of its key do not show
+// once one has been removed.
+type VersionOrigin struct {
+	_       struct{} `cbor:",toarray"`
+	IsKnown bool
+	// Predecessor is the object that was current until then, or zero if the key had none.
+	Predecessor VersionID
+	// UndoTarget is the time to which an undo returned the key, in milliseconds since the Unix epoch, or zero.
+	UndoTarget int64
+}
+
+// IsDirectSuccessor reports whether the version certainly replaced the object with the ID older, and not
+// a later version or delete marker that has been removed.
+func (o VersionOrigin) IsDirectSuccessor(older VersionID) bool {
+	return o.Predecessor != 0 && o.Predecessor <= older
 }
 
 // FormatETag returns the object's entity tag without quotes.

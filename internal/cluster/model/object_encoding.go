@@ -28,6 +28,7 @@ const (
 	flagBlobList
 	flagParts
 	flagCompositeChecksum
+	flagOrigin
 	flagLimit
 )
 
@@ -67,6 +68,10 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	data = append(data, o.MD5[:]...)
 	if flags&flagParts != 0 {
 		data = binary.AppendUvarint(data, uint64(o.PartCount))
+	}
+	if flags&flagOrigin != 0 {
+		data = binary.AppendUvarint(data, uint64(o.Origin.Predecessor))
+		data = binary.AppendUvarint(data, uint64(o.Origin.UndoTarget))
 	}
 	if flags&flagChecksum != 0 {
 		data = appendBytes(append(data, byte(o.Checksum.Algorithm)), o.Checksum.Value)
@@ -139,10 +144,11 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagBlobList, len(o.Blobs) > 0 && !hasSingleBlob)
 	setFlag(flagParts, o.PartCount != 0 || len(o.Parts) > 0)
 	setFlag(flagCompositeChecksum, o.Checksum.IsComposite)
+	setFlag(flagOrigin, o.Origin.IsKnown)
 	return flags
 }
 
-// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount. Its cost
+// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount, and Origin. Its cost
 // does not depend on the number of blobs or headers.
 func (o *Object) DecodeSummary(key string, data []byte) error {
 	reader := fieldReader{data: data}
@@ -168,6 +174,11 @@ func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flag
 	}
 	if flags&flagParts != 0 {
 		o.PartCount = int(reader.readUvarint())
+	}
+	if flags&flagOrigin != 0 {
+		o.Origin = VersionOrigin{
+			IsKnown: true, Predecessor: VersionID(reader.readUvarint()), UndoTarget: int64(reader.readUvarint()),
+		}
 	}
 	return format, flags
 }

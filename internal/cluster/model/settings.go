@@ -28,6 +28,9 @@ type Settings struct {
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
 	// MovementVnodes is statusapi.Movement.TotalVnodes, which the leader stores for its successor.
 	MovementVnodes int `cbor:"22,keyasint,omitempty"`
+	// VersionedBucketDeletedAt is when the last bucket with versioning was deleted, in milliseconds since the
+	// Unix epoch. It is stored from Format4.
+	VersionedBucketDeletedAt int64 `cbor:"90,keyasint,omitempty"`
 	// IsClosed is set by a restore, whose index may have revoked access keys and outdated ACLs. S3
 	// requests are refused until an operator clears it, except those of AdmittedAccessKey.
 	IsClosed          bool        `cbor:"55,keyasint,omitempty"`

@@ -56,6 +56,11 @@ func (r *reference) removeVersion(key string, version model.VersionID) (result i
 func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(r.assignID()), now
 	object.IsNullVersion = r.versioning != model.VersioningEnabled
+	object.Origin = model.VersionOrigin{IsKnown: r.versioning != model.VersioningOff}
+	latest := r.findVersion(object.Key, model.LatestVersion)
+	if object.Origin.IsKnown && latest != nil && !latest.IsDeleteMarker {
+		object.Origin.Predecessor = latest.Version
+	}
 	if object.IsNullVersion {
 		r.removeVersion(object.Key, model.NullVersion)
 	}

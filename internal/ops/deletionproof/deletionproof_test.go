@@ -29,8 +29,24 @@ func TestFindPurgedGeneration(t *testing.T) {
 }
 
 func TestVersionIsHeldFromTheTimeOfItsSuccessor(t *testing.T) {
-	history := indexread.KeyHistory{{ModifiedAt: 30, IsDeleteMarker: true}, {ModifiedAt: 20}, {ModifiedAt: 10}}
+	history := indexread.KeyHistory{
+		{Version: 3, ModifiedAt: 30, IsDeleteMarker: true, Origin: model.VersionOrigin{IsKnown: true, Predecessor: 2}},
+		{Version: 2, ModifiedAt: 20, Origin: model.VersionOrigin{IsKnown: true, Predecessor: 1}},
+		{Version: 1, ModifiedAt: 10},
+	}
 	for before, expected := range map[int64]int{15: 0, 25: 1, 35: 3} {
 		require.Equal(t, expected, countHeldVersions(history, before, false), "before=%d", before)
+	}
+}
+
+func TestVersionIsHeldFromItsOwnTimeIfItsSuccessorMayBeGone(t *testing.T) {
+	for name, origin := range map[string]model.VersionOrigin{
+		"removed delete marker": {IsKnown: true},
+		"removed object":        {IsKnown: true, Predecessor: 2},
+		"earlier format":        {},
+	} {
+		history := indexread.KeyHistory{{Version: 3, ModifiedAt: 30, Origin: origin}, {Version: 1, ModifiedAt: 10}}
+		require.Equal(t, 1, countHeldVersions(history, 25, false), name)
+		require.Zero(t, countHeldVersions(history, 5, false), name)
 	}
 }

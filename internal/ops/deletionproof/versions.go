@@ -55,12 +55,25 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 	return holders, nil
 }
 
+// checkDeletedBuckets covers the versions that a bucket may have kept until it was deleted.
+func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
+	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil || !c.VersionsGoneAt.IsZero() || result.Settings.VersionedBucketDeletedAt < c.Before.UnixMilli() {
+		return nil, err
+	}
+	return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, and may have " +
+		"kept a version until then; check again with --versions-gone " + formatPresent()}}, nil
+}
+
 // countHeldVersions counts the versions that were deleted or overwritten before a time, in milliseconds
 // since the Unix epoch. A delete marker counts from its own time, because it keeps the key.
+// So does an object whose successor may have been removed, because the time at which it was hidden is then unknown.
 func countHeldVersions(history indexread.KeyHistory, before int64, isEveryVersionHeld bool) (count int) {
 	for index, version := range history {
 		isHidden := index > 0 && history[index-1].ModifiedAt < before
-		if isEveryVersionHeld || isHidden || (version.IsDeleteMarker && version.ModifiedAt < before) {
+		countsFromOwnTime := version.IsDeleteMarker ||
+			(index > 0 && !history[index-1].Origin.IsDirectSuccessor(version.Version))
+		if isEveryVersionHeld || isHidden || (countsFromOwnTime && version.ModifiedAt < before) {
 			count++
 		}
 	}

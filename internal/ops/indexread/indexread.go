@@ -103,6 +103,7 @@ func WalkKeys(
 ) error {
 	query := indexquery.ListObjectsQuery{
 		Range: indexquery.ListRange{Bucket: bucket, Prefix: prefix, Limit: model.MaxListCount}, AllVersions: true,
+		IncludesOrigins: true,
 	}
 	var unfinished KeyHistory
 	for {
@@ -111,6 +112,9 @@ func WalkKeys(
 			return err
 		}
 		page := result.Objects
+		for position, origin := range page.Origins {
+			page.Objects[position].Origin = origin
+		}
 		var keys []KeyHistory
 		for _, listed := range page.Objects {
 			if len(unfinished) > 0 && unfinished[0].Key != listed.Key {

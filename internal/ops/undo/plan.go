@@ -18,6 +18,8 @@ const (
 	ActionHide Action = "hide"
 	// ActionSkip leaves a key alone, because a client has changed it since the undo began.
 	ActionSkip Action = "skip"
+	// ActionUnknown leaves a key alone, because a version that it may have had at the time has been removed.
+	ActionUnknown Action = "unknown"
 )
 
 // change is the plan for one key.
@@ -26,6 +28,8 @@ type change struct {
 	newest *indexquery.ListedObject
 	// source is the version to make current. It is nil for ActionHide.
 	source *indexquery.ListedObject
+	// losesPublicACL means that source is public, and that the bucket refuses that ACL for a new version.
+	losesPublicACL bool
 }
 
 // planChange returns the change that gives a key its state at targetTime, in milliseconds since the Unix
@@ -33,6 +37,8 @@ type change struct {
 // The action is empty if the key already has it.
 func planChange(history indexread.KeyHistory, targetTime int64, undoesOnlyDeletes bool) change {
 	planned := change{newest: &history[0]}
+	// successor is the oldest of the versions that the change undoes.
+	var successor *indexquery.ListedObject
 	for index := range history {
 		version := &history[index]
 		if version.ModifiedAt <= targetTime || (undoesOnlyDeletes && !version.IsDeleteMarker) {
@@ -41,8 +47,11 @@ func planChange(history indexread.KeyHistory, targetTime int64, undoesOnlyDelete
 			}
 			break
 		}
+		successor = version
 	}
 	switch isDeleted := planned.newest.IsDeleteMarker; {
+	case successor != nil && followsRemovedVersion(successor, planned.source):
+		planned.action = ActionUnknown
 	case planned.source == planned.newest, planned.source == nil && isDeleted:
 	case planned.source == nil:
 		planned.action = ActionHide
@@ -52,6 +61,19 @@ func planChange(history indexread.KeyHistory, targetTime int64, undoesOnlyDelete
 		planned.action = ActionRevert
 	}
 	return planned
+}
+
+// followsRemovedVersion reports whether successor replaced another state than source, which is nil for no object.
+func followsRemovedVersion(successor, source *indexquery.ListedObject) bool {
+	if source == nil {
+		return successor.Origin.Predecessor != 0
+	}
+	return successor.Origin.IsKnown && !successor.Origin.IsDirectSuccessor(source.Version)
+}
+
+// isCommitted reports whether the change adds a version.
+func (c *change) isCommitted() bool {
+	return c.action == ActionUndelete || c.action == ActionRevert || c.action == ActionHide
 }
 
 // hasEqualContent reports whether only attributes, which a listing lacks, can make the change necessary.

@@ -41,6 +41,8 @@ type Options struct {
 	// OnKey receives each action once it is done, and OnProgress the counts after each page of keys.
 	OnKey      func(key string, action Action)
 	OnProgress func(*Report)
+	// OnPrivateKey receives each key that gets a private version for a public one, because the bucket refuses that ACL.
+	OnPrivateKey func(key string)
 }
 
 // Report is the outcome of a run.
@@ -48,6 +50,10 @@ type Report struct {
 	// KeyCount counts the keys under the prefix that have any version or delete marker.
 	KeyCount     int64            `json:"keys"`
 	ActionCounts map[Action]int64 `json:"actions"`
+	PrivateCount int64            `json:"made_private"`
+	// ReversalTime precedes every version that this or an earlier undo to the same time has added. It is zero if
+	// there is none.
+	ReversalTime time.Time `json:"reverse_with,omitzero"`
 }
 
 type undoer struct {
@@ -56,7 +62,9 @@ type undoer struct {
 	bucket *model.Bucket
 	// lastVersion is the newest version that can have existed when the run began.
 	lastVersion model.VersionID
-	report      Report
+	// startIndex precedes every change that a client made after the run began.
+	startIndex model.LogIndex
+	report     Report
 }
 
 // Run can be interrupted and repeated. It commits one page of keys at a time, which leaves most of the
@@ -74,11 +82,12 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		return nil, fmt.Errorf("bucket %q was created at %s, after the given time",
 			bucket.Name, time.UnixMilli(bucket.CreatedAt).UTC().Format(time.RFC3339Nano))
 	}
-	result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{LastID: true})
+	result, state, err := indexread.RunQuery(ctx, index, indexquery.Query{LastID: true})
 	if err != nil {
 		return nil, err
 	}
 	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
+	u.startIndex = state.Index
 	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
 	return &u.report, indexread.WalkKeys(ctx, index, bucket.ID, options.Prefix,
 		func(keys []indexread.KeyHistory) error { return u.undoKeys(ctx, keys) })
@@ -92,8 +101,11 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			planned.action = ActionSkip
 		}
 		changes = append(changes, &planned)
-		if planned.hasEqualContent() {
+		if planned.hasEqualContent() || (planned.isCommitted() && u.bucket.CheckNewACL(true) != nil) {
 			uncertain = append(uncertain, &planned)
+		}
+		if planned.newest.Origin.UndoTarget == u.Time.UnixMilli() {
+			u.recordAddedVersion(planned.newest.ModifiedAt)
 		}
 	}
 	err := u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
@@ -103,7 +115,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	})
 	if err == nil && !u.IsDryRun {
 		err = u.commitChanges(ctx, slices.DeleteFunc(slices.Clone(changes), func(planned *change) bool {
-			return planned.action == "" || planned.action == ActionSkip
+			return !planned.isCommitted()
 		}))
 	}
 	if err != nil {
@@ -114,10 +126,22 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			u.report.ActionCounts[done.action]++
 			u.OnKey(done.newest.Key, done.action)
 		}
+		if done.isCommitted() && done.losesPublicACL {
+			u.report.PrivateCount++
+			u.OnPrivateKey(done.newest.Key)
+		}
 	}
 	u.report.KeyCount += int64(len(keys))
 	u.OnProgress(&u.report)
 	return nil
+}
+
+// recordAddedVersion takes a time in milliseconds since the Unix epoch.
+func (u *undoer) recordAddedVersion(modifiedAt int64) {
+	before := time.UnixMilli(modifiedAt - 1).UTC()
+	if u.report.ReversalTime.IsZero() || before.Before(u.report.ReversalTime) {
+		u.report.ReversalTime = before
+	}
 }
 
 // commitChanges sets the action of each change that a client has overtaken to ActionSkip.
@@ -129,7 +153,8 @@ func (u *undoer) commitChanges(ctx context.Context, changes []*change) error {
 	for index, planned := range changes {
 		link := &indexcmd.LinkVersion{
 			Target:       indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: planned.newest.Key},
-			SourceBucket: u.bucket.ID, IfNewest: planned.newest.Version,
+			SourceBucket: u.bucket.ID, IfNewest: planned.newest.Version, UndoTarget: u.Time.UnixMilli(),
+			IfUnchangedAfter: u.startIndex,
 		}
 		if planned.source != nil {
 			link.SourceVersion = planned.source.Version
@@ -159,6 +184,7 @@ func (u *undoer) commitCommands(
 	for index, result := range results {
 		switch {
 		case result.Error == nil:
+			u.recordAddedVersion(result.ModifiedAt)
 		case result.Error.Code == model.CodePreconditionFailed, result.Error.Code == model.CodeNoSuchVersion:
 			refused = append(refused, changes[index])
 		default:
@@ -191,12 +217,22 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 	for index, planned := range changes {
 		newest, source := versions[2*index], versions[2*index+1]
 		exists := newest != nil && !newest.IsDeleteMarker
+		if newest != nil && newest.Origin.UndoTarget == u.Time.UnixMilli() {
+			u.recordAddedVersion(newest.ModifiedAt) // The answer to its commit may have been lost.
+		}
 		if planned.source == nil {
 			visit(planned, !exists)
 			continue
 		}
-		visit(planned, exists && source != nil && newest.MD5 == source.MD5 && newest.Size == source.Size &&
-			reflect.DeepEqual(newest.Attributes, source.Attributes))
+		if source == nil {
+			visit(planned, false)
+			continue
+		}
+		planned.losesPublicACL = u.bucket.CheckNewACL(source.Attributes.IsPublic) != nil
+		linked := source.Attributes
+		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
+		visit(planned, exists && newest.MD5 == source.MD5 && newest.Size == source.Size &&
+			(reflect.DeepEqual(newest.Attributes, source.Attributes) || reflect.DeepEqual(newest.Attributes, linked)))
 	}
 	return nil
 }

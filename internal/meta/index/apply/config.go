@@ -180,6 +180,9 @@ func (t *Transaction) deleteBucket(id model.BucketID) error {
 		return err
 	}
 	t.editConfig()
+	if bucket.Versioning != model.VersioningOff && t.Format >= model.Format4 {
+		t.Settings.VersionedBucketDeletedAt = max(t.Settings.VersionedBucketDeletedAt, t.LeaderTime, t.batch.time)
+	}
 	delete(t.BucketsByID, id)
 	delete(t.BucketsByName, bucket.Name)
 	t.changedBuckets[bucket.Name] = struct{}{}

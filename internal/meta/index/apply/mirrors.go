@@ -17,6 +17,11 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) error {
 	report.ReportedAt = t.batch.time
 	if t.Format < model.Format4 {
 		report.RecheckCount, report.Buckets = 0, nil
+	} else {
+		// The mirror's times are compared with other clocks, and a fast one would hide its lag.
+		lead := max(0, t.batch.clientTime-max(t.LeaderTime, t.WallTime))
+		report.ReportedAt, report.CurrentAt = report.ReportedAt-lead, max(0, report.CurrentAt-lead)
+		report.ErasedUntil = max(0, report.ErasedUntil-lead)
 	}
 	index, exists := slices.BinarySearchFunc(reports, report.Name,
 		func(stored model.MirrorReport, name string) int { return cmp.Compare(stored.Name, name) })

@@ -123,6 +123,7 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
+	t.recordOrigin(key, object)
 	var replaced *rows.Version
 	if object.IsNullVersion {
 		replaced = t.findKeyVersion(key, model.NullVersion)
@@ -280,6 +281,9 @@ func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	if command.IsPublic != nil {
 		row.Attributes.IsPublic = *command.IsPublic
 	}
+	if row.IsCurrent && t.Format >= model.Format4 {
+		t.batch.replacedIndexes[key.ObjectKey], row.WrittenIndex = key.writtenIndex, t.batch.index
+	}
 	t.storeEditedVersion(key, row)
 	t.forbidBackdatingAfter(key.ObjectKey, row.Version)
 	t.recordKeyChange(key.ObjectKey)
@@ -318,7 +322,7 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 		return result, err
 	}
 	object := key.current.Object
-	object.Attributes = command.Attributes
+	object.Attributes, object.Origin = command.Attributes, model.VersionOrigin{}
 	// The blobs pass to the new version, so the replaced one releases none.
 	replaced := *key.current
 	replaced.Blobs = nil

@@ -102,5 +102,9 @@ func (t *Transaction) updateRecoverySettings(command *indexcmd.UpdateSettings, s
 		settings.SalvagedLineage = t.Lineage
 	}
 	settings.LastBackupAt = max(settings.LastBackupAt, command.LastBackupAt)
+	if command.LastBackupAt != 0 && t.Format >= model.Format4 {
+		// A time in the future would hide the age of every later backup.
+		settings.LastBackupAt = min(settings.LastBackupAt, max(t.LeaderTime, t.WallTime))
+	}
 	return nil
 }

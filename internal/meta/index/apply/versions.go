@@ -24,15 +24,21 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 		return result, model.Errorf(model.CodePreconditionFailed, "the newest version is %d, expected %d",
 			newestVersion, command.IfNewest)
 	}
+	if command.IfUnchangedAfter != 0 && t.Format >= model.Format4 && key.current != nil &&
+		key.current.WrittenIndex > command.IfUnchangedAfter {
+		return result, model.Errorf(model.CodePreconditionFailed, "the object changed at log index %d, after %d",
+			key.current.WrittenIndex, command.IfUnchangedAfter)
+	}
 	if (command.SourceBucket == key.Bucket || command.SourceVersion == 0) &&
 		key.bucket.Versioning != model.VersioningEnabled {
 		return result, model.Errorf(model.CodeInvalidRequest,
 			"bucket %q does not have versioning enabled", key.bucket.Name)
 	}
 	t.recordDependentChange(key.ObjectKey)
+	origin := model.VersionOrigin{UndoTarget: command.UndoTarget}
 	if command.SourceVersion == 0 {
 		t.recordKeyChange(key.ObjectKey)
-		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil
+		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true, Origin: origin}), nil
 	}
 	sourceKey := key
 	if command.SourceBucket != key.Bucket {
@@ -47,6 +53,7 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 			"the source version %d does not exist or is a delete marker", command.SourceVersion)
 	}
 	object := source.Object
+	object.Origin = origin
 	assignIfSet(&object.Attributes, command.Attributes)
 	isKeyPrivate := key.current == nil || !key.current.Attributes.IsPublic
 	if (command.KeepsKeyPrivate && isKeyPrivate) || key.bucket.CheckNewACL(object.Attributes.IsPublic) != nil {
@@ -56,6 +63,18 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 		t.shareBlobs(object.Blobs[0].ID)
 	}
 	return t.addVersion(key, &object), nil
+}
+
+// recordOrigin completes the Origin of object, which becomes the newest version of key.
+func (t *Transaction) recordOrigin(key keyState, object *model.Object) {
+	if t.Format < model.Format4 || key.bucket.Versioning == model.VersioningOff {
+		object.Origin = model.VersionOrigin{}
+		return
+	}
+	object.Origin.IsKnown, object.Origin.Predecessor = true, 0
+	if key.current != nil {
+		object.Origin.Predecessor = key.current.Version
+	}
 }
 
 // replaceBlobs records no change of the key, because no client can observe one (invariant I6).

@@ -180,6 +180,7 @@ func (c *VersionCursor) readSummary() indexquery.ListedObject {
 		Size:           object.Size,
 		MD5:            object.MD5,
 		PartCount:      object.PartCount,
+		Origin:         object.Origin,
 	}
 }
 

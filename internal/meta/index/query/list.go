@@ -88,6 +88,9 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 		}
 		object := cursor.readSummary()
 		page.Objects = append(page.Objects, object)
+		if query.IncludesOrigins {
+			page.Origins = append(page.Origins, object.Origin)
+		}
 		return uint64(object.Version)
 	})
 	page.CommonPrefixes, page.IsTruncated, page.NextKey = end.commonPrefixes, end.isTruncated, end.nextKey

@@ -13,7 +13,8 @@ import (
 // Version is a row of TableCurrent or TableHistory.
 type Version struct {
 	model.Object
-	// WrittenIndex is the log index that created the version (invariant I6).
+	// WrittenIndex is the log index that created the version (invariant I6). From model.Format4, a change of
+	// the current version's tags or ACL renews it.
 	WrittenIndex model.LogIndex
 	IsCurrent    bool
 }

@@ -1,0 +1,28 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+func TestFastClocksHideNoAge(t *testing.T) {
+	f := newFixture(t, 1)
+	present := f.now
+	f.now = present.AddDate(1, 0, 0)
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: f.now.UnixMilli()}})
+	require.Equal(t, present.UnixMilli(), f.GetSettings().LastBackupAt)
+
+	currentAt := f.now.Add(-time.Hour).UnixMilli()
+	f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
+		Report: model.MirrorReport{Name: "second", CurrentAt: currentAt, ErasedUntil: currentAt},
+	}})
+	expected := present.Add(-time.Hour).UnixMilli()
+	require.Equal(t, []model.MirrorReport{
+		{Name: "second", ReportedAt: present.UnixMilli(), CurrentAt: expected, ErasedUntil: expected},
+	}, f.ListMirrors())
+}
