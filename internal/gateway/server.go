@@ -73,6 +73,9 @@ func newServer(config Config, spoolFile *spool.File) *server {
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
 		sockets: map[*clientSocket]socketMemory{},
 	}
+	if spoolFile != nil {
+		spoolFile.Logger = config.Logger
+	}
 	s.pauses.measureSuspendedTime, s.pauses.suspendedTime = suspend.MeasureTotal, suspend.MeasureTotal()
 	s.metrics = newServerMetrics(config.Metrics, s)
 	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {

@@ -215,24 +215,34 @@ func TestSlowReadersOfDocumentsAreSpooledWithoutMemoryPressure(t *testing.T) {
 	assert.Positive(t, gateway.sockets.spool.GetUsedSize())
 }
 
-func TestFullSpoolAbortsTheResponse(t *testing.T) {
-	writeErrors := make(chan error, 1)
-	gateway := startServer(t, Config{SpoolBytes: 1 << 20}, func(writer http.ResponseWriter, _ *http.Request) {
-		_, err := writer.Write(make([]byte, 64<<20))
-		writeErrors <- err
-	})
-	client := gateway.sendText(t, formatRequest("GET", "/", 0))
-	require.Eventually(t, func() bool {
-		gateway.sockets.scanSockets(scarcity{shouldSpool: true})
-		return len(writeErrors) > 0
-	}, waitTimeout, pollInterval)
-	require.Error(t, <-writeErrors)
-	response, err := http.ReadResponse(bufio.NewReader(client), nil)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	_, err = io.Copy(io.Discard, response.Body)
-	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	assert.Zero(t, gateway.sockets.spool.GetUsedSize())
+func TestResponseThatOverflowsTheSpoolArrivesIntact(t *testing.T) {
+	const spoolSize = 1 << 20
+	content := make([]byte, 24<<20+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for _, isEncrypted := range []bool{false, true} {
+		config, roots := Config{SpoolBytes: spoolSize}, x509.NewCertPool()
+		if isEncrypted {
+			config = addCertificate(t, config, roots)
+		}
+		var hasFailed atomic.Bool
+		gateway := startServer(t, config, func(writer http.ResponseWriter, _ *http.Request) {
+			_, err := writer.Write(content)
+			hasFailed.Store(err != nil)
+		})
+		client := gateway.sendText(t, "")
+		if isEncrypted {
+			client = tls.Client(client, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})
+		}
+		_, err := io.WriteString(client, formatRequest("GET", "/", 0))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			gateway.sockets.scanSockets(scarcity{shouldSpool: true})
+			return gateway.sockets.spool.GetUsedSize() >= spoolSize/4 || hasFailed.Load()
+		}, waitTimeout, pollInterval)
+		_, body := readResponse(t, client)
+		require.True(t, body == string(content))
+		assert.Zero(t, gateway.sockets.spool.GetUsedSize())
+	}
 }
 
 func TestSteadyReaderOutlastsTheStallTimeoutAndAStalledOneDoesNot(t *testing.T) {

@@ -108,16 +108,18 @@ func (s *clientSocket) receiveBytes(data []byte, startedAt uptime) (int, error) 
 	return count, err
 }
 
-// Write moves the rest of data to the spool if the table interrupts it.
+// Write moves the rest of data to the spool if the table interrupts it. If the spool does not take all
+// of that, Write sends the spooled bytes and continues from data.
 func (s *clientSocket) Write(data []byte) (writtenSize int, err error) {
 	s.admission.Slot.BeginWait()
 	defer s.admission.Slot.EndWait()
-	if s.spooled == nil {
-		writtenSize, err = s.sendBytes(data)
-	}
-	if s.spooled != nil && err == nil {
+	for writtenSize < len(data) && err == nil {
 		var count int
-		count, err = s.spooled.Write(data[writtenSize:])
+		if s.spooled == nil {
+			count, err = s.sendBytes(data[writtenSize:])
+		} else if count, err = s.spooled.Write(data[writtenSize:]); err != nil {
+			err = s.FlushSpool()
+		}
 		writtenSize += count
 	}
 	if err != nil {

@@ -20,8 +20,9 @@ const (
 	maxUnmeteredSize = 32 << 10
 	// memoryTargetDelay is the longest wait for memory during an overload.
 	memoryTargetDelay = 250 * time.Millisecond
-	// resumeTimeout bounds the wait for memory of a transfer that has used the spool.
-	resumeTimeout = 30 * time.Second
+	// resumeTimeout bounds the wait for memory of a download that has used the spool. It then reads its
+	// next blob in ranges of maxUnmeteredSize.
+	resumeTimeout = 2 * time.Second
 
 	// pressureUtilization is the share of the memory that slow clients and pipelining may take.
 	pressureUtilization = 0.25
@@ -88,20 +89,17 @@ type reservation struct {
 }
 
 // reserveBlob fails with model.CodeOverloaded. isResumed means that the transfer has been admitted
-// before, so that an overload does not refuse it halfway.
+// before, so that it waits until ctx ends, and precedes new transfers.
 func (m *Memory) reserveBlob(ctx context.Context, blobSize int64, isResumed bool) (reservation, error) {
 	if blobSize <= maxUnmeteredSize {
 		return reservation{blobCount: 1}, nil
 	}
 	reserved := reservation{memory: m, blobSize: blobSize, blobCount: 1}
-	var err error
 	if isResumed {
-		ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
-		defer cancel()
-		reserved.permits[0], err = m.gate.Acquire(admission.WithTransferInProgress(ctx), blobSize)
-	} else {
-		reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
+		ctx = admission.WithTransferInProgress(ctx)
 	}
+	var err error
+	reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
 	if err != nil {
 		return reservation{}, err
 	}
@@ -119,6 +117,13 @@ func (r *reservation) tryGrow() bool {
 		r.blobCount++
 	}
 	return isAcquired
+}
+
+// releaseExtraBlobs undoes tryGrow.
+func (r *reservation) releaseExtraBlobs() {
+	for ; r.blobCount > 1; r.blobCount-- {
+		r.permits[r.blobCount-1].Release()
+	}
 }
 
 func (r *reservation) releaseMemory() {

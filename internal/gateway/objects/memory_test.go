@@ -107,8 +107,8 @@ func TestSpooledUploadThatFailsCommitsNothing(t *testing.T) {
 	}{
 		{io.MultiReader(stall, bytes.NewReader(data), iotest.ErrReader(refusal)), 1 << 30, refusal.Error()},
 		{io.MultiReader(stall, bytes.NewReader(data[1:])), 1 << 30, "1999999 of the declared"},
-		{io.MultiReader(stall, bytes.NewReader(data)), 1 << 20, "the spool is full"},
-		{io.MultiReader(bytes.NewReader(data), stall), 1 << 20, "the spool is full"},
+		{io.MultiReader(stall, bytes.NewReader(data), iotest.ErrReader(refusal)), 1 << 20, refusal.Error()},
+		{io.MultiReader(bytes.NewReader(data[1:]), stall), 1 << 20, "1999999 of the declared"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			store, cluster := newTestStore(t)

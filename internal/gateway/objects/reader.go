@@ -14,9 +14,13 @@ import (
 // I7), and reads later blobs ahead. It is not safe for concurrent use.
 type Reader struct {
 	// ctx belongs to the request, which the reader does not outlive.
-	ctx    context.Context
-	blobs  Blobs
+	ctx   context.Context
+	blobs Blobs
+	// memory is empty while the reader continues in ranges of maxUnmeteredSize.
 	memory reservation
+	// limit and blobSize are those of the first reservation, and outlast its release.
+	limit    *Memory
+	blobSize int64
 	// isCopySource means that memory also covers one blob of the copy's destination.
 	isCopySource bool
 
@@ -99,6 +103,7 @@ func (s *Store) openReader(
 		return nil, err
 	}
 	reader.memory.blobSize = largestSize
+	reader.limit, reader.blobSize = reader.memory.memory, largestSize
 	if reader.advanceBlob(); reader.err != nil {
 		reader.Close()
 		return nil, reader.err
@@ -115,7 +120,7 @@ type blobRange struct {
 	isFirst bool
 }
 
-// takeNextRange returns the range to read from the first unrequested blob, and passes that blob.
+// takeNextRange returns the range to read from the first unrequested blob, and passes that range.
 func (r *Reader) takeNextRange() blobRange {
 	next := blobRange{
 		blob: r.object.Blobs[r.nextIndex], seal: r.object.Seals.GetSeal(r.nextIndex), offset: int(r.offset),
@@ -123,7 +128,13 @@ func (r *Reader) takeNextRange() blobRange {
 	}
 	r.hasRequested = true
 	next.length = int(min(int64(next.seal.GetContentSize(next.blob))-r.offset, r.unrequestedSize))
-	r.nextIndex, r.offset, r.unrequestedSize = r.nextIndex+1, 0, r.unrequestedSize-int64(next.length)
+	if r.memory.blobCount == 0 && next.length > maxUnmeteredSize {
+		next.length = maxUnmeteredSize - next.offset%maxUnmeteredSize
+		r.offset += int64(next.length)
+	} else {
+		r.nextIndex, r.offset = r.nextIndex+1, 0
+	}
+	r.unrequestedSize -= int64(next.length)
 	return next
 }
 
@@ -163,20 +174,22 @@ func (r *Reader) advanceBlob() {
 // waitForSpooledOutput releases the memory while a slow client receives the blobs that have been
 // spooled for it, which also bounds the spooled bytes of a download.
 func (r *Reader) waitForSpooledOutput() error {
-	memory, blobSize := r.memory.memory, r.memory.blobSize
-	if memory == nil {
+	if r.limit == nil {
 		return nil
 	}
-	output := spool.GetSpoolingOutput(r.ctx)
-	if output == nil {
-		return nil
+	if output := spool.GetSpoolingOutput(r.ctx); output != nil {
+		r.memory.releaseMemory()
+		if err := output.FlushSpool(); err != nil {
+			return err
+		}
 	}
-	r.memory.releaseMemory()
-	err := output.FlushSpool()
-	if err == nil {
-		r.memory, err = memory.reserveBlob(r.ctx, blobSize, true)
+	if r.memory.blobCount == 0 && r.offset == 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, resumeTimeout)
+		defer cancel()
+		// The response has begun, so it continues without a reservation if it gets none.
+		r.memory, _ = r.limit.reserveBlob(ctx, r.blobSize, true)
 	}
-	return err
+	return nil
 }
 
 // startReadAhead fetches as many blobs after the current one as the reservation can hold.

@@ -1,9 +1,9 @@
 package objects
 
 import (
-	"cmp"
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +23,10 @@ const fastChunkSize = 64 << 10
 //  2. A client that is still fast reserves the blob, and its bytes collect in chunks.
 //  3. If the client turns out to be slow, a timer moves the chunks to the spool and releases the
 //     reservation, even while a read is blocked. Later bytes go to the spool too.
-//  4. When the blob is complete, a spooled upload reserves its memory again.
+//  4. When the blob is complete, a spooled upload reserves its memory again. It does so at once if the
+//     spool takes no more bytes, and the rest collects in chunks.
+//
+// An upload that has a reservation from its previous blob keeps it, unless it comes to step 3.
 type uploadBuffer struct {
 	memory *Memory
 	source io.Reader
@@ -35,40 +38,43 @@ type uploadBuffer struct {
 	reserved reservation
 	// capacity bounds the blob that is being received.
 	capacity int64
-	// The buffered bytes are in chunks, from readOffset in the first, unless spooled is not nil.
+	// The buffered bytes are those of spooled, which may be nil, and then of chunks, from readOffset in the first.
 	chunks     []*buffer.Buffer
 	readOffset int
 	spooled    *spool.Queue
-	spoolErr   error
+	// isSpoolFull means that spooled takes no more bytes.
+	isSpoolFull bool
 	// slowAt is when timer spools the chunks. It is zero while the client is not waited for.
 	slowAt time.Time
 	timer  *time.Timer
 }
 
 // receiveBlob buffers up to capacity bytes, and one more that shows whether the payload ends. It
-// returns their number and a reservation for them. afterRead is called after each successful read.
+// returns their number. It takes ownership of held, which may be empty, and returns a reservation that
+// the caller releases, also after an error. afterRead is called after each successful read.
 func (b *uploadBuffer) receiveBlob(
-	ctx context.Context, capacity int64, isResumed bool, afterRead func() error,
+	ctx context.Context, capacity int64, held reservation, isResumed bool, afterRead func() error,
 ) (size int64, reserved reservation, err error) {
-	b.capacity = capacity
+	b.capacity, b.reserved = capacity, held
 	size, err = b.receiveBytes(maxUnmeteredSize, afterRead)
-	if err == nil && b.sourceErr == nil && b.spooled == nil {
-		reserved, err = b.memory.reserveBlob(ctx, capacity, isResumed)
+	for err == nil && b.sourceErr == nil && size <= capacity {
+		if b.reserved.blobCount == 0 && (b.spooled == nil || b.isSpoolFull) {
+			b.reserved, err = b.memory.reserveBlob(ctx, capacity, isResumed || b.isSpoolFull)
+		} else {
+			var addedSize int64
+			addedSize, err = b.receiveBytes(capacity+1-size, afterRead)
+			size += addedSize
+		}
 	}
-	if err != nil {
-		return 0, reservation{}, err
-	}
-	b.reserved = reserved
-	restSize, err := b.receiveBytes(capacity+1-size, afterRead)
-	size, reserved, b.reserved = size+restSize, b.reserved, reservation{}
-	err = cmp.Or(err, describeSpoolFailure(b.spoolErr))
+	reserved, b.reserved = b.reserved, reservation{}
 	if err == nil && reserved.blobCount == 0 {
 		reserved, err = b.memory.reserveBlob(ctx, min(size, capacity), true)
 	}
 	return size, reserved, err
 }
 
-// receiveBytes reads until it has maxSize bytes or sourceErr is set. On return the timer is inert.
+// receiveBytes reads until it has maxSize bytes, sourceErr is set, or the spool is full and nothing is
+// reserved. On return the timer is inert.
 func (b *uploadBuffer) receiveBytes(maxSize int64, afterRead func() error) (size int64, err error) {
 	defer b.setSlowDeadline(time.Time{})
 	for nextProgressSize := int64(0); size < maxSize && b.sourceErr == nil && err == nil; {
@@ -87,9 +93,8 @@ func (b *uploadBuffer) receiveBytes(maxSize int64, afterRead func() error) (size
 			}
 		}
 		chunk.Bytes, size = chunk.Bytes[:filledSize], size+int64(filledSize)
-		spoolErr := b.addChunk(chunk)
-		if spoolErr != nil {
-			return size, describeSpoolFailure(spoolErr)
+		if needsReservation := b.addChunk(chunk); needsReservation {
+			break
 		}
 	}
 	return size, err
@@ -128,33 +133,49 @@ func (b *uploadBuffer) startSpooling() {
 		return
 	}
 	b.spooled = b.memory.spool.NewQueue(b.capacity)
-	b.spoolChunks()
-	b.reserved.releaseMemory()
+	if b.spoolChunks(); !b.isSpoolFull {
+		b.reserved.releaseMemory()
+	}
 }
 
-func (b *uploadBuffer) addChunk(chunk *buffer.Buffer) error {
+func (b *uploadBuffer) addChunk(chunk *buffer.Buffer) (needsReservation bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.chunks = append(b.chunks, chunk)
 	if b.spooled != nil {
 		b.spoolChunks()
 	}
-	return b.spoolErr
+	return b.isSpoolFull && b.reserved.blobCount == 0
 }
 
+// spoolChunks leaves in chunks what the spool does not take.
 func (b *uploadBuffer) spoolChunks() {
-	for _, chunk := range b.chunks {
-		if b.spoolErr == nil {
-			_, b.spoolErr = b.spooled.Write(chunk.Bytes)
+	spooledCount := 0
+	for !b.isSpoolFull && spooledCount < len(b.chunks) {
+		chunk := b.chunks[spooledCount]
+		count, err := b.spooled.Write(chunk.Bytes)
+		if b.isSpoolFull = err != nil; b.isSpoolFull {
+			b.readOffset = count
+		} else {
+			chunk.Release()
+			spooledCount++
 		}
-		chunk.Release()
 	}
-	clear(b.chunks)
-	b.chunks = b.chunks[:0]
+	b.chunks = slices.Delete(b.chunks, 0, spooledCount)
 }
 
 // Read returns the buffered bytes, and then continues with source.
 func (b *uploadBuffer) Read(target []byte) (int, error) {
+	if b.spooled != nil {
+		count, err := b.spooled.Read(target)
+		if err != io.EOF { //nolint:errorlint // An error that wraps io.EOF reports a truncated file.
+			return count, describeSpoolFailure(err)
+		}
+		b.mutex.Lock() // A timer that has fired may still read the field.
+		b.spooled.Close()
+		b.spooled = nil
+		b.mutex.Unlock()
+	}
 	if len(b.chunks) > 0 {
 		count := copy(target, b.chunks[0].Bytes[b.readOffset:])
 		b.readOffset += count
@@ -163,13 +184,6 @@ func (b *uploadBuffer) Read(target []byte) (int, error) {
 			b.chunks, b.readOffset = b.chunks[1:], 0
 		}
 		return count, nil
-	}
-	if b.spooled != nil {
-		count, err := b.spooled.Read(target)
-		if err != io.EOF { //nolint:errorlint // An error that wraps io.EOF reports a truncated file.
-			return count, describeSpoolFailure(err)
-		}
-		b.discardBytes()
 	}
 	if b.sourceErr != nil {
 		return 0, b.sourceErr
@@ -184,7 +198,7 @@ func (b *uploadBuffer) discardBytes() {
 		chunk.Release()
 	}
 	b.spooled.Close()
-	b.chunks, b.readOffset, b.spooled = nil, 0, nil
+	b.chunks, b.readOffset, b.spooled, b.isSpoolFull = nil, 0, nil, false
 }
 
 func describeSpoolFailure(err error) error {
@@ -217,7 +231,7 @@ func (t *transfer) prepareBlob(ctx context.Context) (capacity int64, err error) 
 	if err != nil {
 		return 0, err
 	}
-	t.memory.releaseMemory()
+	t.memory.releaseExtraBlobs()
 	if t.uploadBuffer == nil {
 		t.uploadBuffer = &uploadBuffer{memory: t.store.memory, source: t.payload.Reader}
 		t.payload.Reader = t.uploadBuffer
@@ -226,7 +240,7 @@ func (t *transfer) prepareBlob(ctx context.Context) (capacity int64, err error) 
 	t.uploadBuffer.discardBytes()
 	lookaheadSize, isResumed := int64(len(t.lookahead)), len(t.staged) > 0
 	var size int64
-	size, t.memory, err = t.uploadBuffer.receiveBlob(ctx, capacity-lookaheadSize, isResumed, func() error {
+	size, t.memory, err = t.uploadBuffer.receiveBlob(ctx, capacity-lookaheadSize, t.memory, isResumed, func() error {
 		if isResumed {
 			return t.renewUpload(ctx)
 		}

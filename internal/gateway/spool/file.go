@@ -8,6 +8,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,9 @@ var errFull = errors.New("the spool is full")
 
 // File is the disk space of all queues. It is safe for concurrent use. A nil File has no room.
 type File struct {
+	// Logger receives I/O errors. It may be replaced before the first queue starts.
+	Logger *slog.Logger
+
 	shards        [shardCount]shard
 	maxBlockCount int64
 	// allocatedCount is the size of all shards in blocks, of which usedCount are in a queue.
@@ -69,7 +73,10 @@ func Open(directory string, maxSize int64) (*File, error) {
 		return nil, fmt.Errorf("open the spool directory %s: %w", directory, err)
 	}
 	freeSize := int64(fileSystem.Bavail) * fileSystem.Bsize
-	opened := &File{maxBlockCount: min(maxSize, freeSize/2) / BlockSize, reads: make(chan struct{}, maxConcurrentReads)}
+	opened := &File{
+		Logger: slog.New(slog.DiscardHandler), maxBlockCount: min(maxSize, freeSize/2) / BlockSize,
+		reads: make(chan struct{}, maxConcurrentReads),
+	}
 	for index := range opened.shards {
 		file, err := os.CreateTemp(directory, "photostore-spool-")
 		if err == nil {
@@ -135,7 +142,7 @@ func (f *File) writeToShard(shardIndex uint32, data []byte) (blockAddress, error
 	address := blockAddress{shardIndex, target.freeBlocks[last]}
 	_, err := target.file.WriteAt(data, int64(address.index)*BlockSize)
 	if err != nil {
-		f.recordFailure()
+		f.recordFailure(err)
 		return blockAddress{}, fmt.Errorf("write to the spool: %w", err)
 	}
 	target.freeBlocks = target.freeBlocks[:last]
@@ -168,8 +175,10 @@ func (f *File) freeBlocks(blocks []storedBlock) {
 	}
 }
 
-func (f *File) recordFailure() {
+func (f *File) recordFailure(cause error) {
 	if !f.isFailing.Swap(true) {
+		f.Logger.Warn("the spool has failed; slow clients stay in the transfer memory",
+			"retry_after", failureBackoff, "error", cause)
 		time.AfterFunc(failureBackoff, func() { f.isFailing.Store(false) })
 	}
 }

@@ -30,8 +30,10 @@ type Queue struct {
 	unread      []byte
 	blocks      []storedBlock
 	loadedCount int
-	// head backs unread. tail has less than BlockSize bytes between calls. Both may be nil.
+	// head backs unread. tail has less than BlockSize bytes between calls, unless writeErr is set. Both may be nil.
 	head, tail *buffer.Buffer
+	// writeErr is the failure to store tail. It is final, because another attempt would reuse a nonce.
+	writeErr error
 	// A block's nonce is its position in the queue.
 	writtenCount, readCount uint64
 	// nonce saves an allocation for each block. While the garbage collector marks, each would make one
@@ -58,9 +60,10 @@ func (f *File) NewQueue(expectedSize int64) *Queue {
 	return &Queue{file: f, shard: f.queueCount.Add(1) % shardCount, aead: aead, reservedCount: reservedCount}
 }
 
-// Write appends data. After an error the queue is only good for Close.
+// Write appends the first writtenSize bytes of data. After an error the queue takes no more bytes, and
+// all that it has taken can still be read.
 func (q *Queue) Write(data []byte) (writtenSize int, err error) {
-	for writtenSize < len(data) && err == nil {
+	for writtenSize < len(data) && q.writeErr == nil {
 		if q.tail == nil {
 			q.tail = buffer.Get(BlockSize)
 			q.tail.Bytes = q.tail.Bytes[:0]
@@ -69,30 +72,30 @@ func (q *Queue) Write(data []byte) (writtenSize int, err error) {
 		q.tail.Bytes = append(q.tail.Bytes, data[writtenSize:writtenSize+count]...)
 		writtenSize += count
 		if q.tail.Len() == BlockSize {
-			err = q.storeTail()
+			q.storeTail()
 		}
 	}
-	return writtenSize, err
+	return writtenSize, q.writeErr
 }
 
-func (q *Queue) storeTail() error {
+// storeTail moves tail to the disk, or keeps it and sets writeErr.
+func (q *Queue) storeTail() {
 	sealed := buffer.Get(BlockSize + tagSize)
 	defer sealed.Release()
 	size := q.tail.Len()
 	q.aead.Seal(sealed.Bytes[:0], q.formatNonce(q.writtenCount), q.tail.Bytes, nil)
 	q.writtenCount++
-	q.tail.Release()
-	q.tail = nil
 
 	if q.reservedCount > 0 {
 		q.reservedCount--
 		q.file.reservedCount.Add(-1)
 	}
 	address, err := q.file.writeBlock(q.shard, sealed.Bytes[:size])
-	if err == nil {
+	if q.writeErr = err; err == nil {
 		q.blocks = append(q.blocks, storedBlock{address, uint32(size), [tagSize]byte(sealed.Bytes[size:])})
+		q.tail.Release()
+		q.tail = nil
 	}
-	return err
 }
 
 // fillUnread returns io.EOF if the queue is empty.
@@ -108,12 +111,9 @@ func (q *Queue) fillUnread() error {
 	case len(q.blocks) == 0:
 		q.head, q.unread, q.tail = q.tail, q.tail.Bytes, nil
 		return nil
-	case q.tail != nil:
+	case q.tail != nil && q.writeErr == nil:
 		// A queue that is being read then holds one buffer and not two.
-		err := q.storeTail()
-		if err != nil {
-			return err
-		}
+		q.storeTail()
 	}
 	return q.loadBlock()
 }
@@ -129,7 +129,7 @@ func (q *Queue) loadBlock() error {
 		q.unread, err = q.aead.Open(q.head.Bytes[:0], q.formatNonce(q.readCount), ciphertext, nil)
 	}
 	if err != nil {
-		q.file.recordFailure()
+		q.file.recordFailure(err)
 		return fmt.Errorf("read from the spool: %w", err)
 	}
 	q.readCount++
