@@ -8,9 +8,10 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
-func TestWritesThatReuseBlobsOfTheBackupWaitForTheEndOfTheRestore(t *testing.T) {
+func TestWritesThatReuseBlobsOfTheBackupWaitForAVerifiedCopy(t *testing.T) {
 	t.Parallel()
 	for _, format := range []model.Format{model.Format3, model.Format4} {
 		f := newFixtureWithFormat(t, 1, format)
@@ -32,6 +33,13 @@ func TestWritesThatReuseBlobsOfTheBackupWaitForTheEndOfTheRestore(t *testing.T) 
 			for _, write := range writes {
 				f.requireRejection(model.CodeUnavailable, write)
 			}
+			confirm := &ring.Confirm{Node: 1, Incarnation: f.GetMap().GetNode(1).Incarnation}
+			for partition := range f.GetMap().Partitions() {
+				confirm.Partitions = append(confirm.Partitions,
+					ring.Confirmation{Partition: partition.ID, Epoch: f.GetMap().GetEpoch()})
+			}
+			f.requireCommit(indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}})
+			f.requireCommit(writes[0])
 			f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{
 				CollectionEnabled: new(true), AllowUnverifiedCopies: true, SalvagedLineage: f.GetState().Lineage,
 			}})
