@@ -49,7 +49,7 @@ func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version)
 func (s *objectStore) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
 ) error {
-	return s.writers.ReplaceBlobs(ctx, bucket, version, content)
+	return s.writers.ReplaceBlobs(ctx, bucket, version, content, salvage.HoldsCopies(bucket))
 }
 
 // resealVersion stores the content of version again, under the current data key.

@@ -79,13 +79,12 @@ func TestCompletionThatTheRestoredIndexRefusesIsNotCopiedBack(t *testing.T) {
 	upload := c.createUpload("video")
 	part := upload.uploadPart(1, 100)
 	backup := c.takeBackup()
-	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 2) })
 	_, err := c.photos.Client.UploadPart(t.Context(), &s3.UploadPartInput{
 		Bucket: &c.photos.Name, Key: &upload.key, UploadId: upload.id, PartNumber: new(int32(1)),
 		Body: bytes.NewReader(part),
 	})
 	require.NoError(t, err)
-	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 3) })
+	c.WaitForGracePeriods(2)
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 2) })
 	c.wipeMembers()
 	c.Run("restore", "--open", backup)
@@ -230,4 +229,52 @@ func TestConcurrentRunsReturnEachUploadOnce(t *testing.T) {
 	c.WaitForReadiness("gateway-1")
 	require.Len(t, listVersionKeys(t, versioned), len(objects))
 	require.Empty(t, listVersionKeys(t, c.openBucket("salvaged-versioned")))
+}
+
+func TestClientsOwnSalvageMetadataReturnsAndHasNoEffect(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	backup := c.takeBackup()
+	metadata := map[string]string{"salvage-title": "rebuilt", "salvage-acl": "public-read", "salvage-bucket": "other"}
+	_, err := c.photos.Client.PutObject(t.Context(),
+		&s3.PutObjectInput{Bucket: &c.photos.Name, Key: new("car"), Body: strings.NewReader("car"), Metadata: metadata})
+	require.NoError(t, err)
+
+	c.runDrill(backup)
+	c.copyBackKeys(map[string][]byte{"car": nil})
+	head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("car")})
+	require.NoError(t, err)
+	require.Equal(t, metadata, head.Metadata)
+	require.Equal(t, http.StatusForbidden, c.getAnonymousStatus("photos/car"))
+}
+
+func TestCopyThatWasReencryptedInASalvageBucketReturnsToItsOriginalBucket(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	backup := c.takeBackup()
+	content := c.photos.PutRandomObject("photo", 100)
+	c.restoreBackup(backup)
+	c.runSalvage(0)
+	c.rotateDataKey()
+	c.runReencryption()
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3) })
+	c.Run("collection", "on")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
+
+	c.runDrill(backup)
+	c.photos.RequireObject("photo", content)
+}
+
+func TestObjectThatIsDroppedTwiceReturnsTwice(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	objects := c.photos.PutRandomObjects("photo", 1, 100)
+	c.restoreBackup(c.takeBackup())
+	for range 2 {
+		c.Kill("data-1")
+		c.Run("object", "drop-lost", "--force")
+		c.Start("data-1")
+		c.WaitForReadiness("data-1")
+		c.WaitUntilSettled()
+		c.runSalvage(0)
+		c.copyBackKeys(objects)
+		c.photos.RequireObjects(objects)
+	}
 }

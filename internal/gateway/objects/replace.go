@@ -13,9 +13,9 @@ import (
 
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
 // version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
-// has other blobs by then. version is not empty.
+// has other blobs by then. version is not empty. isSalvageCopy is stored in the blobs' descriptors.
 func (s *Store) ReplaceBlobs(
-	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, isSalvageCopy bool,
 ) error {
 	verifyMD5 := func(hashes PayloadHashes) error {
 		if version.PartCount == 0 && hashes.MD5 != version.MD5 {
@@ -27,6 +27,7 @@ func (s *Store) ReplaceBlobs(
 		store: s, requester: metaclient.NoRequester, bucket: bucket, key: version.Key,
 		payload: Payload{Reader: content, Size: version.Size, Verify: verifyMD5},
 		sealer: sealer{attributes: version.Attributes, common: seal.Descriptor{
+			IsSalvageCopy:   isSalvageCopy,
 			ResealedVersion: version.Version, FirstWrittenAt: time.UnixMilli(version.ModifiedAt).UnixMicro(),
 		}},
 	}

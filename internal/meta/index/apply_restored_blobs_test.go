@@ -39,10 +39,6 @@ func TestWritesThatReuseBlobsOfTheBackupWaitForAVerifiedCopy(t *testing.T) {
 					ring.Confirmation{Partition: partition.ID, Epoch: f.GetMap().GetEpoch()})
 			}
 			f.requireCommit(indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}})
-			f.requireCommit(writes[0])
-			f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{
-				CollectionEnabled: new(true), AllowUnverifiedCopies: true, SalvagedLineage: f.GetState().Lineage,
-			}})
 		}
 		for _, write := range writes {
 			f.requireCommit(write)

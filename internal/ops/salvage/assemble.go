@@ -136,7 +136,8 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		}
 	}
 	slices.SortFunc(uploads, func(a, b *upload) int {
-		return cmp.Or(cmp.Compare(a.getEffectiveAt(), b.getEffectiveAt()), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.getEffectiveAt(), b.getEffectiveAt()),
+			cmp.Compare(a.getResealedVersion(), b.getResealedVersion()), cmp.Compare(a.id, b.id))
 	})
 	markSupersededUploads(uploads)
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
@@ -148,11 +149,23 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	for _, found := range uploads {
 		if last := len(distinct) - 1; last < 0 || distinct[last].id != found.id {
 			distinct = append(distinct, found)
-		} else if found.isDropped() {
+		} else if found.isDropped() && (!distinct[last].isDropped() || found.isStoredAfter(distinct[last])) {
 			distinct[last] = found
 		}
 	}
 	return removeReencryptedDuplicates(distinct)
+}
+
+func (u *upload) isStoredAfter(other *upload) bool {
+	return u.last != nil && other.last != nil && u.last.WrittenAt > other.last.WrittenAt
+}
+
+// getResealedVersion orders re-encrypted versions that have the same time, as a backdated one and its successor do.
+func (u *upload) getResealedVersion() model.VersionID {
+	if u.last == nil || u.last.IsSalvageCopy {
+		return 0
+	}
+	return u.last.ResealedVersion
 }
 
 func (u *upload) isDropped() bool { return slices.ContainsFunc(u.pieces, (*piece).isDropped) }

@@ -206,3 +206,14 @@ func TestUploadThatWasDeletedBeforeTheBackupIsNotSalvaged(t *testing.T) {
 	objects, _ = d.assemble(t)
 	require.Equal(t, [][]int{{0}, {1}, {2}}, objects, "a dropped blob was never deleted by a client")
 }
+
+func TestReencryptedVersionsOfOneTimeKeepTheirOrder(t *testing.T) {
+	var d disk
+	for version := range model.VersionID(2) {
+		d.addRecord(10, &seal.Descriptor{
+			Transfer: 9 - uint64(version), Summary: &model.Object{}, ResealedVersion: 1 + version, FirstWrittenAt: 1,
+		})
+	}
+	objects, _ := d.assemble(t)
+	require.Equal(t, [][]int{{0}, {1}}, objects)
+}

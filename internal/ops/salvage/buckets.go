@@ -18,6 +18,8 @@ const (
 	fragmentBucketPrefix = "fragments-"
 	replacedBucketPrefix = "replaced-"
 	maxBucketNameSize    = 63
+	// replacedRetentionDays is how long the operator has to find an upload that should not have been copied back.
+	replacedRetentionDays = 30
 	// bucketCreator marks the buckets that salvage may write to. No access key has this ID.
 	bucketCreator = "photostore salvage"
 )
@@ -33,6 +35,18 @@ func formatBucketName(prefix, bucket string) string {
 	hash := sha256.Sum256([]byte(bucket))
 	suffix := fmt.Sprintf("-%x", hash[:6])
 	return strings.TrimRight(name[:maxBucketNameSize-len(suffix)], ".-") + suffix
+}
+
+// buildSalvageBucket returns the template for a name from formatBucketName.
+func buildSalvageBucket(name string) model.Bucket {
+	bucket := model.Bucket{Name: name, Versioning: model.VersioningEnabled}
+	if strings.HasPrefix(name, replacedBucketPrefix) {
+		bucket.Lifecycle = []model.LifecycleRule{
+			{IsEnabled: true, ExpirationDays: replacedRetentionDays, NoncurrentDays: replacedRetentionDays},
+			{IsEnabled: true, ExpiresDeleteMarkers: true},
+		}
+	}
+	return bucket
 }
 
 // bucketCache reads each bucket once in a run. It is safe for concurrent use.

@@ -21,8 +21,6 @@ import (
 const (
 	// copyBackConcurrency is the number of keys in progress. Their commands share batches.
 	copyBackConcurrency = 256
-	// replacedRetentionDays is how long the operator has to find an upload that should not have been copied back.
-	replacedRetentionDays = 30
 	// recreatedBucketCreator marks an original bucket that the index lacked.
 	recreatedBucketCreator = "photostore copy-back"
 	// confirmedBucketCreator replaces it if a client may have deleted the bucket, and with it the keys' history.
@@ -295,13 +293,8 @@ func (c *copier) linkUploads(
 func (c *copier) keepReplacedVersion(
 	ctx context.Context, bucket *model.Bucket, key string, version model.VersionID,
 ) error {
-	archive, err := c.buckets.ensureOwnBucket(ctx, model.Bucket{
-		Name: formatBucketName(replacedBucketPrefix, bucket.Name), Versioning: model.VersioningEnabled,
-		Lifecycle: []model.LifecycleRule{
-			{IsEnabled: true, ExpirationDays: replacedRetentionDays, NoncurrentDays: replacedRetentionDays},
-			{IsEnabled: true, ExpiresDeleteMarkers: true},
-		},
-	})
+	archiveName := formatBucketName(replacedBucketPrefix, bucket.Name)
+	archive, err := c.buckets.ensureOwnBucket(ctx, buildSalvageBucket(archiveName))
 	if err != nil {
 		return err
 	}
@@ -368,8 +361,9 @@ func (c *copier) publishKey(ctx context.Context, name ObjectName) error {
 	if len(versions) == 0 || HoldsCopies(bucket) || !hadPublicACL(versions[0]) || versions[0].Attributes.IsPublic {
 		return err
 	}
-	// A client's copy of the version has aclHeader too.
-	if isOwn, err := hasReceipt(ctx, c.buckets, formatLinkedKey(name, versions[0].Version)); !isOwn {
+	// Clients can copy or write aclHeader, so only the receipt shows that the upload was public.
+	linked, err := findReceipt(ctx, c.buckets, formatLinkedKey(name, versions[0].Version))
+	if linked == nil || !hadPublicACL(linked) {
 		return err
 	}
 	receipt := formatReceiptKey(publishedPrefix, name.Bucket, name.Key, versions[0].FormatETag())

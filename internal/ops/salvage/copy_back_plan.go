@@ -251,10 +251,10 @@ func getOriginalETag(version *model.Object) string {
 // public ACL keeps aclHeader, so that the operator can publish it later.
 func buildOriginalAttributes(upload *model.Object, outcome Outcome) *model.Attributes {
 	attributes := &model.Attributes{
-		Headers: removeSalvageHeaders(upload.Attributes.Headers), Tags: upload.Attributes.Tags,
-		IsPublic: hadPublicACL(upload) && outcome == OutcomeCopied,
+		Headers: replaceHeaderPrefix(upload.Attributes.Headers, escapedPrefix, metadataPrefix),
+		Tags:    upload.Attributes.Tags, IsPublic: hadPublicACL(upload) && outcome == OutcomeCopied,
 	}
-	if outcome == OutcomeCopiedPrivate {
+	if outcome == OutcomeCopiedPrivate && findHeader(&model.Object{Attributes: *attributes}, aclHeader) == "" {
 		attributes.Headers = append(attributes.Headers, model.Pair{Name: aclHeader, Value: publicACL})
 	}
 	return attributes

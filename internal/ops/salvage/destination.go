@@ -29,6 +29,8 @@ const (
 	droppedHeader     = metadataPrefix + "dropped"
 	aclHeader         = metadataPrefix + "acl"
 	publicACL         = "public-read"
+	// escapedPrefix replaces metadataPrefix in the names of a client's own metadata.
+	escapedPrefix = metadataPrefix + "user-"
 )
 
 // Version is a version for a Writer to store.
@@ -78,9 +80,21 @@ func removeSalvageHeaders(headers []model.Pair) []model.Pair {
 	})
 }
 
+// replaceHeaderPrefix returns headers with newPrefix in place of oldPrefix, and without the others of salvage.
+func replaceHeaderPrefix(headers []model.Pair, oldPrefix, newPrefix string) (replaced []model.Pair) {
+	for _, header := range headers {
+		if suffix, hasPrefix := strings.CutPrefix(header.Name, oldPrefix); hasPrefix {
+			replaced = append(replaced, model.Pair{Name: newPrefix + suffix, Value: header.Value})
+		} else if !strings.HasPrefix(header.Name, metadataPrefix) {
+			replaced = append(replaced, header)
+		}
+	}
+	return replaced
+}
+
 // formatDestination returns the bucket and key under which an upload is salvaged.
 func (u *upload) formatDestination(bucket, key string) (string, string) {
-	if u.isFragmentCopy(bucket) {
+	if u.belongsToSalvageBucket(bucket) {
 		return bucket, key
 	}
 	if u.position == "" {
@@ -90,10 +104,14 @@ func (u *upload) formatDestination(bucket, key string) (string, string) {
 	return formatBucketName(fragmentBucketPrefix, bucket), shortenedKey + "/" + u.position
 }
 
-// isFragmentCopy reports whether an earlier salvage has written u, whose blob has the label bucket, as a fragment.
-func (u *upload) isFragmentCopy(bucket string) bool {
-	return u.last != nil && u.last.IsSalvageCopy && strings.HasPrefix(bucket, fragmentBucketPrefix) &&
-		decodeFragmentDescriptor(u.last.Summary.Attributes) != nil
+// belongsToSalvageBucket reports whether bucket, the label of the blobs of u, is one that salvage has created.
+// Fragments have such a label, and so have the versions that were re-encrypted in such a bucket.
+func (u *upload) belongsToSalvageBucket(bucket string) bool {
+	return u.last != nil && u.last.IsSalvageCopy &&
+		slices.ContainsFunc([]string{objectBucketPrefix, fragmentBucketPrefix, replacedBucketPrefix},
+			func(prefix string) bool { return strings.HasPrefix(bucket, prefix) }) &&
+		(findHeader(u.last.Summary, bucketHeader) != bucket ||
+			decodeFragmentDescriptor(u.last.Summary.Attributes) != nil)
 }
 
 // buildVersion keeps the upload's attributes, but never makes it public.
@@ -111,7 +129,7 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 			version.Attributes.Headers = summary.Attributes.Headers
 			return version
 		}
-		headers = removeSalvageHeaders(summary.Attributes.Headers)
+		headers = replaceHeaderPrefix(summary.Attributes.Headers, metadataPrefix, escapedPrefix)
 		addHeader(etagHeader, summary.FormatETag())
 		if summary.Attributes.IsPublic {
 			addHeader(aclHeader, publicACL)
@@ -149,11 +167,19 @@ func (u *upload) isSalvagedAs(version *model.Object) bool {
 	return findHeader(version, idHeader) == u.id
 }
 
-// markDroppedVersion records that the index has dropped the upload in lineage. The upload may be the copy of one
-// that an earlier restore has dropped.
-func markDroppedVersion(attributes *model.Attributes, lineage model.Lineage) {
+// formatDropID distinguishes the occasions on which the index can drop one upload: once in each lineage, and once
+// for each copy that salvage has made of it.
+func (u *upload) formatDropID(lineage model.Lineage) string {
+	if u.last != nil && u.last.IsSalvageCopy {
+		return fmt.Sprintf("%d-%016x", lineage, u.last.Transfer)
+	}
+	return fmt.Sprint(lineage)
+}
+
+// markDroppedVersion takes a result of formatDropID. The attributes may have an earlier one.
+func markDroppedVersion(attributes *model.Attributes, dropID string) {
 	headers := slices.DeleteFunc(slices.Clone(attributes.Headers), func(header model.Pair) bool {
 		return header.Name == droppedHeader
 	})
-	attributes.Headers = append(headers, model.Pair{Name: droppedHeader, Value: fmt.Sprint(lineage)})
+	attributes.Headers = append(headers, model.Pair{Name: droppedHeader, Value: dropID})
 }

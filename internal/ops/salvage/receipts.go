@@ -24,7 +24,7 @@ const (
 	salvagedPrefix = "salvaged/"
 	// copiedPrefix marks an upload that CopyBack has linked. Concurrent runs can salvage it a second time.
 	copiedPrefix = "copied/"
-	// linkedPrefix marks a version that CopyBack has created, and has the times of its upload as metadata.
+	// linkedPrefix marks a version that CopyBack has created, and has the times and the ACL of its upload.
 	linkedPrefix = "linked/"
 	// publishedPrefix marks a version that got its public ACL back. A client may have made it private since.
 	publishedPrefix = "published/"
@@ -87,10 +87,11 @@ func (s *salvager) listReceiptKeys(found *upload, bucket, key string) (keys []st
 	if first.hasSiblings() {
 		ids = append(ids, formatOrigin(first.descriptor))
 	}
-	for _, id := range ids {
-		// The dropped version may be the copy for which an earlier restore has left its receipt.
+	// The dropped version may be the copy for which an earlier run has left its receipt.
+	suffixes := []string{found.formatDropID(s.report.Lineage), fmt.Sprint(s.report.Lineage)}
+	for index, id := range ids {
 		if found.isDropped() {
-			id = fmt.Sprint(id, "/", s.report.Lineage)
+			id += "/" + suffixes[index]
 		}
 		keys = append(keys, formatReceiptKey(salvagedPrefix, bucket, key, id))
 	}
@@ -109,7 +110,7 @@ func formatLinkedKey(name ObjectName, version model.VersionID) string {
 // buildLinkedReceipt returns the receipt for the version that upload has become.
 func buildLinkedReceipt(name ObjectName, version model.VersionID, upload *model.Object) model.Object {
 	headers := slices.DeleteFunc(slices.Clone(upload.Attributes.Headers), func(header model.Pair) bool {
-		return header.Name != writtenAtHeader && header.Name != overdueHeader
+		return header.Name != writtenAtHeader && header.Name != overdueHeader && header.Name != aclHeader
 	})
 	return model.Object{Key: formatLinkedKey(name, version), Attributes: model.Attributes{Headers: headers}}
 }

@@ -354,8 +354,7 @@ func (s *salvager) writeUpload(
 	ctx context.Context, found *upload, bucketName, key string, salvagedVersions []*model.Object,
 ) error {
 	destinationName, destinationKey := found.formatDestination(bucketName, key)
-	destination, err := s.buckets.ensureOwnBucket(ctx,
-		model.Bucket{Name: destinationName, Versioning: model.VersioningEnabled})
+	destination, err := s.buckets.ensureOwnBucket(ctx, buildSalvageBucket(destinationName))
 	if err != nil {
 		return err
 	}
@@ -368,7 +367,7 @@ func (s *salvager) writeUpload(
 	}
 	version := found.buildVersion(destination.ID, bucketName, destinationKey)
 	if found.isDropped() {
-		markDroppedVersion(&version.Attributes, s.report.Lineage)
+		markDroppedVersion(&version.Attributes, found.formatDropID(s.report.Lineage))
 	}
 	version.Condition.IfAbsent = len(salvagedVersions) == 0 || salvagedVersions[0].IsDeleteMarker
 	if !version.Condition.IfAbsent {

@@ -48,10 +48,11 @@ func (t *Transaction) skipIDsOfEarlierLineages() {
 }
 
 // checkRestoredBlobs refuses a write whose content is blobs of the backup, which may have been collected since.
-// The end of the restore removes the versions and uploads that have such a blob.
+// A data node confirms a partition only if it has every blob that the index lists there.
 func (t *Transaction) checkRestoredBlobs(blobs []model.BlobRef) error {
 	for _, blob := range blobs {
-		if t.Format >= model.Format4 && t.IsFromBackup(blob.ID.GetGeneration()) {
+		if t.Format >= model.Format4 && t.IsFromBackup(blob.ID.GetGeneration()) &&
+			t.PlacementMap.MeasureRedundancy(t.PlacementMap.LocateBlob(blob.ID)).CopyCount == 0 {
 			return model.Errorf(model.CodeUnavailable, "blob %s precedes the restore of the index, and may no longer "+
 				"exist; repeat the request after `photostore finish-restore`", blob.ID)
 		}

@@ -135,7 +135,7 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	if err != nil {
 		return result, err
 	}
-	if err := t.checkRestoredBlobs(t.listUnverifiedBlobs(object.Blobs)); err != nil {
+	if err := t.checkRestoredBlobs(object.Blobs); err != nil {
 		return result, err
 	}
 	if err := t.linkCompletionBlob(command, &object); err != nil {
