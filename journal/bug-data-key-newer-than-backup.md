@@ -17,4 +17,4 @@ on. The first key cannot wait, so a backup from before the first upload lacks it
 **Alternatives and wrong guesses.** Wrapping the new key under the former one would let the old backup open it, but also whoever has
 stolen the former key.
 
-**Test.** `TestRotatedDataKeySealsOnlyOnceABackupHoldsIt`.
+**Test.** `TestRotatedDataKeySealsOnlyOnceABackupHoldsIt`. `TestRestoreActivatesPendingDataKey` shows that a restore does not return to the former key.

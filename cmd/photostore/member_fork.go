@@ -167,7 +167,12 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.reportNewLineage(ctx)
+	if err := c.reportNewLineage(ctx); err != nil || c.JSON {
+		return err
+	}
+	fmt.Println("That time is the kept branch's last write. If it is after the rollback of the disks, the lost " +
+		"changes are older: repeat those since the state to which the disks returned.")
+	return nil
 }
 
 // planResolution returns the addresses of the named member and of the others, if it is safe to

@@ -198,7 +198,14 @@ func (x *Index) StartLineage(position model.AppliedPosition, kind model.RestoreK
 	if applied := x.GetPosition().Index; position.Index < applied {
 		return fmt.Errorf("start a lineage at log index %d: the backup has applied index %d", position.Index, applied)
 	}
-	err := x.runTransaction(position, func(t *apply.Transaction) { t.StartLineage(time.Now().UnixMilli(), kind) })
+	err := x.runTransaction(position, func(t *apply.Transaction) {
+		t.StartLineage(time.Now().UnixMilli(), kind)
+		if kind == model.RestoreUnknown {
+			t.EndBranchAtLastWrite()
+		} else {
+			t.ActivateRestoredKey()
+		}
+	})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package metanode
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -136,13 +137,19 @@ type witnessOutcome struct{ callErr, conflict error }
 func (w *witnessWriter) storeWitness(ctx context.Context, address string, state indexquery.State) witnessOutcome {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	for request := (wire.StoreWitnessRequest{State: state}); ; {
+	// The view and the witness are read one after the other. Each covers the commits that wait for the round.
+	request, expectedIndex := wire.StoreWitnessRequest{State: state}, min(state.Index, state.Witness.Index)
+	for {
 		stored, err := wire.MethodStoreWitness.Call(ctx, w.transport, address, &request)
 		if err != nil {
 			return witnessOutcome{callErr: err}
 		}
-		if err := w.node.group.CheckWitness(*stored); err != nil || stored.Index >= state.Witness.Index {
+		if err := w.node.group.CheckWitness(*stored); err != nil || stored.Index >= expectedIndex {
 			return witnessOutcome{conflict: err}
+		}
+		if *stored == request.CheckedWitness {
+			return witnessOutcome{callErr: fmt.Errorf("the data node at %s keeps log index %d, expected %d",
+				address, stored.Index, expectedIndex)}
 		}
 		request.CheckedWitness = *stored
 	}

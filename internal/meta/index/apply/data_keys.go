@@ -47,6 +47,15 @@ func (t *Transaction) addDataKey(command *indexcmd.AddDataKey) error {
 	return nil
 }
 
+// ActivateRestoredKey ends the wait of the newest key, which the restored backup holds.
+func (t *Transaction) ActivateRestoredKey() {
+	if keys := t.DataKeys.Keys; len(keys) > 0 && keys[len(keys)-1].AwaitsBackup {
+		key := keys[len(keys)-1]
+		key.AwaitsBackup = false
+		t.storeDataKey(key)
+	}
+}
+
 func (t *Transaction) storeDataKey(key model.DataKey) {
 	others := slices.DeleteFunc(slices.Clone(t.DataKeys.Keys),
 		func(other model.DataKey) bool { return other.ID == key.ID })

@@ -26,6 +26,7 @@ func (t *Transaction) selectTimestamp(clientTime int64) int64 {
 }
 
 // selectVersionTime returns the timestamp of a new version of key, which is not before that of its predecessor.
+// It also advances VersionTime.
 //
 // Conditional reads compare whole seconds, so a version that follows one from a faster clock gets a later
 // second. That happens only once in each second of the uptime, or a hot key's time would outrun the clocks.
@@ -33,6 +34,7 @@ func (t *Transaction) selectVersionTime(key keyState) int64 {
 	if t.Format < model.Format4 {
 		return t.batch.time
 	}
+	t.VersionTime = t.batch.time
 	previous := key.current
 	if previous == nil && t.batch.clientTime < t.MaxMarkerTime {
 		previous = t.findKeyVersion(key, model.LatestVersion)

@@ -64,6 +64,8 @@ type Header struct {
 
 	// MinTimestamp is the last indexcmd.Maintenance.LatestWallTime.
 	MinTimestamp int64 `cbor:"110,keyasint,omitempty"`
+	// VersionTime is the timestamp of the last batch that added a version, from model.Format4 on.
+	VersionTime int64 `cbor:"140,keyasint,omitempty"`
 	// UptimeSecondIndex is the log index at which Uptime last passed a whole second.
 	UptimeSecondIndex model.LogIndex `cbor:"111,keyasint,omitempty"`
 	// MaxMarkerTime bounds the timestamps of the delete markers.
