@@ -40,6 +40,25 @@ func TestOfferAfterInstallStartsNoSecondTransfer(t *testing.T) {
 	require.Equal(t, 1, learner.core.GetStatus().InstallCount)
 }
 
+func TestLearnerWithSlowDiskIsPromotedUnderSteadyWrites(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, learner := c.waitForLeader(), c.addEmptyNode()
+	learner.isDiskStalled = true
+	require.NoError(t, c.addMember(learner.core.GetReport()))
+	// Each write of the learner's log takes four ticks.
+	var writing []replica.AppendTask
+	c.waitUntil("the learner votes", func() bool {
+		c.startProposal(leader)
+		if c.tickCount%4 == 0 {
+			next := learner.appends
+			learner.appends = writing
+			c.executeAppends(learner)
+			writing, learner.appends = append(next, learner.appends...), nil
+		}
+		return leader.core.GetStatus().LearnerCount == 0
+	})
+}
+
 func TestLowDiskOfLearnerStopsNoUpload(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	leader, learner := c.waitForLeader(), c.addEmptyNode()

@@ -15,6 +15,10 @@ import (
 // MaxMemberCount is the size of the largest group.
 const MaxMemberCount = 9
 
+// maxPromotionLagTicks is how far a learner may trail the commits when it becomes a voter. Under steady writes it
+// always trails by its round trip and its sync.
+const maxPromotionLagTicks = 2 * ticksPerSecond
+
 // BeginBootstrap suspends an empty core and returns the first record of a new group, for
 // Storage.CreateGroup or Storage.RestoreGroup. peers are the reports of the other members, and base
 // is the last entry of the backup, if there is one. This member is the sole voter, and the others
@@ -174,7 +178,7 @@ func (c *Core) replaceMember(member model.Member, report wire.MemberReport) {
 	c.proposeMembers(members, ignoreResult)
 }
 
-// promoteLearner promotes one learner that holds everything that was committed a tick ago.
+// promoteLearner promotes one learner that holds everything that was committed at most maxPromotionLagTicks ago.
 func (c *Core) promoteLearner() {
 	for index, member := range c.record.Members {
 		if !member.IsLearner {
@@ -182,8 +186,11 @@ func (c *Core) promoteLearner() {
 		}
 		peer, progress := c.getPeer(member.ID), c.node.Status().Progress[member.ID]
 		isReplicating := progress.State == tracker.StateReplicate
-		hasCaughtUp := isReplicating && peer.previousCommit > 0 && progress.Match >= peer.previousCommit
-		peer.previousCommit = c.state.Commit
+		isRecent := peer.previousCommit > 0 && c.now-peer.previousCommitAt <= maxPromotionLagTicks
+		hasCaughtUp := isReplicating && isRecent && progress.Match >= peer.previousCommit
+		if hasCaughtUp || !isRecent {
+			peer.previousCommit, peer.previousCommitAt = c.state.Commit, c.now
+		}
 		if hasCaughtUp && c.isReachable(member.ID) && c.canChangeMembers() {
 			members := slices.Clone(c.record.Members)
 			members[index].IsLearner = false

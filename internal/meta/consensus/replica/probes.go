@@ -21,8 +21,9 @@ type peer struct {
 	// sentHeartbeatAt and answeredHeartbeatAt pace the heartbeats of a peer that has fallen behind.
 	sentHeartbeatAt, answeredHeartbeatAt int
 	report                               wire.MemberReport
-	// previousCommit is the leader's commit index at the previous tick.
-	previousCommit uint64
+	// previousCommit is the leader's commit index at previousCommitAt, which a learner must reach.
+	previousCommit   uint64
+	previousCommitAt int
 	// appliedIndex is from the peer's last response to this member as its leader.
 	appliedIndex uint64
 }
