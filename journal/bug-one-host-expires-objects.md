@@ -9,8 +9,10 @@ clock, the objects that it wrote were destroyed once it was corrected. After a s
 
 **Fix.** The leader reads every voter's clock once a second. Rules use a time that a majority has reached, and from format 4 on no timestamp is below
 a time that a majority has not passed. With all three members those are the median. With two that disagree, each bound errs towards keeping objects.
+After a stop of over a minute, the leader takes no change of objects until it has advanced those times.
 Taking the later of the leader's and the gateway's clock was rejected: one fast leader would date every object in the future.
 
 **Cost.** One small call to each member every second. A group of one member has no second opinion.
 
-**Tests.** `TestMinorityOfWrongClocksCannotAgeAnObject`, `TestTimestampTakesTheLaterOfTwoMembersClocks` and `TestSlowGatewayIsNotBelievedAfterALongStop`.
+**Tests.** `TestOnlyAClientsChangeAfterAStopWaitsForTheClock`,
+`TestMinorityOfWrongClocksCannotAgeAnObject`, `TestTimestampTakesTheLaterOfTwoMembersClocks` and `TestSlowGatewayIsNotBelievedAfterALongStop`.

@@ -115,6 +115,7 @@ func (s *simulation) restoreBackup(backup snapshot) {
 	record, err := first.core.BeginBootstrap(reports[1:], backup.record.Applied)
 	requireSuccess(err, "begin the restore")
 	requireSuccess(first.storage.RestoreGroup(record, model.RestoreBackup, nil), "restore the group")
+	first.logGrewAt = first.readMonotonicClock()
 	first.core.CompleteBootstrap(record)
 	s.waitUntil(s.checkMembers)
 	s.openCluster()

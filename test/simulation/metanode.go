@@ -48,6 +48,8 @@ type metaProcess struct {
 	core       *replica.Core
 	leadership *leadership
 	arrivals   arrivals.Table
+	// logGrewAt is that of consensus.Node.
+	logGrewAt time.Time
 
 	appends          []replica.AppendTask
 	applies          []replica.ApplyTask
@@ -100,6 +102,7 @@ func (s *simulation) findMetaNode(name string) *metaNode {
 
 func (s *simulation) startMetaNode(node *metaNode) {
 	m := &metaProcess{process: s.startProcess(node.host), node: node}
+	m.logGrewAt = m.readMonotonicClock()
 	logger := s.newLogger(node.name)
 	var err error
 	m.index, err = index.Open(index.Config{
@@ -180,8 +183,12 @@ func (m *metaProcess) dispatchOutput() {
 
 func (m *metaProcess) sendEnvelope(envelope replica.Envelope) {
 	receiver := m.findMetaNode(envelope.Address)
-	m.sendMessage(receiver.host,
-		func() { receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message)) }, nil)
+	m.sendMessage(receiver.host, func() {
+		if replica.CarriesLogEntries(envelope.Message) {
+			receiver.running.logGrewAt = receiver.running.readMonotonicClock()
+		}
+		receiver.running.core.Step(m.host.name, proto.CloneOf(envelope.Message))
+	}, nil)
 }
 
 // drawDiskDelay returns the duration of a write that cannot start before stalledUntil.
@@ -244,6 +251,7 @@ func (m *metaProcess) fetchSnapshot(source *metaNode) {
 				_, err := vfs.Clone(received.response.files, m.node.disk, checkpointDirectory, staged, vfs.CloneSync)
 				requireSuccess(err, "stage a checkpoint")
 			}
+			m.logGrewAt = m.readMonotonicClock()
 			m.core.CompleteFetch(received.response.record, received.err)
 		})
 }
@@ -287,6 +295,8 @@ func (m *metaProcess) handleRead(request *wire.ReadRequest, respond func(*wire.R
 
 func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
 	m.core.ObserveWitness(request.Witness)
+	m.arrivals.BeginTerm(m.core.GetStatus().Term, m.logGrewAt)
+	m.logGrewAt = m.readMonotonicClock()
 	batch, clock := m.arrivals.AdmitBatch(m.core.GetStatus().Term, m.readMonotonicClock(), request.Batch,
 		request.Timing)
 	m.core.Propose(batch, func(result []byte, _ model.LogIndex, err error) {

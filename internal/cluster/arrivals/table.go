@@ -39,6 +39,9 @@ const scopesPerGeneration = 1 << 18
 type Timing struct {
 	Arrivals []Arrival `cbor:"1,keyasint,omitempty"`
 	Claims   []Claim   `cbor:"2,keyasint,omitempty"`
+	// A leader of a release before 0.4.0 ignores the remaining fields.
+	SignedChanges []SignedChange `cbor:"3,keyasint,omitempty"`
+	LateCommands  []LateCommand  `cbor:"4,keyasint,omitempty"`
 }
 
 // Arrival says that a request which changes Scope had arrived Age before the attempt was sent.
@@ -63,6 +66,7 @@ type Table struct {
 	current, previous generation
 	// horizon bounds the arrivals that neither generation has.
 	horizon time.Duration
+	dates   signingDates
 }
 
 type generation struct {
@@ -70,14 +74,19 @@ type generation struct {
 	lastArrival     time.Duration
 }
 
+// BeginTerm starts the clock of term, unless it runs. The requests of all earlier terms had arrived by origin.
+// The earlier that is, the more of the requests that waited for an election can be exempted.
+func (t *Table) BeginTerm(term uint64, origin time.Time) {
+	if t.clock.term != term || t.clock.origin.IsZero() {
+		*t = Table{clock: Clock{term, origin}, dates: t.dates}
+	}
+}
+
 // AdmitBatch returns the encoded batch to propose, and the clock for the response. The caller passes
 // every batch that it proposes in the Raft term, in log order. timing is nil for a client of a release
 // before 0.3.0.
 func (t *Table) AdmitBatch(term uint64, now time.Time, batch []byte, timing *Timing) ([]byte, Clock) {
-	if t.clock.term != term || t.clock.origin.IsZero() {
-		// The entries of earlier terms arrived before the new clock's zero.
-		*t = Table{clock: Clock{term, now}}
-	}
+	t.BeginTerm(term, now)
 	elapsed := t.clock.Read(now).Elapsed
 	if timing == nil {
 		t.horizon = elapsed

@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"errors"
+	"slices"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
@@ -60,7 +61,11 @@ func (c *Core) FinishBatch(batch *CommitBatch, attempts LeaderAttempts, response
 	if err == nil && response.LeaderTime.Term != 0 {
 		reading = &clockReading{response.LeaderTime, c.environment.ReadMonotonicClock()}
 	}
-	c.releaseBatch(batch, c.completeProposals(batch, result, reading, err))
+	var supersededPositions []int
+	if err == nil {
+		supersededPositions = response.SupersededPositions
+	}
+	c.releaseBatch(batch, c.completeProposals(batch, result, reading, supersededPositions, err))
 }
 
 func (c *Core) releaseBatch(batch *CommitBatch, retries []*Proposal) {
@@ -78,7 +83,7 @@ func (c *Core) releaseBatch(batch *CommitBatch, retries []*Proposal) {
 
 // completeProposals completes the batch's proposals, except those that it returns to be sent again.
 func (c *Core) completeProposals(
-	batch *CommitBatch, result *indexcmd.BatchResult, reading *clockReading, err error,
+	batch *CommitBatch, result *indexcmd.BatchResult, reading *clockReading, supersededPositions []int, err error,
 ) []*Proposal {
 	built, sent, retries := batch.built, batch.sent, batch.postponed
 	if model.CodeOf(err) == model.CodeConflict {
@@ -100,6 +105,9 @@ func (c *Core) completeProposals(
 			retries = append(retries, pending)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
 			pending.complete(outcome)
+		case slices.Contains(supersededPositions, index):
+			c.delayedConflicts.Inc()
+			pending.complete(indexcmd.CommandResult{Error: errSuperseded})
 		case pending.recordConflict(reading), pending.startBackdating(c.GetState().Format):
 			c.conflicts.Inc()
 			retries = append(retries, pending)

@@ -21,6 +21,10 @@ func getTestTime(milliseconds int) time.Time {
 	return testOrigin.Add(time.Duration(milliseconds) * time.Millisecond)
 }
 
+func newTiming(start time.Time) RequestTiming {
+	return RequestTiming{ArrivedAt: start, DelayStart: start}
+}
+
 func newTimedProposal(arrivalMilliseconds, delayStartMilliseconds int) *Proposal {
 	timed := newDeleteProposal("hot")
 	timed.timing = RequestTiming{
@@ -84,7 +88,7 @@ func TestDelayedCommandCarriesOldIndexAndItsConflictIsFinal(t *testing.T) {
 	_, err := client.RefreshState(t.Context())
 	require.NoError(t, err)
 	start := time.Now().Add(-MaxUndetectedDelay)
-	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(start)}
 	client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, model.Format2 }))
 
 	_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
@@ -106,7 +110,7 @@ func TestConflictIsNeverFinalInFormat1(t *testing.T) {
 		return newBatchResult(indexcmd.CommandResult{}), nil
 	}
 	start := time.Now().Add(-time.Second)
-	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(start)}
 	_, err := startFakeGroup(t, group).CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 	require.NoError(t, err)
 }
@@ -130,7 +134,7 @@ func TestCommandOfFullBatchIsSentAgainEvenIfDelayed(t *testing.T) {
 		return newBatchResult(indexcmd.CommandResult{Version: 5}), nil
 	}
 	start := time.Now().Add(-time.Second)
-	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: RequestTiming{start, start}}
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(start)}
 	result, err := startFakeGroup(t, group).CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 	require.NoError(t, err)
 	require.EqualValues(t, 5, result.Version)

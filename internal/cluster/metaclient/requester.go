@@ -25,6 +25,7 @@ type RequestTiming struct {
 	// DelayStart is the earliest time from which the client may have waited for the store: the end
 	// of the request, or earlier if the gateway left its bytes unread.
 	DelayStart time.Time
+	Signing    Signing
 }
 
 // NoRequester is the Requester of a command that no S3 client can abandon.

@@ -247,6 +247,7 @@ func (h *Handler) verifySignature(r *request) error {
 	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
 		return err
 	}
+	r.attachSigning()
 	r.markAuthenticated()
 	return r.checkVersion2Coverage()
 }

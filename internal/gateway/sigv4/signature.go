@@ -68,6 +68,9 @@ type Signature struct {
 	key *signingKey
 }
 
+// GetSigningTime returns the date that the signature covers, on the signer's clock.
+func (s *Signature) GetSigningTime() time.Time { return s.signedAt }
+
 // ParseRequest returns the signature in the Authorization header or the query string of request,
 // or nil if the request is anonymous.
 func ParseRequest(request *http.Request) (*Signature, error) {

@@ -132,7 +132,7 @@ func (n *Node) createGroup(
 			n.stop(err)
 			return err
 		}
-		if err := n.updateCore(func(core *replica.Core) { core.CompleteBootstrap(record) }); err != nil {
+		if err := n.extendLog(func(core *replica.Core) { core.CompleteBootstrap(record) }); err != nil {
 			return err
 		}
 		isFormed := func(status Status) bool { return status.Leader != "" && status.LearnerCount == 0 }

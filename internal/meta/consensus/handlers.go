@@ -59,7 +59,11 @@ func withAdminTimeout[Request, Response any](
 }
 
 func (n *Node) handleStep(request *wire.RaftMessage, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
-	err := n.updateCore(func(core *replica.Core) { core.Step(request.SenderAddress, request.Message) })
+	update := n.updateCore
+	if replica.CarriesLogEntries(request.Message) {
+		update = n.extendLog
+	}
+	err := update(func(core *replica.Core) { core.Step(request.SenderAddress, request.Message) })
 	responder.Respond(nil, nil, err)
 }
 

@@ -101,6 +101,8 @@ type Node struct {
 	prefetchedIndex model.LogIndex
 	// stopChecksum cancels the checksum in progress and waits for it.
 	stopChecksum func()
+	// logGrewAt is a time by which this member had received every proposal in its log.
+	logGrewAt time.Time
 
 	// stagedMutex is held while the staged directory is written.
 	stagedMutex sync.Mutex
@@ -139,6 +141,7 @@ func Open(config Config) (*Node, error) {
 		applies:      newWorkQueue[replica.ApplyTask](),
 		prefetches:   newWorkQueue[model.Proposal](),
 		stopChecksum: func() {},
+		logGrewAt:    time.Now(),
 
 		verificationSlot: make(chan struct{}, 1),
 	}
@@ -276,9 +279,20 @@ func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, model.LogIndex
 
 // ProposeInOrder is Propose for data that depends on the proposals before it. The calls of buildData get
 // the current term, never overlap, and are in the order of the log. They must not block.
-func (n *Node) ProposeInOrder(ctx context.Context, buildData func(term uint64) []byte) ([]byte, model.LogIndex, error) {
+// Every earlier proposal in the log had reached this member by logGrewAt.
+func (n *Node) ProposeInOrder(
+	ctx context.Context, buildData func(term uint64, logGrewAt time.Time) []byte,
+) ([]byte, model.LogIndex, error) {
 	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) {
-		core.Propose(buildData(n.status.Load().Term), done)
+		core.Propose(buildData(n.status.Load().Term, n.logGrewAt), done)
+	})
+}
+
+// extendLog is updateCore for an update that may add proposals to the log.
+func (n *Node) extendLog(update func(*replica.Core)) error {
+	return n.updateCore(func(core *replica.Core) {
+		update(core)
+		n.logGrewAt = time.Now()
 	})
 }
 
@@ -292,7 +306,7 @@ func (n *Node) awaitProposal(
 	}
 	outcomes := make(chan outcome, 1)
 	done := func(result []byte, index model.LogIndex, err error) { outcomes <- outcome{result, index, err} }
-	if err := n.updateCore(func(core *replica.Core) { submit(core, done) }); err != nil {
+	if err := n.extendLog(func(core *replica.Core) { submit(core, done) }); err != nil {
 		return nil, 0, err
 	}
 	select {

@@ -147,7 +147,7 @@ func (n *Node) fetchSnapshot(address string) {
 		record, err = replica.DecodeRecord(fetched.Position)
 	}
 	// A stopped node resumes the transfer after its restart.
-	_ = n.updateCore(func(core *replica.Core) { core.CompleteFetch(record, err) })
+	_ = n.extendLog(func(core *replica.Core) { core.CompleteFetch(record, err) })
 }
 
 // runAsWorker runs work, which uses the storage, unless the node has stopped. Close waits for it.

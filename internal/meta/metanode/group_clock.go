@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
@@ -16,6 +17,7 @@ import (
 const (
 	clockPollInterval = time.Second
 	clockPollTimeout  = 500 * time.Millisecond
+	maxIndexTimeLag   = time.Minute
 	// clockWaitInterval separates the checks whether a term's first poll has ended.
 	clockWaitInterval = 5 * time.Millisecond
 )
@@ -43,6 +45,16 @@ func newGroupClock(measuredAt time.Time, readings []int64, voterCount int) *grou
 func (c *groupClock) readBounds(now time.Time) (earliest, latest time.Time) {
 	elapsed := now.Sub(c.measuredAt)
 	return time.UnixMilli(c.earliest).Add(elapsed), time.UnixMilli(c.latest).Add(elapsed)
+}
+
+func isClockAdvance(command indexcmd.Command) bool {
+	return command.Maintenance != nil && command.Maintenance.AdvanceClock != nil
+}
+
+// needsClockAdvance reports whether request changes objects while the index's time is still that from before
+// a stop of the cluster. A slow gateway's timestamps would then be believed.
+func needsClockAdvance(request *wire.CommitRequest, indexTime, now time.Time) bool {
+	return request.Timing != nil && len(request.Timing.Arrivals) > 0 && now.Sub(indexTime) > maxIndexTimeLag
 }
 
 func handleReadClock(context.Context, *rpc.Empty) (*wire.ClockReading, error) {

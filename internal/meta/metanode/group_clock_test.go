@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/arrivals"
+	"photostore/internal/cluster/wire"
 )
 
 func TestMinorityOfWrongClocksCannotAgeAnObject(t *testing.T) {
@@ -27,4 +30,13 @@ func TestMinorityOfWrongClocksCannotAgeAnObject(t *testing.T) {
 		require.Equal(t, test.latest+1000, latest.UnixMilli(), "%+v", test)
 	}
 	require.Nil(t, newGroupClock(now, []int64{fast}, 3))
+}
+
+func TestOnlyAClientsChangeAfterAStopWaitsForTheClock(t *testing.T) {
+	now := time.Now()
+	change := &wire.CommitRequest{Timing: &arrivals.Timing{Arrivals: make([]arrivals.Arrival, 1)}}
+	require.True(t, needsClockAdvance(change, now.Add(-time.Hour), now))
+	require.False(t, needsClockAdvance(change, now.Add(-5*time.Second), now), "an election is no stop")
+	maintenance := &wire.CommitRequest{Timing: &arrivals.Timing{}}
+	require.False(t, needsClockAdvance(maintenance, now.Add(-time.Hour), now))
 }

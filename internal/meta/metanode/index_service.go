@@ -77,12 +77,19 @@ func (b *responseBudget) admitObject(object **model.Object, resultErr **model.Er
 
 func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	n.group.ObserveWitness(request.Witness)
+	_, indexTime := n.index.GetAppliedTime()
+	if !n.hasAdvancedClock.Load() && needsClockAdvance(request, indexTime, time.Now()) {
+		return nil, model.Errorf(model.CodeNotLeader, "this metadata node has not advanced the cluster's clock yet")
+	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	placementMap := n.index.GetMap()
 	var clock arrivals.Clock
-	result, _, err := n.group.ProposeInOrder(ctx, func(term uint64) (batch []byte) {
+	var supersededPositions []int
+	result, _, err := n.group.ProposeInOrder(ctx, func(term uint64, logGrewAt time.Time) (batch []byte) {
+		n.arrivals.BeginTerm(term, logGrewAt)
 		batch, clock = n.arrivals.AdmitBatch(term, time.Now(), request.Batch, request.Timing)
+		batch, supersededPositions = n.arrivals.RefuseSuperseded(batch, request.Timing)
 		return batch
 	})
 	if request.Operator != "" {
@@ -101,6 +108,7 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	}
 	return &wire.CommitResponse{
 		State: n.addGroupStatus(n.index.GetState()), Result: result, LeaderTime: clock.Read(time.Now()),
+		SupersededPositions: supersededPositions,
 	}, nil
 }
 

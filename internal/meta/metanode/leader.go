@@ -2,6 +2,7 @@ package metanode
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		n.controller.Store(nil)
 		duties.Wait()
 		term.client.Close()
+		n.hasAdvancedClock.Store(false)
 	}
 }
 
@@ -67,10 +69,9 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 			return clockWaitInterval
 		}
 		commands := append(planner.Plan(time.Since(start), earliest), n.planIDKey()...)
-		for _, command := range commands {
-			if step := command.Maintenance; step != nil && step.AdvanceClock != nil {
-				step.LatestWallTime = latest.UnixMilli()
-			}
+		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
+			commands[position].Maintenance.LatestWallTime = latest.UnixMilli()
+			defer n.hasAdvancedClock.Store(true)
 		}
 		if update := n.planIndexFull(); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})

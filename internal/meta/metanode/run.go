@@ -61,6 +61,8 @@ type node struct {
 	logger *slog.Logger
 	// arrivals is used only inside group.ProposeInOrder.
 	arrivals arrivals.Table
+	// hasAdvancedClock is set once this node has done so in the term that it leads.
+	hasAdvancedClock atomic.Bool
 	// listings has a unit for each listing that is being read.
 	listings *semaphore.Weighted
 	// erasure is a copy of the newest progress, or nil just after the start.

@@ -1,0 +1,22 @@
+# Writes that had waited for an election got a needless 503
+
+**Found by** the developers, and again by the independent stress test and the test of request histories.
+
+**How it showed.** Across 30 restarts of all processes, 81 writes got "would undo a newer one", although each key had one client and no bucket had changed.
+
+**Cause.** A new leader has no arrival times for its log, and assumed that all of it had arrived just before its first batch. It therefore exempted no
+request that had waited for the election. A gateway that has just started knows no log index, so even the bucket's creation conflicts.
+
+**Fix.** The member notes when it last received a log entry, or else when it started. Every request in its log had arrived by then, so the term's clock starts there.
+The first attempt counted the messages of reads too, which use the same field, and so exempted nothing.
+
+**Cost.** One reading of the clock for each appended message.
+
+**What remains.** A write whose 250 ms ended before the new leader's last entry, or before its process started, can still be refused. Only wall clocks could
+date the stored log, and a wrong one would then break I6.
+
+A large write also still gets 503 if the key's tags or ACL change meanwhile. Behind a proxy that change may come from the write's own client, after it has given up,
+so the write must not follow it. It cannot precede it either: a reader may have seen the new tags on the old content. The refusal is the only safe answer.
+
+**Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`. `TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds` and
+`TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.

@@ -1,0 +1,61 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/test/harness"
+	"photostore/test/knownbug"
+)
+
+// commitDelayedPut commits a PUT that arrived at arrivedAt, through a client that knew no log index then.
+func commitDelayedPut(t *testing.T, cluster *harness.Cluster, bucket, key string, arrivedAt time.Time) error {
+	client := cluster.ConnectMetadata()
+	var resolution metaclient.Resolution
+	harness.WaitUntil(t, func() (err error) {
+		resolution, err = client.Resolve(t.Context(), "", bucket, "", model.LatestVersion)
+		return err
+	})
+	_, err := client.CommitFor(t.Context(), waitingRequester{arrivedAt}, indexcmd.Command{
+		PutObject: &indexcmd.PutObject{Bucket: resolution.Bucket.ID, Object: model.Object{Key: key}},
+	})
+	return err
+}
+
+func TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3, GatewayCount: 1})
+	bucket, leader := cluster.CreateBucket("photos"), cluster.GetStatus().Leader
+	followers := slices.DeleteFunc(cluster.ListNames(harness.RoleMeta),
+		func(name string) bool { return name == leader })
+	// Only the other follower has the write, so it wins the election.
+	cluster.Kill(followers[0])
+	abandonedAt := time.Now()
+	time.Sleep(2 * metaclient.MaxUndetectedDelay)
+	bucket.PutRandomObject("photo", 100)
+	cluster.Kill(leader)
+	time.Sleep(metaclient.MaxUndetectedDelay)
+	arrivedAt := time.Now()
+	time.Sleep(2 * metaclient.MaxUndetectedDelay)
+	cluster.Start(followers[0])
+	require.ErrorContains(t, commitDelayedPut(t, cluster, bucket.Name, "photo", abandonedAt), "would undo a newer one")
+	require.NoError(t, commitDelayedPut(t, cluster, bucket.Name, "photo", arrivedAt))
+}
+
+// The restarted member cannot know that its log is older than the request.
+func TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	bucket := cluster.CreateBucket("photos")
+	cluster.Kill("meta-1")
+	arrivedAt := time.Now()
+	time.Sleep(2 * metaclient.MaxUndetectedDelay)
+	cluster.Start("meta-1")
+	knownbug.ExpectFailure(t, commitDelayedPut(t, cluster, bucket.Name, "photo", arrivedAt))
+}
