@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 // startProxyForHandlers runs a shipped configuration in front of two handlers. A nil handler is a stopped
@@ -154,4 +155,34 @@ func TestHAProxyAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
 		"PUT /missing/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: 100000\r\nExpect: 100-continue\r\n\r\n")
 	require.Equal(t, http.StatusNotFound, response.status)
 	require.True(t, response.isClosing)
+}
+
+func TestHAProxyPassesAllMetadataFields(t *testing.T) {
+	sendFields := func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/photos/key" {
+			return
+		}
+		for index := range 1050 {
+			writer.Header().Set(fmt.Sprintf("x-amz-meta-%x", index), "")
+		}
+	}
+	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, sendFields, sendFields)
+	require.Equal(t, http.StatusOK, setup.sendInOneWrite("GET /photos/key HTTP/1.1\r\nHost: proxy\r\n\r\n").status)
+}
+
+// After such a failed write, AWS CLI 2.36 fails its retries too, and omits the file without an error.
+func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
+	crashDuringUpload := func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			panic(http.ErrAbortHandler)
+		}
+	}
+	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, crashDuringUpload, crashDuringUpload)
+	connection, err := net.Dial("tcp", setup.httpAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	const size = 64 << 20
+	_, err = fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%s",
+		size, make([]byte, size))
+	knownbug.ExpectFailure(t, err)
 }

@@ -59,6 +59,8 @@ func (c client) sendRawRequest(request rawRequest) reply {
 	_, host, _ := strings.Cut(c.endpoint, "://")
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s %s HTTP/1.1\r\nHost: %s\r\n", request.method, request.formatTarget(), host)
+	// The sender is not the client that resets the bucket, whose later dates would supersede a repeated signature.
+	text.WriteString("X-Forwarded-For: 192.0.2.1\r\n")
 	for _, header := range request.header {
 		fmt.Fprintf(&text, "%s: %s\r\n", header.name, header.value)
 	}
