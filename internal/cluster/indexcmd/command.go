@@ -212,6 +212,8 @@ type DeleteObject struct {
 	Target    ObjectKey       `cbor:"1,keyasint"`
 	Version   model.VersionID `cbor:"2,keyasint,omitempty"`
 	Condition Condition       `cbor:"3,keyasint,omitzero"`
+	// IsLost counts the version in model.Settings.LostVersionCount. It is ignored before model.Format4.
+	IsLost bool `cbor:"20,keyasint,omitempty"`
 }
 
 // UpdateObject replaces the given attributes of an existing version.

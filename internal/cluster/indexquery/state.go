@@ -24,6 +24,8 @@ type State struct {
 	IDKey        model.IDKey `cbor:"40,keyasint,omitzero"`
 	// IsClosed is model.Settings.IsClosed.
 	IsClosed bool `cbor:"55,keyasint,omitempty"`
+	// LostVersionCount is model.Settings.LostVersionCount.
+	LostVersionCount int64 `cbor:"91,keyasint,omitempty"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

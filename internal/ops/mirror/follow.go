@@ -85,6 +85,7 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		m.recordBuckets(s, u, sources)
 		if s.FollowedAt == 0 {
 			s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, time.Now().UnixMilli()
+			s.LostVersionCount = sourceState.LostVersionCount
 		}
 	})
 }
@@ -221,5 +222,6 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 		m.recordBuckets(s, u, sources)
 		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
 		s.GapEndedAt = time.Now().UnixMilli()
+		s.LostVersionCount = min(s.LostVersionCount, sourceState.LostVersionCount) // A restore can lower it.
 	})
 }

@@ -34,14 +34,34 @@ func (m *mirror) beginHold(reason string) error {
 	defer m.holdMutex.Unlock()
 	m.Logger.Warn("the mirror changes no existing object until `photostore mirror accept`",
 		"reason", reason, "held_keys", filepath.Join(m.Directory, HeldKeysFile))
-	// The acceptance of an earlier hold must not end this one, even after a power loss.
-	if err := os.RemoveAll(filepath.Join(m.Directory, acceptedFile)); err != nil {
+	// The acceptance of an earlier hold must not end this one, even after a power loss. Its lines are needed
+	// while any of its changes is still held.
+	var err error
+	acceptedPath := filepath.Join(m.Directory, acceptedFile)
+	if _, counts := m.queue.getState(); counts.TaskCounts[laneHeld] > 0 {
+		err = os.Rename(acceptedPath, filepath.Join(m.Directory, HeldKeysFile))
+	} else {
+		err = os.Remove(acceptedPath)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := errors.Join(m.appendHeldKeys(nil), fsync.SyncDirectory(vfs.Default, m.Directory)); err != nil {
 		return err
 	}
 	return m.queue.updateState(func(s *state, _ *update) { s.HoldReason = reason })
+}
+
+// holdForLostVersions begins a hold, because the destination may have the last copy of a version that the source
+// has dropped. It returns the new state.
+func (m *mirror) holdForLostVersions(lostVersionCount int64) (state, error) {
+	err := m.beginHold("the source has dropped versions whose bytes it had lost")
+	if err == nil {
+		err = m.queue.updateState(
+			func(s *state, _ *update) { s.LostVersionCount = max(s.LostVersionCount, lostVersionCount) })
+	}
+	stored, _ := m.queue.getState()
+	return stored, err
 }
 
 // recordHeldChange tells the operator what the mirror would do to a key.

@@ -19,6 +19,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,9 +141,17 @@ func (m *mirror) run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (m *mirror) recordFailure(err error) {
-	m.lastFailure.Store(&failure{err.Error(), time.Now()})
-	m.failureLog.Do(func() { m.Logger.Warn("the mirror will retry after a failure", "error", err) })
+// recordFailure passes attributes only to the log. The report omits them and any URL, because the source's index
+// would keep a key after its deletion.
+func (m *mirror) recordFailure(err error, attributes ...any) {
+	message := err.Error()
+	if request, hasURL := errors.AsType[*url.Error](err); hasURL {
+		message = strings.ReplaceAll(message, request.Error(), request.Err.Error())
+	}
+	m.lastFailure.Store(&failure{message, time.Now()})
+	m.failureLog.Do(func() {
+		m.Logger.Warn("the mirror will retry after a failure", append(attributes, "error", err)...)
+	})
 }
 
 // repeatUntilSuccess fails only if ctx ends, or with the configurationError of action.

@@ -45,7 +45,8 @@ type mockSites struct {
 	report              model.MirrorReport
 	isUnreachable       bool
 	// writeStatus, unless zero, answers every write.
-	writeStatus int
+	writeStatus         int
+	failsObjectRequests bool
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -116,7 +117,7 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	key, isObject := strings.CutPrefix(request.URL.Path, "/photos/")
 	content, exists := s.destination[key]
 	switch {
-	case s.isUnreachable:
+	case s.isUnreachable, s.failsObjectRequests && isObject:
 		return nil, errors.New("connection refused")
 	case !isObject && request.Method == http.MethodPut:
 		s.destination = map[string]string{}

@@ -25,6 +25,8 @@ type state struct {
 	ScanCoversAfter int64 `cbor:"8,keyasint,omitempty"`
 	// GapEndedAt follows every change that the mirror has missed in the log.
 	GapEndedAt int64 `cbor:"9,keyasint,omitempty"`
+	// LostVersionCount is the highest indexquery.State.LostVersionCount that needs no further hold.
+	LostVersionCount int64 `cbor:"10,keyasint,omitempty"`
 }
 
 type bucketState struct {

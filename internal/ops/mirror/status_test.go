@@ -151,3 +151,33 @@ func TestReportCountsRechecksUntilALateWriteIsImpossible(t *testing.T) {
 		})
 	})
 }
+
+func TestSecondHoldListsTheChangesThatAreStillHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		require.NoError(t, m.beginHold("a test"))
+		s.changeAndWait("photo", "")
+		synctest.Wait()
+		require.NoError(t, AcceptSource(m.Directory))
+		require.NoError(t, m.beginHold("another test"))
+		lines, err := os.ReadFile(filepath.Join(m.Directory, HeldKeysFile))
+		require.NoError(t, err)
+		require.Contains(t, string(lines), `"key":"photo"`)
+	})
+}
+
+func TestReportedErrorNamesNoKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.runLocked(func() { s.failsObjectRequests = true })
+		s.changeAndWait("Qz7kX2wV", "content")
+		s.changeAndWait("Qz7kX2wV", "")
+		report, err := m.buildReport()
+		require.NoError(t, err)
+		require.Contains(t, report.LastError, "connection refused")
+		require.NotContains(t, report.LastError, "Qz7kX2wV")
+	})
+}

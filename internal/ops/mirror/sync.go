@@ -146,7 +146,7 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		if err == nil || ctx.Err() != nil {
 			return result, err
 		}
-		s.recordFailure(fmt.Errorf("mirror %s/%q: %w", s.name.Bucket, s.name.Key, err))
+		s.recordFailure(fmt.Errorf("mirror an object of %s: %w", s.name.Bucket, err), "key", s.name.Key)
 		if attempt >= maxAttempts && !isOverload(err) {
 			return result, err
 		}
@@ -178,6 +178,11 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	stored, _ := s.queue.getState()
 	if !stored.followsHistory(resolution.State) {
 		return 0, errOtherLineage
+	}
+	if resolution.State.LostVersionCount > stored.LostVersionCount {
+		if stored, err = s.holdForLostVersions(resolution.State.LostVersionCount); err != nil {
+			return 0, err
+		}
 	}
 	if s.delayedAt, err = s.queue.readDeletion(s.name); err != nil {
 		return 0, err

@@ -143,7 +143,9 @@ func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses)
 			return err
 		}
 		if bucket != nil {
-			commands = append(commands, buildVersionDeletion(bucket, version.Object))
+			deletion := buildVersionDeletion(bucket, version.Object)
+			deletion.DeleteObject.IsLost = true
+			commands = append(commands, deletion)
 		}
 	}
 	return commitCommands(ctx, buckets.index, commands)

@@ -232,6 +232,9 @@ func (t *Transaction) deleteObject(
 	case row == nil:
 		return result, nil
 	}
+	if command.IsLost && t.Format >= model.Format4 {
+		t.Settings.LostVersionCount++
+	}
 	t.removeVersion(key, row)
 	result = describeVersion(&row.Object)
 	result.ModifiedAt = 0

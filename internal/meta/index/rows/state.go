@@ -110,18 +110,19 @@ func (s *State) LocateBlob(id model.BlobID) model.PartitionID {
 // BuildWireState returns what an answer tells its client about the state.
 func (s *State) BuildWireState() indexquery.State {
 	return indexquery.State{
-		Cluster:       s.Cluster,
-		Lineage:       s.Lineage,
-		Index:         s.Position.Index,
-		Epoch:         s.MapHeader.Epoch,
-		Generation:    s.Generation,
-		Floor:         s.GetFloor(),
-		ConfigVersion: s.ConfigVersion,
-		IDKey:         s.IDKey,
-		Format:        s.Format,
-		SealingKey:    s.DataKeys.GetSealingKey(),
-		IsClosed:      s.Settings.IsClosed,
-		DataKeyCount:  len(s.DataKeys.Keys),
+		Cluster:          s.Cluster,
+		Lineage:          s.Lineage,
+		Index:            s.Position.Index,
+		Epoch:            s.MapHeader.Epoch,
+		Generation:       s.Generation,
+		Floor:            s.GetFloor(),
+		ConfigVersion:    s.ConfigVersion,
+		IDKey:            s.IDKey,
+		Format:           s.Format,
+		SealingKey:       s.DataKeys.GetSealingKey(),
+		IsClosed:         s.Settings.IsClosed,
+		LostVersionCount: s.Settings.LostVersionCount,
+		DataKeyCount:     len(s.DataKeys.Keys),
 	}
 }
 

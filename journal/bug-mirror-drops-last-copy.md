@@ -1,0 +1,25 @@
+# The mirror deleted the last copy of an object that the source had lost
+
+**Found by** reading, in the independent test of the operator's tools.
+
+## How it showed
+
+`object drop-lost` removes the versions whose bytes are on no disk. The mirror sent that as an ordinary delete, to the one site that still had the object.
+
+## Cause
+
+The removal was a delete like a client's.
+
+## Fix
+
+From format 4 the index counts such removals, and each lookup carries the count. A mirror that sees it rise begins a hold before it acts on that lookup.
+
+**Cost:** the mirror replaces and deletes nothing until `mirror accept`.
+
+## Rejected
+
+A mark in the log entry alone is missed after a gap in the log.
+
+## Test
+
+`TestDroppedObjectKeepsItsCopy` in `test/mirror`.
