@@ -42,7 +42,9 @@ type fixture struct {
 	second    int
 	// clientClockError is added to the time of the next buckets.
 	clientClockError int
-	checksums        map[model.LogIndex]uint64
+	// leaderClockError is added to the next readings of the leader's clock, and followerClockError to the frames.
+	leaderClockError, followerClockError int
+	checksums                            map[model.LogIndex]uint64
 }
 
 func newFixture(t *testing.T, term uint64) *fixture {
@@ -91,16 +93,19 @@ func (f *fixture) runSeconds(count int) {
 		start := 1000 * f.second
 		f.second++
 		clock := &indexcmd.AdvanceClock{
-			Uptime: time.Duration(f.second) * time.Second, WallTime: getTestTime(start + 900).UnixMilli(),
+			Uptime:   time.Duration(f.second) * time.Second,
+			WallTime: getTestTime(start + 900 + f.leaderClockError).UnixMilli(),
 		}
 		bucket := &model.Bucket{Name: fmt.Sprint("bucket-", f.second)}
 		entries := []wire.LogEntry{
 			f.applyCommand(start+500+f.clientClockError, indexcmd.Command{CreateBucket: bucket}),
-			f.applyCommand(start+900, indexcmd.Command{Maintenance: &indexcmd.Maintenance{AdvanceClock: clock}}),
+			f.applyCommand(start+900+f.leaderClockError,
+				indexcmd.Command{Maintenance: &indexcmd.Maintenance{AdvanceClock: clock}}),
 		}
 		if f.writer != nil {
 			page := changelog.Page{Entries: entries, End: f.end}
-			require.NoError(f.t, f.writer.appendPage(page, getTestTime(start+1000), 3*time.Second))
+			receivedAt := getTestTime(start + 1000 + f.followerClockError)
+			require.NoError(f.t, f.writer.appendPage(page, receivedAt, 3*time.Second))
 		}
 	}
 }
@@ -124,6 +129,7 @@ func (f *fixture) addCheckpoint() {
 	encoded, err := json.Marshal(manifest)
 	require.NoError(f.t, err)
 	require.NoError(f.t, os.WriteFile(filepath.Join(directory, backupManifestName), encoded, fileMode))
+	require.NoError(f.t, writeChecksums(f.t.Context(), directory))
 }
 
 func readFile(t *testing.T, path string) []byte {

@@ -29,11 +29,16 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 	if err := current.getDamage(); err != nil {
 		f.Logger.Error("a checkpoint is damaged; writing a new one", "error", err)
 	} else if count := len(current.checkpoints); count > 0 {
-		f.checkpointAt.Store(current.checkpoints[count-1].createdAt.UnixMilli())
+		f.filesMutex.Lock()
+		f.setNewestCheckpoint(current.checkpoints[count-1])
+		f.filesMutex.Unlock()
 	}
 	var backoff wait.Backoff
-	wait.RunSteps(ctx, nil, func() time.Duration {
-		if err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention)); err != nil {
+	wait.RunSteps(ctx, f.checkpointWakeups, func() time.Duration {
+		f.filesMutex.Lock()
+		err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention))
+		f.filesMutex.Unlock()
+		if err != nil {
 			f.Logger.Warn("the archive has damaged or expired files", "error", err)
 		}
 		// The absolute value keeps a clock that was wrong from postponing the checkpoint.
@@ -47,6 +52,12 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 		backoff.Reset()
 		return 0
 	})
+}
+
+// setNewestCheckpoint requires filesMutex.
+func (f *follower) setNewestCheckpoint(newest storedCheckpoint) {
+	f.newestCheckpoint = newest
+	f.checkpointAt.Store(newest.createdAt.UnixMilli())
 }
 
 func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error) {
@@ -72,9 +83,14 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 	} else if record.Group != current.Group {
 		return changelog.ErrOtherHistory
 	}
+	if err := writeChecksums(ctx, partialDirectory); err != nil {
+		return err
+	}
+	f.filesMutex.Lock()
+	defer f.filesMutex.Unlock()
 	directory := joinNumberedPath(current.directory, checkpointPrefix, uint64(backup.Index))
 	// Without a new log entry, the checkpoint exists already. It is replaced only if it is damaged.
-	if _, err := readCreationTime(directory); err != nil {
+	if _, err := readCreationTime(directory); err != nil || f.checkpointAt.Load() == 0 {
 		if err := os.RemoveAll(directory); err != nil {
 			return err
 		}
@@ -85,7 +101,7 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 	if err := fsync.SyncDirectory(vfs.Default, current.directory); err != nil {
 		return err
 	}
-	f.checkpointAt.Store(backup.CreatedAt.UnixMilli())
+	f.setNewestCheckpoint(storedCheckpoint{directory, uint64(backup.Index), backup.CreatedAt})
 	f.Logger.Info("wrote a checkpoint; the archive can be restored", "log_index", backup.Index)
 	return nil
 }

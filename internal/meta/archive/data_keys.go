@@ -23,7 +23,7 @@ func (f *follower) runKeyActivation(ctx context.Context) {
 		case pendingKey == nil:
 			pendingKey, _ = keyring.FindPendingKey(ctx, f.Client)
 			foundAt = time.Now().UnixMilli()
-		case f.getRestorableTime() > foundAt && keyring.ActivateKey(ctx, f.Client, *pendingKey) == nil:
+		case f.verifyRestorableTime(ctx) > foundAt && keyring.ActivateKey(ctx, f.Client, *pendingKey) == nil:
 			pendingKey = nil
 		}
 	})

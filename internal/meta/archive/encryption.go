@@ -17,6 +17,11 @@ import (
 // agePrefix begins every encrypted file and frame, and no unencrypted one.
 const agePrefix = "age-encryption.org/"
 
+var (
+	errNoRecoveryKey    = errors.New("it is encrypted; pass --recovery-key")
+	errOtherRecoveryKey = errors.New("it is encrypted to another recovery key")
+)
+
 // PublicKey encrypts backups. It holds one or more recipients of the age format.
 type PublicKey struct {
 	recipients []age.Recipient
@@ -88,11 +93,11 @@ func openDecrypted(stored io.ReaderAt, storedSize int64, key *RecoveryKey) (*io.
 		return nil, err
 	}
 	if key == nil {
-		return nil, errors.New("it is encrypted; pass --recovery-key")
+		return nil, errNoRecoveryKey
 	}
 	reader, size, err := age.DecryptReaderAt(stored, storedSize, key.identities...)
 	if _, isOtherKey := errors.AsType[*age.NoIdentityMatchError](err); isOtherKey {
-		return nil, errors.New("it is encrypted to another recovery key")
+		return nil, errOtherRecoveryKey
 	} else if err != nil {
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,15 @@ type follower struct {
 	// currentAt is a time by which the log has every acknowledged change. checkpointAt is the creation of
 	// the chain's newest checkpoint. Both are in milliseconds since the Unix epoch, or zero.
 	currentAt, checkpointAt atomic.Int64
+	// checkpointWakeups has a token when the newest checkpoint was found damaged.
+	checkpointWakeups chan struct{}
+	// endChain makes followChain return its argument.
+	endChain context.CancelCauseFunc
+
+	// filesMutex guards the fields below, and is held while checkpoints or segments are added, verified or removed.
+	filesMutex       sync.Mutex
+	newestCheckpoint storedCheckpoint
+	verifier         verifier
 }
 
 // Follow keeps the archive current until ctx ends or its disk fails. It outlasts any failure of the cluster.
@@ -65,7 +75,10 @@ func Follow(ctx context.Context, config FollowConfig) error {
 		return fmt.Errorf("lock %s, which only one process may write: %w", config.Directory, err)
 	}
 	defer lock.Close()
-	f := &follower{FollowConfig: config, warnings: rate.Sometimes{Interval: warningInterval}}
+	f := &follower{
+		FollowConfig: config, warnings: rate.Sometimes{Interval: warningInterval},
+		checkpointWakeups: make(chan struct{}, 1),
+	}
 	current, err := f.openNewestChain(ctx)
 	for err == nil {
 		if err = f.followChain(ctx, current); isChainEnd(err) {
@@ -80,7 +93,8 @@ func Follow(ctx context.Context, config FollowConfig) error {
 }
 
 func isChainEnd(err error) bool {
-	return errors.Is(err, changelog.ErrOtherHistory) || errors.Is(err, changelog.ErrTruncated)
+	return errors.Is(err, changelog.ErrOtherHistory) || errors.Is(err, changelog.ErrTruncated) ||
+		errors.Is(err, errLogDamaged)
 }
 
 func (f *follower) openNewestChain(ctx context.Context) (*chain, error) {
@@ -172,8 +186,8 @@ func (f *follower) followChain(ctx context.Context, current *chain) error {
 	f.checkpointAt.Store(0)
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, f.endChain = context.WithCancelCause(ctx)
+	defer f.endChain(nil)
 	workers.Go(func() { f.runCheckpoints(ctx, current) })
 	workers.Go(func() { f.runReports(ctx) })
 	workers.Go(func() { f.runKeyActivation(ctx) })
@@ -181,7 +195,8 @@ func (f *follower) followChain(ctx context.Context, current *chain) error {
 		"encrypted", f.Writer.PublicKey != nil)
 	writer := &logWriter{chainRecord: current.chainRecord, directory: current.directory, publicKey: f.Writer.PublicKey}
 	defer writer.closeSegment()
-	return f.copyLog(ctx, writer)
+	err := f.copyLog(ctx, writer)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
@@ -215,21 +230,48 @@ func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
 	}
 }
 
-// getRestorableTime returns currentAt, or zero while checkpoints are missing or overdue.
-func (f *follower) getRestorableTime() int64 {
-	if time.Since(time.UnixMilli(f.checkpointAt.Load())) >= f.Retention+2*f.CheckpointInterval {
+// verifyRestorableTime returns currentAt if the files on the disk can restore it. It returns zero while
+// checkpoints are missing or overdue, and after it has found damage and requested a new checkpoint or chain.
+func (f *follower) verifyRestorableTime(ctx context.Context) int64 {
+	f.filesMutex.Lock()
+	defer f.filesMutex.Unlock()
+	currentAt := f.currentAt.Load()
+	if currentAt == 0 || time.Since(time.UnixMilli(f.checkpointAt.Load())) >= f.Retention+2*f.CheckpointInterval {
 		return 0
 	}
-	return f.currentAt.Load()
+	var stored archiveRecord
+	if recordPath := filepath.Join(f.Directory, archiveRecordName); readRecord(recordPath, &stored) != nil ||
+		stored != f.record {
+		f.Logger.Error("writing the archive's record again", "path", recordPath)
+		if err := writeRecord(recordPath, f.record); err != nil {
+			f.endChain(err)
+			return 0
+		}
+	}
+	switch err := f.verifier.verifyChain(ctx, loadChain(f.Directory, f.record.NewestChain), f.newestCheckpoint,
+		time.Now()); {
+	case ctx.Err() != nil:
+	case errors.Is(err, errLogDamaged):
+		f.endChain(err)
+	case err != nil:
+		f.Logger.Error("a checkpoint is damaged or has no checksums; writing a new one", "error", err)
+		f.checkpointAt.Store(0)
+		wait.Notify(f.checkpointWakeups)
+	default:
+		return currentAt
+	}
+	return 0
 }
 
 // runReports records up to when the archive can restore the index. It records nothing while checkpoints
 // are overdue, because the log then grows without a bound.
 func (f *follower) runReports(ctx context.Context) {
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		currentAt := f.getRestorableTime()
-		if currentAt == 0 || f.Client.GetState().Format < model.Format2 {
+		currentAt := f.verifyRestorableTime(ctx)
+		if currentAt == 0 {
 			return changelog.PollInterval
+		} else if f.Client.GetState().Format < model.Format2 {
+			return time.Second
 		}
 		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: currentAt}}
 		if _, err := f.Client.Commit(ctx, command); err != nil {

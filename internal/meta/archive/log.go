@@ -40,6 +40,8 @@ type frame struct {
 	Entries []byte `cbor:"2,keyasint"`
 	// ReceivedAt is when the entries were received, in milliseconds since the Unix epoch.
 	ReceivedAt int64 `cbor:"3,keyasint,omitempty"`
+	// Last is the last entry of the frame, for a reader without the recovery key. Release 0.3.0 omitted it.
+	Last model.Witness `cbor:"4,keyasint"`
 }
 
 // logWriter appends to a chain. It begins a new segment, so it never has to repair a torn one.
@@ -65,7 +67,7 @@ func (w *logWriter) appendPage(page changelog.Page, now time.Time, maxAge time.D
 	if err != nil {
 		return err
 	}
-	encoded := encodeFrame(frame{Previous: w.getEnd(), Entries: entries, ReceivedAt: now.UnixMilli()})
+	encoded := encodeFrame(frame{Previous: w.getEnd(), Entries: entries, ReceivedAt: now.UnixMilli(), Last: page.End})
 	if _, err := w.segment.Write(encoded); err != nil {
 		return err
 	}
@@ -145,7 +147,12 @@ type logScanner struct {
 	chain *chain
 	// recoveryKey is nil if the operator gave none.
 	recoveryKey *RecoveryKey
-	visit       func(previous model.Witness, entries []wire.LogEntry) error
+	// visit is nil for a scan that does not decode the entries.
+	visit func(previous model.Witness, entries []wire.LogEntry) error
+	// filterSegment, unless nil, skips each segment but the last by not calling scan.
+	filterSegment func(path string, lastIndex uint64, scan func() error) error
+	// receivedAt is the follower's clock when it received the last visited frame.
+	receivedAt time.Time
 	// position is the last visited entry. Its term is zero before the first frame.
 	position model.Witness
 }
@@ -169,10 +176,20 @@ func (s *logScanner) scanFrom(index uint64) error {
 		if len(starts) > 1 {
 			lastIndex = min(lastIndex, starts[1]-1)
 		}
-		if err := s.scanSegment(path, model.LogIndex(lastIndex)); errors.Is(err, errScanStopped) {
+		scan := func() error { return s.scanSegment(path, model.LogIndex(lastIndex)) }
+		var err error
+		if s.filterSegment != nil && lastIndex < endIndex {
+			err = s.filterSegment(path, lastIndex, scan)
+		} else {
+			err = scan()
+		}
+		if errors.Is(err, errScanStopped) {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if uint64(s.position.Index) < lastIndex {
+			s.position.Term, s.position.Index = 0, model.LogIndex(lastIndex)
 		}
 	}
 	return nil
@@ -192,13 +209,17 @@ func (s *logScanner) scanSegment(path string, lastIndex model.LogIndex) error {
 		} else if err != nil {
 			return fmt.Errorf("%s is damaged after log entry %d: %w", path, s.position.Index, err)
 		}
-		entries, err := s.decodeEntries(content)
+		entries, last, err := s.decodeEntries(content)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", path, err)
 		}
-		if !s.advancePosition(content.Previous, entries) {
+		if !s.advancePosition(content.Previous, last) {
 			return fmt.Errorf("the archive has forked: %s has entries of another log after entry %d",
 				path, s.position.Index)
+		}
+		s.receivedAt = time.UnixMilli(content.ReceivedAt)
+		if s.visit == nil {
+			continue
 		}
 		if err := s.visit(content.Previous, entries); err != nil {
 			return err
@@ -207,7 +228,10 @@ func (s *logScanner) scanSegment(path string, lastIndex model.LogIndex) error {
 	return nil
 }
 
-func (s *logScanner) decodeEntries(content frame) (entries []wire.LogEntry, err error) {
+func (s *logScanner) decodeEntries(content frame) (entries []wire.LogEntry, last model.EntryID, err error) {
+	if s.visit == nil && content.Last.Index != 0 {
+		return nil, content.Last.GetEntryID(), nil
+	}
 	encoded, err := decryptBytes(content.Entries, s.recoveryKey)
 	if err == nil {
 		err = codec.Unmarshal(encoded, &entries)
@@ -215,12 +239,15 @@ func (s *logScanner) decodeEntries(content frame) (entries []wire.LogEntry, err 
 	if err == nil && len(entries) == 0 {
 		err = errors.New("a frame has no entries")
 	}
-	return entries, err
+	if err != nil {
+		return nil, last, err
+	}
+	return entries, entries[len(entries)-1].ID, nil
 }
 
 // advancePosition reports whether a frame continues the log, and leads to the chain's end.
-func (s *logScanner) advancePosition(previous model.Witness, entries []wire.LogEntry) bool {
-	expected, end, last := s.position, s.chain.getEnd(), entries[len(entries)-1].ID
+func (s *logScanner) advancePosition(previous model.Witness, last model.EntryID) bool {
+	expected, end := s.position, s.chain.getEnd()
 	if expected.Term == 0 {
 		expected.Term = previous.Term
 	}

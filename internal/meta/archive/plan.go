@@ -37,12 +37,13 @@ func planReplay(source Source) (replayPlan, error) {
 			continue
 		}
 		finder := cutFinder{until: source.Until}
-		scanner := logScanner{chain: selected, recoveryKey: source.RecoveryKey, visit: finder.visitEntries}
-		if err := scanner.scanFrom(candidate.index); err != nil {
-			return replayPlan{}, finder.addRemedy(err)
+		damage := finder.scanLog(selected, source.RecoveryKey, candidate.index)
+		if damage == nil && finder.firstLateIndex == 0 {
+			damage = endDamage
 		}
-		if finder.firstLateIndex == 0 && endDamage != nil {
-			return replayPlan{}, finder.addRemedy(endDamage)
+		if damage != nil {
+			damagedPlan := replayPlan{chain: selected, checkpoint: candidate}
+			return replayPlan{}, finder.addRemedy(damage, damagedPlan, source.RecoveryKey)
 		} else if finder.firstLateIndex == 0 {
 			return replayPlan{selected, candidate, uint64(selected.EndIndex), !source.Until.IsZero()}, nil
 		} else if finder.firstLateIndex > candidate.index {
@@ -99,54 +100,101 @@ func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 //
 // Each batch has its client's clock, and about once a second one has the leader's. The leader's clock selects
 // the second and the clients' clocks the entry in it, so one wrong client moves the cut by at most a second.
+// A client and the follower whose clocks have not reached until overrule a leader whose clock has.
 type cutFinder struct {
 	until time.Time
 	// firstLateIndex is zero while every entry is in time.
 	firstLateIndex uint64
-	// leaderTime is the last reading of the leader's clock, or zero.
-	leaderTime time.Time
+	// leaderTime is the last reading of the leader's clock, and receivedAt the follower's clock at that entry.
+	// Both are zero before the first reading.
+	leaderTime, receivedAt time.Time
 }
 
-func (f *cutFinder) visitEntries(_ model.Witness, entries []wire.LogEntry) error {
-	for _, entry := range entries {
-		clientTime, leaderTime := decodeTimes(entry.Proposal)
-		if !leaderTime.IsZero() {
-			f.leaderTime = leaderTime
+// scanLog visits the entries that a restore from the checkpoint at index needs.
+func (f *cutFinder) scanLog(scanned *chain, recoveryKey *RecoveryKey, index uint64) error {
+	scanner := logScanner{chain: scanned, recoveryKey: recoveryKey}
+	scanner.visit = func(_ model.Witness, entries []wire.LogEntry) error {
+		for _, entry := range entries {
+			if f.visitEntry(entry, scanner.receivedAt) {
+				return errScanStopped
+			}
 		}
-		if f.until.IsZero() {
+		return nil
+	}
+	return scanner.scanFrom(index)
+}
+
+func (f *cutFinder) visitEntry(entry wire.LogEntry, receivedAt time.Time) (isCutFound bool) {
+	clientTime, leaderTime, isFromClient := decodeTimes(entry.Proposal)
+	if !leaderTime.IsZero() {
+		f.leaderTime, f.receivedAt = leaderTime, receivedAt
+	}
+	if f.until.IsZero() {
+		return false
+	}
+	isLeaderLate, isClientLate := f.leaderTime.After(f.until), clientTime.After(f.until)
+	if f.firstLateIndex == 0 && (isLeaderLate || isClientLate) {
+		f.firstLateIndex = entry.ID.Index
+	}
+	switch {
+	case isLeaderLate && (receivedAt.After(f.until) || isFromClient && isClientLate):
+		return true
+	case isLeaderLate && isFromClient, !isLeaderLate && !leaderTime.IsZero():
+		f.firstLateIndex = 0
+	}
+	return false
+}
+
+// getLastIntactTime returns the last whole second at which the visited entries contain the cut, or zero.
+func (f *cutFinder) getLastIntactTime() time.Time {
+	if f.leaderTime.IsZero() {
+		return time.Time{}
+	}
+	return time.UnixMilli(min(f.leaderTime.UnixMilli(), f.receivedAt.UnixMilli()) - 1).Truncate(time.Second)
+}
+
+// addRemedy names the last states before damage, which a scan from the checkpoint of plan has met.
+func (f *cutFinder) addRemedy(damage error, plan replayPlan, recoveryKey *RecoveryKey) error {
+	if errors.Is(damage, errNoRecoveryKey) || errors.Is(damage, errOtherRecoveryKey) {
+		return damage
+	}
+	lastTime := f.getLastIntactTime()
+	if lastTime.Before(plan.checkpoint.createdAt) {
+		damage = fmt.Errorf("%w; %s can be restored as a single backup, which has the state of %s",
+			damage, plan.checkpoint.directory, formatTime(plan.checkpoint.createdAt))
+	}
+	for _, candidate := range slices.Backward(plan.chain.checkpoints) {
+		if candidate.index > plan.checkpoint.index {
 			continue
 		}
-		if f.firstLateIndex == 0 && (clientTime.After(f.until) || leaderTime.After(f.until)) {
-			f.firstLateIndex = entry.ID.Index
+		if candidate.index < plan.checkpoint.index {
+			var earlier cutFinder
+			_ = earlier.scanLog(plan.chain, recoveryKey, candidate.index) // It ends at this or an earlier damage.
+			lastTime = earlier.getLastIntactTime()
 		}
-		if leaderTime.After(f.until) {
-			return errScanStopped
-		} else if !leaderTime.IsZero() {
-			f.firstLateIndex = 0
+		if !lastTime.Before(candidate.createdAt) {
+			return fmt.Errorf("%w; the earlier log is intact, so --until %s avoids it", damage, formatTime(lastTime))
 		}
 	}
-	return nil
+	return fmt.Errorf("%w; no time for --until precedes the damage in %s", damage, plan.chain.directory)
 }
 
-func (f *cutFinder) addRemedy(err error) error {
-	if f.leaderTime.IsZero() {
-		return err
-	}
-	return fmt.Errorf("%w; the earlier log is intact, so --until %s avoids it",
-		err, formatTime(f.leaderTime.Add(-time.Millisecond)))
-}
-
-// decodeTimes returns the zero time for each clock that the proposal lacks.
-func decodeTimes(proposal []byte) (clientTime, leaderTime time.Time) {
+// decodeTimes returns the zero time for each clock that the proposal lacks. isFromClient is false for the
+// commands that a leader proposes, whose clientTime is its own clock.
+func decodeTimes(proposal []byte) (clientTime, leaderTime time.Time, isFromClient bool) {
 	var batch indexcmd.Batch
 	if len(proposal) == 0 || codec.Unmarshal(proposal, &batch) != nil {
-		return clientTime, leaderTime
+		return clientTime, leaderTime, false
 	}
 	for _, command := range batch.Commands {
+		if command.Maintenance == nil && command.MapChange == nil && command.UpdateSettings == nil &&
+			command.UpdateGateways == nil && command.UpgradeFormat == 0 {
+			isFromClient = true
+		}
 		if command.Maintenance != nil && command.Maintenance.AdvanceClock != nil {
 			leaderTime = time.UnixMilli(command.Maintenance.AdvanceClock.WallTime)
 		}
 	}
 	// The stored time is rounded down, and a batch in the same millisecond may be later than the cut.
-	return time.UnixMilli(batch.Time + 1), leaderTime
+	return time.UnixMilli(batch.Time + 1), leaderTime, isFromClient
 }

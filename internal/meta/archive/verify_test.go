@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/knownbug"
+)
+
+func TestVerifierFindsDamageToEachFileThatARestoreNeeds(t *testing.T) {
+	f := newFixture(t, 7)
+	_, publicText, err := GenerateKeys()
+	require.NoError(t, err)
+	f.writer.publicKey, err = ParsePublicKey(publicText)
+	require.NoError(t, err)
+	f.runSeconds(9)
+	stored := loadChain(f.directory, 1)
+	var checker verifier
+	now := getTestTime(0)
+	verifyChain := func() error {
+		return checker.verifyChain(t.Context(), loadChain(f.directory, 1), stored.checkpoints[0], now)
+	}
+	segments, err := filepath.Glob(filepath.Join(stored.directory, "log-*"))
+	require.NoError(t, err)
+	indexFiles, err := filepath.Glob(filepath.Join(stored.checkpoints[0].directory, "index", "*"))
+	require.NoError(t, err)
+	require.Len(t, segments, 3)
+	require.NotEmpty(t, indexFiles)
+
+	for index, path := range append(segments, indexFiles...) {
+		content := readFile(t, path)
+		if len(content) == 0 {
+			continue
+		}
+		isSegment := index < len(segments)
+		flipped, truncated := bytes.Clone(content), content[:len(content)/2]
+		flipped[len(flipped)/2] ^= 1
+		if isSegment {
+			first, err := readFrame(bytes.NewReader(content))
+			require.NoError(t, err)
+			truncated = encodeFrame(first)
+		}
+		for name, damage := range map[string]func() error{
+			"removal":    func() error { return os.Remove(path) },
+			"truncation": func() error { return os.WriteFile(path, truncated, fileMode) },
+			"overwrite": func() error {
+				return errors.Join(os.WriteFile(path, flipped, fileMode), os.Chtimes(path, now, now.Add(time.Second)))
+			},
+			"bit rot": func() error {
+				info, err := os.Stat(path)
+				require.NoError(t, err)
+				now = now.Add(scrubInterval)
+				return errors.Join(os.WriteFile(path, flipped, fileMode), os.Chtimes(path, now, info.ModTime()))
+			},
+		} {
+			require.NoError(t, verifyChain())
+			require.NoError(t, damage())
+			err := verifyChain()
+			require.ErrorContains(t, err, path, name)
+			require.Equal(t, isSegment, errors.Is(err, errLogDamaged), name)
+			require.NoError(t, os.WriteFile(path, content, fileMode))
+		}
+	}
+}
+
+func TestKnownBugArchiveCannotRestoreToItsEndBeforeTheCheckpointAfterAGap(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runSeconds(2)
+	f.writer = nil
+	f.runSeconds(2)
+	f.startChain(2)
+	f.runSeconds(1)
+	_, err := f.restoreIndex(f.directory, time.Time{})
+	knownbug.ExpectFailure(t, err)
+}
