@@ -19,6 +19,9 @@ import (
 // consoleTimeout bounds a request, a response and an idle connection.
 const consoleTimeout = 30 * time.Second
 
+// consoleQuorumTimeout lets the next report of an outage arrive before the page discards the last one, after 3 s.
+const consoleQuorumTimeout = 1500 * time.Millisecond
+
 type consoleCommand struct {
 	Listen string `default:"127.0.0.1:0" help:"Address for plain HTTP. Port 0 selects a free port."`
 	adminFlags
@@ -67,7 +70,13 @@ type consoleCluster struct {
 }
 
 func (c *consoleCluster) ReadStatus(ctx context.Context) (*statusapi.Status, error) {
-	status, err := requestStatus(ctx, c.client)
+	quorumCtx, cancel := context.WithTimeout(ctx, consoleQuorumTimeout)
+	defer cancel()
+	var status *statusapi.Status
+	_, err := c.client.RefreshState(quorumCtx)
+	if err == nil {
+		status, err = requestStatus(ctx, c.client)
+	}
 	if err != nil {
 		return c.flags.describeOutage(ctx, c.client, err), nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -21,6 +22,11 @@ import (
 
 // startConsole runs the console until the test ends, and returns its URL.
 func startConsole(t *testing.T, cluster *harness.Cluster) string {
+	url, _ := startConsoleProcess(t, cluster)
+	return url
+}
+
+func startConsoleProcess(t *testing.T, cluster *harness.Cluster) (url string, _ *os.Process) {
 	command := cluster.NewCommand(cluster.Dev.Executable, "console", "--json")
 	// The end of the test's context asks the console to stop.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
@@ -33,7 +39,7 @@ func startConsole(t *testing.T, cluster *harness.Cluster) string {
 	})
 	var printed struct{ URL string }
 	require.NoError(t, json.NewDecoder(output).Decode(&printed))
-	return printed.URL
+	return printed.URL, command.Process
 }
 
 func fetchPage(t *testing.T, url string) (statusCode int, body string) {
@@ -97,6 +103,25 @@ func TestConsoleShowsWhatClientsExperience(t *testing.T) {
 	page.waitForText("#advice", "2 of 3 metadata nodes do not answer: "+cluster.GetNode("meta-1").Address)
 	require.NotRegexp(t, "SAFE|WORKING|dial", page.readText("body"))
 	page.saveScreenshot("no-majority")
+}
+
+func TestHungConsoleShowsNeitherAnOldOutageNorANewTime(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t)
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, GatewayCount: 1})
+	url, process := startConsoleProcess(t, cluster)
+	page := openPage(t, url)
+	cluster.Kill("meta-1", "meta-2")
+	page.waitForText("title", "^REFUSED")
+	require.NoError(t, process.Signal(syscall.SIGSTOP))
+	defer func() { require.NoError(t, process.Signal(syscall.SIGCONT)) }()
+
+	// This text shows that the status has expired before its request has failed.
+	page.waitForText("#reads", `UNKNOWN\s+no answer yet`)
+	// The next failure of a request must not change the time.
+	evaluate[string](page, `(Date.prototype.toLocaleTimeString = () => "later")()`)
+	page.waitForText("#reads", "the console does not answer")
+	require.Regexp(t, `^Updated \d`, page.readText("#updated"))
 }
 
 func TestConsoleFollowsDataNodes(t *testing.T) {

@@ -31,6 +31,8 @@ import {
  */
 
 const pollIntervalMilliseconds = 1000;
+/** The console's reportLifetime, within which it would repeat its last answer. */
+const minPollDelayMilliseconds = 500;
 const statusLifetimeMilliseconds = 3000;
 const historyLength = 60;
 /** The threshold of the alert PhotostoreMirrorBehind. */
@@ -143,7 +145,6 @@ function formatTitle({ clients: { reads, writes }, safety }) {
 /** Renders the parts that every status has, and hides the others if it has no more. @type {(status: Outage) => void} */
 function renderCommon(status) {
   document.title = `${formatTitle(status)} · photostore`;
-  setChildren("updated", `Updated ${new Date().toLocaleTimeString()}`);
   renderAdvice(status.advice);
   setChildren("members", ...createRows(["Name", "Role", "Lag in entries"], status.meta_nodes.map((member) => {
     const state = member.up ? member.role || "up" : "down";
@@ -191,25 +192,29 @@ function renderUnknown(reason, advice) {
   renderOutage({ leader: "", safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [], advice: [advice] });
 }
 
-/** Expires the last status from a leader. */
+/** Expires the last status. */
 let expiryTimer = 0;
 
 /** @returns {Promise<void>} */
 async function pollStatus() {
+  const requestedAt = performance.now();
   try {
     const status = await fetchJSON("status").finally(() => clearTimeout(expiryTimer));
-    (status.leader ? renderStatus : renderOutage)(status);
-    if (status.leader) {
-      expiryTimer = setTimeout(renderUnknown, statusLifetimeMilliseconds, "no answer yet", {
-        problem: `no status has arrived for ${statusLifetimeMilliseconds / 1000} s`, remedy: "wait for the cause to appear here",
-      });
+    // A leader may have answered at the start of the request. An outage is known only at its end.
+    const ageMilliseconds = status.leader ? performance.now() - requestedAt : 0;
+    if (ageMilliseconds < statusLifetimeMilliseconds) {
+      (status.leader ? renderStatus : renderOutage)(status);
+      setChildren("updated", `Updated ${new Date().toLocaleTimeString()}`);
     }
+    expiryTimer = setTimeout(renderUnknown, statusLifetimeMilliseconds - ageMilliseconds, "no answer yet", {
+      problem: `no status of the last ${statusLifetimeMilliseconds / 1000} s has arrived`, remedy: "wait for the cause to appear here",
+    });
   } catch (error) {
     renderUnknown("the console does not answer", {
       problem: `no current status: ${formatError(error)}`, remedy: "start the console and open its new URL", command: "photostore console",
     });
   }
-  setTimeout(pollStatus, pollIntervalMilliseconds);
+  setTimeout(pollStatus, Math.max(minPollDelayMilliseconds, requestedAt + pollIntervalMilliseconds - performance.now()));
 }
 
 pollStatus();
