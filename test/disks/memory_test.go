@@ -72,11 +72,10 @@ func TestDataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	require.Positive(t, storedCount.Load())
 	harness.WaitUntil(t, func() error {
 		// The node drops the waiting reads of a peer whose connection it has closed.
-		// Writes do not count, because the transport refuses some before the node's metrics see them.
-		servedBytes := cluster.ReadMetric("data-1", "photostore_data_request_bytes_total", "get")
-		droppedCount := cluster.ReadMetric("data-1", "photostore_data_request_errors_total", "get")
-		if count := servedBytes/model.MaxBlobSize + droppedCount; count < slowPeerCount*readsPerPeer {
-			return fmt.Errorf("the node has answered %.0f reads", count)
+		answeredCount := cluster.ReadMetric("data-1", "photostore_data_request_bytes_total")/model.MaxBlobSize +
+			cluster.ReadMetric("data-1", "photostore_data_request_errors_total")
+		if answeredCount < 1+slowPeerCount*readsPerPeer+writerCount*writesPerWriter {
+			return fmt.Errorf("the node has answered %.0f requests", answeredCount)
 		}
 		return nil
 	})

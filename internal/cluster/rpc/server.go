@@ -45,6 +45,7 @@ type Server struct {
 
 	getQueueTime      func() time.Duration
 	getRequiredFormat func() model.Format
+	onRefusal         func(method string, refusal error)
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
 	mutex       sync.Mutex
@@ -62,6 +63,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		sendBudget:        stream.SendBudget{LimitBytes: serverSendBudgetBytes},
 		getQueueTime:      func() time.Duration { return 0 },
 		getRequiredFormat: func() model.Format { return model.Format1 },
+		onRefusal:         func(string, error) {},
 	}
 	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) {
 		responder.Respond(nil, nil, nil)
@@ -90,6 +92,12 @@ func (s *Server) SetReceiveBudget(limitBytes int64) {
 // SetQueueTimeSource makes every response and error report the result of getQueueTime: how long a new
 // request would wait for the server's disk. getQueueTime must be cheap. Call it before Serve.
 func (s *Server) SetQueueTimeSource(getQueueTime func() time.Duration) { s.getQueueTime = getQueueTime }
+
+// SetRefusalObserver passes each request that is refused before its handler to onRefusal, which must not
+// block. Call it before Serve.
+func (s *Server) SetRefusalObserver(onRefusal func(method string, refusal error)) {
+	s.onRefusal = onRefusal
+}
 
 // Go runs the part of a handler that may block, on a goroutine for which Close waits. Only a function
 // given to HandleInline may call it.

@@ -107,6 +107,7 @@ func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 		serve(frame, c)
 		return
 	}
+	c.server.onRefusal(string(frame.Method), refusal)
 	frame.Payload.Release()
 	call := serverCall{connection: c, id: frame.CallID}
 	call.sendAnswer(nil, nil, c.server.getQueueTime(), refusal)

@@ -194,6 +194,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	n.registerWitnessHandler(server)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())
+	server.SetRefusalObserver(n.metrics.recordRefusal)
 	server.SetQueueTimeSource(n.queue.GetQueueTime)
 	server.SetSendBudget(n.memory.getResponseBytes())
 

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/diskqueue"
 )
@@ -32,6 +33,16 @@ func (m *requestMetrics) record(latency time.Duration, bytes int, err error) {
 	}
 	m.latency.Observe(latency.Seconds())
 	m.bytes.Add(float64(bytes))
+}
+
+// recordRefusal counts a blob request that the transport has refused.
+func (m *metrics) recordRefusal(method string, refusal error) {
+	switch method {
+	case wire.MethodGetBlob.Name:
+		m.reads.record(0, 0, refusal)
+	case wire.MethodPutBlob.Name:
+		m.writes.record(0, 0, refusal)
+	}
 }
 
 func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, queue *diskqueue.Queue) *metrics {
