@@ -109,7 +109,16 @@ func TestFullDisksRefuseWritesAndRecoverAfterDeletes(t *testing.T) {
 	bucket.RequireObjects(objects)
 
 	deleteObjects(t, bucket, objects)
-	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "later", content) })
+	for _, name := range cluster.ListNames(harness.RoleData) {
+		harness.WaitUntil(t, func() error {
+			if available := cluster.ReadMetric(name, "photostore_data_available_bytes"); available < 1<<20 {
+				return fmt.Errorf("%s has %.0f available bytes, expected at least 1 MiB", name, available)
+			}
+			return nil
+		})
+		cluster.WaitForState(name, "up")
+	}
+	require.NoError(t, bucket.PutObject(t.Context(), "later", content))
 	bucket.RequireObject("later", content)
 }
 

@@ -3,6 +3,7 @@ package operations
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"os"
 	"testing"
@@ -39,7 +40,13 @@ func TestGatewayCertificateRotatesWithoutARestart(t *testing.T) {
 
 	require.NoError(t, cluster.Dev.WriteCertificate())
 	rotated := openBucket()
-	harness.WaitUntil(t, func() error { return rotated.PutObject(t.Context(), "after", content) })
+	harness.WaitUntil(t, func() error {
+		err := rotated.PutObject(t.Context(), "after", content)
+		if _, isOldCertificate := errors.AsType[*tls.CertificateVerificationError](err); !isOldCertificate {
+			require.NoError(t, err, "only the TLS handshake may be repeated")
+		}
+		return err
+	})
 	connected.RequireObject("after", content)
 	_, err := unconnected.GetObject(t.Context(), "after")
 	require.ErrorAs(t, err, new(*tls.CertificateVerificationError))
