@@ -3,11 +3,16 @@ package gateway
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
+	"time"
 )
+
+const pemBlockStart = "-----BEGIN "
 
 // certificateSource serves a TLS certificate from files that may be replaced at any time.
 type certificateSource struct {
@@ -15,6 +20,8 @@ type certificateSource struct {
 	certificate              atomic.Pointer[tls.Certificate]
 	// certificatePEM and keyPEM are the contents that reloadCertificate last parsed.
 	certificatePEM, keyPEM []byte
+	// pending is their certificate if it is outside its validity period, and otherwise nil.
+	pending *tls.Certificate
 }
 
 // reloadCertificate reports whether it installed a new certificate. After an error, such as a
@@ -26,15 +33,55 @@ func (s *certificateSource) reloadCertificate() (bool, error) {
 		return false, fmt.Errorf("read the TLS certificate and key: %w", err)
 	}
 	if s.certificate.Load() != nil && bytes.Equal(certificatePEM, s.certificatePEM) && bytes.Equal(keyPEM, s.keyPEM) {
-		return false, nil
+		return s.installPending(), nil
 	}
-	s.certificatePEM, s.keyPEM = certificatePEM, keyPEM
+	s.certificatePEM, s.keyPEM, s.pending = certificatePEM, keyPEM, nil
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err == nil {
+		err = checkChain(certificatePEM)
+	}
 	if err != nil {
 		return false, fmt.Errorf("parse the TLS certificate %s and key %s: %w", s.certificateFile, s.keyFile, err)
 	}
-	s.certificate.Store(&certificate)
+	if s.pending = &certificate; !s.installPending() {
+		return false, fmt.Errorf("the TLS certificate %s is valid only from %s to %s",
+			s.certificateFile, certificate.Leaf.NotBefore, certificate.Leaf.NotAfter)
+	}
 	return true, nil
+}
+
+// installPending installs a certificate outside its validity period only if it is the first.
+func (s *certificateSource) installPending() (isInstalled bool) {
+	if s.pending == nil {
+		return false
+	}
+	now, leaf := time.Now(), s.pending.Leaf
+	if s.certificate.Load() != nil && (now.Before(leaf.NotBefore) || now.After(leaf.NotAfter)) {
+		return false
+	}
+	s.certificate.Store(s.pending)
+	s.pending = nil
+	return true
+}
+
+// checkChain fails if a PEM block is damaged. tls.X509KeyPair skips such a block, and parses only the leaf.
+func checkChain(chainPEM []byte) error {
+	blockCount := 0
+	for block, rest := pem.Decode(chainPEM); block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+			return fmt.Errorf("PEM block %d: %w", blockCount, err)
+		}
+	}
+	lastLine := chainPEM[bytes.LastIndexByte(chainPEM, '\n')+1:]
+	endsInBlockStart := len(lastLine) > 0 && bytes.HasPrefix([]byte(pemBlockStart), lastLine)
+	if endsInBlockStart || bytes.Count(chainPEM, []byte(pemBlockStart)) != blockCount {
+		return fmt.Errorf("the file has an incomplete PEM block beside %d complete ones", blockCount)
+	}
+	return nil
 }
 
 func (s *certificateSource) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -1,0 +1,15 @@
+# A truncated or expired certificate replaced the working one
+
+**Found by** the independent test of access control and bad input.
+
+**How it showed.** A chain file that ended within its second block was loaded, and so was an expired leaf. New HTTPS connections failed their
+verification.
+
+**Cause.** `tls.X509KeyPair` skips damaged blocks, parses only the leaf and ignores its validity period.
+
+**Fix.** Every block must be complete, and every certificate must parse. A leaf replaces another only within its validity period, so one that is not
+valid yet is installed when it becomes so. At the start, the gateway takes a leaf of any period, because it has no other.
+
+**Cost.** A gateway does not start with a damaged chain. A file that ends exactly between two blocks looks like a shorter chain, and is loaded.
+
+**Tests.** `TestChainThatEndsWithinABlockIsNotLoaded` and `TestCertificateReplacesAValidOneOnlyWithinItsValidityPeriod`.
