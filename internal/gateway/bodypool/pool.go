@@ -20,6 +20,10 @@ const (
 	stallTimeout = time.Second
 )
 
+// maxShareFactor bounds an owner's bytes as a multiple of the free bytes. One owner can thus take four fifths
+// of the pool, and an owner that holds little finds room beside any that flood it.
+const maxShareFactor = 4
+
 // Pool is safe for concurrent use.
 type Pool struct {
 	limitBytes int64
@@ -27,6 +31,8 @@ type Pool struct {
 	// mutex also guards the fields of each Body.
 	mutex     sync.Mutex
 	usedBytes int64
+	// ownerBytes has the part of usedBytes of each owner that holds any.
+	ownerBytes map[string]int64
 	// progressTimes has the time of the last chunk of each body that is still arriving.
 	progressTimes map[*Body]time.Time
 }
@@ -34,19 +40,23 @@ type Pool struct {
 // Body is one request's share of a Pool.
 type Body struct {
 	pool         *Pool
+	owner        string
 	chunks       net.Buffers
 	chargedBytes int64
 }
 
 // New returns an empty pool.
 func New(limitBytes int64) *Pool {
-	return &Pool{limitBytes: limitBytes, progressTimes: map[*Body]time.Time{}}
+	return &Pool{limitBytes: limitBytes, ownerBytes: map[string]int64{}, progressTimes: map[*Body]time.Time{}}
 }
 
 // ReadBody reads source until io.EOF. It fails with the error of source, or with model.CodeOverloaded.
 // The caller releases the body.
-func (p *Pool) ReadBody(source io.Reader) (*Body, error) {
-	body := &Body{pool: p}
+func (p *Pool) ReadBody(source io.Reader) (*Body, error) { return p.ReadBodyFor("", source) }
+
+// ReadBodyFor is ReadBody within the share of owner. The empty owner may fill the pool.
+func (p *Pool) ReadBodyFor(owner string, source io.Reader) (*Body, error) {
+	body := &Body{pool: p, owner: owner}
 	p.mutex.Lock()
 	p.progressTimes[body] = time.Now()
 	p.mutex.Unlock()
@@ -99,20 +109,34 @@ func (b *Body) Charge(byteCount int64) error {
 func (b *Body) chargeLocked(byteCount int64) error {
 	p := b.pool
 	for other, progressAt := range p.progressTimes {
-		if p.usedBytes+byteCount <= p.limitBytes {
+		if b.hasRoomLocked(byteCount) {
 			break
 		}
-		if other.chargedBytes > 0 && time.Since(progressAt) >= stallTimeout {
+		if other.chargedBytes > 0 && p.ownerBytes[other.owner] >= p.ownerBytes[b.owner] &&
+			time.Since(progressAt) >= stallTimeout {
 			other.releaseLocked()
 		}
 	}
-	if p.usedBytes+byteCount > p.limitBytes {
+	if !b.hasRoomLocked(byteCount) {
 		return model.Errorf(model.CodeOverloaded,
-			"the gateway holds its limit of %d bytes of request bodies", p.limitBytes)
+			"the gateway's %d bytes for request bodies, or this access key's share of them, are in use", p.limitBytes)
 	}
+	b.addChargeLocked(byteCount)
+	return nil
+}
+
+func (b *Body) hasRoomLocked(byteCount int64) bool {
+	freeBytes := b.pool.limitBytes - b.pool.usedBytes - byteCount
+	return freeBytes >= 0 && (b.owner == "" || b.pool.ownerBytes[b.owner]+byteCount <= maxShareFactor*freeBytes)
+}
+
+func (b *Body) addChargeLocked(byteCount int64) {
+	p := b.pool
 	p.usedBytes += byteCount
 	b.chargedBytes += byteCount
-	return nil
+	if p.ownerBytes[b.owner] += byteCount; p.ownerBytes[b.owner] == 0 {
+		delete(p.ownerBytes, b.owner)
+	}
 }
 
 // Release returns the body's share to the pool. Repeating it changes nothing.
@@ -123,7 +147,7 @@ func (b *Body) Release() {
 }
 
 func (b *Body) releaseLocked() {
-	b.pool.usedBytes -= b.chargedBytes
-	b.chunks, b.chargedBytes = nil, 0
+	b.addChargeLocked(-b.chargedBytes)
+	b.chunks = nil
 	delete(b.pool.progressTimes, b)
 }

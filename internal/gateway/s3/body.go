@@ -134,7 +134,7 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 		return nil, err
 	}
 	reader := documentReader{source: payload.Reader, deadline: time.Now().Add(documentTimeout)}
-	r.document, err = h.documents.ReadBody(io.LimitReader(reader, maxSize+1))
+	r.document, err = h.documents.ReadBodyFor(r.getAccessKeyID(), io.LimitReader(reader, maxSize+1))
 	if err != nil {
 		return nil, err
 	}
