@@ -58,3 +58,18 @@ func (c *connection) releaseRequestMemory() {
 func ChargeText(writer http.ResponseWriter, text []byte) error {
 	return writer.(*response).connection.memory.chargeText(text)
 }
+
+// HoldMemory charges the request for size more bytes while use runs. It takes the writer that a Server
+// has passed to its handler. It fails with ErrNoMemory, and then has not called use.
+func HoldMemory(writer http.ResponseWriter, size int, use func()) error {
+	if r, isOwn := writer.(*response); isOwn && r.connection.memory.account != nil {
+		memory := &r.connection.memory
+		chargedSize := max(memory.size-unchargedMemory, 0)
+		if !memory.account.SetRequestMemory(chargedSize + size) {
+			return ErrNoMemory
+		}
+		defer memory.account.SetRequestMemory(chargedSize)
+	}
+	use()
+	return nil
+}

@@ -13,6 +13,13 @@ import (
 // quotedETagSize holds the quotes, the digest and the part count.
 const quotedETagSize = 48
 
+const (
+	// maxUnchargedDocumentSize belongs to the cost of a connection.
+	maxUnchargedDocumentSize = 16 << 10
+	// documentMemoryFactor covers the buffer that a document has outgrown, or the copy that is sent.
+	documentMemoryFactor = 2
+)
+
 // response writes an HTTP response.
 type response struct {
 	writer         http.ResponseWriter
@@ -97,13 +104,23 @@ func (r *response) writeBody(status int, contentType string, body []byte) {
 	_, _ = r.writer.Write(body)
 }
 
-// writeDocument and writeStatus return nil, so that an operation can end with them.
-func (r *response) writeDocument(document *xmldoc.Builder) error {
-	r.writeBody(http.StatusOK, "application/xml", document.Finish())
-	document.Release()
+// writeDocument fails only for a GET whose document has no memory in which to wait for a slow client.
+// A mutation must not be refused after its commit, and maxDocumentMemory bounds those with large results.
+func (r *request) writeDocument(document *xmldoc.Builder) error {
+	defer document.Release()
+	body := document.Finish()
+	send := func() { r.writeBody(http.StatusOK, "application/xml", body) }
+	if r.Method != http.MethodGet || len(body) <= maxUnchargedDocumentSize {
+		send()
+		return nil
+	}
+	if httpserver.HoldMemory(r.writer, documentMemoryFactor*len(body), send) != nil {
+		return model.Errorf(model.CodeOverloaded, "the gateway has no memory for a response of %d bytes", len(body))
+	}
 	return nil
 }
 
+// writeStatus returns nil, so that an operation can end with it.
 func (r *response) writeStatus(status int) error {
 	r.setStatus(status)
 	return nil
