@@ -49,6 +49,8 @@ type Config struct {
 	IsBackground bool
 	// Operator is set by admin commands. See wire.CommitRequest.
 	Operator string
+	// MaxCachedDocumentBytes, unless zero, bounds the documents of the buckets that Resolve caches.
+	MaxCachedDocumentBytes int64
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -91,6 +93,7 @@ func New(config Config) *Client {
 		Environment: networkEnvironment{c}, Session: model.DrawID(),
 		HasQuorumReads: config.FollowMap, Metrics: config.Metrics,
 	})
+	c.maxCachedDocumentBytes = config.MaxCachedDocumentBytes
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
 	}, func() float64 { return float64(c.transport.CountRelayedPeers()) })

@@ -64,6 +64,8 @@ type Core struct {
 	// isWitnessDisputed is set while only members of release 0.1.0 answer after a regression.
 	isWitnessDisputed atomic.Bool
 	config            atomic.Pointer[configCache]
+	// maxCachedDocumentBytes is Config.MaxCachedDocumentBytes.
+	maxCachedDocumentBytes int64
 
 	// quorumReader is nil unless CoreConfig.HasQuorumReads is set.
 	quorumReader *quorumReader

@@ -9,6 +9,9 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
+// maxUnknownKeyAttempts bounds the attempts to read an access key and a bucket separately at one configuration version.
+const maxUnknownKeyAttempts = 3
+
 // Resolution is what an S3 request needs from the index, from one linearizable view. A field is
 // nil if the record does not exist or was not asked for. The records are shared and immutable.
 type Resolution struct {
@@ -21,12 +24,45 @@ type Resolution struct {
 }
 
 // configCache holds the buckets and access keys that were read at one configuration version.
-// It holds only records that exist, so the index bounds its size.
+// It holds only records that exist, so the index bounds their number.
 type configCache struct {
 	lineage    model.Lineage
 	version    uint64
 	buckets    sync.Map
 	accessKeys sync.Map
+
+	// bucketMutex serializes the changes of buckets, and guards documentBytes, the size of their documents.
+	bucketMutex   sync.Mutex
+	documentBytes int64
+}
+
+// storeBucket is storeRecord for a bucket. It evicts other buckets while the documents exceed
+// maxDocumentBytes, unless that is zero.
+func (c *configCache) storeBucket(name string, bucket *model.Bucket, maxDocumentBytes int64) *model.Bucket {
+	c.bucketMutex.Lock()
+	defer c.bucketMutex.Unlock()
+	stored := storeRecord(&c.buckets, name, bucket)
+	if stored == nil || stored != bucket || maxDocumentBytes == 0 {
+		return stored
+	}
+	c.documentBytes += sumDocumentSizes(bucket)
+	for otherName, value := range c.buckets.Range {
+		if c.documentBytes <= maxDocumentBytes {
+			break
+		}
+		if other := value.(*model.Bucket); other != bucket && len(other.Documents) > 0 {
+			c.buckets.Delete(otherName)
+			c.documentBytes -= sumDocumentSizes(other)
+		}
+	}
+	return bucket
+}
+
+func sumDocumentSizes(bucket *model.Bucket) (size int64) {
+	for _, document := range bucket.Documents {
+		size += int64(len(document))
+	}
+	return size
 }
 
 func (c *configCache) isCurrent(state *indexquery.State) bool {
@@ -39,6 +75,11 @@ func (c *configCache) isCurrent(state *indexquery.State) bool {
 func (c *Core) Resolve(
 	ctx context.Context, accessKeyID, bucket, key string, version model.VersionID,
 ) (Resolution, error) {
+	if accessKeyID != "" && bucket != "" && c.GetCachedAccessKey(accessKeyID) == nil {
+		if resolution, isUnknown, err := c.resolveUnknownKey(ctx, accessKeyID, bucket); isUnknown || err != nil {
+			return resolution, err
+		}
+	}
 	query := indexquery.ResolveQuery{Bucket: bucket, Key: key, Version: version}
 	if resolution, isResolved, err := c.resolveWithCache(ctx, accessKeyID, query); isResolved || err != nil {
 		return resolution, err
@@ -53,6 +94,28 @@ func (c *Core) Resolve(
 		return resolution, err
 	}
 	return c.resolveWithConfig(ctx, accessKeyID, query)
+}
+
+// resolveUnknownKey caches the access key if it exists, and otherwise resolves the bucket without it. Anybody can
+// invent access key IDs, and a lookup of both would fetch the bucket's record, which can have megabytes, for each.
+func (c *Core) resolveUnknownKey(
+	ctx context.Context, accessKeyID, bucket string,
+) (resolution Resolution, isUnknown bool, err error) {
+	for range maxUnknownKeyAttempts {
+		withKey, err := c.resolveWithConfig(ctx, accessKeyID, indexquery.ResolveQuery{})
+		if err != nil || withKey.AccessKey != nil {
+			return Resolution{}, false, err
+		}
+		resolution, err = c.Resolve(ctx, "", bucket, "", model.LatestVersion)
+		if err != nil {
+			return Resolution{}, false, err
+		}
+		if state := resolution.State; state.Lineage == withKey.State.Lineage &&
+			state.ConfigVersion == withKey.State.ConfigVersion {
+			return resolution, true, nil
+		}
+	}
+	return Resolution{}, false, nil
 }
 
 func (c *Core) resolveWithCache(
@@ -82,7 +145,7 @@ func (c *Core) resolveWithConfig(
 	cache := c.getConfigCache(state)
 	return Resolution{
 		AccessKey: storeRecord(&cache.accessKeys, accessKeyID, result.AccessKey),
-		Bucket:    storeRecord(&cache.buckets, query.Bucket, result.Bucket),
+		Bucket:    cache.storeBucket(query.Bucket, result.Bucket, c.maxCachedDocumentBytes),
 		Object:    result.Object,
 		State:     state,
 	}, nil
