@@ -43,6 +43,13 @@ func shouldAdvise() bool {
 	isOnRequest := strings.Contains(readSetting("/sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]")
 	// With strict accounting, even untouched memory may be refused, which ends a Go process.
 	isAccountingStrict := strings.HasPrefix(readSetting("/proc/sys/vm/overcommit_memory"), "2")
+	// So may memory beyond a resource limit, against which it counts.
+	for _, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA} {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) != nil || limit.Cur != unix.RLIM_INFINITY {
+			return false
+		}
+	}
 	// A memory limit would make the allocation in AdviseHeap start collections.
 	return isOnRequest && !isAccountingStrict && os.Getenv("GOMEMLIMIT") == ""
 }

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 var allocation []byte
@@ -32,4 +33,17 @@ func TestLaterAllocationIsAdvised(t *testing.T) {
 		}
 	}
 	t.Fatalf("no mapping has the address %x", address)
+}
+
+func TestHeapIsNotAdvisedBeyondAResourceLimit(t *testing.T) {
+	if !shouldAdvise() {
+		t.Skip("the kernel does not grant huge pages on request")
+	}
+	for _, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA} {
+		var previous unix.Rlimit
+		require.NoError(t, unix.Getrlimit(resource, &previous))
+		require.NoError(t, unix.Setrlimit(resource, &unix.Rlimit{Cur: maxAdvisedSize / 2, Max: previous.Max}))
+		AdviseHeap(maxAdvisedSize) // An allocation beyond the limit ends the process.
+		require.NoError(t, unix.Setrlimit(resource, &previous))
+	}
 }

@@ -16,9 +16,12 @@ import (
 )
 
 const (
+	// headerTimeout also covers the body, which no endpoint needs.
 	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
-	maxScrapes    = 4
+	// responseTimeout frees the slot of a scraper that stops reading. A profile extends it by its duration.
+	responseTimeout = time.Minute
+	idleTimeout     = 2 * time.Minute
+	maxScrapes      = 4
 )
 
 // Server answers /metrics, /livez and /readyz.
@@ -52,7 +55,9 @@ func Start(address string, enableProfiles bool) (*Server, error) {
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	s.server = http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	s.server = http.Server{
+		Handler: mux, ReadTimeout: headerTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
+	}
 	go func() { _ = s.server.Serve(listener) }() // Serve retries temporary errors, and ends with Close.
 	return s, nil
 }

@@ -2,8 +2,11 @@ package telemetry
 
 import (
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,4 +38,18 @@ func TestProfilesNeedLoopbackOrTheFlag(t *testing.T) {
 			http.MethodGet, "/debug/pprof/", nil, test.expectedStatus)
 		require.NoError(t, server.Close())
 	}
+}
+
+func TestConnectionWithAMissingBodyIsClosed(t *testing.T) {
+	server, err := Start("127.0.0.1:0", false)
+	require.NoError(t, err)
+	defer server.Close()
+	client, err := net.Dial("tcp", server.Address.String())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetDeadline(time.Now().Add(3*headerTimeout)))
+	_, err = io.WriteString(client, "GET /livez HTTP/1.1\r\nHost: node\r\nContent-Length: 1\r\n\r\n")
+	require.NoError(t, err)
+	_, err = io.ReadAll(client)
+	require.NoError(t, err)
 }
