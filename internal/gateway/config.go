@@ -32,6 +32,9 @@ const (
 	// recordBufferBytes is added once an HTTPS connection receives a large body: crypto/tls then
 	// grows its input buffer, and never shrinks it.
 	recordBufferBytes = 40 << 10
+	// cachedDocumentDivisor limits the cached settings of buckets, without their parsed forms, to a share of
+	// MemoryBudget.otherBytes.
+	cachedDocumentDivisor = 4
 
 	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
 	// That fills the batches, and bounds the time that an admitted request waits for the CPU.

@@ -48,6 +48,7 @@ func Run(ctx context.Context, config Config) error {
 	defer spoolFile.Close()
 	metadata := metaclient.New(metaclient.Config{
 		Addresses: config.MetaAddresses, Credentials: config.Credentials, FollowMap: true, Metrics: config.Metrics,
+		MaxCachedDocumentBytes: config.Memory.otherBytes / cachedDocumentDivisor,
 	})
 	defer metadata.Close()
 	keys := keyring.New(metadata)
@@ -109,14 +110,16 @@ func computeConnectionLimit(descriptorLimit int) int {
 
 // openSpool returns nil if spooling is off. A gateway needs no disk, so only a directory that the
 // operator has named must be usable.
-func openSpool(config Config) (*spool.File, error) {
+func openSpool(config Config) (file *spool.File, err error) {
 	if config.SpoolBytes == 0 {
 		return nil, nil
 	}
-	file, err := spool.Open(cmp.Or(config.SpoolDirectory, os.Getenv("TMPDIR"), defaultSpoolDirectory),
-		config.SpoolBytes)
+	directory := cmp.Or(config.SpoolDirectory, os.Getenv("TMPDIR"), defaultSpoolDirectory)
+	if err = spool.CheckOnDisk(directory); err == nil {
+		file, err = spool.Open(directory, config.SpoolBytes)
+	}
 	if err != nil && config.SpoolDirectory == "" {
-		config.Logger.Warn("slow clients are limited by the transfer memory: set --spool-dir to a writable directory",
+		config.Logger.Warn("slow clients are limited by the transfer memory: set --spool-dir to a directory on a disk",
 			"error", err)
 		return nil, nil
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -35,19 +34,9 @@ func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 		accepted = encrypted.NetConn()
 	}
 	socket := accepted.(*clientSocket)
-	socket.admission.ComputeName = func() string { return s.identifyRequest(socket) }
-	ctx := admission.WithRequest(spool.WithOutput(context.Background(), socket), &socket.admission)
+	socket.admission.ComputeName = func() string { return s.handler.IdentifyRequest(socket.request) }
+	ctx := admission.WithRequest(spool.WithOutput(socket.ctx, socket), &socket.admission)
 	return context.WithValue(ctx, socketKey{}, socket)
-}
-
-// identifyRequest saves a queued request a second check of its signature, which is 3% of its CPU time, if it
-// names the key of the connection's previous request. A proxy shares connections, so a forged request can then
-// enter that key's queue, but only one for each of the key's own.
-func (s *server) identifyRequest(socket *clientSocket) string {
-	if key := socket.previousKey; key != "" && strings.Contains(socket.request.Header.Get("Authorization"), key) {
-		return key
-	}
-	return s.handler.IdentifyRequest(socket.request)
 }
 
 // ServeHTTP admits a request and passes it to the S3 handler.

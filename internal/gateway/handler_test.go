@@ -1,26 +1,26 @@
 package gateway
 
 import (
+	"io"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"photostore/internal/gateway/admission"
 )
 
-func TestOnlyTheRequestAfterAVerifiedOneEntersItsQueueUnverified(t *testing.T) {
-	tested, socket := &server{handler: testHandler(nil)}, &clientSocket{}
-	identifyNextRequest := func(authorization string) string {
-		socket.beginRequest(&http.Request{Header: http.Header{"Authorization": {authorization}}})
-		return tested.identifyRequest(socket)
+func TestForgedRequestAfterAVerifiedOneDoesNotEnterItsQueue(t *testing.T) {
+	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, request.Context().Value(socketKey{}).(*clientSocket).admission.ComputeName())
+		admission.RecordAccessKey(request.Context(), "VICTIM")
+	})
+	client := gateway.sendText(t, "")
+	for range 2 {
+		_, err := io.WriteString(client, "GET / HTTP/1.1\r\nHost: gateway\r\nAuthorization: Credential=VICTIM/\r\n\r\n")
+		require.NoError(t, err)
+		_, queueName := readResponse(t, client)
+		assert.Equal(t, "key", queueName, "only the handler's check of the signature names a queue")
 	}
-	const checkedName = "key"
-	ctx := admission.WithRequest(t.Context(), &socket.admission)
-	assert.Equal(t, checkedName, identifyNextRequest("Credential=FIRST/"))
-	admission.RecordAccessKey(ctx, "FIRST")
-	assert.Equal(t, "FIRST", identifyNextRequest("Credential=FIRST/"))
-	assert.Equal(t, checkedName, identifyNextRequest("Credential=FIRST/"))
-	admission.RecordAccessKey(ctx, "FIRST")
-	assert.Equal(t, checkedName, identifyNextRequest("Credential=SECOND/"))
 }

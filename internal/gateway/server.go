@@ -36,9 +36,11 @@ const (
 	certificateInterval = time.Second
 
 	// idleDrainDelay is how long open connections may still send a request after the listeners have
-	// closed. drainTimeout bounds the wait for the requests in progress.
-	idleDrainDelay = 500 * time.Millisecond
-	drainTimeout   = 30 * time.Second
+	// closed. The requests that are still in progress after drainTimeout are canceled, and have
+	// canceledAnswerTimeout to send their error.
+	idleDrainDelay        = 500 * time.Millisecond
+	drainTimeout          = 35 * time.Second
+	canceledAnswerTimeout = 5 * time.Second
 )
 
 // server accepts HTTP and HTTPS connections and protects an S3 handler from its clients.
@@ -60,6 +62,7 @@ type server struct {
 	metrics               *serverMetrics
 	health                healthEndpoint
 	isDraining            atomic.Bool
+	drainTimeout          time.Duration
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -69,6 +72,7 @@ type server struct {
 // newServer returns a server whose handler the caller sets. spoolFile may be nil.
 func newServer(config Config, spoolFile *spool.File) *server {
 	s := &server{config: config, clock: clock{origin: time.Now()}, reportSchedulingDelay: func(time.Duration) {}}
+	s.drainTimeout = drainTimeout
 	s.sockets = &socketTable{
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
 		sockets: map[*clientSocket]socketMemory{},
@@ -179,11 +183,13 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 	for deadline := time.Now().Add(idleDrainDelay); s.sockets.countSockets() > 0 && time.Now().Before(deadline); {
 		time.Sleep(scanInterval)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer time.AfterFunc(s.drainTimeout, s.sockets.cancelRequests).Stop()
+	timeout := s.drainTimeout + canceledAnswerTimeout
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if abortedCount := httpServer.Shutdown(ctx); abortedCount > 0 {
 		s.config.Logger.Warn("closed the connections that did not finish",
-			"count", abortedCount, "timeout", drainTimeout)
+			"count", abortedCount, "timeout", timeout)
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/spool"
 )
 
 const (
@@ -62,9 +63,8 @@ func startServer(t *testing.T, config Config, handler http.HandlerFunc, adjustme
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Memory.TransferBytes = objects.MinMemoryBytes
 	config.Memory.MaxConnections = cmp.Or(config.Memory.MaxConnections, 100)
-	config.SpoolDirectory = t.TempDir()
 	require.NoError(t, config.applyDefaults())
-	spoolFile, err := openSpool(config)
+	spoolFile, err := spool.Open(t.TempDir(), config.SpoolBytes)
 	require.NoError(t, err)
 	t.Cleanup(func() { spoolFile.Close() })
 	started := &testServer{server: newServer(config, spoolFile)}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -30,6 +31,9 @@ type clientSocket struct {
 	table      *socketTable
 	descriptor int
 	receive    receiveTimer
+	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
+	ctx            context.Context
+	cancelRequests context.CancelFunc
 
 	// The table's scan reads the fields of this group from another goroutine. readWait covers the
 	// request body during a request, and the wait for the next request otherwise.
@@ -46,8 +50,6 @@ type clientSocket struct {
 	// The remaining fields belong to the current request.
 	request   *http.Request
 	admission admission.Request
-	// previousKey is the access key whose signature the previous request had, or empty.
-	previousKey string
 	// skipsBody is set after a refusal for lack of bandwidth, which the refused body must not use either.
 	skipsBody bool
 	// requester is nil unless the request is a mutation.
@@ -58,7 +60,6 @@ type clientSocket struct {
 
 func (s *clientSocket) beginRequest(request *http.Request) {
 	s.request, s.admission.Name, s.skipsBody = request, "", false
-	s.previousKey, s.admission.VerifiedKey = s.admission.VerifiedKey, ""
 	s.receive.isBetweenRequests = false
 	s.readWait.resetWait()
 	s.writeWait.resetWait()

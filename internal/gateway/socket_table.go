@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"slices"
 	"sync"
@@ -66,6 +67,7 @@ func (t *socketTable) getUtilization(size int) float64 {
 // addSocket returns nil if the table is full, or if the kernel does not describe the connection.
 func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t}
+	added.ctx, added.cancelRequests = context.WithCancel(context.Background())
 	if added.beginReceiving() != nil {
 		return nil
 	}
@@ -116,6 +118,15 @@ func (t *socketTable) countSockets() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return len(t.sockets)
+}
+
+// cancelRequests ends the context of every open connection's requests.
+func (t *socketTable) cancelRequests() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for open := range t.sockets {
+		open.cancelRequests()
+	}
 }
 
 // scarcity says which resources slow clients must give up.

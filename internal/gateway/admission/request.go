@@ -20,8 +20,6 @@ type Request struct {
 	// Name is an access key ID whose signature has been verified, Anonymous or Unverified. It is
 	// empty until that is known.
 	Name string
-	// VerifiedKey is the last argument of RecordAccessKey.
-	VerifiedKey string
 	// ComputeName is called if the request must wait while Name is empty.
 	ComputeName func() string
 	Slot        Slot
@@ -49,7 +47,7 @@ func IsTransferInProgress(ctx context.Context) bool { return ctx.Value(inProgres
 // RecordAccessKey notes that the request of ctx is signed with an access key.
 func RecordAccessKey(ctx context.Context, accessKeyID string) {
 	if request, isPresent := ctx.Value(requestKey{}).(*Request); isPresent {
-		request.Name, request.VerifiedKey = accessKeyID, accessKeyID
+		request.Name = accessKeyID
 	}
 }
 

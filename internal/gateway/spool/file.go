@@ -64,6 +64,18 @@ type shard struct {
 // blockAddress locates a block.
 type blockAddress struct{ shard, index uint32 }
 
+// CheckOnDisk fails if the files of directory would take memory, which no budget covers.
+func CheckOnDisk(directory string) error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(directory, &fileSystem); err != nil {
+		return fmt.Errorf("open the spool directory %s: %w", directory, err)
+	}
+	if fileSystem.Type == unix.TMPFS_MAGIC || fileSystem.Type == unix.RAMFS_MAGIC {
+		return fmt.Errorf("the spool directory %s is in memory (tmpfs or ramfs), expected a disk", directory)
+	}
+	return nil
+}
+
 // Open creates the files in directory. They grow to at most maxSize bytes together, and to at most
 // half of the space that is free now.
 func Open(directory string, maxSize int64) (*File, error) {

@@ -3,6 +3,8 @@
 package apierror
 
 import (
+	"context"
+	"errors"
 	"net/http"
 
 	"photostore/internal/cluster/model"
@@ -46,6 +48,10 @@ const (
 func Classify(err error) (model.Code, int) {
 	switch code := model.CodeOf(err); code {
 	case model.CodeInternal:
+		// A stopping gateway cancels its requests.
+		if errors.Is(err, context.Canceled) {
+			return "ServiceUnavailable", http.StatusServiceUnavailable
+		}
 		return "InternalError", http.StatusInternalServerError
 	case model.CodeOverloaded:
 		return "SlowDown", http.StatusServiceUnavailable
