@@ -162,11 +162,9 @@ groups:
         annotations:
           summary: The index has no backup from the last 14 hours.
           remedy: Enable photostore-backup.service, or read "journalctl -u photostore-backup". See docs/recovery.md.
-      # Only "backup --follow" changes the timestamp that often.
+      # It ends after 14 hours, so that an archive can be given up. PhotostoreBackupTooOld then applies.
       - alert: PhotostoreArchiveBehind
-        expr: >-
-          time() - max(photostore_index_last_backup_timestamp_seconds) > 180
-          and max(changes(photostore_index_last_backup_timestamp_seconds[14h])) > 30
+        expr: time() - max(photostore_index_last_archive_timestamp_seconds > 0) > 180 < 14 * 3600
         for: 2m
         labels: {severity: warning}
         annotations:

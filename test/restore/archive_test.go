@@ -194,6 +194,21 @@ func TestArchiveIsAtMostOneSecondBehind(t *testing.T) {
 	})
 }
 
+func TestOnlyAnArchiveSetsTheTimeThatItsAlertReads(t *testing.T) {
+	t.Parallel()
+	const metric = "photostore_index_last_archive_timestamp_seconds"
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	cluster.Run("backup", filepath.Join(t.TempDir(), "backup"))
+	require.Zero(t, cluster.ReadMetric("meta-1", metric))
+	cluster.StartBackupFollower(filepath.Join(t.TempDir(), "archive"))
+	harness.WaitUntil(t, func() error {
+		if cluster.ReadMetric("meta-1", metric) == 0 {
+			return fmt.Errorf("%s is 0", metric)
+		}
+		return nil
+	})
+}
+
 func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	t.Parallel()
 	c := startArchivedCluster(t, 1)

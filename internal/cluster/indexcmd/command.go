@@ -329,6 +329,8 @@ type UpdateSettings struct {
 	SalvagedLineage model.Lineage `cbor:"20,keyasint,omitempty"`
 	// LastBackupAt is ignored unless it is later than the stored time.
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
+	// IsArchive means that LastBackupAt is the progress of an archive. It is ignored before model.Format4.
+	IsArchive bool `cbor:"137,keyasint,omitempty"`
 	// MovementVnodes needs model.Format2. Only the leader sets it.
 	MovementVnodes *int `cbor:"22,keyasint,omitempty"`
 	// Open clears model.Settings.IsClosed. AdmittedAccessKey needs model.Format3 and a closed cluster.

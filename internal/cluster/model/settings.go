@@ -26,6 +26,8 @@ type Settings struct {
 	SalvagedLineage Lineage `cbor:"20,keyasint,omitempty"`
 	// LastBackupAt is when the newest complete backup began, in milliseconds since the Unix epoch.
 	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
+	// LastArchiveAt is the last time up to which an archive could restore, in the same unit. It is stored from Format4.
+	LastArchiveAt int64 `cbor:"137,keyasint,omitempty"`
 	// MovementVnodes is statusapi.Movement.TotalVnodes, which the leader stores for its successor.
 	MovementVnodes int `cbor:"22,keyasint,omitempty"`
 	// VersionedBucketDeletedAt is when the last bucket with versioning was deleted, in milliseconds since the

@@ -273,7 +273,7 @@ func (f *follower) runReports(ctx context.Context) {
 		} else if f.Client.GetState().Format < model.Format2 {
 			return time.Second
 		}
-		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: currentAt}}
+		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: currentAt, IsArchive: true}}
 		if _, err := f.Client.Commit(ctx, command); err != nil {
 			return time.Second // copyLog warns of a cluster that does not answer.
 		}

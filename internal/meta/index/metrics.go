@@ -47,6 +47,12 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 			Name: prefix + "last_backup_timestamp_seconds", Help: "When the newest backup began, or 0 without one.",
 		},
 		func() float64 { return float64(index.GetSettings().LastBackupAt) / 1000 })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{
+			Name: prefix + "last_archive_timestamp_seconds",
+			Help: "Up to when backup --follow could restore at its last report, or 0 without one.",
+		},
+		func() float64 { return float64(index.GetSettings().LastArchiveAt) / 1000 })
 	if registerer != nil {
 		registerer.MustRegister(usageCollector{index})
 	}

@@ -37,3 +37,20 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="PhotostoreNoMetadataLeader"}', value: 1}
+  - name: an archive that stops after its first report fires 5 minutes later
+    interval: 1m
+    input_series:
+      - {series: photostore_index_last_backup_timestamp_seconds, values: 0 60x20}
+      - {series: photostore_index_last_archive_timestamp_seconds, values: 0 60x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PhotostoreArchiveBehind",alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - expr: count(ALERTS{alertname="PhotostoreArchiveBehind",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{}', value: 1}]
+  - name: single backups are no archive
+    interval: 1m
+    input_series:
+      - {series: photostore_index_last_backup_timestamp_seconds, values: 0+60x40 2400x20}
+      - {series: photostore_index_last_archive_timestamp_seconds, values: 0x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PhotostoreArchiveBehind"}', eval_time: 55m, exp_samples: []}

@@ -19,6 +19,7 @@ func nameAdminScope(command *indexcmd.Command) string {
 		return "the list of data nodes"
 	case update != nil && *update != indexcmd.UpdateSettings{
 		IndexFull: update.IndexFull, LastBackupAt: update.LastBackupAt, MovementVnodes: update.MovementVnodes,
+		IsArchive: update.IsArchive,
 	}:
 		return "a cluster setting"
 	}

@@ -106,6 +106,9 @@ func (t *Transaction) updateRecoverySettings(command *indexcmd.UpdateSettings, s
 	if command.LastBackupAt != 0 && t.Format >= model.Format4 {
 		// A time in the future would hide the age of every later backup.
 		settings.LastBackupAt = min(settings.LastBackupAt, max(t.LeaderTime, t.WallTime))
+		if command.IsArchive {
+			settings.LastArchiveAt = min(command.LastBackupAt, settings.LastBackupAt)
+		}
 	}
 	return nil
 }
