@@ -1,18 +1,23 @@
-# Date conditions miss some changes
+# Date conditions missed some changes
 
-**Found by** the independent test of clients and connectors. It is open.
+**Found by** the independent test of clients and connectors.
 
-**Symptom.** `If-Modified-Since` gives 304, and `If-Unmodified-Since` passes, after an overwrite within the same second, and after the
-newest version was deleted by its ID.
+**How it showed.** `If-Modified-Since` gave 304, and `If-Unmodified-Since` passed, after the newest version was deleted by its ID. They still do after an
+overwrite within the same second.
 
-**Cause.** HTTP defines both as a comparison with the current version's `Last-Modified`, which has whole seconds and belongs to that version.
+**Cause.** Both compared only the current version's `Last-Modified`, which has whole seconds, and is older than the deleted version's.
 
-These options were judged on paper, and none was built:
+**Fix.** From format 4 on, a version records when a removal made it current. A date after its own and up to that time counts as modified, unless the request
+names the version. Its own `Last-Modified` stays valid, so a client that has just read it gets no 412.
+
+**Cost.** Up to 7 bytes in the manifest of such a version.
+
+**What remains.** Two versions of one second give the client the same date, so the store receives the same request for both. These options were judged on paper:
 
 | Option | Why not |
 |---|---|
-| 304 only for exactly the `Last-Modified` date | It breaks clients that send the time of their last download, and two versions still share a second |
-| Give each version of a key a later second | A key that is written often gets dates in the future, which HTTP forbids |
-| Store when a version became current, and compare that | It removes only the second case, and a client that sends the `Last-Modified` that it has just read would get 412 for good |
+| Count that second as modified | A client that sends the `Last-Modified` that it has just read would get 412 for good |
+| Give each version of a key a later second | A key that is written often gets dates far in the future, and `undo` would select the wrong versions |
+| Do so only in the header, by at most a second | It would differ from the listing, and a third write in that second is missed again |
 
-**Test.** `TestKnownBugDateConditionMissesReturnOfOlderVersion` in `test/s3api`, which is expected to fail.
+**Tests.** `TestAPI/DateConditionSeesReturnOfOlderVersion`. `TestKnownBugDateConditionMissesOverwriteWithinOneSecond` shows what remains.

@@ -195,13 +195,35 @@ func (c client) TestDateConditionInMailFormatIsApplied(_ *testing.T) {
 	}
 }
 
-func TestKnownBugDateConditionMissesReturnOfOlderVersion(t *testing.T) {
+func (c client) TestDateConditionSeesReturnOfOlderVersion(_ *testing.T) {
+	c.enableVersioning()
+	older := c.send("PUT", "key", "older").header.Get("x-amz-version-id")
+	time.Sleep(time.Second)
+	newer := c.send("PUT", "key", "newer").header.Get("x-amz-version-id")
+	newerDate := c.send("HEAD", "key", "").header.Get("Last-Modified")
+	c.send("DELETE", "key?versionId="+newer, "").expectStatus(204)
+	olderDate := c.send("GET", "key", "", "If-Modified-Since: "+newerDate).expectBody("older").
+		header.Get("Last-Modified")
+	c.send("GET", "key", "", "If-Unmodified-Since: "+newerDate).expectError(412, "PreconditionFailed")
+	c.send("PUT", "copy", "", c.formatSourceHeader("key"), "X-Amz-Copy-Source-If-Unmodified-Since: "+newerDate).
+		expectError(412, "PreconditionFailed")
+
+	c.send("GET", "key", "", "If-Modified-Since: "+olderDate).expectStatus(304)
+	c.send("GET", "key", "", "If-Unmodified-Since: "+olderDate).expectBody("older")
+	c.send("GET", "key?versionId="+older, "", "If-Modified-Since: "+newerDate).expectStatus(304)
+}
+
+func TestKnownBugDateConditionMissesOverwriteWithinOneSecond(t *testing.T) {
 	t.Parallel()
 	c := startEnvironment(t, 0).newClient(t, "http")
-	c.enableVersioning()
-	c.putKeys("key")
-	version := c.send("PUT", "key", "newer").header.Get("x-amz-version-id")
-	lastModified := c.send("HEAD", "key", "").header.Get("Last-Modified")
-	c.send("DELETE", "key?versionId="+version, "").expectStatus(204)
-	knownbug.ExpectFailure(t, checkStatus(c.send("GET", "key", "", "If-Modified-Since: "+lastModified), 200))
+	var previousDate string
+	for attempt := range 1000 {
+		c.send("PUT", "key", fmt.Sprint(attempt)).expectStatus(200)
+		date := c.send("HEAD", "key", "").header.Get("Last-Modified")
+		if date == previousDate {
+			knownbug.ExpectFailure(t, checkStatus(c.send("GET", "key", "", "If-Modified-Since: "+date), 200))
+		}
+		previousDate = date
+	}
+	knownbug.ExpectFailure(t, nil)
 }

@@ -36,7 +36,9 @@ type Object struct {
 	Version       VersionID
 	IsNullVersion bool
 	// ModifiedAt is in milliseconds since the Unix epoch.
-	ModifiedAt     int64
+	ModifiedAt int64
+	// PromotedAt, unless zero, is when the removal of a newer version last made this one current. It needs Format4.
+	PromotedAt     int64
 	IsDeleteMarker bool
 	Size           int64
 	// MD5 is the digest of the body or, for a multipart object, of its parts' digests.

@@ -29,6 +29,7 @@ const (
 	flagParts
 	flagCompositeChecksum
 	flagOrigin
+	flagPromoted
 	flagLimit
 )
 
@@ -72,6 +73,9 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	if flags&flagOrigin != 0 {
 		data = binary.AppendUvarint(data, uint64(o.Origin.Predecessor))
 		data = binary.AppendUvarint(data, uint64(o.Origin.UndoTarget))
+	}
+	if flags&flagPromoted != 0 {
+		data = binary.AppendUvarint(data, uint64(o.PromotedAt))
 	}
 	if flags&flagChecksum != 0 {
 		data = appendBytes(append(data, byte(o.Checksum.Algorithm)), o.Checksum.Value)
@@ -145,6 +149,7 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagParts, o.PartCount != 0 || len(o.Parts) > 0)
 	setFlag(flagCompositeChecksum, o.Checksum.IsComposite)
 	setFlag(flagOrigin, o.Origin.IsKnown)
+	setFlag(flagPromoted, o.PromotedAt != 0)
 	return flags
 }
 
@@ -191,6 +196,9 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 	hasSeals := format == sealedManifestFormat
 	o.Attributes.IsPublic = flags&flagPublic != 0
 	o.Checksum.IsComposite = flags&flagCompositeChecksum != 0
+	if flags&flagPromoted != 0 {
+		o.PromotedAt = int64(reader.readUvarint())
+	}
 	if flags&flagChecksum != 0 {
 		o.Checksum.Algorithm = ChecksumAlgorithm(reader.readFixed(1)[0])
 		o.Checksum.Value = slices.Clone(reader.readBytes())

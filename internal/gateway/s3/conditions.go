@@ -15,17 +15,23 @@ import (
 // readConditions are the values of the conditional headers of a download or a copy's source.
 type readConditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
+	// isLatest means that the request names no version, so its dates may be those of another one.
+	isLatest bool
 }
 
 // evaluate follows RFC 9110: an entity tag condition outranks the date condition of the same kind,
 // and a date that does not parse is ignored.
 func (c readConditions) evaluate(object *model.Object) (isModified bool, err error) {
 	modifiedAt := object.ModifiedAt / 1000 // Last-Modified has whole seconds.
+	isModifiedSince := func(date int64) bool {
+		// A date between the version's own and its promotion comes from a newer version that was deleted.
+		return modifiedAt > date || (c.isLatest && modifiedAt < date && date <= object.PromotedAt/1000)
+	}
 	if c.ifMatch != "" {
 		if !matchETagList(c.ifMatch, object) {
 			return false, model.Errorf(model.CodePreconditionFailed, "the object's ETag is not in If-Match")
 		}
-	} else if date, isValid := parseDate(c.ifUnmodifiedSince); isValid && modifiedAt > date {
+	} else if date, isValid := parseDate(c.ifUnmodifiedSince); isValid && isModifiedSince(date) {
 		return false, model.Errorf(model.CodePreconditionFailed, "the object was modified after If-Unmodified-Since")
 	}
 	if c.ifNoneMatch != "" {
@@ -34,7 +40,7 @@ func (c readConditions) evaluate(object *model.Object) (isModified bool, err err
 	}
 	// A date in the future is invalid: it would hide every change until then.
 	date, isValid := parseDate(c.ifModifiedSince)
-	return !isValid || modifiedAt > date || date > max(modifiedAt, time.Now().Unix()), nil
+	return !isValid || isModifiedSince(date) || date > max(modifiedAt, time.Now().Unix()), nil
 }
 
 // parseDate returns an HTTP date in seconds since the Unix epoch.

@@ -78,6 +78,7 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 		ifNoneMatch:       getCondition(r.Header, copySourceHeader+"-If-None-Match"),
 		ifModifiedSince:   r.getHeader(copySourceHeader + "-If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
+		isLatest:          source.isLatest,
 	}.evaluate(source.object)
 	if err == nil && !isModified {
 		err = model.Errorf(model.CodePreconditionFailed,

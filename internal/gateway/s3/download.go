@@ -55,6 +55,7 @@ func (r *request) evaluateReadConditions(overrides []model.Pair) (isModified boo
 		ifNoneMatch:       getCondition(r.Header, "If-None-Match"),
 		ifModifiedSince:   r.getHeader("If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader("If-Unmodified-Since"),
+		isLatest:          r.version == model.LatestVersion,
 	}.evaluate(r.object)
 	if isModified || err != nil {
 		return isModified, err

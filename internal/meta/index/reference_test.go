@@ -54,7 +54,7 @@ func (r *reference) removeVersion(key string, version model.VersionID) (result i
 }
 
 func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandResult {
-	object.Version, object.ModifiedAt = model.VersionID(r.assignID()), now
+	object.Version, object.ModifiedAt, object.PromotedAt = model.VersionID(r.assignID()), now, 0
 	object.IsNullVersion = r.versioning != model.VersioningEnabled
 	object.Origin = model.VersionOrigin{IsKnown: r.versioning != model.VersioningOff}
 	latest := r.findVersion(object.Key, model.LatestVersion)
@@ -101,7 +101,13 @@ func (r *reference) applyCommand(command indexcmd.Command, now int64) (result in
 		if version == model.LatestVersion && r.versioning != model.VersioningOff {
 			return r.addVersion(model.Object{Key: key, IsDeleteMarker: true}, now)
 		}
-		return r.removeVersion(key, version)
+		newest := r.findVersion(key, model.LatestVersion)
+		wasNewest := newest != nil && newest == r.findVersion(key, version)
+		result = r.removeVersion(key, version)
+		if remaining := r.versions[key]; wasNewest && len(remaining) > 0 && !remaining[0].IsDeleteMarker {
+			remaining[0].PromotedAt = now
+		}
+		return result
 	case command.UpdateObject != nil:
 		return r.updateObject(command.UpdateObject)
 	case command.RewriteObject != nil:

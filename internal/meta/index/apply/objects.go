@@ -122,6 +122,7 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 // the object's version and timestamp.
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
+	object.PromotedAt = 0
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	t.recordOrigin(key, object)
 	var replaced *rows.Version
@@ -258,6 +259,9 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 		return
 	}
 	t.deleteHistoryRow(key.ObjectKey, next)
+	if t.Format >= model.Format4 && row.Version > next.Version {
+		next.PromotedAt = max(t.batch.time, row.ModifiedAt, row.PromotedAt)
+	}
 	t.replaceCurrentRow(key, next)
 }
 
