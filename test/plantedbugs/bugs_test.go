@@ -136,7 +136,7 @@ var bugs = []bug{
 		checkSeeds(undoneWrite)},
 	{"earlier command of a batch hides a conflict", "meta/index/apply/conflicts.go",
 		"case t.Format < model.Format2:", "default:", checkSchedule("expiry-before-late-delete")},
-	{"listing lets a version be backdated into it", "meta/index/query/list.go", "uint64(newest.Version) > id", "false",
+	{"listing lets a version be backdated into it", "meta/index/query/list.go", "uint64(newest.Version) > id", "id == 0",
 		checkUnitTest("meta/index", "TestListingNamesTheUploadsThatCouldChangeItsOrder")},
 	{"refusal of a repeated batch is final", batchPath, "case attempts.isRepeated:", "case false:",
 		checkSchedule("forgotten-result")},
