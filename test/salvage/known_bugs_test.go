@@ -90,3 +90,20 @@ func TestKnownBugRestoreCannotReturnCollectedBytes(t *testing.T) {
 	c.runDrill(backup)
 	knownbug.ExpectFailure(t, c.checkStatus("deleted by mistake", http.StatusOK))
 }
+
+func TestKnownBugDownNodeIsCalledSafeToSwitchOffBeforeItIsSearched(t *testing.T) {
+	c := startCluster(t, 4)
+	backup := c.takeBackup()
+	c.photos.PutRandomObjects("photo", 20, 100)
+	c.Kill("data-4")
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.WaitForState("data-4", "down")
+	result := c.TryRun("node", "retire", "--wait", "data-4")
+	require.Contains(t, result.Stderr, "no salvage has searched it")
+	var violation error
+	if result.ExitCode == 0 {
+		violation = fmt.Errorf("node retire --wait succeeded with %q", result.Stdout)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
