@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -13,6 +14,19 @@ import (
 	"photostore/test/harness"
 	"photostore/test/knownbug"
 )
+
+// requireUnavailable requires status 503 in the first response of a gateway that may not listen yet.
+func requireUnavailable(t *testing.T, bucket *harness.Bucket, key string) {
+	t.Helper()
+	var err error
+	harness.WaitUntil(t, func() error {
+		if _, err = bucket.GetObject(t.Context(), key); errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		}
+		return nil
+	})
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+}
 
 // The leader and the only gateway crash right after a DELETE, which one follower has missed and the other loses.
 func TestRolledBackFollowerDoesNotForkWhileDataNodesRun(t *testing.T) {
@@ -33,12 +47,11 @@ func TestRolledBackFollowerDoesNotForkWhileDataNodesRun(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := bucket.GetObject(t.Context(), "deleted")
-	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+	requireUnavailable(t, bucket, "deleted")
 
 	cluster.Start(leader)
 	cluster.WaitForReadiness("gateway-1")
-	_, err = bucket.GetObject(t.Context(), "deleted")
+	_, err := bucket.GetObject(t.Context(), "deleted")
 	require.Equal(t, http.StatusNotFound, harness.GetHTTPStatus(err), "%v", err)
 }
 
@@ -62,8 +75,7 @@ func TestShortRollbackOfAllMembersIsNoticed(t *testing.T) {
 
 	cluster.Start(slices.Concat(cluster.ListNames(harness.RoleData, harness.RoleGateway), metaNames)...)
 	waitForHistories(t, cluster, "fenced", 3)
-	_, err := bucket.GetObject(t.Context(), "deleted")
-	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+	requireUnavailable(t, bucket, "deleted")
 }
 
 // The data nodes hold the witness of the DELETE, but stay down. The rolled-back member cannot tell that from a

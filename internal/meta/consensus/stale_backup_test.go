@@ -1,27 +1,44 @@
 package consensus
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replicatest"
 )
 
-// The survivor has stored an entry that it does not know to be committed, as it has after a crash.
+// stalledMachine reports the proposal "stored" on isStalled, and applies it only once ctx has ended.
+type stalledMachine struct {
+	*replicatest.Machine
+	ctx       context.Context
+	isStalled chan struct{}
+}
+
+func (m stalledMachine) Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error) {
+	if len(proposals) > 0 && string(proposals[0].Data) == "stored" {
+		close(m.isStalled)
+		<-m.ctx.Done()
+	}
+	return m.Machine.Apply(proposals, position)
+}
+
+// The survivor has stored an entry and not applied it, as after a crash.
 func TestRestoreOfStaleBackupAppliesEndOfLog(t *testing.T) {
 	t.Parallel()
-	g := startGroup(t, 3)
+	g, disk := startEmptyGroup(t, 0), newTestDisk(50<<30)
+	machine, err := replicatest.Open(disk, ".")
+	require.NoError(t, err)
+	stalled := stalledMachine{machine, t.Context(), make(chan struct{})}
+	survivor := g.addNode(Config{FS: disk, Directory: "raft", StateMachine: stalled})
+	g.bootstrap()
 	g.commit("applied")
-	survivor := g.waitForLeader()
-	for _, m := range g.members {
-		if m != survivor {
-			g.stop(m)
-		}
-	}
-	_, _, err := survivor.Propose(t.Context(), []byte("stored"))
-	require.ErrorContains(t, err, "lost leadership")
+	node := survivor.Node
+	go func() { _, _, _ = node.Propose(t.Context(), []byte("stored")) }()
+	<-stalled.isStalled
 
 	target := startEmptyGroup(t, 1)
 	receiver := checkpoint.Receiver{
