@@ -18,3 +18,6 @@ on. The first key cannot wait, so a backup from before the first upload lacks it
 stolen the former key.
 
 **Test.** `TestRotatedDataKeySealsOnlyOnceABackupHoldsIt`. `TestRestoreActivatesPendingDataKey` shows that a restore does not return to the former key.
+
+`data-key reencrypt` first refused a pending key. That broke the documented sequence of a rotation and a re-encryption, so it now activates
+the key and asks for a backup. Until that backup, the re-encrypted objects depend on the cluster secret, as they did before.

@@ -13,7 +13,6 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -54,16 +53,6 @@ func (c *dataKeyRotateCommand) Run(ctx context.Context) error {
 	return c.listDataKeys(ctx, &indexcmd.AddDataKey{Key: key})
 }
 
-// checkNoPendingKey returns an error while the last rotation has not taken effect.
-func checkNoPendingKey(ctx context.Context, client *metaclient.Client) error {
-	key, err := keyring.FindPendingKey(ctx, client)
-	if key != nil {
-		return fmt.Errorf("data key %s seals nothing until a backup holds it; run `photostore backup`, "+
-			"or `photostore data-key rotate --now`", key.ID)
-	}
-	return err
-}
-
 func checkSealingFormat(ctx context.Context, client *metaclient.Client) error {
 	state, err := client.RefreshState(ctx)
 	if err == nil && state.Format < model.Format2 {
@@ -98,8 +87,9 @@ func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKe
 			key.AwaitsBackup && index == len(result.DataKeys)-1,
 		})
 	}
-	if err := checkNoPendingKey(ctx, client); err != nil {
-		fmt.Fprintln(os.Stderr, "Note:", err)
+	if len(summaries) > 0 && summaries[len(summaries)-1].AwaitsBackup {
+		fmt.Fprintln(os.Stderr, "The newest key seals nothing until a backup holds it. Run `photostore backup`, "+
+			"or `photostore data-key rotate --now`.")
 	}
 	if c.JSON {
 		return printJSON(summaries)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"photostore/internal/cluster/keyring"
 	"photostore/internal/ops/reencrypt"
 )
 
@@ -30,13 +31,23 @@ func (c *dataKeyReencryptCommand) Run(ctx context.Context) error {
 	if err := checkFormat3(ctx, client); err != nil {
 		return err
 	}
-	if err := checkNoPendingKey(ctx, client); err != nil {
+	pendingKey, err := keyring.FindPendingKey(ctx, client)
+	if err != nil {
 		return err
 	}
 	printProgress := newProgressPrinter()
 	options := reencrypt.Options{Concurrency: c.Concurrency, OnProgress: func(checkedCount, reencryptedCount int64) {
 		printProgress("checked %d versions, re-encrypted %d", checkedCount, reencryptedCount)
 	}}
+	if pendingKey != nil && c.DryRun {
+		options.PendingKey = pendingKey.ID
+	} else if pendingKey != nil {
+		// The operator wants the former keys out of use, as with `data-key rotate --now`.
+		fmt.Fprintf(os.Stderr, "No backup holds data key %s yet. It seals from now on, so take one.\n", pendingKey.ID)
+		if err := keyring.ActivateKey(ctx, client, *pendingKey); err != nil {
+			return err
+		}
+	}
 	if !c.DryRun {
 		options.ResealVersion = newObjectStore(client).resealVersion
 	}

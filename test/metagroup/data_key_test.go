@@ -25,17 +25,23 @@ func TestRotatedDataKeySealsOnlyOnceABackupHoldsIt(t *testing.T) {
 	firstKey := getSealingKey()
 	cluster.Run("data-key", "rotate")
 	require.Equal(t, firstKey, getSealingKey())
-	require.Contains(t, cluster.TryRun("data-key", "reencrypt").Stderr, "until a backup holds it")
+	require.Contains(t, cluster.Run("data-key", "reencrypt", "--dry-run"), firstKey.String())
+	require.Equal(t, firstKey, getSealingKey())
 
 	cluster.Run("backup", filepath.Join(t.TempDir(), "after"))
 	secondKey := getSealingKey()
 	require.NotEqual(t, firstKey, secondKey)
 
 	cluster.Run("data-key", "rotate")
+	cluster.Run("data-key", "reencrypt")
+	thirdKey := getSealingKey()
+	require.NotEqual(t, secondKey, thirdKey)
+
+	cluster.Run("data-key", "rotate")
 	cluster.StartBackupFollower(filepath.Join(t.TempDir(), "archive"))
 	harness.WaitUntil(t, func() error {
-		if getSealingKey() == secondKey {
-			return errors.New("the archive has not activated the third key")
+		if getSealingKey() == thirdKey {
+			return errors.New("the archive has not activated the fourth key")
 		}
 		return nil
 	})

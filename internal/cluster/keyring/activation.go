@@ -17,7 +17,7 @@ func FindPendingKey(ctx context.Context, index Index) (*model.DataKey, error) {
 	return nil, err
 }
 
-// ActivateKey lets key seal new blobs. The caller has completed a backup that began after FindPendingKey returned it.
+// ActivateKey lets key seal new blobs. A backup holds it if it began after FindPendingKey returned it.
 func ActivateKey(ctx context.Context, index Index, key model.DataKey) error {
 	key.AwaitsBackup = false
 	_, err := index.Commit(ctx, indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: key}})

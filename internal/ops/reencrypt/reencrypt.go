@@ -28,6 +28,8 @@ type Options struct {
 	// ResealVersion reads a version and replaces its blobs. If it is nil, the run only counts. It fails
 	// with model.CodePreconditionFailed if the version has changed since it was read.
 	ResealVersion func(ctx context.Context, bucket *model.Bucket, version *model.Object) error
+	// PendingKey, unless zero, replaces the sealing key in a dry run.
+	PendingKey model.DataKeyID
 	// Concurrency is the number of versions in progress. It is positive.
 	Concurrency int
 	// OnProgress receives the versions that the current pass has checked, and all that were re-encrypted.
@@ -93,7 +95,7 @@ func (p *pass) walkVersions(ctx context.Context, workers *errgroup.Group) error 
 		}
 		page := result.Manifests
 		for index, manifest := range page.Manifests {
-			dataKey, size := findOutdatedKey(manifest.Blobs, page.Seals[index], state.SealingKey)
+			dataKey, size := findOutdatedKey(manifest.Blobs, page.Seals[index], cmp.Or(p.PendingKey, state.SealingKey))
 			if dataKey == "" || p.ResealVersion == nil {
 				p.updateReport(func(report *Report) { report.countVersion(dataKey, size) })
 			} else {
