@@ -45,24 +45,17 @@ func (c *configCache) storeBucket(name string, bucket *model.Bucket, maxDocument
 	if stored == nil || stored != bucket || maxDocumentBytes == 0 {
 		return stored
 	}
-	c.documentBytes += sumDocumentSizes(bucket)
+	c.documentBytes += bucket.SumDocumentSizes()
 	for otherName, value := range c.buckets.Range {
 		if c.documentBytes <= maxDocumentBytes {
 			break
 		}
 		if other := value.(*model.Bucket); other != bucket && len(other.Documents) > 0 {
 			c.buckets.Delete(otherName)
-			c.documentBytes -= sumDocumentSizes(other)
+			c.documentBytes -= other.SumDocumentSizes()
 		}
 	}
 	return bucket
-}
-
-func sumDocumentSizes(bucket *model.Bucket) (size int64) {
-	for _, document := range bucket.Documents {
-		size += int64(len(document))
-	}
-	return size
 }
 
 func (c *configCache) isCurrent(state *indexquery.State) bool {

@@ -44,6 +44,14 @@ type Bucket struct {
 	Documents  map[DocumentKind][]byte `cbor:"7,keyasint,omitempty"`
 }
 
+// SumDocumentSizes returns the bytes of all of the bucket's documents.
+func (b *Bucket) SumDocumentSizes() (size int64) {
+	for _, document := range b.Documents {
+		size += int64(len(document))
+	}
+	return size
+}
+
 // LifecycleRule expires the objects, old versions and uploads that match its filter.
 // A zero field selects nothing or everything, as in S3.
 type LifecycleRule struct {

@@ -16,9 +16,11 @@ const (
 	MaxDocumentSize   = 64 << 10
 	MaxLifecycleRules = 1000
 	// From model.Format2 on, a lifecycle document may exceed MaxDocumentSize. maxLargeDocumentBytes
-	// bounds the sum of those that do.
+	// bounds the sum of those that do, and from model.Format4 on that of all documents.
 	MaxLifecycleDocumentSize = 2 << 20
 	maxLargeDocumentBytes    = 256 << 20
+	// maxSmallDocumentSize is accepted beyond that sum, so that public access can always be blocked.
+	maxSmallDocumentSize = 1 << 10
 )
 
 // editConfig lets the caller modify the buckets and access keys. A transaction copies them once.
@@ -88,7 +90,34 @@ func (t *Transaction) validateBucket(bucket *model.Bucket) error {
 			return model.Errorf(model.CodeInvalidArgument, "a bucket setting exceeds %d bytes", MaxDocumentSize)
 		}
 	}
-	return t.checkLifecycleSize(bucket)
+	if err := t.checkLifecycleSize(bucket); err != nil {
+		return err
+	}
+	return t.checkTotalDocumentSize(bucket)
+}
+
+// checkTotalDocumentSize bounds the settings of all buckets, which every member holds in memory.
+func (t *Transaction) checkTotalDocumentSize(bucket *model.Bucket) error {
+	previous, hasGrown := t.BucketsByID[bucket.ID], false
+	for kind, document := range bucket.Documents {
+		hasGrown = hasGrown ||
+			(len(document) > maxSmallDocumentSize && (previous == nil || len(document) > len(previous.Documents[kind])))
+	}
+	if t.Format < model.Format4 || !hasGrown {
+		return nil
+	}
+	totalSize := bucket.SumDocumentSizes()
+	for _, other := range t.BucketsByID {
+		if other != previous {
+			totalSize += other.SumDocumentSizes()
+		}
+	}
+	if totalSize > maxLargeDocumentBytes {
+		return model.Errorf(model.CodeInvalidRequest,
+			"the settings of the cluster's buckets would have %d bytes, expected at most %d",
+			totalSize, maxLargeDocumentBytes)
+	}
+	return nil
 }
 
 func (t *Transaction) checkLifecycleSize(bucket *model.Bucket) error {

@@ -25,3 +25,24 @@ func TestLargeLifecycleDocumentsHaveACommonLimit(t *testing.T) {
 	require.NoError(t, loaded.validateBucket(&model.Bucket{ID: 1, Documents: documents}))
 	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(loaded.validateBucket(&model.Bucket{Documents: documents})))
 }
+
+func TestAllBucketSettingsHaveACommonLimitFromFormat4(t *testing.T) {
+	large := map[model.DocumentKind][]byte{model.DocumentCORS: make([]byte, MaxDocumentSize)}
+	loaded := new(Transaction)
+	loaded.Format = model.Format4
+	loaded.ConfigRecords = &rows.ConfigRecords{
+		BucketsByName: map[string]*model.Bucket{}, BucketsByID: map[model.BucketID]*model.Bucket{},
+	}
+	for id := range model.BucketID(maxLargeDocumentBytes / MaxDocumentSize) {
+		bucket := &model.Bucket{ID: id + 1, Name: fmt.Sprint(id), Documents: large}
+		require.NoError(t, loaded.validateBucket(bucket))
+		loaded.AddBucket(bucket)
+	}
+	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(loaded.validateBucket(&model.Bucket{Documents: large})))
+	require.NoError(t, loaded.validateBucket(&model.Bucket{ID: 1, Documents: map[model.DocumentKind][]byte{
+		model.DocumentCORS: large[model.DocumentCORS], model.DocumentPublicAccessBlock: make([]byte, 400),
+	}}), "a small document is never refused")
+
+	loaded.Format = model.Format3
+	require.NoError(t, loaded.validateBucket(&model.Bucket{Documents: large}))
+}
