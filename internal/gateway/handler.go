@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -16,6 +17,9 @@ import (
 
 // maxSmallUploadSize is the largest body for which an HTTPS connection needs no full record buffer.
 const maxSmallUploadSize = 16 << 10
+
+// minAbandonedWait is the wait for admission after which the gateway asks the kernel whether the client has left.
+const minAbandonedWait = time.Second
 
 const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
 	`<Error><Code>SlowDown</Code><Message>The gateway is overloaded. Reduce the request rate.</Message></Error>`
@@ -71,7 +75,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
-	if s.admitRequest(socket, request, gate) != nil {
+	if s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
 		writeSlowDown(writer)
 		return
 	}
@@ -94,6 +98,11 @@ func (s *server) admitRequest(socket *clientSocket, request *http.Request, gate 
 	permit, err := gate.Acquire(request.Context(), 1)
 	socket.admission.Slot.SetPermit(permit, gate == s.readGate)
 	return err
+}
+
+// isAbandoned keeps an overload from feeding on the requests of clients that have timed out and sent them again.
+func (s *server) isAbandoned(socket *clientSocket, startedAt uptime) bool {
+	return s.clock.getUptime()-startedAt >= minAbandonedWait && socket.checkConnected() != nil
 }
 
 // admitTransfer is called before the first byte of a transfer that is larger than a thumbnail.
