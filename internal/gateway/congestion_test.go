@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/gateway/dataclient"
+	"photostore/test/knownbug"
 )
 
 const testPhotoSize = 2 << 20
@@ -80,7 +82,7 @@ func TestCongestedLinkCarriesFewResponsesAtATimeAndStaysBusy(t *testing.T) {
 
 func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 	for name, loss := range map[string]rpc.Loss{
-		"a few segments":  {SentBytes: 100 << 10, RetransmittedBytes: 16 << 10},
+		"a few segments":  {SentBytes: 100 << 10, RetransmittedBytes: 25 << 10},
 		"a small share":   {SentBytes: 100 << 20, RetransmittedBytes: 1 << 20},
 		"a single sample": {},
 	} {
@@ -102,4 +104,27 @@ func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugLinkThatQueuesWithoutLossIsNotBounded(t *testing.T) {
+	var longestDelivery time.Duration
+	runCongestionControl(t, func() rpc.Loss { return rpc.Loss{SentBytes: 10 << 20} },
+		func(_ *testing.T, sendPhoto func(func()) error) {
+			const photosPerSecond = 100
+			wire := make(chan struct{}, 1)
+			offerRequests(5*photosPerSecond, 4*time.Second, func(time.Duration) {
+				_ = sendPhoto(func() {
+					admittedAt := time.Now()
+					wire <- struct{}{}
+					time.Sleep(time.Second / photosPerSecond)
+					longestDelivery = max(longestDelivery, time.Since(admittedAt))
+					<-wire
+				})
+			})
+		})
+	var violation error
+	if longestDelivery >= time.Second {
+		violation = fmt.Errorf("an admitted photo took %s, expected less than 1s", longestDelivery)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -103,6 +103,14 @@ func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 		require.NoError(t, bucket.PutObject(t.Context(), key, photo))
 	}
 	for index := range pairCount {
+		// A gateway rightly refuses transfers that arrive faster than its disk spools the earlier ones.
+		harness.WaitUntil(t, func() error {
+			const metricName, maxUtilization = "photostore_gateway_transfer_memory_utilization", 0.8
+			if utilization := cluster.ReadMetric("gateway-1", metricName); utilization > maxUtilization {
+				return fmt.Errorf("%s is %g, expected at most %g", metricName, utilization, maxUtilization)
+			}
+			return nil
+		})
 		key := fmt.Sprint("photo-", index)
 		finishers = append(finishers,
 			startDownload(t, presignRequest(t, bucket, http.MethodGet, key), photo),

@@ -137,15 +137,16 @@ func TestOverloadedLinkRefusesAllKindsOfTransfersInProportion(t *testing.T) {
 			link.photoTime = time.Second / (readRate + 3*uploadRate)
 			var kinds sync.WaitGroup
 			defer kinds.Wait()
-			checkShare := func(kind string, rate float64, size int, transfer transferFunc) {
+			checkShare := func(kind string, rate float64, size int, transfer transferFunc, tolerance float64) {
 				kinds.Go(func() {
 					completedRate := offerTransfers(t, factor*rate, size, addRetries(transfer))
-					assert.InEpsilon(t, min(factor, 1)*rate, completedRate, 0.2, "%s at factor %g", kind, factor)
+					assert.InEpsilon(t, min(factor, 1)*rate, completedRate, tolerance, "%s at factor %g", kind, factor)
 				})
 			}
-			checkShare("photos", readRate, testPhotoSize, link.readBlob)
-			checkShare("thumbnails", readRate, 14_000, link.readBlob)
-			checkShare("uploads", uploadRate, testPhotoSize, link.uploadBlob)
+			checkShare("photos", readRate, testPhotoSize, link.readBlob, 0.1)
+			checkShare("thumbnails", readRate, 14_000, link.readBlob, 0.1)
+			// Uploads are few, and the order of simultaneous goroutines moves their share by up to 12%.
+			checkShare("uploads", uploadRate, testPhotoSize, link.uploadBlob, 0.2)
 		})
 	}
 }
