@@ -33,6 +33,7 @@ type receiveTimer struct {
 	// isBetweenRequests means that the next bytes begin a request, which earlier delays have not affected.
 	isBetweenRequests        bool
 	receivedBytes, readBytes uint64
+	segmentCount             uint32
 }
 
 // beginConnection takes a TCP_INFO that was read after now, and before the gateway has sent a byte.
@@ -48,15 +49,19 @@ func (t *receiveTimer) hasUnreadBytes() bool { return t.receivedBytes > t.readBy
 // recordSample takes a TCP_INFO that was read after now, during a wait for bytes that began at waitStart.
 // No read lies between waitStart and the sample. It reports whether the wait has ended.
 func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (isReadable bool) {
-	t.receivedBytes = info.Bytes_received
+	isOneSegment := info.Data_segs_in-t.segmentCount == 1
+	t.receivedBytes, t.segmentCount = info.Bytes_received, info.Data_segs_in
 	if !t.hasUnreadBytes() {
 		t.emptyAt.Store(int64(now))
 		return info.State != unix.BPF_TCP_ESTABLISHED
 	}
 	waitEnd, lastArrival := uptime(t.emptyAt.Load()), now-time.Duration(info.Last_data_recv)*time.Millisecond
-	if t.receivedBytes-t.readBytes <= maxUnblockedBytes {
+	switch {
+	case !isOneSegment && lastArrival-waitEnd >= minProbeDelay:
+		// The last segment may be a window probe, a TLS alert or the next request, long after the first.
+	case t.receivedBytes-t.readBytes <= maxUnblockedBytes:
 		waitEnd = max(waitEnd, lastArrival)
-	} else if lastArrival-waitEnd < minProbeDelay {
+	default:
 		waitEnd = max(waitEnd, lastArrival-maxKernelTick)
 	}
 	if t.isBetweenRequests {

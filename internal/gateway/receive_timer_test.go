@@ -28,3 +28,17 @@ func TestBytesOfAWindowProbeDoNotDateARequest(t *testing.T) {
 		&unix.TCPInfo{Bytes_received: 100_000, Last_data_recv: 600}))
 	require.Equal(t, time.Second-maxKernelTick, timer.getSendingAt())
 }
+
+func TestBytesAfterARequestDoNotDateIt(t *testing.T) {
+	// The gateway last saw the socket empty at 1 s, and resumes at 5 s. The newest bytes arrived at 4 s.
+	dateRequest := func(segmentCount uint32) uptime {
+		timer := receiveTimer{isBetweenRequests: true}
+		info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Data_segs_in: 7}
+		require.False(t, timer.recordSample(time.Second, time.Second, &info))
+		info.Bytes_received, info.Last_data_recv, info.Data_segs_in = 500, 1000, 7+segmentCount
+		require.True(t, timer.recordSample(time.Second, 5*time.Second, &info))
+		return timer.getSendingAt()
+	}
+	require.Equal(t, 4*time.Second, dateRequest(1))
+	require.Equal(t, time.Second, dateRequest(2), "the second segment may be a TLS alert or the next request")
+}
