@@ -31,7 +31,7 @@ func (c *Cluster) NewS3Client(gatewayName string, adjustOptions ...func(*s3.Opti
 		BaseEndpoint: aws.String("http://" + c.GetNode(gatewayName).Address),
 		UsePathStyle: true, Region: devcluster.Region,
 		Credentials: credentials.NewStaticCredentialsProvider(layout.AccessKeyID, layout.SecretAccessKey, ""),
-		HTTPClient:  &http.Client{Transport: transport, Timeout: Timeout}, Retryer: aws.NopRetryer{},
+		HTTPClient:  SDKHTTPClient{&http.Client{Transport: transport, Timeout: Timeout}}, Retryer: aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 	}, adjustOptions...)

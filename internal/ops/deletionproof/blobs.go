@@ -18,9 +18,15 @@ import (
 // deletion leave the index, and the data nodes sweep their generation.
 const collectionGenerations = 3
 
+// maxClockLead is how far the metadata nodes' clocks may be ahead of the checker's.
+const maxClockLead = time.Second
+
 func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
 	log, _, err := c.index.Query(ctx, indexquery.Query{GenerationLog: true})
 	if err != nil {
+		return nil, err
+	}
+	if err := checkGenerationTimes(log.GenerationLog, time.Now()); err != nil {
 		return nil, err
 	}
 	generation, isPurged := findPurgedGeneration(log.GenerationLog, c.removedBefore.UnixMilli())
@@ -54,6 +60,15 @@ func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
 	}
 	calls.Wait()
 	return slices.DeleteFunc(holders, func(holder Holder) bool { return holder.Kind == "" }), nil
+}
+
+// checkGenerationTimes refuses a log from a fast clock, in which a generation seems to follow a later deletion.
+func checkGenerationTimes(log []indexquery.GenerationEnd, now time.Time) error {
+	if len(log) > 0 && time.UnixMilli(log[len(log)-1].Time).Sub(now) > maxClockLead {
+		return fmt.Errorf("the metadata nodes have recorded the time %s, which is ahead of this host's %s; "+
+			"correct the clocks, and check again", formatTime(log[len(log)-1].Time), formatTime(now.UnixMilli()))
+	}
+	return nil
 }
 
 // findPurgedGeneration returns a generation that is at least that of every deletion before a time, in

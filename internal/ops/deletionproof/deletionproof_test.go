@@ -2,6 +2,7 @@ package deletionproof
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +27,12 @@ func TestFindPurgedGeneration(t *testing.T) {
 	}
 	_, isPurged := findPurgedGeneration(nil, 1)
 	require.False(t, isPurged)
+}
+
+func TestGenerationFromTheFutureFailsTheCheck(t *testing.T) {
+	log := []indexquery.GenerationEnd{{Generation: 10, Time: 60_000}}
+	require.NoError(t, checkGenerationTimes(log, time.UnixMilli(60_000)))
+	require.ErrorContains(t, checkGenerationTimes(log, time.UnixMilli(0)), "correct the clocks")
 }
 
 func TestVersionIsHeldFromTheTimeOfItsSuccessor(t *testing.T) {
