@@ -20,8 +20,8 @@ stalls and its window are gone. A request that spans a suspension gets 503.
 | Trust `Last_data_recv` before the first read | Rejected on paper: a window probe adds bytes 200 ms after the window has filled |
 | That value, unless more than 16 KiB are unread and the socket was last seen empty over 150 ms earlier | Chosen. The scan polls all sockets every 50 ms |
 
-**Cost.** One `getsockopt` for each read that may block, and one `poll` of all connections every 50 ms. Neither was measured. A sender of bursts
-above 16 KiB loses up to 10 ms of each wait, so its upload gets 503 somewhat more often if another request changes the key meanwhile.
+**Cost.** One `getsockopt` for each read that may block, and one `poll` of all connections every 50 ms. Neither was measured. Waits of under 10 ms
+for bursts that fill the receive window count as delay, so such an upload can get 503 if another request changes the key meanwhile.
 
 **A wrong first test.** It held back `Accept` with the table's mutex. That also stopped the scan, so the old code saw a stall and passed.
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxUnblockedBytes of unread bytes leave room in every receive window.
+	// maxUnblockedBytes of unread bytes leave room in every receive window, and so does half of its present limit.
 	maxUnblockedBytes = 16 << 10
 	// minProbeDelay is less than the 200 ms after which a sender probes a full window, and may add bytes to it.
 	minProbeDelay = 150 * time.Millisecond
@@ -56,16 +56,17 @@ func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (
 		return info.State != unix.BPF_TCP_ESTABLISHED
 	}
 	waitEnd, lastArrival := uptime(t.emptyAt.Load()), now-time.Duration(info.Last_data_recv)*time.Millisecond
+	mayBeBlocked := t.receivedBytes-t.readBytes > max(maxUnblockedBytes, uint64(info.Rcv_ssthresh/2))
+	if t.isBetweenRequests {
+		waitStart, t.isBetweenRequests = t.getSendingAt(), false
+	}
 	switch {
 	case !isOneSegment && lastArrival-waitEnd >= minProbeDelay:
 		// The last segment may be a window probe, a TLS alert or the next request, long after the first.
-	case t.receivedBytes-t.readBytes <= maxUnblockedBytes:
-		waitEnd = max(waitEnd, lastArrival)
+	case mayBeBlocked && lastArrival-waitStart <= maxKernelTick:
+		// The whole wait may be a scheduling delay that the kernel's ticks hide.
 	default:
-		waitEnd = max(waitEnd, lastArrival-maxKernelTick)
-	}
-	if t.isBetweenRequests {
-		waitStart, t.isBetweenRequests = t.getSendingAt(), false
+		waitEnd = max(waitEnd, lastArrival)
 	}
 	t.sendingAt.Add(int64(max(0, waitEnd-waitStart)))
 	return true

@@ -42,3 +42,19 @@ func TestBytesAfterARequestDoNotDateIt(t *testing.T) {
 	require.Equal(t, 4*time.Second, dateRequest(1))
 	require.Equal(t, time.Second, dateRequest(2), "the second segment may be a TLS alert or the next request")
 }
+
+func TestPacedUploadIsTheClientsTime(t *testing.T) {
+	for burstBytes, interval := range map[uint64]time.Duration{
+		32 << 10: 3 * time.Millisecond, 1 << 20: 15 * time.Millisecond,
+	} {
+		var timer receiveTimer
+		info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Rcv_ssthresh: 128 << 10}
+		for now := uptime(0); now < 3*time.Second; now += interval {
+			require.False(t, timer.recordSample(now, now, &info))
+			info.Bytes_received += burstBytes
+			require.True(t, timer.recordSample(now, now+interval, &info))
+			timer.readBytes = info.Bytes_received
+		}
+		require.Equal(t, 3*time.Second, timer.getSendingAt(), "bursts of %d bytes", burstBytes)
+	}
+}
