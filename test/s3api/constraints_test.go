@@ -227,3 +227,11 @@ func TestKnownBugDateConditionMissesOverwriteWithinOneSecond(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, nil)
 }
+
+// minio-go repeats the upload's checksum type with each part.
+func (c client) TestPartMayRepeatTheChecksumType(*testing.T) {
+	id := c.createUpload("key", "X-Amz-Checksum-Algorithm: CRC32", "X-Amz-Checksum-Type: FULL_OBJECT")
+	target := "key?partNumber=1&uploadId=" + id
+	c.send("PUT", target, "hello", "X-Amz-Checksum-Type: FULL_OBJECT").expectStatus(200)
+	c.send("PUT", target, "hello", "X-Amz-Checksum-Type: COMPOSITE").expectError(400, "InvalidRequest")
+}

@@ -138,6 +138,11 @@ func (h *Handler) uploadPart(r *request) (err error) {
 	if r.isCopy() {
 		return h.copyPart(r, part, algorithm)
 	}
+	sentType, expectedType := r.getChecksumType(), formatChecksumType(page.Upload.Checksum)
+	if sentType != "" && algorithm != model.ChecksumNone && sentType != expectedType {
+		return model.Errorf(model.CodeInvalidRequest,
+			"the upload's checksum type is %s, not %.64q", expectedType, sentType)
+	}
 	part.Payload, err = r.openObjectPayload()
 	if err != nil {
 		return err

@@ -165,7 +165,7 @@ func newOperationTable() operationTable {
 			constraints: writeConstraints | constraintChecksumAlgorithm | constraintChecksumType},
 		{objectLevel, put, "uploadId"}: {name: "UploadPart", authorize: writer,
 			serve: (*Handler).uploadPart, parameters: []string{"partNumber"},
-			constraints:     bodyConstraints,
+			constraints:     bodyConstraints | constraintChecksumType,
 			copyConstraints: constraintCopySource | constraintCopyRange},
 		{objectLevel, post, "uploadId"}: {name: "CompleteMultipartUpload", authorize: writer,
 			serve: (*Handler).completeUpload, constraints: uploadConstraints | constraintObjectSize},
