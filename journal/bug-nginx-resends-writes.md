@@ -14,6 +14,9 @@ It exempts only a body that it is streaming.
 Three options were rejected on paper. `proxy_next_upstream off` alone fails a write in each rolling restart. `error_page` cannot restart a
 streamed body. With `max_fails=0` the repeated attempt would choose the stopped gateway again, so these writes have their own upstream.
 
-**Cost.** The configuration lists the gateways twice. A write whose gateway dies gets 502, and small writes avoid that gateway for a second.
+The first version also kept a body of unknown length, on nginx's disk and without a limit, which an independent review found. Such a body is now streamed in
+one attempt, and a kept one has at most 128 KiB (`TestNginxStoresNoChunkedBody`).
+
+**Cost.** An upload of unknown length can get 502 during a rolling restart. The configuration lists the gateways twice. A write whose gateway dies gets 502, and small writes avoid that gateway for a second.
 
 **Tests.** `TestNginxSendsNoWriteTwice` and `TestNginxSkipsAStoppedGatewayAndLogsNoQuery`.

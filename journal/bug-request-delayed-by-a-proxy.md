@@ -16,6 +16,9 @@ if that date is after the command's own, plus 1 s for the resolution, the time o
 | Compare the dates of one access key | Rejected on paper: many hosts share a key, and not a clock |
 | Compare the dates of one access key and address | Chosen. A request that is on time by the gateway's clock is not checked |
 
+The first version also skipped the check for a date in the future, so a client with a fast clock had no protection, which an independent review showed.
+Only a delay that equals that lead passes now. Checking every request would let one fast host lock all others behind its address out of a key.
+
 **Cost.** About 19 bytes for each command on its way to the leader, and up to 262,144 entries in its memory. Hosts behind one address with one key and
 different clocks can get 503 until the slower clock has caught up with the faster one's write.
 

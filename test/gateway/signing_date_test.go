@@ -47,7 +47,9 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		"concurrent":               {client, now, now.Add(-time.Second), http.StatusOK},
 		"slow-clock":               {client, now.Add(-10 * time.Minute), now.Add(-10 * time.Minute), http.StatusOK},
 		"slow-clock-of-other-host": {otherClient, now, now.Add(-10 * time.Minute), http.StatusOK},
-		"earlier-fast-clock":       {client, now.Add(10 * time.Minute), now.Add(5 * time.Minute), http.StatusOK},
+		"delayed-with-fast-clock": {
+			client, now.Add(10 * time.Minute), now.Add(9 * time.Minute), http.StatusServiceUnavailable,
+		},
 	} {
 		require.Equal(t, http.StatusNoContent,
 			sendRequest("gateway-1", http.MethodDelete, key, client, test.deleteAt, nil))

@@ -193,6 +193,7 @@ func (c client) TestDateConditionInMailFormatIsApplied(_ *testing.T) {
 	} {
 		c.send("GET", "key", "", "If-Unmodified-Since: "+date).expectError(412, "PreconditionFailed")
 	}
+	c.send("GET", "key", "", "If-Unmodified-Since: Mon, 01 Jan 2001 00:00:00 EET").expectStatus(200)
 }
 
 func (c client) TestDateConditionSeesReturnOfOlderVersion(_ *testing.T) {

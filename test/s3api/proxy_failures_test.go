@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,6 +83,7 @@ func (s proxySetup) sendInOneWrite(request string) proxyResponse {
 	connection, err := net.Dial("tcp", s.httpAddress)
 	require.NoError(s.t, err)
 	defer connection.Close()
+	require.NoError(s.t, connection.SetDeadline(time.Now().Add(30*time.Second)))
 	_, err = io.WriteString(connection, request)
 	require.NoError(s.t, err)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
@@ -107,7 +109,8 @@ func listWrites(target string) []string {
 }
 
 func TestNginxSendsNoWriteTwice(t *testing.T) {
-	for index, request := range listWrites("/photos/key") {
+	const unsized = "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"
+	for index, request := range append(listWrites("/photos/key"), unsized) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			var receivedCount atomic.Int32
 			crashAfterCommit := func(_ http.ResponseWriter, request *http.Request) {
@@ -142,6 +145,19 @@ func TestNginxSkipsAStoppedGatewayAndLogsNoQuery(t *testing.T) {
 	logText, err := os.ReadFile(filepath.Join(setup.directory, "log"))
 	require.NoError(t, err)
 	require.NotContains(t, string(logText), "secret")
+}
+
+func TestNginxStoresNoChunkedBody(t *testing.T) {
+	refuseUpload := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Connection", "close")
+		writer.WriteHeader(http.StatusForbidden)
+	}
+	setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, refuseUpload, refuseUpload)
+	// Neither body ends, so a proxy that stores it answers only after its timeout.
+	const header = "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n"
+	require.Equal(t, http.StatusForbidden, setup.sendInOneWrite(header+"\r\n1\r\na\r\n").status)
+	require.Equal(t, http.StatusRequestEntityTooLarge,
+		setup.sendInOneWrite(header+"X-Amz-Decoded-Content-Length: 1\r\n\r\n100000\r\na").status)
 }
 
 func TestHAProxyAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {

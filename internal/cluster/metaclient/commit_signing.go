@@ -47,16 +47,17 @@ func (c *Core) describeSigning(
 			arrivals.SignedChange{Scope: scope.Restrict(signing.Signer), SignedAt: signing.SignedAt.UnixMilli()})
 	}
 	// A request that is on time by this host's clock needs no check, so another client's fast clock cannot refuse it.
-	sentBy := signing.SignedAt.Add(signingResolution)
 	age := c.environment.ReadMonotonicClock().Sub(pending.arrivedAt)
-	if c.environment.ReadWallClock().Add(-age).Before(sentBy) {
+	lag := c.environment.ReadWallClock().Add(-age).Sub(signing.SignedAt)
+	if lag >= 0 && lag < signingResolution+MaxUndetectedDelay {
 		return
 	}
 	scopes := arrivals.AppendOverwrittenScopes(nil, &pending.command)
 	for index := range scopes {
 		scopes[index] = scopes[index].Restrict(signing.Signer)
 	}
-	cutoff := sentBy.Add(max(MaxUndetectedDelay, pending.getDeadline().Sub(pending.arrivedAt)))
+	cutoff := signing.SignedAt.Add(signingResolution +
+		max(MaxUndetectedDelay, pending.getDeadline().Sub(pending.arrivedAt)))
 	timing.LateCommands = append(timing.LateCommands,
 		arrivals.LateCommand{Position: position, Scopes: scopes, Cutoff: cutoff.UnixMilli()})
 }

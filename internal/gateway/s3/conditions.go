@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/mail"
+	"regexp"
 	"strings"
 	"time"
 
@@ -43,13 +44,16 @@ func (c readConditions) evaluate(object *model.Object) (isModified bool, err err
 	return !isValid || isModifiedSince(date) || date > max(modifiedAt, time.Now().Unix()), nil
 }
 
+var knownZonePattern = regexp.MustCompile(` (GMT|UTC?|[+-]\d{4})$`)
+
 // parseDate returns an HTTP date in seconds since the Unix epoch.
 func parseDate(text string) (seconds int64, isValid bool) {
 	if text == "" {
 		return 0, false
 	}
 	date, err := http.ParseTime(text)
-	if err != nil {
+	// mail.ParseDate takes the name of any other zone for UTC.
+	if err != nil && knownZonePattern.MatchString(text) {
 		date, err = mail.ParseDate(text) // Clients also write a day of one digit, or another name for GMT.
 	}
 	return date.Unix(), err == nil
