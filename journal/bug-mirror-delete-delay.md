@@ -25,3 +25,8 @@ Removing the row when the upload is sent fixes the reported case only. An upload
 ## Test
 
 `TestDeleteAfterAStopGetsItsOwnDelay` in `internal/ops/mirror`.
+
+## After the first fix
+
+The independent test of this fix found that a repeated DELETE of the absent key postponed the delete without end, as in 0.3.0. A plain delete now restarts the delay only
+once after the first, and after a command that may have brought the key back (`TestRepeatedDeleteDoesNotPostponeItself`).

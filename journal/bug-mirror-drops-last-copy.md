@@ -23,3 +23,8 @@ A mark in the log entry alone is missed after a gap in the log.
 ## Test
 
 `TestDroppedObjectKeepsItsCopy` in `test/mirror`.
+
+## After the first fix
+
+The independent test of this fix found that nothing is counted while the cluster still has format 3. `object drop-lost` now refuses there if a mirror has reported.
+Only a run on real processes of both releases has checked that.

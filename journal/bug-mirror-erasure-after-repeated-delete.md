@@ -19,3 +19,7 @@ A task that is not yet due replaces itself, and keeps the time of the first one.
 ## Test
 
 `TestErasureWaitsForADeleteWhoseDelayRestarts` in `internal/ops/mirror`.
+
+## After the first fix
+
+A recheck that finds the object of a late write starts a new delay, after the pass had waited for the deletes. The pass now waits for them again (`TestErasureWaitsForTheDelayOfALateWrite`).

@@ -24,3 +24,8 @@ Listing the key before a delete protects deletes, but no PUT.
 ## Test
 
 `TestMirrorToMinIO` in `test/mirror`.
+
+## After the first fix
+
+The independent test of this fix found that MinIO takes `a__XLDIR__` for `a/` without showing it, so that one case goes by the `Server` header. It also found that the delete of a key
+that MinIO refuses, such as a name above 255 bytes, failed for ever. Such a refusal now proves that no object exists. `TestMirrorToMinIO` has both keys.

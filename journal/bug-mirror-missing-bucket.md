@@ -24,3 +24,9 @@ Comparing the bucket's creation date needs the right to list buckets, which the 
 ## Test
 
 `TestLostDestinationIsFilledAgain` in `internal/ops/mirror`.
+
+## After the first fix
+
+The independent test of this fix found two faults. The sample was always the first key, so one that the application rewrites hid an emptied bucket. It is now the oldest
+object of a page, and the pages rotate (`TestEmptiedDestinationIsNoticedWhileItsFirstKeyChanges`). A recreated bucket stayed without versioning if copies arrived before
+the second attempt. The queue now notes the unfinished creation (`TestRecreatedBucketGetsVersioningAfterItsFirstCopies`), and a refusal no longer ends the mirror.

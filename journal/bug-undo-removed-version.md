@@ -19,3 +19,11 @@ The remaining versions did not show the gap.
 ## Test
 
 `TestRemovedVersionsAreNotOverlooked` in `test/deletions`.
+
+## After the first fix
+
+The independent test of this fix found two more gaps. If the version of that time was removed while it was current, the next upload names the older one. The time of
+that one's promotion now makes the key `unknown` (`TestUndoNamesAKeyWhoseCurrentVersionWasRemoved`), which costs two lookups for each changed key.
+
+**Open:** an upload after a delete marker looks like the first of its key. If the marker and the object are then removed, the undo hides the key
+(`TestKnownBugUndoHidesAKeyWhoseWholeHistoryWasRemoved`). Telling them apart at the upload needs a disk read in the serial apply path for every new key. That was not built.

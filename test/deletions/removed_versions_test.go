@@ -2,6 +2,7 @@ package deletions
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"photostore/internal/ops/undo"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 func startSmallCluster(t *testing.T) *harness.Cluster {
@@ -24,18 +26,13 @@ func startSmallCluster(t *testing.T) *harness.Cluster {
 func TestRemovedVersionsAreNotOverlooked(t *testing.T) {
 	c := startSmallCluster(t)
 	photos := c.CreateVersionedBucket("photos")
-	removeVersion := func(id *string) {
-		_, err := photos.Client.DeleteObject(t.Context(),
-			&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo"), VersionId: id})
-		require.NoError(t, err)
-	}
 	photos.PutRandomObject("photo", 10)
 	marker, err := photos.Client.DeleteObject(t.Context(),
 		&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo")})
 	require.NoError(t, err)
 	deletedAt := markTime()
 	current := photos.PutRandomObject("photo", 10)
-	removeVersion(marker.VersionId)
+	removeVersions(t, photos, marker.VersionId)
 
 	gone := "--versions-gone=" + markTime().Format(time.RFC3339Nano)
 	require.Contains(t, c.ListErasureHolders(deletedAt, gone), "bucket:photos")
@@ -43,12 +40,49 @@ func TestRemovedVersionsAreNotOverlooked(t *testing.T) {
 	photos.RequireObject("photo", current)
 
 	for _, version := range harness.ListVersions(t, photos) {
-		removeVersion(version.VersionId)
+		removeVersions(t, photos, version.VersionId)
 	}
 	_, err = photos.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &photos.Name})
 	require.NoError(t, err)
 	require.Contains(t, c.ListErasureHolders(deletedAt), "bucket:")
 	require.NotContains(t, c.ListErasureHolders(deletedAt, "--versions-gone=0s"), "bucket:")
+}
+
+func removeVersions(t *testing.T, bucket *harness.Bucket, ids ...*string) {
+	for _, id := range ids {
+		_, err := bucket.Client.DeleteObject(t.Context(),
+			&s3.DeleteObjectInput{Bucket: &bucket.Name, Key: new("photo"), VersionId: id})
+		require.NoError(t, err)
+	}
+}
+
+func TestUndoNamesAKeyWhoseCurrentVersionWasRemoved(t *testing.T) {
+	c := startSmallCluster(t)
+	photos := c.CreateVersionedBucket("photos")
+	photos.PutRandomObject("photo", 10)
+	photos.PutRandomObject("photo", 10)
+	target := markTime()
+	removeVersions(t, photos, harness.ListVersions(t, photos)[0].VersionId)
+	expected := photos.PutRandomObject("photo", 10)
+	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionUnknown])
+	photos.RequireObject("photo", expected)
+}
+
+func TestKnownBugUndoHidesAKeyWhoseWholeHistoryWasRemoved(t *testing.T) {
+	c := startSmallCluster(t)
+	photos := c.CreateVersionedBucket("photos")
+	photos.PutRandomObject("photo", 10)
+	target := markTime()
+	marker, err := photos.Client.DeleteObject(t.Context(),
+		&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo")})
+	require.NoError(t, err)
+	photos.PutRandomObject("photo", 10)
+	removeVersions(t, photos, harness.ListVersions(t, photos)[1].VersionId, marker.VersionId)
+	var violation error
+	if runUndo(t, c, target, "photos")[undo.ActionHide] > 0 {
+		violation = errors.New("the undo hid a key that existed at its target time")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestUndoNamesAKeyThatBecomesPrivate(t *testing.T) {

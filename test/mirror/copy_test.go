@@ -133,12 +133,12 @@ func TestMirrorToMinIO(t *testing.T) {
 	requireKeysStayDistinct(t, s, testFirstCopyAndChanges(t, s))
 }
 
-// requireKeysStayDistinct changes keys that MinIO takes for "a/b", or refuses.
+// requireKeysStayDistinct changes keys that MinIO takes for others, or refuses.
 func requireKeysStayDistinct(t *testing.T, s *sites, bucket *harness.Bucket) {
 	bucket.PutRandomObject("a/b", 100)
 	s.requireConvergence("photos")
 	expected := s.describeBucket(s.destination, "photos")
-	aliases := []string{"/a/b", "a//b", "a/./b", "a/c/../b"}
+	aliases := []string{"/a/b", "a//b", "a/./b", "a/c/../b", "a__XLDIR__", strings.Repeat("x", 300)}
 	for _, key := range aliases {
 		bucket.PutRandomObject(key, 100)
 	}

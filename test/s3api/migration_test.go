@@ -48,6 +48,19 @@ func (c client) TestMigrationCopiesWhatRcloneOverlooks(*testing.T) {
 	w.send("GET", "described", "").expectHeader("X-Amz-Meta-Camera", "later")
 }
 
+func (c client) TestReturnFromAMigrationKeepsTheOriginals(*testing.T) {
+	w, source := c.newWorkspace(), c.withNewBucket()
+	_, switchCommands := w.prepareMigration(source.bucket)
+	source.send("PUT", "photo", "hello", "X-Amz-Tagging: a=1").expectStatus(200)
+	w.runProgram("bash", "-ec", switchCommands)
+	w.send("PUT", "later", "later").expectStatus(200)
+
+	w.variables = append(w.variables, "SOURCE=new:"+w.bucket, "TARGET=old:"+source.bucket)
+	w.runProgram("bash", "-ec", switchCommands)
+	source.send("GET", "photo", "").expectHeader("x-amz-tagging-count", "1")
+	source.send("GET", "later", "").expectBody("later")
+}
+
 func (c client) TestMigrationNamesWhatRcloneCannotCopy(t *testing.T) {
 	w, source := c.newWorkspace(), c.withNewBucket()
 	_, switchCommands := w.prepareMigration(source.bucket)

@@ -3,12 +3,20 @@ package changelog
 import (
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 )
 
+// ChangedKey is a key that a command names.
+type ChangedKey struct {
+	indexcmd.ObjectKey
+	// IsPlainDelete means that the command cannot have given the key a current object.
+	IsPlainDelete bool
+}
+
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
 // several times, and also for a command that the index has rejected.
-func ListChangedKeys(entries []wire.LogEntry) (keys []indexcmd.ObjectKey) {
+func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
 	for _, entry := range entries {
 		var batch indexcmd.Batch
 		// The index refuses a proposal that is no batch.
@@ -18,9 +26,10 @@ func ListChangedKeys(entries []wire.LogEntry) (keys []indexcmd.ObjectKey) {
 		for index := range batch.Commands {
 			command := &batch.Commands[index]
 			if key, hasKey := command.GetObjectKey(); hasKey {
-				keys = append(keys, key)
+				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
+				keys = append(keys, ChangedKey{key, isPlainDelete})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
-				keys = append(keys, command.Maintenance.ExpireVersion.Target)
+				keys = append(keys, ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target})
 			}
 		}
 	}

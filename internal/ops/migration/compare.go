@@ -68,7 +68,9 @@ func describeDifference(source, target content) string {
 		return "the bytes differ"
 	}
 	for _, name := range slices.Sorted(maps.Keys(source.fields)) {
-		if value, exists := target.fields[name]; !exists || value != source.fields[name] {
+		value, exists := target.fields[name]
+		// On the way back, the source is the copy.
+		if (!exists && !slices.Contains(addedFields, name)) || (exists && value != source.fields[name]) {
 			return fmt.Sprintf("%s is %q at the target, expected %q", name, value, source.fields[name])
 		}
 	}

@@ -96,7 +96,7 @@ func (c *checker) checkKey(ctx context.Context, source, target *entry) (err erro
 	var reason string
 	count := &c.report.EqualCount
 	switch {
-	case target == nil && source.size == 0 && strings.HasSuffix(c.Source.prefix+source.key, "/"):
+	case target == nil && c.Source.isDirectory(source), source == nil && c.Target.isDirectory(target):
 		count = &c.report.SkippedCount
 	case target == nil:
 		reason = "the target lacks it"
@@ -122,7 +122,10 @@ func (c *checker) checkKey(ctx context.Context, source, target *entry) (err erro
 
 // compareObjects returns how the objects differ, or an empty string.
 func (c *checker) compareObjects(ctx context.Context, source, target *entry) (reason string, err error) {
-	listed := sha256.Sum256(fmt.Appendf(nil, "%q %#v %q %#v", c.Source.path, *source, c.Target.path, *target))
+	// The order makes the record valid for the way back too.
+	sides := []string{fmt.Sprintf("%q %#v", c.Source.path, *source), fmt.Sprintf("%q %#v", c.Target.path, *target)}
+	slices.Sort(sides)
+	listed := sha256.Sum256([]byte(strings.Join(sides, " ")))
 	if stored, closer, err := c.equalObjects.Get([]byte(source.key)); err == nil {
 		isUnchanged := slices.Equal(stored, listed[:])
 		if err := closer.Close(); err != nil || isUnchanged {

@@ -67,6 +67,11 @@ type entry struct {
 	size, modifiedAt int64
 }
 
+// isDirectory reports whether rclone takes listed for a directory, and not for an object.
+func (r *Remote) isDirectory(listed *entry) bool {
+	return listed.size == 0 && strings.HasSuffix(r.prefix+listed.key, "/")
+}
+
 // listing reads the objects of a remote in the order of their keys.
 type listing struct {
 	remote  *Remote

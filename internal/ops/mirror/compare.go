@@ -54,6 +54,13 @@ func (d *destination) headObject(ctx context.Context, target location) (http.Hea
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	output, err := d.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &target.bucket, Key: &target.key})
+	if getStatus(err) == http.StatusBadRequest {
+		// Only a response with a body names the reason.
+		input := &s3.GetObjectTaggingInput{Bucket: &target.bucket, Key: &target.key}
+		if _, reason := d.client.GetObjectTagging(ctx, input); isInvalidKey(reason) {
+			return nil, nil
+		}
+	}
 	if getStatus(err) == http.StatusNotFound {
 		return nil, nil
 	} else if err != nil {

@@ -14,7 +14,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 )
 
-// checkDeletionDue reports whether the key, which is absent in source, has had no change for Config.DeleteDelay.
+// checkDeletionDue reports whether the key, which is absent in source, has been so for Config.DeleteDelay.
 // It updates keySync.delayedAt.
 func (s *keySync) checkDeletionDue(ctx context.Context, source *indexquery.State) (bool, error) {
 	isDue := func() bool { return s.delayedAt != 0 && time.Since(time.UnixMilli(s.delayedAt)) >= s.DeleteDelay }
@@ -58,21 +58,31 @@ func (u *update) delayDeletion(added task, delayedAt int64) {
 	if !u.hasDeletion(added.Name) {
 		delayedAt = time.Now().UnixMilli()
 		u.setRow(added.Name.encodeRowKey(rowDeletion), delayedAt)
+		// An upload may have been stored since the lookup that found the key absent.
+		u.setRow(added.Name.encodeRowKey(rowReturned), true)
 		u.counters.deletionCount++
 	}
 	u.addTaskAt(laneDeletions, delayedAt+1, added)
 }
 
-// restartDeletionDelay is called for each change of a key in the log.
-func (u *update) restartDeletionDelay(name objectName) {
-	if u.hasDeletion(name) {
+// restartDeletionDelay is called for each key of a page of the log. mayHaveReturned is false if the page only
+// deletes the key, which restarts nothing unless an earlier page may have brought it back.
+func (u *update) restartDeletionDelay(name objectName, mayHaveReturned bool) {
+	if !u.hasDeletion(name) {
+		return
+	}
+	var hadReturned bool
+	u.err = errors.Join(u.err, u.queue.readRow(name.encodeRowKey(rowReturned), &hadReturned))
+	if mayHaveReturned || hadReturned {
 		u.setRow(name.encodeRowKey(rowDeletion), time.Now().UnixMilli())
+		u.setRow(name.encodeRowKey(rowReturned), mayHaveReturned)
 	}
 }
 
 func (u *update) removeDeletion(name objectName) {
 	if u.hasDeletion(name) {
 		u.deleteRow(name.encodeRowKey(rowDeletion))
+		u.deleteRow(name.encodeRowKey(rowReturned))
 		u.counters.deletionCount--
 	}
 }

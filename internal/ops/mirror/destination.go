@@ -119,6 +119,17 @@ func (d *destination) prepareBucket(ctx context.Context, name string, source *mo
 	return len(page.keys) == 0, err
 }
 
+// recreateBucket is prepareBucket for a bucket that has been removed. Copies may arrive between two attempts.
+func (d *destination) recreateBucket(ctx context.Context, name string, source *model.Bucket) error {
+	isEmpty, err := d.prepareBucket(ctx, name, source)
+	if err != nil || isEmpty || source.Versioning != model.VersioningEnabled {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return d.completeCreation(ctx, name)
+}
+
 // hasBucket recognizes source by its time of creation. An access key need not have the right to ask.
 func (d *destination) hasBucket(ctx context.Context, source *model.Bucket) bool {
 	output, err := d.client.ListBuckets(ctx, &s3.ListBucketsInput{})
@@ -202,5 +213,8 @@ func (d *destination) deleteObject(ctx context.Context, target location) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &target.bucket, Key: &target.key})
+	if isInvalidKey(err) {
+		return nil
+	}
 	return err
 }

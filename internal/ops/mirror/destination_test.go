@@ -12,10 +12,10 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// mockBucket is an empty S3 bucket. Its first PutBucketVersioning fails with failureStatus.
+// mockBucket is an S3 bucket. Its first PutBucketVersioning fails with failureStatus.
 type mockBucket struct {
-	failureStatus                    int
-	exists, hasFailed, hasVersioning atomic.Bool
+	failureStatus                               int
+	exists, hasFailed, hasVersioning, hasObject atomic.Bool
 }
 
 func (b *mockBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -31,6 +31,8 @@ func (b *mockBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		b.hasVersioning.Store(true)
 	case isVersioning:
 		fmt.Fprint(writer, "<VersioningConfiguration/>")
+	case b.hasObject.Load():
+		fmt.Fprint(writer, "<ListBucketResult><Contents><Key>photo</Key></Contents></ListBucketResult>")
 	default:
 		fmt.Fprint(writer, "<ListBucketResult/>")
 	}
@@ -52,4 +54,16 @@ func TestRetryEnablesVersioningOfACreatedBucket(t *testing.T) {
 		require.True(t, isEmpty)
 		require.True(t, bucket.hasVersioning.Load(), "versioning is off after status %d", failureStatus)
 	}
+}
+
+func TestRecreatedBucketGetsVersioningAfterItsFirstCopies(t *testing.T) {
+	bucket := &mockBucket{failureStatus: http.StatusServiceUnavailable}
+	server := httptest.NewServer(bucket)
+	t.Cleanup(server.Close)
+	config := DestinationConfig{Endpoint: server.URL, Region: defaultRegion, AccessKeyID: "a", SecretAccessKey: "b"}
+	source := &model.Bucket{Name: "photos", Versioning: model.VersioningEnabled}
+	require.Error(t, newDestination(config, 1).recreateBucket(t.Context(), "copy", source))
+	bucket.hasObject.Store(true)
+	require.NoError(t, newDestination(config, 1).recreateBucket(t.Context(), "copy", source))
+	require.True(t, bucket.hasVersioning.Load())
 }

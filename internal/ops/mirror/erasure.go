@@ -54,7 +54,11 @@ func (m *mirror) awaitChanges(ctx context.Context, before int64) error {
 	if err != nil || lastRowKey == nil {
 		return err
 	}
-	return m.awaitTasksUpTo(ctx, laneRechecks, lastRowKey)
+	if err := m.awaitTasksUpTo(ctx, laneRechecks, lastRowKey); err != nil {
+		return err
+	}
+	// The object of a late write waits for its own delay.
+	return m.awaitDeletions(ctx)
 }
 
 // awaitDeletions returns when the deletions that wait now have been sent. A later change of a key restarts

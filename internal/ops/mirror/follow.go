@@ -187,13 +187,17 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 				namesByID[id] = name
 			}
 		}
+		mayHaveReturned := map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
 			if name.Bucket != "" && !isAdded[name] {
 				isAdded[name] = true
 				u.addTask(laneChanges, 0, task{Name: name, ChangedAfter: s.FollowedAt})
-				u.restartDeletionDelay(name)
 			}
+			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
+		}
+		for name := range isAdded {
+			u.restartDeletionDelay(name, mayHaveReturned[name])
 		}
 		s.Position = page.End
 		if page.IsCurrent {

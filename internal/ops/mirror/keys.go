@@ -8,13 +8,21 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 var errKeyNotStorable = errors.New("the destination refuses such a key, or takes it for another")
 
-// invalidKeyCodes are MinIO's refusals of a key. Any other error proves nothing, and fails the change.
-var invalidKeyCodes = []string{"XMinioInvalidObjectName", "XMinioInvalidResourceName"}
+// minioDirectorySuffix replaces the final slash of a key inside MinIO, whose responses do not show that.
+const minioDirectorySuffix = "__XLDIR__"
+
+// isInvalidKey reports whether the store can have no object with the key of a request. Other errors prove nothing.
+func isInvalidKey(err error) bool {
+	return slices.Contains([]string{"KeyTooLongError", "XMinioInvalidObjectName", "XMinioInvalidResourceName"},
+		getErrorCode(err))
+}
 
 // listProbeKeys returns a key for each part of key that a store may change if it treats keys as file paths.
 func listProbeKeys(key string) (probeKeys []string) {
@@ -28,6 +36,7 @@ func listProbeKeys(key string) (probeKeys []string) {
 	addProbe(strings.Contains("/"+key+"/", "/./"), "photostore/./probe")
 	addProbe(strings.Contains("/"+key+"/", "/../"), "photostore/x/../probe")
 	addProbe(strings.Contains(key, `\`), `photostore\probe`)
+	addProbe(strings.HasSuffix(key, minioDirectorySuffix), "photostore-probe"+minioDirectorySuffix)
 	return probeKeys
 }
 
@@ -56,11 +65,13 @@ func (d *destination) probeKey(ctx context.Context, target location) (isKept boo
 	defer cancel()
 	upload, err := d.client.CreateMultipartUpload(ctx,
 		&s3.CreateMultipartUploadInput{Bucket: &target.bucket, Key: &target.key})
-	if slices.Contains(invalidKeyCodes, getErrorCode(err)) {
+	if isInvalidKey(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	d.abortUpload(ctx, target, upload.UploadId)
-	return aws.ToString(upload.Key) == target.key, nil
+	server := awsmiddleware.GetRawResponse(upload.ResultMetadata).(*smithyhttp.Response).Header.Get("Server")
+	isAliased := strings.HasPrefix(server, "MinIO") && strings.HasSuffix(target.key, minioDirectorySuffix)
+	return aws.ToString(upload.Key) == target.key && !isAliased, nil
 }

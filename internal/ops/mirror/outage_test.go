@@ -47,6 +47,7 @@ type mockSites struct {
 	// writeStatus, unless zero, answers every write.
 	writeStatus         int
 	failsObjectRequests bool
+	changeTimes         map[string]int64
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -62,8 +63,12 @@ func (s *mockSites) changeSource(key, content string) {
 	if s.source[key] = content; content == "" {
 		delete(s.source, key)
 	}
-	// The mirror reads only the key of a command.
+	// The mirror reads only the kind and the key of a command.
 	command := indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: 1, Key: key}}}
+	if content != "" {
+		command = indexcmd.Command{PutObject: &indexcmd.PutObject{Bucket: 1, Object: model.Object{Key: key}}}
+	}
+	s.changeTimes[key] = time.Now().UnixMilli()
 	s.log = append(s.log, wire.LogEntry{Proposal: codec.Marshal(indexcmd.Batch{Commands: []indexcmd.Command{command}})})
 }
 
@@ -73,7 +78,9 @@ func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.Version
 	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.Format3}}
 	resolution.State.Witness.Index = model.LogIndex(len(s.log))
 	if content, exists := s.source[key]; exists {
-		resolution.Object = &model.Object{Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content))}
+		resolution.Object = &model.Object{
+			Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content)), ModifiedAt: s.changeTimes[key],
+		}
 	}
 	return resolution, nil
 }
@@ -88,7 +95,7 @@ func (s *mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryRe
 	defer s.mutex.Unlock()
 	page := &indexquery.ObjectPage{}
 	for _, key := range slices.Sorted(maps.Keys(s.source)) {
-		page.Objects = append(page.Objects, indexquery.ListedObject{Key: key})
+		page.Objects = append(page.Objects, indexquery.ListedObject{Key: key, ModifiedAt: s.changeTimes[key]})
 	}
 	return indexquery.QueryResult{Objects: page}, indexquery.State{}, nil
 }
@@ -145,7 +152,7 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 
 // startMockMirror runs a mirror in the caller's synctest bubble until stop is called.
 func startMockMirror(t *testing.T, deleteDelay time.Duration) (s *mockSites, m *mirror, stop func()) {
-	s = &mockSites{source: map[string]string{}, destination: map[string]string{}}
+	s = &mockSites{source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{}}
 	m, stop = s.startMirror(t, t.TempDir(), deleteDelay)
 	return s, m, stop
 }

@@ -47,9 +47,11 @@ const (
 const (
 	rowState    = 'S'
 	rowCounters = 'C'
-	// rowDeletion maps a key whose deletion waits to the start of its delay, which follows every change
-	// of the key that the queue has stored. At least one task names the key.
+	// rowDeletion maps a key whose deletion waits to the start of its delay, which follows every stored
+	// change that may have removed an object. At least one task names the key.
 	rowDeletion = 'D'
+	// rowReturned marks such a key if it may have had an object again since then.
+	rowReturned = 'R'
 	// rowHeld marks a key that has its one task in laneHeld.
 	rowHeld = 'H'
 	// rowHeldAction maps such a key to its newest action in HeldKeysFile.

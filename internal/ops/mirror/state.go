@@ -36,6 +36,8 @@ type bucketState struct {
 	IDs         []model.BucketID `cbor:"2,keyasint,omitempty"`
 	IgnoresACLs bool             `cbor:"3,keyasint,omitempty"`
 	Scan        scanCursor       `cbor:"4,keyasint,omitzero"`
+	// NeedsCreation means that the destination bucket was lost, and may not yet exist with its versioning.
+	NeedsCreation bool `cbor:"5,keyasint,omitempty"`
 }
 
 // scanPhase says whose keys a scan lists. The values are stored.

@@ -67,6 +67,7 @@ func TestErasureWaitsForADeleteWhoseDelayRestarts(t *testing.T) {
 		deletedAt := time.Now().UnixMilli()
 		for range 6 {
 			time.Sleep(time.Hour / 2)
+			s.changeSource("photo", "content")
 			s.changeSource("photo", "")
 			s.runLocked(func() {
 				require.Contains(t, s.destination, "photo")
@@ -179,5 +180,54 @@ func TestReportedErrorNamesNoKey(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, report.LastError, "connection refused")
 		require.NotContains(t, report.LastError, "Qz7kX2wV")
+	})
+}
+
+func TestRepeatedDeleteDoesNotPostponeItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, time.Hour)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		for range 8 {
+			s.changeAndWait("photo", "")
+		}
+		s.runLocked(func() { require.Empty(t, s.destination) })
+	})
+}
+
+func TestEmptiedDestinationIsNoticedWhileItsFirstKeyChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		s.changeSource("index", "first")
+		s.changeAndWait("photo", "content")
+		stop()
+		clear(s.destination)
+		s.changeSource("index", "second")
+		_, stop = s.startMirror(t, m.Directory, 0)
+		defer stop()
+		time.Sleep(8 * logReadDuration)
+		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+	})
+}
+
+func TestErasureWaitsForTheDelayOfALateWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, logReadDuration)
+		s.runLocked(func() { s.writeStatus = http.StatusGatewayTimeout })
+		s.changeAndWait("photo", "content")
+		stop()
+		s.writeStatus = 0
+		s.changeSource("photo", "")
+		deletedAt := time.Now().UnixMilli()
+		time.Sleep(time.Second)
+		_, stop = s.startMirror(t, m.Directory, logReadDuration)
+		defer stop()
+		time.Sleep(4*logReadDuration - time.Minute)
+		s.runLocked(func() { s.destination["photo"] = "content" })
+		for range 360 {
+			time.Sleep(10 * time.Second)
+			s.runLocked(func() { require.True(t, len(s.destination) == 0 || s.report.ErasedUntil <= deletedAt) })
+		}
+		s.runLocked(func() { require.Greater(t, s.report.ErasedUntil, deletedAt) })
 	})
 }

@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -15,74 +17,112 @@ const targetCheckInterval = time.Minute
 
 // sample is an object that was current at the source at a time, in milliseconds since the Unix epoch.
 type sample struct {
-	object *indexquery.ListedObject
+	// object has an empty key if there is none.
+	object indexquery.ListedObject
 	readAt int64
+	// nextKey is where the page of the next sample starts.
+	nextKey string
 }
 
 // runTargetChecks copies a bucket again if its destination has been removed or emptied, which no change in the
 // log would show.
 func (m *mirror) runTargetChecks(ctx context.Context) error {
-	samples := map[string]sample{}
+	samples := map[string]*sample{}
+	for name := range m.Buckets {
+		samples[name] = &sample{}
+	}
 	for {
 		sources, _, err := m.readBuckets(ctx)
 		if err != nil {
 			return err
 		}
 		for name, source := range sources {
-			var isLost bool
-			if isLost, samples[name], err = m.checkTarget(ctx, source, samples[name]); err != nil && ctx.Err() == nil {
+			if err := m.repairTarget(ctx, source, samples[name]); err != nil && ctx.Err() == nil {
 				m.recordFailure(fmt.Errorf("check the destination bucket %s: %w", m.Buckets[name], err))
 			}
-			if !isLost {
-				continue
-			}
-			m.Logger.Warn("the destination has lost mirrored objects, so the mirror compares every key again",
-				"bucket", m.Buckets[name])
-			err := m.queue.updateState(func(s *state, u *update) { s.restartScan(u, name, source.CreatedAt) })
-			if err == nil {
-				_, err = m.prepareTarget(ctx, source)
-			}
-			if err != nil {
-				return err
-			}
 		}
-		if err := wait.Sleep(ctx, targetCheckInterval); err != nil {
+		interval := targetCheckInterval
+		if stored, _ := m.queue.getState(); slices.ContainsFunc(stored.listBucketNames(),
+			func(name string) bool { return stored.Buckets[name].NeedsCreation }) {
+			interval = maxRetryDelay
+		}
+		if err := wait.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}
 }
 
+func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previous *sample) error {
+	setNeedsCreation := func(s *state, needsCreation bool) {
+		s.editBucket(source.Name, func(bucket *bucketState) { bucket.NeedsCreation = needsCreation })
+	}
+	if stored, _ := m.queue.getState(); !stored.Buckets[source.Name].NeedsCreation {
+		if isLost, err := m.checkTarget(ctx, source, previous); !isLost {
+			return err
+		}
+		m.Logger.Warn("the destination has lost mirrored objects, so the mirror compares every key again",
+			"bucket", m.Buckets[source.Name])
+		err := m.queue.updateState(func(s *state, u *update) {
+			s.restartScan(u, source.Name, source.CreatedAt)
+			setNeedsCreation(s, true)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.destination.recreateBucket(ctx, m.Buckets[source.Name], source); err != nil {
+		return err
+	}
+	return m.queue.updateState(func(s *state, _ *update) { setNeedsCreation(s, false) })
+}
+
 // checkTarget reports whether the destination lacks the bucket, or the object of previous although the mirror has
-// sent every change up to it. It also returns the sample for the next call.
-func (m *mirror) checkTarget(
-	ctx context.Context, source *model.Bucket, previous sample,
-) (isLost bool, next sample, err error) {
+// sent every change up to it. It replaces a sample that it has checked.
+func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous *sample) (isLost bool, err error) {
 	_, err = m.destination.listKeys(ctx, m.Buckets[source.Name], "", 1)
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) {
-		return true, next, nil
+		return true, nil
 	}
 	report, reportErr := m.buildReport()
 	if err = errors.Join(err, reportErr); err != nil {
-		return false, previous, err
+		return false, err
 	}
-	var isMissing bool
-	if previous.object != nil {
+	if previous.object.Key != "" {
 		if report.CurrentAt <= previous.readAt || report.FailedCount+report.RecheckCount > 0 {
-			return false, previous, nil
+			return false, nil
 		}
-		header, err := m.destination.headObject(ctx, location{m.Buckets[source.Name], previous.object.Key})
-		if err != nil {
-			return false, previous, err
+		if isLost, err = m.isSampleMissing(ctx, source, &previous.object); err != nil {
+			return false, err
 		}
-		isMissing = header == nil
 	}
 	result, _, err := m.Index.Query(ctx, indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{
-		Range: indexquery.ListRange{Bucket: source.ID, Limit: 1},
+		Range: indexquery.ListRange{Bucket: source.ID, After: previous.nextKey, Limit: model.MaxListCount},
 	}})
-	if err != nil || len(result.Objects.Objects) == 0 {
-		return false, next, err
+	if err != nil {
+		return isLost, err
 	}
-	next = sample{&result.Objects.Objects[0], time.Now().UnixMilli()}
-	isLost = isMissing && next.object.Key == previous.object.Key && next.object.ModifiedAt == previous.object.ModifiedAt
-	return isLost, next, nil
+	*previous = sample{readAt: time.Now().UnixMilli()}
+	if result.Objects.IsTruncated {
+		previous.nextKey = result.Objects.NextKey
+	}
+	// A recent object may have been copied after the loss.
+	if len(result.Objects.Objects) > 0 {
+		previous.object = slices.MinFunc(result.Objects.Objects,
+			func(a, b indexquery.ListedObject) int { return cmp.Compare(a.ModifiedAt, b.ModifiedAt) })
+	}
+	return isLost, nil
+}
+
+// isSampleMissing reports whether the destination lacks listed, and the source still has it.
+func (m *mirror) isSampleMissing(
+	ctx context.Context, source *model.Bucket, listed *indexquery.ListedObject,
+) (bool, error) {
+	header, err := m.destination.headObject(ctx, location{m.Buckets[source.Name], listed.Key})
+	if err != nil || header != nil {
+		return false, err
+	}
+	resolution, err := m.Index.Resolve(ctx, "", source.Name, listed.Key, model.LatestVersion)
+	current := resolution.Object
+	return err == nil && current != nil && current.Version == listed.Version &&
+		current.ModifiedAt == listed.ModifiedAt, err
 }

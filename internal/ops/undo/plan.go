@@ -30,6 +30,8 @@ type change struct {
 	source *indexquery.ListedObject
 	// losesPublicACL means that source is public, and that the bucket refuses that ACL for a new version.
 	losesPublicACL bool
+	// sourcePromotedAt is model.Object.PromotedAt of source, which a listing lacks.
+	sourcePromotedAt int64
 }
 
 // planChange returns the change that gives a key its state at targetTime, in milliseconds since the Unix
@@ -74,9 +76,4 @@ func followsRemovedVersion(successor, source *indexquery.ListedObject) bool {
 // isCommitted reports whether the change adds a version.
 func (c *change) isCommitted() bool {
 	return c.action == ActionUndelete || c.action == ActionRevert || c.action == ActionHide
-}
-
-// hasEqualContent reports whether only attributes, which a listing lacks, can make the change necessary.
-func (c *change) hasEqualContent() bool {
-	return c.action == ActionRevert && c.newest.MD5 == c.source.MD5 && c.newest.Size == c.source.Size
 }

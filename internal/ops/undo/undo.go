@@ -101,7 +101,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			planned.action = ActionSkip
 		}
 		changes = append(changes, &planned)
-		if planned.hasEqualContent() || (planned.isCommitted() && u.bucket.CheckNewACL(true) != nil) {
+		if planned.isCommitted() && planned.source != nil {
 			uncertain = append(uncertain, &planned)
 		}
 		if planned.newest.Origin.UndoTarget == u.Time.UnixMilli() {
@@ -111,6 +111,8 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	err := u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
 		if isApplied {
 			planned.action = ""
+		} else if planned.sourcePromotedAt > u.Time.UnixMilli() && !u.UndoesOnlyDeletes {
+			planned.action = ActionUnknown // The removed version that hid the source may be the one of that time.
 		}
 	})
 	if err == nil && !u.IsDryRun {
@@ -228,6 +230,7 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 			visit(planned, false)
 			continue
 		}
+		planned.sourcePromotedAt = source.PromotedAt
 		planned.losesPublicACL = u.bucket.CheckNewACL(source.Attributes.IsPublic) != nil
 		linked := source.Attributes
 		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
