@@ -13,4 +13,8 @@ difference it seals the segment without an index file, closes its descriptors an
 **Cost.** At most 33 calls of `stat` a second. A pass over 40,000 segments takes 21 minutes. A write in the second after the replacement is still
 acknowledged, and is then repaired like any damaged copy.
 
-**Tests.** `TestReplacedSegmentFileCountsOnlyTheRecordsThatItHolds` and `TestRemovedOrTruncatedSealedSegmentIsReported` in `internal/data/blobstore`.
+**A gap in the first fix.** The test of the fixes truncated the active segment under load, and the node noticed nothing: the next append restored the size
+before the check saw it. Each append now compares the size first. After a truncation that write fails, so its gateway repeats it, and the segment is sealed and
+verified. That costs one `fstat` for each batch. A truncation in the microseconds between the two calls is left to the scrub, like any other overwritten bytes.
+
+**Tests.** `TestAppendDoesNotHideTheTruncationOfTheActiveSegment`, `TestReplacedSegmentFileCountsOnlyTheRecordsThatItHolds` and `TestRemovedOrTruncatedSealedSegmentIsReported` in `internal/data/blobstore`.

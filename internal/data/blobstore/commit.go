@@ -223,7 +223,8 @@ func (s *Store) publishRecords(job *diskqueue.Job, written []writeRequest) error
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.catalog.AddAllocatedBytes(s.writer.segment, writtenBytes)
-	s.writer.segment.MinFileSize = s.writer.entries[len(s.writer.entries)-1].GetEndOffset()
+	recordsEnd := s.writer.entries[len(s.writer.entries)-1].GetEndOffset()
+	s.writer.segment.MinFileSize = max(s.writer.segment.MinFileSize, recordsEnd)
 	for index, e := range s.writer.entries[len(s.writer.entries)-len(written):] {
 		if source := written[index].source; source == nil || s.catalog.ContainsRecord(*source) {
 			s.catalog.PutEntry(e)

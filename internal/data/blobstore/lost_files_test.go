@@ -159,3 +159,23 @@ func TestUnreadablePageDoesNotCountAsErased(t *testing.T) {
 		})
 	}
 }
+
+func TestAppendDoesNotHideTheTruncationOfTheActiveSegment(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"buffered": 100, "direct": minDirectBytes} {
+		t.Run(name, func(t *testing.T) {
+			store, generator := openStore(t, Options{Directory: t.TempDir()}), newBlobGenerator(5)
+			kept := putBlobs(t, store, generator, 1, size)
+			keptEnd := store.writer.offset
+			lost := putBlobs(t, store, generator, 3, size)
+			path := store.directory.getPath(segment.Number(1).FormatFileName(segment.RecordSuffix))
+			require.NoError(t, os.Truncate(path, keptEnd))
+
+			requireCode(t, model.CodeUnavailable, putBlob(store, generator.generateBlob(size)))
+			kept = append(kept, putBlobs(t, store, generator, 2, size)...)
+			require.NoError(t, store.CheckDisk())
+			require.EqualValues(t, len(lost), store.GetUsage().CorruptBlobs)
+			requireStored(t, store, kept...)
+		})
+	}
+}

@@ -2,10 +2,12 @@ package blobstore
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/catalog"
+	"photostore/internal/data/segment"
 )
 
 // segmentsPerFileCheck bounds the lookups of one CheckDisk, each of which can cost a seek.
@@ -69,4 +71,21 @@ func (s *Store) checkSegmentFile(seg *catalog.Segment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	seg.Inode, seg.MinFileSize = inode, fileSize
+}
+
+// checkActiveFileSize precedes each append, which would restore the size of a truncated file and so hide the
+// truncation from checkSegmentFile. After an error the next write starts a new segment. The caller holds commitMutex.
+func (s *Store) checkActiveFileSize() error {
+	w := &s.writer
+	info, err := w.file.Stat()
+	if err != nil || info.Size() >= w.fileSize {
+		return err
+	}
+	w.sizeLimit, w.hasFailedWrite = 0, true
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The program that truncated the file may fill it again, so no size exempts it from the verification.
+	w.segment.MinFileSize = math.MaxInt64
+	return model.Errorf(model.CodeUnavailable, "another program has truncated %s from %d to %d bytes",
+		s.directory.getPath(w.segment.Number.FormatFileName(segment.RecordSuffix)), w.fileSize, info.Size())
 }

@@ -37,6 +37,8 @@ type spaceState struct {
 	// totalBytes and freeBytes exclude the headroom.
 	totalBytes, freeBytes, headroomBytes int64
 	full                                 bool
+	// isOutOfInodes means that no file can be created, which leaves no byte available.
+	isOutOfInodes bool
 	// isLow is set while the disk is full, or has more garbage than available space.
 	isLow bool
 	// deletedBytes is the size of the records that were deleted since the last Options.OnErasureDue.
@@ -82,6 +84,9 @@ func (s *Store) computeCapacityBytes() int64 {
 }
 
 func (s *Store) computeAvailableBytes() int64 {
+	if s.space.isOutOfInodes {
+		return 0
+	}
 	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.AllocatedBytes))
 }
 
@@ -113,8 +118,14 @@ func (s *Store) CheckDisk() error {
 		return s.classifyWriteError(err)
 	}
 	headroomBytes := min(totalBytes/headroomDivisor, maxHeadroomBytes)
+	isOutOfInodes := s.options.isOutOfInodes(s.directory.handle)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isOutOfInodes && !s.space.isOutOfInodes {
+		s.options.Logger.Error("the file system has no free inodes; the disk counts as full until files are removed",
+			"directory", s.options.Directory)
+	}
+	s.space.isOutOfInodes = isOutOfInodes
 	s.space.totalBytes, s.space.freeBytes = totalBytes-headroomBytes, freeBytes-headroomBytes
 	s.space.headroomBytes = headroomBytes
 	var requiredBytes int64
@@ -148,7 +159,11 @@ func (s *Store) getReclaimClass(usual diskqueue.Class) diskqueue.Class {
 	return usual
 }
 
+// newFullError requires that the caller holds mutex.
 func (s *Store) newFullError() error {
+	if s.space.isOutOfInodes {
+		return model.Errorf(model.CodeDiskFull, "the disk of %s is full: it has no free inodes", s.options.Directory)
+	}
 	return model.Errorf(model.CodeDiskFull, "the disk of %s is full", s.options.Directory)
 }
 

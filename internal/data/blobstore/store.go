@@ -65,6 +65,8 @@ type Options struct {
 
 	// minSegmentBytes replaces defaultMinSegmentBytes in tests.
 	minSegmentBytes int64
+	// isOutOfInodes replaces the function of that name in tests.
+	isOutOfInodes func(vfs.File) bool
 }
 
 // Store is an open data directory.
@@ -128,6 +130,9 @@ func Open(options Options) (*Store, error) {
 	}
 	if options.minSegmentBytes == 0 {
 		options.minSegmentBytes = defaultMinSegmentBytes
+	}
+	if options.isOutOfInodes == nil {
+		options.isOutOfInodes = isOutOfInodes
 	}
 	directory, err := openDirectory(options.FS, options.Directory)
 	if err != nil {

@@ -129,3 +129,9 @@ func isOnBtrfs(file vfs.File) bool {
 	var fileSystem unix.Statfs_t
 	return unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Type == unix.BTRFS_SUPER_MAGIC
 }
+
+// isOutOfInodes is false for a file system that allocates inodes on demand, which reports a total of zero.
+func isOutOfInodes(file vfs.File) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Files > 0 && fileSystem.Ffree == 0
+}

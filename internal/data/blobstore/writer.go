@@ -75,6 +75,9 @@ func (s *Store) appendBatch(job *diskqueue.Job, batch requestList, isDirect bool
 		file, kind = w.directFile, diskqueue.Write
 	}
 	job.BeginOperation(kind, layout.writeEnd-layout.start)
+	if err := s.checkActiveFileSize(); err != nil {
+		return err
+	}
 	if err := uncached.WriteParts(file, parts, layout.start); err != nil {
 		// A header of this write could survive in the padding between later records. A scan would
 		// give it an extent that overlaps them, and its deletion would deallocate their bytes.
