@@ -92,7 +92,7 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 		c.isPlanStale = true
 		return &ring.Change{Moves: moves}
 	}
-	if moves := c.listPlannedMoves(now, view.Settings, fleet); len(moves) > 0 {
+	if moves := c.listPlannedMoves(now, view, fleet); len(moves) > 0 {
 		return &ring.Change{Moves: moves}
 	}
 	// The state machine would refuse to remove a node that may hold the only copies after a restore.
@@ -108,15 +108,15 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	return nil
 }
 
-func (c *Controller) listPlannedMoves(now time.Time, settings model.Settings, fleet fleetReport) []ring.Move {
+func (c *Controller) listPlannedMoves(now time.Time, view View, fleet fleetReport) []ring.Move {
 	if len(c.summary.pending) == 0 {
 		return nil
 	}
 	lastKind := moveRebalance
-	if settings.BackgroundPaused || (fleet.blobCount > 0 && now.Before(c.rebalanceAt)) {
+	if view.Settings.BackgroundPaused || (fleet.blobCount > 0 && now.Before(c.rebalanceAt)) {
 		lastKind = moveRestore
 	}
-	dispatch := newDispatcher(c.summary, fleet, c.progress)
+	dispatch := newDispatcher(c.summary, fleet, c.progress, view.ReadUsage())
 	moves := dispatch.listMoves(lastKind)
 	c.isPlanStale = c.isPlanStale || dispatch.isOffPlan
 	return moves
@@ -134,8 +134,12 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 	members := planner.ListMembers(placementMap)
 	if !slices.EqualFunc(members, c.members, isEqualForPlanning) {
 		c.postponeRebalancing(now, placementMap)
-		c.members, c.isPlanStale = members, true
+		c.isPlanStale = true
 	}
+	// A full member receives nothing, so its state is an input of the plan. It does not postpone other moves.
+	c.isPlanStale = c.isPlanStale ||
+		!slices.EqualFunc(members, c.members, func(a, b *ring.Node) bool { return a.Health.IsFull == b.Health.IsFull })
+	c.members = members
 	if c.summary != nil && !c.isPlanStale {
 		c.setSummary(placementMap, c.summary.plan)
 		return

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/planner"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	// until maxStalledWindows windows are outstanding.
 	stallTimeout      = time.Minute
 	maxStalledWindows = 4
+	// recordOverheadBytes covers the header, name and descriptor that a disk stores with a blob.
+	recordOverheadBytes = 2 << 10
 )
 
 // progress tracks whether a node's backfill advances.
@@ -52,11 +56,16 @@ func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bo
 }
 
 // inFlight counts the vnodes that one node has to backfill. Only total includes stalled ones.
-type inFlight struct{ total, active, repairs int }
+type inFlight struct {
+	total, active, repairs int
+	// freeBytes is the space that remains once they are copied.
+	freeBytes int64
+}
 
 // dispatcher selects the pending moves that start in one change.
 type dispatcher struct {
 	*placementSummary
+	usage  planner.Usage
 	window int
 	// inFlight is indexed by node ID.
 	inFlight []inFlight
@@ -67,9 +76,10 @@ type dispatcher struct {
 	selector  *ownerSelector
 }
 
-func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress) *dispatcher {
+func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress, usage planner.Usage) *dispatcher {
 	d := &dispatcher{
 		placementSummary: s,
+		usage:            usage,
 		window:           s.placementMap.GetPartitionCount(),
 		inFlight:         make([]inFlight, len(s.nodes)),
 		selector:         newOwnerSelector(s),
@@ -80,7 +90,15 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 	}
 	for node := range s.placementMap.Nodes() {
 		counts := &d.inFlight[node.ID]
+		counts.freeBytes = math.MaxInt64
+		if report := fleet.observations[node.ID].report; report.CapacityBytes > 0 {
+			// A confirmation may be newer than the report.
+			counts.freeBytes = report.FreeBytes - max(0, node.CopiedBytes-report.CopiedBytes)
+		}
 		for _, running := range s.nodes[node.ID].backfills {
+			if running.isCopy {
+				counts.freeBytes -= d.estimateDiskBytes(running.partition)
+			}
 			if running.lacksSource {
 				continue
 			}
@@ -96,6 +114,14 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 		}
 	}
 	return d
+}
+
+// estimateDiskBytes returns the space that one replica of the partition takes.
+func (d *dispatcher) estimateDiskBytes(partition model.PartitionID) int64 {
+	if d.usage == nil {
+		return 0
+	}
+	return d.usage[partition].Bytes + d.usage[partition].Count*recordOverheadBytes
 }
 
 // listMoves returns the moves to start, most urgent first. lastKind is the least urgent kind allowed.
@@ -206,10 +232,14 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 // reserveWindows reports whether the claims change something and every node that they give work
 // has room for it, and if so counts the work. A repair competes only with other repairs.
 //
+// A rebalancing also needs free space on a new holder. A copy that filled the disk would be canceled, and would
+// start again as soon as its part had been deleted.
+//
 // A partition without a verified copy takes no room: its backfill may never end, and must not
 // keep the partitions that have a source from being repaired.
 func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bool {
 	var receivers []*inFlight
+	diskBytes := d.estimateDiskBytes(pending.partition.ID)
 	isThrottled := pending.kind != moveRestore && pending.copyCount > 0
 	for _, claim := range claims {
 		owner := pending.partition.FindOwner(claim.Node)
@@ -224,6 +254,9 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 		if isThrottled && (used >= d.window || counts.total-counts.active >= maxStalledWindows*d.window) {
 			return false
 		}
+		if pending.kind == moveRebalance && diskBytes > counts.freeBytes && !pending.partition.IsHolder(claim.Node) {
+			return false
+		}
 		receivers = append(receivers, counts)
 	}
 	if pending.copyCount == 0 {
@@ -232,6 +265,7 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 	for _, counts := range receivers {
 		counts.total++
 		counts.active++
+		counts.freeBytes -= diskBytes
 		if pending.kind == moveRepair {
 			counts.repairs++
 		}

@@ -55,7 +55,9 @@ func (c *Controller) describeMovement(state string, fleet fleetReport, usage pla
 }
 
 // classifyMovement returns statusapi.Movement.State.
-func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings, isEven bool) string {
+func (c *Controller) classifyMovement(
+	fleet fleetReport, settings model.Settings, usage planner.Usage, isEven bool,
+) string {
 	s := c.summary
 	switch {
 	case s.isSettled() && fleet.isCurrent && isEven:
@@ -64,7 +66,7 @@ func (c *Controller) classifyMovement(fleet fleetReport, settings model.Settings
 		return "idle"
 	case settings.BackgroundPaused:
 		return "paused"
-	case c.hasAdvancingBackfill(fleet) || c.hasStartableMove(fleet):
+	case c.hasAdvancingBackfill(fleet) || c.hasStartableMove(fleet, usage):
 		return "moving"
 	}
 	return "blocked"
@@ -86,9 +88,9 @@ func (c *Controller) hasAdvancingBackfill(fleet fleetReport) bool {
 }
 
 // hasStartableMove reports whether the dispatcher would start a move.
-func (c *Controller) hasStartableMove(fleet fleetReport) bool {
+func (c *Controller) hasStartableMove(fleet fleetReport, usage planner.Usage) bool {
 	nodeProgress := slices.Concat(c.progress, make([]progress, len(c.summary.nodes)-len(c.progress)))
-	return len(newDispatcher(c.summary, fleet, nodeProgress).listMoves(moveRebalance)) > 0
+	return len(newDispatcher(c.summary, fleet, nodeProgress, usage).listMoves(moveRebalance)) > 0
 }
 
 func (c *Controller) isStalled(node model.NodeID) bool {

@@ -32,7 +32,10 @@ type pendingMove struct {
 
 // backfill is an unconfirmed vnode that is not deferred.
 type backfill struct {
-	since model.Epoch
+	partition model.PartitionID
+	since     model.Epoch
+	// isCopy means that the node has never confirmed the partition, and so may lack all of it.
+	isCopy bool
 	// isReplacement means that it replaces a node for which NeedsRepair holds.
 	isReplacement bool
 	// lacksSource means that the partition has no verified copy, so the backfill may never end.
@@ -158,7 +161,10 @@ func (s *placementSummary) countHolders(partition *ring.Partition, copyCount int
 			s.deferredVnodes++
 			continue
 		}
-		started := backfill{since: owner.Since, isReplacement: isReplacement, lacksSource: copyCount == 0}
+		started := backfill{
+			partition: partition.ID, since: owner.Since, isCopy: owner.Confirmed == 0,
+			isReplacement: isReplacement, lacksSource: copyCount == 0,
+		}
 		counts.backfills = append(counts.backfills, started)
 		s.runningVnodes++
 		if isReplacement || len(partition.FormerOwners) == 0 {

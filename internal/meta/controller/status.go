@@ -58,7 +58,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		isEven = !balance.HasEnoughBlobs ||
 			(balance.Drift == 0 && status.Spread.Correction != statusapi.CorrectionWaiting && !isDeleting)
 	}
-	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, isEven), fleet, usage)
+	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, usage, isEven), fleet, usage)
 	status.IsSettled = status.Movement.State == "settled"
 	status.Space, status.Backup = measureSpace(s.placementMap, fleet), describeBackup(now, settings)
 	return status

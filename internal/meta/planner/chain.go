@@ -65,7 +65,7 @@ func (l *layout) findChain(limits []int) (chain []int32, slotsByMember [][]int) 
 			queue = append(queue, index)
 		case excess < 0:
 			receivers = append(receivers, index)
-		default:
+		case !l.isFull(index):
 			unvisited = append(unvisited, index)
 		}
 	}

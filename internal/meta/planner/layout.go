@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -62,6 +63,7 @@ func newLayout(placementMap *ring.Map, domains *topology) *layout {
 	}
 	for partition := range placementMap.Partitions() {
 		l.removeConflicts(l.getFirstSlot(partition.ID))
+		l.cancelBlockedCopies(partition)
 	}
 	return l
 }
@@ -128,6 +130,46 @@ func (l *layout) removeConflicts(firstSlot int) {
 	}
 }
 
+// cancelBlockedCopies takes a moving partition from each receiver that is full, unless the domains allow no other
+// member. The slot returns to a former owner, which has most of the blobs, or else becomes vacant.
+func (l *layout) cancelBlockedCopies(partition *ring.Partition) {
+	for position := range partition.Owners {
+		slot := l.getFirstSlot(partition.ID) + position
+		if l.slots[slot] == vacant || l.isCopied[slot] || !l.isFull(l.slots[slot]) {
+			continue
+		}
+		for index := range int32(len(l.members)) {
+			if node := l.members[index].node; node.CanStore() && l.isAllowed(slot, index) {
+				l.setOwner(slot, vacant)
+				if slices.Contains(partition.FormerOwners, node.ID) {
+					l.setOwner(slot, index)
+					l.isCopied[slot] = true
+					break
+				}
+			}
+		}
+	}
+}
+
+func (l *layout) isFull(index int32) bool { return l.members[index].node.Health.IsFull }
+
+// listBounds returns each member's target rounded down and rounded up. A full member gets no more vnodes than
+// it has, and the others divide the rest.
+func (l *layout) listBounds() (lower, upper []int) {
+	targets, limits := make([]float64, len(l.members)), slices.Repeat([]float64{math.Inf(1)}, len(l.members))
+	for index, count := range l.vnodeCounts {
+		if l.isFull(int32(index)) {
+			limits[index] = float64(count)
+		}
+	}
+	l.root.distribute(float64(len(l.slots)), float64(len(l.slots)/l.replicaCount), limits, targets)
+	for _, target := range targets {
+		lower = append(lower, int(math.Floor(target+roundingTolerance)))
+		upper = append(upper, int(math.Ceil(target-roundingTolerance)))
+	}
+	return lower, upper
+}
+
 // balanceVnodes fills the vacancies and brings every member within one vnode of its target, as far as
 // the slots without bytes allow.
 func (l *layout) balanceVnodes() {
@@ -186,15 +228,19 @@ func (l *layout) takeReceiver(slot int, receivers *[]int32, limits []int) int32 
 }
 
 // findEmptiest returns the member that is furthest below its target among those that may take the
-// slot and, unless limits is nil, are below their limit. It returns vacant if there is none.
+// slot and, unless limits is nil, are below their limit. A full member comes last. It returns vacant if there is none.
 func (l *layout) findEmptiest(slot int, limits []int) int32 {
-	best := int32(vacant)
+	best, bestSurplus := int32(vacant), math.Inf(1)
 	for index := range int32(len(l.members)) {
 		if limits != nil && l.vnodeCounts[index] >= limits[index] {
 			continue
 		}
-		if (best == vacant || l.getSurplus(index) < l.getSurplus(best)) && l.isAllowed(slot, index) {
-			best = index
+		surplus := l.getSurplus(index)
+		if l.isFull(index) {
+			surplus += unavailablePenalty
+		}
+		if surplus < bestSurplus && l.isAllowed(slot, index) {
+			best, bestSurplus = index, surplus
 		}
 	}
 	return best

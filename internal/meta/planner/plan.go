@@ -4,7 +4,7 @@
 // A plan starts from the current owners and changes as few as it can, so that every partition
 // respects the failure domains and every member is near its share:
 //
-//  1. Owners that left, or that exceed a domain's limit, are removed.
+//  1. Owners that left, or that exceed a domain's limit, are removed. So are receivers that are full.
 //  2. If there are enough blobs, a byteBalancer assigns the partitions that hold any. The further steps
 //     then apply only to the empty partitions. They bring each member within one vnode of its target.
 //  3. Each vacancy goes to a random member below its target. Randomness gives every node many

@@ -159,12 +159,3 @@ func (d *domain) distribute(amount, replicaSize float64, limits, shares []float6
 
 // roundingTolerance keeps a target that is an integer but for rounding errors from being widened.
 const roundingTolerance = 1e-6
-
-// listBounds returns each member's target rounded down and rounded up.
-func (t *topology) listBounds() (lower, upper []int) {
-	for _, candidate := range t.members {
-		lower = append(lower, int(math.Floor(candidate.target+roundingTolerance)))
-		upper = append(upper, int(math.Ceil(candidate.target-roundingTolerance)))
-	}
-	return lower, upper
-}

@@ -1,0 +1,79 @@
+package controller_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/ring/ringtest"
+)
+
+// runForBothBalances runs a test with too few blobs to balance the bytes, and with enough.
+func runForBothBalances(t *testing.T, test func(*testing.T, *fakeFleet)) {
+	for name, count := range map[string]int{"vnodes": partitionCount, "bytes": 8 * partitionCount} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newFleet(t, count, ringtest.NewRegistrations(1, 6)))
+		})
+	}
+}
+
+func (f *fakeFleet) hasNoMoves() bool {
+	movement := f.getStatus().Movement
+	return movement.PlannedVnodes+movement.RunningVnodes+movement.DeferredVnodes == 0
+}
+
+func TestRebalancingLeavesAReceiverThatBecomesFull(t *testing.T) {
+	t.Parallel()
+	runForBothBalances(t, func(t *testing.T, f *fakeFleet) {
+		f.addNodes(ringtest.NewRegistrations(7, 7))
+		receiver := f.getNode(7)
+		f.runUntil(time.Minute, func() bool { return len(receiver.copies) > 10 })
+		receiver.isStuck, receiver.report.IsFull = true, true
+		f.runUntil(time.Minute, f.hasNoMoves)
+		for _, node := range f.getStatus().DataNodes {
+			require.Zero(t, node.RetainedVnodes, node.Name)
+		}
+
+		receiver.isStuck, receiver.report.IsFull = false, false
+		f.requireBalanced()
+	})
+}
+
+func TestRepairedVnodesAreNotPlannedBackToAFullNode(t *testing.T) {
+	t.Parallel()
+	runForBothBalances(t, func(t *testing.T, f *fakeFleet) {
+		node, id := f.getNode(1), f.getNodeID(1)
+		node.isStuck, node.report.IsFull = true, true
+		f.runFor(time.Second)
+		var damaged []model.PartitionID
+		for _, assigned := range node.assignment.Partitions[:10] {
+			damaged = append(damaged, assigned.Partition)
+		}
+		f.applyChange(ring.Change{Loss: &ring.Loss{Node: id, Partitions: damaged}})
+		f.runUntil(time.Minute, func() bool { return f.hasAllVerifiedCopies() && f.hasNoMoves() })
+
+		node.isStuck, node.report.IsFull = false, false
+		f.requireBalanced()
+	})
+}
+
+func TestRebalancingStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	f.addNodes(ringtest.NewRegistrations(7, 7))
+	receiver := f.getNode(7)
+	receiver.report.CapacityBytes = 10*bytesPerVnode + bytesPerVnode/2
+	for range 200 {
+		receiver.report.FreeBytes = receiver.report.CapacityBytes - int64(len(receiver.copies))*bytesPerVnode
+		f.runStep()
+	}
+	require.Equal(t, 10, f.getStatus().DataNodes[6].VnodeCount)
+	require.Equal(t, 10, f.countCopiedVnodes())
+
+	receiver.report.FreeBytes = 1000 * bytesPerVnode
+	f.requireBalanced()
+}
