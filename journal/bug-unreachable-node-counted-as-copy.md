@@ -17,5 +17,10 @@ required. A firewall that closes later is noticed within about 30 s. A route tha
 
 The first version of the cluster test passed without the fix: a process at a new address waits until its predecessor is down, and the test saw that state.
 
-**Tests.** `TestHeartbeatsFromAnUnverifiedAddressCountForNothing` in `internal/meta/controller`,
+**A gap in the first fix.** The test of the fixes put a metadata node on the data node's host. It connected past the firewall, and to 127.0.0.1, so the node
+joined and a retirement left no readable copy. A node now asks the members on its own host only if no other member answers. If a single member is on
+another host, that one therefore decides. Containers with addresses of their own count as separate hosts.
+
+**Tests.** `TestLocalMemberVerifiesAnAddressOnlyIfNoOtherAnswers` in `internal/cluster/metaclient`,
+`TestHeartbeatsFromAnUnverifiedAddressCountForNothing` in `internal/meta/controller`,
 `TestDataNodeThatAcceptsNoConnectionCountsAsDown` in `test/operations`, and `TestOnlyRepeatedFailuresRevokeAVerifiedAddress` in `internal/data/datanode`.

@@ -111,7 +111,7 @@ type dataCommand struct {
 	Dir             string        `required:"" type:"path" help:"Directory of the blobs. Run one node for each disk."`
 	Listen          string        `env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes. The default is a free port on the interface that reaches --meta."`
 	Advertise       string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address, or for a wildcard address the interface that reaches --meta."`
-	Host            string        `env:"PHOTOSTORE_HOST" help:"Failure domain of nodes without a rack. The default is the host name."`
+	Host            string        `env:"PHOTOSTORE_HOST" help:"Name of the machine, unique across racks. The default is the host name."`
 	Rack            string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
 	Weight          uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
 	Capacity        byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`

@@ -164,7 +164,7 @@ func (b *mapBuilder) setWeight(node *Node, weight uint32) error {
 }
 
 func (b *mapBuilder) forgetNode(node *Node) error {
-	if !node.Health.IsDown {
+	if node.IsRunning() {
 		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first",
 			node.Name)
 	}

@@ -25,7 +25,7 @@ func adviseOnRackLabels(status *statusapi.Status) []statusapi.Advice {
 	}
 	slices.Sort(hosts)
 	return []statusapi.Advice{{
-		Problem: formatNames(hosts) + ": the data nodes of one host differ in --rack, and are placed as one host",
+		Problem: formatNames(hosts) + ": the data nodes of one host differ in --rack, and count as one host",
 		Remedy:  "restart them with the same --rack, or with their own --host if they are on different machines",
 	}}
 }

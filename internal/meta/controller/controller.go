@@ -99,7 +99,11 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	if !view.Settings.CollectionEnabled && len(c.summary.unavailable) > 0 {
 		return nil
 	}
-	if drained := c.summary.listDrainedNodes(ring.NodeRetiring); len(drained) > 0 {
+	// A failed disk has erased nothing, and repair may still need it as the source of a partition without a copy.
+	isPossibleSource := func(id model.NodeID) bool {
+		return len(c.summary.unavailable) > 0 && c.summary.placementMap.GetNode(id).Health.HasFailedDisk
+	}
+	if drained := slices.DeleteFunc(c.summary.listDrainedNodes(ring.NodeRetiring), isPossibleSource); len(drained) > 0 {
 		return &ring.Change{FinishRetirement: drained}
 	}
 	if drained := c.summary.listDrainedNodes(ring.NodeReplaced); len(drained) > 0 {

@@ -33,8 +33,7 @@ type topology struct {
 	members              []member
 	rackLimit, hostLimit int
 	rackCount, hostCount int
-	// isSingleHost means that all members are on one host. Its copies cannot be separated by host, so the
-	// tree follows the rack labels, and has the host once in each rack.
+	// isSingleHost means that all members are on one host. Its copies cannot be separated by host.
 	isSingleHost bool
 }
 
@@ -50,6 +49,24 @@ func assignRacks(nodes []*ring.Node) map[ring.DomainKey]ring.DomainKey {
 	return racksByHost
 }
 
+// areHostNamesLocalToRacks reports whether equal host names with different rack labels are separate machines for
+// the plan. They are if most names have several labels, or if racksByHost would spread the owners over fewer racks.
+func areHostNamesLocalToRacks(
+	nodes []*ring.Node, racksByHost map[ring.DomainKey]ring.DomainKey, replicaCount int,
+) bool {
+	conflictingHosts, racks := map[ring.DomainKey]bool{}, map[ring.DomainKey]bool{}
+	for _, rack := range racksByHost {
+		racks[rack] = true
+	}
+	mergedRackCount := len(racks)
+	for _, node := range nodes {
+		if node.Rack != "" && node.GetRackKey() != racksByHost[node.GetHostKey()] {
+			conflictingHosts[node.GetHostKey()], racks[node.GetRackKey()] = true, true
+		}
+	}
+	return 2*len(conflictingHosts) > len(racksByHost) || mergedRackCount < min(len(racks), replicaCount)
+}
+
 // newTopology needs at least replicaCount nodes.
 func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology {
 	root := &domain{ownerLimit: replicaCount}
@@ -57,10 +74,11 @@ func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology
 	var hosts []*domain
 	racksByHost := assignRacks(nodes)
 	result.isSingleHost = len(racksByHost) == 1
+	followsRackLabels := areHostNamesLocalToRacks(nodes, racksByHost, replicaCount)
 	rackIndexes, hostIndexes := map[ring.DomainKey]int{}, map[[2]ring.DomainKey]int{}
 	for index, node := range nodes {
 		rackKey := racksByHost[node.GetHostKey()]
-		if result.isSingleHost && node.Rack != "" {
+		if followsRackLabels && node.Rack != "" {
 			rackKey = node.GetRackKey()
 		}
 		rack, exists := rackIndexes[rackKey]
