@@ -45,7 +45,7 @@ func TestRebalancingLeavesAReceiverThatBecomesFull(t *testing.T) {
 
 func TestRepairedVnodesAreNotPlannedBackToAFullNode(t *testing.T) {
 	t.Parallel()
-	runForBothBalances(t, func(t *testing.T, f *fakeFleet) {
+	runForBothBalances(t, func(_ *testing.T, f *fakeFleet) {
 		node, id := f.getNode(1), f.getNodeID(1)
 		node.isStuck, node.report.IsFull = true, true
 		f.runFor(time.Second)
