@@ -229,3 +229,161 @@ These entries record series of runs and readings of the code.
 - [Checks of release 0.3.0](checks-of-release-0.3.0.md)
 - [Running the systemd units and the image](units-and-image.md)
 - [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)
+
+## Bugs
+
+Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
+
+- [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
+- [No alert fired for an archive that stopped in its first 30 minutes](bug-alert-misses-young-archive.md)
+- [The archive cannot restore to its end after a gap (open)](bug-archive-end-after-a-gap.md)
+- [The refusal of a damaged archive named nothing that could be restored](bug-archive-refusal-without-remedy.md)
+- [`aws s3 sync` omits a file after a gateway dies behind HAProxy](bug-aws-sync-omits-files.md)
+- [A backdated version landed below earlier writes](bug-backdated-too-far.md)
+- [A hash match dropped an acknowledged copy](bug-backdating-by-hash.md)
+- [A transfer in progress lost its memory to new ones](bug-begun-transfer-loses-its-memory.md)
+- [Cached bucket settings exceeded a gateway's memory](bug-bucket-cache-exceeds-memory.md)
+- [`bucket list` missed a version that was backdated later](bug-bucket-list-misses-backdated-version.md)
+- [ListBuckets ignored `bucket-region`](bug-bucket-region-ignored.md)
+- [Bucket settings exceeded a member's memory](bug-bucket-settings-exceed-member-memory.md)
+- [A restore loses the deletes and empty objects that follow the backup (open)](bug-changes-after-the-backup.md)
+- [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
+- [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
+- [A completion after a restore was acknowledged without its bytes](bug-completion-with-collected-part.md)
+- [Two runs of finish-restore duplicated versions](bug-concurrent-salvage.md)
+- [Acknowledged conditional uploads were not copied back](bug-conditional-upload-not-copied-back.md)
+- [A hung console showed an old outage, with a new time](bug-console-shows-old-outage.md)
+- [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
+- [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
+- [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
+- [One flipped bit in a member's manifest made the data nodes delete acknowledged objects](bug-damaged-manifest.md)
+- [A rotated data key could be lost together with the index](bug-data-key-newer-than-backup.md)
+- [Date conditions missed some changes](bug-date-conditions-miss-changes.md)
+- [A date in a named zone was read as UTC](bug-date-in-a-named-zone.md)
+- [An overwrite got an earlier `Last-Modified`](bug-decreasing-last-modified.md)
+- [A delayed admin command could undo a later one](bug-delayed-admin-command.md)
+- [A delayed registration superseded a running node](bug-delayed-registration.md)
+- [finish-restore created a deleted bucket again](bug-deleted-bucket-returns.md)
+- [A key that may not delete destroyed objects by overwriting them](bug-deny-deletes-key-overwrites.md)
+- [Members kept answering when no majority agreed on a checksum](bug-disputed-checksum.md)
+- [One key's XML bodies got those of other keys refused](bug-document-pool-without-shares.md)
+- [drop-lost took a replaced disk for an empty one](bug-drop-lost-ignores-replaced-disks.md)
+- [finish-restore dropped the objects of nodes that restarted](bug-drop-without-an-answer.md)
+- [A late disk lost the objects that were written after the restore](bug-dropped-upload-of-the-new-lineage.md)
+- [Erased records counted as copies](bug-erased-records-counted-as-copies.md)
+- [`check-erased` certified an object whose bucket had just been deleted](bug-erasure-deleted-bucket.md)
+- [A fast clock let `check-erased` select a generation before the deletion](bug-erasure-fast-clock.md)
+- [`check-erased` certified a deleted version that was still readable](bug-erasure-hidden-version.md)
+- [A running node with a failed disk could be retired and forgotten too early](bug-failed-disk-removed-early.md)
+- [A restore made a failed upload current](bug-failed-upload-copied-back.md)
+- [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
+- [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
+- [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
+- [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
+- [fsck reported faults when it could not connect](bug-fsck-exit-status.md)
+- [A full disk blocked a rebalancing](bug-full-disk-blocked-rebalancing.md)
+- [A full node blocked the repair of its own damage](bug-full-node-blocked-repair.md)
+- [A full receiver blocked a retirement](bug-full-receiver-blocked-retirement.md)
+- [A full spool truncated downloads and failed uploads](bug-full-spool-truncates-downloads.md)
+- [One fast clock hid the age of all later backups](bug-future-backup-time.md)
+- [HAProxy could not return an object with many metadata fields](bug-haproxy-header-count.md)
+- [HAProxy dropped the request after an early refusal](bug-haproxy-hides-close.md)
+- [One hung disk stopped all writes](bug-hung-disk-stopped-writes.md)
+- [A part that was sent twice failed the completion](bug-identical-part-fails-completion.md)
+- [Operations ignored conditions, ranges and checksums](bug-ignored-conditions-and-ranges.md)
+- [finish-restore --report omitted objects after an interruption](bug-incomplete-restore-report.md)
+- [A truncated or expired certificate replaced the working one](bug-invalid-certificate-is-loaded.md)
+- [copy-back --keys published private objects](bug-keys-publish-private-copy.md)
+- [copy-back --keys replaced a version with an older one](bug-keys-revert-newer-version.md)
+- [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
+- [A request that had waited for the gateway looked new](bug-late-request-dates.md)
+- [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
+- [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
+- [Limits of the signature protocols](bug-limits-of-signatures.md)
+- [Slow readers of listings exceeded a gateway's memory](bug-listings-exceed-gateway-memory.md)
+- [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
+- [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
+- [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
+- [The documented migration kept the old bytes of a multipart object](bug-migration-multipart-overwrite.md)
+- [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
+- [The documented migration omitted keys](bug-migration-skipped-keys.md)
+- [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
+- [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
+- [A restart without a bucket hid its unsent deletes](bug-mirror-dropped-bucket.md)
+- [The mirror deleted the last copy of an object that the source had lost](bug-mirror-drops-last-copy.md)
+- [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
+- [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
+- [The mirror changed another key's object at MinIO](bug-mirror-key-alias.md)
+- [The mirror's report wrote deleted keys into the index](bug-mirror-key-in-report.md)
+- [The lag ignored the objects that a scan had not copied](bug-mirror-lag-during-scan.md)
+- [The status hid a write that could still arrive at the destination](bug-mirror-late-write.md)
+- [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
+- [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
+- [Two mirrors shared a name](bug-mirror-shared-name.md)
+- [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
+- [CreateMultipartUpload ignored its condition](bug-multipart-creation-condition.md)
+- [A multipart upload of a key with a control character failed](bug-multipart-response-invalid-xml.md)
+- [Writes that had waited for an election got a needless 503](bug-needless-refusals-across-elections.md)
+- [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
+- [nginx sent an applied write to a second gateway](bug-nginx-resends-writes.md)
+- [A data node named no cause when inodes ran out](bug-no-free-inodes.md)
+- [An old disk erased the last copies](bug-old-disk-erased-last-copies.md)
+- [One host counted as two](bug-one-host-counted-as-two.md)
+- [One host's clock made lifecycle rules destroy new objects](bug-one-host-expires-objects.md)
+- [An overloaded gateway served clients that had left](bug-overload-serves-departed-clients.md)
+- [Overload is not always shed as intended (open)](bug-overload-shedding.md)
+- [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
+- [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
+- [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
+- [A read-only disk never registered](bug-read-only-disk-never-registered.md)
+- [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
+- [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
+- [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
+- [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
+- [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
+- [A different second completion was confirmed](bug-repeated-completion-unchecked.md)
+- [Host names that repeat in each rack defeated the racks](bug-repeated-host-names.md)
+- [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
+- [A replaced disk lost its retirement](bug-replaced-disk-lost-its-retirement.md)
+- [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
+- [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
+- [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
+- [A restore brought back the pause of background work](bug-restored-pause.md)
+- [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
+- [An active node was called retired](bug-retired-verdict-for-active-node.md)
+- [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
+- [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
+- [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
+- [The scrub of a small store never ended](bug-scrub-never-ended.md)
+- [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
+- [A restore to a later time dropped versions that the first restore had copied](bug-second-restore-drops-versions.md)
+- [A member downloaded the whole index again after installing it](bug-second-snapshot-download.md)
+- [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
+- [A copy onto itself differed from the manual](bug-self-copy-answers.md)
+- [A copy onto itself evaded a key's restrictions](bug-self-copy-evades-restrictions.md)
+- [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
+- [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
+- [`partNumber` and GetObjectAttributes disagreed](bug-sparse-part-numbers.md)
+- [A spool on a tmpfs got the gateway killed](bug-spool-in-memory.md)
+- [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
+- [One stale `--meta` entry selected another cluster](bug-stale-meta-entry.md)
+- [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
+- [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
+- [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
+- [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
+- [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
+- [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
+- [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
+- [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
+- [Unknown access key IDs fetched a bucket's whole record](bug-unknown-keys-fetch-bucket.md)
+- [A node that accepted no connection counted as a copy](bug-unreachable-node-counted-as-copy.md)
+- [An unreadable deletion file prevented the start](bug-unreadable-deletion-file.md)
+- [An unreadable page counted as erased](bug-unreadable-page-counted-as-erased.md)
+- [A data node exited if the first `--meta` name did not resolve](bug-unresolvable-first-meta-entry.md)
+- [An archive that could not be restored was reported as current](bug-unrestorable-archive-reported-current.md)
+- [A down node that no salvage has searched is called safe to switch off (open)](bug-unsearched-node-safe-to-switch-off.md)
+- [A rollback of metadata disks lost acknowledged writes unnoticed](bug-unwitnessed-rollback.md)
+- [An upload that was dropped twice in one restore was salvaged only once](bug-upload-dropped-twice.md)
+- [`member verify` passed a member whose files it had not read](bug-verification-that-did-not-run.md)
+- [A user's text became a further field of a Version 2 URL](bug-version-2-field-injection.md)
+- [Writes were acknowledged into an unlinked segment](bug-writes-to-unlinked-segment.md)
