@@ -14,8 +14,8 @@ fault.
 The member replaces its index, or refuses to start if the group cannot spare it.
 A record beyond it is a torn write, as before.
 
-**Cost.** One small unsynced write for each flush and compaction. The first start on an older release's directory has no size to check,
-and neither has one after a power loss that took the file.
+**Cost.** Two more syncs for each flush and compaction, since [the size is durable](bug-manifest-size-lost-at-power-loss.md). The first start on an
+older release's directory has no size to check.
 
 **Alternatives and wrong guesses.** Refusing every invalid record would stop members after an ordinary power loss. Requiring the
 write-ahead log that the manifest names, or continuous sequence numbers, needs Pebble's internal encoding of edits, and neither holds

@@ -18,10 +18,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"photostore/internal/base/fsync"
 )
 
-// sizeFileName holds the name of a manifest, its synced size and a checksum of both. It is written after the
-// manifest's sync and is not synced itself, so it can be missing or behind, and never ahead.
+// sizeFileName has a line with the name of a manifest, its synced size and a checksum of both, for the newest
+// manifest and for the one that it replaces. It is durable before the manifest's sync returns, and so before Pebble
+// deletes a file that the new record makes obsolete.
 const sizeFileName = "synced-manifest"
 
 // ProtectManifest returns pebble.ErrCorruption if the synced part of the manifest in directory is damaged.
@@ -39,20 +42,9 @@ func ProtectManifest(options *pebble.Options, directory string) error {
 
 // CheckManifest is the check of ProtectManifest.
 func CheckManifest(fileSystem vfs.FS, directory string) error {
-	content, err := readFile(fileSystem, fileSystem.PathJoin(directory, sizeFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	name, size, err := readSyncedSize(fileSystem, directory)
+	if err != nil || size == 0 {
 		return err
-	}
-	name, err := atomicfs.ReadMarker(fileSystem, directory, "manifest")
-	if err != nil {
-		return err
-	}
-	var size int
-	_, _ = fmt.Sscanf(string(content), name+" %d", &size) // The comparison rejects any other content.
-	if !bytes.Equal(content, encodeSize(name, size)) {
-		return nil
 	}
 	path := fileSystem.PathJoin(directory, name)
 	manifest, err := readFile(fileSystem, path)
@@ -68,6 +60,26 @@ func CheckManifest(fileSystem vfs.FS, directory string) error {
 		return fmt.Errorf("%w: %s is damaged within its %d synced bytes: %w", pebble.ErrCorruption, path, size, err)
 	}
 	return nil
+}
+
+// readSyncedSize returns the name of the current manifest and its synced size, which is zero if none is recorded.
+func readSyncedSize(fileSystem vfs.FS, directory string) (name string, size int, err error) {
+	content, err := readFile(fileSystem, fileSystem.PathJoin(directory, sizeFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", 0, nil
+	} else if err != nil {
+		return "", 0, err
+	}
+	if name, err = atomicfs.ReadMarker(fileSystem, directory, "manifest"); err != nil {
+		return "", 0, err
+	}
+	for line := range bytes.Lines(content) {
+		_, _ = fmt.Sscanf(string(line), name+" %d", &size) // The comparison rejects any other line.
+		if bytes.Equal(line, encodeSize(name, size)) {
+			return name, size, nil
+		}
+	}
+	return name, 0, nil
 }
 
 // VerifyRecords reads every record of a manifest.
@@ -111,7 +123,32 @@ func (r recordingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !strings.HasPrefix(name, "MANIFEST-") || r.PathDir(path) != r.PathDir(r.sizePath) {
 		return file, err
 	}
-	return &manifestFile{File: file, fileSystem: r, name: name}, nil
+	manifest := &manifestFile{File: file, fileSystem: r, name: name}
+	previousName, previousSize, err := readSyncedSize(r.FS, r.PathDir(path))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	if previousSize > 0 {
+		manifest.previousLine = encodeSize(previousName, previousSize)
+	}
+	return manifest, nil
+}
+
+// writeSizeFile replaces the size file atomically and durably.
+func (r recordingFS) writeSizeFile(content []byte) error {
+	temporaryPath := r.sizePath + ".new"
+	file, err := r.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := r.Rename(temporaryPath, r.sizePath); err != nil {
+		return err
+	}
+	return fsync.SyncDirectory(r.FS, r.PathDir(r.sizePath))
 }
 
 type manifestFile struct {
@@ -119,6 +156,8 @@ type manifestFile struct {
 	fileSystem recordingFS
 	name       string
 	size       int
+	// previousLine describes the manifest that stays current until Pebble moves its marker.
+	previousLine []byte
 }
 
 func (m *manifestFile) Write(data []byte) (int, error) {
@@ -131,10 +170,5 @@ func (m *manifestFile) Sync() error {
 	if err := m.File.Sync(); err != nil {
 		return err
 	}
-	// A failure leaves the next start without its check, which is no reason to end this process.
-	if file, err := m.fileSystem.FS.Create(m.fileSystem.sizePath, vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = file.Write(encodeSize(m.name, m.size))
-		_ = file.Close()
-	}
-	return nil
+	return m.fileSystem.writeSizeFile(append(encodeSize(m.name, m.size), m.previousLine...))
 }
