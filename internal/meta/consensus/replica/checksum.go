@@ -86,14 +86,15 @@ func (c *Core) compareChecksum(report wire.MemberReport) {
 		checksums.majority = report.Checksum
 	}
 	checksums.disputedIndex = max(checksums.disputedIndex, report.DisputedIndex)
-	if c.role == raft.StateLeader && c.isDisputed(report.Checksum) {
+	if c.role == raft.StateLeader && !report.DiffersFromMajority && c.isDisputed(report.Checksum) {
 		checksums.disputedIndex = max(checksums.disputedIndex, report.Checksum.Index)
 	}
 	c.compareWithMajority()
 }
 
 // isDisputed reports whether a voter contradicts checksum, no majority agrees at its index, and no reachable
-// voter has yet to report there. Only a leader has the reports of all voters.
+// voter has yet to report there. A voter that is already known to differ contradicts nothing.
+// Only a leader has the reports of all voters.
 func (c *Core) isDisputed(checksum wire.StateChecksum) (isContradicted bool) {
 	if c.health.checksums.majority.Index >= checksum.Index {
 		return false
@@ -103,13 +104,14 @@ func (c *Core) isDisputed(checksum wire.StateChecksum) (isContradicted bool) {
 		if member.ID == c.state.ID {
 			own := &c.health.checksums
 			report.Applied, report.Checksum, report.IsComputingChecksum = c.record.Applied, own.last, own.isComputing()
+			report.DiffersFromMajority = c.state.DiffersFromMajority
 		}
 		isPending := report.Applied.Index < checksum.Index || report.IsComputingChecksum
 		switch {
 		case member.IsLearner:
 		case isPending && c.isReachable(member.ID):
 			return false
-		case areDifferent(report.Checksum, checksum):
+		case areDifferent(report.Checksum, checksum) && !report.DiffersFromMajority:
 			isContradicted = true
 		}
 	}

@@ -97,3 +97,16 @@ func TestAbsentMemberDecidesDisputedChecksum(t *testing.T) {
 	require.NoError(t, c.waitForOutcome(c.startRead(leader)))
 	require.ErrorContains(t, c.waitForOutcome(c.startRead(damaged)), "differs")
 }
+
+func TestMemberThatIsKnownToDifferDisputesNoChecksum(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, damaged, absent := c.waitForLeader(), c.listFollowers()[0], c.listFollowers()[1]
+	c.damageState(damaged)
+	require.Equal(t, []string{damaged.name}, c.compareChecksums())
+	c.crash(absent)
+	require.NoError(t, c.waitForOutcome(c.submit(leader, leader.core.RequestChecksum)))
+	c.runTicks(5 * ticksPerSecond)
+	require.NoError(t, c.waitForOutcome(c.startRead(leader)))
+	require.ErrorContains(t, c.waitForOutcome(c.startRead(damaged)), "differs")
+	c.commit(1)
+}
