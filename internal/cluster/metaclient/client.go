@@ -107,7 +107,8 @@ func New(config Config) *Client {
 	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
 	c.mapRefreshes.pipeline = newPipeline(0, 1)
-	c.mapRefreshes.maxItemCount, c.mapRefreshes.send = maxLookupsPerBatch, c.fetchMap
+	c.mapRefreshes.maxItemCount = maxLookupsPerBatch
+	c.mapRefreshes.send = func(context.Context, []struct{}) (*cachedMap, error) { return c.fetchMap(ctx) }
 
 	c.workers.Go(func() { c.lookups.run(ctx) })
 	c.workers.Go(func() { c.mapRefreshes.run(ctx) })

@@ -1,12 +1,18 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 )
+
+// mapFetchTimeout is long, because a member goes on encoding an abandoned map, so that a repetition is slower
+// still. The transport ends the calls to a member that has died or frozen.
+const mapFetchTimeout = 5 * time.Minute
 
 // cachedMap is a placement map and the lineage in which its epoch counts.
 type cachedMap struct {
@@ -23,24 +29,35 @@ func (c *Client) GetMap() *ring.Map { return c.currentMap.Load().placementMap }
 
 // RefreshMap returns a placement map that is at least as new as the call.
 func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
-	refreshed, _, err := c.mapRefreshes.submit(ctx, struct{}{})
+	waitCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	refreshed, _, err := c.mapRefreshes.submit(waitCtx, struct{}{})
 	if err != nil {
+		if waitCtx.Err() != nil {
+			return nil, newReadTimeoutError(*cmp.Or(c.lastReadError.Load(), new(context.Cause(waitCtx))))
+		}
 		return nil, err
 	}
 	return refreshed.placementMap, nil
 }
 
-// fetchMap never runs concurrently with itself.
-func (c *Client) fetchMap(ctx context.Context, _ []struct{}) (*cachedMap, error) {
+// fetchMap never runs concurrently with itself. It outlasts its callers, so that a slow answer still fills the cache.
+func (c *Client) fetchMap(ctx context.Context) (*cachedMap, error) {
+	ctx, cancel := context.WithTimeout(ctx, mapFetchTimeout)
+	defer cancel()
 	cached := c.currentMap.Load()
 	for {
 		var since model.Epoch
 		if cached.placementMap != nil {
 			since = cached.placementMap.GetEpoch()
 		}
-		result, state, err := c.Query(ctx, indexquery.Query{MapSince: &since})
+		response, err := c.read(ctx, []indexquery.Query{{MapSince: &since}}, maxHedgeDelay)
 		if err != nil {
 			return nil, err
+		}
+		result, state := response.Results[0], response.State
+		if result.Error != nil {
+			return nil, result.Error
 		}
 		refreshed := &cachedMap{lineage: state.Lineage}
 		switch {

@@ -82,10 +82,13 @@ func (c *Client) read(
 	plan := &hedgedRead{ctx: ctx, client: c, queries: queries, minHedgeDelay: max(minHedgeDelay, c.minHedgeInterval)}
 	winner, err := c.readRunner.Run(ctx, plan)
 	if err != nil {
-		return nil, model.Errorf(model.CodeUnavailable,
-			"no metadata node confirmed the read with a majority in time: %w", cmp.Or(plan.lastErr, context.Cause(ctx)))
+		return nil, newReadTimeoutError(cmp.Or(plan.lastErr, context.Cause(ctx)))
 	}
 	return winner.response, nil
+}
+
+func newReadTimeoutError(cause error) error {
+	return model.Errorf(model.CodeUnavailable, "no metadata node confirmed the read with a majority in time: %w", cause)
 }
 
 func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[readOutcome], isLate bool) (time.Duration, error) {
