@@ -94,9 +94,10 @@ func (c *metaCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runNode(c.secretFlags, filepath.Base(c.Dir), func(node nodeEnvironment) error {
-		// The kernel refills the pages that the runtime releases within advised memory. The runtime releases
-		// from the top of the heap, so that part stays unadvised.
-		hugepages.AdviseHeap(int64(c.Memory) / 4 * 3)
+		// The heap stays at its limit by releasing single pages, which the kernel would refill.
+		if err := hugepages.Disable(); err != nil {
+			node.logger.Warn("cannot disable transparent huge pages, so the process may exceed --memory", "error", err)
+		}
 		metanode.ReserveProcessorsForDiskReads()
 		return metanode.Run(ctx, metanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,

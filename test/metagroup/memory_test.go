@@ -1,6 +1,8 @@
 package metagroup
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -63,4 +65,15 @@ func TestMetadataNodeKeepsItsMemoryBudgetWithSlowPeers(t *testing.T) {
 	resumePeers()
 	answers.Wait()
 	cluster.RequirePeakMemory("meta-1", budgetBytes)
+}
+
+// The kernel would refill the pages that the runtime has released within a huge page.
+func TestMetadataNodeGetsNoHugePages(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 32,
+	})
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.GetNode("meta-1").PID))
+	require.NoError(t, err)
+	require.NotContains(t, string(status), "THP_enabled:\t1")
 }

@@ -39,6 +39,9 @@ func AdviseHeap(size int64) {
 	debug.FreeOSMemory()
 }
 
+// Disable keeps the kernel from giving this process huge pages, whatever its setting is.
+func Disable() error { return unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0) }
+
 func shouldAdvise() bool {
 	isOnRequest := strings.Contains(readSetting("/sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]")
 	// With strict accounting, even untouched memory may be refused, which ends a Go process.
