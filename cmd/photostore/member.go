@@ -109,8 +109,12 @@ type memberAddCommand struct {
 func (c *memberAddCommand) Run(ctx context.Context) error {
 	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) error {
 		// The leader waits only briefly for a node that is still starting. It also reports one that is absent.
-		_, _ = consensus.CallStartingNode(
+		_, err := consensus.CallStartingNode(
 			ctx, client.GetTransport(), wire.MethodRaftProbe, c.Address, &wire.MemberReport{}, nodeStartTimeout)
+		// A metadata node of every release serves this method.
+		if err != nil && unknownOperation.MatchString(err.Error()) {
+			return fmt.Errorf("the node at %s is not a metadata node; a data node joins by itself", c.Address)
+		}
 		added, err := metaclient.CallLeader(ctx, client, wire.MethodAddMember.WithOperator(getOperator()), &c.Address)
 		if err != nil {
 			return err

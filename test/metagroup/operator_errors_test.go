@@ -48,3 +48,11 @@ func TestRefusedCommandsChangeNothingAndAreLogged(t *testing.T) {
 		})
 	})
 }
+
+func TestAddingDataNodeAsMemberNamesTheMistake(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	result := cluster.TryRun("member", "add", cluster.GetStatus().DataNodes[0].Address)
+	require.Contains(t, result.Stderr, "is not a metadata node")
+	require.NotContains(t, result.Stderr, "too old")
+}
