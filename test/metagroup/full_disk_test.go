@@ -22,6 +22,8 @@ func TestMemberThatCannotFlushAtItsStartExitsAndLosesNothing(t *testing.T) {
 	cluster.StartAfterShellCommand("ulimit -f 48", "meta-1")
 	cluster.WaitForExit("meta-1")
 	require.Contains(t, cluster.ReadLog("meta-1"), "a flush or compaction failed")
+	// The runtime can deadlock while it prints a panic and another goroutine's fatal error.
+	require.NotContains(t, cluster.ReadLog("meta-1"), "panic: ")
 	// The harness would report the expected stop as a crash.
 	require.NoError(t, os.Truncate(cluster.Dev.GetLogPath("meta-1"), 0))
 
