@@ -98,3 +98,37 @@ func TestKnownBugRollbackIsUnnoticedWhileAllWitnessesAreDown(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestDeleteIsNotAcknowledgedWithoutWitness(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("deleted", 100)
+	dataNames := cluster.ListNames(harness.RoleData)
+	cluster.Kill(dataNames...)
+	err := bucket.DeleteObject(t.Context(), "deleted")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+
+	cluster.Start(dataNames...)
+	cluster.WaitUntilSettled()
+	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+}
+
+// An admin command must work without data nodes, because it may be needed to bring them back.
+func TestKnownBugRollbackOfAdminCommandWithoutDataNodesIsUnnoticed(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	oldDisk := copyRunningDisk(cluster, "meta-1")
+	dataNames := cluster.ListNames(harness.RoleData)
+	cluster.Kill(append(dataNames, "gateway-1")...)
+	cluster.Run("key", "create", "rolled-back", "--read", "*")
+	cluster.Kill("meta-1")
+	cluster.RollBackDisk("meta-1", oldDisk)
+	cluster.Start(append(dataNames, "meta-1")...)
+	cluster.WaitForReadiness("meta-1")
+
+	var violation error
+	result := cluster.TryRun("key", "list")
+	if result.ExitCode == 0 && !strings.Contains(result.Stdout, "rolled-back") {
+		violation = errors.New("the list lacks the access key whose creation was acknowledged")
+	}
+	knownbug.ExpectFailure(t, violation)
+}

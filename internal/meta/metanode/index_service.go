@@ -100,8 +100,8 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	}
 	// A new leader takes proposals before it can tell whether its log holds the witness.
 	err = n.group.CheckWitness(request.Witness)
-	if err == nil && needsWitness(request) {
-		err = n.witnesses.awaitRound(ctx)
+	if err == nil {
+		err = n.witnesses.awaitRound(ctx, request)
 	}
 	if err != nil {
 		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err)

@@ -3,6 +3,7 @@ package metanode
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -35,11 +36,14 @@ const (
 	witnessLogInterval     = time.Minute
 )
 
+var errNoWitnessCandidate = errors.New("no further data node is up and answers")
+
 // witnessWriter records each commit on the data nodes' disks before it is acknowledged (invariant I8). Metadata
 // disks that are rolled back then meet a witness of every acknowledged write, whichever processes have crashed.
 //
 // One round runs at a time, on nodes drawn at random, and covers all commits that were applied before it began.
-// A round that reaches too few nodes still succeeds, so that deletes and admin commands work without data nodes.
+// If it reaches too few nodes, S3 clients get no acknowledgement. Admin commands and the leader's own still do,
+// because they may be needed to bring the data nodes back.
 type witnessWriter struct {
 	node      *node
 	transport *rpc.Client
@@ -63,17 +67,23 @@ func newWitnessWriter(n *node, transport *rpc.Client) *witnessWriter {
 }
 
 // needsWitness is false for the commands that the leader and the data nodes derive again if they are lost.
-func needsWitness(request *wire.CommitRequest) bool {
-	var batch indexcmd.Batch
-	return request.Operator != "" || codec.Unmarshal(request.Batch, &batch) != nil ||
-		slices.ContainsFunc(batch.Commands, func(command indexcmd.Command) bool {
-			return command.Maintenance == nil && command.MapChange == nil
-		})
+func needsWitness(command indexcmd.Command) bool {
+	return command.Maintenance == nil && command.MapChange == nil
 }
 
-// awaitRound returns after a round that covers every entry that was applied before the call. It fails if a data
-// node knows an entry that this member's log lacks.
-func (w *witnessWriter) awaitRound(ctx context.Context) error {
+func isFromS3Client(command indexcmd.Command) bool {
+	return command.AccessKey != indexcmd.AccessKeyRef{}
+}
+
+// awaitRound returns after a round that covers every entry that was applied before the call, if request needs one.
+// It fails if a data node knows an entry that this member's log lacks, or if too few nodes have stored the witness
+// of an S3 client's command.
+func (w *witnessWriter) awaitRound(ctx context.Context, request *wire.CommitRequest) error {
+	var batch indexcmd.Batch
+	err := codec.Unmarshal(request.Batch, &batch)
+	if err == nil && request.Operator == "" && !slices.ContainsFunc(batch.Commands, needsWitness) {
+		return nil
+	}
 	w.mutex.Lock()
 	if w.nextRound == nil {
 		w.nextRound = &witnessRound{writer: w, done: make(chan struct{})}
@@ -83,6 +93,9 @@ func (w *witnessWriter) awaitRound(ctx context.Context) error {
 	wait.Notify(w.wakeups)
 	select {
 	case <-round.done:
+		if round.conflict == nil && slices.ContainsFunc(batch.Commands, isFromS3Client) {
+			return round.shortage
+		}
 		return round.conflict
 	case <-ctx.Done():
 		return ctx.Err()
@@ -106,12 +119,31 @@ func (w *witnessWriter) run(ctx context.Context) {
 	}
 }
 
+// countRequiredCopies returns how many data nodes must store a witness: witnessCopyCount, but no more than a PUT
+// needs or than are up. One is required even if all are down, unless no data node has joined.
+func countRequiredCopies(placementMap *ring.Map) int {
+	joinedCount, upCount := 0, 0
+	for node := range placementMap.Nodes() {
+		if canStoreWitness(node.State) {
+			joinedCount++
+			if !node.Health.IsDown {
+				upCount++
+			}
+		}
+	}
+	return min(witnessCopyCount, placementMap.GetReplicaCount(), max(upCount, 1), joinedCount)
+}
+
+func canStoreWitness(state ring.NodeState) bool {
+	return state == ring.NodeActive || state == ring.NodeRetiring
+}
+
 // listCandidates returns the addresses of the data nodes that are up, in random order with the busy ones last.
 func (w *witnessWriter) listCandidates(placementMap *ring.Map) (addresses []string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for node := range placementMap.Nodes() {
-		isUp := !node.Health.IsDown && (node.State == ring.NodeActive || node.State == ring.NodeRetiring)
+		isUp := !node.Health.IsDown && canStoreWitness(node.State)
 		if isUp && w.callCounts[node.Address] < maxWitnessCallsPerNode {
 			addresses = append(addresses, node.Address)
 		}
@@ -158,9 +190,9 @@ func (w *witnessWriter) storeWitness(ctx context.Context, address string, state 
 // witnessRound is a hedge.Plan.
 type witnessRound struct {
 	writer *witnessWriter
-	// done is closed when conflict is final.
-	done     chan struct{}
-	conflict error
+	// done is closed when conflict and shortage are final.
+	done               chan struct{}
+	conflict, shortage error
 
 	ctx                        context.Context
 	state                      indexquery.State
@@ -177,18 +209,17 @@ func (r *witnessRound) run(ctx context.Context) {
 	if r.state.Format < model.Format4 || placementMap == nil {
 		return
 	}
-	if r.candidates = w.listCandidates(placementMap); len(r.candidates) == 0 {
-		return
+	err := errNoWitnessCandidate
+	if r.candidates = w.listCandidates(placementMap); len(r.candidates) > 0 {
+		roundCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
+		defer cancel()
+		_, err = w.runner.Run(roundCtx, r)
 	}
-	expectedCount := min(witnessCopyCount, len(r.candidates))
-	roundCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	_, err := w.runner.Run(roundCtx, r)
-	if r.conflict = cmp.Or(r.conflict, ctx.Err()); r.conflict == nil && r.storedCount < expectedCount {
-		w.shortageLog.Do(func() {
-			w.node.logger.Warn("too few data nodes stored the witness of a commit",
-				"stored", r.storedCount, "expected", expectedCount, "error", cmp.Or(r.lastErr, err))
-		})
+	requiredCount := countRequiredCopies(placementMap)
+	if r.conflict = cmp.Or(r.conflict, ctx.Err()); r.conflict == nil && r.storedCount < requiredCount {
+		r.shortage = fmt.Errorf("%d data nodes stored the witness of the commit, expected %d: %w",
+			r.storedCount, requiredCount, cmp.Or(r.lastErr, err, errNoWitnessCandidate))
+		w.shortageLog.Do(func() { w.node.logger.Warn("refusing the changes of S3 clients", "error", r.shortage) })
 	}
 }
 

@@ -1,0 +1,20 @@
+# A commit was acknowledged although no data node had stored its witness
+
+**Found by.** A review of the [witnesses against rolled-back disks](bug-unwitnessed-rollback.md).
+
+**How it showed.** With all data nodes down or stalled for 1 s, a DELETE got 204 and the leader only logged a warning. A rollback of the
+metadata disks could then revive the object, and no process would ever notice.
+
+**Cause.** A round that reached too few nodes counted as a success, so that deletes would work without data nodes.
+
+**Fix.** Such a round fails the commands of S3 clients with an unknown outcome. The gateway repeats the batch, which starts another
+round, and answers 503 after 4 s. A round needs two nodes, or one if only one is up or the cluster keeps one replica. That is never
+more than a PUT needs, so P6 holds.
+
+**Cost.** Deletes and changes of tags and buckets get 503 while every data node is down, or while all but one of those that are up
+stall. A cluster that no data node has joined needs no witness.
+
+**Alternatives and wrong guesses.** Requiring only the nodes that are up changes nothing, because stalled nodes are declared down within
+the gateway's 4 s. Admin commands are still answered without a witness: retiring, forgetting and restoring must work without data nodes.
+
+**Test.** `TestDeleteIsNotAcknowledgedWithoutWitness`, and `TestKnownBugRollbackOfAdminCommandWithoutDataNodesIsUnnoticed` for the rest.
