@@ -11,7 +11,7 @@ gateways answered 404 and wrote to the other cluster, and a quarter of the `key 
 group fails the read, with an error that names it.
 
 **Cost.** Up to 1 s at the first contact if an entry is silent and no member. If every entry of the intended cluster is silent, nothing
-can tell that the one that answers is wrong.
+can tell that the one that answers is wrong [until they return](bug-gateway-keeps-wrong-cluster.md).
 
 **Alternatives and wrong guesses.** A majority of the entries cannot decide, because a list may have only one current member.
 

@@ -116,6 +116,7 @@ func New(config Config) *Client {
 	if config.FollowMap {
 		c.workers.Go(func() { c.followMap(ctx) })
 		c.workers.Go(func() { c.probeMembers(ctx) })
+		c.workers.Go(func() { c.watchSeeds(ctx) })
 	}
 	return c
 }

@@ -63,6 +63,7 @@ type Core struct {
 	stateMutex sync.Mutex
 	// isWitnessDisputed is set while only members of release 0.1.0 answer after a regression.
 	isWitnessDisputed atomic.Bool
+	groupConflict     atomic.Pointer[groupConflict]
 	config            atomic.Pointer[configCache]
 	// maxCachedDocumentBytes is Config.MaxCachedDocumentBytes.
 	maxCachedDocumentBytes int64

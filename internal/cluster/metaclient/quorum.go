@@ -275,6 +275,9 @@ func (c *Core) observeQuorumResponse(response *quorumread.Response) bool {
 	if state.Cluster != known.Cluster || state.Lineage < known.Lineage {
 		return false
 	}
+	if c.checkGroupConflict(state) != nil {
+		return false
+	}
 	c.gatewayCount.Store(int64(response.ClientCount))
 	if response.Probe.HoldsWitness && state.Index > known.Index {
 		c.ObserveState(*state)

@@ -2,15 +2,19 @@ package metaclient
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/quorumread"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
 	"photostore/internal/cluster/wire"
+	"photostore/test/knownbug"
 )
 
 func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
@@ -39,4 +43,61 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 	}
 	require.NoError(t, queryGroup(startMember(1), startMember(1), startMember(0), rpctest.ReserveAddress(t)))
 	require.ErrorContains(t, queryGroup(startMember(1), startMember(1), startMember(2)), "two metadata groups")
+}
+
+// startClientWithStaleSeed returns a client with one entry of group 2, and two of group 1 that wait for isStarted.
+func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
+	credentials := rpctest.NewCredentials(t)
+	var addresses []string
+	for _, group := range []uint64{1, 1, 2} {
+		checkStarted := func() error {
+			if group == 1 && !isStarted.Load() {
+				return model.Errorf(model.CodeUnavailable, "not started")
+			}
+			return nil
+		}
+		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+			wire.MethodRead.Handle(server, func(_ context.Context, read *wire.ReadRequest) (*wire.ReadResponse, error) {
+				state := indexquery.State{Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
+				results := make([]indexquery.QueryResult, len(read.Queries))
+				for index := range results {
+					results[index].Error = model.Errorf(model.CodeNotFound, "no placement map")
+				}
+				return &wire.ReadResponse{State: state, Results: results}, checkStarted()
+			})
+			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
+				return &wire.MemberReport{Group: group}, checkStarted()
+			})
+		})
+		addresses = append(addresses, address)
+	}
+	client := New(Config{Addresses: addresses, Credentials: credentials, FollowMap: true})
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
+	t.Parallel()
+	var isStarted atomic.Bool
+	client := startClientWithStaleSeed(t, &isStarted)
+	_, state, err := client.QueryAll(t.Context(), nil)
+	require.NoError(t, err)
+	isStarted.Store(true)
+	require.Eventually(t, func() bool { return client.CheckLinearizableState(&state, &state) != nil },
+		5*requestTimeout, minRetryDelay)
+	require.ErrorContains(t, client.CheckLinearizableState(&state, &state), "two metadata groups")
+	quorumState := indexquery.State{Cluster: state.Cluster} // A quorum read has no witness.
+	require.False(t, client.observeQuorumResponse(&quorumread.Response{State: quorumState}))
+	_, _, err = client.QueryAll(t.Context(), nil)
+	require.Error(t, err)
+}
+
+// The client cannot tell this from a list in which two of three members have been replaced.
+func TestKnownBugStaleSeedSelectsItsGroupWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if _, _, err := startClientWithStaleSeed(t, new(atomic.Bool)).QueryAll(t.Context(), nil); err == nil {
+		violation = errors.New("the group of the stale entry has answered")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

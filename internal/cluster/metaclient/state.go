@@ -53,6 +53,9 @@ func checkSuccession(known, state *indexquery.State) error {
 // After a regression such a member's log index soon passes the known one, on another branch. So the
 // client then trusts none of them, and keeps its witness for the first member that can check it.
 func (c *Core) CheckLinearizableState(known, state *indexquery.State) error {
+	if err := c.checkGroupConflict(state); err != nil {
+		return err
+	}
 	err := checkSuccession(known, state)
 	isUnchecked := state.Format == 0 && state.Cluster == known.Cluster && state.Lineage == known.Lineage
 	switch {
