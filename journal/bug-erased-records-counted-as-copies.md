@@ -14,8 +14,11 @@ was replaced during a restart, as by a substitute, keeps that standing when it r
 
 **Cost.** One read of those records in each process, under the cap and the pause of backfill. A restart during a backfill reads again what was copied.
 
-**Limit.** A restored map can show a node as the confirmed owner of a partition that it erased after the backup. If that disk has also lost its deletion files, only the scrub or a read finds it.
+**After a restore.** A restored map can show a node as the confirmed owner of a partition that it erased after the backup, and the first fix missed that.
+Reading every disk would keep a restored cluster unverified for days. A partition is erased as a whole, so while collection is off a node reads
+one record for each page of the comparison, and all of them if that one is damaged. If the node had begun to copy the partition back, that record may be
+intact, and only the scrub or a read finds the others.
 
 **Rejected.** Detecting the loss at the start: the files of released formats have no second record of a deletion, and after a scan it is normal that an element matches no record.
 
-**Tests.** `TestRegainedPartitionIsNotConfirmedFromErasedRecords` and `TestHolderThatReturnsAfterARestartConfirmsDuringAPause` in `internal/data/reconcile`.
+**Tests.** `TestRegainedPartitionIsNotConfirmedFromErasedRecords`, `TestRestoredOwnerIsNotConfirmedFromErasedRecords` and `TestHolderThatReturnsAfterARestartConfirmsDuringAPause` in `internal/data/reconcile`.

@@ -10,4 +10,6 @@
 
 **Cost.** One field in the map.
 
-**Test.** `TestRetirementContinuesAfterAStartWithoutTheDisk` in `internal/meta/controller`.
+**Open.** Keeping its record would list every replaced disk for ever. The disk itself would have to remember the retirement, and name it in its registration.
+
+**Tests.** `TestRetirementContinuesAfterAStartWithoutTheDisk` and `TestKnownBugReplacedDiskLosesItsRetirementOnceItIsRepaired` in `internal/meta/controller`.

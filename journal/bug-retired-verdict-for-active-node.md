@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestRetirementFailsOnceTheNameBelongsToAnotherDisk` in `cmd/photostore`.
+**Tests.** `TestRetirementFailsOnceTheNameBelongsToAnotherDisk` in `cmd/photostore`, and `TestRetireCommandFailsIfItsNodeStartsOnAnotherDisk` in `test/operations`.

@@ -23,4 +23,4 @@ another host, that one therefore decides. Containers with addresses of their own
 
 **Tests.** `TestLocalMemberVerifiesAnAddressOnlyIfNoOtherAnswers` in `internal/cluster/metaclient`,
 `TestHeartbeatsFromAnUnverifiedAddressCountForNothing` in `internal/meta/controller`,
-`TestDataNodeThatAcceptsNoConnectionCountsAsDown` in `test/operations`, and `TestOnlyRepeatedFailuresRevokeAVerifiedAddress` in `internal/data/datanode`.
+`TestDataNodeThatAcceptsNoConnectionCountsAsDown` and `TestKnownBugNodeThatOnlyMetadataNodesReachCountsAsACopy` in `test/operations`, and `TestOnlyRepeatedFailuresRevokeAVerifiedAddress` in `internal/data/datanode`.

@@ -21,7 +21,7 @@ func (r *Reconciler) verifyRecoveredBlobs(
 	task *backfillTask, owner *ring.Owner, available *stepQuota,
 ) (isVerified bool, _ error) {
 	progress := r.verifications[task.partition]
-	if progress.isDone || owner.Confirmed != 0 {
+	if progress.isDone || (owner.Confirmed != 0 && !r.wasErasedAfterBackup(task.partition)) {
 		return true, nil
 	}
 	defer func() { r.verifications[task.partition] = progress }()
@@ -46,4 +46,19 @@ func (r *Reconciler) verifyRecoveredBlobs(
 	}
 	progress.isDone = true
 	return isVerified, nil
+}
+
+// wasErasedAfterBackup covers a restored map, which shows the owners of the backup's time as restarted ones. A node
+// erases a moved partition as a whole, so its first record stands for all. Collection is off from a restore until
+// every partition is confirmed, so an ordinary restart reads nothing.
+func (r *Reconciler) wasErasedAfterBackup(partition model.PartitionID) bool {
+	if r.settings.CollectionEnabled {
+		return false
+	}
+	for entry := range r.listStored(partition, model.BlobID{}, model.FirstBlobID(unboundedGeneration)) {
+		if entry.IsRecovered {
+			return r.Store.Verify(entry.Ref.ID) != nil
+		}
+	}
+	return false
 }

@@ -7,14 +7,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/data/segment"
 )
 
-func TestRegainedPartitionIsNotConfirmedFromErasedRecords(t *testing.T) {
+// newFixtureWithLostDeletions moves partitions off node 1, which erases them and then restarts without its
+// deletion files. It also returns the map from before the move.
+func newFixtureWithLostDeletions(t *testing.T) (*fixture, *ring.Map) {
 	f := newFixture(t, 3)
 	f.writeBlobs(200, 100)
 	f.passGrace()
 	f.writeBlobs(20, 100)
+	earlierMap := f.placementMap
 	// Partition 0 stays, and keeps the segment from being removed.
 	for _, partition := range f.getNode(1).store.ListPartitions()[1:] {
 		f.move(partition, 2, 3)
@@ -33,10 +38,28 @@ func TestRegainedPartitionIsNotConfirmedFromErasedRecords(t *testing.T) {
 	}
 	f.restartNode(1, node.fs)
 	require.EqualValues(t, 220, node.store.GetUsage().Blobs)
+	return f, earlierMap
+}
 
+func TestRegainedPartitionIsNotConfirmedFromErasedRecords(t *testing.T) {
+	f, _ := newFixtureWithLostDeletions(t)
 	f.moveAll(1, 2)
 	f.runFor(10 * time.Second)
 	f.requireConverged()
+}
+
+func TestRestoredOwnerIsNotConfirmedFromErasedRecords(t *testing.T) {
+	f, backupMap := newFixtureWithLostDeletions(t)
+	f.placementMap = backupMap.RevokeAllConfirmations(model.NewestFormat)
+	f.state.Lineage, f.state.Epoch, f.settings.CollectionEnabled = 2, f.placementMap.GetEpoch(), false
+	for _, node := range f.nodes {
+		node.epoch = 0
+	}
+	f.runFor(10 * time.Second)
+	for id := range f.blobs {
+		require.NoError(t, f.getNode(1).store.Verify(id))
+		require.Equal(t, testReplicaCount, f.placementMap.CountConfirmedOwners(f.placementMap.LocateBlob(id)))
+	}
 }
 
 func TestHolderThatReturnsAfterARestartConfirmsDuringAPause(t *testing.T) {

@@ -1,0 +1,58 @@
+package blobstore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/diskmodel"
+	"photostore/test/knownbug"
+)
+
+func TestKnownBugSegmentWithAnUnreadablePageIsNeverErased(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: disk})
+	blobs := putBlobs(t, store, newBlobGenerator(3), 3, 50_000)
+	store = openStore(t, Options{FS: badPageFS{disk.CrashClone(vfs.CrashCloneCfg{}), 75_000}})
+	deleteBlobs(t, store, blobs)
+	runUntilDone(t, store.reclaimStep)
+	knownbug.ExpectFailure(t, store.WaitUntilErased(t.Context()))
+}
+
+// The estimate charges a seek for each read and write, and the transfer of each copied byte in both directions.
+// It assumes no page cache, and that flushes and the clients' bytes are free.
+func TestKnownBugOverwritesOfSmallBlobsOutrunTheReclamationOfAHardDisk(t *testing.T) {
+	t.Parallel()
+	const blobBytes, liveCount, overwritesPerSecond, seconds = 50_000, 1600, 80, 15
+	var diskTime time.Duration
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpFileReadAt {
+			diskTime += diskmodel.Simple.MinSeekTime
+		}
+		return nil
+	}))
+	store := openStore(t, Options{
+		FS: disk, ManualCommit: true, CapacityBytes: liveCount * blobBytes * 100 / 79, minSegmentBytes: 4 << 20,
+	})
+	generator := newBlobGenerator(4)
+	blobs := putBlobs(t, store, generator, liveCount, blobBytes)
+	diskTime = 0
+	for range seconds {
+		generator.Shuffle(len(blobs), func(a, b int) { blobs[a], blobs[b] = blobs[b], blobs[a] })
+		deleteBlobs(t, store, blobs[:overwritesPerSecond])
+		copy(blobs, putBlobs(t, store, generator, overwritesPerSecond, blobBytes))
+		copiedBytes := runUntilDone(t, store.reclaimStep)
+		diskTime += time.Duration(2 * float64(copiedBytes) / diskmodel.Simple.BytesPerSecond * float64(time.Second))
+		require.NoError(t, store.CheckDisk())
+	}
+	var violation error
+	if diskTime > seconds*time.Second {
+		violation = fmt.Errorf("%d s of overwrites need %s of the disk's time", seconds, diskTime)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
