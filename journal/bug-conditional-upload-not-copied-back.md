@@ -8,7 +8,7 @@ After PUT, DELETE and PUT with `If-None-Match`, the key got the deleted content.
 **Cause.** The copy back evaluated the condition again, on a history that lacks the deletes and the collected versions.
 
 **Fix.** A refusal is now [recorded on the disks](bug-failed-upload-copied-back.md), and a client gets 412 only once that record is durable. An upload
-without one is copied, unless its `If-Match` names a version that is known to have been replaced.
+without one is copied if its gateway has [recorded that the condition held](bug-impossible-condition-copied-back.md).
 
 **Cost.** A refused write that was stored takes one more write, and gets 503 if that fails. Uploads from before format 4 keep the former rule, except
 a key's first upload after an adoption.

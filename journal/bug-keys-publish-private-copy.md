@@ -8,7 +8,6 @@
 
 **Fix.** It publishes only a version that has [its receipt](bug-own-copy-counts-as-changed.md).
 
-**Cost.** It does not publish the versions that release 0.3.0 has copied back. Run `--keys` for those before the upgrade, or set their ACLs with an S3
-client.
+**Cost.** None. The versions that release 0.3.0 has copied back are [recognized by their blobs](bug-keys-ignore-former-copies.md).
 
 **Tests.** `TestConfirmedKeysPublishNoObjectThatAClientHasWritten` in test/salvage.

@@ -24,8 +24,9 @@ var outcomeDescriptions = []struct {
 	{salvage.OutcomePublic, "stay, because a bucket policy would publish them and they may have been taken down"},
 	{salvage.OutcomeAbsent, "stay, because clients may have deleted them since the restore (see --absent-keys)"},
 	{salvage.OutcomeOlder, "stay, because they may have failed or been replaced before the backup"},
-	{salvage.OutcomePrecondition, "stay, because their If-Match or If-None-Match does not hold"},
+	{salvage.OutcomePrecondition, "stay, because their If-Match or If-None-Match was refused or may have been"},
 	{salvage.OutcomeFailed, "stay, because their clients got an error"},
+	{salvage.OutcomeIncomplete, "stay, because so few disks hold them that they may have failed or been deleted"},
 	{salvage.OutcomeChanged, "stay, because their keys have been written since the restore"},
 }
 

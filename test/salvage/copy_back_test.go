@@ -71,10 +71,7 @@ func TestRefusedUploadDoesNotUndoADelete(t *testing.T) {
 	buckets := []*harness.Bucket{c.photos, c.CreateBucket("removed")}
 	for _, bucket := range buckets {
 		c.putText(bucket, "photo", "original", "")
-		_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: &bucket.Name, Key: new("photo"), Body: strings.NewReader("refused"), IfNoneMatch: new("*"),
-		})
-		require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
+		c.putRefusedOverwrite(bucket, "photo")
 	}
 	for _, bucket := range buckets {
 		require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
@@ -151,10 +148,7 @@ func TestRefusedUploadDoesNotUndoADeleteAfterAFork(t *testing.T) {
 	c.Run("background", "gc-grace", "15m")
 	c.putText(c.photos, "edited", "original", "")
 	c.putText(c.photos, "deleted", "original", "")
-	_, err := c.photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &c.photos.Name, Key: new("deleted"), Body: strings.NewReader("refused"), IfNoneMatch: new("*"),
-	})
-	require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
+	c.putRefusedOverwrite(c.photos, "deleted")
 	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted"))
 	c.Terminate("meta-1")
 	oldDisk := c.SnapshotDisk("meta-1")

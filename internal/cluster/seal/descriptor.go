@@ -52,6 +52,8 @@ type Descriptor struct {
 	Failure        model.Code `cbor:"12,keyasint,omitempty"`
 	// ReplacedSalt is set with ResealedVersion, and is the salt of that version's former first blob.
 	ReplacedSalt []byte `cbor:"13,keyasint,omitempty"`
+	// IsConditionVerified means that IfMatch and IfAbsent held just before WrittenAt. It needs model.Format4.
+	IsConditionVerified bool `cbor:"14,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

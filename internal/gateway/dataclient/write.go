@@ -19,7 +19,7 @@ type Label struct {
 	Bucket, Key string
 	// Descriptor is empty unless the blob is sealed.
 	Descriptor []byte
-	// Sibling, unless nil, is a blob whose partition gets the first attempt, if it is writable.
+	// Sibling, unless nil, is a blob whose partition gets the first attempt, even if an owner has failed.
 	Sibling *model.BlobID
 }
 
@@ -45,7 +45,8 @@ type blobWrite struct {
 
 // WriteBlob stores data, which is not empty, on all owners of a writable partition (promise P1).
 // WritePlan explains how. label is stored with the blob (invariant I10). The caller keeps
-// its reference to data and must not modify it.
+// its reference to data and must not modify it. After an error, the result has the ID of the last attempt, if any,
+// which some owners may hold.
 func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer) (StoredBlob, error) {
 	if _, err := c.getMap(ctx); err != nil {
 		return StoredBlob{}, err
@@ -74,7 +75,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	defer write.finish()
 	winner, err := c.writeRunner.Run(ctx, write)
 	if err != nil {
-		return StoredBlob{}, describeRunError(ctx, err)
+		return StoredBlob{Ref: model.BlobRef{ID: write.request.ID}}, describeRunError(ctx, err)
 	}
 	c.link.writes.recordTransfer(data.Len())
 	return *winner, nil

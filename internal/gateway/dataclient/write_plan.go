@@ -145,7 +145,7 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 	}
 	if sibling := p.sibling; sibling != nil {
 		p.sibling = nil
-		if partition := placementMap.LocateBlob(*sibling); placementMap.GetWritability(partition) != ring.Unwritable {
+		if partition := placementMap.LocateBlob(*sibling); len(partition.Owners) >= placementMap.GetReplicaCount() {
 			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
 		}
 	}

@@ -112,6 +112,21 @@ func (c *testCluster) CommitFor(
 	return result.Results[0], nil
 }
 
+func (c *testCluster) Query(
+	_ context.Context, query indexquery.Query,
+) (indexquery.QueryResult, indexquery.State, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	results, _, err := c.index.Read([]indexquery.Query{query})
+	if err != nil {
+		return indexquery.QueryResult{}, indexquery.State{}, err
+	}
+	if results[0].Error != nil {
+		err = results[0].Error
+	}
+	return results[0], c.index.GetState(), err
+}
+
 func (c *testCluster) GetState() indexquery.State {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -24,7 +24,7 @@ func (s *Store) CompleteUpload(
 	}
 	summary.Key, summary.Parts = "", nil
 	completion := transfer{
-		store: s, requester: requester,
+		store: s, requester: requester, bucket: bucket, key: command.Upload.Target.Key,
 		sealer: sealer{common: seal.Descriptor{Upload: command.Upload.ID, CompletedParts: partNumbers.Bytes()}},
 	}
 	completion.sealer.requester = requester
@@ -35,11 +35,14 @@ func (s *Store) CompleteUpload(
 	if completion.sealer.dataKey == nil {
 		return s.index.CommitFor(ctx, requester, indexcmd.Command{CompleteUpload: &command})
 	}
+	// The repetition of a completion that has been committed succeeds although its condition no longer holds.
+	if err := completion.verifyCondition(ctx); err != nil && !isPreconditionFailure(err) {
+		return indexcmd.CommandResult{}, err
+	}
 	data := allocateBlob(0)
 	defer data.Release()
 	blob := completion.sealer.prepareBlob(data, &summary)
 	buildCommand := func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
-		completion.lastBlobID = &stored.Ref.ID
 		attempt := command
 		attempt.Object.Blobs, attempt.Object.Seals = []model.BlobRef{stored.Ref}, completion.sealer.seals
 		attempt.Placement = &stored.Placement

@@ -14,16 +14,14 @@ const failureRecordTimeout = time.Second
 // returns the error for the client. Without that blob, the disks show a whole upload, which a restore would make
 // current. It goes to the disks of the last blob if possible, and is collected with it as an orphan.
 //
-// Salvage takes a precondition for satisfied if it finds no such blob, so the client is told that one
-// has failed only once the blob is durable.
+// A precondition that verifyCondition has found satisfied can still fail at the commit. The client is told
+// that only once the blob is durable.
 func (t *transfer) recordFailure(ctx context.Context, cause error) error {
 	if !t.sealer.common.RecordsFailure || !t.sealer.hasLastBlob {
 		return cause
 	}
-	code := model.CodeOf(cause)
-	isPreconditionFailure := code == model.CodePreconditionFailed || code == model.CodeNoSuchKey
 	ctx = context.WithoutCancel(ctx)
-	if !isPreconditionFailure {
+	if !isPreconditionFailure(cause) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, failureRecordTimeout)
 		defer cancel()
@@ -31,10 +29,10 @@ func (t *transfer) recordFailure(ctx context.Context, cause error) error {
 	data := allocateBlob(0)
 	defer data.Release()
 	recorder := t.sealer
-	recorder.common.Failure, recorder.seals, recorder.label.Sibling = code, nil, t.lastBlobID
+	recorder.common.Failure, recorder.seals, recorder.label.Sibling = model.CodeOf(cause), nil, t.lastBlobID
 	blob := recorder.prepareBlob(data, nil)
 	blob.sealInPlace()
-	if _, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data); err != nil && isPreconditionFailure {
+	if _, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data); err != nil && isPreconditionFailure(cause) {
 		return model.Errorf(model.CodeUnavailable, "the data nodes did not store the refusal of the write: %v", err)
 	}
 	return cause

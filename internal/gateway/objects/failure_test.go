@@ -15,7 +15,8 @@ import (
 	"photostore/internal/gateway/dataclient"
 )
 
-// failureRecordCluster reports format, and refuses the blobs that have a sibling.
+// failureRecordCluster reports format, and refuses the blobs that have a sibling. Its queries return an object that
+// its commits do not find, as if a DELETE had come between them.
 type failureRecordCluster struct {
 	*testCluster
 	format model.Format
@@ -25,6 +26,12 @@ func (c failureRecordCluster) GetState() indexquery.State {
 	state := c.testCluster.GetState()
 	state.Format = c.format
 	return state
+}
+
+func (c failureRecordCluster) Query(
+	context.Context, indexquery.Query,
+) (indexquery.QueryResult, indexquery.State, error) {
+	return indexquery.QueryResult{Bucket: c.bucket, Object: &model.Object{Version: 1}}, c.GetState(), nil
 }
 
 func (c failureRecordCluster) WriteBlob(
@@ -48,4 +55,20 @@ func TestFailedPreconditionIsReportedOnlyOnceTheDisksRecordIt(t *testing.T) {
 		})
 		require.Equal(t, expected, model.CodeOf(err))
 	}
+}
+
+func TestUploadWithAnUnsatisfiedConditionReachesNoDisk(t *testing.T) {
+	store, cluster := newTestStore(t)
+	put := func(condition indexcmd.Condition) model.Code {
+		_, err := store.Put(t.Context(), PutRequest{
+			Requester: metaclient.NoRequester, Bucket: cluster.bucket, Key: "photo",
+			Condition: condition, Payload: Payload{Reader: strings.NewReader("photo"), Size: 5},
+		})
+		return model.CodeOf(err)
+	}
+	require.Equal(t, model.CodeNoSuchKey, put(indexcmd.Condition{IfMatch: "*"}))
+	require.Empty(t, put(indexcmd.Condition{IfAbsent: true}))
+	require.Equal(t, model.CodePreconditionFailed, put(indexcmd.Condition{IfAbsent: true}))
+	require.Equal(t, model.CodePreconditionFailed, put(indexcmd.Condition{IfMatch: "other"}))
+	require.Len(t, cluster.blobs, 1)
 }

@@ -43,6 +43,7 @@ type outgoingBlob struct {
 	label dataclient.Label
 	// cipher is nil unless data is to be sealed.
 	cipher *seal.Cipher
+	isLast bool
 }
 
 // allocateBlob returns a buffer of contentSize bytes that has room for their tags.
@@ -73,7 +74,7 @@ func (s *sealer) recordCondition(condition indexcmd.Condition) {
 // prepareBlob adds the next blob to s.seals. data comes from allocateBlob, and is not read yet.
 // summary is nil for every blob but the last.
 func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
-	blob := outgoingBlob{data: data, label: s.label}
+	blob := outgoingBlob{data: data, label: s.label, isLast: summary != nil}
 	if s.dataKey == nil {
 		return blob
 	}

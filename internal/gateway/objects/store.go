@@ -21,6 +21,7 @@ type Index interface {
 	CommitFor(
 		ctx context.Context, requester metaclient.Requester, command indexcmd.Command,
 	) (indexcmd.CommandResult, error)
+	Query(ctx context.Context, query indexquery.Query) (indexquery.QueryResult, indexquery.State, error)
 	RefreshMap(ctx context.Context) (*ring.Map, error)
 	GetState() indexquery.State
 }

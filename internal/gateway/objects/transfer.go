@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -48,7 +49,7 @@ type transfer struct {
 	// staging has the blobs in flight, oldest first. They follow those in staged.
 	staging []chan stageOutcome
 	staged  []model.BlobRef
-	// lastBlobID is nil until the last blob is stored.
+	// lastBlobID is nil until the last blob has been sent to a disk.
 	lastBlobID *model.BlobID
 }
 
@@ -272,9 +273,14 @@ func (t *transfer) commitLastBlob(
 		return buildCommand(hashes, slices.Concat(t.staged, last), placement), nil
 	}
 	if data.Len() > 0 {
+		if err := t.verifyCondition(ctx); err != nil {
+			if t.payload.Authorize != nil {
+				err = cmp.Or(t.payload.Authorize(), err)
+			}
+			return indexcmd.CommandResult{}, err
+		}
 		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes),
 			func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
-				t.lastBlobID = &stored.Ref.ID
 				return buildFinalCommand(&stored.Placement, stored.Ref)
 			})
 	}
@@ -294,6 +300,9 @@ func (t *transfer) writeAndCommit(
 	var backoff wait.Backoff
 	for attempt := 1; ; attempt++ {
 		stored, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data)
+		if blob.isLast && stored.Ref.ID != (model.BlobID{}) {
+			t.lastBlobID = &stored.Ref.ID
+		}
 		if err != nil {
 			return indexcmd.CommandResult{}, err
 		}

@@ -69,6 +69,10 @@ type upload struct {
 	isSuperseded bool
 	// failure is the error that the gateway has recorded for the request, or empty.
 	failure model.Code
+	// isReencrypted means that the upload was committed, and that its blobs may have been collected since.
+	isReencrypted bool
+	// lacksCopies is the result of salvager.lacksCopies.
+	lacksCopies bool
 	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
 	hasLostSibling bool
 }
@@ -151,9 +155,19 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 			distinct = append(distinct, found)
 		} else if found.isDropped() && (!distinct[last].isDropped() || found.isStoredAfter(distinct[last])) {
 			distinct[last] = found
+		} else if !distinct[last].isDropped() && found.countCopies() > distinct[last].countCopies() {
+			distinct[last] = found // The other one is being collected.
 		}
 	}
 	return removeReencryptedDuplicates(distinct)
+}
+
+// countCopies returns the most disks that hold the last piece under one ID.
+func (u *upload) countCopies() (count int) {
+	for _, stored := range u.pieces[len(u.pieces)-1].records {
+		count = max(count, len(stored.Nodes))
+	}
+	return count
 }
 
 func (u *upload) isStoredAfter(other *upload) bool {
@@ -221,7 +235,8 @@ func assembleMultipart(written []transfer, failures map[uint64]model.Code, linea
 			parts[last.PartNumber] = slices.Insert(parts[last.PartNumber], 0, candidate)
 		}
 	}
-	// Several completions can reach the disks, and only one of them succeeded.
+	// Several completions can reach the disks, and only one of them succeeded. A repetition of one that
+	// has been committed stores no blob, so the commit followed the start of the last.
 	completed := map[[md5.Size]byte]*upload{}
 	for _, candidate := range slices.Backward(written) {
 		completion := candidate.getDescriptor()
@@ -233,7 +248,8 @@ func assembleMultipart(written []transfer, failures map[uint64]model.Code, linea
 		switch object := newObject(completion, append(pieces, candidate...)); {
 		case candidate[0].isIndexed():
 			return []*upload{newObject(completion, candidate)}
-		case isFound && (earlier == nil || failures[earlier.last.Transfer] != ""):
+		case isFound &&
+			(earlier == nil || failures[completion.Transfer] == "" || failures[earlier.last.Transfer] != ""):
 			completed[completion.Summary.MD5] = object
 		}
 	}

@@ -113,7 +113,7 @@ func TestCompletionSelectsThePartsThatHaveItsEntityTag(t *testing.T) {
 	d.addCompletion(0b110, "first", "second")
 	d.addCompletion(0b110, "first", "second")
 	objects, fragments := d.assemble(t)
-	require.Equal(t, [][]int{{0, 3, 5}}, objects)
+	require.Equal(t, [][]int{{0, 3, 6}}, objects, "the first completion was not committed when the second began")
 	require.Empty(t, fragments)
 
 	d.records = slices.Delete(d.records, 2, 4)
@@ -216,4 +216,17 @@ func TestReencryptedVersionsOfOneTimeKeepTheirOrder(t *testing.T) {
 	}
 	objects, _ := d.assemble(t)
 	require.Equal(t, [][]int{{0}, {1}}, objects)
+}
+
+func TestSalvagedCopyStandsForAnUploadThatIsPartlyCollected(t *testing.T) {
+	for copyCount, expected := range map[int]int{1: 1, 3: 0} {
+		var d disk
+		d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+		d.addRecord(10, &seal.Descriptor{Transfer: 2, IsSalvageCopy: true, Summary: &model.Object{
+			Attributes: model.Attributes{Headers: []model.Pair{{Name: idHeader, Value: "0000000000000001"}}},
+		}})
+		d.records[0].Nodes, d.records[1].Nodes = make([]model.NodeID, copyCount), make([]model.NodeID, 2)
+		objects, _ := d.assemble(t)
+		require.Equal(t, [][]int{{expected}}, objects)
+	}
 }

@@ -361,9 +361,7 @@ func (c *copier) publishKey(ctx context.Context, name ObjectName) error {
 	if len(versions) == 0 || HoldsCopies(bucket) || !hadPublicACL(versions[0]) || versions[0].Attributes.IsPublic {
 		return err
 	}
-	// Clients can copy or write aclHeader, so only the receipt shows that the upload was public.
-	linked, err := findReceipt(ctx, c.buckets, formatLinkedKey(name, versions[0].Version))
-	if linked == nil || !hadPublicACL(linked) {
+	if wasPublic, err := c.isCopyOfPublicUpload(ctx, name, versions[0]); !wasPublic {
 		return err
 	}
 	receipt := formatReceiptKey(publishedPrefix, name.Bucket, name.Key, versions[0].FormatETag())

@@ -33,6 +33,8 @@ const (
 	OutcomePrecondition Outcome = "precondition"
 	// OutcomeFailed means that the upload's client got another error.
 	OutcomeFailed Outcome = "failed"
+	// OutcomeIncomplete means that so few disks hold the upload that it has probably failed or been deleted.
+	OutcomeIncomplete Outcome = "incomplete"
 )
 
 // IsCopied reports whether the upload is back in its bucket.
@@ -195,6 +197,9 @@ func (r *replay) findObstacle(upload *model.Object) Outcome {
 		return OutcomeOlder
 	case r.mayHaveBeenRefused(upload):
 		return OutcomePrecondition
+	case findHeader(upload, incompleteHeader) != "" && (r.exists() || r.lastRestoredID != 0):
+		// An adopted index cannot count the disks that are missing, so there such an upload may create its key.
+		return OutcomeIncomplete
 	case !r.isConfirmed && !r.exists() && r.isPublicByPolicy:
 		return OutcomePublic
 	case !r.isConfirmed && r.newest == nil && r.mayBeDeleted:
@@ -223,7 +228,7 @@ func (r *replay) mayPrecedeDelete(upload *model.Object) bool {
 }
 
 // mayHaveBeenRefused evaluates the precondition of upload. The replay lacks the deletes and the versions that were
-// collected, so it decides only if the gateway would not have recorded a refusal, or if upload has lost a race.
+// collected, so the gateway's own evaluation takes precedence.
 func (r *replay) mayHaveBeenRefused(upload *model.Object) bool {
 	ifMatch, ifAbsent := findHeader(upload, ifMatchHeader), findHeader(upload, ifNoneMatchHeader) != ""
 	matches := func(version *model.Object) bool {
@@ -233,11 +238,20 @@ func (r *replay) mayHaveBeenRefused(upload *model.Object) bool {
 	case !r.exists() && ifMatch == "",
 		r.exists() && !ifAbsent && (ifMatch == "" || ifMatch == "*" || matches(r.newest)):
 		return false
-	case findHeader(upload, noFailureHeader) != "":
-		return slices.ContainsFunc(r.knownVersions, matches)
+	case findHeader(upload, verifiedHeader) != "":
+		return slices.ContainsFunc(r.knownVersions, matches) && r.mayHaveLostRace(upload)
 	}
 	// An adopted index has no version with which a key's first upload could be compared.
 	return r.newest != nil || r.lastRestoredID != 0
+}
+
+// mayHaveLostRace reports whether the previous upload may have been committed after the gateway had evaluated the
+// If-Match of upload. Otherwise a client had removed that version by then. For a confirmed key it
+// takes two updates of one version.
+func (r *replay) mayHaveLostRace(upload *model.Object) bool {
+	previous := r.previousUpload
+	return previous != nil && getWrittenAt(upload).Sub(getWrittenAt(previous)) < maxCommitDelay &&
+		(!r.isConfirmed || findHeader(previous, ifMatchHeader) == findHeader(upload, ifMatchHeader))
 }
 
 func getOriginalETag(version *model.Object) string {

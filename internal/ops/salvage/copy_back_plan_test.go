@@ -38,6 +38,10 @@ func TestPlanCopies(t *testing.T) {
 	unknownETag := model.Pair{Name: ifMatchHeader, Value: "collected"}
 	unanswered := model.Pair{Name: failureHeader, Value: string(model.CodeOutcomeUnknown)}
 	refused := model.Pair{Name: failureHeader, Value: string(model.CodePreconditionFailed)}
+	verified := model.Pair{Name: verifiedHeader, Value: "true"}
+	incomplete := model.Pair{Name: incompleteHeader, Value: "true"}
+	ifMatch, otherETag := update.Attributes.Headers[0], model.Pair{Name: etagHeader, Value: "other"}
+	precondition := copyStep{outcome: OutcomePrecondition}
 	older := copyStep{outcome: OutcomeOlder}
 	linked, linkedPrivate := copyStep{OutcomeCopied, true}, copyStep{OutcomeCopiedPrivate, true}
 	type versions = []*model.Object
@@ -110,17 +114,47 @@ func TestPlanCopies(t *testing.T) {
 			[]copyStep{linked},
 		},
 		"update of a collected version": {
-			versions{buildUpload(6000, unknownETag), buildUpload(7000, unknownETag, noFailure)},
+			versions{buildUpload(6000, unknownETag), buildUpload(7000, unknownETag, noFailure, verified)},
 			targetKey{versions: versions{restored}},
 			[]copyStep{{outcome: OutcomePrecondition}, linked},
 		},
 		"update that has lost a race": {
 			versions{
 				buildUpload(6000, model.Pair{Name: etagHeader, Value: "winner"}),
-				buildUpload(7000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()}, noFailure),
+				buildUpload(7000, model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()}, noFailure, verified),
 			},
 			targetKey{versions: versions{restored}},
 			[]copyStep{linked, {outcome: OutcomePrecondition}},
+		},
+		"conditions that no gateway has verified": {
+			versions{
+				buildUpload(6000, unknownETag, noFailure), buildUpload(7000, creation.Attributes.Headers[0], noFailure),
+			},
+			targetKey{versions: versions{restored}, isConfirmed: true},
+			[]copyStep{precondition, precondition},
+		},
+		"update long after a return to its version": {
+			versions{buildUpload(6000, otherETag), buildUpload(6000+maxCommitDelay.Milliseconds(), ifMatch, verified)},
+			targetKey{versions: versions{restored}},
+			[]copyStep{linked, linked},
+		},
+		"confirmed update after a return to its version": {
+			versions{buildUpload(6000, otherETag), buildUpload(7000, ifMatch, verified)},
+			targetKey{versions: versions{restored}, isConfirmed: true},
+			[]copyStep{linked, linked},
+		},
+		"confirmed key with two updates of one version": {
+			versions{buildUpload(6000, otherETag, ifMatch, verified), buildUpload(7000, ifMatch, verified)},
+			targetKey{versions: versions{restored}, isConfirmed: true},
+			[]copyStep{linked, precondition},
+		},
+		"too few copies": {
+			versions{buildUpload(6000, noFailure, incomplete)},
+			targetKey{versions: versions{restored}, isConfirmed: true},
+			[]copyStep{{outcome: OutcomeIncomplete}},
+		},
+		"too few copies of a confirmed key's only upload": {
+			versions{buildUpload(6000, incomplete)}, targetKey{isConfirmed: true}, []copyStep{linked},
 		},
 		"version from a fast gateway": {
 			versions{buildUpload(6000, noFailure), buildUpload(8000, noFailure)},

@@ -98,6 +98,14 @@ func (s *salvager) isPartlyCollected(found *upload, point indexquery.RestorePoin
 		})
 }
 
+// lacksCopies reports whether found has too few copies for a version that the lost index still had. It was then never
+// stored on all owners, or was collected, along with any record of its failure, except from disks that were down.
+// One missing copy shows nothing: it may be corrupt, or on a disk that the restored index does not know.
+func (s *salvager) lacksCopies(found *upload) bool {
+	return found.last != nil && !found.isDropped() && !found.isReencrypted && found.last.ResealedVersion == 0 &&
+		found.countCopies() < s.placementMap.GetReplicaCount()-max(1, s.unsearchedCount)
+}
+
 // precedesRecentChanges reports whether RestoredChangeQuery may lack a change that followed found. The index
 // keeps changes for at least one grace period.
 func (s *salvager) precedesRecentChanges(found *upload, point indexquery.RestorePoint) bool {

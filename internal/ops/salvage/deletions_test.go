@@ -46,3 +46,24 @@ func TestUploadThatTheKeptBranchMayHaveDeletedIsSuperseded(t *testing.T) {
 		require.Equal(t, test.expectedVerdict, verdict, name)
 	}
 }
+
+func TestUploadLacksCopiesUnlessUnsearchedDisksCanHoldThem(t *testing.T) {
+	placementMap, err := ring.NewMap(16, 3)
+	require.NoError(t, err)
+	for _, test := range []struct {
+		copyCount, unsearchedCount int
+		isDropped, expected        bool
+	}{
+		{copyCount: 3},
+		{copyCount: 2},
+		{copyCount: 1, expected: true},
+		{copyCount: 1, unsearchedCount: 1, expected: true},
+		{copyCount: 1, unsearchedCount: 2},
+		{copyCount: 1, isDropped: true},
+	} {
+		s := &salvager{placementMap: placementMap, unsearchedCount: test.unsearchedCount}
+		stored := record{Nodes: make([]model.NodeID, test.copyCount), isDropped: test.isDropped}
+		found := newObject(&seal.Descriptor{}, []*piece{{records: []record{stored}}})
+		require.Equal(t, test.expected, s.lacksCopies(found), "%+v", test)
+	}
+}

@@ -26,6 +26,8 @@ const (
 	supersededHeader  = metadataPrefix + "superseded"
 	failureHeader     = metadataPrefix + "failure"
 	noFailureHeader   = metadataPrefix + "no-failure"
+	verifiedHeader    = metadataPrefix + "condition-verified"
+	incompleteHeader  = metadataPrefix + "incomplete"
 	droppedHeader     = metadataPrefix + "dropped"
 	aclHeader         = metadataPrefix + "acl"
 	publicACL         = "public-read"
@@ -139,6 +141,12 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		}
 		if u.last.IfAbsent {
 			addHeader(ifNoneMatchHeader, "*")
+		}
+		if u.last.IsConditionVerified {
+			addHeader(verifiedHeader, "true")
+		}
+		if u.lacksCopies {
+			addHeader(incompleteHeader, "true")
 		}
 		if u.failure != "" {
 			addHeader(failureHeader, string(u.failure))

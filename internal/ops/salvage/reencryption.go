@@ -29,7 +29,7 @@ func removeReencryptedDuplicates(uploads []*upload) []*upload {
 		for _, original := range uploads {
 			if !isMatched[original] && slices.ContainsFunc(group, original.isReencryptedAs) {
 				// Only a committed version is re-encrypted.
-				kept, isMatched[original], original.failure = original, true, ""
+				kept, isMatched[original], original.failure, original.isReencrypted = original, true, "", true
 			}
 		}
 		// The receipt of another upload of the group would hide that a dropped one must be salvaged again.

@@ -117,8 +117,10 @@ type salvager struct {
 	reachableNodes map[model.NodeID]*ring.Node
 	// replacedDiskCount counts the replaced nodes that were not searched.
 	replacedDiskCount int
-	report            Report
-	progress          Progress
+	// unsearchedCount counts the nodes in any state that were not searched.
+	unsearchedCount int
+	report          Report
+	progress        Progress
 }
 
 // Run finds the uploads that the index lacks, and salvages them if options.Writer is set.
@@ -206,12 +208,19 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 	s.isFinished = !result.Settings.NeedsSalvage(state.Lineage)
 	s.gracePeriod = result.Settings.GCGrace
 	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
-	result, state, err = s.index.Query(ctx, indexquery.Query{DataKeys: true})
-	s.report.Lineage, s.keys = state.Lineage, map[model.DataKeyID]*model.DataKey{}
-	for _, key := range result.DataKeys {
-		s.keys[key.ID] = &key
-	}
+	s.keys, s.report.Lineage, err = readDataKeys(ctx, s.index)
 	return err
+}
+
+func readDataKeys(
+	ctx context.Context, index *metaclient.Client,
+) (map[model.DataKeyID]*model.DataKey, model.Lineage, error) {
+	result, state, err := index.Query(ctx, indexquery.Query{DataKeys: true})
+	keys := map[model.DataKeyID]*model.DataKey{}
+	for _, key := range result.DataKeys {
+		keys[key.ID] = &key
+	}
+	return keys, state.Lineage, err
 }
 
 // salvageKey handles the records of one bucket and key. It fails only if the index does not answer.
@@ -365,6 +374,7 @@ func (s *salvager) writeUpload(
 			return err
 		}
 	}
+	found.lacksCopies = s.lacksCopies(found)
 	version := found.buildVersion(destination.ID, bucketName, destinationKey)
 	if found.isDropped() {
 		markDroppedVersion(&version.Attributes, found.formatDropID(s.report.Lineage))

@@ -86,18 +86,12 @@ func (t *Transaction) checkReversible(condition indexcmd.Condition, key keyState
 // checkCondition evaluates a condition against a version, which is nil if there is no object.
 func checkCondition(condition indexcmd.Condition, row *rows.Version) error {
 	switch {
-	case row == nil && (condition.IfMatch != "" || condition.IfVersion != 0):
-		return errNoSuchKey
 	case row == nil:
-		return nil
-	case condition.IfAbsent:
-		return model.Errorf(model.CodePreconditionFailed, "the key already exists")
-	case condition.IfMatch != "" && condition.IfMatch != "*" && condition.IfMatch != row.FormatETag():
-		return model.Errorf(model.CodePreconditionFailed, "the object's entity tag does not match If-Match")
-	case condition.IfVersion != 0 && condition.IfVersion != row.Version:
-		return model.Errorf(model.CodePreconditionFailed, "the object was replaced during the request")
+		return condition.CheckVersion(0, "")
+	case condition.IfMatch == "":
+		return condition.CheckVersion(row.Version, "")
 	}
-	return nil
+	return condition.CheckVersion(row.Version, row.FormatETag())
 }
 
 // applySelfCopy checks that the source of a copy within key still exists, and updates attributes from it.

@@ -1,0 +1,21 @@
+# A PUT that got 412 replaced the object after a restore
+
+**Found by.** The independent test of the fixes to the recovery tools. Release 0.3.0 did not have it.
+
+**Symptom.** A data node crashed under PUTs with `If-None-Match: *`, and stayed down for the grace period. After a restore, 14 of 2000 keys had content
+that had been refused.
+
+**Cause.** The node had stored the upload, but not the record of its failure. The other nodes collected both. The copy back took the missing record for
+a success.
+
+**Fix.** A PUT whose condition does not hold [no longer reaches a disk](bug-impossible-condition-copied-back.md). For the other failures, salvage counts
+the copies. An upload that lacks at least two, and more than the unsearched disks can hold, stays in the salvage bucket as `incomplete`.
+
+**Cost.** An acknowledged upload stays too if two of its disks are lost and the restored index knows neither. `--keys` returns it if its key is absent.
+
+**Alternatives.** Requiring every copy would leave acknowledged uploads behind after one corrupt record, or while one node is missing that joined after the
+backup. An adopted index knows no missing node at all.
+
+**What remains.** A failed upload returns if all but one of its owners were down while its record was collected, which one node suffices for with two replicas.
+
+**Tests.** `TestUploadLacksCopiesUnlessUnsearchedDisksCanHoldThem` and `TestPlanCopies` in internal/ops/salvage.
