@@ -76,11 +76,11 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 	}
 	staged := *snapshot.staged
 	if offeredIndex < staged.Applied.Index {
-		// The checkpoint may come from an earlier leader, and this leader may need this member in
+		// The checkpoint may come from a follower or an earlier leader, and this leader may need this member in
 		// order to commit as far. Only a checkpoint of its own helps then.
 		snapshot.olderOfferCount++
 		if snapshot.olderOfferCount >= maxOlderOfferCount {
-			snapshot.staged = nil
+			snapshot.staged, snapshot.source.failureCount = nil, maxSourceFailureCount
 		}
 		return false
 	}

@@ -114,6 +114,29 @@ func TestCheckpointOfFormerLeaderBlocksNoMajority(t *testing.T) {
 	c.commit(1)
 }
 
+// The offered follower has applied an entry that the new leader does not know to be committed, and the leader
+// cannot commit without the member that needs the snapshot. Either of the two complete members may be elected.
+func TestCheckpointOfFollowerAheadOfLeaderBlocksNoMajority(t *testing.T) {
+	for behindIndex := range 2 {
+		c := newCluster(t, 1, 5)
+		leader, followers := c.waitForLeader(), c.listFollowers()
+		behind, ahead, lagging := followers[behindIndex], followers[1-behindIndex], followers[2]
+		c.crash(lagging)
+		c.commit(30)
+		c.truncateLogs()
+		result := c.startProposal(leader)
+		c.runRound()
+		behind.isPaused = true
+		require.NoError(t, c.waitForOutcome(result))
+		c.runTicks(2)
+		require.NoError(t, ahead.machine.Sync())
+		c.crash(c.members...)
+		c.packets = nil
+		c.start(behind, ahead, lagging)
+		c.commit(1)
+	}
+}
+
 func TestCheckpointIsReleasedOnceTheLogHasPassedIt(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	follower := c.listFollowers()[0]
