@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 )
 
 // compareChecksums returns the names of the members that differ.
@@ -80,6 +81,17 @@ func TestMembersStopAnsweringIfNoMajorityAgrees(t *testing.T) {
 	}
 	require.NoError(t, c.waitForOutcome(c.submit(leader, leader.core.RequestChecksum)))
 	c.runTicks(3 * ticksPerSecond)
+	var statuses []wire.MemberStatus
+	for _, m := range c.members {
+		require.True(t, m.core.GetStatus().HasDiverged, m.name)
+		// Only the member that leads in Raft has a list, and leadership may have moved.
+		listed, _ := m.core.ListMembers()
+		statuses = append(statuses, listed...)
+	}
+	require.Len(t, statuses, 3)
+	for _, status := range statuses {
+		require.True(t, status.HasDiverged, status.Name)
+	}
 	c.requireRefusal()
 }
 
