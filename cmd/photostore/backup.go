@@ -98,6 +98,8 @@ func (c *backupCommand) writeSingleBackup(
 				return err
 			}
 		}
+	} else if err := client.CheckAddresses(ctx); err != nil {
+		return err
 	}
 	var backup *checkpoint.Backup
 	writeBackup := func(directory string) (err error) {

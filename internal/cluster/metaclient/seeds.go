@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -66,23 +65,49 @@ func (c *Client) watchSeeds(ctx context.Context) {
 func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (undecidedCount int, _ error) {
 	seeds := slices.DeleteFunc(slices.Clone(c.router.seeds),
 		func(seed string) bool { return slices.Contains(state.Members, seed) })
+	var conflicts error
+	for index, group := range c.requestGroups(ctx, seeds) {
+		if group == 0 {
+			undecidedCount++
+		} else if group != state.Witness.Group {
+			conflicts = errors.Join(conflicts, newTwoGroupsError(seeds[index], state.Members))
+		}
+	}
+	return undecidedCount, conflicts
+}
+
+// CheckAddresses returns an error if the entries of Config.Addresses belong to two groups. It needs no leader, and
+// is for a caller that uses them without a read.
+func (c *Client) CheckAddresses(ctx context.Context) error {
+	seeds := c.router.seeds
+	groups := c.requestGroups(ctx, seeds)
+	firstIndex := slices.IndexFunc(groups, func(group uint64) bool { return group != 0 })
+	for index, group := range groups {
+		if group != 0 && group != groups[firstIndex] {
+			return newTwoGroupsError(seeds[index], seeds[firstIndex:firstIndex+1])
+		}
+	}
+	return nil
+}
+
+// requestGroups returns the group of the node at each of addresses, or zero if it is silent or empty.
+func (c *Client) requestGroups(ctx context.Context, addresses []string) []uint64 {
 	ctx, cancel := context.WithTimeout(ctx, seedProbeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
-	var undecided atomic.Int64
-	conflicts := make([]error, len(seeds))
-	for index, seed := range seeds {
+	groups := make([]uint64, len(addresses))
+	for index, address := range addresses {
 		probes.Go(func() {
-			report, err := wire.MethodRaftProbe.Call(ctx, c.transport, seed, &wire.MemberReport{})
-			if err != nil || report.Group == 0 {
-				undecided.Add(1)
-			} else if report.Group != state.Witness.Group {
-				conflicts[index] = model.Errorf(model.CodeWrongCluster,
-					"--meta names two metadata groups: %s does not belong to that of %v; remove the wrong entries",
-					seed, state.Members)
+			if report, err := wire.MethodRaftProbe.Call(ctx, c.transport, address, &wire.MemberReport{}); err == nil {
+				groups[index] = report.Group
 			}
 		})
 	}
 	probes.Wait()
-	return int(undecided.Load()), errors.Join(conflicts...)
+	return groups
+}
+
+func newTwoGroupsError(seed string, members []string) error {
+	return model.Errorf(model.CodeWrongCluster,
+		"--meta names two metadata groups: %s does not belong to that of %v; remove the wrong entries", seed, members)
 }

@@ -38,7 +38,9 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 	queryGroup := func(addresses ...string) error {
 		client := New(Config{Addresses: addresses, Credentials: credentials})
 		defer client.Close()
+		checkErr := client.CheckAddresses(t.Context())
 		_, _, err := client.QueryAll(t.Context(), nil)
+		require.Equal(t, err == nil, checkErr == nil, "%v", checkErr)
 		return err
 	}
 	require.NoError(t, queryGroup(startMember(1), startMember(1), startMember(0), rpctest.ReserveAddress(t)))
