@@ -9,6 +9,9 @@
 **Fix.** Every status expires after 3 s, and a leader's is counted from the start of its request. The console waits 1.5 s for a majority, so that reports of an
 outage follow each other in time. Only a status sets the time.
 
-**Cost.** A metadata node that hangs adds 2 s to each report, so the page then alternates between the outage and `UNKNOWN`. A link on which a status takes 3 s shows none.
+**Cost.** A link on which a status takes 3 s shows none.
 
 **Test.** `TestHungConsoleShowsNeitherAnOldOutageNorANewTime`.
+
+**After the first fix.** The independent test of this fix found that the page alternated with `UNKNOWN` while two members hung, because probing them in turn took longer than a report lives.
+The probes are now concurrent, and the console waits 2 s in all (`TestOutageReportOfHungMembersArrivesWithinItsLifetime`).

@@ -13,3 +13,6 @@ valid yet is installed when it becomes so. At the start, the gateway takes a lea
 **Cost.** A gateway does not start with a damaged chain. A file that ends exactly between two blocks looks like a shorter chain, and is loaded.
 
 **Tests.** `TestChainThatEndsWithinABlockIsNotLoaded` and `TestCertificateReplacesAValidOneOnlyWithinItsValidityPeriod`.
+
+**After the first fix.** The independent test of this fix found that a root with a negative serial number, which clients accept, prevented a start. Only the DER framing of the chain is now checked
+(`TestChainMayHaveACertificateThatOnlyClientsCanParse`).

@@ -12,3 +12,6 @@ and stalled clients are evicted. The transfer memory was rejected, because a doc
 **Cost.** Listings get 503 while the connections' memory is 95% used.
 
 **Tests.** `TestSlowReadersOfListingsGetSlowDownAtTheMemoryLimit`.
+
+**After the first fix.** The independent test of this fix found that an idle gateway with `--max-connections=32` refused a large page on every attempt. One listing is now charged at most half
+of the connections' memory (`TestIdleGatewayServesAListingBeyondItsConnectionMemory`).

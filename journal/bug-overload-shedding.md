@@ -13,5 +13,6 @@
 **No fix was tried.** The first four rules trade refusals against throughput, and a change needs measurements on an idle machine.
 
 **The stalled spool** also explains one failure of `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` on a loaded machine: freezing the spool's file system for 11 s
-gave the same 503. The test spools more than its cgroup can cache, so it depended on the disk. It now starts a transfer only once the memory has room for it.
+gave the same 503. The test spools more than its cgroup can cache, so it depended on the disk. Making it wait for free memory before each transfer
+removed that dependence, but an independent check found the test weaker, so it keeps its original workload.
 The timeouts of slow uploads under the shipped unit in an emulated machine fit this cause, but no run confirms that.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexquery"
@@ -19,8 +20,11 @@ import (
 // consoleTimeout bounds a request, a response and an idle connection.
 const consoleTimeout = 30 * time.Second
 
-// consoleQuorumTimeout lets the next report of an outage arrive before the page discards the last one, after 3 s.
-const consoleQuorumTimeout = 1500 * time.Millisecond
+// These let the next report of an outage arrive before the page discards the last one, after 3 s.
+const (
+	consoleQuorumTimeout = 1200 * time.Millisecond
+	consoleProbeTimeout  = 800 * time.Millisecond
+)
 
 type consoleCommand struct {
 	Listen string `default:"127.0.0.1:0" help:"Address for plain HTTP. Port 0 selects a free port."`
@@ -78,7 +82,14 @@ func (c *consoleCluster) ReadStatus(ctx context.Context) (*statusapi.Status, err
 		status, err = requestStatus(ctx, c.client)
 	}
 	if err != nil {
-		return c.flags.describeOutage(ctx, c.client, err), nil
+		probeCtx, cancel := context.WithTimeout(ctx, consoleProbeTimeout)
+		defer cancel()
+		status = c.flags.describeOutage(probeCtx, c.client, err)
+		// Silence on all sides may be this host's own slowness, so it needs the full timeout.
+		if !slices.ContainsFunc(status.MetaNodes, func(node statusapi.MetaNodeStatus) bool { return node.IsUp }) {
+			status = c.flags.describeOutage(ctx, c.client, err)
+		}
+		return status, nil
 	}
 	return status, nil
 }

@@ -41,6 +41,7 @@ func requestHistories(ctx context.Context, transport *rpc.Client, addresses []st
 		rows     []memberHistory
 		branches []model.History
 	)
+	reports := probeMembers(ctx, transport, addresses)
 	for addresses = slices.Clone(addresses); len(addresses) > 0; addresses = addresses[1:] {
 		isListed := func(address string) bool {
 			return slices.ContainsFunc(rows, func(row memberHistory) bool { return row.Address == address })
@@ -48,10 +49,8 @@ func requestHistories(ctx context.Context, transport *rpc.Client, addresses []st
 		if isListed(addresses[0]) {
 			continue
 		}
-		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
-		report, err := wire.MethodRaftProbe.Call(reportCtx, transport, addresses[0], &wire.MemberReport{})
-		cancel()
-		if err != nil {
+		report := reports[addresses[0]]
+		if report == nil {
 			rows = append(rows, memberHistory{Address: addresses[0], State: "down"})
 			continue
 		} else if isListed(report.Address) {

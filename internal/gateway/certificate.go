@@ -3,7 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/tls"
-	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -72,7 +72,9 @@ func checkChain(chainPEM []byte) error {
 		if block.Type != "CERTIFICATE" {
 			continue
 		}
-		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+		// Only the framing is checked, because clients accept certificates that crypto/x509 refuses.
+		var certificate struct{ Content, Algorithm, Signature asn1.RawValue }
+		if _, err := asn1.Unmarshal(block.Bytes, &certificate); err != nil {
 			return fmt.Errorf("PEM block %d: %w", blockCount, err)
 		}
 	}

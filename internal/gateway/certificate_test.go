@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -90,4 +91,17 @@ func TestCertificateReplacesAValidOneOnlyWithinItsValidityPeriod(t *testing.T) {
 		require.NoError(t, err)
 		assert.EqualValues(t, 4, served)
 	})
+}
+
+func TestChainMayHaveACertificateThatOnlyClientsCanParse(t *testing.T) {
+	f := newCertificateFixture(t)
+	root, _ := pem.Decode([]byte(f.issueCertificate(0x55, -time.Hour)))
+	// Go refuses a negative serial number, which some private roots have.
+	root.Bytes = bytes.Replace(root.Bytes, []byte{2, 1, 0x55}, []byte{2, 1, 0xd5}, 1)
+	_, err := x509.ParseCertificate(root.Bytes)
+	require.Error(t, err)
+	chain := f.issueCertificate(1, -time.Hour) + string(pem.EncodeToMemory(root))
+	require.NoError(t, os.WriteFile(f.certificateFile, []byte(chain), 0o600))
+	_, err = f.reloadCertificate()
+	require.NoError(t, err)
 }

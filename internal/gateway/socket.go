@@ -199,6 +199,9 @@ func (s *clientSocket) limitUnsentBytes(size int) {
 // SetRequestMemory implements httpserver.MemoryAccount.
 func (s *clientSocket) SetRequestMemory(size int) bool { return s.table.setRequestMemory(s, size) }
 
+// GetTotalMemory implements httpserver.MemoryAccount.
+func (s *clientSocket) GetTotalMemory() int { return s.table.maxCount * connectionBytes }
+
 func (s *clientSocket) Close() error {
 	s.table.removeSocket(s)
 	return s.Conn.Close()

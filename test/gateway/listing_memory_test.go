@@ -51,3 +51,15 @@ func TestSlowReadersOfListingsGetSlowDownAtTheMemoryLimit(t *testing.T) {
 		return nil
 	})
 }
+
+func TestIdleGatewayServesAListingBeyondItsConnectionMemory(t *testing.T) {
+	// 32 connections have 1.5 MB, and the page is charged 2 MB.
+	const keyCount = 200
+	_, bucket := startSmallCluster(t, harness.Options{}, "--max-connections=32")
+	for index := range keyCount {
+		require.NoError(t, bucket.PutObject(t.Context(), fmt.Sprint(strings.Repeat("&", 1000), index), nil))
+	}
+	page, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name})
+	require.NoError(t, err)
+	require.Len(t, page.Contents, keyCount)
+}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -36,6 +37,9 @@ func dialAsPhone(t *testing.T, address string) net.Conn {
 			assert.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 128<<10))
 		})
 	}}
+	// The kernel remembers the reordering towards each address. After heavy loopback traffic, that gives a new
+	// connection to 127.0.0.1 a send buffer of megabytes, which would take a whole response.
+	dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(1+rand.N(254)), byte(rand.N(256)), byte(1+rand.N(254)))}
 	connection, err := dialer.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -103,14 +107,6 @@ func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 		require.NoError(t, bucket.PutObject(t.Context(), key, photo))
 	}
 	for index := range pairCount {
-		// A gateway rightly refuses transfers that arrive faster than its disk spools the earlier ones.
-		harness.WaitUntil(t, func() error {
-			const metricName, maxUtilization = "photostore_gateway_transfer_memory_utilization", 0.8
-			if utilization := cluster.ReadMetric("gateway-1", metricName); utilization > maxUtilization {
-				return fmt.Errorf("%s is %g, expected at most %g", metricName, utilization, maxUtilization)
-			}
-			return nil
-		})
 		key := fmt.Sprint("photo-", index)
 		finishers = append(finishers,
 			startDownload(t, presignRequest(t, bucket, http.MethodGet, key), photo),

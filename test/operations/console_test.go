@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -206,4 +207,23 @@ func TestConsoleListsBucketsAndLocatesPhotos(t *testing.T) {
 	page.saveScreenshot("lookup-phone")
 	page.run(chromedp.KeyEvent("x" + kb.Enter))
 	page.waitForText("#lookup-result", `no object with the key "2026/<i>lake`)
+}
+
+func TestOutageReportOfHungMembersArrivesWithinItsLifetime(t *testing.T) {
+	t.Parallel()
+	const reportLifetime, attemptCount = 3 * time.Second, 5
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, GatewayCount: 1})
+	url := startConsole(t, cluster)
+	cluster.Pause("meta-1", "meta-2")
+	defer cluster.Resume("meta-1", "meta-2")
+	// The load of the machine can only lengthen a request, so one quick report shows the console's own timeouts.
+	for range attemptCount {
+		requestedAt := time.Now()
+		_, body := fetchPage(t, url+"status")
+		if time.Since(requestedAt) < reportLifetime && strings.Contains(body, "2 of 3 metadata nodes do not answer") {
+			return
+		}
+		time.Sleep(time.Second) // The console repeats a newer report.
+	}
+	t.Fatalf("none of %d reports of the outage arrived within %v", attemptCount, reportLifetime)
 }

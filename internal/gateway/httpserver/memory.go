@@ -24,6 +24,8 @@ var ErrNoMemory = errors.New("the gateway has no memory for another request with
 type MemoryAccount interface {
 	// SetRequestMemory replaces the connection's charge. It reports false if size bytes are not available.
 	SetRequestMemory(size int) bool
+	// GetTotalMemory returns the bytes that all connections share.
+	GetTotalMemory() int
 }
 
 // requestMemory is the estimated memory of the current request's parsed text.
@@ -65,7 +67,8 @@ func HoldMemory(writer http.ResponseWriter, size int, use func()) error {
 	if r, isOwn := writer.(*response); isOwn && r.connection.memory.account != nil {
 		memory := &r.connection.memory
 		chargedSize := max(memory.size-unchargedMemory, 0)
-		if !memory.account.SetRequestMemory(chargedSize + size) {
+		// One response of any size fits an idle server, and a second one does not.
+		if !memory.account.SetRequestMemory(chargedSize + min(size, memory.account.GetTotalMemory()/2)) {
 			return ErrNoMemory
 		}
 		defer memory.account.SetRequestMemory(chargedSize)

@@ -304,6 +304,8 @@ type meteredSocket struct {
 	limit, size, peakSize int
 }
 
+func (*meteredSocket) GetTotalMemory() int { return 1 << 30 }
+
 func (s *meteredSocket) SetRequestMemory(size int) bool {
 	if size <= s.limit {
 		s.size, s.peakSize = size, max(s.peakSize, size)
