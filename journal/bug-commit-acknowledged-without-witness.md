@@ -18,3 +18,5 @@ stall. A cluster that no data node has joined needs no witness.
 the gateway's 4 s. Admin commands are still answered without a witness: retiring, forgetting and restoring must work without data nodes.
 
 **Test.** `TestDeleteIsNotAcknowledgedWithoutWitness`, and `TestKnownBugRollbackOfAdminCommandWithoutDataNodesIsUnnoticed` for the rest.
+
+`TestMutationAbandonedBehindProxyUndoesNoLaterOne` held a write back by pausing all three data nodes, and expected a delete to succeed meanwhile. It now pauses one, which holds the write back just as long.

@@ -171,7 +171,8 @@ func TestMutationAbandonedBehindProxyUndoesNoLaterOne(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 2})
 	cluster.CreateBucket("source").PutRandomObject(*photoKey, 1000)
 	direct := cluster.NewS3Client("gateway-2")
-	gateway, dataNodes := []string{"gateway-1"}, cluster.ListNames(devcluster.RoleData)
+	// A write needs all three data nodes, and the later delete needs two of them for its witness.
+	gateway, dataNodes := []string{"gateway-1"}, []string{"data-1"}
 	put := buildPut([]byte("content"))
 	for name, test := range map[string]struct {
 		pausedNodes               []string
