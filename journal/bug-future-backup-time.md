@@ -12,9 +12,11 @@ The index kept the highest time that any client had reported.
 
 ## Fix
 
-From format 4 each report of a backup bounds the stored time by the leader's clock, which also corrects an earlier wrong value. A mirror's times are moved back by as much as its clock leads the leader's.
+From format 4 the members' time replaces a stored time that is over a minute ahead of it at a backup's report, which also corrects an earlier wrong value. A mirror's times are moved back by as much as its clock leads the leader's.
 
-**Cost:** both can appear up to a second older than they are.
+**Cost:** a mirror's lag can appear up to a second higher than it is.
+
+A bound without that minute made a fresh backup appear older than its start, and `TestBackupSeriesRestoresAndReportsItsAge` failed once.
 
 ## Test
 

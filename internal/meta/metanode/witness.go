@@ -60,10 +60,18 @@ type witnessWriter struct {
 }
 
 func newWitnessWriter(n *node, transport *rpc.Client) *witnessWriter {
-	return &witnessWriter{
+	w := &witnessWriter{
 		node: n, transport: transport, wakeups: make(chan struct{}, 1), callCounts: map[string]int{},
 		shortageLog: rate.Sometimes{Interval: witnessLogInterval},
 	}
+	transport.UseRelays(w.listRelays)
+	return w
+}
+
+// listRelays returns the other members, which may reach a data node from which this one is cut off (promise P6).
+func (w *witnessWriter) listRelays(string) []string {
+	state := w.node.addGroupStatus(w.node.index.GetState())
+	return slices.DeleteFunc(slices.Clone(state.Members), func(address string) bool { return address == state.Leader })
 }
 
 // needsWitness is false for the commands that the leader and the data nodes derive again if they are lost.
@@ -171,9 +179,13 @@ func (w *witnessWriter) storeWitness(ctx context.Context, address string, state 
 	defer cancel()
 	// The view and the witness are read one after the other. Each covers the commits that wait for the round.
 	request, expectedIndex := wire.StoreWitnessRequest{State: state}, min(state.Index, state.Witness.Index)
+	defer time.AfterFunc(witnessHedgeDelay, func() { w.transport.CheckRoute(address) }).Stop()
 	for {
 		stored, err := wire.MethodStoreWitness.Call(ctx, w.transport, address, &request)
-		if err != nil {
+		if errors.Is(err, rpc.ErrRerouted) {
+			continue
+		} else if err != nil {
+			w.transport.CheckRoute(address)
 			return witnessOutcome{callErr: err}
 		}
 		if err := w.node.group.CheckWitness(*stored); err != nil || stored.Index >= expectedIndex {

@@ -105,7 +105,10 @@ func (t *Transaction) updateRecoverySettings(command *indexcmd.UpdateSettings, s
 	settings.LastBackupAt = max(settings.LastBackupAt, command.LastBackupAt)
 	if command.LastBackupAt != 0 && t.Format >= model.Format4 {
 		// A time in the future would hide the age of every later backup.
-		settings.LastBackupAt = min(settings.LastBackupAt, max(t.LeaderTime, t.WallTime))
+		// The members' time is read only about once a second, so a slightly later one is right.
+		if present := max(t.LeaderTime, t.WallTime); settings.LastBackupAt > present+maxClientClockLag.Milliseconds() {
+			settings.LastBackupAt = present
+		}
 		if command.IsArchive {
 			settings.LastArchiveAt = min(command.LastBackupAt, settings.LastBackupAt)
 		}
