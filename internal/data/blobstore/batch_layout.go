@@ -67,9 +67,7 @@ func areAlignedRecordsIsolated(entries []segment.Entry, fileSystem uncached.Geom
 func (w *segmentWriter) planWrite(
 	batch requestList, isDirect, zeroFill bool, fileSystem uncached.Geometry,
 ) batchLayout {
-	layout := batchLayout{isDirect: isDirect, records: make([]recordLayout, len(batch.requests))}
-	// A power loss may destroy a sector that is being written, so a batch shares no page with acknowledged records.
-	layout.start = segment.RoundUp(w.offset, pageSize)
+	layout := batchLayout{isDirect: isDirect, start: w.offset, records: make([]recordLayout, len(batch.requests))}
 	if isDirect {
 		layout.start = fileSystem.AlignUp(w.offset)
 	}

@@ -179,3 +179,19 @@ func TestAppendDoesNotHideTheTruncationOfTheActiveSegment(t *testing.T) {
 		})
 	}
 }
+
+// The directory can be replaced between the two checks of CheckDisk.
+func TestSegmentOfAReplacedDirectoryIsNotRepaired(t *testing.T) {
+	t.Parallel()
+	directory, copyDirectory, generator := t.TempDir(), t.TempDir()+"/copy", newBlobGenerator(3)
+	store := openStore(t, Options{Directory: directory})
+	putBlobs(t, store, generator, 3, 100)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	putBlobs(t, store, generator, 2, 100)
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(copyDirectory, directory))
+
+	store.checkSegmentFiles()
+	require.Zero(t, store.GetUsage().CorruptBlobs)
+	require.ErrorContains(t, store.CheckDisk(), "replaced the directory")
+}

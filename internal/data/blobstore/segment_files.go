@@ -55,6 +55,10 @@ func (s *Store) checkSegmentFile(seg *catalog.Segment) {
 	if isRemoved || (inode == expectedInode && fileSize >= minFileSize) {
 		return
 	}
+	// A repair must not write into a directory that has just been replaced. The next CheckDisk fails the disk.
+	if s.checkDirectory() != nil {
+		return
+	}
 	// Reads and writes through the descriptors of the former file would still succeed.
 	s.commitMutex.Lock()
 	if s.writer.segment == seg {

@@ -144,7 +144,7 @@ func TestENOSPCReleasesTheReserveForCompaction(t *testing.T) {
 	requireStored(t, store, blobs...)
 	blobs = deleteAllButEvery(t, store, blobs, 2)
 	runUntilDone(t, store.reclaimStep)
-	require.LessOrEqual(t, int(store.GetUsage().GarbageBytes), len(blobs)*pageSize, "over one page for a commit")
+	require.LessOrEqual(t, int(store.GetUsage().GarbageBytes), len(blobs), "over one byte of padding for a record")
 	require.NoError(t, store.CheckDisk())
 	requireStored(t, store, append(blobs, putBlobs(t, store, generator, 1, 100)...)...)
 }
