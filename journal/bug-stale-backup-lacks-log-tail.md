@@ -12,7 +12,7 @@ committed, and does not apply it.
 lineage, as `member resolve` does.
 
 **Cost.** A write whose client got no answer can take effect, as it always may. An older release restores such a backup without the
-tail, and the preview of a restore reads only the applied state.
+tail.
 
 **Alternatives and wrong guesses.** The earlier remedy was a sentence in the manual, to copy the member before stopping it. Applying
 the tail on the source would need a second index in its memory.

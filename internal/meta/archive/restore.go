@@ -70,10 +70,11 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 	}
 	defer func() { err = errors.Join(err, rebuilt.Close(), os.RemoveAll(config.Directory)) }()
 	stagedDirectory := filepath.Join(config.Directory, "staged")
-	if _, err := s.stageBackup(ctx, plan.checkpoint.directory, stagedDirectory); err != nil {
+	position, err := s.stageBackup(ctx, plan.checkpoint.directory, stagedDirectory)
+	if err != nil {
 		return fmt.Errorf("%s: %w", plan.checkpoint.directory, err)
 	}
-	if err := rebuilt.Install(stagedDirectory); err != nil {
+	if err := replica.InstallWithTail(rebuilt, vfs.Default, stagedDirectory, position); err != nil {
 		return err
 	}
 	if plan.chain != nil {

@@ -50,8 +50,41 @@ type Tail struct {
 
 // TakeStagedTail removes the tail from the staged backup, whose last entry is applied. The caller closes it.
 func (s *Storage) TakeStagedTail(applied model.EntryID) (*Tail, error) {
-	path, tail := s.fileSystem.PathJoin(s.stagedDirectory, tailFileName), &Tail{LastEntry: applied}
-	file, err := s.fileSystem.Open(path)
+	return takeTail(s.fileSystem, s.stagedDirectory, applied)
+}
+
+// InstallWithTail gives machine, which belongs to no group, the rows that a restore of the backup in directory gives.
+func InstallWithTail(
+	machine StateMachine, fileSystem vfs.FS, directory string, position model.AppliedPosition,
+) (err error) {
+	record, err := DecodeRecord(position)
+	if err != nil {
+		return err
+	}
+	tail, err := takeTail(fileSystem, directory, record.Applied)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, tail.Close()) }()
+	if err := machine.Install(directory); err != nil {
+		return err
+	}
+	return tail.scanEntries(func(entries []*raftpb.Entry) error {
+		var proposals []model.Proposal
+		for _, entry := range entries {
+			record.Applied = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+			if data, isProposal := getProposal(entry); isProposal {
+				proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data})
+			}
+		}
+		_, err := machine.Apply(proposals, record.EncodePosition())
+		return err
+	})
+}
+
+func takeTail(fileSystem vfs.FS, directory string, applied model.EntryID) (*Tail, error) {
+	path, tail := fileSystem.PathJoin(directory, tailFileName), &Tail{LastEntry: applied}
+	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return tail, nil
 	} else if err != nil {
@@ -68,7 +101,7 @@ func (s *Storage) TakeStagedTail(applied model.EntryID) (*Tail, error) {
 		}
 		return nil
 	})
-	if err := errors.Join(err, s.fileSystem.Remove(path)); err != nil {
+	if err := errors.Join(err, fileSystem.Remove(path)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return tail, nil
