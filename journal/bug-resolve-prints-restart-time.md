@@ -16,4 +16,5 @@ lost changes are older if clients wrote after the rollback.
 **Alternatives and wrong guesses.** The time of the fork itself is not always known: a witness names one entry of the lost branch, and
 terms are random, so the kept log cannot tell which of its terms the branches share.
 
-**Test.** `TestResolutionEndsBranchAtItsLastWrite`.
+**Test.** `TestResolutionEndsBranchAtItsLastWrite`. Its first version passed without the fix, because its clock command had no uptime and
+was ignored. `TestKnownBugResolutionNamesNoForkBeforeALaterWrite` shows what remains.
