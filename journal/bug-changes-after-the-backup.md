@@ -12,5 +12,5 @@ was deleted within the grace period.
 its acknowledgement, and be kept until a backup has it. That is a second log, and was not built. An archive bounds the loss to about a second, and the
 cluster stays closed until the operator has repeated the changes.
 
-**Tests.** `TestKnownBugRestoreRevivesAnObjectThatWasDeletedAfterTheBackup`, `TestKnownBugRestoreLosesAnEmptyObject` and
+**Tests.** `TestKnownBugRestoreRevivesAnObjectThatWasDeletedAfterTheBackup`, `TestKnownBugRestoreLosesAnEmptyObject`, `TestKnownBugRestoreLosesAnUndo` and
 `TestKnownBugRestoreCannotReturnCollectedBytes` in test/salvage are expected to fail.

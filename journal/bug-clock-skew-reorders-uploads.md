@@ -19,4 +19,5 @@ knows an older index than a busy one did before it. The leader's clock alone wou
 second after that clock has jumped.
 
 **Tests.** `TestDescriptorHasTheTimeOfTheMembersClocks` in internal/gateway/objects, and `TestOffsetIsTheMedianOfWhatTheReadingsProve` in
-internal/cluster/memberclock.
+internal/cluster/memberclock. `TestKnownBugTimeDecreasesAfterALocalClockJump` there is expected to fail. An offset from the monotonic clock would follow
+a jump, but be as wrong after the host has been suspended.

@@ -16,6 +16,10 @@ the copies. An upload that lacks at least two, and more than the unsearched disk
 **Alternatives.** Requiring every copy would leave acknowledged uploads behind after one corrupt record, or while one node is missing that joined after the
 backup. An adopted index knows no missing node at all.
 
+The first version took an acknowledged upload for incomplete in a second restore, while its original blobs were being collected. Salvage now prefers
+the form with more copies (`TestSalvagedCopyStandsForAnUploadThatIsPartlyCollected`).
+
 **What remains.** A failed upload returns if all but one of its owners were down while its record was collected, which one node suffices for with two replicas.
 
 **Tests.** `TestUploadLacksCopiesUnlessUnsearchedDisksCanHoldThem` and `TestPlanCopies` in internal/ops/salvage.
+`TestKnownBugFailedUploadOnTwoStaleDisksLooksComplete` there is expected to fail.

@@ -16,4 +16,5 @@ version.
 
 **What remains.** A re-encryption by release 0.3.0 has no salt. An upload also returns twice if one of its two forms is only on late disks.
 
-**Tests.** `TestReencryptedUploadReturnsAsOneVersion` in test/salvage.
+**Tests.** `TestReencryptedUploadReturnsAsOneVersion` in test/salvage. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` there, and
+`TestKnownBugReencryptionWithoutASaltReturnsTwice` in internal/ops/salvage, are expected to fail.

@@ -1,4 +1,4 @@
-# A down node that no salvage has searched is called safe to switch off (open)
+# A down node that no salvage had searched was called safe to switch off
 
 **Found by.** The independent test of the recovery tools.
 
@@ -8,7 +8,11 @@ a retired disk.
 **Cause.** The restored index cannot tell a node that was removed after the backup from one that is down and holds newer uploads. The operator's `node
 retire` is the only statement of the first.
 
-**Alternatives.** Refusing the verdict was built and undone: it broke the documented retirement of removed nodes, and its test in test/restore. The
-command now says that the disk was not searched. That disk deletes nothing, and is salvaged if it returns.
+**Fix.** Until the restore is finished, the node retires, but `--wait` exits with 1 and says that its disk must be started or kept. That disk deletes nothing,
+and is salvaged if it returns.
 
-**Tests.** `TestKnownBugDownNodeIsCalledSafeToSwitchOffBeforeItIsSearched` in test/salvage is expected to fail.
+**Cost.** A script that retires removed nodes during a restore must omit `--wait`, as the manual does.
+
+**Alternatives.** A warning beside the verdict was tried first, and left the exit status 0.
+
+**Tests.** `TestDownNodeIsNotCalledSafeToSwitchOffBeforeItIsSearched` in test/salvage.

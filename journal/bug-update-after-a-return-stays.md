@@ -13,3 +13,4 @@ copies it, unless B has the same `If-Match`.
 **Cost.** `--keys` can copy the loser of a race with an unconditional write, if its gateway crashed before it recorded the refusal.
 
 **Tests.** `TestConfirmedKeyGetsTheUpdateThatFollowedAReturnToAnEarlierVersion` in test/salvage, and `TestPlanCopies` in internal/ops/salvage.
+`TestKnownBugUpdateSoonAfterAReturnNeedsConfirmation` there is expected to fail.

@@ -113,10 +113,9 @@ func checkNothingToSalvage(ctx context.Context, client *metaclient.Client, ids [
 		return err
 	}
 	for _, node := range selectNodes(status, ids) {
-		// A node that was removed after the backup never answers, and must still be able to retire.
 		if !node.IsUsageKnown && status.Settings.NeedsSalvage {
-			fmt.Fprintf(os.Stderr, "%s is down, and no salvage has searched it. If its disk was in use after the "+
-				"backup, start it before `photostore finish-restore`, and do not erase it.\n", node.Name)
+			return fmt.Errorf("%s is retired, but it is down and no salvage has searched it; if its disk was in use "+
+				"after the backup, start it before `photostore finish-restore`, and do not erase it", node.Name)
 		}
 		if node.BlobCount > 0 && (status.Settings.NeedsSalvage || node.NeedsSalvage) {
 			return fmt.Errorf("%s is retired, but may hold uploads that the restored index lacks; "+

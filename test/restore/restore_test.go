@@ -41,7 +41,7 @@ func startMovedCluster(t *testing.T) *movedCluster {
 	c.Run("backup", c.backup)
 
 	c.newNames = c.AddNodes(harness.RoleData, 3)
-	c.retireOldNodes()
+	require.Zero(t, c.retireOldNodes().ExitCode)
 	c.WaitForStatus(func(status *statusapi.Status) error {
 		for _, node := range status.DataNodes {
 			if node.State == "retired" && node.BlobCount > 0 {
@@ -53,11 +53,11 @@ func startMovedCluster(t *testing.T) *movedCluster {
 	return c
 }
 
-func (c *movedCluster) retireOldNodes() {
+func (c *movedCluster) retireOldNodes() harness.CommandResult {
 	for _, name := range c.newNames {
 		c.WaitForState(name, "up")
 	}
-	c.Run(append([]string{"node", "retire", "--wait"}, c.oldNames...)...)
+	return c.TryRun(append([]string{"node", "retire", "--wait"}, c.oldNames...)...)
 }
 
 func (c *movedCluster) restoreBackup(t *testing.T, runningNames ...string) {
@@ -96,7 +96,10 @@ func TestRestoreFindsMovedBlobsWithoutTheOldOwners(t *testing.T) {
 	cluster := startMovedCluster(t)
 	cluster.Kill(cluster.oldNames...)
 	cluster.restoreBackup(t, cluster.newNames...)
-	cluster.retireOldNodes()
+	require.Contains(t, cluster.retireOldNodes().Stderr, "is retired, but it is down")
+	for _, name := range cluster.oldNames {
+		cluster.WaitForState(name, "retired")
+	}
 	cluster.collectAndVerify(t)
 }
 

@@ -100,3 +100,17 @@ func TestConfirmedKeysPublishCopiesThatHaveNoReceipt(t *testing.T) {
 	require.Equal(t, http.StatusOK, c.getAnonymousStatus("photos/shared"))
 	require.Equal(t, http.StatusForbidden, c.getAnonymousStatus("photos/vault"))
 }
+
+func TestDownNodeIsNotCalledSafeToSwitchOffBeforeItIsSearched(t *testing.T) {
+	c := startCluster(t, 4)
+	backup := c.takeBackup()
+	c.photos.PutRandomObjects("photo", 20, 100)
+	c.Kill("data-4")
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.WaitForState("data-4", "down")
+	result := c.TryRun("node", "retire", "--wait", "data-4")
+	require.Contains(t, result.Stderr, "no salvage has searched it")
+	require.Equal(t, 1, result.ExitCode)
+	require.NotContains(t, result.Stdout, "safe to switch off")
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -91,19 +92,49 @@ func TestKnownBugRestoreCannotReturnCollectedBytes(t *testing.T) {
 	knownbug.ExpectFailure(t, c.checkStatus("deleted by mistake", http.StatusOK))
 }
 
-func TestKnownBugDownNodeIsCalledSafeToSwitchOffBeforeItIsSearched(t *testing.T) {
-	c := startCluster(t, 4)
+func TestKnownBugRestoreLosesAnUndo(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	c.putText(versioned, "photo", "original", "")
+	time.Sleep(2 * time.Millisecond) // Versions have their times in milliseconds.
+	undoTime := time.Now()
+	time.Sleep(2 * time.Millisecond)
+	require.NoError(t, versioned.DeleteObject(t.Context(), "photo"))
 	backup := c.takeBackup()
-	c.photos.PutRandomObjects("photo", 20, 100)
-	c.Kill("data-4")
+	c.Run("undo", "versioned/", "--to", undoTime.Format(time.RFC3339Nano))
+	versioned.RequireObject("photo", []byte("original"))
+	c.runDrill(backup)
+	_, err := versioned.GetObject(t.Context(), "photo")
+	if err != nil {
+		require.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+// The two forms of each upload are on random disks, so for some key only one of them is on the late disk.
+func TestKnownBugReencryptedUploadReturnsAgainFromALateDisk(t *testing.T) {
+	c := startUnreplicatedCluster(t, 2)
+	c.Run("collection", "off")
+	versioned := c.CreateVersionedBucket("versioned")
+	backup := c.takeBackup()
+	objects := versioned.PutRandomObjects("photo", 60, 100)
+	c.rotateDataKey()
+	c.runReencryption()
+	c.Kill("data-2")
 	c.wipeMembers()
 	c.Run("restore", backup)
-	c.WaitForState("data-4", "down")
-	result := c.TryRun("node", "retire", "--wait", "data-4")
-	require.Contains(t, result.Stderr, "no salvage has searched it")
+	c.WaitForState("data-2", "down")
+	c.runSalvage(1)
+	c.Run("copy-back")
+	c.Start("data-2")
+	c.WaitForReadiness("data-2")
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	versioned.RequireObjects(objects)
 	var violation error
-	if result.ExitCode == 0 {
-		violation = fmt.Errorf("node retire --wait succeeded with %q", result.Stdout)
+	if count := len(listVersionKeys(t, versioned)); count != len(objects) {
+		violation = fmt.Errorf("%d uploads have become %d versions", len(objects), count)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
