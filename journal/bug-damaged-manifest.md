@@ -10,16 +10,11 @@ orphans.
 index, over the gap. It then writes a clean manifest, so no later verification finds anything. The databases of the Raft log and of the mirror's queue had the same
 fault.
 
-**Fix.** After each sync of a manifest, its size is written to the file `synced-manifest`. Damage within that size is corruption.
+**Fix.** Each start checks that [no write is missing before a later one](bug-lost-write-ahead-log.md), which has the cost too.
 The member replaces its index, or refuses to start if the group cannot spare it.
-A record beyond it is a torn write, as before.
 
-**Cost.** Two more syncs for each flush and compaction, since [the size is durable](bug-manifest-size-lost-at-power-loss.md). The first start on an
-older release's directory has no size to check.
-
-**Alternatives and wrong guesses.** Refusing every invalid record would stop members after an ordinary power loss. Requiring the
-write-ahead log that the manifest names, or continuous sequence numbers, needs Pebble's internal encoding of edits, and neither holds
-after every recovery and compaction.
+**Alternatives and wrong guesses.** Refusing every invalid record would stop members after an ordinary power loss. The first fix recorded
+each manifest's synced size in a file. [A power loss emptied that file](bug-manifest-size-lost-at-power-loss.md), and it protected no write-ahead log.
 
 **Test.** `TestDamagedManifestIsRefusedAndTornManifestOpens` flips every bit and cuts at every byte.
 `TestMemberThatExitsAtCorruptFileHealsAtNextStart` shows the replacement.

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblewipe"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -57,6 +58,7 @@ type Index struct {
 	// database is nil after Close.
 	database     *pebble.DB
 	databaseName string
+	chain        *pebblecheck.Chain
 	applyCaches  *apply.Caches
 	rowCache     *rowCache
 	tableTracker *tableTracker

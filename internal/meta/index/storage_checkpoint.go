@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/minio/crc64nvme"
 
@@ -28,6 +29,37 @@ const (
 	maxRetainedReplayBytes = 64 << 10
 )
 
+// chainKeyPrefix is in a range that no release scans or includes in its checksum, from format 2 on.
+var chainKeyPrefix = rows.TableFilterCopy.EncodeName("chain")
+
+// CheckFiles runs pebblecheck.CheckFiles on the database that Open would use in directory.
+func CheckFiles(fileSystem vfs.FS, directory string) error {
+	name, err := atomicfs.ReadMarker(fileSystem, directory, markerName)
+	if err != nil {
+		return err
+	} else if name == "" {
+		return checkUnmarkedDirectory(fileSystem, directory)
+	}
+	return pebblecheck.CheckFiles(fileSystem, fileSystem.PathJoin(directory, name))
+}
+
+// checkUnmarkedDirectory returns pebble.ErrCorruption if directory has lost its marker. Only the first database
+// can precede the first marker, and Open would remove any other.
+func checkUnmarkedDirectory(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if !strings.HasPrefix(name, databasePrefix) || name == formatDatabaseName(1) {
+			continue
+		}
+		if description, err := pebble.Peek(fileSystem.PathJoin(directory, name), fileSystem); err != nil {
+			return err
+		} else if description.Exists {
+			return fmt.Errorf("%w: %s has %s, but no marker file", pebble.ErrCorruption, directory, name)
+		}
+	}
+	return err
+}
+
 // openDirectory opens the database that the marker names, or creates the first one.
 func (x *Index) openDirectory() error {
 	fs, directory := x.config.FS, x.config.Directory
@@ -42,6 +74,9 @@ func (x *Index) openDirectory() error {
 	if name != "" {
 		return x.switchDatabase(name, true)
 	}
+	if err := checkUnmarkedDirectory(fs, directory); err != nil {
+		return err
+	}
 	if err := fsync.SyncDirectory(x.config.FS, fs.PathDir(directory)); err != nil {
 		return err
 	}
@@ -49,21 +84,26 @@ func (x *Index) openDirectory() error {
 }
 
 func (x *Index) getNextDatabaseName() string {
-	return fmt.Sprintf("%s%06d", databasePrefix, x.marker.NextIter())
+	return formatDatabaseName(x.marker.NextIter())
 }
+
+func formatDatabaseName(number uint64) string { return fmt.Sprintf("%s%06d", databasePrefix, number) }
 
 // openDatabase opens the database a second time if the first has replayed much of its write-ahead log. The
 // array behind Pebble's queue of memtables keeps the replayed ones reachable for minutes. Without cgo they
 // then take the room below the heap limit, and the garbage collector runs without pause.
-func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
-	database, err := pebble.Open(directory, options)
+func openDatabase(directory string, options *pebble.Options) (*pebble.DB, *pebblecheck.Chain, error) {
+	database, chain, err := pebblecheck.Open(directory, options, chainKeyPrefix)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return nil, nil, fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	}
 	if err != nil || database.Metrics().Levels[0].TableBytesFlushed < maxRetainedReplayBytes {
-		return database, err
+		return database, chain, err
 	}
 	if err := database.Close(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return pebble.Open(directory, options)
+	return pebblecheck.Open(directory, options, chainKeyPrefix)
 }
 
 // switchDatabase opens and loads a database, makes it the durable choice, and removes all others.
@@ -71,15 +111,13 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	options := buildOptions(&x.config, x.cache.Cache)
 	options.ErrorIfNotExists = mustExist
 	directory := x.config.FS.PathJoin(x.config.Directory, name)
-	if err := pebblecheck.ProtectManifest(options, directory); err != nil {
-		return err
-	}
 	x.eraser = pebblewipe.Configure(options, directory)
-	database, err := openDatabase(directory, options)
+	database, chain, err := openDatabase(directory, options)
 	if err != nil {
 		return err
 	}
 	x.database, x.databaseName, x.rowCache = database, name, newRowCache(x.config.getRowCacheBytes())
+	x.chain = chain
 	reader := newRowReader(database)
 	loaded := rows.LoadState(reader)
 	if reader.Err() == nil {
@@ -154,7 +192,7 @@ func readCheckpointPosition(options *pebble.Options, directory string) (model.Ap
 	// The default listener ends the process. The read fails with the same error.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	options.ReadOnly, options.DisableTableStats = true, true
-	checkpoint, err := pebble.Open(directory, options)
+	checkpoint, _, err := pebblecheck.Open(directory, options, chainKeyPrefix)
 	if err != nil {
 		return model.AppliedPosition{}, fmt.Errorf("open the checkpoint in %s: %w", directory, err)
 	}

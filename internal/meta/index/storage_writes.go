@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"photostore/internal/base/pebblecheck"
 	"photostore/internal/meta/index/rows"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +24,8 @@ import (
 //     path through the memtable.
 type writeSet struct {
 	database *pebble.DB
+	// chain links the commit to the previous one, unless it is nil.
+	chain *pebblecheck.Chain
 	// overlay is nil until the first read.
 	overlay *pebble.Batch
 	// data has the key and the value of each write, in the order of the writes.
@@ -61,7 +64,7 @@ func (w *writeSet) close() (err error) {
 	for _, source := range w.writtenTables {
 		w.lists[source] = writeList{writes: w.lists[source].writes[:0]}
 	}
-	w.database, w.overlay, w.data, w.writtenTables = nil, nil, w.data[:0], w.writtenTables[:0]
+	w.database, w.chain, w.overlay, w.data, w.writtenTables = nil, nil, nil, w.data[:0], w.writtenTables[:0]
 	writeSets.Put(w)
 	return err
 }
@@ -110,7 +113,9 @@ func (w *writeSet) commit() (err error) {
 	for _, source := range w.writtenTables {
 		err = cmp.Or(err, appendWrites(batch, w.data, sortWrites(w.data, w.lists[source].writes)))
 	}
-	if err == nil {
+	if err == nil && w.chain != nil {
+		err = w.chain.Commit(batch, pebble.NoSync)
+	} else if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
 	return errors.Join(err, batch.Close())

@@ -18,6 +18,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/index"
 )
 
 const (
@@ -56,17 +57,21 @@ func discardCorruptState(ctx context.Context, config *Config) error {
 	return os.RemoveAll(discardedDirectory)
 }
 
-// detectCorruption checks the databases' manifests, and removes the markers that the previous process has left.
+// detectCorruption checks the databases' files, and removes the markers that the previous process has left.
 func detectCorruption(config *Config) (isCorrupt bool) {
 	names, _ := fs.Glob(os.DirFS(config.Directory), "index/database-*") // The pattern is valid.
 	for _, name := range append(names, "index", "raft/log") {
-		directory := filepath.Join(config.Directory, name)
-		if err := pebblecheck.CheckManifest(vfs.Default, directory); pebble.IsCorruptionError(err) {
-			config.Logger.Error("this member's index is corrupt", "error", err)
-			isCorrupt = true
-		}
-		err := os.Remove(filepath.Join(directory, pebblelog.CorruptionMarkerName))
+		err := os.Remove(filepath.Join(config.Directory, name, pebblelog.CorruptionMarkerName))
 		isCorrupt = isCorrupt || err == nil
+	}
+	// Opening the databases reports every other error.
+	err := errors.Join(
+		index.CheckFiles(vfs.Default, filepath.Join(config.Directory, "index")),
+		pebblecheck.CheckFiles(vfs.Default, filepath.Join(config.Directory, "raft", "log")),
+	)
+	if pebble.IsCorruptionError(err) {
+		config.Logger.Error("this member's index is corrupt", "error", err)
+		return true
 	}
 	return isCorrupt
 }

@@ -56,6 +56,8 @@ const (
 	rowHeld = 'H'
 	// rowHeldAction maps such a key to its newest action in HeldKeysFile.
 	rowHeldAction = 'A'
+	// rowChain begins the rows of pebblecheck.Chain.
+	rowChain = 'L'
 )
 
 // objectName names an object of the source.
@@ -104,6 +106,7 @@ type counters struct {
 // queue is the durable state of a mirror. It is safe for concurrent use.
 type queue struct {
 	database *pebble.DB
+	chain    *pebblecheck.Chain
 	eraser   *pebblewipe.Eraser
 	wakeups  [laneCount]chan struct{}
 	// laneDelays is added to the times of each lane's tasks.
@@ -123,15 +126,14 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 	}
 	options := &pebble.Options{FS: vfs.Default, Logger: pebblelog.Logger{Target: logger, Database: "queue"}}
 	databaseDirectory := filepath.Join(directory, "queue")
-	if err := pebblecheck.ProtectManifest(options, databaseDirectory); err != nil {
-		return nil, fmt.Errorf("open the queue in %s: %w", directory, err)
-	}
 	eraser := pebblewipe.Configure(options, databaseDirectory)
-	database, err := pebble.Open(databaseDirectory, options)
-	if err != nil {
+	database, chain, err := pebblecheck.Open(databaseDirectory, options, []byte{rowChain})
+	if pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("open the queue in %s: %w", directory, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("open the queue in %s, which only one mirror may use: %w", directory, err)
 	}
-	q := &queue{database: database, eraser: eraser, state: state{Format: model.Format3}}
+	q := &queue{database: database, chain: chain, eraser: eraser, state: state{Format: model.Format3}}
 	for selected := range laneCount {
 		q.wakeups[selected] = make(chan struct{}, 1)
 		q.floors[selected], q.cursors[selected] = encodeTaskKey(selected, 0, 0), encodeTaskKey(selected, 0, 0)
@@ -242,7 +244,7 @@ func (q *queue) commitUpdate(options *pebble.WriteOptions, edit func(*update)) e
 	defer u.batch.Close()
 	edit(&u)
 	if u.setRow([]byte{rowCounters}, &u.counters); u.err == nil {
-		u.err = u.batch.Commit(options)
+		u.err = q.chain.Commit(u.batch, options)
 	}
 	if u.err != nil {
 		return fmt.Errorf("write the mirror's queue: %w", u.err)

@@ -10,7 +10,7 @@ import (
 )
 
 // An entry's key is entryPrefix and its big-endian index. Its value is the term, the end offset,
-// the entry type and the data. The two records sort after all entries, so that a flushed table
+// the entry type and the data. The other rows sort after all entries, so that a flushed table
 // overlaps only the newest tables and older entries are not compacted again.
 const (
 	formatVersion = 1
@@ -18,6 +18,8 @@ const (
 	entryPrefix = 'e'
 	stateKey    = "s"
 	baseKey     = "t"
+	// chainKeyPrefix begins the rows of pebblecheck.Chain.
+	chainKeyPrefix = "u"
 
 	entryHeaderBytes = 8 + 8 + 1
 	maxIndex         = math.MaxUint64

@@ -48,6 +48,7 @@ type State struct {
 // Log is the stored log. It is safe for concurrent use.
 type Log struct {
 	database *pebble.DB
+	chain    *pebblecheck.Chain
 	eraser   *pebblewipe.Eraser
 	// writeMutex serializes Append, Truncate and Reset. Readers never wait for a write to the disk.
 	writeMutex sync.Mutex
@@ -78,15 +79,12 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, State
 	}
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	if err := pebblecheck.ProtectManifest(options, directory); err != nil {
-		return nil, State{}, fmt.Errorf("open the Raft log in %s: %w", directory, err)
-	}
 	eraser := pebblewipe.Configure(options, directory)
-	database, err := pebble.Open(directory, options)
+	database, chain, err := pebblecheck.Open(directory, options, []byte(chainKeyPrefix))
 	if err != nil {
 		return nil, State{}, fmt.Errorf("open the Raft log in %s: %w", directory, err)
 	}
-	log := &Log{database: database, eraser: eraser}
+	log := &Log{database: database, chain: chain, eraser: eraser}
 	state, err := log.load()
 	if err != nil {
 		return nil, State{}, errors.Join(fmt.Errorf("read the Raft log in %s: %w", directory, err), database.Close())
@@ -151,7 +149,7 @@ func (l *Log) Append(state State, entries []*raftpb.Entry, mustSync bool) error 
 		codec.Marshal(storedState{Version: formatVersion, State: state}), nil); err != nil {
 		return err
 	}
-	if err := batch.Commit(&pebble.WriteOptions{Sync: mustSync}); err != nil {
+	if err := l.chain.Commit(batch, &pebble.WriteOptions{Sync: mustSync}); err != nil {
 		return fmt.Errorf("append to the Raft log: %w", err)
 	}
 	l.mutex.Lock()
@@ -228,7 +226,7 @@ func (l *Log) deleteEntries(end uint64, options *pebble.WriteOptions) error {
 	if err != nil {
 		return err
 	}
-	return batch.Commit(options)
+	return l.chain.Commit(batch, options)
 }
 
 // Close syncs and closes the log.

@@ -40,6 +40,6 @@ func TestDamagedManifestIsRefusedAfterPowerLoss(t *testing.T) {
 		content[10] ^= 1
 		_, _, err = Open(crashed, "log", slog.New(slog.DiscardHandler))
 		require.True(t, pebble.IsCorruptionError(err), "%v", err)
-		require.ErrorContains(t, err, "synced bytes")
+		require.ErrorContains(t, err, "malformed manifest file")
 	}
 }

@@ -57,8 +57,9 @@ const (
 	// TableBackdatable has the log index that created each internal upload that may still be backdated.
 	TableBackdatable Table = 'r'
 
-	// FirstLocalTable and the later tables differ between members. They hold the key filter. The chunks
-	// come last, so that a flush without one does not overlap them.
+	// FirstLocalTable and the later tables differ between members. They hold the key filter and, after the row
+	// of TableFilterCopy, the chain of transactions. The chunks come last, so that a flush without one does not
+	// overlap them.
 	FirstLocalTable        = TableFilterLog
 	TableFilterLog   Table = 'x'
 	TableFilterCopy  Table = 'y'
