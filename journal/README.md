@@ -246,9 +246,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`bucket list` missed a version that was backdated later](bug-bucket-list-misses-backdated-version.md)
 - [ListBuckets ignored `bucket-region`](bug-bucket-region-ignored.md)
 - [Bucket settings exceeded a member's memory](bug-bucket-settings-exceed-member-memory.md)
+- [Vnodes move among equal, healthy disks](bug-busy-disks-defeat-steering.md)
 - [A restore loses the deletes and empty objects that follow the backup (open)](bug-changes-after-the-backup.md)
 - [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
 - [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
+- [A PUT that got 412 replaced the object after a restore](bug-collected-failure-record.md)
+- [A commit was acknowledged although no data node had stored its witness](bug-commit-acknowledged-without-witness.md)
 - [A completion after a restore was acknowledged without its bytes](bug-completion-with-collected-part.md)
 - [Two runs of finish-restore duplicated versions](bug-concurrent-salvage.md)
 - [Acknowledged conditional uploads were not copied back](bug-conditional-upload-not-copied-back.md)
@@ -265,6 +268,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A delayed registration superseded a running node](bug-delayed-registration.md)
 - [finish-restore created a deleted bucket again](bug-deleted-bucket-returns.md)
 - [A key that may not delete destroyed objects by overwriting them](bug-deny-deletes-key-overwrites.md)
+- [A member that was known to differ stopped the intact leader](bug-differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](bug-disputed-checksum.md)
 - [One key's XML bodies got those of other keys refused](bug-document-pool-without-shares.md)
 - [drop-lost took a replaced disk for an empty one](bug-drop-lost-ignores-replaced-disks.md)
@@ -277,6 +281,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A running node with a failed disk could be retired and forgotten too early](bug-failed-disk-removed-early.md)
 - [A restore made a failed upload current](bug-failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
+- [With a data node down, a PUT that got 503 replaced the object after a restore](bug-failure-record-needs-every-owner.md)
 - [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
 - [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
@@ -286,13 +291,18 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A full receiver blocked a retirement](bug-full-receiver-blocked-retirement.md)
 - [A full spool truncated downloads and failed uploads](bug-full-spool-truncates-downloads.md)
 - [One fast clock hid the age of all later backups](bug-future-backup-time.md)
+- [A gateway that started before its members kept using another cluster](bug-gateway-keeps-wrong-cluster.md)
+- [A member hung after a failed fsync](bug-hang-after-failed-sync.md)
 - [HAProxy could not return an object with many metadata fields](bug-haproxy-header-count.md)
 - [HAProxy dropped the request after an early refusal](bug-haproxy-hides-close.md)
+- [Huge pages let a metadata node exceed `--memory`](bug-huge-pages-exceed-memory.md)
 - [One hung disk stopped all writes](bug-hung-disk-stopped-writes.md)
 - [A part that was sent twice failed the completion](bug-identical-part-fails-completion.md)
 - [Operations ignored conditions, ranges and checksums](bug-ignored-conditions-and-ranges.md)
+- [An unanswered PUT whose condition had never held replaced the object](bug-impossible-condition-copied-back.md)
 - [finish-restore --report omitted objects after an interruption](bug-incomplete-restore-report.md)
 - [A truncated or expired certificate replaced the working one](bug-invalid-certificate-is-loaded.md)
+- [After an upgrade, --keys did not publish what release 0.3.0 had copied back](bug-keys-ignore-former-copies.md)
 - [copy-back --keys published private objects](bug-keys-publish-private-copy.md)
 - [copy-back --keys replaced a version with an older one](bug-keys-revert-newer-version.md)
 - [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
@@ -302,7 +312,11 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Limits of the signature protocols](bug-limits-of-signatures.md)
 - [Slow readers of listings exceeded a gateway's memory](bug-listings-exceed-gateway-memory.md)
 - [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
+- [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](bug-lost-write-ahead-log.md)
+- [A power loss turned the check of the manifest off](bug-manifest-size-lost-at-power-loss.md)
+- [A slow fetch of the placement map was repeated without end](bug-map-fetch-repeated-without-end.md)
 - [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
+- [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
 - [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
 - [The documented migration kept the old bytes of a multipart object](bug-migration-multipart-overwrite.md)
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
@@ -335,12 +349,15 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
+- [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
 - [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
 - [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
+- [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
+- [A completion was ordered at the time of its failed first attempt](bug-repeated-completion-ordered-early.md)
 - [A different second completion was confirmed](bug-repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](bug-repeated-host-names.md)
 - [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
@@ -362,28 +379,37 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A copy onto itself differed from the manual](bug-self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](bug-self-copy-evades-restrictions.md)
 - [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
+- [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
 - [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
+- [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
+- [The source of a snapshot can stop uploads (open)](bug-snapshot-source-fills-disk.md)
 - [`partNumber` and GetObjectAttributes disagreed](bug-sparse-part-numbers.md)
 - [A spool on a tmpfs got the gateway killed](bug-spool-in-memory.md)
 - [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
+- [`backup --allow-stale` copied the cluster of a stale `--meta` entry](bug-stale-backup-of-other-cluster.md)
 - [One stale `--meta` entry selected another cluster](bug-stale-meta-entry.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
+- [A torn sector could damage acknowledged records](bug-torn-sector.md)
 - [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
+- [A member with a truncated or missing table exited at every start](bug-truncated-table-never-replaced.md)
 - [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
 - [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
 - [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
 - [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
 - [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
 - [Unknown access key IDs fetched a bucket's whole record](bug-unknown-keys-fetch-bucket.md)
+- [SAFE counts damage that nobody has noticed](bug-unnoticed-damage-counts.md)
 - [A node that accepted no connection counted as a copy](bug-unreachable-node-counted-as-copy.md)
 - [An unreadable deletion file prevented the start](bug-unreadable-deletion-file.md)
 - [An unreadable page counted as erased](bug-unreadable-page-counted-as-erased.md)
 - [A data node exited if the first `--meta` name did not resolve](bug-unresolvable-first-meta-entry.md)
 - [An archive that could not be restored was reported as current](bug-unrestorable-archive-reported-current.md)
-- [A down node that no salvage has searched is called safe to switch off (open)](bug-unsearched-node-safe-to-switch-off.md)
+- [A down node that no salvage had searched was called safe to switch off](bug-unsearched-node-safe-to-switch-off.md)
 - [A rollback of metadata disks lost acknowledged writes unnoticed](bug-unwitnessed-rollback.md)
+- [An acknowledged If-Match PUT stayed behind, also with --keys](bug-update-after-a-return-stays.md)
 - [An upload that was dropped twice in one restore was salvaged only once](bug-upload-dropped-twice.md)
 - [`member verify` passed a member whose files it had not read](bug-verification-that-did-not-run.md)
 - [A user's text became a further field of a Version 2 URL](bug-version-2-field-injection.md)
+- [Writes failed while the leader was cut off from the data nodes](bug-witness-behind-partial-partition.md)
 - [Writes were acknowledged into an unlinked segment](bug-writes-to-unlinked-segment.md)
