@@ -19,4 +19,4 @@ the gateway's 4 s. Admin commands are still answered without a witness: retiring
 
 **Test.** `TestDeleteIsNotAcknowledgedWithoutWitness`, and `TestKnownBugRollbackOfAdminCommandWithoutDataNodesIsUnnoticed` for the rest.
 
-`TestMutationAbandonedBehindProxyUndoesNoLaterOne` held a write back by pausing all three data nodes, and expected a delete to succeed meanwhile. It now pauses one, which holds the write back just as long.
+`TestMutationAbandonedBehindProxyUndoesNoLaterOne` held a write back by pausing all three data nodes, and expected a delete to succeed meanwhile. It now resumes two of them before the delete, and the third holds the write back just as long.

@@ -171,8 +171,7 @@ func TestMutationAbandonedBehindProxyUndoesNoLaterOne(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 2})
 	cluster.CreateBucket("source").PutRandomObject(*photoKey, 1000)
 	direct := cluster.NewS3Client("gateway-2")
-	// A write needs all three data nodes, and the later delete needs two of them for its witness.
-	gateway, dataNodes := []string{"gateway-1"}, []string{"data-1"}
+	gateway, dataNodes := []string{"gateway-1"}, cluster.ListNames(devcluster.RoleData)
 	put := buildPut([]byte("content"))
 	for name, test := range map[string]struct {
 		pausedNodes               []string
@@ -194,8 +193,10 @@ func TestMutationAbandonedBehindProxyUndoesNoLaterOne(t *testing.T) {
 			require.NoError(t, test.earlier(t.Context(), cluster.NewS3Client("gateway-1"), &bucket))
 			cluster.Pause(test.pausedNodes...)
 			front.abandonRequest(test.abandoned, bucket)
+			// A write needs all three data nodes, and the later delete needs two of them for its witness.
+			cluster.Resume(test.pausedNodes[1:]...)
 			assert.NoError(t, test.later(t.Context(), direct, &bucket))
-			cluster.Resume(test.pausedNodes...)
+			cluster.Resume(test.pausedNodes[0])
 			require.Regexp(t, "^503,", front.waitForStatus())
 		})
 	}

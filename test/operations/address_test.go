@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/rpc/rpctest"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -29,7 +30,9 @@ func TestDataNodeThatAcceptsNoConnectionCountsAsDown(t *testing.T) {
 			}
 			return nil
 		})
+		cluster.WaitForState(name, "down")
 	}
+	require.NotEqual(t, statusapi.SafetySafe, cluster.GetStatus().Safety)
 
 	for name := range addresses {
 		cluster.Terminate(name)
