@@ -12,7 +12,7 @@ before its copy and activates it afterwards, and an archive does so once it has 
 wait, for a key that has leaked.
 
 **Cost.** A rotation takes effect only with the next backup, which must be of this release. The key has one more field, from format 4
-on. The first key cannot wait, so a backup from before the first upload lacks it.
+on. The first key cannot wait, so [a backup creates it](bug-first-data-key-newer-than-backup.md).
 
 **Alternatives and wrong guesses.** Wrapping the new key under the former one would let the old backup open it, but also whoever has
 stolen the former key.

@@ -93,6 +93,9 @@ func (c *backupCommand) writeSingleBackup(
 			return fmt.Errorf("%w; --allow-stale copies one member without a majority", err)
 		}
 		addresses = state.Members
+		if err := keyring.EnsureFirstKey(ctx, client); err != nil {
+			return err
+		}
 		if state.Format >= model.Format4 {
 			if pendingKey, err = keyring.FindPendingKey(ctx, client); err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/test/harness"
 )
@@ -45,4 +46,32 @@ func TestRotatedDataKeySealsOnlyOnceABackupHoldsIt(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestBackupBeforeTheFirstUploadHoldsItsDataKey(t *testing.T) {
+	t.Parallel()
+	for _, isArchive := range []bool{false, true} {
+		cluster := harness.StartCluster(t, harness.Options{
+			MetaNodeCount: 1, DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 16,
+		})
+		client, directory := cluster.ConnectMetadata(), filepath.Join(t.TempDir(), "backup")
+		if isArchive {
+			cluster.StartBackupFollower(directory)
+		} else {
+			cluster.Run("backup", directory)
+		}
+		var settings *model.Settings
+		harness.WaitUntil(t, func() error {
+			result, _, err := client.Query(t.Context(), indexquery.Query{Settings: true})
+			if settings = result.Settings; err == nil && settings.LastBackupAt == 0 {
+				return errors.New("no backup is recorded")
+			}
+			return err
+		})
+		cluster.CreateBucket("photos").PutRandomObject("first", 100)
+		result, _, err := client.Query(t.Context(), indexquery.Query{DataKeys: true})
+		require.NoError(t, err)
+		require.Len(t, result.DataKeys, 1)
+		require.LessOrEqual(t, result.DataKeys[0].CreatedAt, settings.LastBackupAt, "isArchive: %v", isArchive)
+	}
 }

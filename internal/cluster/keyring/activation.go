@@ -8,6 +8,15 @@ import (
 	"photostore/internal/cluster/model"
 )
 
+// EnsureFirstKey creates the cluster's first data key if it has none. That key cannot await a backup, because the
+// first upload needs it, so every backup calls this before it copies. The state of index must be current.
+func EnsureFirstKey(ctx context.Context, index Index) (err error) {
+	if state := index.GetState(); state.Format >= model.Format2 && state.SealingKey == 0 {
+		_, err = New(index).createFirstKey(ctx)
+	}
+	return err
+}
+
 // FindPendingKey returns the newest data key if it awaits a backup, and otherwise nil.
 func FindPendingKey(ctx context.Context, index Index) (*model.DataKey, error) {
 	result, _, err := index.Query(ctx, indexquery.Query{DataKeys: true})

@@ -21,6 +21,7 @@ import (
 	"photostore/internal/cluster/changelog"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 )
@@ -136,7 +137,9 @@ func (f *follower) waitForState(ctx context.Context) (indexquery.State, error) {
 			return state, fmt.Errorf("%s is the archive of cluster %016x, and the metadata nodes belong to %016x",
 				f.Directory, f.record.Cluster, state.Cluster)
 		} else if err == nil {
-			return state, nil
+			if err = keyring.EnsureFirstKey(ctx, f.Client); err == nil {
+				return state, nil
+			}
 		}
 		if err := f.pauseAfterFailure(ctx, err); err != nil {
 			return state, err

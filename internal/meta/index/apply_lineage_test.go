@@ -1,7 +1,6 @@
 package index
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -46,21 +45,6 @@ func TestKnownBugResolutionNamesNoForkBeforeALaterWrite(t *testing.T) {
 	var violation error
 	if pointTime := f.resolveFork(t); pointTime > forkedAt {
 		violation = fmt.Errorf("the restore point is %d ms after the fork", pointTime-forkedAt)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-// The first upload needs the key at once.
-func TestKnownBugFirstDataKeySealsBeforeABackupHoldsIt(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: 1}})
-	key := model.GenerateDataKey()
-	key.AwaitsBackup = true
-	f.requireCommit(indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: key}})
-	var violation error
-	if f.GetState().SealingKey == key.ID {
-		violation = errors.New("the first data key seals, although the only backup lacks it")
 	}
 	knownbug.ExpectFailure(t, violation)
 }
