@@ -6,10 +6,11 @@
 
 **Cause.** The state `replaced` overwrote `retiring`, and a returning disk always became active.
 
-**Fix.** From format 4 on, the record keeps that it was retiring. A disk that has been repaired and has left the map meanwhile still joins as a new node.
+**Fix.** From format 4 on, the record keeps that it was retiring. Once its repair has ended and it leaves the map, its tombstone keeps that and the disk's ID.
+The disk then joins under a new node ID, as retiring.
 
-**Cost.** One field in the map.
+**Cost.** One field in the map, and a disk ID in the tombstone. To reuse such a disk without emptying it takes `node cancel-retirement`.
 
-**Open.** Keeping its record would list every replaced disk for ever. The disk itself would have to remember the retirement, and name it in its registration.
+**Rejected.** Keeping its record would list every replaced disk for ever.
 
-**Tests.** `TestRetirementContinuesAfterAStartWithoutTheDisk` and `TestKnownBugReplacedDiskLosesItsRetirementOnceItIsRepaired` in `internal/meta/controller`.
+**Tests.** `TestRetirementContinuesAfterAStartWithoutTheDisk` and `TestReplacedDiskKeepsItsRetirementOnceItIsRepaired` in `internal/meta/controller`.

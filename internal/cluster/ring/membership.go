@@ -42,7 +42,7 @@ func (m *Map) CheckRegistration(registration *Registration) error {
 // A process that has not been running since then may be a predecessor whose heartbeat was delayed.
 func (m *Map) GetSupersededEpoch(registration *Registration) (epoch model.Epoch) {
 	for _, node := range m.nodes {
-		if node.State == nodeForgotten { // A tombstone does not name its disk.
+		if node.State == nodeForgotten { // Most tombstones do not name their disk.
 			epoch = max(epoch, node.Version)
 		} else if node.Disk == registration.Disk || node.Name == registration.Name {
 			epoch = max(epoch, node.IncarnationSince)
@@ -74,6 +74,7 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	node := b.FindNodeByDisk(registration.Disk)
 	if node == nil {
 		node = &Node{Registration: registration, ID: b.GetMaxNodeID() + 1}
+		node.WasRetiring = b.takeRetirement(registration.Disk)
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
 		return
 	}
@@ -95,6 +96,18 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	} else if node.State == NodeReplaced {
 		node.State = NodeActive
 	}
+}
+
+// takeRetirement reports whether a tombstone records the retirement of disk, and removes that record.
+func (b *mapBuilder) takeRetirement(disk model.DiskID) bool {
+	for _, node := range b.nodes {
+		if node.State == nodeForgotten && node.WasRetiring && node.Disk == disk {
+			tombstone := b.editNode(node)
+			tombstone.Disk, tombstone.WasRetiring = 0, false
+			return true
+		}
+	}
+	return false
 }
 
 func (b *mapBuilder) setHealth(changes []HealthChange) {
@@ -168,7 +181,11 @@ func (b *mapBuilder) forgetNode(node *Node) error {
 		return model.Errorf(model.CodeInvalidRequest, "data node %s is running and would join again: stop it first",
 			node.Name)
 	}
-	b.putNode(&Node{ID: node.ID, State: nodeForgotten, Version: b.GetEpoch(), CopiedBytes: node.CopiedBytes})
+	tombstone := &Node{ID: node.ID, State: nodeForgotten, Version: b.GetEpoch(), CopiedBytes: node.CopiedBytes}
+	if node.WasRetiring {
+		tombstone.Disk, tombstone.WasRetiring = node.Disk, true
+	}
+	b.putNode(tombstone)
 	return b.checkHoldsNothing(node)
 }
 

@@ -19,7 +19,7 @@ const (
 	NodeRetired
 	// NodeReplaced lost its name to another disk. It is down and dead until its disk registers again.
 	NodeReplaced
-	// nodeForgotten is a tombstone, which keeps the ID from being reused.
+	// nodeForgotten is a tombstone, which keeps the ID from being reused. With WasRetiring it also keeps Disk.
 	nodeForgotten
 )
 

@@ -71,6 +71,23 @@ func TestRetirementContinuesAfterAStartWithoutTheDisk(t *testing.T) {
 	require.Equal(t, ring.NodeRetiring, f.view.Map.GetNode(id).State)
 }
 
+func TestReplacedDiskKeepsItsRetirementOnceItIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
+	node, id := f.getNode(1), f.getNodeID(1)
+	disk := node.registration.Disk
+	f.applyChange(ring.Change{Retire: []model.NodeID{id}})
+	f.expectedCopyCount, node.registration.Disk = 2, 100
+	f.restartNodes(1)
+	f.runFor(time.Second)
+	f.runUntil(settleTimeout, f.isSettled)
+	require.Nil(t, f.view.Map.FindNodeByDisk(disk))
+	node.registration.Disk = disk
+	f.restartNodes(1)
+	f.runFor(time.Second)
+	require.Contains(t, []ring.NodeState{ring.NodeRetiring, ring.NodeRetired}, f.view.Map.FindNodeByDisk(disk).State)
+}
+
 func TestRenamedDiskDoesNotTakeItsNameBackAfterAReboot(t *testing.T) {
 	t.Parallel()
 	registrations := ringtest.NewRegistrations(1, 6)
