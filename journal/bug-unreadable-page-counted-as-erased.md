@@ -9,6 +9,13 @@
 **Fix.** Such a page counts as unerased: the deletion file gets no marker, `check-erased` and a retirement do not pass, and compaction copies the
 segment whatever its garbage, which removes the file. Writing to the page instead would fail the whole disk for one bad sector.
 
-**Cost.** One compaction of the segment. A segment whose scan at the start met unreadable pages is never removed, so with a deleted record on such a page the node does not report its erasure as complete.
+**Cost.** One compaction of the segment.
 
 **Test.** `TestUnreadablePageDoesNotCountAsErased` in `internal/data/blobstore`.
+
+**Later fix.** A segment whose scan at the start met unreadable pages is never removed, so its erasure never ended. The erasure now punches a hole into the whole blocks of a deleted
+record that has an unreadable page, as it does for every large record (`TestUnreadablePageWithinADeletedRecordIsDeallocated`).
+
+**Open.** That does not cover a block that the record shares with its neighbor, or a file system without holes (`TestKnownBugSegmentWithAnUnreadablePageIsNeverErased`). The node then keeps
+refusing to report its erasure as complete. The store cannot remove such a segment by itself: the page may hide the header of a record that is a blob's last copy, and may be readable again
+(`TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord`). Removal needs the proof that every partition of the node is complete, which was not built.

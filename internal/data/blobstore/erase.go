@@ -215,16 +215,30 @@ func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) error {
 		}
 		for _, edge := range []segment.Extent{{Start: erased.Start, End: hole.Start}, {Start: hole.End,
 			End: erased.End}} {
-			unreadablePageCount, err := overwriteWithZeros(files.job, file, edge)
-			if err != nil {
+			if err := s.overwriteExtent(files.job, seg, file, edge); err != nil {
 				return err
 			}
-			s.mutex.Lock()
-			seg.UnerasedPageCount += unreadablePageCount
-			s.mutex.Unlock()
 		}
 	}
 	return nil
+}
+
+// overwriteExtent deallocates the whole blocks of an extent that has unreadable pages, which does not access
+// their sectors. The pages that are unreadable after that count as unerased.
+func (s *Store) overwriteExtent(job *diskqueue.Job, seg *catalog.Segment, file vfs.File, erased segment.Extent) error {
+	unreadablePageCount, err := overwriteWithZeros(job, file, erased)
+	if err != nil || unreadablePageCount == 0 {
+		return err
+	}
+	job.BeginOperation(diskqueue.Other, 0)
+	hole, err := s.deallocateBlocks(seg, file, erased)
+	if err == nil && hole.GetSize() > 0 {
+		unreadablePageCount, err = overwriteWithZeros(job, file, erased)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	seg.UnerasedPageCount += unreadablePageCount
+	return err
 }
 
 // openSegment returns no file and no error if another program has removed the segment.

@@ -13,6 +13,7 @@ import (
 	"photostore/test/knownbug"
 )
 
+// The file system has no holes, which is equivalent to an unreadable block that two records share.
 func TestKnownBugSegmentWithAnUnreadablePageIsNeverErased(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
