@@ -25,5 +25,12 @@ The remaining versions did not show the gap.
 The independent test of this fix found two more gaps. If the version of that time was removed while it was current, the next upload names the older one. The time of
 that one's promotion now makes the key `unknown` (`TestUndoNamesAKeyWhoseCurrentVersionWasRemoved`), which costs two lookups for each changed key.
 
-**Open:** an upload after a delete marker looks like the first of its key. If the marker and the object are then removed, the undo hides the key
-(`TestKnownBugUndoHidesAKeyWhoseWholeHistoryWasRemoved`). Telling them apart at the upload needs a disk read in the serial apply path for every new key. That was not built.
+An upload after a delete marker also looked like the first of its key. If the marker and the object were removed, before or after that upload, the undo hid the key.
+Now a removal records the time of the delete that it conceals, in one of 262,144 rows that the key's hash selects: the marker's time, or the present for a current object
+that leaves none behind. Before it hides a key, the undo reads that row, and a later time than its own makes the key `unknown`. So does a time before the bucket had versioning
+(`TestUndoNamesAKeyWhoseWholeHistoryWasRemoved`, `TestUndoHidesNoKeyForATimeBeforeVersioning`).
+
+**Cost:** a table and a field of the bucket in format 4, and one read and write for such a removal. Keys of all buckets share the rows, so after 100,000 such deletes since the target time,
+a third of the keys to hide are `unknown`. An expired marker counts with its own time, so lifecycle rules do not affect an undo to a later one.
+
+**Rejected:** looking for a marker at the upload costs a disk read in the serial apply path for every new key, and misses a history that was removed before the upload.

@@ -2,7 +2,6 @@ package deletions
 
 import (
 	"encoding/json"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"photostore/internal/ops/undo"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 func startSmallCluster(t *testing.T) *harness.Cluster {
@@ -68,21 +66,53 @@ func TestUndoNamesAKeyWhoseCurrentVersionWasRemoved(t *testing.T) {
 	photos.RequireObject("photo", expected)
 }
 
-func TestKnownBugUndoHidesAKeyWhoseWholeHistoryWasRemoved(t *testing.T) {
+func TestUndoNamesAKeyWhoseWholeHistoryWasRemoved(t *testing.T) {
 	c := startSmallCluster(t)
-	photos := c.CreateVersionedBucket("photos")
+	for name, scenario := range map[string]struct{ addsMarker, uploadsFirst bool }{
+		"removed-after-upload":   {addsMarker: true, uploadsFirst: true},
+		"removed-before-upload":  {addsMarker: true},
+		"removed-without-marker": {},
+	} {
+		photos := c.CreateVersionedBucket(name)
+		photos.PutRandomObject("photo", 10)
+		removed := []*string{harness.ListVersions(t, photos)[0].VersionId}
+		target := markTime()
+		if scenario.addsMarker {
+			marker, err := photos.Client.DeleteObject(t.Context(),
+				&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo")})
+			require.NoError(t, err)
+			removed = append(removed, marker.VersionId)
+		}
+		if !scenario.uploadsFirst {
+			removeVersions(t, photos, removed...)
+		}
+		beforeUpload := markTime()
+		expected := photos.PutRandomObject("photo", 10)
+		if scenario.uploadsFirst {
+			removeVersions(t, photos, removed...)
+		}
+		photos.PutRandomObject("other", 10)
+		counts := runUndo(t, c, target, name)
+		require.EqualValues(t, 1, counts[undo.ActionUnknown], name)
+		require.EqualValues(t, 1, counts[undo.ActionHide], name)
+		photos.RequireObject("photo", expected)
+		require.EqualValues(t, 1, runUndo(t, c, beforeUpload, name)[undo.ActionHide], name)
+	}
+}
+
+func TestUndoHidesNoKeyForATimeBeforeVersioning(t *testing.T) {
+	c := startSmallCluster(t)
+	photos := c.CreateBucket("photos")
 	photos.PutRandomObject("photo", 10)
 	target := markTime()
-	marker, err := photos.Client.DeleteObject(t.Context(),
-		&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo")})
+	expected := photos.PutRandomObject("photo", 10)
+	_, err := photos.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket:                  &photos.Name,
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
 	require.NoError(t, err)
-	photos.PutRandomObject("photo", 10)
-	removeVersions(t, photos, harness.ListVersions(t, photos)[1].VersionId, marker.VersionId)
-	var violation error
-	if runUndo(t, c, target, "photos")[undo.ActionHide] > 0 {
-		violation = errors.New("the undo hid a key that existed at its target time")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionUnknown])
+	photos.RequireObject("photo", expected)
 }
 
 func TestUndoNamesAKeyThatBecomesPrivate(t *testing.T) {

@@ -32,6 +32,9 @@ type Query struct {
 	// OldestCompletion asks when the oldest multipart upload that still has a record was completed.
 	OldestCompletion bool                 `cbor:"59,keyasint,omitempty"`
 	RestoredChange   *RestoredChangeQuery `cbor:"70,keyasint,omitempty"`
+	// RemovedDeletes asks for the last time at which each key may have been deleted without a remaining delete
+	// marker. It needs model.Format4.
+	RemovedDeletes []indexcmd.ObjectKey `cbor:"140,keyasint,omitempty"`
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -68,6 +71,8 @@ type QueryResult struct {
 	HasRestoredChange bool              `cbor:"70,keyasint,omitempty"`
 	// OldestCompletion is in milliseconds since the Unix epoch, or zero for none.
 	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
+	// RemovedDeleteTimes has a time in the same unit, or zero, for each of Query.RemovedDeletes.
+	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.
 	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }

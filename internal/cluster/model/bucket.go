@@ -42,6 +42,8 @@ type Bucket struct {
 	Versioning Versioning              `cbor:"5,keyasint,omitempty"`
 	Lifecycle  []LifecycleRule         `cbor:"6,keyasint,omitempty"`
 	Documents  map[DocumentKind][]byte `cbor:"7,keyasint,omitempty"`
+	// VersionedAt is when an update from Format4 on ended VersioningOff, in the unit of CreatedAt, or zero.
+	VersionedAt int64 `cbor:"40,keyasint,omitempty"`
 }
 
 // SumDocumentSizes returns the bytes of all of the bucket's documents.

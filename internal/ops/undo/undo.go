@@ -64,6 +64,7 @@ type undoer struct {
 	lastVersion model.VersionID
 	// startIndex precedes every change that a client made after the run began.
 	startIndex model.LogIndex
+	format     model.Format
 	report     Report
 }
 
@@ -87,7 +88,7 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		return nil, err
 	}
 	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
-	u.startIndex = state.Index
+	u.startIndex, u.format = state.Index, state.Format
 	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
 	return &u.report, indexread.WalkKeys(ctx, index, bucket.ID, options.Prefix,
 		func(keys []indexread.KeyHistory) error { return u.undoKeys(ctx, keys) })
@@ -115,6 +116,9 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			planned.action = ActionUnknown // The removed version that hid the source may be the one of that time.
 		}
 	})
+	if err == nil {
+		err = u.checkHiddenKeys(ctx, changes)
+	}
 	if err == nil && !u.IsDryRun {
 		err = u.commitChanges(ctx, slices.DeleteFunc(slices.Clone(changes), func(planned *change) bool {
 			return !planned.isCommitted()
@@ -136,6 +140,32 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	u.report.KeyCount += int64(len(keys))
 	u.OnProgress(&u.report)
 	return nil
+}
+
+// checkHiddenKeys replaces ActionHide by ActionUnknown for each key that may have had an object at u.Time
+// of which no remaining version has a record.
+func (u *undoer) checkHiddenKeys(ctx context.Context, changes []*change) error {
+	var (
+		hidden []*change
+		query  indexquery.Query
+	)
+	for _, planned := range changes {
+		if planned.action == ActionHide {
+			hidden = append(hidden, planned)
+			target := indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: planned.newest.Key}
+			query.RemovedDeletes = append(query.RemovedDeletes, target)
+		}
+	}
+	if len(hidden) == 0 || u.format < model.Format4 {
+		return nil
+	}
+	result, _, err := indexread.RunQuery(ctx, u.index, query)
+	for index, deletedAt := range result.RemovedDeleteTimes {
+		if max(deletedAt, u.bucket.VersionedAt) > u.Time.UnixMilli() {
+			hidden[index].action = ActionUnknown
+		}
+	}
+	return err
 }
 
 // recordAddedVersion takes a time in milliseconds since the Unix epoch.

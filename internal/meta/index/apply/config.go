@@ -171,6 +171,9 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	}
 	bucket := *previous
 	if command.Versioning != model.VersioningOff {
+		if bucket.Versioning == model.VersioningOff && t.Format >= model.Format4 {
+			bucket.VersionedAt = t.batch.time
+		}
 		bucket.Versioning = command.Versioning
 	}
 	if command.SetLifecycle {

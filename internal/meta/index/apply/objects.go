@@ -127,6 +127,7 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		t.releaseVersionBlobs(replaced.Blobs)
 		if !replaced.IsCurrent {
 			t.deleteHistoryRow(key.ObjectKey, replaced)
+			t.recordRemovedDelete(key, replaced)
 		}
 	}
 	if key.current != nil && key.current != replaced {
@@ -242,6 +243,7 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	if !row.IsCurrent {
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {
+			t.recordRemovedDelete(key, row)
 			return
 		}
 	}
@@ -249,6 +251,7 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	next := t.FindVersion(key.bucket, key.Key, nil, model.LatestVersion)
 	t.chargeVersion(next)
 	if next == nil || next.IsDeleteMarker {
+		t.recordRemovedDelete(key, row)
 		t.replaceCurrentRow(key, nil)
 		return
 	}

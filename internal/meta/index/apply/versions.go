@@ -77,6 +77,22 @@ func (t *Transaction) recordOrigin(key keyState, object *model.Object) {
 	}
 }
 
+// recordRemovedDelete maintains rows.TableRemovedDelete for a removal that promotes no older object. An upload
+// to a key without a current object names no predecessor, so only that table shows that the key existed before.
+func (t *Transaction) recordRemovedDelete(key keyState, removed *rows.Version) {
+	if t.Format < model.Format4 || key.bucket.Versioning == model.VersioningOff ||
+		(!removed.IsDeleteMarker && !removed.IsCurrent) {
+		return
+	}
+	deletedAt := removed.ModifiedAt
+	if removed.IsCurrent {
+		deletedAt = max(deletedAt, removed.PromotedAt, t.batch.time)
+	}
+	if deletedAt > t.ReadRemovedDeleteTime(key.ObjectKey) {
+		t.setRow(rows.EncodeRemovedDeleteKey(key.ObjectKey), binary.AppendUvarint(nil, uint64(deletedAt)))
+	}
+}
+
 // replaceBlobs records no change of the key, because no client can observe one (invariant I6).
 func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result indexcmd.CommandResult, err error) {
 	key, err := t.openKey(command.Target, t.batch.knownIndex)

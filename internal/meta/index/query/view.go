@@ -60,6 +60,10 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		result.OldestCompletion = v.findOldestCompletion()
 	case query.LastID:
 		result.LastID = v.LastID
+	case len(query.RemovedDeletes) > 0:
+		for _, target := range query.RemovedDeletes {
+			result.RemovedDeleteTimes = append(result.RemovedDeleteTimes, v.ReadRemovedDeleteTime(target))
+		}
 	case query.RestoredChange != nil:
 		result.HasRestoredChange = v.HasRestoredChange(&v.Reader, query.RestoredChange)
 	case query.GenerationLog:

@@ -46,6 +46,8 @@ const (
 	TableHistory Table = 'v'
 	// TableNullVersion has the version ID of each null version that is in TableHistory.
 	TableNullVersion Table = 'n'
+	// TableRemovedDelete has the result of Reader.ReadRemovedDeleteTime for each slot of a ChangeHash.
+	TableRemovedDelete Table = 'm'
 
 	TableUsage Table = 'U'
 
