@@ -11,3 +11,4 @@
 **Cost.** One commit, once. `--allow-stale` commits nothing, and format 1 has no data keys, so such a backup can still lack the key.
 
 **Test.** `TestBackupBeforeTheFirstUploadHoldsItsDataKey` in `test/metagroup`. It replaces an expected failure that recorded a backup's time in the state machine without running a backup.
+`TestKeysUnderAMissingSecretStayUntilItReturns` needs a backup without any key, and now takes it with `--allow-stale`. Its assertions are unchanged.

@@ -141,7 +141,8 @@ func TestLostSecretIsReplacedFromTheIndex(t *testing.T) {
 
 func TestKeysUnderAMissingSecretStayUntilItReturns(t *testing.T) {
 	c := startCluster(t, 3)
-	backup := c.takeBackup()
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Run("backup", "--allow-stale", backup) // Any other backup would create and hold the first data key.
 	objects, oldSecret, newSecret := c.putUnderTwoKeys(), c.readSecret(), rpc.GenerateSecret()
 	c.KillAll()
 	c.Wipe("meta-1")
