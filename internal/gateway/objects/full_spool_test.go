@@ -108,3 +108,23 @@ func TestSpooledDownloadFinishesWhileOthersHoldAllMemory(t *testing.T) {
 		assert.True(t, bytes.Equal(data[offset:len(data)-offset], output.received.Bytes()))
 	})
 }
+
+func TestSpooledUploadIsRefusedIfMemoryStaysExhausted(t *testing.T) {
+	// With the smaller spool, the upload needs memory before its last byte.
+	for _, spoolSize := range []int64{1500 << 10, 1 << 30} {
+		synctest.Test(t, func(t *testing.T) {
+			store, _ := newTestStore(t)
+			applyPressure(t, store, spoolSize)
+			data, startedAt := generateBytes(2_000_000), time.Now()
+			body := insertCallback(data, 1_000_000, func() {
+				time.Sleep(time.Second)
+				time.AfterFunc(time.Hour, reserveFreeMemory(t, store.memory))
+			})
+			_, err := putPayload(t, store, Payload{Reader: body, Size: int64(len(data))})
+			assert.Equal(t, model.CodeOverloaded, model.CodeOf(err), "spool of %d bytes", spoolSize)
+			assert.Less(t, time.Since(startedAt), 6*time.Minute)
+			assert.Zero(t, store.memory.spool.GetUsedSize())
+			time.Sleep(2 * time.Hour)
+		})
+	}
+}

@@ -23,6 +23,9 @@ const (
 	// resumeTimeout bounds the wait for memory of a download that has used the spool. It then reads its
 	// next blob in ranges of maxUnmeteredSize.
 	resumeTimeout = 2 * time.Second
+	// maxResumeWait bounds the wait for memory of every admitted transfer. An upload then fails, and frees its
+	// connection and its bytes in the spool. It exceeds the default read timeouts of common clients and proxies.
+	maxResumeWait = 5 * time.Minute
 
 	// pressureUtilization is the share of the memory that slow clients and pipelining may take.
 	pressureUtilization = 0.25
@@ -89,14 +92,16 @@ type reservation struct {
 }
 
 // reserveBlob fails with model.CodeOverloaded. isResumed means that the transfer has been admitted
-// before, so that it waits until ctx ends, and precedes new transfers.
+// before, so that it waits for up to maxResumeWait, and precedes new transfers.
 func (m *Memory) reserveBlob(ctx context.Context, blobSize int64, isResumed bool) (reservation, error) {
 	if blobSize <= maxUnmeteredSize {
 		return reservation{blobCount: 1}, nil
 	}
 	reserved := reservation{memory: m, blobSize: blobSize, blobCount: 1}
 	if isResumed {
-		ctx = admission.WithTransferInProgress(ctx)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(admission.WithTransferInProgress(ctx), maxResumeWait)
+		defer cancel()
 	}
 	var err error
 	reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
