@@ -16,3 +16,6 @@ valid yet is installed when it becomes so. At the start, the gateway takes a lea
 
 **After the first fix.** The independent test of this fix found that a root with a negative serial number, which clients accept, prevented a start. Only the DER framing of the chain is now checked
 (`TestChainMayHaveACertificateThatOnlyClientsCanParse`).
+
+**Open.** `TestKnownBugChainThatEndsBetweenTwoBlocksIsLoaded` shows the cut between two blocks. Such a file has the bytes of a chain from which the operator has
+removed an expired cross-certificate, so shorter chains cannot be refused. Verifying the chain needs the clients' roots, which the gateway does not know. Neither was built.

@@ -27,4 +27,6 @@ A mark in the log entry alone is missed after a gap in the log.
 ## After the first fix
 
 The independent test of this fix found that nothing is counted while the cluster still has format 3. `object drop-lost` now refuses there if a mirror has reported.
-Only a run on real processes of both releases has checked that.
+
+**Open.** That refusal lasts until the upgrade is complete (`TestKnownBugDropLostIsRefusedAtFormat3WithAMirror` in `test/upgrade`). Format 3 has no field that
+tells a mirror of a removal, and a mirror of release 0.3.0 would ignore one.

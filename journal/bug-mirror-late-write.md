@@ -24,3 +24,5 @@ Conditional writes do not help: a creation that arrives after the delete finds t
 ## Test
 
 `TestReportCountsRechecksUntilALateWriteIsImpossible` in `internal/ops/mirror`.
+
+`TestKnownBugLateWriteRevivesAnObjectUntilItsRecheck` there is expected to fail, and shows the time before the recheck.

@@ -16,3 +16,6 @@ Taking the later of the leader's and the gateway's clock was rejected: one fast 
 
 **Tests.** `TestOnlyAClientsChangeAfterAStopWaitsForTheClock`,
 `TestMinorityOfWrongClocksCannotAgeAnObject`, `TestTimestampTakesTheLaterOfTwoMembersClocks` and `TestSlowGatewayIsNotBelievedAfterALongStop`.
+
+**Open.** In a group of one member, a wrong clock that a gateway shares still expires objects early (`TestKnownBugFastClockOfASingleMemberExpiresNewObjects`).
+To those two processes it looks like a stop of that length, after which rules must act. The data nodes' clocks could vote if they are on other hosts. That was not built.

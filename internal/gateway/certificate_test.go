@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/knownbug"
 )
 
 // certificateFixture issues certificates for one key.
@@ -104,4 +107,17 @@ func TestChainMayHaveACertificateThatOnlyClientsCanParse(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.certificateFile, []byte(chain), 0o600))
 	_, err = f.reloadCertificate()
 	require.NoError(t, err)
+}
+
+func TestKnownBugChainThatEndsBetweenTwoBlocksIsLoaded(t *testing.T) {
+	f := newCertificateFixture(t)
+	leaf, intermediate := f.issueCertificate(1, -time.Hour), f.issueCertificate(2, -time.Hour)
+	_, err := f.installChain(leaf + intermediate)
+	require.NoError(t, err)
+	_, _ = f.installChain(leaf)
+	var violation error
+	if count := len(f.certificate.Load().Certificate); count != 2 {
+		violation = fmt.Errorf("the served chain has %d certificates after a truncation, expected 2", count)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -48,6 +49,9 @@ type mockSites struct {
 	writeStatus         int
 	failsObjectRequests bool
 	changeTimes         map[string]int64
+	// logReadInterval, unless zero, replaces logReadDuration. beforePut may be nil. Both are constant.
+	logReadInterval time.Duration
+	beforePut       func()
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -106,7 +110,7 @@ func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcm
 }
 
 func (s *mockSites) ReadAfter(ctx context.Context, position model.Witness) (changelog.Page, error) {
-	err := wait.Sleep(ctx, logReadDuration)
+	err := wait.Sleep(ctx, cmp.Or(s.logReadInterval, logReadDuration))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	end := model.Witness{Index: model.LogIndex(len(s.log))}
@@ -117,6 +121,9 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	var body []byte
 	if request.Body != nil {
 		body, err = io.ReadAll(request.Body)
+	}
+	if s.beforePut != nil && request.Method == http.MethodPut {
+		s.beforePut()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
