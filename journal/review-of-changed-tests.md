@@ -1,0 +1,35 @@
+# An independent review of the changed tests
+
+A reviewer who wrote none of the changes read every test that was removed or changed since release 0.3.0, and the later edits to most of this release's new tests.
+No limit, timing, workload or seed of `test/faults`, `test/history`, `test/simulation` or `.ci` was eased. Each of the 44 planted bugs still fails its check.
+
+## Weakened, and restored
+
+All four pass, so no change had hidden a bug.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestRestoreOfStaleBackupAppliesEndOfLog` | Its entry had become a committed one, so it passed with a backup that ends at the commit index | `TestStaleBackupHoldsEntriesBeyondTheCommitIndex` fails with such a backup |
+| `TestMutationAbandonedBehindProxyUndoesNoLaterOne` | It paused one data node instead of three | It pauses three, and resumes the two that the [delete needs](bug-commit-acknowledged-without-witness.md). Without the delete the write gets 200, so the 503 is the conflict |
+| `TestMemberThatExitsAtCorruptFileHealsAtNextStart` | Damage in the manifest's first record, and the wait until the member votes | Both are back |
+| `TestDataNodeThatAcceptsNoConnectionCountsAsDown` | The state and the safety while the unreachable processes run | Both are back |
+
+## As strict, or stricter
+
+| Tests | Why they changed |
+|---|---|
+| `test/faults`, `test/restore` | A restore [resumes repair](bug-restored-pause.md) by itself, so the fault schedule no longer helps it. `node retire --wait` [fails for an unsearched node](bug-unsearched-node-safe-to-switch-off.md) |
+| `test/simulation`, the index's reference model, the fixtures of the archive, the mirror and the erasure check | They follow new fields and calls of the product |
+| `.ci/run`, the limits, link, congestion, certificate, disk and lineage tests | They check more, or retry less |
+| The three removed tests, and two cases of `TestSpooledUploadThatFailsCommitsNothing` | They required a bug: a [truncated download](bug-full-spool-truncates-downloads.md) or a failed upload, answers from disputed indexes, an unverified queue name. Their replacements require the opposite |
+| Backdating | The PUT carries the index of its deadline, as a gateway's does. The seeds and the required share are unchanged, and the old tests pass on format 3 |
+| `TestRefusedUploadDoesNotUndoADelete` and its fork variant | A failed condition no longer reaches a disk. The new refusal, of a key that may not overwrite, does leave its copies there |
+| Slow clients | Only their source address changed, which the gateway's admission does not read |
+| Part numbers, version 2 URLs, the request log, the pause detector, the migration, salvage's choice of a completion | They expect an intended change of behaviour |
+
+## Limits that remain
+
+- The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.
+- The backdating tests of the index now run on format 4 only.
+- The signing date test lost the case in which a fast clock steps back and the write succeeds. That write now gets 503, which is a recorded cost.
+- `TestArchiveIsAtMostOneSecondBehind` and `TestOutageReportOfHungMembersArrivesWithinItsLifetime` pass on their best attempt, so they bound no worst case.
