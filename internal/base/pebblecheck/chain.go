@@ -36,7 +36,12 @@ func Open(directory string, options *pebble.Options, keyPrefix []byte) (*pebble.
 		return nil, nil, err
 	}
 	chain := &Chain{keyPrefix: keyPrefix}
-	if err = chain.loadLinks(database); err == nil && !options.ReadOnly {
+	if err = chain.loadLinks(database); err == nil && !options.ReadOnly && database.Metrics().Flush.Count == 0 {
+		// Pebble opens its manifest at the first flush. It has found no log to replay, so its checkpoints
+		// would have an empty manifest.
+		err = database.Flush()
+	}
+	if err == nil && !options.ReadOnly {
 		// Pebble has just flushed and removed the former logs. This write, which changes no row, makes the loss
 		// of that flush a gap.
 		err = database.Delete(keyPrefix, pebble.Sync)

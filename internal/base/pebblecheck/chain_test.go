@@ -178,6 +178,23 @@ func TestChainFindsGapThatCompactionHidesFromManifest(t *testing.T) {
 	}
 }
 
+// A start that is killed between its flush and the creation of its log leaves no log.
+func TestCheckpointOpensAfterAStartWithoutWriteAheadLog(t *testing.T) {
+	disk := createTestDisk(t, true, false)
+	database, err := openTestDatabase(t, disk)
+	require.NoError(t, err)
+	require.NoError(t, database.Close())
+	for _, path := range listFiles(t, disk, ".log") {
+		require.NoError(t, disk.Remove(path))
+	}
+	database, err = openTestDatabase(t, disk)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(database.Checkpoint("checkpoint", pebble.WithFlushedWAL()), database.Close()))
+	checkpoint, _, err := Open("checkpoint", &pebble.Options{FS: disk, ReadOnly: true}, []byte("chain"))
+	require.NoError(t, err)
+	require.NoError(t, checkpoint.Close())
+}
+
 func TestPowerLossIsNotCorruption(t *testing.T) {
 	random, disk, syncedCount := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem(), 0
 	for range 100 {
