@@ -111,6 +111,10 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 		Bucket: &photos.Name, Key: new("made private"), CopySource: new("photos/guarded"),
 	})
 	require.NoError(t, err)
+	_, err = photos.Client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &photos.Name, Key: new("replayed"), Body: strings.NewReader("replayed"), IfNoneMatch: new("*"),
+	})
+	require.NoError(t, err, "the admitted key writes with a condition")
 	require.Equal(t, http.StatusServiceUnavailable, c.getAnonymousStatus("photos/guarded"))
 	c.Run("open")
 

@@ -17,8 +17,10 @@ func (t *transfer) verifyCondition(ctx context.Context) error {
 	if !descriptor.RecordsFailure || condition == (indexcmd.Condition{}) {
 		return nil
 	}
+	// The request's own lookup has admitted its access key, if the cluster is closed.
 	result, _, err := t.store.index.Query(ctx, indexquery.Query{
-		Resolve: &indexquery.ResolveQuery{Bucket: t.bucket.Name, Key: t.key, IncludeConfig: true},
+		IgnoresClosure: true,
+		Resolve:        &indexquery.ResolveQuery{Bucket: t.bucket.Name, Key: t.key, IncludeConfig: true},
 	})
 	if err != nil || result.Bucket == nil || result.Bucket.ID != t.bucket.ID {
 		return err // The commit reports a deleted bucket.
