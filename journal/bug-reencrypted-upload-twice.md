@@ -18,3 +18,6 @@ version.
 
 **Tests.** `TestReencryptedUploadReturnsAsOneVersion` in test/salvage. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` there, and
 `TestKnownBugReencryptionWithoutASaltReturnsTwice` in internal/ops/salvage, are expected to fail.
+
+The first of those relied on random placement to separate the two forms of some upload, and once did not show the bug on a busy machine, probably because the gateway preferred one disk.
+It now looks the copies up, and makes the disk of such an upload the late one.

@@ -59,6 +59,19 @@ func (p *browserPage) readText(selector string) string {
 	return evaluate[string](p, fmt.Sprintf(`document.querySelector(%q)?.innerText ?? ""`, selector))
 }
 
+// clickElement clicks with the mouse on the first element that matches selector. chromedp.Click keeps a reference
+// to the element over several calls, and fails if the page replaces the element meanwhile.
+func (p *browserPage) clickElement(selector string) {
+	p.t.Helper()
+	center := evaluate[[2]float64](p, fmt.Sprintf(`{
+		const element = document.querySelector(%q);
+		element.scrollIntoView({block: "nearest"});
+		const box = element.getClientRects()[0];
+		[box.x + box.width / 2, box.y + box.height / 2];
+	}`, selector))
+	p.run(chromedp.MouseClickXY(center[0], center[1]))
+}
+
 func (p *browserPage) waitForText(selector, pattern string) {
 	p.t.Helper()
 	expected := regexp.MustCompile(pattern)

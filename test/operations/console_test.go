@@ -135,12 +135,12 @@ func TestConsoleFollowsDataNodes(t *testing.T) {
 	cluster.CreateBucket("photos").PutRandomObjects("photo-", 300, 1000)
 	page := openPage(t, startConsole(t, cluster))
 	page.waitForText("#racks", "<b>rack</b>")
-	page.run(chromedp.Click(`.node[aria-label^="data-2 "]`))
+	page.clickElement(`.node[aria-label^="data-2 "]`)
 	page.waitForText("#node-detail", `^data-2 on \S+: up; [1-9]\d* blobs`)
 	cluster.Kill("data-2", "data-5")
 	page.waitForText("#node-detail", `^data-2 on \S+: down`)
 	page.waitForText("#advice code", "^photostore node retire --wait data-2 data-5$")
-	page.run(chromedp.Click("#advice code"))
+	page.clickElement("#advice code")
 	countdown := page.readText("#advice p")
 	harness.WaitUntil(t, func() error {
 		if page.readText("#advice p") == countdown {

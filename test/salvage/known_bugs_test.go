@@ -111,23 +111,50 @@ func TestKnownBugRestoreLosesAnUndo(t *testing.T) {
 	knownbug.ExpectFailure(t, err)
 }
 
-// The two forms of each upload are on random disks, so for some key only one of them is on the late disk.
+func (c *testCluster) locateBlobs() map[string]string {
+	blobs, err := c.NewInspector().LocateBlobs()
+	require.NoError(c.t, err)
+	holders := map[string]string{}
+	for _, blob := range blobs {
+		require.Len(c.t, blob.Holders, 1)
+		holders[blob.Key] = blob.Holders[0].Name
+	}
+	return holders
+}
+
+// reencryptUntilBlobMoves returns the former holder of a key whose re-encryption is on another node.
+// A gateway prefers the node that answers sooner, so one re-encryption may move no key.
+func (c *testCluster) reencryptUntilBlobMoves() (formerHolder string) {
+	formerHolders := c.locateBlobs()
+	harness.WaitUntil(c.t, func() error {
+		c.rotateDataKey()
+		c.runReencryption()
+		for key, holder := range c.locateBlobs() {
+			if formerHolder = formerHolders[key]; formerHolder != holder {
+				return nil
+			}
+		}
+		return errors.New("every re-encryption is on the node of its upload")
+	})
+	return formerHolder
+}
+
+// The late disk holds an upload, and the other disk its re-encryption.
 func TestKnownBugReencryptedUploadReturnsAgainFromALateDisk(t *testing.T) {
 	c := startUnreplicatedCluster(t, 2)
 	c.Run("collection", "off")
 	versioned := c.CreateVersionedBucket("versioned")
 	backup := c.takeBackup()
 	objects := versioned.PutRandomObjects("photo", 60, 100)
-	c.rotateDataKey()
-	c.runReencryption()
-	c.Kill("data-2")
+	lateNode := c.reencryptUntilBlobMoves()
+	c.Kill(lateNode)
 	c.wipeMembers()
 	c.Run("restore", backup)
-	c.WaitForState("data-2", "down")
+	c.WaitForState(lateNode, "down")
 	c.runSalvage(1)
 	c.Run("copy-back")
-	c.Start("data-2")
-	c.WaitForReadiness("data-2")
+	c.Start(lateNode)
+	c.WaitForReadiness(lateNode)
 	c.Run("finish-restore")
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")
