@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,13 +28,17 @@ func (c *nodeForgetCommand) Run(ctx context.Context) error {
 		selection:   c.nodeSelection,
 		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Forget: ids} },
 		prepare: func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
-			_, err := waitForFailureDetection(ctx, client, func(*statusapi.Status) bool {
+			status, err := waitForFailureDetection(ctx, client, func(*statusapi.Status) bool {
 				placementMap, err := client.RefreshMap(ctx)
 				return err == nil && !slices.ContainsFunc(ids, func(id model.NodeID) bool {
 					node := placementMap.GetNode(id)
 					return node != nil && !node.Health.IsDown
 				})
 			})
+			if err == nil && status.Settings.NeedsSalvage {
+				return errors.New("any disk may hold uploads that the restored index lacks; start the data nodes " +
+					"whose disks exist, and repeat this command after `photostore finish-restore`")
+			}
 			return err
 		},
 		message: "removed from the cluster",

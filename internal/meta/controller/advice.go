@@ -198,6 +198,9 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	switch {
 	case isEmpty && mayHoldOnlyCopies:
 		return nodeDiagnosis{}
+	case node.State == "retired" && (status.Settings.NeedsSalvage || (node.NeedsSalvage && !hasFailed(node))),
+		node.State == "dead" && isEmpty && status.Settings.NeedsSalvage:
+		return nodeDiagnosis{} // adviseOnRestore names the next step.
 	case node.IsErasing:
 		return nodeDiagnosis{}
 	case node.State == "retired":

@@ -106,6 +106,10 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	if drained := slices.DeleteFunc(c.summary.listDrainedNodes(ring.NodeRetiring), isPossibleSource); len(drained) > 0 {
 		return &ring.Change{FinishRetirement: drained}
 	}
+	// Salvage counts the replaced disks: repair has not copied the uploads that a restored index lacks.
+	if view.Settings.NeedsSalvage(view.State.Lineage) {
+		return nil
+	}
 	if drained := c.summary.listDrainedNodes(ring.NodeReplaced); len(drained) > 0 {
 		return &ring.Change{Forget: drained}
 	}

@@ -150,7 +150,9 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	})
 	// An upload and its salvaged copy have one ID. If one of them was dropped, the other's receipt is outdated.
 	var distinct []*upload
+	uploadsByID := map[string][]*upload{}
 	for _, found := range uploads {
+		uploadsByID[found.id] = append(uploadsByID[found.id], found)
 		if last := len(distinct) - 1; last < 0 || distinct[last].id != found.id {
 			distinct = append(distinct, found)
 		} else if found.isDropped() && (!distinct[last].isDropped() || found.isStoredAfter(distinct[last])) {
@@ -159,7 +161,7 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 			distinct[last] = found // The other one is being collected.
 		}
 	}
-	return removeReencryptedDuplicates(distinct)
+	return removeReencryptedDuplicates(distinct, uploadsByID)
 }
 
 // countCopies returns the most disks that hold the last piece under one ID.

@@ -230,3 +230,17 @@ func TestSalvagedCopyStandsForAnUploadThatIsPartlyCollected(t *testing.T) {
 		require.Equal(t, [][]int{{expected}}, objects)
 	}
 }
+
+func TestReencryptionOfASalvagedCopyIsADuplicateOfTheUpload(t *testing.T) {
+	var d disk
+	d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+	copySeal := d.addRecord(10, &seal.Descriptor{Transfer: 2, IsSalvageCopy: true, Summary: &model.Object{
+		Attributes: model.Attributes{Headers: []model.Pair{{Name: idHeader, Value: "0000000000000001"}}},
+	}})
+	d.addRecord(10, &seal.Descriptor{
+		Transfer: 3, Summary: &model.Object{}, ResealedVersion: 7, ReplacedSalt: copySeal.Salt[:],
+	})
+	d.records[0].Nodes, d.records[1].Nodes = make([]model.NodeID, 3), make([]model.NodeID, 2)
+	objects, _ := d.assemble(t)
+	require.Equal(t, [][]int{{0}}, objects)
+}

@@ -13,8 +13,9 @@ import (
 )
 
 // removeReencryptedDuplicates leaves one of the uploads that hold the content of one version: the client's
-// upload, or else the newest re-encryption.
-func removeReencryptedDuplicates(uploads []*upload) []*upload {
+// upload, or else the newest re-encryption. uploadsByID has each of uploads together with its salvaged copies,
+// any of which a re-encryption can have replaced.
+func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*upload) []*upload {
 	reencryptions := map[model.VersionID][]*upload{}
 	for _, found := range uploads {
 		if found.last != nil && found.last.ResealedVersion != 0 {
@@ -26,8 +27,9 @@ func removeReencryptedDuplicates(uploads []*upload) []*upload {
 	for _, version := range slices.Sorted(maps.Keys(reencryptions)) {
 		group := reencryptions[version]
 		kept := slices.MaxFunc(group, func(a, b *upload) int { return cmp.Compare(a.last.WrittenAt, b.last.WrittenAt) })
+		isReplaced := func(found *upload) bool { return slices.ContainsFunc(group, found.isReencryptedAs) }
 		for _, original := range uploads {
-			if !isMatched[original] && slices.ContainsFunc(group, original.isReencryptedAs) {
+			if !isMatched[original] && slices.ContainsFunc(uploadsByID[original.id], isReplaced) {
 				// Only a committed version is re-encrypted.
 				kept, isMatched[original], original.failure, original.isReencrypted = original, true, "", true
 			}
@@ -63,7 +65,7 @@ func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.
 		// Of the versions with this content, the upload became the first that is not older than it. The time of a
 		// version can be from a slow clock, so the last one stands in.
 		if u.last.IsSalvageCopy && uint64(version.Version) <= point.LastID &&
-			findHeader(u.last.Summary, etagHeader) == version.FormatETag() &&
+			u.hasETag(version.FormatETag()) &&
 			writtenAt <= max(version.ModifiedAt, point.Time) && (original == nil || original.ModifiedAt < writtenAt) {
 			original = version
 		}
@@ -71,6 +73,23 @@ func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.
 	return slices.DeleteFunc(slices.Clone(indexed), func(version *model.Object) bool {
 		return !sharesBlobs(version, original)
 	})
+}
+
+// findRestoredCopy returns the version that the backup has of u in a salvage bucket, if u is the copy that the
+// salvage after another restore has made. The blobs of that version may have been collected since.
+func (u *upload) findRestoredCopy(salvagedVersions []*model.Object, point indexquery.RestorePoint) *model.Object {
+	for _, version := range salvagedVersions {
+		if u.last != nil && u.last.IsSalvageCopy && u.isSalvagedAs(version) &&
+			uint64(version.Version) <= point.LastID && version.FormatETag() == u.last.Summary.FormatETag() {
+			return version
+		}
+	}
+	return nil
+}
+
+// hasETag takes a salvaged copy. That of a multipart object has another ETag than the client's upload.
+func (u *upload) hasETag(etag string) bool {
+	return etag == findHeader(u.last.Summary, etagHeader) || etag == u.last.Summary.FormatETag()
 }
 
 // repeatReencryption repairs a version whose content was sealed again after the backup, and whose former blobs may

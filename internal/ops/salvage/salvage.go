@@ -241,8 +241,15 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
+	unmatchedVersions := slices.Clone(indexedVersions)
 	for _, found := range assembleUploads(s.addFragments(pieces, fragments), s.report.Lineage) {
 		if versions := found.listResealedVersions(indexedVersions, s.history.GetLastPoint()); len(versions) > 0 {
+			// Uploads with equal content match the same version, although each has become a separate one.
+			if others := found.listResealedVersions(unmatchedVersions, s.history.GetLastPoint()); len(others) > 0 {
+				versions = others
+			}
+			unmatchedVersions = slices.DeleteFunc(unmatchedVersions,
+				func(version *model.Object) bool { return slices.Contains(versions, version) })
 			for _, version := range versions {
 				s.repeatReencryption(ctx, found, bucket, version)
 			}
@@ -270,6 +277,10 @@ func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key
 	salvagedVersions, err := s.buckets.listVersions(ctx, destinationBucket, destinationKey)
 	if err != nil {
 		return false, err
+	}
+	if version := found.findRestoredCopy(salvagedVersions, s.history.GetLastPoint()); version != nil {
+		s.repeatReencryption(ctx, found, destinationBucket, version)
+		return false, nil
 	}
 	wasSalvaged, isWritten := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs), false
 	if !wasSalvaged {
