@@ -33,9 +33,9 @@ func TestNoDiskIsGivenUpBeforeTheRestoreIsFinished(t *testing.T) {
 	c.restoreBackup(backup)
 	c.Run("node", "retire", "data-4")
 	c.WaitForState("data-4", "retired")
-	require.NotContains(t, c.TryRun("status").Stdout, "safe to switch off")
 	c.Kill("data-4")
 	require.Contains(t, c.TryRun("node", "forget", "data-4").Stderr, "after `photostore finish-restore`")
+	require.NotContains(t, c.TryRun("status").Stdout, "safe to switch off")
 
 	c.Run("finish-restore")
 	c.Run("node", "forget", "data-4")

@@ -3,6 +3,7 @@ package salvage
 import (
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
@@ -32,4 +33,23 @@ func TestLaterBackupGetsTheBytesOfItsSalvagedCopiesFromAnotherRestore(t *testing
 	c.photos.RequireObject("video", video)
 	require.Equal(t, expected, c.describeVersions(versioned))
 	c.openBucket("salvaged-photos").RequireObject("left", []byte("left"))
+}
+
+func TestCopyBackLeavesNoPartsOfAnUploadThatWasCompletedAfterTheBackup(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	upload := c.createUpload("video")
+	upload.uploadPart(1, 100)
+	unfinished := c.createUpload("video")
+	backup := c.takeBackup()
+	video := upload.completeUpload(1)
+	for range 2 {
+		c.runDrill(backup)
+		c.photos.RequireObject("video", video)
+		listing, err := c.photos.Client.ListMultipartUploads(t.Context(),
+			&s3.ListMultipartUploadsInput{Bucket: &c.photos.Name})
+		require.NoError(t, err)
+		require.Len(t, listing.Uploads, 1)
+		require.Equal(t, unfinished.id, listing.Uploads[0].UploadId)
+		harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -158,10 +159,33 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 	if err != nil {
 		return err
 	}
+	for index, upload := range uploads {
+		if steps[index].outcome.IsCopied() {
+			if err := c.abortCompletedUpload(ctx, bucket, upload); err != nil {
+				return err
+			}
+		}
+	}
 	if err := c.reportSteps(name, bucket, steps); err != nil {
 		return err
 	}
 	return c.removeCopiedUploads(ctx, source, name, uploads, steps, receipts)
+}
+
+// abortCompletedUpload removes the multipart upload from which salvaged was assembled, if the backup has it as
+// unfinished. Its parts would outlast a DELETE of the object.
+func (c *copier) abortCompletedUpload(ctx context.Context, bucket *model.Bucket, salvaged *model.Object) error {
+	id, _ := strconv.ParseUint(findHeader(salvaged, uploadHeader), 10, 64) // It is zero without the header.
+	if id == 0 || id > c.lastRestoredID {
+		return nil
+	}
+	_, err := c.index.Commit(ctx, indexcmd.Command{AbortUpload: &indexcmd.UploadRef{
+		Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: salvaged.Key}, ID: model.UploadID(id),
+	}})
+	if code := model.CodeOf(err); code == model.CodeNoSuchUpload || code == model.CodeNoSuchBucket {
+		return nil
+	}
+	return err
 }
 
 func (c *copier) recreateBucket(ctx context.Context, template *model.Bucket) error {

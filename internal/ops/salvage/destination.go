@@ -6,6 +6,7 @@ import (
 	"mime"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 	writtenAtHeader   = metadataPrefix + "written-at"
 	overdueHeader     = metadataPrefix + "overdue"
 	etagHeader        = metadataPrefix + "etag"
+	uploadHeader      = metadataPrefix + "upload"
 	ifMatchHeader     = metadataPrefix + "if-match"
 	ifNoneMatchHeader = metadataPrefix + "if-none-match"
 	supersededHeader  = metadataPrefix + "superseded"
@@ -133,6 +135,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		}
 		headers = replaceHeaderPrefix(summary.Attributes.Headers, metadataPrefix, escapedPrefix)
 		addHeader(etagHeader, summary.FormatETag())
+		if u.last.Upload != 0 {
+			addHeader(uploadHeader, strconv.FormatUint(uint64(u.last.Upload), 10))
+		}
 		if summary.Attributes.IsPublic {
 			addHeader(aclHeader, publicACL)
 		}
