@@ -29,3 +29,4 @@ without a bound, because that state looks the same as intact disks with those no
 
 **Test.** `TestShortRollbackOfAllMembersIsNoticed`, `TestRolledBackFollowerDoesNotForkWhileDataNodesRun`,
 `TestMembersWithoutLeaderWaitForWitnesses`.
+`TestKnownBugRollbackIsUnnoticedWhileAllWitnessesAreDown` is expected to fail, and shows the remaining window.
