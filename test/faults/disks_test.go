@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -120,26 +119,15 @@ func (r *run) fillDisk(node string) func() {
 	}
 }
 
-// tamperWithSyncs attaches strace, which applies injection to every fsync and fdatasync of the node.
-func (r *run) tamperWithSyncs(node, injection string) (detach func()) {
-	tracer := harness.NewCommand(r.t, nil, "strace", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
-		"--inject=fsync,fdatasync:"+injection, "--attach="+strconv.Itoa(r.cluster.GetNode(node).PID))
-	require.NoError(r.t, tracer.Start())
-	return func() {
-		_ = tracer.Process.Signal(syscall.SIGTERM) // The tracer has exited if the node has.
-		_ = tracer.Wait()
-	}
-}
-
 func (r *run) delaySyncs(node string) func() {
-	return r.tamperWithSyncs(node, fmt.Sprintf("delay_enter=%dms", 10<<r.random.IntN(10)))
+	return r.cluster.TamperWithSyncs(node, fmt.Sprintf("delay_enter=%dms", 10<<r.random.IntN(10)))
 }
 
 // failSyncs requires that a metadata node stops by itself. The page cache keeps the unsynced writes, so
 // the history would not reveal a node that ignores the error.
 func (r *run) failSyncs(node string) func() {
 	logOffset := len(r.cluster.ReadLog(node))
-	detach := r.tamperWithSyncs(node, "error=EIO")
+	detach := r.cluster.TamperWithSyncs(node, "error=EIO")
 	return func() {
 		if r.cluster.GetNode(node).Role == harness.RoleMeta {
 			r.waitForExit(node)

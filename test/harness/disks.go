@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"syscall"
 
 	"github.com/stretchr/testify/require"
 )
@@ -137,4 +139,15 @@ func (c *Cluster) OverwriteBytes(location Location, content []byte) {
 	defer file.Close()
 	_, err = file.WriteAt(content, location.Offset)
 	require.NoError(c.t, err)
+}
+
+// TamperWithSyncs attaches strace, which applies injection to every fsync and fdatasync of the node.
+func (c *Cluster) TamperWithSyncs(name, injection string) (detach func()) {
+	tracer := NewCommand(c.t, nil, "strace", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
+		"--inject=fsync,fdatasync:"+injection, "--attach="+strconv.Itoa(c.GetNode(name).PID))
+	require.NoError(c.t, tracer.Start())
+	return func() {
+		_ = tracer.Process.Signal(syscall.SIGTERM) // The tracer has exited if the node has.
+		_ = tracer.Wait()
+	}
 }

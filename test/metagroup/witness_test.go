@@ -2,11 +2,13 @@ package metagroup
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -111,6 +113,29 @@ func TestDeleteIsNotAcknowledgedWithoutWitness(t *testing.T) {
 	cluster.Start(dataNames...)
 	cluster.WaitUntilSettled()
 	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+}
+
+func TestDeleteWaitsForSlowWitnesses(t *testing.T) {
+	harness.SkipWithoutPrograms(t)
+	const syncDelay = 1100 * time.Millisecond
+	cluster := startForkCluster(t, 1)
+	bucket := cluster.CreateBucket("photos")
+	for _, name := range cluster.ListNames(harness.RoleData) {
+		defer cluster.TamperWithSyncs(name, fmt.Sprintf("delay_enter=%dms", syncDelay.Milliseconds()))()
+	}
+	// The deletes are quick until the tracers have attached. Each of them must succeed.
+	slowCount := 0
+	harness.WaitUntil(t, func() error {
+		startedAt := time.Now()
+		require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
+		if time.Since(startedAt) >= syncDelay {
+			slowCount++
+		}
+		if slowCount < 3 {
+			return fmt.Errorf("%d deletes have waited for a slow sync, expected 3", slowCount)
+		}
+		return nil
+	})
 }
 
 // An admin command must work without data nodes, because it may be needed to bring them back.

@@ -29,14 +29,20 @@ const (
 	witnessCopyCount = 2
 	// witnessHedgeDelay is the wait after which a round calls one more node.
 	witnessHedgeDelay = 50 * time.Millisecond
-	// witnessTimeout bounds a round and each of its calls.
-	witnessTimeout = time.Second
+	// witnessTimeout bounds a round and each of its calls. A shorter bound would discard the answers of slow disks
+	// while the commits still wait for them.
+	witnessTimeout = commitTimeout
+	// optionalWitnessTimeout bounds the wait of the commands that are answered without a witness.
+	optionalWitnessTimeout = 2 * time.Second
 	// maxWitnessCallsPerNode keeps the rounds from waiting for a frozen node again and again.
 	maxWitnessCallsPerNode = 2
 	witnessLogInterval     = time.Minute
 )
 
-var errNoWitnessCandidate = errors.New("no further data node is up and answers")
+var (
+	errNoWitnessCandidate = errors.New("no further data node is up and answers")
+	errEnoughWitnesses    = errors.New("the round has the witnesses that the newest map requires")
+)
 
 // witnessWriter records each commit on the data nodes' disks before it is acknowledged (invariant I8). Metadata
 // disks that are rolled back then meet a witness of every acknowledged write, whichever processes have crashed.
@@ -99,12 +105,19 @@ func (w *witnessWriter) awaitRound(ctx context.Context, request *wire.CommitRequ
 	round := w.nextRound
 	w.mutex.Unlock()
 	wait.Notify(w.wakeups)
+	isRequired := slices.ContainsFunc(batch.Commands, isFromS3Client)
+	var timeout <-chan time.Time
+	if !isRequired {
+		timeout = time.After(optionalWitnessTimeout)
+	}
 	select {
 	case <-round.done:
-		if round.conflict == nil && slices.ContainsFunc(batch.Commands, isFromS3Client) {
+		if round.conflict == nil && isRequired {
 			return round.shortage
 		}
 		return round.conflict
+	case <-timeout:
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -210,6 +223,7 @@ type witnessRound struct {
 	state                      indexquery.State
 	candidates                 []string
 	inFlightCount, storedCount int
+	requiredCount              int
 	lastErr                    error
 }
 
@@ -221,13 +235,14 @@ func (r *witnessRound) run(ctx context.Context) {
 	if r.state.Format < model.Format4 || placementMap == nil {
 		return
 	}
+	r.requiredCount = countRequiredCopies(placementMap)
 	err := errNoWitnessCandidate
 	if r.candidates = w.listCandidates(placementMap); len(r.candidates) > 0 {
 		roundCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
 		defer cancel()
 		_, err = w.runner.Run(roundCtx, r)
 	}
-	requiredCount := countRequiredCopies(placementMap)
+	requiredCount := r.updateRequiredCount()
 	if r.conflict = cmp.Or(r.conflict, ctx.Err()); r.conflict == nil && r.storedCount < requiredCount {
 		r.shortage = fmt.Errorf("%d data nodes stored the witness of the commit, expected %d: %w",
 			r.storedCount, requiredCount, cmp.Or(r.lastErr, err, errNoWitnessCandidate))
@@ -235,7 +250,18 @@ func (r *witnessRound) run(ctx context.Context) {
 	}
 }
 
+// updateRequiredCount follows the map, because the nodes for which the round waits may be declared down meanwhile.
+func (r *witnessRound) updateRequiredCount() int {
+	if placementMap := r.writer.node.index.GetMap(); placementMap != nil {
+		r.requiredCount = countRequiredCopies(placementMap)
+	}
+	return r.requiredCount
+}
+
 func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], isLate bool) (time.Duration, error) {
+	if isLate && r.storedCount >= r.updateRequiredCount() {
+		return 0, errEnoughWitnesses
+	}
 	for ; len(r.candidates) > 0 && (isLate || r.inFlightCount+r.storedCount < witnessFanout); isLate = false {
 		address := r.candidates[0]
 		r.candidates, r.inFlightCount = r.candidates[1:], r.inFlightCount+1
