@@ -71,8 +71,7 @@ func (s *service) serveRequest(holdFactor float64) {
 	batch := s.nextBatch
 	s.nextBatchSize++
 	if !s.isBatchRunning {
-		s.isBatchRunning = true
-		go s.runBatches()
+		go s.runBatches(s.takeNextBatch())
 	}
 	s.mutex.Unlock()
 	<-batch
@@ -80,18 +79,25 @@ func (s *service) serveRequest(holdFactor float64) {
 	s.waitForStallEnd()
 }
 
-func (s *service) runBatches() {
-	for {
-		s.mutex.Lock()
-		batch, size := s.nextBatch, s.nextBatchSize
-		s.nextBatch, s.nextBatchSize, s.isBatchRunning = make(chan struct{}), 0, size > 0
-		s.mutex.Unlock()
-		if size == 0 {
-			return
-		}
+// takeNextBatch requires the mutex.
+func (s *service) takeNextBatch() (batch chan struct{}, size int) {
+	batch, size = s.nextBatch, s.nextBatchSize
+	s.nextBatch, s.nextBatchSize, s.isBatchRunning = make(chan struct{}), 0, size > 0
+	return batch, size
+}
+
+// runBatches orders the events of one instant, so that batch sizes do not depend on goroutine scheduling:
+// first all other events, then the start of the next batch, then the completion of the finished one.
+func (s *service) runBatches(batch chan struct{}, size int) {
+	for size > 0 {
 		time.Sleep(s.batchTime + time.Duration(size)*s.itemTime)
 		s.waitForStallEnd()
-		close(batch)
+		synctest.Wait()
+		finished := batch
+		s.mutex.Lock()
+		batch, size = s.takeNextBatch()
+		s.mutex.Unlock()
+		close(finished)
 	}
 }
 
@@ -109,6 +115,8 @@ func (s *service) measureCapacity() float64 {
 				count.Add(1)
 			}
 		})
+		// Client 0 must start the first batch in every run.
+		synctest.Wait()
 	}
 	clients.Wait()
 	return float64(count.Load()) / duration.Seconds()
@@ -220,19 +228,25 @@ func checkRandomServices(t *testing.T, check func(t *testing.T, traffic *load, c
 	}
 }
 
+// sendOverload offers factor times capacity until end, and then less than capacity. The overload is
+// several seconds old at start.
+func (l *load) sendOverload(capacity float64) (factor float64, start, end time.Time) {
+	factor = []float64{1.1, 1.5, 2, 5}[l.random.IntN(4)]
+	l.sendRequests(factor*capacity, 3*time.Second+2*l.service.holdTime, 1)
+	if l.random.IntN(2) == 0 {
+		l.service.stallFor(3 * time.Second)
+		l.sendRequests(factor*capacity, 4*time.Second+2*l.service.holdTime, 1)
+	}
+	start = time.Now()
+	l.sendRequests(factor*capacity, 6*time.Second, 1)
+	end = time.Now()
+	l.sendRequests(0.8*capacity, 4*time.Second, 1)
+	return factor, start, end
+}
+
 func TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause(t *testing.T) {
 	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
-		factor := []float64{1.1, 1.5, 2, 5}[traffic.random.IntN(4)]
-		traffic.sendRequests(factor*capacity, 3*time.Second+2*traffic.service.holdTime, 1)
-		if traffic.random.IntN(2) == 0 {
-			traffic.service.stallFor(3 * time.Second)
-			traffic.sendRequests(factor*capacity, 4*time.Second+2*traffic.service.holdTime, 1)
-		}
-		start := time.Now()
-		traffic.sendRequests(factor*capacity, 6*time.Second, 1)
-		end := time.Now()
-		traffic.sendRequests(0.8*capacity, 4*time.Second, 1)
-
+		factor, start, end := traffic.sendOverload(capacity)
 		during := traffic.summarizeOutcomes(start, end)
 		assert.GreaterOrEqual(t, during.admittedPerSecond, 0.9*capacity, "at %g times the capacity", factor)
 		assert.LessOrEqual(t, during.p99Wait, traffic.service.getWaitLimit(), "at %g times the capacity", factor)

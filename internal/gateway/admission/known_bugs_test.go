@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -75,5 +76,23 @@ func TestKnownBugSaturatedGateRefusesAnOverloadLate(t *testing.T) {
 	if median := waits[len(waits)/2]; median > stallTimeout {
 		violation = fmt.Errorf("the median refusal came after %s, expected at most %s", median, stallTimeout)
 	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The arrivals at 1.1 times the capacity happen to need no refusal for overloadInterval. The gate then
+// lets the backlog grow for stallTimeout before it refuses again.
+func TestKnownBugGateEndsASmallOverloadTooEarly(t *testing.T) {
+	// Seed 14 of TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause, which measures a capacity of 1,521/s.
+	const seed, capacity = 14, 1520.5
+	var violation error
+	synctest.Test(t, func(*testing.T) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		traffic := &load{service: newRandomService(random), name: "key", random: random}
+		_, start, end := traffic.sendOverload(capacity)
+		if wait, limit := traffic.summarizeOutcomes(start, end).p99Wait, traffic.service.getWaitLimit(); wait > limit {
+			violation = fmt.Errorf("the p99 wait during the overload was %s, expected at most %s", wait, limit)
+		}
+		time.Sleep(2 * overloadInterval)
+	})
 	knownbug.ExpectFailure(t, violation)
 }
