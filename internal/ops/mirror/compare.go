@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"mime"
 	"net/http"
@@ -62,11 +64,25 @@ func (d *destination) headObject(ctx context.Context, target location) (http.Hea
 		}
 	}
 	if getStatus(err) == http.StatusNotFound {
-		return nil, nil
+		return nil, d.confirmAbsence(ctx, target)
 	} else if err != nil {
 		return nil, err
 	}
 	return awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header, nil
+}
+
+// confirmAbsence fails unless an S3 error code says that target does not exist. The response to a HEAD has no
+// error code, and a proxy without a route to the store also answers 404.
+func (d *destination) confirmAbsence(ctx context.Context, target location) error {
+	output, err := d.client.GetObject(ctx,
+		&s3.GetObjectInput{Bucket: &target.bucket, Key: &target.key, Range: new("bytes=0-0")})
+	if err == nil {
+		return errors.Join(errors.New("GetObject found an object for which HeadObject returned 404"), output.Body.Close())
+	}
+	if code := model.Code(getErrorCode(err)); code == model.CodeNoSuchKey || code == model.CodeNoSuchBucket {
+		return nil
+	}
+	return fmt.Errorf("confirm the 404 of HeadObject: %w", err)
 }
 
 func (d *destination) compareObject(

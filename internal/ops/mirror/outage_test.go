@@ -52,6 +52,10 @@ type mockSites struct {
 	// logReadInterval, unless zero, replaces logReadDuration. beforePut may be nil. Both are constant.
 	logReadInterval time.Duration
 	beforePut       func()
+	// editResolution, unless nil, runs under mutex for each lookup of an object that exists.
+	editResolution func(*metaclient.Resolution)
+	// interceptRequest, unless nil, runs under mutex and reports whether it has written the response.
+	interceptRequest func(http.ResponseWriter, *http.Request) bool
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -84,6 +88,9 @@ func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.Version
 	if content, exists := s.source[key]; exists {
 		resolution.Object = &model.Object{
 			Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content)), ModifiedAt: s.changeTimes[key],
+		}
+		if s.editResolution != nil {
+			s.editResolution(&resolution)
 		}
 	}
 	return resolution, nil
@@ -133,6 +140,7 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	switch {
 	case s.isUnreachable, s.failsObjectRequests && isObject:
 		return nil, errors.New("connection refused")
+	case s.interceptRequest != nil && s.interceptRequest(response, request):
 	case !isObject && request.Method == http.MethodPut:
 		s.destination = map[string]string{}
 	case s.destination == nil:
@@ -140,6 +148,12 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 		fmt.Fprint(response, "<Error><Code>NoSuchBucket</Code></Error>")
 	case !isObject:
 		fmt.Fprint(response, "<ListBucketResult/>")
+	case request.Method == http.MethodGet && request.URL.Query().Get("x-id") == "GetObject":
+		if !exists {
+			response.WriteHeader(http.StatusNotFound)
+			content = "<Error><Code>NoSuchKey</Code></Error>"
+		}
+		fmt.Fprint(response, content)
 	case request.Method == http.MethodGet:
 		response.WriteHeader(http.StatusNotImplemented)
 	case request.Method == http.MethodHead && !exists:
