@@ -115,14 +115,11 @@ func findOldestCreation(sources map[string]*model.Bucket) int64 {
 // recordBuckets notes a bucket that was created again, and a change to the effect of its objects' ACLs.
 func (m *mirror) recordBuckets(s *state, u *update, sources map[string]*model.Bucket) {
 	for name, source := range sources {
-		if m.ignoresACLs(source) != s.Buckets[name].IgnoresACLs {
-			s.restartScan(u, name, s.FollowedAt)
-		}
+		s.recordACLSetting(u, name, m.ignoresACLs(source))
 		s.editBucket(name, func(bucket *bucketState) {
 			if !slices.Contains(bucket.IDs, source.ID) {
 				bucket.IDs = append(slices.Clip(bucket.IDs), source.ID)
 			}
-			bucket.IgnoresACLs = m.ignoresACLs(source)
 		})
 	}
 }

@@ -72,6 +72,15 @@ func (s *state) restartScan(u *update, name string, changedAfter int64) {
 	})
 }
 
+// recordACLSetting restarts the scan of a bucket if ignoresACLs differs from the stored value. A worker stores
+// the value that it uses before it writes, so a scan follows every copy that was made with another one.
+func (s *state) recordACLSetting(u *update, name string, ignoresACLs bool) {
+	if ignoresACLs != s.Buckets[name].IgnoresACLs {
+		s.restartScan(u, name, s.FollowedAt)
+		s.editBucket(name, func(bucket *bucketState) { bucket.IgnoresACLs = ignoresACLs })
+	}
+}
+
 // hasUnfinishedScan reports whether a scan has keys left to list or to compare.
 func (s *state) hasUnfinishedScan(counts counters) bool {
 	return counts.TaskCounts[laneScan] > 0 || s.isScanning()

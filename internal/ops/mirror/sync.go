@@ -192,8 +192,16 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil
 	case exists:
-		object := *resolution.Object
-		object.Attributes.IsPublic = object.Attributes.IsPublic && !s.ignoresACLs(resolution.Bucket)
+		object, ignoresACLs := *resolution.Object, s.ignoresACLs(resolution.Bucket)
+		if object.Attributes.IsPublic && ignoresACLs != stored.Buckets[s.name.Bucket].IgnoresACLs {
+			err := s.queue.updateState(func(edited *state, u *update) {
+				edited.recordACLSetting(u, s.name.Bucket, ignoresACLs)
+			})
+			if err != nil {
+				return 0, err
+			}
+		}
+		object.Attributes.IsPublic = object.Attributes.IsPublic && !ignoresACLs
 		return s.syncObject(ctx, &object, isHolding)
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
