@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"photostore/internal/base/codec"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -87,10 +90,15 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if err = errors.Join(err, reportErr); err != nil {
 		return false, err
 	}
-	if previous.object.Key != "" {
-		if report.CurrentAt <= previous.readAt || report.FailedCount+report.RecheckCount > 0 {
-			return false, nil
-		}
+	if previous.object.Key != "" && report.CurrentAt <= previous.readAt {
+		return false, nil
+	}
+	// The absence of a failed key shows no loss.
+	candidates, err := m.queue.removeFailedObjects(source.Name, []indexquery.ListedObject{previous.object})
+	if err != nil {
+		return false, err
+	}
+	if previous.object.Key != "" && len(candidates) > 0 {
 		if isLost, err = m.isSampleMissing(ctx, source, &previous.object); err != nil {
 			return false, err
 		}
@@ -101,13 +109,16 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if err != nil {
 		return isLost, err
 	}
+	if candidates, err = m.queue.removeFailedObjects(source.Name, result.Objects.Objects); err != nil {
+		return isLost, err
+	}
 	*previous = sample{readAt: time.Now().UnixMilli()}
 	if result.Objects.IsTruncated {
 		previous.nextKey = result.Objects.NextKey
 	}
 	// A recent object may have been copied after the loss.
-	if len(result.Objects.Objects) > 0 {
-		previous.object = slices.MinFunc(result.Objects.Objects,
+	if len(candidates) > 0 {
+		previous.object = slices.MinFunc(candidates,
 			func(a, b indexquery.ListedObject) int { return cmp.Compare(a.ModifiedAt, b.ModifiedAt) })
 	}
 	return isLost, nil
@@ -125,4 +136,27 @@ func (m *mirror) isSampleMissing(
 	current := resolution.Object
 	return err == nil && current != nil && current.Version == listed.Version &&
 		current.ModifiedAt == listed.ModifiedAt, err
+}
+
+// removeFailedObjects returns those objects of a source bucket that have no task in laneRetries.
+func (q *queue) removeFailedObjects(
+	bucket string, objects []indexquery.ListedObject,
+) ([]indexquery.ListedObject, error) {
+	rows, err := q.database.NewIter(
+		&pebble.IterOptions{LowerBound: []byte{byte(laneRetries)}, UpperBound: []byte{byte(laneRetries + 1)}})
+	if err != nil {
+		return nil, err
+	}
+	remaining := map[objectName]bool{}
+	for _, object := range objects {
+		remaining[objectName{Bucket: bucket, Key: object.Key}] = true
+	}
+	for hasRow := rows.First(); hasRow && err == nil; hasRow = rows.Next() {
+		var failed task
+		err = codec.Unmarshal(rows.Value(), &failed)
+		delete(remaining, failed.Name)
+	}
+	return slices.DeleteFunc(objects, func(object indexquery.ListedObject) bool {
+		return !remaining[objectName{Bucket: bucket, Key: object.Key}]
+	}), errors.Join(err, rows.Close())
 }

@@ -1,0 +1,142 @@
+package mirror
+
+import (
+	"crypto/md5"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/test/knownbug"
+)
+
+func respondNotFound(writer http.ResponseWriter, _ *http.Request) bool {
+	writer.WriteHeader(http.StatusNotFound)
+	return true
+}
+
+func TestNotFoundFromAProxyDoesNotDropADelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, time.Second)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		s.runLocked(func() { s.interceptRequest = respondNotFound })
+		s.changeAndWait("photo", "")
+		s.runLocked(func() { s.interceptRequest = nil })
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Empty(t, s.destination) })
+	})
+}
+
+func TestACLSettingThatOnlyAWorkerHasReadIsCorrected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		var sentACLs []string
+		s.runLocked(func() {
+			s.editResolution = func(resolution *metaclient.Resolution) {
+				resolution.Object.Attributes.IsPublic = true
+				if len(sentACLs) == 0 {
+					bucket := *mockSourceBucket
+					bucket.Documents = map[model.DocumentKind][]byte{
+						model.DocumentOwnership: []byte(model.BucketOwnerEnforced),
+					}
+					resolution.Bucket = &bucket
+				}
+			}
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				if request.Method == http.MethodPut {
+					sentACLs = append(sentACLs, request.Header.Get("X-Amz-Acl"))
+				}
+				isACLRequest := request.URL.Query().Has("acl")
+				if isACLRequest && request.Method == http.MethodGet {
+					fmt.Fprint(writer, "<AccessControlPolicy/>")
+				}
+				return isACLRequest
+			}
+		})
+		s.changeAndWait("photo", "content")
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Contains(t, sentACLs, "public-read") })
+	})
+}
+
+// buildMD5Collision returns two contents above maxUncomparedSize that start with a published collision.
+func buildMD5Collision(t *testing.T) (first, second string) {
+	first = "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak" +
+		"\x80" + strings.Repeat("\x00", 47) + "\x40\x02" + strings.Repeat("\x00", 6+maxUncomparedSize)
+	second = strings.Replace(first, "4hAc", "4hEc", 1)
+	require.Equal(t, md5.Sum([]byte(first)), md5.Sum([]byte(second)))
+	return first, second
+}
+
+func TestOverwriteWithAnEqualMD5IsCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		first, second := buildMD5Collision(t)
+		s.changeAndWait("photo", first)
+		s.changeAndWait("photo", second)
+		s.runLocked(func() { require.Equal(t, second[:32], s.destination["photo"][:32]) })
+	})
+}
+
+func TestKnownBugScanMissesAnOverwriteWithAnEqualMD5(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		first, second := buildMD5Collision(t)
+		s.changeAndWait("photo", first)
+		s.runLocked(func() { s.source["photo"] = second })
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
+		time.Sleep(time.Minute)
+		s.runLocked(func() {
+			if s.destination["photo"] != second {
+				violation = fmt.Errorf("the copy starts with %.32q, expected %.32q", s.destination["photo"], second)
+			}
+		})
+	})
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestEmptiedDestinationIsNoticedDespiteAFailedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				return request.Method == http.MethodPut && request.URL.Path == "/photos/failed" &&
+					respondNotFound(writer, request)
+			}
+		})
+		s.changeSource("failed", "content")
+		s.changeAndWait("photo", "content")
+		time.Sleep(logReadDuration)
+		stored, _ := m.queue.getState()
+		require.Equal(t, 1, stored.Buckets["photos"].Scan.Number, "the failed key has started a scan")
+		s.runLocked(func() { clear(s.destination) })
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { require.Contains(t, s.destination, "photo") })
+	})
+}
+
+func TestEmptiedDestinationIsNoticedDespiteARecheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		require.NoError(t, m.queue.updateTasks(func(u *update) {
+			u.addTask(laneRechecks, time.Hour, task{Name: objectName{Bucket: "photos", Key: "other"}})
+		}))
+		s.runLocked(func() { clear(s.destination) })
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { require.Contains(t, s.destination, "photo") })
+	})
+}
