@@ -16,6 +16,9 @@ func reduceSpaces(value string) string {
 	return value
 }
 
+// reduceTrimmedSpaces is the form of the Go SDK for a value that starts or ends with a space outside ASCII.
+func reduceTrimmedSpaces(value string) string { return reduceSpaces(strings.TrimSpace(value)) }
+
 // reduceWhitespace is the form of botocore and the JavaScript SDKs, which take a tab for a space.
 func reduceWhitespace(value string) string { return strings.Join(strings.Fields(value), " ") }
 

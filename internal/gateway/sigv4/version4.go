@@ -96,7 +96,7 @@ func (k *signingKey) matchesAnyHeaderForm(
 	}
 	for _, values := range request.Header {
 		if slices.ContainsFunc(values, hasSeveralForms) {
-			return slices.ContainsFunc([]headerForm{reduceWhitespace, reduceLatin1Whitespace},
+			return slices.ContainsFunc([]headerForm{reduceWhitespace, reduceLatin1Whitespace, reduceTrimmedSpaces},
 				func(form headerForm) bool {
 					canonical.form = form
 					return k.matchesCanonicalRequest(request, signature, canonical)
