@@ -30,6 +30,8 @@ const (
 	maxConcurrentParts = 4
 	// completionTimeout allows for a store that assembles the parts before it answers.
 	completionTimeout = 15 * time.Minute
+	// maxTagHeaderSize is half of the 8 KiB that S3 allows for the headers of a PUT.
+	maxTagHeaderSize = 4 << 10
 )
 
 // sourceContent is the body of a source object.
@@ -89,9 +91,14 @@ func encodeTags(tags []types.Tag) string {
 	return strings.ReplaceAll(values.Encode(), "+", "%20")
 }
 
+// hasOversizedTags reports whether the tags of object need a request of their own.
+func hasOversizedTags(object *model.Object) bool {
+	return len(encodeTags(convertTags(object))) > maxTagHeaderSize
+}
+
 func buildUploadHeader(object *model.Object) http.Header {
 	header := buildHeader(object)
-	if len(object.Attributes.Tags) > 0 {
+	if len(object.Attributes.Tags) > 0 && !hasOversizedTags(object) {
 		header.Set("X-Amz-Tagging", encodeTags(convertTags(object)))
 	}
 	if object.Attributes.IsPublic {
@@ -110,6 +117,13 @@ func withAttributes(object *model.Object) func(*s3.Options) {
 }
 
 func (d *destination) putObject(ctx context.Context, target location, content sourceContent) error {
+	if err := d.uploadContent(ctx, target, content); err != nil || !hasOversizedTags(content.object) {
+		return err
+	}
+	return d.updateObject(ctx, target, content.object, difference{inTags: true})
+}
+
+func (d *destination) uploadContent(ctx context.Context, target location, content sourceContent) error {
 	object := content.object
 	if object.PartCount > 0 {
 		return d.putMultipartObject(ctx, target, content)

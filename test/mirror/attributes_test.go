@@ -1,0 +1,34 @@
+package mirror
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnicodeSpacesAndLongTagsAreMirrored(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket := s.source.CreateVersionedBucket("photos")
+	const caption = "\u3000山田\u3000太郎"
+	_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: new("spaces"), Body: strings.NewReader("hello"),
+		Metadata: map[string]string{"caption": caption}, ContentDisposition: new(caption),
+	})
+	require.NoError(t, err)
+
+	bucket.PutRandomObject("tags", 10)
+	var tags []types.Tag
+	for index := range 10 {
+		tags = append(tags,
+			types.Tag{Key: new(fmt.Sprint(index, strings.Repeat("字", 127))), Value: new(strings.Repeat("字", 256))})
+	}
+	_, err = bucket.Client.PutObjectTagging(t.Context(),
+		&s3.PutObjectTaggingInput{Bucket: &bucket.Name, Key: new("tags"), Tagging: &types.Tagging{TagSet: tags}})
+	require.NoError(t, err)
+	s.startMirror("photos")
+	s.requireConvergence("photos")
+}
