@@ -29,7 +29,8 @@ func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
 			command := &batch.Commands[index]
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
-				keepsContent := command.UpdateObject != nil || command.RewriteObject != nil || command.ReplaceBlobs != nil
+				keepsContent := command.UpdateObject != nil || command.RewriteObject != nil ||
+					command.ReplaceBlobs != nil
 				keys = append(keys, ChangedKey{key, isPlainDelete, keepsContent})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
 				keys = append(keys, ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target, KeepsContent: true})

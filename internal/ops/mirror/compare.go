@@ -79,7 +79,8 @@ func (d *destination) confirmAbsence(ctx context.Context, target location) error
 	output, err := d.client.GetObject(ctx,
 		&s3.GetObjectInput{Bucket: &target.bucket, Key: &target.key, Range: new("bytes=0-0")})
 	if err == nil {
-		return errors.Join(errors.New("GetObject found an object for which HeadObject returned 404"), output.Body.Close())
+		defer output.Body.Close()
+		return errors.New("GetObject found an object for which HeadObject returned 404")
 	}
 	if code := model.Code(getErrorCode(err)); code == model.CodeNoSuchKey || code == model.CodeNoSuchBucket {
 		return nil
