@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,11 @@ func TestCopyBackLeavesNoPartsOfAnUploadThatWasCompletedAfterTheBackup(t *testin
 		require.Equal(t, unfinished.id, listing.Uploads[0].UploadId)
 		harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
 	}
+}
+
+func TestErasureCheckAsksForTheBackupsAfterTheFirstOneWasRestored(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.runDrill(c.takeBackup())
+	result := c.TryRun("check-erased", "--before", time.Now().UTC().Format(time.RFC3339))
+	require.Contains(t, result.Stdout+result.Stderr, "--no-backups")
 }

@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -40,7 +41,10 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 		}
 	}
 	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
-	if err == nil && result.Settings.LastBackupAt != 0 && len(c.BackupDirectories) == 0 && !c.HasNoBackups {
+	// A first backup is recorded after its checkpoint, so an index that is restored from it has no LastBackupAt.
+	hasBackup := err == nil &&
+		(result.Settings.LastBackupAt != 0 || result.Settings.RestoreKind != model.RestoreUnknown)
+	if hasBackup && len(c.BackupDirectories) == 0 && !c.HasNoBackups {
 		holders = append(holders, Holder{
 			Kind:   KindBackup,
 			Reason: "backups have been taken; give their directories with --backups, or --no-backups if none is left",
