@@ -34,3 +34,6 @@ that leaves none behind. Before it hides a key, the undo reads that row, and a l
 a third of the keys to hide are `unknown`. An expired marker counts with its own time, so lifecycle rules do not affect an undo to a later one.
 
 **Rejected:** looking for a marker at the upload costs a disk read in the serial apply path for every new key, and misses a history that was removed before the upload.
+
+The independent test of the recovery tools found that a key was not named if its version of that time was removed and nothing followed: it needed no change, so nothing was checked.
+Such keys now get the same two checks (`TestUndoNamesAKeyWhoseRemovedVersionHasNoSuccessor`). **Cost:** two lookups for each unchanged key, and a key whose later upload was deleted by its ID is `unknown` too.

@@ -173,3 +173,31 @@ func TestRerunOfAnUndoIsReversedWhole(t *testing.T) {
 	runUndo(t, c, report.ReversalTime, "photos")
 	require.Equal(t, expected, readContents(t, photos, keys))
 }
+
+func TestUndoNamesAKeyWhoseRemovedVersionHasNoSuccessor(t *testing.T) {
+	c := startSmallCluster(t)
+	for name, operations := range map[string][]string{
+		"object-above-object": {"PUT", "PUT"},
+		"marker-above-object": {"PUT", "DELETE"},
+		"object-above-marker": {"PUT", "DELETE", "PUT"},
+	} {
+		photos := c.CreateVersionedBucket(name)
+		var newestID *string
+		for _, operation := range operations {
+			if operation == "PUT" {
+				photos.PutRandomObject("photo", 10)
+				newestID = harness.ListVersions(t, photos)[0].VersionId
+				continue
+			}
+			marker, err := photos.Client.DeleteObject(t.Context(),
+				&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo")})
+			require.NoError(t, err)
+			newestID = marker.VersionId
+		}
+		photos.PutRandomObject("unchanged", 10)
+		target := markTime()
+		removeVersions(t, photos, newestID)
+		require.EqualValues(t, 1, runUndo(t, c, target, name)[undo.ActionUnknown], name)
+		require.Zero(t, runUndo(t, c, markTime(), name)[undo.ActionUnknown], name)
+	}
+}

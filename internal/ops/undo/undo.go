@@ -102,7 +102,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			planned.action = ActionSkip
 		}
 		changes = append(changes, &planned)
-		if planned.isCommitted() && planned.source != nil {
+		if planned.source != nil && (planned.isCommitted() || (planned.action == "" && !u.UndoesOnlyDeletes)) {
 			uncertain = append(uncertain, &planned)
 		}
 		if planned.newest.Origin.UndoTarget == u.Time.UnixMilli() {
@@ -110,10 +110,10 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		}
 	}
 	err := u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
-		if isApplied {
-			planned.action = ""
-		} else if planned.sourcePromotedAt > u.Time.UnixMilli() && !u.UndoesOnlyDeletes {
+		if planned.sourcePromotedAt > u.Time.UnixMilli() && !u.UndoesOnlyDeletes {
 			planned.action = ActionUnknown // The removed version that hid the source may be the one of that time.
+		} else if isApplied {
+			planned.action = ""
 		}
 	})
 	if err == nil {
@@ -142,7 +142,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	return nil
 }
 
-// checkHiddenKeys replaces ActionHide by ActionUnknown for each key that may have had an object at u.Time
+// checkHiddenKeys sets ActionUnknown for each key that would be or stay hidden, and may have had an object at u.Time
 // of which no remaining version has a record.
 func (u *undoer) checkHiddenKeys(ctx context.Context, changes []*change) error {
 	var (
@@ -150,7 +150,8 @@ func (u *undoer) checkHiddenKeys(ctx context.Context, changes []*change) error {
 		query  indexquery.Query
 	)
 	for _, planned := range changes {
-		if planned.action == ActionHide {
+		staysHidden := planned.action == "" && planned.source == nil && !u.UndoesOnlyDeletes
+		if planned.action == ActionHide || staysHidden {
 			hidden = append(hidden, planned)
 			target := indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: planned.newest.Key}
 			query.RemovedDeletes = append(query.RemovedDeletes, target)
