@@ -8,7 +8,7 @@
 
 **Fix.** `backup` and `backup --follow` create the first key before they copy, if the cluster has none.
 
-**Cost.** One commit, once. `--allow-stale` commits nothing, and format 1 has no data keys, so such a backup can still lack the key.
+**Cost.** One commit, once. `--allow-stale` commits nothing, and format 1 has no data keys, so such a backup can still lack the key (open: `TestKnownBugStaleBackupBeforeTheFirstUploadLacksItsDataKey`).
 
 **Test.** `TestBackupBeforeTheFirstUploadHoldsItsDataKey` in `test/metagroup`. It replaces an expected failure that recorded a backup's time in the state machine without running a backup.
 `TestKeysUnderAMissingSecretStayUntilItReturns` needs a backup without any key, and now takes it with `--allow-stale`. Its assertions are unchanged.

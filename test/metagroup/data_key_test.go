@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 func TestRotatedDataKeySealsOnlyOnceABackupHoldsIt(t *testing.T) {
@@ -74,4 +75,26 @@ func TestBackupBeforeTheFirstUploadHoldsItsDataKey(t *testing.T) {
 		require.Len(t, result.DataKeys, 1)
 		require.LessOrEqual(t, result.DataKeys[0].CreatedAt, settings.LastBackupAt, "isArchive: %v", isArchive)
 	}
+}
+
+func TestKnownBugStaleBackupBeforeTheFirstUploadLacksItsDataKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 16,
+	})
+	client := cluster.ConnectMetadata()
+	countDataKeys := func() int {
+		result, _, err := client.Query(t.Context(), indexquery.Query{DataKeys: true})
+		require.NoError(t, err)
+		return len(result.DataKeys)
+	}
+	photos := cluster.CreateBucket("photos")
+	cluster.Run("backup", "--allow-stale", filepath.Join(t.TempDir(), "backup"))
+	keyCountAtBackup := countDataKeys()
+	photos.PutRandomObject("first", 100)
+	var violation error
+	if countDataKeys() > keyCountAtBackup {
+		violation = errors.New("the first upload is sealed with a data key that the only backup does not hold")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
