@@ -26,7 +26,8 @@ const (
 // Example: a connection starts at 0 ms, and its ClientHello arrives at 1 ms. The gateway is paused until
 // 3,000 ms, answers, and waits 2 ms for the request. The bound is 3 ms.
 type receiveTimer struct {
-	// emptyAt is an instant at which the socket had no unread byte. The table's scan raises it too.
+	// emptyAt is an instant at which the socket had no unread byte, or only a few that are read before the
+	// next sample. The table's scan raises it too.
 	emptyAt atomic.Int64
 	// sendingAt is the bound. It may be read from another goroutine.
 	sendingAt atomic.Int64
@@ -34,6 +35,8 @@ type receiveTimer struct {
 	isBetweenRequests        bool
 	receivedBytes, readBytes uint64
 	segmentCount             uint32
+	// mayHaveBacklog means that the receive window may have been full since the last sample without unread bytes.
+	mayHaveBacklog bool
 }
 
 // beginConnection takes a TCP_INFO that was read after now, and before the gateway has sent a byte.
@@ -53,6 +56,7 @@ func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (
 	t.receivedBytes, t.segmentCount = info.Bytes_received, info.Data_segs_in
 	if !t.hasUnreadBytes() {
 		t.emptyAt.Store(int64(now))
+		t.mayHaveBacklog = false
 		return info.State != unix.BPF_TCP_ESTABLISHED
 	}
 	waitEnd, lastArrival := uptime(t.emptyAt.Load()), now-time.Duration(info.Last_data_recv)*time.Millisecond
@@ -69,6 +73,10 @@ func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (
 		waitEnd = max(waitEnd, lastArrival)
 	}
 	t.sendingAt.Add(int64(max(0, waitEnd-waitStart)))
+	// With pipelining the socket is never empty, but the window had room for any byte beyond this sample.
+	if t.mayHaveBacklog = t.mayHaveBacklog || mayBeBlocked; !t.mayHaveBacklog {
+		t.emptyAt.Store(int64(now))
+	}
 	return true
 }
 

@@ -58,3 +58,20 @@ func TestPacedUploadIsTheClientsTime(t *testing.T) {
 		require.Equal(t, 3*time.Second, timer.getSendingAt(), "bursts of %d bytes", burstBytes)
 	}
 }
+
+func TestPipelinedRequestsAreDatedUnlessTheWindowWasFull(t *testing.T) {
+	// Every 200 ms the gateway finds two more segments, and never an empty socket.
+	dateLastRequest := func(firstSampleBytes uint64) uptime {
+		var timer receiveTimer
+		info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Bytes_received: firstSampleBytes}
+		for now := 200 * time.Millisecond; now <= 2*time.Second; now += 200 * time.Millisecond {
+			timer.isBetweenRequests = true
+			info.Bytes_received, info.Data_segs_in = info.Bytes_received+1000, info.Data_segs_in+2
+			require.True(t, timer.recordSample(now, now, &info))
+			timer.readBytes = info.Bytes_received
+		}
+		return timer.getSendingAt()
+	}
+	require.Equal(t, 1800*time.Millisecond, dateLastRequest(0))
+	require.Zero(t, dateLastRequest(1<<20), "the later requests may have waited for the receive window")
+}

@@ -14,6 +14,8 @@ const (
 	readMarkBytes    = 4 << 20
 )
 
+var lastConnectionID atomic.Uint64
+
 // requester is the client of one mutation. It implements metaclient.Requester.
 //
 // Sockets and proxies buffer megabytes, so the client may have finished sending long before the
@@ -34,6 +36,9 @@ type requester struct {
 // newRequester is called when the header of a request has been read, at startedAt.
 func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester {
 	s.pauses.recordProgress(startedAt)
+	if client.connectionID == 0 {
+		client.connectionID = lastConnectionID.Add(1)
+	}
 	var age time.Duration
 	if info, err := client.getTCPInfo(); err == nil {
 		age = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
@@ -66,7 +71,8 @@ func (r *requester) CheckConnected() error {
 func (r *requester) GetTiming() metaclient.RequestTiming {
 	origin := r.server.clock.origin
 	return metaclient.RequestTiming{
-		ArrivedAt:  origin.Add(r.arrivedAt),
-		DelayStart: origin.Add(max(r.socket.receive.getSendingAt(), uptime(r.sendingAt.Load()))),
+		ArrivedAt:    origin.Add(r.arrivedAt),
+		DelayStart:   origin.Add(max(r.socket.receive.getSendingAt(), uptime(r.sendingAt.Load()))),
+		ConnectionID: r.socket.connectionID,
 	}
 }

@@ -31,6 +31,8 @@ type clientSocket struct {
 	table      *socketTable
 	descriptor int
 	receive    receiveTimer
+	// connectionID is zero until the first mutation.
+	connectionID uint64
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
 	ctx            context.Context
 	cancelRequests context.CancelFunc

@@ -24,7 +24,8 @@ import (
 //     deadlines. One that arrived after the deadline of a command behind it waits for the next batch.
 //  4. A request that reached this client before the deadline is not a later one. If only such requests
 //     have changed the key, the command's log index moves past them. See ownWrites. Unlike the
-//     leader's records, that knowledge outlasts an election.
+//     leader's records, that knowledge outlasts an election. Nor is a request that precedes the command
+//     on its connection a later one, whenever it was read.
 //  5. After a final conflict, a PUT of several blobs asks to take effect before the request that overtook it.
 //
 // Example: PUT A arrives at 0 ms and its replicas stall. The client gives up at 500 ms, and its DELETE
@@ -108,6 +109,17 @@ type writeSpan struct {
 	lineage     model.Lineage
 	from, to    model.LogIndex
 	lastArrival time.Time
+	// lastOtherArrival is lastArrival without the requests of the connection that made the last change.
+	connectionID     uint64
+	lastOtherArrival time.Time
+}
+
+// getLastArrival may leave out the requests of connectionID, unless that is zero.
+func (s writeSpan) getLastArrival(connectionID uint64) time.Time {
+	if connectionID != 0 && connectionID == s.connectionID {
+		return s.lastOtherArrival
+	}
+	return s.lastArrival
 }
 
 // ownWrites has the last writeSpan of the keys that this client has changed recently. Without it, the
@@ -127,9 +139,11 @@ func getSpanKey(command *indexcmd.Command) (indexcmd.ObjectKey, bool) {
 func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.CommandResult, position logPosition) {
 	// A command without a key may have changed a bucket, so its arrival counts under the zero key.
 	arrivals := make(map[indexcmd.ObjectKey]time.Time, len(proposals))
+	commandCounts := make(map[indexcmd.ObjectKey]int, len(proposals))
 	for _, sent := range proposals {
 		key, _ := sent.command.GetObjectKey()
 		arrivals[key] = selectLater(arrivals[key], sent.timing.ArrivedAt)
+		commandCounts[key]++
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -140,17 +154,23 @@ func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.Comman
 		}
 		// The command's success shows that nothing else changed the key after its known index, or with a
 		// claim, no request that arrived after its cutoff.
-		lastArrival := selectLater(arrivals[key], arrivals[indexcmd.ObjectKey{}])
+		lastOtherArrival := arrivals[indexcmd.ObjectKey{}]
 		if sent.conflictReading != nil {
-			lastArrival = selectLater(lastArrival, sent.cutoff)
+			lastOtherArrival = selectLater(lastOtherArrival, sent.cutoff)
+		}
+		lastArrival := selectLater(arrivals[key], lastOtherArrival)
+		if commandCounts[key] > 1 {
+			lastOtherArrival = lastArrival
 		}
 		span := writeSpan{
 			lineage: position.lineage, from: sent.knownIndex, to: position.index, lastArrival: lastArrival,
+			connectionID: sent.timing.ConnectionID, lastOtherArrival: lastOtherArrival,
 		}
 		earlier, hasEarlier := w.findSpan(key)
 		if hasEarlier && earlier.lineage == span.lineage && earlier.to >= span.from {
 			span.from = min(span.from, earlier.from)
 			span.lastArrival = selectLater(span.lastArrival, earlier.lastArrival)
+			span.lastOtherArrival = selectLater(span.lastOtherArrival, earlier.getLastArrival(span.connectionID))
 		}
 		if w.current == nil || len(w.current) >= ownWritesPerGeneration {
 			w.previous, w.current = w.current, map[indexcmd.ObjectKey]writeSpan{}
@@ -182,7 +202,7 @@ func (w *ownWrites) skipEarlierRequests(delayed *Proposal, known logPosition) lo
 	defer w.mutex.Unlock()
 	span, hasSpan := w.findSpan(key)
 	isAdjacent := hasKey && hasSpan && span.lineage == known.lineage && span.from <= known.index
-	if isAdjacent && !span.lastArrival.After(delayed.getDeadline()) {
+	if isAdjacent && !span.getLastArrival(delayed.timing.ConnectionID).After(delayed.getDeadline()) {
 		known.index = max(known.index, span.to)
 	}
 	return known

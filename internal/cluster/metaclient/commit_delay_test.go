@@ -139,3 +139,36 @@ func TestCommandOfFullBatchIsSentAgainEvenIfDelayed(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, result.Version)
 }
+
+func TestDelayedCommandSkipsTheEarlierWritesOfItsConnection(t *testing.T) {
+	var writes ownWrites
+	recordBatch := func(knownIndex model.LogIndex, connectionIDs ...uint64) {
+		var batch []*Proposal
+		for _, connectionID := range connectionIDs {
+			written := newTimedProposal(1000, 0)
+			written.knownIndex, written.timing.ConnectionID = knownIndex, connectionID
+			batch = append(batch, written)
+		}
+		writes.recordBatch(batch, make([]indexcmd.CommandResult, len(batch)), logPosition{1, knownIndex + 10})
+	}
+	findIndex := func(connectionID uint64) model.LogIndex {
+		delayed := newTimedProposal(1000, 0)
+		delayed.timing.ConnectionID = connectionID
+		return writes.skipEarlierRequests(delayed, logPosition{1, 10}).index
+	}
+	recordBatch(10, 1)
+	recordBatch(20, 1)
+	require.EqualValues(t, 30, findIndex(1))
+	require.EqualValues(t, 10, findIndex(2))
+	recordBatch(30, 2)
+	recordBatch(40, 1)
+	require.EqualValues(t, 10, findIndex(1), "connection 2 wrote in between")
+
+	writes = ownWrites{}
+	recordBatch(10, 2, 1)
+	require.EqualValues(t, 10, findIndex(1), "connection 2 wrote in the same batch")
+
+	writes = ownWrites{}
+	recordBatch(10, 0)
+	require.EqualValues(t, 10, findIndex(0), "zero identifies no connection")
+}

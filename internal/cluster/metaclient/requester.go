@@ -26,6 +26,8 @@ type RequestTiming struct {
 	// of the request, or earlier if the gateway left its bytes unread.
 	DelayStart time.Time
 	Signing    Signing
+	// ConnectionID, unless zero, is shared by the requests of one connection, which are served in their order.
+	ConnectionID uint64
 }
 
 // NoRequester is the Requester of a command that no S3 client can abandon.
