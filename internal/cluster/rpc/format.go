@@ -2,10 +2,19 @@ package rpc
 
 import (
 	"net"
+	"strings"
 	"time"
 
 	"photostore/internal/cluster/model"
 )
+
+// upgradeAdvice ends the refusal of an outdated process. IsFormatRefusal of earlier releases depends on this text.
+const upgradeAdvice = ": upgrade photostore"
+
+// IsFormatRefusal reports whether err says that the cluster's format is newer than this process, which is permanent.
+func IsFormatRefusal(err error) bool {
+	return err != nil && strings.Contains(err.Error(), upgradeAdvice)
+}
 
 // OutdatedCall describes a call from a process that does not implement model.NewestFormat.
 type OutdatedCall struct {
@@ -17,6 +26,12 @@ type OutdatedCall struct {
 // that getFormat returns. It is called before Serve.
 func (s *Server) RequireFormat(getFormat func() model.Format) { s.getRequiredFormat = getFormat }
 
+// RestrictOutdatedCalls makes the server refuse an outdated process's call of method with the error of check, which
+// must not block. It is called before Serve.
+func (s *Server) RestrictOutdatedCalls(method string, check func() error) {
+	s.outdatedCallChecks[method] = check
+}
+
 // GetLastOutdatedCall returns the zero value if there was no such call.
 func (s *Server) GetLastOutdatedCall() OutdatedCall {
 	if call := s.lastOutdatedCall.Load(); call != nil {
@@ -25,16 +40,20 @@ func (s *Server) GetLastOutdatedCall() OutdatedCall {
 	return OutdatedCall{}
 }
 
-// checkPeerFormat records a call from an outdated process, and refuses it if RequireFormat says so.
-func (c *serverConnection) checkPeerFormat() error {
+// checkPeerFormat records a call from an outdated process, and refuses it if RequireFormat or
+// RestrictOutdatedCalls says so.
+func (c *serverConnection) checkPeerFormat(method []byte) error {
 	if c.peerFormat == model.NewestFormat {
 		return nil
 	}
 	c.server.lastOutdatedCall.Store(&OutdatedCall{Time: time.Now(), Peer: c.transport.RemoteAddr()})
 	if required := c.server.getRequiredFormat(); c.peerFormat < required {
 		return model.Errorf(model.CodeUnavailable,
-			"the cluster has format %d and this process implements format %d: upgrade photostore",
+			"the cluster has format %d and this process implements format %d"+upgradeAdvice,
 			required, c.peerFormat)
+	}
+	if check := c.server.outdatedCallChecks[string(method)]; check != nil {
+		return check()
 	}
 	return nil
 }

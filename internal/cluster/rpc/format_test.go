@@ -34,5 +34,6 @@ func TestOutdatedPeerIsRecordedAndRefusedOnceTheFormatIsRaised(t *testing.T) {
 		format.Store(int64(oldFormat + 1))
 		require.NoError(t, callEcho(current))
 		require.ErrorContains(t, callEcho(outdated), "upgrade photostore")
+		require.True(t, rpc.IsFormatRefusal(callEcho(outdated)))
 	}
 }

@@ -48,6 +48,8 @@ type Server struct {
 	onRefusal         func(method string, refusal error)
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
+	outdatedCallChecks map[string]func() error
+
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
 }
@@ -64,6 +66,8 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		getQueueTime:      func() time.Duration { return 0 },
 		getRequiredFormat: func() model.Format { return model.Format1 },
 		onRefusal:         func(string, error) {},
+
+		outdatedCallChecks: map[string]func() error{},
 	}
 	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) {
 		responder.Respond(nil, nil, nil)

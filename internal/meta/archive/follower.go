@@ -24,6 +24,7 @@ import (
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
 )
 
 const (
@@ -63,7 +64,8 @@ type follower struct {
 	verifier         verifier
 }
 
-// Follow keeps the archive current until ctx ends or its disk fails. It outlasts any failure of the cluster.
+// Follow keeps the archive current until ctx ends, its disk fails or the cluster's format is too new for it.
+// It outlasts any failure of the cluster.
 func Follow(ctx context.Context, config FollowConfig) error {
 	if _, err := os.Stat(filepath.Join(config.Directory, backupManifestName)); err == nil {
 		return fmt.Errorf("%s holds a single backup; give the archive a directory of its own", config.Directory)
@@ -148,6 +150,9 @@ func (f *follower) waitForState(ctx context.Context) (indexquery.State, error) {
 }
 
 func (f *follower) pauseAfterFailure(ctx context.Context, failure error) error {
+	if rpc.IsFormatRefusal(failure) {
+		return failure
+	}
 	if ctx.Err() == nil {
 		f.warnings.Do(func() { f.Logger.Warn("cannot read from the metadata nodes; retrying", "error", failure) })
 	}

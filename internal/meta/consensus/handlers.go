@@ -35,6 +35,14 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 	})
 
 	wire.MethodReadLog.Handle(server, n.handleReadLog)
+	// The leader keeps the format only for the processes that call it, and an archive calls little else.
+	server.RestrictOutdatedCalls(wire.MethodReadLog.Name, func() error {
+		if n.GetStatus().IsLeader {
+			return nil
+		}
+		return model.Errorf(model.CodeUnavailable,
+			"%s is not the leader, which alone serves the log to an older release", n.config.Name)
+	})
 
 	wire.MethodListMembers.Handle(server, withAdminTimeout(n.listConfirmedMembers))
 	wire.MethodRequestChecksum.Handle(server, withAdminTimeout(n.requestChecksum))
