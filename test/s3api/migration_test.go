@@ -72,3 +72,12 @@ func (c client) TestMigrationNamesWhatRcloneCannotCopy(t *testing.T) {
 	w.variables = append(w.variables, "SOURCE=old:missing-bucket")
 	require.Equal(t, 2, harness.RunCommand(t, w.newCommand("bash", "-c", switchCommands)).ExitCode)
 }
+
+func (c client) TestMigrationNamesADroppedChecksumField(t *testing.T) {
+	w, source := c.newWorkspace(), c.withNewBucket()
+	copyCommands, _ := w.prepareMigration(source.bucket)
+	source.send("PUT", "photo", "hello", "X-Amz-Meta-Md5chksum: XUFAKrxLKna5cZ2REBfFkg==").expectStatus(200)
+	result := harness.RunCommand(t, w.newCommand("bash", "-c", copyCommands))
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, `"photo": x-amz-meta-md5chksum is "" at the target`)
+}

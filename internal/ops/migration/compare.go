@@ -31,6 +31,14 @@ type content struct {
 	// isSettled means that a later change of the object gives its listed entry another time. A store may list
 	// whole seconds, and a change of metadata keeps the ETag.
 	isSettled bool
+	// modifiedAt is the listed time, in milliseconds since the Unix epoch.
+	modifiedAt int64
+}
+
+// isCopyOf reports whether rclone has copied c from original, whose Last-Modified it stores as btime.
+func (c content) isCopyOf(original content) bool {
+	originalTime, err := time.Parse(time.RFC3339Nano, c.fields["x-amz-meta-btime"])
+	return err == nil && originalTime.Unix() == time.UnixMilli(original.modifiedAt).Unix()
 }
 
 // readContent returns errChanged if the object no longer has the ETag of listed.
@@ -59,7 +67,8 @@ func (r *Remote) readContent(ctx context.Context, listed *entry) (content, error
 		fields["x-amz-meta-"+strings.ToLower(name)] = value
 	}
 	readAt, _ := awsmiddleware.GetServerTime(object.ResultMetadata)
-	return content{digest.Sum(nil), fields, readAt.Unix() > time.UnixMilli(listed.modifiedAt).Unix()}, nil
+	isSettled := readAt.Unix() > time.UnixMilli(listed.modifiedAt).Unix()
+	return content{digest.Sum(nil), fields, isSettled, listed.modifiedAt}, nil
 }
 
 // describeDifference returns an empty string if target preserves source.
@@ -70,7 +79,8 @@ func describeDifference(source, target content) string {
 	for _, name := range slices.Sorted(maps.Keys(source.fields)) {
 		value, exists := target.fields[name]
 		// On the way back, the source is the copy.
-		if (!exists && !slices.Contains(addedFields, name)) || (exists && value != source.fields[name]) {
+		isAdded := slices.Contains(addedFields, name) && source.isCopyOf(target)
+		if (!exists && !isAdded) || (exists && value != source.fields[name]) {
 			return fmt.Sprintf("%s is %q at the target, expected %q", name, value, source.fields[name])
 		}
 	}
