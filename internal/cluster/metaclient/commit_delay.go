@@ -202,7 +202,8 @@ func (w *ownWrites) skipEarlierRequests(delayed *Proposal, known logPosition) lo
 	defer w.mutex.Unlock()
 	span, hasSpan := w.findSpan(key)
 	isAdjacent := hasKey && hasSpan && span.lineage == known.lineage && span.from <= known.index
-	if isAdjacent && !span.getLastArrival(delayed.timing.ConnectionID).After(delayed.getDeadline()) {
+	span.lastArrival = span.getLastArrival(delayed.timing.ConnectionID)
+	if isAdjacent && !span.lastArrival.After(delayed.getDeadline()) {
 		known.index = max(known.index, span.to)
 	}
 	return known
