@@ -20,4 +20,5 @@ version.
 `TestKnownBugReencryptionWithoutASaltReturnsTwice` in internal/ops/salvage, are expected to fail.
 
 The first of those relied on random placement to separate the two forms of some upload, and once did not show the bug on a busy machine, probably because the gateway preferred one disk.
-It now looks the copies up, and makes the disk of such an upload the late one.
+Looking the copies up did not help: it still failed in 4 of 6 runs, although half of the keys had their forms on different disks. A late upload stays as `older`
+unless its time reaches that of its re-encryption, which is the commit's millisecond. The test now uses two re-encryptions, whose times are equal.

@@ -122,30 +122,34 @@ func (c *testCluster) locateBlobs() map[string]string {
 	return holders
 }
 
-// reencryptUntilBlobMoves returns the former holder of a key whose re-encryption is on another node.
+// reencryptUntilBlobMoves returns the new holder of a key whose re-encryption is on another node.
 // A gateway prefers the node that answers sooner, so one re-encryption may move no key.
-func (c *testCluster) reencryptUntilBlobMoves() (formerHolder string) {
+func (c *testCluster) reencryptUntilBlobMoves() (newHolder string) {
 	formerHolders := c.locateBlobs()
 	harness.WaitUntil(c.t, func() error {
 		c.rotateDataKey()
 		c.runReencryption()
 		for key, holder := range c.locateBlobs() {
-			if formerHolder = formerHolders[key]; formerHolder != holder {
+			if newHolder = holder; holder != formerHolders[key] {
 				return nil
 			}
 		}
-		return errors.New("every re-encryption is on the node of its upload")
+		return errors.New("every re-encryption is on the node of the blob that it replaces")
 	})
-	return formerHolder
+	return newHolder
 }
 
-// The late disk holds an upload, and the other disk its re-encryption.
+// The late disk holds the newest re-encryption of an upload, and the other disk an earlier one. Both have the time of
+// the version. The upload's own blob must be gone, because salvage prefers it and its time is mostly earlier.
 func TestKnownBugReencryptedUploadReturnsAgainFromALateDisk(t *testing.T) {
 	c := startUnreplicatedCluster(t, 2)
-	c.Run("collection", "off")
 	versioned := c.CreateVersionedBucket("versioned")
 	backup := c.takeBackup()
 	objects := versioned.PutRandomObjects("photo", 60, 100)
+	c.rotateDataKey()
+	c.runReencryption()
+	c.WaitForCollection("data-1", "data-2")
+	c.Run("collection", "off")
 	lateNode := c.reencryptUntilBlobMoves()
 	c.Kill(lateNode)
 	c.wipeMembers()
