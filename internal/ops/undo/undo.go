@@ -95,9 +95,16 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 }
 
 func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
+	undatedKeys, err := u.applyUploadTimes(ctx, keys)
+	if err != nil {
+		return err
+	}
 	var changes, uncertain []*change
 	for _, history := range keys {
 		planned := planChange(history, u.Time.UnixMilli(), u.UndoesOnlyDeletes)
+		if undatedKeys[planned.newest.Key] {
+			planned.action = ActionUnknown
+		}
 		if planned.action != "" && planned.newest.Version > u.lastVersion {
 			planned.action = ActionSkip
 		}
@@ -109,7 +116,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			u.recordAddedVersion(planned.newest.ModifiedAt)
 		}
 	}
-	err := u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
+	err = u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
 		if planned.sourcePromotedAt > u.Time.UnixMilli() && !u.UndoesOnlyDeletes {
 			planned.action = ActionUnknown // The removed version that hid the source may be the one of that time.
 		} else if isApplied {

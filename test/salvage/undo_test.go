@@ -1,0 +1,38 @@
+package salvage
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+func TestUndoAfterARestoreUsesTheTimesOfTheUploads(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	c.putText(versioned, "edited", "earlier", "")
+	backup := c.takeBackup()
+	keys := []string{"edited", "new", "damaged"}
+	for _, key := range keys {
+		c.putText(versioned, key, "expected", "")
+	}
+	// The time of a salvaged upload is an estimate of the metadata members' clocks.
+	time.Sleep(time.Second)
+	target := time.Now().UTC().Format(time.RFC3339Nano)
+	time.Sleep(time.Second)
+	c.putText(versioned, "damaged", "mistake", "")
+	c.putText(versioned, "later", "mistake", "")
+	c.runDrill(backup)
+
+	for range 2 {
+		c.Run("undo", "versioned", "--to", target)
+		for _, key := range keys {
+			versioned.RequireObject(key, []byte("expected"))
+		}
+		_, err := versioned.GetObject(t.Context(), "later")
+		require.Equal(t, http.StatusNotFound, harness.GetHTTPStatus(err))
+	}
+}
