@@ -12,4 +12,7 @@ been declared down. Commands that need no witness have their own timeout.
 **Cost.** An admin command waits 2 s for stalled data nodes. A commit can wait for four syncs in a row, two in the running round and two in its own, so disks that
 need a second for each can still exceed a request's 4 s. Release 0.3.0 gave a slow success there.
 
-**Test.** `TestDeleteWaitsForSlowWitnesses` in test/metagroup.
+**A gap in the first fix.** The independent test of that fix froze one of three data nodes while another restarted. A round called each node once, so it waited for the frozen one
+for its whole timeout, and 12 of 18 DELETEs got 503. A late round now calls the nodes again that have neither stored the witness nor a call in flight.
+
+**Tests.** `TestDeleteWaitsForSlowWitnesses` in test/metagroup, and `TestWitnessRoundCallsARestartedNodeAgain` in internal/meta/metanode.

@@ -53,8 +53,11 @@ var (
 type witnessWriter struct {
 	node      *node
 	transport *rpc.Client
-	wakeups   chan struct{}
-	runner    hedge.Runner[witnessOutcome]
+	// getMap and callNode are the index's GetMap and storeWitness, except in tests.
+	getMap   func() *ring.Map
+	callNode func(ctx context.Context, address string, state indexquery.State) witnessOutcome
+	wakeups  chan struct{}
+	runner   hedge.Runner[witnessOutcome]
 	// shortageLog samples the rounds that stored too few copies.
 	shortageLog rate.Sometimes
 
@@ -70,6 +73,7 @@ func newWitnessWriter(n *node, transport *rpc.Client) *witnessWriter {
 		node: n, transport: transport, wakeups: make(chan struct{}, 1), callCounts: map[string]int{},
 		shortageLog: rate.Sometimes{Interval: witnessLogInterval},
 	}
+	w.getMap, w.callNode = n.index.GetMap, w.storeWitness
 	transport.UseRelays(w.listRelays)
 	return w
 }
@@ -183,7 +187,10 @@ func (w *witnessWriter) countCall(address string, change int) {
 }
 
 // witnessOutcome is the result of the calls to one data node. At most one of its errors is set.
-type witnessOutcome struct{ callErr, conflict error }
+type witnessOutcome struct {
+	address           string
+	callErr, conflict error
+}
 
 // storeWitness offers state to one node. A node whose witness is of another term returns it instead, and accepts
 // the offer once this member has found that witness in its log.
@@ -219,9 +226,11 @@ type witnessRound struct {
 	done               chan struct{}
 	conflict, shortage error
 
-	ctx                        context.Context
-	state                      indexquery.State
-	candidates                 []string
+	ctx        context.Context
+	state      indexquery.State
+	candidates []string
+	// calledAddresses are those of the nodes that have stored the witness or have a call of this round in flight.
+	calledAddresses            []string
 	inFlightCount, storedCount int
 	requiredCount              int
 	lastErr                    error
@@ -230,7 +239,7 @@ type witnessRound struct {
 func (r *witnessRound) run(ctx context.Context) {
 	defer close(r.done)
 	w := r.writer
-	placementMap := w.node.index.GetMap()
+	placementMap := w.getMap()
 	r.ctx, r.state = ctx, w.node.addGroupStatus(w.node.index.GetState())
 	if r.state.Format < model.Format4 || placementMap == nil {
 		return
@@ -252,7 +261,7 @@ func (r *witnessRound) run(ctx context.Context) {
 
 // updateRequiredCount follows the map, because the nodes for which the round waits may be declared down meanwhile.
 func (r *witnessRound) updateRequiredCount() int {
-	if placementMap := r.writer.node.index.GetMap(); placementMap != nil {
+	if placementMap := r.writer.getMap(); placementMap != nil {
 		r.requiredCount = countRequiredCopies(placementMap)
 	}
 	return r.requiredCount
@@ -262,12 +271,20 @@ func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], is
 	if isLate && r.storedCount >= r.updateRequiredCount() {
 		return 0, errEnoughWitnesses
 	}
+	// While one call hangs, a node that has refused, or was down or busy, may have returned.
+	if placementMap := r.writer.getMap(); isLate && len(r.candidates) == 0 && placementMap != nil {
+		r.candidates = slices.DeleteFunc(r.writer.listCandidates(placementMap), func(address string) bool {
+			return slices.Contains(r.calledAddresses, address)
+		})
+	}
 	for ; len(r.candidates) > 0 && (isLate || r.inFlightCount+r.storedCount < witnessFanout); isLate = false {
 		address := r.candidates[0]
 		r.candidates, r.inFlightCount = r.candidates[1:], r.inFlightCount+1
+		r.calledAddresses = append(r.calledAddresses, address)
 		r.writer.countCall(address, 1)
 		go func() {
-			outcome := r.writer.storeWitness(r.ctx, address, r.state)
+			outcome := r.writer.callNode(r.ctx, address, r.state)
+			outcome.address = address
 			r.writer.countCall(address, -1)
 			reporter.Report(outcome)
 		}()
@@ -280,6 +297,10 @@ func (r *witnessRound) AcceptOutcome(outcome witnessOutcome) bool {
 	r.conflict, r.lastErr = outcome.conflict, cmp.Or(outcome.callErr, r.lastErr)
 	if outcome.callErr == nil {
 		r.storedCount++
+	} else {
+		r.calledAddresses = slices.DeleteFunc(r.calledAddresses, func(called string) bool {
+			return called == outcome.address
+		})
 	}
 	return r.conflict != nil || r.storedCount == witnessCopyCount || r.inFlightCount+len(r.candidates) == 0
 }
