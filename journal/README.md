@@ -229,12 +229,14 @@ These entries record series of runs and readings of the code.
 - [Checks of release 0.3.0](checks-of-release-0.3.0.md)
 - [Running the systemd units and the image](units-and-image.md)
 - [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)
+- [An independent review of the changed tests](review-of-changed-tests.md)
 
 ## Bugs
 
 Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
 
 - [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
+- [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
 - [No alert fired for an archive that stopped in its first 30 minutes](bug-alert-misses-young-archive.md)
 - [The archive cannot restore to its end after a gap (open)](bug-archive-end-after-a-gap.md)
 - [The refusal of a damaged archive named nothing that could be restored](bug-archive-refusal-without-remedy.md)
@@ -249,6 +251,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Vnodes move among equal, healthy disks](bug-busy-disks-defeat-steering.md)
 - [A restore loses the deletes and empty objects that follow the backup (open)](bug-changes-after-the-backup.md)
 - [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
+- [After a kill during its start, a member called its intact index corrupt](bug-checkpoint-without-manifest.md)
 - [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
 - [A PUT that got 412 replaced the object after a restore](bug-collected-failure-record.md)
 - [A commit was acknowledged although no data node had stored its witness](bug-commit-acknowledged-without-witness.md)
@@ -283,6 +286,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
 - [With a data node down, a PUT that got 503 replaced the object after a restore](bug-failure-record-needs-every-owner.md)
 - [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
+- [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
 - [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
 - [fsck reported faults when it could not connect](bug-fsck-exit-status.md)
@@ -307,10 +311,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [copy-back --keys replaced a version with an older one](bug-keys-revert-newer-version.md)
 - [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
 - [A request that had waited for the gateway looked new](bug-late-request-dates.md)
+- [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
 - [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
 - [Limits of the signature protocols](bug-limits-of-signatures.md)
 - [Slow readers of listings exceeded a gateway's memory](bug-listings-exceed-gateway-memory.md)
+- [One lost blob keeps its partition from moving (open)](bug-lost-blob-blocks-partition.md)
 - [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](bug-lost-write-ahead-log.md)
 - [A power loss turned the check of the manifest off](bug-manifest-size-lost-at-power-loss.md)
@@ -318,22 +324,30 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
 - [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
 - [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
+- [`check-migration` overlooked a dropped `md5chksum`](bug-migration-ignores-dropped-checksum.md)
 - [The documented migration kept the old bytes of a multipart object](bug-migration-multipart-overwrite.md)
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
 - [The documented migration omitted keys](bug-migration-skipped-keys.md)
+- [A brief change of IgnorePublicAcls left copies public](bug-mirror-brief-acl-setting.md)
 - [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
 - [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
 - [A restart without a bucket hid its unsent deletes](bug-mirror-dropped-bucket.md)
 - [The mirror deleted the last copy of an object that the source had lost](bug-mirror-drops-last-copy.md)
+- [The mirror skipped an overwrite with an equal MD5 digest](bug-mirror-equal-md5.md)
 - [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
 - [The mirror changed another key's object at MinIO](bug-mirror-key-alias.md)
 - [The mirror's report wrote deleted keys into the index](bug-mirror-key-in-report.md)
+- [The mirror's lag exceeds 5 s at a slow destination (open)](bug-mirror-lag-at-a-slow-destination.md)
 - [The lag ignored the objects that a scan had not copied](bug-mirror-lag-during-scan.md)
 - [The status hid a write that could still arrive at the destination](bug-mirror-late-write.md)
+- [The mirror could not send long tags](bug-mirror-long-tags.md)
 - [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
+- [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
 - [Two mirrors shared a name](bug-mirror-shared-name.md)
+- [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
+- [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
 - [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
 - [CreateMultipartUpload ignored its condition](bug-multipart-creation-condition.md)
 - [A multipart upload of a key with a control character failed](bug-multipart-response-invalid-xml.md)
@@ -341,35 +355,44 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
 - [nginx sent an applied write to a second gateway](bug-nginx-resends-writes.md)
 - [A data node named no cause when inodes ran out](bug-no-free-inodes.md)
+- [`version-id-marker=null` can repeat versions (open)](bug-null-version-marker.md)
 - [An old disk erased the last copies](bug-old-disk-erased-last-copies.md)
 - [One host counted as two](bug-one-host-counted-as-two.md)
 - [One host's clock made lifecycle rules destroy new objects](bug-one-host-expires-objects.md)
 - [An overloaded gateway served clients that had left](bug-overload-serves-departed-clients.md)
 - [Overload is not always shed as intended (open)](bug-overload-shedding.md)
+- [Overwrites fail on hard disks that have room (open)](bug-overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
+- [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
+- [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
 - [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
 - [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
 - [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
+- [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
 - [A completion was ordered at the time of its failed first attempt](bug-repeated-completion-ordered-early.md)
 - [A different second completion was confirmed](bug-repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](bug-repeated-host-names.md)
 - [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
 - [A replaced disk lost its retirement](bug-replaced-disk-lost-its-retirement.md)
+- [After the loss of two disks, a restore left acknowledged uploads out](bug-replaced-disks-hide-uploads.md)
 - [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
 - [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
+- [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
+- [After a restore, the parts of a deleted object stayed on the disks](bug-restored-upload-outlasts-its-object.md)
 - [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
 - [An active node was called retired](bug-retired-verdict-for-active-node.md)
 - [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
 - [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
+- [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
 - [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
 - [The scrub of a small store never ended](bug-scrub-never-ended.md)
 - [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
@@ -381,6 +404,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
 - [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
+- [Slow data disks made every write fail](bug-slow-witness-discarded.md)
+- [The gate ends a small overload too early (open)](bug-small-overload-ends-too-early.md)
 - [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
 - [The source of a snapshot can stop uploads (open)](bug-snapshot-source-fills-disk.md)
 - [`partNumber` and GetObjectAttributes disagreed](bug-sparse-part-numbers.md)
@@ -388,13 +413,16 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
 - [`backup --allow-stale` copied the cluster of a stale `--meta` entry](bug-stale-backup-of-other-cluster.md)
 - [One stale `--meta` entry selected another cluster](bug-stale-meta-entry.md)
+- [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
 - [A torn sector could damage acknowledged records](bug-torn-sector.md)
 - [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
 - [A member with a truncated or missing table exited at every start](bug-truncated-table-never-replaced.md)
 - [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
+- [An `undo` after a restore took back uploads from before its time](bug-undo-after-restore-hides-uploads.md)
 - [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
+- [`undo` keeps later changes of tags and ACLs (open)](bug-undo-keeps-tags.md)
 - [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
 - [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
 - [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
@@ -408,6 +436,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A down node that no salvage had searched was called safe to switch off](bug-unsearched-node-safe-to-switch-off.md)
 - [A rollback of metadata disks lost acknowledged writes unnoticed](bug-unwitnessed-rollback.md)
 - [An acknowledged If-Match PUT stayed behind, also with --keys](bug-update-after-a-return-stays.md)
+- [An upgrade stalled a running archive of the older release](bug-upgrade-stalls-archive.md)
 - [An upload that was dropped twice in one restore was salvaged only once](bug-upload-dropped-twice.md)
 - [`member verify` passed a member whose files it had not read](bug-verification-that-did-not-run.md)
 - [A user's text became a further field of a Version 2 URL](bug-version-2-field-injection.md)
