@@ -36,6 +36,38 @@ func TestLaterBackupGetsTheBytesOfItsSalvagedCopiesFromAnotherRestore(t *testing
 	c.openBucket("salvaged-photos").RequireObject("left", []byte("left"))
 }
 
+func TestLaterBackupGetsTheBytesOfAVersionThatAnotherRestoreHasRepaired(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	first := c.takeBackup()
+	c.putText(c.photos, "photo", "photo", "")
+	second := c.takeBackup()
+	c.runDrill(first)
+	c.WaitForCollection("data-1")
+	third := c.takeBackup()
+	c.runDrill(second)
+	c.WaitForCollection("data-1")
+
+	c.runDrill(third)
+	c.photos.RequireObject("photo", []byte("photo"))
+}
+
+func TestLaterBackupGetsTheBytesOfItsReplacedObjectsFromAnotherRestore(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.Run("collection", "off")
+	earlier := c.takeBackup()
+	c.putText(c.photos, "photo", "replaced", "")
+	c.putText(c.photos, "photo", "current", "")
+	c.runDrill(earlier)
+	c.WaitForCollection("data-1")
+	later := c.takeBackup()
+	c.runDrill(earlier)
+	c.WaitForCollection("data-1")
+
+	c.runDrill(later)
+	c.photos.RequireObject("photo", []byte("current"))
+	c.openBucket("replaced-photos").RequireObject("photo", []byte("replaced"))
+}
+
 func TestCopyBackLeavesNoPartsOfAnUploadThatWasCompletedAfterTheBackup(t *testing.T) {
 	c := startUnreplicatedCluster(t, 1)
 	upload := c.createUpload("video")
@@ -60,4 +92,19 @@ func TestErasureCheckAsksForTheBackupsAfterTheFirstOneWasRestored(t *testing.T) 
 	c.runDrill(c.takeBackup())
 	result := c.TryRun("check-erased", "--before", time.Now().UTC().Format(time.RFC3339))
 	require.Contains(t, result.Stdout+result.Stderr, "--no-backups")
+}
+
+// A restore moves the generation back, so the client's blobs outlast the copies that salvage makes of them.
+func TestLaterBackupGetsTheBytesOfACopyBesideItsOriginal(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	earlier := c.takeBackup()
+	c.WaitForGracePeriods(4)
+	objects := c.photos.PutRandomObjects("photo", 200, 100)
+	c.runDrill(earlier)
+	later := c.takeBackup()
+	c.runDrill(earlier)
+	c.WaitForCollection("data-1")
+
+	c.runDrill(later)
+	c.photos.RequireObjects(objects)
 }

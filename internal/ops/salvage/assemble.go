@@ -75,6 +75,8 @@ type upload struct {
 	lacksCopies bool
 	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
 	hasLostSibling bool
+	// matchedVersions are those for which repeatReencryption has been called with this upload.
+	matchedVersions []model.VersionID
 }
 
 func hasLostPiece(pieces []*piece, lineage model.Lineage) bool {
@@ -101,9 +103,9 @@ func (t transfer) isWhole() bool {
 	return last.Summary != nil && last.Index == len(t)-1
 }
 
-// assembleUploads turns the pieces of one bucket and key into uploads, oldest first. It leaves out
+// listLostUploads turns the pieces of one bucket and key into uploads, oldest first. It leaves out
 // the uploads that the restore did not affect.
-func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
+func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	var unsealed []*piece
 	transfers, failures := map[uint64]transfer{}, map[uint64]model.Code{}
 	for _, found := range pieces {
@@ -145,13 +147,17 @@ func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	})
 	markSupersededUploads(uploads)
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
-	uploads = slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
+	return slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
 		return !u.hasLostSibling && !hasLostPiece(u.pieces, lineage)
 	})
+}
+
+// assembleUploads returns one of the results of listLostUploads for each upload of a client.
+func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	// An upload and its salvaged copy have one ID. If one of them was dropped, the other's receipt is outdated.
 	var distinct []*upload
 	uploadsByID := map[string][]*upload{}
-	for _, found := range uploads {
+	for _, found := range listLostUploads(pieces, lineage) {
 		uploadsByID[found.id] = append(uploadsByID[found.id], found)
 		if last := len(distinct) - 1; last < 0 || distinct[last].id != found.id {
 			distinct = append(distinct, found)

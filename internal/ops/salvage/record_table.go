@@ -35,6 +35,9 @@ const (
 // markPrefix begins the keys of the marks. It sorts after the quotation mark that begins a record's key.
 const markPrefix = "m"
 
+// missingPrefix begins the keys of the indexed blobs that no searched disk holds. It sorts after markPrefix.
+const missingPrefix = "n"
+
 // recordTable sorts records by bucket and key in a temporary database. Without a backup they are all the
 // blobs of the cluster, which do not fit in memory.
 type recordTable struct {
@@ -66,6 +69,22 @@ func (c *recordTable) addRecord(added *record) error {
 
 func (c *recordTable) markBlob(id model.BlobID, mark blobMark) error {
 	return c.database.Set(append([]byte(markPrefix), id[:]...), []byte{byte(mark)}, pebble.NoSync)
+}
+
+func (c *recordTable) addMissingBlob(id model.BlobID) error {
+	return c.database.Set(append([]byte(missingPrefix), id[:]...), nil, pebble.NoSync)
+}
+
+func (c *recordTable) hasMissingBlob(blobs []model.BlobRef) (bool, error) {
+	for _, blob := range blobs {
+		_, closer, err := c.database.Get(append([]byte(missingPrefix), blob.ID[:]...))
+		if err == nil {
+			return true, closer.Close()
+		} else if !errors.Is(err, pebble.ErrNotFound) {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 func (c *recordTable) applyMark(stored *record) error {

@@ -87,7 +87,8 @@ func (u *upload) findRestoredCopy(salvagedVersions []*model.Object, point indexq
 	return nil
 }
 
-// hasETag takes a salvaged copy. That of a multipart object has another ETag than the client's upload.
+// hasETag takes a salvaged copy or a re-encryption. That of a multipart object has another ETag than the client's
+// upload.
 func (u *upload) hasETag(etag string) bool {
 	return etag == findHeader(u.last.Summary, etagHeader) || etag == u.last.Summary.FormatETag()
 }
@@ -95,6 +96,7 @@ func (u *upload) hasETag(etag string) bool {
 // repeatReencryption repairs a version whose content was sealed again after the backup, and whose former blobs may
 // have been collected. The version keeps its ID and attributes, and nothing goes to a salvage bucket.
 func (s *salvager) repeatReencryption(ctx context.Context, found *upload, bucketName string, version *model.Object) {
+	found.matchedVersions = append(found.matchedVersions, version.Version)
 	if version.Blobs[0].ID.GetGeneration() > s.history.GetLastPoint().Generation {
 		return // Its blobs were written after the restore.
 	}

@@ -103,6 +103,7 @@ type salvager struct {
 	Options
 	index         *metaclient.Client
 	buckets       *bucketCache
+	records       *recordTable
 	placementMap  *ring.Map
 	history       *indexquery.RestoreHistory
 	trustedPoints []indexquery.RestorePoint
@@ -136,6 +137,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, records.remove()) }()
+	s.records = records
 	if err := s.scanDisks(ctx, records); err != nil {
 		return nil, err
 	}
@@ -242,7 +244,9 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 		return err
 	}
 	unmatchedVersions := slices.Clone(indexedVersions)
-	for _, found := range assembleUploads(s.addFragments(pieces, fragments), s.report.Lineage) {
+	pieces = s.addFragments(pieces, fragments)
+	uploads := assembleUploads(pieces, s.report.Lineage)
+	for _, found := range uploads {
 		if versions := found.listResealedVersions(indexedVersions, s.history.GetLastPoint()); len(versions) > 0 {
 			// Uploads with equal content match the same version, although each has become a separate one.
 			if others := found.listResealedVersions(unmatchedVersions, s.history.GetLastPoint()); len(others) > 0 {
@@ -263,7 +267,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 			return err
 		}
 	}
-	return nil
+	return s.repairVersions(ctx, bucket, key, pieces, uploads)
 }
 
 // salvageUpload reports whether this run or an earlier one has salvaged found.

@@ -65,7 +65,8 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 	calls.Wait()
 }
 
-// scanDisks adds to the record table every stored blob that no version names.
+// scanDisks adds to the record table every stored blob that no version names, and every indexed blob that no
+// searched disk holds.
 func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 	// An upload that was in progress at the backup has its first blobs among these.
 	unlinked := blobSet{}
@@ -76,12 +77,17 @@ func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 	partitionCount := s.placementMap.GetPartitionCount()
 	step := max(1, partitionCount/rangeCount)
 	for start := 0; start < partitionCount; start += step {
-		found, err := s.scanRange(ctx, model.PartitionID(start), model.PartitionID(start+step), unlinked)
+		found, missing, err := s.scanRange(ctx, model.PartitionID(start), model.PartitionID(start+step), unlinked)
 		if err != nil {
 			return err
 		}
 		for _, added := range found {
 			if err := records.addRecord(added); err != nil {
+				return err
+			}
+		}
+		for id := range missing {
+			if err := records.addMissingBlob(id); err != nil {
 				return err
 			}
 		}
@@ -94,12 +100,12 @@ func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 
 func (s *salvager) scanRange(
 	ctx context.Context, start, end model.PartitionID, unlinked blobSet,
-) (map[model.BlobID]*record, error) {
+) (found map[model.BlobID]*record, missing blobSet, err error) {
 	indexed, err := s.listIndexedBlobs(ctx, start, end)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	found := map[model.BlobID]*record{}
+	found, missing = map[model.BlobID]*record{}, maps.Clone(indexed)
 	addCopy := func(node model.NodeID, stored wire.StoredRecord) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -116,7 +122,12 @@ func (s *salvager) scanRange(
 		return !indexed.contains(id) || unlinked.contains(id) || s.mayHaveLostDuplicate(id)
 	}
 	s.visitNodes(func(node *ring.Node) error {
-		ids, err := s.listCopies(ctx, node, start, end, isSelected)
+		ids, err := s.listCopies(ctx, node, start, end, func(id model.BlobID) bool {
+			s.mutex.Lock()
+			delete(missing, id)
+			s.mutex.Unlock()
+			return isSelected(id)
+		})
 		if err != nil {
 			return err
 		}
@@ -126,7 +137,7 @@ func (s *salvager) scanRange(
 			}
 		})
 	})
-	return found, ctx.Err()
+	return found, missing, ctx.Err()
 }
 
 // listCopies returns the positions of a node's selected copies, in order. It reads nothing from the disk.
