@@ -424,6 +424,9 @@ func (c *Core) deliverResponses(responses []*raftpb.Message) {
 func (c *Core) setRecord(record Record) {
 	hasNewMembers := record.MembershipIndex != c.record.MembershipIndex
 	c.record = record
+	if record.Applied.Term == c.state.Term {
+		c.election.candidacyBackoff = 0
+	}
 	if hasNewMembers {
 		c.adoptMembership()
 	}

@@ -10,9 +10,11 @@ import (
 const (
 	// minLeaderTimeoutTicks and maxLeaderTimeoutTicks bound the silence after which a follower gives
 	// up its leader. The upper bound is also how long a leader continues without a majority, and how
-	// long a candidacy may take.
+	// long the first candidacy of an election may take.
 	minLeaderTimeoutTicks = 5
 	maxLeaderTimeoutTicks = 12
+	// maxCandidacyBackoff is how often the timeout of a candidacy doubles, which ends at 9.6 s.
+	maxCandidacyBackoff = 4
 	// silenceMemoryTicks is how long one silence of a running leader lengthens the timeout.
 	silenceMemoryTicks = 30 * ticksPerSecond
 	// staggerTicks separates the campaigns of two voters. It allows for a pre-vote and one sync.
@@ -39,6 +41,9 @@ type electionState struct {
 	// deferredRequest is the last pre-vote request that came while the leader was still trusted. The
 	// members' ticks are out of phase, so it is often just a little early.
 	deferredRequest *raftpb.Message
+	// candidacyBackoff counts the candidacies since a leader last committed an entry, up to maxCandidacyBackoff.
+	// A mere election does not reset it: a slow winner transfers leadership at once, and must then vote again.
+	candidacyBackoff int
 	// drawnTerm is the term of this member's last candidacy.
 	drawnTerm         uint64
 	leaderChangeCount int
@@ -72,8 +77,11 @@ func (c *Core) getLeaderTimeout() int {
 }
 
 // awaitCandidacy postpones the next campaign while a candidate collects votes, which need syncs.
+// The timeout doubles with each candidacy: if it is shorter than a voter's sync, every vote is for a past term.
 func (c *Core) awaitCandidacy() {
-	c.election.campaignAt = c.now + maxLeaderTimeoutTicks + c.getCampaignDelay()
+	election := &c.election
+	election.campaignAt = c.now + maxLeaderTimeoutTicks<<election.candidacyBackoff + c.getCampaignDelay()
+	election.candidacyBackoff = min(election.candidacyBackoff+1, maxCandidacyBackoff)
 }
 
 // getCampaignDelay returns the ticks that are reserved for the voters before this one.
