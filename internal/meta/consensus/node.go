@@ -106,6 +106,8 @@ type Node struct {
 
 	// stagedMutex is held while the staged directory is written.
 	stagedMutex sync.Mutex
+	// fetchTimeout is the call timeout of the next snapshot transfer, under stagedMutex.
+	fetchTimeout time.Duration
 	// verificationSlot holds a token while the verification directory is in use.
 	verificationSlot chan struct{}
 }

@@ -17,6 +17,10 @@ import (
 
 const (
 	probeTimeout = time.Second
+	// minFetchTimeout limits each call of a snapshot transfer. It doubles with each failed transfer that lasted
+	// as long, up to maxFetchTimeout, so that a source that is only slow still completes one.
+	minFetchTimeout = 10 * time.Second
+	maxFetchTimeout = 16 * minFetchTimeout
 	// maxPrefetchLead is the number of entries by which a prefetch may precede the applied one.
 	maxPrefetchLead = 512
 )
@@ -138,13 +142,17 @@ func (n *Node) probeMember(member model.Member, report *wire.MemberReport) {
 
 func (n *Node) fetchSnapshot(address string) {
 	n.config.Logger.Info("fetching a snapshot", "source", address)
-	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier}
 	n.stagedMutex.Lock()
 	defer n.stagedMutex.Unlock()
+	timeout, startedAt := max(n.fetchTimeout, minFetchTimeout), time.Now()
+	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier, CallTimeout: timeout}
 	var record replica.Record
 	fetched, err := receiver.Fetch(n.ctx, address, n.storage.GetStagedDirectory())
 	if err == nil {
+		n.fetchTimeout = minFetchTimeout
 		record, err = replica.DecodeRecord(fetched.Position)
+	} else if time.Since(startedAt) >= timeout {
+		n.fetchTimeout = min(2*timeout, maxFetchTimeout)
 	}
 	// A stopped node resumes the transfer after its restart.
 	_ = n.extendLog(func(core *replica.Core) { core.CompleteFetch(record, err) })

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -221,4 +222,30 @@ func TestFetchDiscardsACopyWithACorruptFile(t *testing.T) {
 	require.ErrorIs(t, err, errCorruptCopy)
 	_, err = disk.Stat("staged")
 	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestFetchEndsWhenTheSourceHangs(t *testing.T) {
+	for _, hungCall := range []string{"open", "read"} {
+		t.Run(hungCall, func(t *testing.T) {
+			credentials := rpctest.NewCredentials(t)
+			_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+				wire.MethodOpenCheckpoint.Handle(server,
+					func(context.Context, *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
+						if hungCall == "open" {
+							<-t.Context().Done()
+						}
+						return &wire.Checkpoint{ID: 1, Files: []wire.CheckpointFile{{Name: "file", Size: 1}}}, nil
+					})
+				wire.MethodReadCheckpoint.HandleInline(server,
+					func(*wire.ReadCheckpointRequest, *buffer.Buffer, rpc.Responder[rpc.Empty]) {})
+			})
+			receiver := (&testServer{client: rpctest.NewClient(t, credentials)}).newReceiver(vfs.NewMem())
+			receiver.CallTimeout = 300 * time.Millisecond
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			_, err := receiver.Fetch(ctx, address, "staged")
+			require.Error(t, err)
+			require.NoError(t, ctx.Err(), "CallTimeout did not end the transfer")
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +24,16 @@ type Receiver struct {
 	Verifier Verifier
 	// Operator is logged by the member that provides a backup.
 	Operator string
+	// CallTimeout, unless zero, limits each call that opens, reads or closes a checkpoint in Fetch. A member
+	// whose disk hangs keeps its connections alive, so no other error would end the call.
+	CallTimeout time.Duration
+}
+
+func (r Receiver) applyCallTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.CallTimeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, r.CallTimeout)
 }
 
 // Fetch copies a checkpoint of the member at address to directory. If an earlier call was
@@ -36,7 +47,9 @@ func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.C
 	}
 	// A missing ID parses as zero, which names no checkpoint.
 	resumedID, _ := strconv.ParseUint(string(idText), 10, 64)
-	checkpoint, err := wire.MethodOpenCheckpoint.Call(ctx, r.Client, address,
+	openCtx, cancel := r.applyCallTimeout(ctx)
+	defer cancel()
+	checkpoint, err := wire.MethodOpenCheckpoint.Call(openCtx, r.Client, address,
 		&wire.OpenCheckpointRequest{ResumedID: wire.CheckpointID(resumedID)})
 	if err != nil {
 		return nil, err
@@ -69,6 +82,8 @@ func getIDPath(directory string) string { return directory + ".id" }
 // download copies and verifies checkpoint, and lets the member delete it.
 func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {
 	read := func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error) {
+		ctx, cancel := r.applyCallTimeout(ctx)
+		defer cancel()
 		request := &wire.ReadCheckpointRequest{ID: checkpoint.ID, Name: name, Offset: offset, Length: length}
 		// The bulk lane has several connections, and so is not limited to one core.
 		_, chunk, err := wire.MethodReadCheckpoint.WithLane(rpc.LaneBulk).
@@ -91,8 +106,10 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 	if err != nil && !errors.Is(err, errCorruptCopy) {
 		return err
 	}
+	closeCtx, cancel := r.applyCallTimeout(ctx)
+	defer cancel()
 	// If this call fails, the checkpoint expires.
-	_, _ = wire.MethodCloseCheckpoint.Call(ctx, r.Client, address, &checkpoint.ID)
+	_, _ = wire.MethodCloseCheckpoint.Call(closeCtx, r.Client, address, &checkpoint.ID)
 	if err == nil {
 		return nil
 	}
