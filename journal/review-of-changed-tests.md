@@ -27,6 +27,12 @@ All four pass, so no change had hidden a bug.
 | Slow clients | Only their source address changed, which the gateway's admission does not read |
 | Part numbers, version 2 URLs, the request log, the pause detector, the migration, salvage's choice of a completion | They expect an intended change of behaviour |
 
+## Later changes, read by a second reviewer
+
+- The gate's overload test keeps its seeds, rates and limits, but runs one schedule for each seed instead of many, so it is narrower. The [bug](bug-small-overload-ends-too-early.md) that other schedules hit is open, and has a known-bug test.
+- The console test still clicks with the mouse and checks the same text. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` repeats only its setup, until its precondition holds. Both are as strict.
+- `test/faults` is as strict: `TamperWithSyncs` moved to the harness with the same strace arguments, delays and random draws.
+
 ## Limits that remain
 
 - The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.
