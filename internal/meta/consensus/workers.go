@@ -145,7 +145,9 @@ func (n *Node) fetchSnapshot(address string) {
 	n.stagedMutex.Lock()
 	defer n.stagedMutex.Unlock()
 	timeout, startedAt := max(n.fetchTimeout, minFetchTimeout), time.Now()
-	receiver := checkpoint.Receiver{FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier, CallTimeout: timeout}
+	receiver := checkpoint.Receiver{
+		FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier, CallTimeout: timeout,
+	}
 	var record replica.Record
 	fetched, err := receiver.Fetch(n.ctx, address, n.storage.GetStagedDirectory())
 	if err == nil {
