@@ -169,3 +169,23 @@ func TestKnownBugReencryptedUploadReturnsAgainFromALateDisk(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestKnownBugRestoreLosesACopyOntoItself(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	key := "photo"
+	c.putText(c.photos, key, "content", "")
+	backup := c.takeBackup()
+	_, err := c.photos.Client.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: &c.photos.Name, Key: &key, CopySource: new(c.photos.Name + "/" + key),
+		Metadata: map[string]string{"caption": "new"}, MetadataDirective: "REPLACE",
+	})
+	require.NoError(t, err)
+	c.runDrill(backup)
+	head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &c.photos.Name, Key: &key})
+	require.NoError(t, err)
+	var violation error
+	if caption := head.Metadata["caption"]; caption != "new" {
+		violation = fmt.Errorf("the caption is %q, expected %q", caption, "new")
+	}
+	knownbug.ExpectFailure(t, violation)
+}

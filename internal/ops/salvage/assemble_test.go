@@ -244,3 +244,20 @@ func TestReencryptionOfASalvagedCopyIsADuplicateOfTheUpload(t *testing.T) {
 	objects, _ := d.assemble(t)
 	require.Equal(t, [][]int{{0}}, objects)
 }
+
+func TestReencryptionsOfAnUploadAndOfItsSalvagedCopyAreBothDuplicates(t *testing.T) {
+	var d disk
+	originalSeal := d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+	copySeal := d.addRecord(10, &seal.Descriptor{Transfer: 2, IsSalvageCopy: true, Summary: &model.Object{
+		Attributes: model.Attributes{Headers: []model.Pair{{Name: idHeader, Value: "0000000000000001"}}},
+	}})
+	d.addRecord(10, &seal.Descriptor{
+		Transfer: 3, Summary: &model.Object{}, ResealedVersion: 7, ReplacedSalt: originalSeal.Salt[:],
+	})
+	d.addRecord(10, &seal.Descriptor{
+		Transfer: 4, Summary: &model.Object{}, ResealedVersion: 8, ReplacedSalt: copySeal.Salt[:],
+	})
+	d.records[0].Nodes, d.records[1].Nodes = make([]model.NodeID, 3), make([]model.NodeID, 2)
+	objects, _ := d.assemble(t)
+	require.Equal(t, [][]int{{0}}, objects)
+}

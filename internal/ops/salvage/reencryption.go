@@ -22,16 +22,20 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 			reencryptions[found.last.ResealedVersion] = append(reencryptions[found.last.ResealedVersion], found)
 		}
 	}
-	// Versions can share the blobs of one upload, which stands for the oldest of them.
+	// Versions can share the blobs of one upload, which stands for the oldest of them. Each salvaged copy has
+	// become a further version, so it is matched separately.
 	isDuplicate, isMatched := map[*upload]bool{}, map[*upload]bool{}
 	for _, version := range slices.Sorted(maps.Keys(reencryptions)) {
 		group := reencryptions[version]
 		kept := slices.MaxFunc(group, func(a, b *upload) int { return cmp.Compare(a.last.WrittenAt, b.last.WrittenAt) })
-		isReplaced := func(found *upload) bool { return slices.ContainsFunc(group, found.isReencryptedAs) }
+		isReplaced := func(found *upload) bool {
+			return !isMatched[found] && slices.ContainsFunc(group, found.isReencryptedAs)
+		}
 		for _, original := range uploads {
-			if !isMatched[original] && slices.ContainsFunc(uploadsByID[original.id], isReplaced) {
+			if index := slices.IndexFunc(uploadsByID[original.id], isReplaced); index >= 0 {
+				isMatched[uploadsByID[original.id][index]] = true
 				// Only a committed version is re-encrypted.
-				kept, isMatched[original], original.failure, original.isReencrypted = original, true, "", true
+				kept, original.failure, original.isReencrypted = original, "", true
 			}
 		}
 		// The receipt of another upload of the group would hide that a dropped one must be salvaged again.
