@@ -16,3 +16,6 @@ stops answering. A member that returns and makes a majority ends that for those 
 fastest, since a follower sees only its leader's report.
 
 **Test.** `TestMembersStopAnsweringIfNoMajorityAgrees`, `TestAbsentMemberDecidesDisputedChecksum`.
+
+**What remains.** Two members that diverge in the same way are a majority. They keep answering, and the intact member stops.
+No fix was tried. `TestKnownBugEquallyDivergedMembersOutvoteTheIntactOne` shows it.

@@ -20,3 +20,6 @@ so the write must not follow it. It cannot precede it either: a reader may have 
 
 **Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`. `TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds` and
 `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.
+
+In format 1, a gateway that was paused also refuses a write that could undo nothing, because that index cannot tell. No fix was tried; later formats accept the write.
+`TestKnownBugPausedGatewayRefusesAHarmlessWriteInFormat1` shows it.

@@ -12,3 +12,4 @@ unless the receive window may have been full since it was last empty.
 **Cost.** None measured. After a full window, a pipelined write still gets 503 if another connection has changed its key since, because the gateway cannot know how long it has waited.
 
 **Test.** `TestDelayedCommandSkipsTheEarlierWritesOfItsConnection` and `TestPipelinedRequestsAreDatedUnlessTheWindowWasFull`.
+`TestKnownBugPipelinedRequestIsOverdueAfterAFullWindow` shows the overestimated delay behind the remaining 503.

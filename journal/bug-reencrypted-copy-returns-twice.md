@@ -11,7 +11,8 @@ salt that the re-encryption names. An unmatched re-encryption became another ver
 
 **Cost.** None.
 
-**What remains.** By reading, not reproduced: once the upload and its copy are collected, the re-encryption has only the time of the copy back. It is then ordered after a
+**What remains.** Shown in a unit test, not on a cluster: once the upload and its copy are collected, the re-encryption has only the time of the copy back. It is then ordered after a
 later upload of the key that was copied back with it and has not been re-encrypted.
 
 **Tests.** `TestReencryptionOfASalvagedCopyIsADuplicateOfTheUpload` in internal/ops/salvage.
+`TestKnownBugReencryptionOfACollectedCopyIsOrderedTooLate` shows what remains.

@@ -15,3 +15,4 @@ map once the indexed blobs were repaired, although the newer uploads still had o
 **What remains.** The restored index cannot count a lost disk that had joined after the backup.
 
 **Tests.** `TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced` in test/salvage.
+`TestKnownBugLostDisksThatJoinedAfterTheBackupHideAnUpload` shows what remains: with two such disks lost, an acknowledged upload gets 404 although its third copy is intact.

@@ -11,3 +11,4 @@
 **Cost.** Until it is upgraded, an older archive or mirror reads the log from the leader. One that is paused or cut off for 10 s still misses the upgrade, and then does not exit.
 
 **Test.** `TestArchiveOfTheOldReleaseHoldsTheFormatBack` in `test/upgrade`, and `TestFollowerDoesNotRetryAFormatRefusal`.
+`TestKnownBugPausedOldArchiveMissesTheUpgradeAndDoesNotExit` shows what remains.

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"photostore/test/knownbug"
 )
 
 func TestSchedulingDelayDuringAReadIsNotTheClientsTime(t *testing.T) {
@@ -59,19 +62,29 @@ func TestPacedUploadIsTheClientsTime(t *testing.T) {
 	}
 }
 
-func TestPipelinedRequestsAreDatedUnlessTheWindowWasFull(t *testing.T) {
-	// Every 200 ms the gateway finds two more segments, and never an empty socket.
-	dateLastRequest := func(firstSampleBytes uint64) uptime {
-		var timer receiveTimer
-		info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Bytes_received: firstSampleBytes}
-		for now := 200 * time.Millisecond; now <= 2*time.Second; now += 200 * time.Millisecond {
-			timer.isBetweenRequests = true
-			info.Bytes_received, info.Data_segs_in = info.Bytes_received+1000, info.Data_segs_in+2
-			require.True(t, timer.recordSample(now, now, &info))
-			timer.readBytes = info.Bytes_received
-		}
-		return timer.getSendingAt()
+// dateLastRequest lets the gateway find two more segments every 200 ms, and never an empty socket.
+func dateLastRequest(t *testing.T, firstSampleBytes uint64) uptime {
+	var timer receiveTimer
+	info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Bytes_received: firstSampleBytes}
+	for now := 200 * time.Millisecond; now <= 2*time.Second; now += 200 * time.Millisecond {
+		timer.isBetweenRequests = true
+		info.Bytes_received, info.Data_segs_in = info.Bytes_received+1000, info.Data_segs_in+2
+		require.True(t, timer.recordSample(now, now, &info))
+		timer.readBytes = info.Bytes_received
 	}
-	require.Equal(t, 1800*time.Millisecond, dateLastRequest(0))
-	require.Zero(t, dateLastRequest(1<<20), "the later requests may have waited for the receive window")
+	return timer.getSendingAt()
+}
+
+func TestPipelinedRequestsAreDatedUnlessTheWindowWasFull(t *testing.T) {
+	require.Equal(t, 1800*time.Millisecond, dateLastRequest(t, 0))
+	require.Zero(t, dateLastRequest(t, 1<<20), "the later requests may have waited for the receive window")
+}
+
+// An overdue write gets 503 if another connection has changed its key meanwhile.
+func TestKnownBugPipelinedRequestIsOverdueAfterAFullWindow(t *testing.T) {
+	var violation error
+	if delay := 2*time.Second - dateLastRequest(t, 1<<20); delay > 200*time.Millisecond {
+		violation = fmt.Errorf("a request that was sent in the last 200ms has a delay of %s", delay)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -13,6 +13,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/test/knownbug"
 )
 
 var testOrigin = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
@@ -171,4 +172,21 @@ func TestDelayedCommandSkipsTheEarlierWritesOfItsConnection(t *testing.T) {
 	writes = ownWrites{}
 	recordBatch(10, 0)
 	require.EqualValues(t, 10, findIndex(0), "zero identifies no connection")
+}
+
+// No other command exists that this one could undo.
+func TestKnownBugPausedGatewayRefusesAHarmlessWriteInFormat1(t *testing.T) {
+	commitAfterPause := func(format model.Format) error {
+		group := &fakeGroup{}
+		group.onCommit = func(context.Context, string, []byte) (indexcmd.BatchResult, error) {
+			return newBatchResult(indexcmd.CommandResult{}), nil
+		}
+		client := startFakeGroup(t, group)
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, format }))
+		requester := &fakeRequester{checkConnected: func() error { return ErrPaused }, timing: newTiming(time.Now())}
+		_, err := client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+		return err
+	}
+	require.NoError(t, commitAfterPause(model.Format2))
+	knownbug.ExpectFailure(t, commitAfterPause(model.Format1))
 }

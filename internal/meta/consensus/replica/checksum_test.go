@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/test/knownbug"
 )
 
 // compareChecksums returns the names of the members that differ.
@@ -26,8 +28,10 @@ func (c *cluster) compareChecksums() (names []string) {
 	return names
 }
 
-func (c *cluster) damageState(m *member) {
-	_, err := m.machine.Apply([]model.Proposal{{Data: []byte(m.name)}}, m.machine.GetPosition())
+func (c *cluster) damageState(m *member) { c.applyUnloggedValue(m, m.name) }
+
+func (c *cluster) applyUnloggedValue(m *member, value string) {
+	_, err := m.machine.Apply([]model.Proposal{{Data: []byte(value)}}, m.machine.GetPosition())
 	require.NoError(c.t, err)
 	require.NoError(c.t, m.machine.Sync())
 }
@@ -121,4 +125,19 @@ func TestMemberThatIsKnownToDifferDisputesNoChecksum(t *testing.T) {
 	require.NoError(t, c.waitForOutcome(c.startRead(leader)))
 	require.ErrorContains(t, c.waitForOutcome(c.startRead(damaged)), "differs")
 	c.commit(1)
+}
+
+func TestKnownBugEquallyDivergedMembersOutvoteTheIntactOne(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	require.Empty(t, c.compareChecksums())
+	damaged := []*member{c.waitForLeader(), c.listFollowers()[0]}
+	for _, m := range damaged {
+		c.applyUnloggedValue(m, "never proposed")
+	}
+	names := c.compareChecksums()
+	var violation error
+	if c.waitForOutcome(c.startRead(damaged[0])) == nil {
+		violation = fmt.Errorf("the damaged member %s answers, and %v count as diverged", damaged[0].name, names)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,0 +1,27 @@
+package salvage
+
+import (
+	"net/http"
+	"testing"
+
+	"photostore/test/harness"
+	"photostore/test/knownbug"
+)
+
+// The restored map has three nodes and all are searched, so the upload's one remaining copy seems too few.
+func TestKnownBugLostDisksThatJoinedAfterTheBackupHideAnUpload(t *testing.T) {
+	c := startCluster(t, 3)
+	c.photos.PutRandomObject("first", 100) // It creates the data key.
+	backup := c.takeBackup()
+	newNames := c.AddNodes(harness.RoleData, 2)
+	c.WaitUntilSettled()
+	c.Run("node", "retire", "--wait", "data-1", "data-2")
+	// The restarted gateway has the newest map, in which data-3 and newNames own every partition.
+	c.Kill("gateway-1")
+	c.Start("gateway-1")
+	c.WaitForReadiness("gateway-1")
+	c.photos.PutRandomObject("photo", 100)
+	c.Kill(newNames...)
+	c.runDrill(backup)
+	knownbug.ExpectFailure(t, c.checkStatus("photo", http.StatusOK))
+}
