@@ -10,16 +10,20 @@ An object of 300 KB was overwritten with other bytes of the same MD5 digest. The
 
 The mirror compares a large object before it sends it, and compared the body only by its ETag.
 
-## Fix
+## Failed attempt
 
-A task records whether its commands may have replaced the body. If so, and the ETag is equal, the mirror reads both bodies and compares their SHA-256 digests.
+A task recorded whether its commands might have replaced the body. If so, and the ETag was equal, the mirror read both bodies and compared them. The independent test of the fixes found three faults:
 
-**Cost:** one download for such a task, as after an identical upload or a retry. The queue's tasks have a new optional field.
+- Deleting an old version downloaded the whole current object, and the key's next change waited. A copy stayed public for 23 s.
+- One unreadable copy at the destination kept the mirror behind without end.
+- Scans and rechecks still went by the ETag.
+
+The first two need no crafted input, so the attempt was undone. There was no time for a second one.
 
 ## Still open
 
-Scans and rechecks go by the ETag, so such an overwrite is missed if it falls into a gap of the log, or if a late write undoes it. Reading every body would make each scan download the whole bucket.
+Every comparison goes by the ETag: that of an overwrite above 256 KiB, of a scan, and of a recheck after a late write. Uploading the same bytes again does not repair an unreadable copy above 256 KiB.
 
 ## Test
 
-`TestOverwriteWithAnEqualMD5IsCopied` and `TestKnownBugScanMissesAnOverwriteWithAnEqualMD5` in `internal/ops/mirror`.
+`TestKnownBugOverwriteWithAnEqualMD5IsNotCopied` and `TestKnownBugScanMissesAnOverwriteWithAnEqualMD5` in `internal/ops/mirror`. `TestChangeWithAnEqualETagDoesNotReadTheCopy` fails with the attempt.

@@ -130,7 +130,18 @@ func TestMirrorToMinIO(t *testing.T) {
 	s := connectSites(t, source,
 		source.NewS3Client("gateway-1", func(options *s3.Options) { options.BaseEndpoint = new("http://" + address) }))
 	s.lacksACLs = true
-	requireKeysStayDistinct(t, s, testFirstCopyAndChanges(t, s))
+	bucket := testFirstCopyAndChanges(t, s)
+	requireInnerWhitespaceIsCopied(t, s, bucket)
+	requireKeysStayDistinct(t, s, bucket)
+}
+
+// requireInnerWhitespaceIsCopied uploads a header whose whitespace MinIO reduces before it verifies a signature.
+func requireInnerWhitespaceIsCopied(t *testing.T, s *sites, bucket *harness.Bucket) {
+	_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: new("screenshot"), ContentDisposition: new("inline; filename=\"10.00\u202fAM\""),
+	})
+	require.NoError(t, err)
+	s.requireConvergence(bucket.Name)
 }
 
 // requireKeysStayDistinct changes keys that MinIO takes for others, or refuses.

@@ -12,8 +12,6 @@ type ChangedKey struct {
 	indexcmd.ObjectKey
 	// IsPlainDelete means that the command cannot have given the key a current object.
 	IsPlainDelete bool
-	// KeepsContent means that the command cannot have given the key's current object another body.
-	KeepsContent bool
 }
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
@@ -29,11 +27,9 @@ func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
 			command := &batch.Commands[index]
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
-				keepsContent := command.UpdateObject != nil || command.RewriteObject != nil ||
-					command.ReplaceBlobs != nil
-				keys = append(keys, ChangedKey{key, isPlainDelete, keepsContent})
+				keys = append(keys, ChangedKey{key, isPlainDelete})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
-				keys = append(keys, ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target, KeepsContent: true})
+				keys = append(keys, ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target})
 			}
 		}
 	}

@@ -2,10 +2,8 @@ package mirror
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"mime"
 	"net/http"
@@ -117,24 +115,4 @@ func (d *destination) compareObject(
 		return found, err
 	}
 	return found, nil
-}
-
-// compareBody reads both bodies, because different ones can have the same MD5 digest.
-func (d *destination) compareBody(
-	ctx context.Context, target location, content sourceContent,
-) (isDifferent bool, err error) {
-	sourceDigest, targetDigest := sha256.New(), sha256.New()
-	err = content.streamRange(ctx, 0, content.object.Size, func(ctx context.Context, body io.Reader) error {
-		if _, err := io.Copy(sourceDigest, body); err != nil {
-			return fmt.Errorf("read the source: %w", err)
-		}
-		output, err := d.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &target.bucket, Key: &target.key})
-		if err != nil {
-			return err
-		}
-		defer output.Body.Close()
-		_, err = io.Copy(targetDigest, output.Body)
-		return err
-	})
-	return !slices.Equal(sourceDigest.Sum(nil), targetDigest.Sum(nil)), err
 }

@@ -76,14 +76,77 @@ func buildMD5Collision(t *testing.T) (first, second string) {
 	return first, second
 }
 
-func TestOverwriteWithAnEqualMD5IsCopied(t *testing.T) {
+func TestKnownBugOverwriteWithAnEqualMD5IsNotCopied(t *testing.T) {
+	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
 		first, second := buildMD5Collision(t)
 		s.changeAndWait("photo", first)
 		s.changeAndWait("photo", second)
-		s.runLocked(func() { require.Equal(t, second[:32], s.destination["photo"][:32]) })
+		s.runLocked(func() {
+			if s.destination["photo"] != second {
+				violation = fmt.Errorf("the overwrite left %.32q at the destination", s.destination["photo"])
+			}
+		})
+	})
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestChangeWithAnEqualETagDoesNotReadTheCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		content, downloadCount := strings.Repeat("x", maxUncomparedSize+1), 0
+		s.changeAndWait("photo", content)
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				isDownload := request.URL.Query().Get("x-id") == "GetObject"
+				if isDownload {
+					downloadCount++
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return isDownload
+			}
+		})
+		s.changeAndWait("photo", content)
+		s.runLocked(func() { require.Zero(t, downloadCount) })
+		require.Zero(t, countTasks(m))
+	})
+}
+
+func TestEmptiedDestinationIsNoticedDespiteACopyOfTheOldestObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("oldest", "content")
+		s.changeAndWait("photo", "content")
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { s.destination = map[string]string{"oldest": "content"} })
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { require.Contains(t, s.destination, "photo") })
+	})
+}
+
+func TestLongTagsNeedNoTaggingRequestIfTheHeaderIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		var sentTags []string
+		value := strings.Repeat("x", maxTagHeaderSize)
+		s.runLocked(func() {
+			s.editResolution = func(resolution *metaclient.Resolution) {
+				resolution.Object.Attributes.Tags = []model.Pair{{Name: "caption", Value: value}}
+			}
+			s.interceptRequest = func(_ http.ResponseWriter, request *http.Request) bool {
+				if request.Method == http.MethodPut {
+					sentTags = append(sentTags, request.Header.Get("X-Amz-Tagging"))
+				}
+				return false
+			}
+		})
+		s.changeAndWait("photo", "content")
+		s.runLocked(func() { require.Equal(t, []string{"caption=" + value}, sentTags) })
 	})
 }
 

@@ -40,7 +40,7 @@ type destination struct {
 	DestinationConfig
 	client     *s3.Client
 	httpClient *http.Client
-	signer     *v4.Signer
+	signer     requestSigner
 	// keptProbeKeys has each result of probeKey by its key.
 	keptProbeKeys sync.Map
 }
@@ -57,12 +57,12 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	provider := credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, "")
+	signer := requestSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })}
 	client := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
-		Credentials: provider, HTTPClient: httpClient,
+		Credentials: provider, HTTPClient: httpClient, HTTPSignerV4: signer,
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
 	})
-	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	return &destination{DestinationConfig: config, client: client, httpClient: httpClient, signer: signer}
 }
 

@@ -184,17 +184,12 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 				namesByID[id] = name
 			}
 		}
-		mayHaveReturned, mayHaveNewContent := map[objectName]bool{}, map[objectName]bool{}
-		for _, changed := range changedKeys {
-			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
-			mayHaveNewContent[name] = mayHaveNewContent[name] || !changed.KeepsContent
-		}
+		mayHaveReturned := map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
 			if name.Bucket != "" && !isAdded[name] {
 				isAdded[name] = true
-				u.addTask(laneChanges, 0,
-					task{Name: name, ChangedAfter: s.FollowedAt, MayHaveNewContent: mayHaveNewContent[name]})
+				u.addTask(laneChanges, 0, task{Name: name, ChangedAfter: s.FollowedAt})
 			}
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}

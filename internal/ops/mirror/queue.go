@@ -84,8 +84,6 @@ type task struct {
 	MayHaveLateWrite bool `cbor:"6,keyasint,omitempty"`
 	// FirstDelayedAt is zero unless the task continues one of laneDeletions. It is the time of the first of them.
 	FirstDelayedAt int64 `cbor:"7,keyasint,omitempty"`
-	// MayHaveNewContent means that the body may have been replaced, so that an equal ETag does not prove it equal.
-	MayHaveNewContent bool `cbor:"8,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

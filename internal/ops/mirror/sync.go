@@ -53,10 +53,6 @@ type keySync struct {
 	ifAbsent bool
 	// mayBeEqual means that a comparison may save the write.
 	mayBeEqual bool
-	// mayHaveNewContent is task.MayHaveNewContent of any task.
-	mayHaveNewContent bool
-	// reliesOnETag means that only the ETag has shown the body to be equal.
-	reliesOnETag bool
 	// mayHaveLateWrite means that a write had no definite answer.
 	mayHaveLateWrite bool
 	// delayedAt is the start of the delay of the key's deletion, or zero if the key has no rowDeletion.
@@ -88,7 +84,6 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
-			s.mayHaveNewContent = s.mayHaveNewContent || loaded.MayHaveNewContent || loaded.lane == laneHeld
 		}
 	}
 	_, before := m.queue.getState()
@@ -100,7 +95,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err == nil && result == outcomeEqual && !s.reliesOnETag {
+	if err == nil && result == outcomeEqual {
 		m.keys.recordSync(s.name, before.LastSequence)
 	}
 	return m.queue.updateTasks(func(u *update) {
@@ -126,7 +121,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 	case err != nil:
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
-			FirstDelayedAt: s.firstDelayedAt, MayHaveNewContent: s.mayHaveNewContent,
+			FirstDelayedAt: s.firstDelayedAt,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 	case result == outcomeHeld || result == outcomeHeldAgain:
@@ -231,14 +226,6 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 			return 0, err
 		}
 	}
-	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes}
-	hasEqualETag := !found.isMissing && !found.inContent
-	if s.reliesOnETag = hasEqualETag && !s.mayHaveNewContent; hasEqualETag && s.mayHaveNewContent {
-		var err error
-		if found.inContent, err = s.destination.compareBody(ctx, s.getTarget(), content); err != nil {
-			return 0, err
-		}
-	}
 	switch {
 	case found == difference{}:
 		return outcomeEqual, nil
@@ -247,6 +234,7 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 	case !found.isMissing && !found.inContent:
 		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
 	}
+	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes}
 	return outcomeEqual, s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content))
 }
 

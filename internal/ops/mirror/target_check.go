@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,11 +19,10 @@ import (
 
 const targetCheckInterval = time.Minute
 
-// sample is an object that was current at the source at a time, in milliseconds since the Unix epoch.
+// sample has objects that were current at the source at a time, in milliseconds since the Unix epoch.
 type sample struct {
-	// object has an empty key if there is none.
-	object indexquery.ListedObject
-	readAt int64
+	objects []indexquery.ListedObject
+	readAt  int64
 	// nextKey is where the page of the next sample starts.
 	nextKey string
 }
@@ -79,7 +79,7 @@ func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previou
 	return m.queue.updateState(func(s *state, _ *update) { setNeedsCreation(s, false) })
 }
 
-// checkTarget reports whether the destination lacks the bucket, or the object of previous although the mirror has
+// checkTarget reports whether the destination lacks the bucket, or an object of previous although the mirror has
 // sent every change up to it. It replaces a sample that it has checked.
 func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous *sample) (isLost bool, err error) {
 	_, err = m.destination.listKeys(ctx, m.Buckets[source.Name], "", 1)
@@ -90,16 +90,16 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if err = errors.Join(err, reportErr); err != nil {
 		return false, err
 	}
-	if previous.object.Key != "" && report.CurrentAt <= previous.readAt {
+	if len(previous.objects) > 0 && report.CurrentAt <= previous.readAt {
 		return false, nil
 	}
 	// The absence of a failed key shows no loss.
-	candidates, err := m.queue.removeFailedObjects(source.Name, []indexquery.ListedObject{previous.object})
+	candidates, err := m.queue.removeFailedObjects(source.Name, slices.Clone(previous.objects))
 	if err != nil {
 		return false, err
 	}
-	if previous.object.Key != "" && len(candidates) > 0 {
-		if isLost, err = m.isSampleMissing(ctx, source, &previous.object); err != nil {
+	for index := 0; index < len(candidates) && !isLost; index++ {
+		if isLost, err = m.isSampleMissing(ctx, source, &candidates[index]); err != nil {
 			return false, err
 		}
 	}
@@ -116,12 +116,19 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if result.Objects.IsTruncated {
 		previous.nextKey = result.Objects.NextKey
 	}
-	// A recent object may have been copied after the loss.
-	if len(candidates) > 0 {
-		previous.object = slices.MinFunc(candidates,
-			func(a, b indexquery.ListedObject) int { return cmp.Compare(a.ModifiedAt, b.ModifiedAt) })
-	}
+	previous.objects = selectSampleObjects(candidates)
 	return isLost, nil
+}
+
+// selectSampleObjects returns the oldest of candidates, because a recent one may have been copied after the loss,
+// and a random other one, because a change of tags copies the oldest again and keeps its ModifiedAt.
+func selectSampleObjects(candidates []indexquery.ListedObject) []indexquery.ListedObject {
+	if len(candidates) < 2 {
+		return candidates
+	}
+	slices.SortStableFunc(candidates,
+		func(a, b indexquery.ListedObject) int { return cmp.Compare(a.ModifiedAt, b.ModifiedAt) })
+	return []indexquery.ListedObject{candidates[0], candidates[1+rand.IntN(len(candidates)-1)]}
 }
 
 // isSampleMissing reports whether the destination lacks listed, and the source still has it.

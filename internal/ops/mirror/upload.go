@@ -91,14 +91,14 @@ func encodeTags(tags []types.Tag) string {
 	return strings.ReplaceAll(values.Encode(), "+", "%20")
 }
 
-// hasOversizedTags reports whether the tags of object need a request of their own.
+// hasOversizedTags reports whether the tags of object may need a request of their own.
 func hasOversizedTags(object *model.Object) bool {
 	return len(encodeTags(convertTags(object))) > maxTagHeaderSize
 }
 
 func buildUploadHeader(object *model.Object) http.Header {
 	header := buildHeader(object)
-	if len(object.Attributes.Tags) > 0 && !hasOversizedTags(object) {
+	if len(object.Attributes.Tags) > 0 {
 		header.Set("X-Amz-Tagging", encodeTags(convertTags(object)))
 	}
 	if object.Attributes.IsPublic {
@@ -117,10 +117,26 @@ func withAttributes(object *model.Object) func(*s3.Options) {
 }
 
 func (d *destination) putObject(ctx context.Context, target location, content sourceContent) error {
-	if err := d.uploadContent(ctx, target, content); err != nil || !hasOversizedTags(content.object) {
+	// An access key may have the right to upload with tags, but not to change them, so the header comes first.
+	err := d.uploadWithSignatureFallback(ctx, target, content)
+	if !isRefusal(err) || isOverload(err) || !hasOversizedTags(content.object) {
 		return err
 	}
-	return d.updateObject(ctx, target, content.object, difference{inTags: true})
+	object, untagged := content.object, *content.object
+	untagged.Attributes.Tags, content.object = nil, &untagged
+	if err := d.uploadWithSignatureFallback(ctx, target, content); err != nil {
+		return err
+	}
+	return d.updateObject(ctx, target, object, difference{inTags: true})
+}
+
+// uploadWithSignatureFallback repeats an upload that got 403 if its headers have a second canonical form.
+func (d *destination) uploadWithSignatureFallback(ctx context.Context, target location, content sourceContent) error {
+	err := d.uploadContent(ctx, target, content)
+	if getStatus(err) != http.StatusForbidden || len(reduceHeaderWhitespace(buildHeader(content.object))) == 0 {
+		return err
+	}
+	return d.uploadContent(context.WithValue(ctx, reducedWhitespaceKey{}, true), target, content)
 }
 
 func (d *destination) uploadContent(ctx context.Context, target location, content sourceContent) error {
