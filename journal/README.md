@@ -301,6 +301,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [HAProxy dropped the request after an early refusal](bug-haproxy-hides-close.md)
 - [Huge pages let a metadata node exceed `--memory`](bug-huge-pages-exceed-memory.md)
 - [One hung disk stopped all writes](bug-hung-disk-stopped-writes.md)
+- [A snapshot transfer from a member with a hung disk never ended](bug-hung-snapshot-source.md)
 - [A part that was sent twice failed the completion](bug-identical-part-fails-completion.md)
 - [Operations ignored conditions, ranges and checksums](bug-ignored-conditions-and-ranges.md)
 - [An unanswered PUT whose condition had never held replaced the object](bug-impossible-condition-copied-back.md)
@@ -380,12 +381,14 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A different second completion was confirmed](bug-repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](bug-repeated-host-names.md)
 - [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
+- [Repeated restores dropped versions whose bytes were on the disks](bug-repeated-restores-drop-versions.md)
 - [A replaced disk lost its retirement](bug-replaced-disk-lost-its-retirement.md)
 - [After the loss of two disks, a restore left acknowledged uploads out](bug-replaced-disks-hide-uploads.md)
 - [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
 - [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
+- [A restore loses a copy of an object onto itself (open)](bug-restore-loses-copy-onto-itself.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
 - [After a restore, the parts of a deleted object stayed on the disks](bug-restored-upload-outlasts-its-object.md)
 - [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
@@ -396,6 +399,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
 - [The scrub of a small store never ended](bug-scrub-never-ended.md)
 - [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
+- [After two re-encryptions and two restores, an overwritten upload became current](bug-second-reencryption-reorders-uploads.md)
 - [A restore to a later time dropped versions that the first restore had copied](bug-second-restore-drops-versions.md)
 - [A member downloaded the whole index again after installing it](bug-second-snapshot-download.md)
 - [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
@@ -404,6 +408,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
 - [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
+- [With one slow voter, no leader was elected](bug-slow-voter-prevents-election.md)
 - [Slow data disks made every write fail](bug-slow-witness-discarded.md)
 - [The gate ends a small overload too early (open)](bug-small-overload-ends-too-early.md)
 - [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
