@@ -229,6 +229,7 @@ These entries record series of runs and readings of the code.
 - [Checks of release 0.3.0](checks-of-release-0.3.0.md)
 - [Running the systemd units and the image](units-and-image.md)
 - [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)
+- [An independent history check of release 0.4.0](history-check-of-0.4.0.md)
 - [An independent review of the changed tests](review-of-changed-tests.md)
 
 ## Bugs
@@ -343,8 +344,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The lag ignored the objects that a scan had not copied](bug-mirror-lag-during-scan.md)
 - [The status hid a write that could still arrive at the destination](bug-mirror-late-write.md)
 - [The mirror could not send long tags](bug-mirror-long-tags.md)
+- [MinIO refused the mirror's signature of a header with Unicode whitespace](bug-mirror-minio-inner-whitespace.md)
 - [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
 - [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
+- [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
 - [Two mirrors shared a name](bug-mirror-shared-name.md)
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)

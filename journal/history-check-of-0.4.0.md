@@ -1,0 +1,19 @@
+# An independent history check of release 0.4.0
+
+The independent test of the core has a load generator and a checker of its own, which are not in this repository.
+
+**Method.** Three members, six or seven data nodes and three gateways run in network namespaces with an MTU of 1,500. Clients use TLS, directly and through both shipped
+proxy files. They send PUTs of 16 B to 9 MiB, copies, multipart uploads, deletes, conditions, tags and listings, and abandon or resend some. Nodes are killed, paused,
+cut off, wiped, rolled back, joined and retired, and disks are slowed. Each key's history must be linearizable, and no abandoned write may undo a later one.
+Each run also plants 300 errors in its histories.
+
+| Build | Requests | Violations | Keys whose search timed out | Planted errors found |
+|---|--:|--:|--:|--:|
+| 0d535f3 and f279983, eight runs, also with five members or two replicas | about 680,000 | 0 | about 0.2% | 92 to 99% |
+| a193dd4, 6 minutes | 261,725 | 0 | 22 of 6,528 | 297 |
+
+Release 0.3.0 fails the check with 20 late writes. Only the last two of the eight runs had the follow-up writes that show those.
+One further run reported 24 late writes, because the harness counted the wait in its own connection pool.
+
+**Not covered.** Power loss, packet loss, cuts between a proxy and a gateway, and availability. The test found three outages on slow disks separately:
+[slow witnesses](bug-slow-witness-discarded.md), [a slow voter](bug-slow-voter-prevents-election.md) and [a hung snapshot source](bug-hung-snapshot-source.md).
