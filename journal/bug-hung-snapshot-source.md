@@ -12,6 +12,5 @@ failed transfer that lasted as long, up to 160 s, so that a source that is only 
 **Cost.** A source that needs over 10 s to create a checkpoint is asked again, and keeps the unused one for up to 5 minutes. One that needs over 160 s provides no snapshot.
 
 **Not covered.** After a corrupt copy the receiver waits, without a timeout, while the source verifies its whole index. A timeout would cancel that verification.
-The download of a backup has no timeout either.
 
 **Test.** `TestFetchEndsWhenTheSourceHangs` in internal/meta/consensus/checkpoint. The doubling has no test.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,6 +10,9 @@ import (
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/index"
 )
+
+// backupCallTimeout is the initial checkpoint.Receiver.CallTimeout of a backup.
+const backupCallTimeout = 10 * time.Second
 
 // BackupWriter writes single backups, which are also the checkpoints of an archive.
 type BackupWriter struct {
@@ -25,6 +29,7 @@ func (w BackupWriter) WriteBackup(
 ) (_ *checkpoint.Backup, err error) {
 	receiver := checkpoint.Receiver{
 		FS: vfs.Default, Client: w.Transport, Verifier: index.CheckpointVerifier{}, Operator: w.Operator,
+		CallTimeout: backupCallTimeout,
 	}
 	if w.PublicKey != nil {
 		if receiver.FS, err = newEncryptingFS(directory, w.PublicKey); err != nil {

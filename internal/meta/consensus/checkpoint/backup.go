@@ -23,6 +23,9 @@ const (
 	filesDirectory = "index"
 )
 
+// maxBackupRoundCount limits the passes over the members. Each pass doubles Receiver.CallTimeout.
+const maxBackupRoundCount = 5
+
 // Backup is the manifest of a backup.
 type Backup struct {
 	Version   int       `json:"version"`
@@ -41,7 +44,7 @@ type BackupFile struct {
 
 // WriteBackup writes a backup to directory, which must be empty or absent, from the first of
 // addresses that provides an intact checkpoint. If mustBeCurrent is set, the backup includes every write
-// that was acknowledged before the call.
+// that was acknowledged before the call. A member that exceeds CallTimeout is tried again after the others.
 func (r Receiver) WriteBackup(
 	ctx context.Context, addresses []string, directory string, mustBeCurrent bool,
 ) (*Backup, error) {
@@ -51,25 +54,35 @@ func (r Receiver) WriteBackup(
 		return nil, err
 	}
 	var failures error
-	for _, address := range addresses {
-		createdAt := time.Now().UTC()
-		checkpoint, err := wire.MethodOpenCheckpoint.WithOperator(r.Operator).Call(ctx, r.Client, address,
-			&wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
-		if err != nil {
-			failures = errors.Join(failures, err)
-			continue
-		}
-		indexDirectory := r.FS.PathJoin(directory, filesDirectory)
-		if err := r.download(ctx, address, checkpoint, indexDirectory); errors.Is(err, errCorruptCopy) {
-			failures = errors.Join(failures, err)
-			if err := r.FS.RemoveAll(indexDirectory); err != nil {
-				return nil, errors.Join(failures, err)
+	indexDirectory := r.FS.PathJoin(directory, filesDirectory)
+	for range maxBackupRoundCount {
+		var timedOutAddresses []string
+		for _, address := range addresses {
+			createdAt := time.Now().UTC()
+			openCtx, cancel := r.applyCallTimeout(ctx)
+			checkpoint, err := wire.MethodOpenCheckpoint.WithOperator(r.Operator).Call(openCtx, r.Client, address,
+				&wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
+			cancel()
+			isOpen := err == nil
+			if isOpen {
+				err = r.download(ctx, address, checkpoint, indexDirectory)
 			}
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("the backup in %s is incomplete: %w", directory, err)
+			if err == nil {
+				return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
+			}
+			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+				timedOutAddresses = append(timedOutAddresses, address)
+			} else if isOpen && !errors.Is(err, errCorruptCopy) {
+				return nil, fmt.Errorf("the backup in %s is incomplete: %w", directory, err)
+			}
+			failures = errors.Join(failures, err)
+			if isOpen {
+				if err := r.FS.RemoveAll(indexDirectory); err != nil {
+					return nil, errors.Join(failures, err)
+				}
+			}
 		}
-		return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
+		addresses, r.CallTimeout = timedOutAddresses, 2*r.CallTimeout
 	}
 	return nil, fmt.Errorf("no metadata node provided an intact checkpoint: %w", failures)
 }

@@ -40,6 +40,10 @@ func buildFiles(index model.LogIndex) map[string][]byte {
 }
 
 func startTestServer(t *testing.T) *testServer {
+	return startServerWithCredentials(t, rpctest.NewCredentials(t))
+}
+
+func startServerWithCredentials(t *testing.T, credentials *rpc.Credentials) *testServer {
 	disk, server := vfs.NewMem(), &testServer{}
 	var index model.LogIndex
 	var err error
@@ -52,7 +56,6 @@ func startTestServer(t *testing.T) *testServer {
 		return model.AppliedPosition{Index: index}, nil
 	})
 	require.NoError(t, err)
-	credentials := rpctest.NewCredentials(t)
 	server.client = rpctest.NewClient(t, credentials)
 	_, server.address = rpctest.StartServer(t, credentials, func(rpcServer *rpc.Server) {
 		wire.MethodOpenCheckpoint.Handle(rpcServer,
@@ -246,6 +249,14 @@ func TestFetchEndsWhenTheSourceHangs(t *testing.T) {
 			_, err := receiver.Fetch(ctx, address, "staged")
 			require.Error(t, err)
 			require.NoError(t, ctx.Err(), "CallTimeout did not end the transfer")
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+
+			healthy := startServerWithCredentials(t, credentials)
+			backup, err := receiver.WriteBackup(ctx, []string{address, healthy.address}, "backup", true)
+			require.NoError(t, err, "the backup did not skip the hung member")
+			names, err := receiver.FS.List("backup/" + filesDirectory)
+			require.NoError(t, err)
+			require.Len(t, names, len(backup.Files))
 		})
 	}
 }

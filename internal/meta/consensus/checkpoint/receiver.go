@@ -24,7 +24,7 @@ type Receiver struct {
 	Verifier Verifier
 	// Operator is logged by the member that provides a backup.
 	Operator string
-	// CallTimeout, unless zero, limits each call that opens, reads or closes a checkpoint in Fetch. A member
+	// CallTimeout, unless zero, limits each call that opens, reads or closes a checkpoint. A member
 	// whose disk hangs keeps its connections alive, so no other error would end the call.
 	CallTimeout time.Duration
 }

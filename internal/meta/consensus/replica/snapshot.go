@@ -114,7 +114,7 @@ func (c *Core) CompleteFetch(staged Record, err error) {
 	if err != nil {
 		c.config.Logger.Warn("the snapshot transfer failed and will be resumed", "error", err)
 		c.snapshot.retryAt = c.now + fetchRetryTicks
-		c.snapshot.source.recordFailure(c.now)
+		c.snapshot.source.recordFailure(c.now, err)
 		return
 	}
 	c.snapshot.staged, c.snapshot.olderOfferCount = &staged, 0

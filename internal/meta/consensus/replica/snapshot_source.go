@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"context"
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/base/codec"
@@ -12,7 +15,8 @@ const (
 	// After maxSourceFailureCount failed transfers in a row, the receiver changes between the offered
 	// follower and the leader. A change loses the files that were copied.
 	maxSourceFailureCount = 3
-	// A transfer that fails after progressTicks has made progress, and starts a new count.
+	// A transfer that fails after progressTicks has made progress, and starts a new count, unless a call
+	// timed out: the call timeout alone can exceed progressTicks.
 	progressTicks = 60 * ticksPerSecond
 )
 
@@ -69,8 +73,8 @@ func (s *snapshotSource) chooseAddress(now int, offer wire.SnapshotOffer, leader
 	return leaderAddress
 }
 
-func (s *snapshotSource) recordFailure(now int) {
-	if now-s.startedAt >= progressTicks {
+func (s *snapshotSource) recordFailure(now int, cause error) {
+	if now-s.startedAt >= progressTicks && !errors.Is(cause, context.DeadlineExceeded) {
 		s.failureCount -= s.failureCount % maxSourceFailureCount
 	}
 	s.failureCount = (s.failureCount + 1) % (2 * maxSourceFailureCount)
