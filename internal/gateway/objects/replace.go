@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"time"
@@ -17,15 +18,25 @@ import (
 func (s *Store) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, isSalvageCopy bool,
 ) error {
-	verifyMD5 := func(hashes PayloadHashes) error {
+	var expected model.Checksum
+	if version.PartCount == 0 && len(version.Checksum.Value) > 0 {
+		expected = version.Checksum
+	}
+	verifyHashes := func(hashes PayloadHashes) error {
 		if version.PartCount == 0 && hashes.MD5 != version.MD5 {
 			return model.Errorf(model.CodeBlobCorrupt, "the content has MD5 %x, expected %x", hashes.MD5, version.MD5)
+		}
+		if !bytes.Equal(hashes.Checksum.Value, expected.Value) {
+			return model.Errorf(model.CodeBlobCorrupt, "the content has checksum %x, expected %x",
+				hashes.Checksum.Value, expected.Value)
 		}
 		return nil
 	}
 	upload := transfer{
 		store: s, requester: metaclient.NoRequester, bucket: bucket, key: version.Key,
-		payload: Payload{Reader: content, Size: version.Size, Verify: verifyMD5},
+		payload: Payload{
+			Reader: content, Size: version.Size, ChecksumAlgorithm: expected.Algorithm, Verify: verifyHashes,
+		},
 		sealer: sealer{attributes: version.Attributes, common: seal.Descriptor{
 			IsSalvageCopy:   isSalvageCopy,
 			ResealedVersion: version.Version, FirstWrittenAt: time.UnixMilli(version.ModifiedAt).UnixMicro(),

@@ -69,7 +69,7 @@ func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.
 		// Of the versions with this content, the upload became the first that is not older than it. The time of a
 		// version can be from a slow clock, so the last one stands in.
 		if u.last.IsSalvageCopy && uint64(version.Version) <= point.LastID &&
-			u.hasETag(version.FormatETag()) &&
+			u.matchesDigests(version) &&
 			writtenAt <= max(version.ModifiedAt, point.Time) && (original == nil || original.ModifiedAt < writtenAt) {
 			original = version
 		}
@@ -89,6 +89,13 @@ func (u *upload) findRestoredCopy(salvagedVersions []*model.Object, point indexq
 		}
 	}
 	return nil
+}
+
+// matchesDigests compares the ETags and, because MD5 has collisions, the checksums if they have one algorithm.
+func (u *upload) matchesDigests(version *model.Object) bool {
+	actual, expected := u.last.Summary.Checksum, version.Checksum
+	isComparable := version.PartCount == 0 && actual.Algorithm == expected.Algorithm
+	return u.hasETag(version.FormatETag()) && (!isComparable || bytes.Equal(actual.Value, expected.Value))
 }
 
 // hasETag takes a salvaged copy or a re-encryption. That of a multipart object has another ETag than the client's

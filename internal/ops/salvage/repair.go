@@ -25,7 +25,7 @@ func (s *salvager) repairVersions(ctx context.Context, bucket, key string, piece
 		}
 		for _, version := range versions {
 			index := slices.IndexFunc(copies, func(found *upload) bool {
-				return found.getSize() == version.Size && found.hasETag(version.FormatETag())
+				return found.getSize() == version.Size && found.matchesDigests(version)
 			})
 			isHandled := func(found *upload) bool { return slices.Contains(found.matchedVersions, version.Version) }
 			if index < 0 || slices.ContainsFunc(handled, isHandled) {
