@@ -244,6 +244,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`aws s3 sync` omits a file after a gateway dies behind HAProxy](bug-aws-sync-omits-files.md)
 - [A backdated version landed below earlier writes](bug-backdated-too-far.md)
 - [A hash match dropped an acknowledged copy](bug-backdating-by-hash.md)
+- [`backup` hung if the disk of the first member hung](bug-backup-hangs-on-hung-member.md)
 - [A transfer in progress lost its memory to new ones](bug-begun-transfer-loses-its-memory.md)
 - [Cached bucket settings exceeded a gateway's memory](bug-bucket-cache-exceeds-memory.md)
 - [`bucket list` missed a version that was backdated later](bug-bucket-list-misses-backdated-version.md)
@@ -390,6 +391,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
 - [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
+- [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
 - [A restore loses a copy of an object onto itself (open)](bug-restore-loses-copy-onto-itself.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
@@ -416,6 +418,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The gate ends a small overload too early (open)](bug-small-overload-ends-too-early.md)
 - [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
 - [The source of a snapshot can stop uploads (open)](bug-snapshot-source-fills-disk.md)
+- [The receiver of a snapshot never left a source with a hung disk](bug-snapshot-stays-with-hung-source.md)
 - [`partNumber` and GetObjectAttributes disagreed](bug-sparse-part-numbers.md)
 - [A spool on a tmpfs got the gateway killed](bug-spool-in-memory.md)
 - [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
