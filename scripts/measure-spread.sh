@@ -146,19 +146,17 @@ measure_growth() {
   "$photostore" dev add --dir "$cluster_directory" --data-nodes $((node_count / 10)) >/dev/null
 }
 
-# measure_unequal_racks fills racks of 6, 3, 2 and 1 nodes to 95% of their usable space, which is that of nine disks.
-# It does not wait for moves, because surplus copies can fill such small disks for the grace period.
+# measure_unequal_racks fills racks of 6, 3, 2 and 1 nodes to 96% of their usable space, which is that of nine disks.
 measure_unequal_racks() {
   local rack number=0 flags=()
   for rack in a a a a a a b b b c c d; do
     flags+=(--node-flag "data-$((++number)):--rack=$rack")
   done
   start_nodes --node-flag data:--capacity=1GiB "${flags[@]}"
-  preload_objects --sizes 500KB --photos "$(query_status '0.95 * .space.usable_bytes / .replicas / 500e3 | ceil')"
+  preload_objects --sizes 500KB --photos "$(query_status '0.96 * .space.usable_bytes / .replicas / 500e3 | ceil')"
   sleep 2
   query_status '"\(.space.usable_bytes) bytes are usable, of which \(.space.free_bytes) are free; "
     + "\(.partitions.under_spread) partitions lack a rack"'
-  exit
 }
 
 # compare_disks_during COMMAND... compares the work of the last hard disk with the mean of the others.
