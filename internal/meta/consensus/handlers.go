@@ -28,7 +28,8 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 		return nil, n.checkpoints.Close(*id)
 	})
 	wire.MethodVerifyIndex.Handle(server, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
-		return nil, n.runAsWorker(ctx, n.verifyFiles)
+		// The verification of a large index outlasts the caller's timeout.
+		return nil, n.runAsWorker(context.WithoutCancel(ctx), n.verifyFiles)
 	})
 	wire.MethodCheckResolution.Handle(server, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
 		return nil, n.runAsWorker(ctx, n.checkResolution)

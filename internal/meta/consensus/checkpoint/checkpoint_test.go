@@ -260,3 +260,21 @@ func TestFetchEndsWhenTheSourceHangs(t *testing.T) {
 		})
 	}
 }
+
+func TestFetchEndsWhenTheSourceHangsInItsVerification(t *testing.T) {
+	credentials := rpctest.NewCredentials(t)
+	_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+		wire.MethodOpenCheckpoint.Handle(server,
+			func(context.Context, *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
+				return &wire.Checkpoint{ID: 1, Files: []wire.CheckpointFile{{Name: "corrupt"}}}, nil
+			})
+		wire.MethodVerifyIndex.HandleInline(server, func(*rpc.Empty, *buffer.Buffer, rpc.Responder[rpc.Empty]) {})
+	})
+	receiver := (&testServer{client: rpctest.NewClient(t, credentials)}).newReceiver(vfs.NewMem())
+	receiver.CallTimeout, receiver.Verifier = 2*time.Second, &testVerifier{corruptName: "corrupt"}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := receiver.Fetch(ctx, address, "staged")
+	require.NoError(t, ctx.Err(), "CallTimeout did not end the transfer")
+	require.ErrorIs(t, err, errCorruptCopy)
+}

@@ -24,7 +24,7 @@ type Receiver struct {
 	Verifier Verifier
 	// Operator is logged by the member that provides a backup.
 	Operator string
-	// CallTimeout, unless zero, limits each call that opens, reads or closes a checkpoint. A member
+	// CallTimeout, unless zero, limits each call to the member that provides a checkpoint. A member
 	// whose disk hangs keeps its connections alive, so no other error would end the call.
 	CallTimeout time.Duration
 }
@@ -115,6 +115,8 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 	}
 	// If the member's own files are corrupt, it gives up leadership and provides no further checkpoint.
 	// Release 0.1.0 lacks the method.
-	_, _ = wire.MethodVerifyIndex.Call(ctx, r.Client, address, &rpc.Empty{})
+	verifyCtx, cancelVerification := r.applyCallTimeout(ctx)
+	defer cancelVerification()
+	_, _ = wire.MethodVerifyIndex.Call(verifyCtx, r.Client, address, &rpc.Empty{})
 	return err
 }
