@@ -1,14 +1,9 @@
 package s3api
 
-import (
-	"fmt"
-	"testing"
-
-	"photostore/test/knownbug"
-)
+import "testing"
 
 // The client continues after the last version that it has received, instead of at NextVersionIdMarker.
-func TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsDelete(t *testing.T) {
+func TestNullVersionMarkerRepeatsNoVersionAfterItsDelete(t *testing.T) {
 	t.Parallel()
 	c := startEnvironment(t, 0).newClient(t, "http")
 	c.putKeys("key")
@@ -19,9 +14,10 @@ func TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsDelete(t *testing.T) {
 	c.send("GET", nextPage, "").expectStatus(200).expectTexts("Version/VersionId")
 
 	c.send("DELETE", "key?versionId=null", "").expectStatus(204)
-	var violation error
-	if repeated := c.send("GET", nextPage, "").expectStatus(200).findTexts("Version/VersionId"); len(repeated) > 0 {
-		violation = fmt.Errorf("the page after the null version repeats the versions %q", repeated)
-	}
-	knownbug.ExpectFailure(t, violation)
+	c.send("GET", nextPage, "").expectError(400, "InvalidArgument")
+
+	// A client that deletes each page before it lists the next needs no position.
+	c.send("DELETE", "key?versionId="+newer, "").expectStatus(204)
+	c.putKeys("later")
+	c.send("GET", nextPage, "").expectStatus(200).expectTexts("Version/Key", "later")
 }

@@ -178,7 +178,7 @@ func (h *Handler) resolveVersionMarker(r *request, key, marker string) (model.Ve
 	}
 	resolution, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), r.bucketName, key, version)
 	if resolution.Object == nil {
-		// The position is unknown. Repeating the key's versions is safer than skipping some.
+		// The position is unknown, so listVersions refuses a page that would have a version of this key.
 		return model.UnassignedID, err
 	}
 	return resolution.Object.Version, nil
@@ -198,6 +198,11 @@ func (h *Handler) listVersions(r *request) error {
 	page, err := h.queryObjects(r, query)
 	if err != nil {
 		return err
+	}
+	if afterVersion == model.UnassignedID && marker == "null" && len(page.Objects) > 0 &&
+		page.Objects[0].Key == l.After {
+		return model.Errorf(model.CodeInvalidArgument, "version-id-marker=null names no position, because the "+
+			"key-marker has no null version; continue at the NextVersionIdMarker of the previous page")
 	}
 	document := l.startDocument("ListVersionsResult",
 		"Name", 2*len(page.Objects), page.CommonPrefixes, page.IsTruncated)
