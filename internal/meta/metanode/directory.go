@@ -30,7 +30,7 @@ func checkDirectory(directory string) error {
 			return strings.HasPrefix(name, "database-0")
 		}),
 		nodedir.CheckEmpty(vfs.Default, raftDirectory, func(name string) bool {
-			return strings.HasPrefix(name, "staged")
+			return strings.HasPrefix(name, "staged") || name == ballastName
 		}),
 	)
 }

@@ -112,8 +112,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	n := &node{logger: config.Logger, listings: semaphore.NewWeighted(memory.getListingCount())}
 	n.objectCommandLog.Interval = objectCommandLogInterval
+	reserve := &ballast{
+		nodeDirectory: config.Directory, path: filepath.Join(raftDirectory, ballastName), logger: config.Logger,
+	}
+	fileSystem := reserve.newFileSystem()
 	n.index, err = index.Open(index.Config{
-		Directory: indexDirectory, FS: vfs.Default,
+		Directory: indexDirectory, FS: fileSystem,
 		CacheBytes: memory.cacheBytes, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
@@ -124,7 +128,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress,
-		Directory: raftDirectory, ReserveBytes: config.ReserveBytes,
+		Directory: raftDirectory, FS: fileSystem, ReserveBytes: config.ReserveBytes,
 		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable,
 		StageBackup:  n.newStageFunc(memory.cacheBytes),
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
@@ -159,6 +163,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	witnessCtx, stopWitnesses := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWitnesses()
 	go n.witnesses.run(witnessCtx)
+	workers.Go(func() { reserve.run(ctx) })
 	workers.Go(func() { n.runErasure(ctx, indexDirectory, &config) })
 	if isPebbleOffHeap {
 		workers.Go(func() { memory.followOffHeapBytes(ctx, n.index.GetPebbleBytes, config.SetHeapLimit) })

@@ -1,17 +1,17 @@
 package disks_test
 
 import (
-	"errors"
 	"fmt"
+	"net/http"
 	"os/exec"
-	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugCompletelyFullMetadataDiskServesNoDelete(t *testing.T) {
+func TestCompletelyFullMetadataDiskServesDeletes(t *testing.T) {
 	t.Parallel()
 	const unshare = "unshare --map-root-user --mount"
 	if output, err := exec.Command("sh", "-c", unshare+" mount -t tmpfs tmpfs /tmp").CombinedOutput(); err != nil {
@@ -26,14 +26,11 @@ func TestKnownBugCompletelyFullMetadataDiskServesNoDelete(t *testing.T) {
 	cluster.StartAfterShellCommand(fmt.Sprintf(`[ -n "$IS_UNSHARED" ] || IS_UNSHARED=1 exec %s "$0" "$@"
 		cd %[2]q; mount -t tmpfs -o size=32m tmpfs %[2]q; cp -R . %[2]q; cd /
 		cat /dev/zero >%[2]q/filler 2>/dev/null || true`, unshare, cluster.Dev.GetNodeDirectory("meta-1")), "meta-1")
-	var violation error
-	harness.WaitUntil(t, func() error {
-		err := bucket.DeleteObject(t.Context(), "photo")
-		if err != nil && strings.Contains(cluster.ReadLog("meta-1"), "no space left on device") {
-			violation = errors.Join(errors.New("the metadata node has stopped for lack of space"), err)
-			return nil
-		}
-		return err
-	})
-	knownbug.ExpectFailure(t, violation)
+	cluster.WaitForReadiness("meta-1")
+	cluster.WaitUntilSettled()
+	require.Contains(t, cluster.ReadLog("meta-1"), "removing the ballast file")
+	require.NoError(t, bucket.DeleteObject(t.Context(), "photo"))
+	_, err := bucket.GetObject(t.Context(), "photo")
+	require.Equal(t, http.StatusNotFound, harness.GetHTTPStatus(err), "%v", err)
+	require.NotContains(t, cluster.ReadLog("meta-1"), "no space left on device")
 }
