@@ -6,9 +6,9 @@
 
 **Cause.** A checkpoint links the tables of its moment, so compactions free nothing until the transfer ends.
 
-**Why it is open.** Two fixes were considered, and neither was built. A source could drop the checkpoint at the reserve. But the members
-have equal disks and equal compactions, so the next transfer would end in the same way, and the group would lack a member for as long
-as the uploads last. The refusal slows the compactions and lets the transfer finish. A source could also unlink each file that the
+**Why it is open.** A source that drops its checkpoints at the reserve was built and undone. Uploads continued, but five of five transfers on the test's disk
+failed with an expired checkpoint. The members have equal disks and equal compactions, so the group would lack a member and a backup for as long
+as the uploads last, which is worse. The refusal slows the compactions and lets the transfer finish. A source could also unlink each file that the
 receiver has stored, which needs a new message and only delays the shortage. A disk with room for a second copy of the index, which a
 receiver needs anyway, avoids it.
 
