@@ -75,14 +75,6 @@ func TestKnownBugRestoreRevivesAnObjectThatWasDeletedAfterTheBackup(t *testing.T
 	knownbug.ExpectFailure(t, c.checkStatus("photo", http.StatusNotFound))
 }
 
-func TestKnownBugRestoreLosesAnEmptyObject(t *testing.T) {
-	c := startUnreplicatedCluster(t, 1)
-	backup := c.takeBackup()
-	c.putText(c.photos, "empty", "", "")
-	c.runDrill(backup)
-	knownbug.ExpectFailure(t, c.checkStatus("empty", http.StatusOK))
-}
-
 func TestKnownBugRestoreCannotReturnCollectedBytes(t *testing.T) {
 	c := startUnreplicatedCluster(t, 1)
 	c.photos.PutRandomObject("deleted by mistake", 100)
@@ -166,26 +158,6 @@ func TestKnownBugReencryptedUploadReturnsAgainFromALateDisk(t *testing.T) {
 	var violation error
 	if count := len(listVersionKeys(t, versioned)); count != len(objects) {
 		violation = fmt.Errorf("%d uploads have become %d versions", len(objects), count)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugRestoreLosesACopyOntoItself(t *testing.T) {
-	c := startUnreplicatedCluster(t, 1)
-	key := "photo"
-	c.putText(c.photos, key, "content", "")
-	backup := c.takeBackup()
-	_, err := c.photos.Client.CopyObject(t.Context(), &s3.CopyObjectInput{
-		Bucket: &c.photos.Name, Key: &key, CopySource: new(c.photos.Name + "/" + key),
-		Metadata: map[string]string{"caption": "new"}, MetadataDirective: "REPLACE",
-	})
-	require.NoError(t, err)
-	c.runDrill(backup)
-	head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &c.photos.Name, Key: &key})
-	require.NoError(t, err)
-	var violation error
-	if caption := head.Metadata["caption"]; caption != "new" {
-		violation = fmt.Errorf("the caption is %q, expected %q", caption, "new")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

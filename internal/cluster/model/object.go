@@ -47,7 +47,7 @@ type Object struct {
 	PartCount  int
 	Checksum   Checksum
 	Attributes Attributes
-	// Blobs hold the body in order. An empty object has none.
+	// Blobs hold the body in order. An empty object has at most one, without content.
 	Blobs []BlobRef
 	// Parts has PartCount entries, except in a listing.
 	Parts []PartSummary

@@ -38,6 +38,9 @@ type PutRequest struct {
 	Condition  indexcmd.Condition
 	Source     indexcmd.SelfCopy
 	Payload    Payload
+	// Original, unless nil, is the version whose verified body is Payload. The new version keeps its entity tag,
+	// checksum and parts.
+	Original *model.Object
 	// IsSalvageCopy is stored in the blobs' descriptors.
 	IsSalvageCopy bool
 }
@@ -60,13 +63,14 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
 		sealer: sealer{attributes: request.Attributes, common: seal.Descriptor{IsSalvageCopy: request.IsSalvageCopy}},
 	}
-	upload.sealer.requester = request.Requester
+	upload.sealer.requester, upload.sealer.original = request.Requester, request.Original
 	upload.sealer.recordCondition(request.Condition)
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
-			object = model.Object{
-				Key: request.Key, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
-				Attributes: request.Attributes, Blobs: blobs, Seals: upload.sealer.seals,
+			object = upload.sealer.buildSummary(hashes)
+			object.Key, object.Blobs, object.Seals = request.Key, blobs, upload.sealer.seals
+			if request.Original != nil {
+				object.Parts = request.Original.Parts
 			}
 			return indexcmd.Command{PutObject: &indexcmd.PutObject{
 				Bucket: request.Bucket.ID, Object: object, Placement: placement,

@@ -14,7 +14,7 @@ import (
 
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
 // version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
-// has other blobs by then. version is not empty. isSalvageCopy is stored in the blobs' descriptors.
+// has other blobs by then. version has a blob. isSalvageCopy is stored in the blobs' descriptors.
 func (s *Store) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, isSalvageCopy bool,
 ) error {

@@ -25,6 +25,8 @@ type sealer struct {
 	// common has the fields that all descriptors share, and attributes belong to the last one.
 	common     seal.Descriptor
 	attributes model.Attributes
+	// original is PutRequest.Original.
+	original *model.Object
 	// requester is nil unless the last blob ends a version.
 	requester metaclient.Requester
 
@@ -112,9 +114,16 @@ func trimAttributes(summary *model.Object) {
 }
 
 func (s *sealer) prepareLastBlob(data *buffer.Buffer, hashes PayloadHashes) outgoingBlob {
-	return s.prepareBlob(data, &model.Object{
-		Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum, Attributes: s.attributes,
-	})
+	return s.prepareBlob(data, new(s.buildSummary(hashes)))
+}
+
+// buildSummary returns the payload's manifest without its key, blobs and parts.
+func (s *sealer) buildSummary(hashes PayloadHashes) model.Object {
+	summary := model.Object{Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum, Attributes: s.attributes}
+	if s.original != nil {
+		summary.MD5, summary.PartCount, summary.Checksum = s.original.MD5, s.original.PartCount, s.original.Checksum
+	}
+	return summary
 }
 
 // sealInPlace replaces the content, which nothing else may be reading, by the bytes to store.

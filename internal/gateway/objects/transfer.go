@@ -272,7 +272,8 @@ func (t *transfer) commitLastBlob(
 		}
 		return buildCommand(hashes, slices.Concat(t.staged, last), placement), nil
 	}
-	if data.Len() > 0 {
+	// An empty payload has a blob only for its descriptor, without which salvage could not rebuild the object.
+	if data.Len() > 0 || (t.sealer.dataKey != nil && t.store.index.GetState().Format >= model.Format4) {
 		if err := t.verifyCondition(ctx); err != nil {
 			if t.payload.Authorize != nil {
 				err = cmp.Or(t.payload.Authorize(), err)

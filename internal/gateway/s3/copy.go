@@ -185,25 +185,20 @@ func (h *Handler) prepareSelfCopy(r *request, put *objects.PutRequest, source co
 	return nil
 }
 
-// storeCopy writes new blobs, unless the copy replaces its own source and keeps its checksum.
-// A copy that asks for encryption always writes them, under the newest data key.
+// storeCopy always writes new blobs, so that salvage finds the copy. One that only replaces the attributes of its
+// own source keeps the entity tag, and has no limit on its size.
 func (h *Handler) storeCopy(
 	r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm,
-) (*model.Object, error) {
+) (object *model.Object, err error) {
 	isOntoSource := put.Condition.IfVersion != 0
 	replacesSource := isOntoSource && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
+	var reader *objects.Reader
 	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
-		rewrite := &indexcmd.RewriteObject{
-			Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
-		}
-		result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{RewriteObject: rewrite})
-		if err == nil || err.Error() != indexcmd.ErrVersioningChanged.Message {
-			object := *source.object
-			object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
-			return &object, err
-		}
+		put.Original, algorithm = source.object, model.ChecksumNone
+		reader, err = h.objects.OpenCopySource(r.Context(), source.object, 0, source.object.Size)
+	} else {
+		reader, err = h.openCopySource(r, source, byteRange{length: source.object.Size})
 	}
-	reader, err := h.openCopySource(r, source, byteRange{length: source.object.Size})
 	if err != nil {
 		return nil, err
 	}
