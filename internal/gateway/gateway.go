@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
 	var clock memberclock.Clock
-	store.GetClockOffset = clock.GetOffset
+	store.GetTime = clock.GetTime
 	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)
 	defer requestLog.Close()
 	handler := s3.NewHandler(s3.Config{

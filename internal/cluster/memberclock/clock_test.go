@@ -11,8 +11,9 @@ func TestOffsetIsTheMedianOfWhatTheReadingsProve(t *testing.T) {
 	var clock Clock
 	members, now := []string{"a", "b", "c"}, time.Unix(1000, 0)
 	measureMember := func(address string, offset, roundTrip time.Duration) time.Duration {
-		clock.recordReading(members, address, now.Add(offset+roundTrip/4), now, now.Add(roundTrip))
-		return clock.GetOffset()
+		sentAt, receivedAt := localTime{wall: now}, localTime{wall: now.Add(roundTrip), uptime: roundTrip}
+		clock.recordReading(members, address, now.Add(offset+roundTrip/4), sentAt, receivedAt)
+		return clock.convertTime(sentAt).Sub(now)
 	}
 	require.Zero(t, measureMember("a", 0, time.Second), "a slow reply")
 	require.Zero(t, measureMember("b", time.Hour, 0), "one wrong member of two")
@@ -26,4 +27,16 @@ func TestOffsetIsTheMedianOfWhatTheReadingsProve(t *testing.T) {
 	require.Equal(t, expected, measureMember("c", -3*time.Second, time.Second), "a slow reply")
 	members = []string{"b"}
 	require.Equal(t, time.Hour, measureMember("b", time.Hour, 0), "removed members")
+}
+
+// The local clock is stepped between two uploads, and no reading lies between them.
+func TestTimeIgnoresALocalClockJump(t *testing.T) {
+	const elapsed = measurementInterval / 2
+	var clock Clock
+	first := localTime{wall: time.Unix(1000, 0), uptime: time.Minute}
+	clock.recordReading([]string{"a"}, "a", first.wall, first, first)
+	for _, step := range []time.Duration{-3 * time.Second, 3 * time.Second} {
+		second := localTime{wall: first.wall.Add(elapsed + step), uptime: first.uptime + elapsed}
+		require.Equal(t, elapsed, clock.convertTime(second).Sub(clock.convertTime(first)))
+	}
 }

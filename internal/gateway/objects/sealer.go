@@ -30,7 +30,7 @@ type sealer struct {
 	// requester is nil unless the last blob ends a version.
 	requester metaclient.Requester
 
-	getClockOffset func() time.Duration
+	getTime func() time.Time
 	// dataKey is nil while the cluster has model.Format1. The blobs are then stored as they are.
 	dataKey *model.DataKey
 	label   dataclient.Label
@@ -57,7 +57,7 @@ func allocateBlob(contentSize int) *buffer.Buffer {
 
 func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (err error) {
 	s.label = dataclient.Label{Bucket: bucket, Key: key}
-	s.common.Transfer, s.getClockOffset = rand.Uint64(), store.GetClockOffset
+	s.common.Transfer, s.getTime = rand.Uint64(), store.GetTime
 	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
 	// The salvage of an older release would take the record of a failure for a part of the upload.
@@ -81,7 +81,7 @@ func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoin
 		return blob
 	}
 	descriptor, now := s.common, time.Now()
-	descriptor.WrittenAt = now.Add(s.getClockOffset()).UnixMicro()
+	descriptor.WrittenAt = s.getTime().UnixMicro()
 	descriptor.Index, descriptor.Summary = len(s.seals), summary
 	if summary != nil {
 		s.hasLastBlob = true

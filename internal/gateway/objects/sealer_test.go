@@ -11,7 +11,7 @@ import (
 
 func TestDescriptorHasTheTimeOfTheMembersClocks(t *testing.T) {
 	store, _ := newTestStore(t)
-	store.GetClockOffset = func() time.Duration { return -time.Hour }
+	store.GetTime = func() time.Time { return time.Now().Add(-time.Hour) }
 	var s sealer
 	require.NoError(t, s.start(t.Context(), store, "photos", "photo"))
 	data := allocateBlob(0)

@@ -34,8 +34,8 @@ type Blobs interface {
 
 // Store is safe for concurrent use.
 type Store struct {
-	// GetClockOffset returns the correction of the times in descriptors. It is set before the first write.
-	GetClockOffset func() time.Duration
+	// GetTime returns the time for a descriptor. It is set before the first write.
+	GetTime func() time.Time
 
 	index  Index
 	blobs  Blobs
@@ -47,9 +47,7 @@ type Store struct {
 
 // NewStore returns a store whose transfers hold their blobs within memory.
 func NewStore(index Index, blobs Blobs, keys Keys, memory *Memory) *Store {
-	return &Store{
-		GetClockOffset: func() time.Duration { return 0 }, index: index, blobs: blobs, keys: keys, memory: memory,
-	}
+	return &Store{GetTime: time.Now, index: index, blobs: blobs, keys: keys, memory: memory}
 }
 
 // Close waits for the commits that outlive their requests.
