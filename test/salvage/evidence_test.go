@@ -48,7 +48,7 @@ func TestUploadThatFailedOnOneOwnerReplacesNothing(t *testing.T) {
 	c.photos.RequireObject("photo", acknowledged)
 }
 
-func TestConfirmedKeyGetsTheUpdateThatFollowedAReturnToAnEarlierVersion(t *testing.T) {
+func TestRestoreKeepsTheUpdateThatFollowedAReturnToAnEarlierVersion(t *testing.T) {
 	c := startUnreplicatedCluster(t, 1)
 	c.Run("collection", "off")
 	_, err := c.photos.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &c.photos.Name})
@@ -67,6 +67,7 @@ func TestConfirmedKeyGetsTheUpdateThatFollowedAReturnToAnEarlierVersion(t *testi
 	require.NoError(t, err)
 
 	c.runDrill(backup)
+	c.photos.RequireObject("photo", []byte("last"))
 	c.copyBackKeys(map[string][]byte{"photo": nil})
 	c.photos.RequireObject("photo", []byte("last"))
 }

@@ -54,6 +54,8 @@ type Descriptor struct {
 	ReplacedSalt []byte `cbor:"13,keyasint,omitempty"`
 	// IsConditionVerified means that IfMatch and IfAbsent held just before WrittenAt. It needs model.Format4.
 	IsConditionVerified bool `cbor:"14,keyasint,omitempty"`
+	// MatchPromotedAt is model.Object.PromotedAt of the version that satisfied IfMatch then.
+	MatchPromotedAt int64 `cbor:"15,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

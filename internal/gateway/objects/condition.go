@@ -29,6 +29,7 @@ func (t *transfer) verifyCondition(ctx context.Context) error {
 		err = condition.CheckVersion(0, "")
 	} else {
 		err = condition.CheckVersion(current.Version, current.FormatETag())
+		descriptor.MatchPromotedAt = current.PromotedAt
 	}
 	descriptor.IsConditionVerified = err == nil
 	return err

@@ -246,11 +246,13 @@ func (r *replay) mayHaveBeenRefused(upload *model.Object) bool {
 }
 
 // mayHaveLostRace reports whether the previous upload may have been committed after the gateway had evaluated the
-// If-Match of upload. Otherwise a client had removed that version by then. For a confirmed key it
-// takes two updates of one version.
+// If-Match of upload. Otherwise a client had removed that version by then, which a promotion of the matched version
+// after the previous upload shows. For a confirmed key it takes two updates of one version.
 func (r *replay) mayHaveLostRace(upload *model.Object) bool {
 	previous := r.previousUpload
-	return previous != nil && getWrittenAt(upload).Sub(getWrittenAt(previous)) < maxCommitDelay &&
+	promotedAt, _ := time.Parse(time.RFC3339Nano, findHeader(upload, promotedAtHeader)) // Zero without the header.
+	return previous != nil && promotedAt.Before(getWrittenAt(previous).Truncate(time.Millisecond)) &&
+		getWrittenAt(upload).Sub(getWrittenAt(previous)) < maxCommitDelay &&
 		(!r.isConfirmed || findHeader(previous, ifMatchHeader) == findHeader(upload, ifMatchHeader))
 }
 

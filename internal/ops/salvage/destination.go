@@ -29,6 +29,7 @@ const (
 	failureHeader     = metadataPrefix + "failure"
 	noFailureHeader   = metadataPrefix + "no-failure"
 	verifiedHeader    = metadataPrefix + "condition-verified"
+	promotedAtHeader  = metadataPrefix + "match-promoted-at"
 	incompleteHeader  = metadataPrefix + "incomplete"
 	droppedHeader     = metadataPrefix + "dropped"
 	aclHeader         = metadataPrefix + "acl"
@@ -149,6 +150,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		}
 		if u.last.IsConditionVerified {
 			addHeader(verifiedHeader, "true")
+		}
+		if u.last.MatchPromotedAt != 0 {
+			addHeader(promotedAtHeader, time.UnixMilli(u.last.MatchPromotedAt).UTC().Format(time.RFC3339Nano))
 		}
 		if u.lacksCopies {
 			addHeader(incompleteHeader, "true")

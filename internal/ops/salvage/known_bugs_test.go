@@ -38,19 +38,3 @@ func TestKnownBugFailedUploadOnTwoStaleDisksLooksComplete(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
-
-// A client has deleted the first upload's version, and then updated the restored one.
-func TestKnownBugUpdateSoonAfterAReturnNeedsConfirmation(t *testing.T) {
-	restored := &model.Object{Version: lastRestoredID, ModifiedAt: backupTime}
-	steps := planCopies([]*model.Object{
-		buildUpload(6000, model.Pair{Name: etagHeader, Value: "deleted"}),
-		buildUpload(7000,
-			model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()},
-			model.Pair{Name: verifiedHeader, Value: "true"}),
-	}, targetKey{versions: []*model.Object{restored}, lastRestoredID: lastRestoredID})
-	var violation error
-	if !steps[1].outcome.IsCopied() {
-		violation = fmt.Errorf("the acknowledged update has the outcome %q", steps[1].outcome)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
