@@ -18,6 +18,7 @@ const maxTransferCount = 64
 
 // objectStore lets an admin command read and write objects as a gateway does.
 type objectStore struct {
+	index *metaclient.Client
 	// A copy holds a reader's memory while it waits for a writer's, so each has its own.
 	readers, writers *objects.Store
 }
@@ -29,7 +30,7 @@ func newObjectStore(client *metaclient.Client) *objectStore {
 	newStore := func() *objects.Store {
 		return objects.NewStore(client, blobs, keys, objects.NewMemory(maxTransferCount*2*model.MaxBlobSize, nil, nil))
 	}
-	return &objectStore{readers: newStore(), writers: newStore()}
+	return &objectStore{index: client, readers: newStore(), writers: newStore()}
 }
 
 // WriteVersion implements salvage.Writer.
@@ -49,7 +50,11 @@ func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version)
 func (s *objectStore) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
 ) error {
-	return s.writers.ReplaceBlobs(ctx, bucket, version, content, salvage.HoldsCopies(bucket))
+	firstWrittenAt, err := salvage.ReadEffectiveTime(ctx, s.index, bucket.Name, version)
+	if err != nil {
+		return err
+	}
+	return s.writers.ReplaceBlobs(ctx, bucket, version, content, firstWrittenAt, salvage.HoldsCopies(bucket))
 }
 
 // resealVersion stores the content of version again, under the current data key.

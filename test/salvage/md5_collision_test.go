@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // checkRestoreOfMD5Collision stores two versions with one MD5 digest, and collects the first after the backup.
@@ -54,6 +53,6 @@ func TestRestoreDoesNotRepairAVersionFromACopyWithAnotherChecksum(t *testing.T) 
 	require.NoError(t, checkRestoreOfMD5Collision(t, aws.RequestChecksumCalculationWhenSupported))
 }
 
-func TestKnownBugRestoreConfusesVersionsWithEqualMD5AndNoChecksum(t *testing.T) {
-	knownbug.ExpectFailure(t, checkRestoreOfMD5Collision(t, aws.RequestChecksumCalculationWhenRequired))
+func TestRestoreDistinguishesVersionsWithEqualMD5AndNoChecksum(t *testing.T) {
+	require.NoError(t, checkRestoreOfMD5Collision(t, aws.RequestChecksumCalculationWhenRequired))
 }

@@ -14,9 +14,10 @@ import (
 
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
 // version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
-// has other blobs by then. version has a blob. isSalvageCopy is stored in the blobs' descriptors.
+// has other blobs by then. version has a blob. firstWrittenAt and isSalvageCopy are stored in the blobs' descriptors.
 func (s *Store) ReplaceBlobs(
-	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, isSalvageCopy bool,
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
+	firstWrittenAt time.Time, isSalvageCopy bool,
 ) error {
 	var expected model.Checksum
 	if version.PartCount == 0 && len(version.Checksum.Value) > 0 {
@@ -39,7 +40,7 @@ func (s *Store) ReplaceBlobs(
 		},
 		sealer: sealer{attributes: version.Attributes, common: seal.Descriptor{
 			IsSalvageCopy:   isSalvageCopy,
-			ResealedVersion: version.Version, FirstWrittenAt: time.UnixMilli(version.ModifiedAt).UnixMicro(),
+			ResealedVersion: version.Version, FirstWrittenAt: firstWrittenAt.UnixMicro(),
 		}},
 	}
 	if first := version.Seals.GetSeal(0); !first.IsZero() {

@@ -71,6 +71,8 @@ type upload struct {
 	failure model.Code
 	// isReencrypted means that the upload was committed, and that its blobs may have been collected since.
 	isReencrypted bool
+	// reencryptions has the last descriptor of each re-encryption for which the upload stands, its own included.
+	reencryptions []*seal.Descriptor
 	// lacksCopies is the result of salvager.lacksCopies.
 	lacksCopies bool
 	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
@@ -153,11 +155,13 @@ func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 }
 
 // assembleUploads returns one of the results of listLostUploads for each upload of a client.
-func assembleUploads(pieces []*piece, lineage model.Lineage) []*upload {
+func assembleUploads(pieces []*piece, lineage model.Lineage, hasEqualContent func(a, b *upload) bool) []*upload {
+	uploads := listLostUploads(pieces, lineage)
+	inferReplacedSalts(uploads, hasEqualContent)
 	// An upload and its salvaged copy have one ID. If one of them was dropped, the other's receipt is outdated.
 	var distinct []*upload
 	uploadsByID := map[string][]*upload{}
-	for _, found := range listLostUploads(pieces, lineage) {
+	for _, found := range uploads {
 		uploadsByID[found.id] = append(uploadsByID[found.id], found)
 		if last := len(distinct) - 1; last < 0 || distinct[last].id != found.id {
 			distinct = append(distinct, found)

@@ -59,6 +59,11 @@ func (d *disk) addCompletion(partBits byte, contents ...string) {
 	})
 }
 
+// hasEqualMD5 replaces salvager.hasEqualContent for records without content.
+func hasEqualMD5(first, second *upload) bool {
+	return first.last.Summary.MD5 == second.last.Summary.MD5
+}
+
 // assemble returns the records of each object and of the fragments, whatever the order of the input.
 func (d *disk) assemble(t *testing.T, indexed ...*model.Object) (objects [][]int, fragments []int) {
 	records := slices.Clone(d.records)
@@ -66,7 +71,7 @@ func (d *disk) assemble(t *testing.T, indexed ...*model.Object) (objects [][]int
 	keys := map[model.DataKeyID]*model.DataKey{testKey.ID: &testKey}
 	pieces, failures := collectPieces(records, indexed, keys, d.points)
 	require.Empty(t, failures)
-	for _, found := range assembleUploads(pieces, restoredLineage) {
+	for _, found := range assembleUploads(pieces, restoredLineage, hasEqualMD5) {
 		var indexes []int
 		for _, part := range found.pieces {
 			indexes = append(indexes, int(part.records[0].Ref.CRC))

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,19 +11,6 @@ import (
 	"photostore/internal/cluster/seal"
 	"photostore/test/knownbug"
 )
-
-// Release 0.3.0 recorded no ReplacedSalt.
-func TestKnownBugReencryptionWithoutASaltReturnsTwice(t *testing.T) {
-	var d disk
-	summary := &model.Object{Size: 10}
-	d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: summary})
-	d.addRecord(10, &seal.Descriptor{Transfer: 2, Summary: summary, ResealedVersion: 7, FirstWrittenAt: 1})
-	var violation error
-	if objects, _ := d.assemble(t); len(objects) != 1 {
-		violation = fmt.Errorf("one upload has become %d objects", len(objects))
-	}
-	knownbug.ExpectFailure(t, violation)
-}
 
 // Two owners have crashed before the record of the failure, and the third has collected the record and the upload.
 func TestKnownBugFailedUploadOnTwoStaleDisksLooksComplete(t *testing.T) {

@@ -43,7 +43,7 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 			isDuplicate[kept], kept = true, group[index]
 		}
 		for _, found := range group {
-			isDuplicate[found] = found != kept
+			isDuplicate[found], kept.reencryptions = found != kept, append(kept.reencryptions, found.last)
 		}
 	}
 	return slices.DeleteFunc(uploads, func(found *upload) bool { return isDuplicate[found] })
@@ -54,7 +54,51 @@ func (u *upload) isReencryptedAs(other *upload) bool {
 		bytes.Equal(u.pieces[0].seal.Salt[:], other.last.ReplacedSalt)
 }
 
-// listResealedVersions returns those of indexed whose content u has under another seal. u is then a re-encryption,
+// inferReplacedSalts completes the re-encryptions of release 0.3.0, which recorded no ReplacedSalt. uploads are oldest
+// first. The last one before a version's commit has become that version, if it has its headers and content.
+func inferReplacedSalts(uploads []*upload, hasEqualContent func(first, second *upload) bool) {
+	for _, found := range uploads {
+		if found.getResealedVersion() == 0 || found.last.ReplacedSalt != nil {
+			continue
+		}
+		committedAt := time.UnixMicro(found.writtenAt)
+		var original *upload
+		for _, other := range uploads {
+			if writtenAt := time.UnixMicro(other.writtenAt); other.last != nil && other.last.ResealedVersion == 0 &&
+				writtenAt.UnixMilli() <= committedAt.UnixMilli() && committedAt.Sub(writtenAt) < maxCommitDelay {
+				original = other
+			}
+		}
+		if original != nil && original.getSize() == found.getSize() &&
+			slices.Equal(original.last.Summary.Attributes.Headers, found.last.Summary.Attributes.Headers) &&
+			hasEqualContent(original, found) {
+			found.last.ReplacedSalt = original.pieces[0].seal.Salt[:]
+		}
+	}
+}
+
+// findResealedVersions is listResealedVersions without the versions that have only the ETag of found.
+func (s *salvager) findResealedVersions(
+	ctx context.Context, found *upload, indexed []*model.Object,
+) ([]*model.Object, error) {
+	for {
+		versions := found.listResealedVersions(indexed, s.history.GetLastPoint())
+		if len(versions) == 0 {
+			return nil, nil
+		}
+		if isEqual, err := s.hasContentOf(ctx, found, versions[0]); isEqual || err != nil {
+			return versions, err
+		}
+		indexed = excludeVersions(indexed, versions)
+	}
+}
+
+func excludeVersions(versions, excluded []*model.Object) []*model.Object {
+	return slices.DeleteFunc(slices.Clone(versions),
+		func(version *model.Object) bool { return slices.Contains(excluded, version) })
+}
+
+// listResealedVersions returns those of indexed whose content u may have under another seal. u is then a re-encryption,
 // or the copy that the salvage after a restore to an earlier time has made of their upload.
 func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.RestorePoint) []*model.Object {
 	writtenAt := time.UnixMicro(u.writtenAt).UnixMilli()
@@ -69,7 +113,7 @@ func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.
 		// Of the versions with this content, the upload became the first that is not older than it. The time of a
 		// version can be from a slow clock, so the last one stands in.
 		if u.last.IsSalvageCopy && uint64(version.Version) <= point.LastID &&
-			u.matchesDigests(version) &&
+			u.hasETag(version.FormatETag()) &&
 			writtenAt <= max(version.ModifiedAt, point.Time) && (original == nil || original.ModifiedAt < writtenAt) {
 			original = version
 		}
@@ -89,13 +133,6 @@ func (u *upload) findRestoredCopy(salvagedVersions []*model.Object, point indexq
 		}
 	}
 	return nil
-}
-
-// matchesDigests compares the ETags and, because MD5 has collisions, the checksums if they have one algorithm.
-func (u *upload) matchesDigests(version *model.Object) bool {
-	actual, expected := u.last.Summary.Checksum, version.Checksum
-	isComparable := version.PartCount == 0 && actual.Algorithm == expected.Algorithm
-	return u.hasETag(version.FormatETag()) && (!isComparable || bytes.Equal(actual.Value, expected.Value))
 }
 
 // hasETag takes a salvaged copy or a re-encryption. That of a multipart object has another ETag than the client's

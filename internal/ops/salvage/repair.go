@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"strings"
+
+	"photostore/internal/cluster/model"
 )
 
 // repairVersions gives each version of key that lacks a blob the bytes of a copy with the same content. It runs after
@@ -24,21 +26,37 @@ func (s *salvager) repairVersions(ctx context.Context, bucket, key string, piece
 			return err
 		}
 		for _, version := range versions {
-			index := slices.IndexFunc(copies, func(found *upload) bool {
-				return found.getSize() == version.Size && found.matchesDigests(version)
-			})
 			isHandled := func(found *upload) bool { return slices.Contains(found.matchedVersions, version.Version) }
-			if index < 0 || slices.ContainsFunc(handled, isHandled) {
+			if slices.ContainsFunc(handled, isHandled) {
 				continue
 			}
 			if isMissing, err := s.records.hasMissingBlob(version.Blobs); err != nil {
 				return err
 			} else if isMissing {
-				s.repeatReencryption(ctx, copies[index], bucketName, version)
+				s.repairVersion(ctx, bucketName, version, copies)
 			}
 		}
 	}
 	return nil
+}
+
+// repairVersion uses the first of copies that has the content of version, if any.
+func (s *salvager) repairVersion(ctx context.Context, bucketName string, version *model.Object, copies []*upload) {
+	var failure error
+	for _, found := range copies {
+		if found.getSize() != version.Size || !found.hasETag(version.FormatETag()) {
+			continue
+		}
+		isEqual, err := s.hasContentOf(ctx, found, version)
+		if isEqual {
+			s.repeatReencryption(ctx, found, bucketName, version)
+			return
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if failure != nil {
+		s.recordFailure(bucketName, version.Key, failure)
+	}
 }
 
 // listRelatedBuckets returns the buckets among which salvage and CopyBack move an object whose blobs have the label

@@ -243,17 +243,23 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
-	unmatchedVersions := slices.Clone(indexedVersions)
+	unmatchedVersions := indexedVersions
 	pieces = s.addFragments(pieces, fragments)
-	uploads := assembleUploads(pieces, s.report.Lineage)
+	uploads := assembleUploads(pieces, s.report.Lineage,
+		func(first, second *upload) bool { return s.hasEqualContent(ctx, first, second) })
 	for _, found := range uploads {
-		if versions := found.listResealedVersions(indexedVersions, s.history.GetLastPoint()); len(versions) > 0 {
-			// Uploads with equal content match the same version, although each has become a separate one.
-			if others := found.listResealedVersions(unmatchedVersions, s.history.GetLastPoint()); len(others) > 0 {
-				versions = others
-			}
-			unmatchedVersions = slices.DeleteFunc(unmatchedVersions,
-				func(version *model.Object) bool { return slices.Contains(versions, version) })
+		// Uploads with equal content match the same version, although each has become a separate one.
+		versions, err := s.findResealedVersions(ctx, found, unmatchedVersions)
+		if len(versions) == 0 {
+			versions, err = s.findResealedVersions(ctx, found, indexedVersions)
+		}
+		if err != nil {
+			s.recordFailure(bucket, key, err)
+			s.recordUpload(found, bucket, false)
+			continue
+		}
+		if len(versions) > 0 {
+			unmatchedVersions = excludeVersions(unmatchedVersions, versions)
 			for _, version := range versions {
 				s.repeatReencryption(ctx, found, bucket, version)
 			}
@@ -274,7 +280,8 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key string) (isDone bool, err error) {
 	destinationBucket, destinationKey := found.formatDestination(bucket, key)
 	receipts := s.listReceiptKeys(found, bucket, key)
-	checkedReceipts, writtenReceipts := receipts[:1], receipts
+	name := ObjectName{Bucket: bucket, Key: key}
+	checkedReceipts, writtenReceipts := receipts[:1], slices.Concat(receipts, s.listSealReceiptKeys(found, name))
 	if found.position != "" {
 		checkedReceipts, writtenReceipts = receipts, receipts[:1]
 	}
@@ -288,8 +295,15 @@ func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key
 	}
 	wasSalvaged, isWritten := slices.ContainsFunc(salvagedVersions, found.isSalvagedAs), false
 	if !wasSalvaged {
-		if isDone, err = hasReceipt(ctx, s.buckets, checkedReceipts...); isDone || err != nil {
-			return isDone, err
+		isDone, err = hasReceipt(ctx, s.buckets, checkedReceipts...)
+		if !isDone && err == nil {
+			isDone, err = s.isSalvagedUnderAnotherSeal(ctx, found, name)
+		}
+		if isDone && s.Writer != nil && len(found.reencryptions) > 0 {
+			err = writeReceipts(ctx, s.buckets, writtenReceipts)
+		}
+		if isDone || err != nil {
+			return err == nil, err
 		}
 		if s.Writer != nil {
 			err = s.writeUpload(ctx, found, bucket, key, salvagedVersions)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
 )
 
@@ -32,4 +34,17 @@ func ReadUploadTimes(
 		}
 	}
 	return uploadTimes, err
+}
+
+// ReadEffectiveTime returns the time by which salvage orders version among the uploads of its key. If CopyBack has
+// created version, that is the time of the client's upload.
+func ReadEffectiveTime(
+	ctx context.Context, index *metaclient.Client, bucketName string, version *model.Object,
+) (time.Time, error) {
+	key := formatLinkedKey(ObjectName{Bucket: bucketName, Key: version.Key}, version.Version)
+	receipt, err := findReceipt(ctx, newBucketCache(index), key)
+	if receipt == nil || getWrittenAt(receipt).IsZero() {
+		return time.UnixMilli(version.ModifiedAt), err
+	}
+	return getEffectiveAt(receipt), nil
 }

@@ -1,0 +1,61 @@
+package salvage
+
+import (
+	"context"
+	"fmt"
+
+	"photostore/internal/cluster/model"
+)
+
+// An upload and its re-encryptions are separate requests, and a late disk can show one after another has been salvaged.
+// These receipts join them across runs, as removeReencryptedDuplicates does within one.
+const (
+	// saltPrefix marks the first salt of a salvaged upload.
+	saltPrefix = "salt/"
+	// replacedSaltPrefix and resealedPrefix mark what the re-encryptions of a salvaged upload name.
+	replacedSaltPrefix = "replaced-salt/"
+	resealedPrefix     = "resealed/"
+)
+
+func formatSaltKey(prefix string, name ObjectName, salt []byte) string {
+	return formatReceiptKey(prefix, name.Bucket, name.Key, string(salt))
+}
+
+func formatResealedKey(name ObjectName, version model.VersionID) string {
+	return formatReceiptKey(resealedPrefix, name.Bucket, name.Key, fmt.Sprint(version))
+}
+
+func (s *salvager) listSealReceiptKeys(found *upload, name ObjectName) (keys []string) {
+	for _, reencryption := range found.reencryptions {
+		keys = append(keys, formatResealedKey(name, reencryption.ResealedVersion),
+			formatSaltKey(replacedSaltPrefix, name, reencryption.ReplacedSalt))
+	}
+	// CopyBack leaves an upload that seems to have failed. A re-encryption proves its commit, and must then return.
+	if found.last != nil && found.last.ResealedVersion == 0 && found.failure == "" && !s.lacksCopies(found) {
+		keys = append(keys, formatSaltKey(saltPrefix, name, found.pieces[0].seal.Salt[:]))
+	}
+	return keys
+}
+
+// isSalvagedUnderAnotherSeal is false for a dropped upload, which may be the copy that the receipts stand for.
+func (s *salvager) isSalvagedUnderAnotherSeal(ctx context.Context, found *upload, name ObjectName) (bool, error) {
+	if found.last == nil || found.isDropped() {
+		return false, nil
+	}
+	keys := []string{formatSaltKey(replacedSaltPrefix, name, found.pieces[0].seal.Salt[:])}
+	if found.last.ResealedVersion != 0 {
+		keys = nil // The versions that share its blobs are separate.
+	}
+	for _, reencryption := range found.reencryptions {
+		keys = append(keys, formatResealedKey(name, reencryption.ResealedVersion))
+		// An upload stands for only one of the versions that share its blobs.
+		isMatched, err := hasReceipt(ctx, s.buckets, formatSaltKey(replacedSaltPrefix, name, reencryption.ReplacedSalt))
+		if err != nil {
+			return false, err
+		}
+		if !isMatched {
+			keys = append(keys, formatSaltKey(saltPrefix, name, reencryption.ReplacedSalt))
+		}
+	}
+	return hasReceipt(ctx, s.buckets, keys...)
+}

@@ -1,0 +1,93 @@
+package salvage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+func (c *testCluster) locateBlobs() map[string]string {
+	blobs, err := c.NewInspector().LocateBlobs()
+	require.NoError(c.t, err)
+	holders := map[string]string{}
+	for _, blob := range blobs {
+		require.Len(c.t, blob.Holders, 1)
+		holders[blob.Key] = blob.Holders[0].Name
+	}
+	return holders
+}
+
+// reencryptUntilBlobMoves returns the new holder of a key whose re-encryption is on another node.
+// A gateway prefers the node that answers sooner, so one re-encryption may move no key.
+func (c *testCluster) reencryptUntilBlobMoves() (newHolder string) {
+	formerHolders := c.locateBlobs()
+	harness.WaitUntil(c.t, func() error {
+		c.rotateDataKey()
+		c.runReencryption()
+		for key, holder := range c.locateBlobs() {
+			if newHolder = holder; holder != formerHolders[key] {
+				return nil
+			}
+		}
+		return errors.New("every re-encryption is on the node of the blob that it replaces")
+	})
+	return newHolder
+}
+
+// The late disk holds the newest re-encryption of an upload, and the other disk an earlier one. Both have the time of
+// the version. The upload's own blob must be gone, because salvage prefers it and its time is mostly earlier.
+func TestReencryptedUploadDoesNotReturnAgainFromALateDisk(t *testing.T) {
+	c := startUnreplicatedCluster(t, 2)
+	versioned := c.CreateVersionedBucket("versioned")
+	backup := c.takeBackup()
+	objects := versioned.PutRandomObjects("photo", 60, 100)
+	c.rotateDataKey()
+	c.runReencryption()
+	c.WaitForCollection("data-1", "data-2")
+	c.Run("collection", "off")
+	lateNode := c.reencryptUntilBlobMoves()
+	c.Kill(lateNode)
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.WaitForState(lateNode, "down")
+	c.runSalvage(1)
+	c.Run("copy-back")
+	c.Start(lateNode)
+	c.WaitForReadiness(lateNode)
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	versioned.RequireObjects(objects)
+	require.Len(t, listVersionKeys(t, versioned), len(objects))
+}
+
+// Both uploads are copied back under different data keys, so only the first is re-encrypted.
+func TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload(t *testing.T) {
+	c := startUnreplicatedCluster(t, 2)
+	versioned := c.CreateVersionedBucket("versioned")
+	backup := c.takeBackup()
+	for _, stoppedNode := range []string{"data-2", "data-1"} {
+		c.Kill(stoppedNode)
+		c.putText(versioned, "photo", "written without "+stoppedNode, "")
+		c.Start(stoppedNode)
+		c.WaitUntilSettled()
+	}
+	c.Kill("data-2")
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.WaitForState("data-2", "down")
+	require.EqualValues(t, 1, c.runSalvage(1).WrittenCount)
+	c.Start("data-2")
+	c.WaitForReadiness("data-2")
+	c.Run("data-key", "rotate", "--now")
+	c.Run("finish-restore")
+	require.EqualValues(t, 1, c.runReencryption().Reencrypted.VersionCount)
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(2) })
+
+	c.runDrill(backup)
+	versioned.RequireObject("photo", []byte("written without data-1"))
+	require.Len(t, listVersionKeys(t, versioned), 2)
+}
