@@ -4,12 +4,13 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
-// The restored map has three nodes and all are searched, so the upload's one remaining copy seems too few.
-func TestKnownBugLostDisksThatJoinedAfterTheBackupHideAnUpload(t *testing.T) {
+// The restored map has three nodes and all are searched, but the upload has only one remaining copy.
+func TestUploadReturnsAfterTheLossOfDisksThatJoinedAfterTheBackup(t *testing.T) {
 	c := startCluster(t, 3)
 	c.photos.PutRandomObject("first", 100) // It creates the data key.
 	backup := c.takeBackup()
@@ -23,5 +24,5 @@ func TestKnownBugLostDisksThatJoinedAfterTheBackupHideAnUpload(t *testing.T) {
 	c.photos.PutRandomObject("photo", 100)
 	c.Kill(newNames...)
 	c.runDrill(backup)
-	knownbug.ExpectFailure(t, c.checkStatus("photo", http.StatusOK))
+	require.NoError(t, c.checkStatus("photo", http.StatusOK))
 }

@@ -80,4 +80,6 @@ type HeartbeatReply struct {
 	Assignment *ring.Assignment `cbor:"3,keyasint,omitempty"`
 	// Interval is the delay before the next heartbeat.
 	Interval time.Duration `cbor:"4,keyasint"`
+	// MaxNodeID is ring.Map.GetMaxNodeID. A leader of release 0.3.0 does not send it.
+	MaxNodeID model.NodeID `cbor:"55,keyasint,omitempty"`
 }

@@ -17,6 +17,17 @@ type DescribeClusterResponse struct {
 	PartitionCount int               `cbor:"2,keyasint"`
 }
 
+// NodeNumbering is what a disk remembers of a placement map: its own ID, and the highest one.
+type NodeNumbering struct {
+	OwnID model.NodeID `cbor:"1,keyasint,omitempty"`
+	MaxID model.NodeID `cbor:"2,keyasint,omitempty"`
+}
+
+// MethodReadFormerNumbering returns the numbering of the index that was lost before the requested lineage began.
+var MethodReadFormerNumbering = rpc.Method[model.Lineage, NodeNumbering]{
+	Name: "audit.numbering", Lane: rpc.LaneBackground,
+}
+
 // MethodReportSalvage lets a data node delete blobs again after a restore (invariant I10).
 var MethodReportSalvage = rpc.Method[ReportSalvageRequest, rpc.Empty]{
 	Name: "audit.salvaged", Lane: rpc.LaneBackground,

@@ -28,3 +28,7 @@ func (n *node) handleReportSalvage(_ context.Context, request *wire.ReportSalvag
 	n.reconciler.ReportSalvage(request.Lineage)
 	return &rpc.Empty{}, nil
 }
+
+func (n *node) handleReadFormerNumbering(_ context.Context, lineage *model.Lineage) (*wire.NodeNumbering, error) {
+	return new(n.reconciler.GetSavedCheckpoint().GetFormerNumbering(*lineage)), nil
+}

@@ -187,6 +187,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
 	server.ServeRelay(n.meta.GetTransport(), n.memory.getRelayBytes())
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
+	wire.MethodReadFormerNumbering.Handle(server, n.handleReadFormerNumbering)
 	wire.MethodReportSalvage.Handle(server, n.handleReportSalvage)
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)

@@ -6,6 +6,7 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 )
 
@@ -39,6 +40,17 @@ type Checkpoint struct {
 	NeedsSalvage bool `cbor:"55,keyasint,omitempty"`
 	// EarlierLineageEnd exceeds the generation of every blob that was stored before Lineage began.
 	EarlierLineageEnd model.Generation `cbor:"56,keyasint,omitempty"`
+	// Numbering belongs to Lineage, and FormerNumbering to the index whose loss has last set NeedsSalvage.
+	Numbering       wire.NodeNumbering `cbor:"57,keyasint,omitzero"`
+	FormerNumbering wire.NodeNumbering `cbor:"58,keyasint,omitzero"`
+}
+
+// GetFormerNumbering returns what FormerNumbering is, or will be, in lineage.
+func (c Checkpoint) GetFormerNumbering(lineage model.Lineage) wire.NodeNumbering {
+	if c.Lineage < lineage && !c.NeedsSalvage {
+		return c.Numbering
+	}
+	return c.FormerNumbering
 }
 
 // GetSavedCheckpoint returns the checkpoint that the disk holds.

@@ -75,6 +75,7 @@ type pendingEvents struct {
 	state      indexquery.State
 	settings   model.Settings
 	assignment *ring.Assignment
+	maxNodeID  model.NodeID
 	// heartbeatInterval is the interval in the last reply.
 	heartbeatInterval time.Duration
 	// salvagedLineage is the newest argument of ReportSalvage.
@@ -168,6 +169,7 @@ func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 		wait.Notify(r.wakeup)
 	}
 	r.events.state, r.events.settings, r.events.heartbeatInterval = reply.State, reply.Settings, reply.Interval
+	r.events.maxNodeID = reply.MaxNodeID
 	if reply.Assignment != nil {
 		r.events.assignment = reply.Assignment
 	}
@@ -267,6 +269,7 @@ func (r *Reconciler) adoptEvents() {
 	}
 	isNewLineage := r.state.Lineage > r.checkpoint.Lineage
 	if isNewLineage {
+		r.checkpoint.FormerNumbering = r.checkpoint.GetFormerNumbering(r.state.Lineage)
 		// The restored index shares no history with the old one, so every blob is compared again.
 		r.checkpoint.Lineage, r.checkpoint.HighestIndex = r.state.Lineage, 0
 		r.checkpoint.SweptFloor, r.checkpoint.DeletionCursor = 0, r.state.Generation
@@ -274,6 +277,7 @@ func (r *Reconciler) adoptEvents() {
 		r.checkpoint.NeedsSalvage = r.Store.GetUsage().Blobs > 0
 		r.checkpoint.EarlierLineageEnd = r.findGenerationEnd()
 	}
+	r.checkpoint.Numbering = wire.NodeNumbering{OwnID: r.assignment.Node.ID, MaxID: received.maxNodeID}
 	if received.salvagedLineage == r.checkpoint.Lineage {
 		r.checkpoint.NeedsSalvage = false
 	}

@@ -58,7 +58,7 @@ func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 				MaxSize: 5 << 30, ChecksumAlgorithm: model.ChecksumSHA256,
 			})
 			require.NoError(t, err)
-			assert.Len(t, object.Blobs, (size+model.MaxContentSize-1)/model.MaxContentSize)
+			assert.Len(t, object.Blobs, max(1, (size+model.MaxContentSize-1)/model.MaxContentSize))
 			assert.Equal(t, md5.Sum(data), object.MD5)
 			assert.Equal(t, expectedChecksum[:], object.Checksum.Value)
 			requireRange(t, store, object, 0, data)

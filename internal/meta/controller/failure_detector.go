@@ -175,7 +175,9 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.followMap(view.Map)
-	reply := &wire.HeartbeatReply{State: view.State, Settings: view.Settings, Interval: d.interval}
+	reply := &wire.HeartbeatReply{
+		State: view.State, Settings: view.Settings, Interval: d.interval, MaxNodeID: d.placementMap.GetMaxNodeID(),
+	}
 	if request.IsAddressUnverified {
 		return reply, nil
 	}

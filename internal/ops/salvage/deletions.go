@@ -92,7 +92,7 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 // upload although every disk was searched. It has then failed or was deleted, and survives on a disk that was down.
 // After a fork, nothing else tells it from an upload of a discarded branch.
 func (s *salvager) isPartlyCollected(found *upload, point indexquery.RestorePoint) bool {
-	return len(s.report.UnreachableNodes)+s.replacedDiskCount == 0 &&
+	return len(s.report.UnreachableNodes)+s.replacedDiskCount+s.unknownDiskCount == 0 &&
 		!slices.ContainsFunc(found.pieces[len(found.pieces)-1].records, func(stored record) bool {
 			return stored.Ref.ID.GetGeneration() >= point.Floor || len(stored.Nodes) >= s.placementMap.GetReplicaCount()
 		})
@@ -100,10 +100,10 @@ func (s *salvager) isPartlyCollected(found *upload, point indexquery.RestorePoin
 
 // lacksCopies reports whether found has too few copies for a version that the lost index still had. It was then never
 // stored on all owners, or was collected, along with any record of its failure, except from disks that were down.
-// One missing copy shows nothing: it may be corrupt, or on a disk that the restored index does not know.
+// One missing copy shows nothing: it may be corrupt.
 func (s *salvager) lacksCopies(found *upload) bool {
 	return found.last != nil && !found.isDropped() && !found.isReencrypted && found.last.ResealedVersion == 0 &&
-		found.countCopies() < s.placementMap.GetReplicaCount()-max(1, s.unsearchedCount)
+		found.countCopies() < s.placementMap.GetReplicaCount()-max(1, s.unsearchedCount+s.unknownDiskCount)
 }
 
 // precedesRecentChanges reports whether RestoredChangeQuery may lack a change that followed found. The index

@@ -67,3 +67,13 @@ func TestUploadLacksCopiesUnlessUnsearchedDisksCanHoldThem(t *testing.T) {
 		require.Equal(t, test.expected, s.lacksCopies(found), "%+v", test)
 	}
 }
+
+func TestUnknownDisksAreThoseThatJoinedAfterTheBackupAndAreMissing(t *testing.T) {
+	// The backup has the nodes 1 to 3, of which 3 is down or forgotten. The nodes 4 to 6 joined later.
+	numberings := map[model.NodeID]wire.NodeNumbering{1: {OwnID: 1, MaxID: 6}, 2: {OwnID: 2, MaxID: 3}}
+	require.Equal(t, 3, countUnknownDisks(numberings, 3))
+	numberings[4] = wire.NodeNumbering{}
+	require.Equal(t, 3, countUnknownDisks(numberings, 4), "an empty disk has registered")
+	numberings[5] = wire.NodeNumbering{OwnID: 6, MaxID: 6}
+	require.Equal(t, 2, countUnknownDisks(numberings, 5), "the former node 6 has registered")
+}

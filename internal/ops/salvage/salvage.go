@@ -120,8 +120,10 @@ type salvager struct {
 	replacedDiskCount int
 	// unsearchedCount counts the nodes in any state that were not searched.
 	unsearchedCount int
-	report          Report
-	progress        Progress
+	// unknownDiskCount is the result of countUnknownDisks.
+	unknownDiskCount int
+	report           Report
+	progress         Progress
 }
 
 // Run finds the uploads that the index lacks, and salvages them if options.Writer is set.
@@ -141,6 +143,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	if err := s.scanDisks(ctx, records); err != nil {
 		return nil, err
 	}
+	s.unknownDiskCount = countUnknownDisks(s.readFormerNumberings(ctx), s.placementMap.GetMaxNodeID())
 	if err := s.markDeletedBlobs(ctx, records); err != nil {
 		return nil, err
 	}
