@@ -65,7 +65,7 @@ func TestFsckReportsMissingCopies(t *testing.T) {
 	require.Equal(t, harness.FsckReport{Objects: 4}, cluster.RunFsck("--deep"))
 
 	cluster.Pause("data-3")
-	require.Equal(t, harness.FsckReport{Objects: 4, UnderReplicated: 3}, cluster.RunFsck())
+	require.Equal(t, harness.FsckReport{Objects: 4, UnderReplicated: 4}, cluster.RunFsck())
 	cluster.Resume("data-3")
 	cluster.WaitForState("data-3", "up")
 

@@ -8,6 +8,7 @@ import (
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/ops/salvage"
@@ -48,23 +49,30 @@ func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version)
 
 // ReplaceBlobs implements salvage.Writer.
 func (s *objectStore) ReplaceBlobs(
-	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, uploadSalt []byte,
 ) error {
 	firstWrittenAt, err := salvage.ReadEffectiveTime(ctx, s.index, bucket.Name, version)
 	if err != nil {
 		return err
 	}
-	return s.writers.ReplaceBlobs(ctx, bucket, version, content, firstWrittenAt, salvage.HoldsCopies(bucket))
+	return s.writers.ReplaceBlobs(ctx, bucket, version, content, seal.Descriptor{
+		IsSalvageCopy: salvage.HoldsCopies(bucket), FirstWrittenAt: firstWrittenAt.UnixMicro(),
+		ReplacedSalt: uploadSalt,
+	})
 }
 
 // resealVersion stores the content of version again, under the current data key.
 func (s *objectStore) resealVersion(ctx context.Context, bucket *model.Bucket, version *model.Object) error {
+	uploadSalt, err := salvage.ReadUploadSalt(ctx, s.index, version)
+	if err != nil {
+		return err
+	}
 	content, err := s.readers.OpenReader(ctx, version, 0, version.Size)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	return s.ReplaceBlobs(ctx, bucket, version, content)
+	return s.ReplaceBlobs(ctx, bucket, version, content, uploadSalt)
 }
 
 func checkTransferCount(concurrency int) error {

@@ -62,11 +62,11 @@ func TestReencryptionChangesNothingThatClientsSeeAndSurvivesARestore(t *testing.
 
 	formerKey := c.listDataKeys()[0]["id"].(string)
 	c.rotateDataKey()
-	require.EqualValues(t, 4, c.runReencryption("--dry-run").Outdated[formerKey].VersionCount)
+	require.EqualValues(t, 5, c.runReencryption("--dry-run").Outdated[formerKey].VersionCount)
 	report := c.runReencryption()
-	require.Equal(t, []int64{4, 5}, []int64{report.Reencrypted.VersionCount, report.Current.VersionCount})
+	require.Equal(t, []int64{5, 5}, []int64{report.Reencrypted.VersionCount, report.Current.VersionCount})
 	require.Empty(t, report.Outdated)
-	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 5) })
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 6) })
 	require.Equal(t, expected, describeBuckets())
 	require.Equal(t, http.StatusOK, c.getAnonymousStatus("photos/public"))
 

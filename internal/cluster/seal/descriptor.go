@@ -50,7 +50,8 @@ type Descriptor struct {
 	// the same Transfer, and the request's error as its Failure. Both fields need model.Format4.
 	RecordsFailure bool       `cbor:"11,keyasint,omitempty"`
 	Failure        model.Code `cbor:"12,keyasint,omitempty"`
-	// ReplacedSalt is set with ResealedVersion, and is the salt of that version's former first blob.
+	// ReplacedSalt is set with ResealedVersion, and is the salt of that version's first blob before any
+	// re-encryption.
 	ReplacedSalt []byte `cbor:"13,keyasint,omitempty"`
 	// IsConditionVerified means that IfMatch and IfAbsent held just before WrittenAt. It needs model.Format4.
 	IsConditionVerified bool `cbor:"14,keyasint,omitempty"`

@@ -63,6 +63,8 @@ type ListCopiesRequest struct {
 	DiskID       model.DiskID      `cbor:"1,keyasint"`
 	From         CopyPosition      `cbor:"2,keyasint"`
 	EndPartition model.PartitionID `cbor:"3,keyasint"`
+	// Limit, unless zero, bounds a page of MethodListRecords. Release 0.3.0 ignores it.
+	Limit uint16 `cbor:"55,keyasint,omitempty"`
 }
 
 // ListCopiesResponse is one page of copies. Next is the From of the next page, or nil.

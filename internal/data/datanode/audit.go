@@ -1,6 +1,7 @@
 package datanode
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -99,7 +100,7 @@ func (d auditServer) listRecords(
 	if err := d.checkDiskID(request.DiskID); err != nil {
 		return nil, err
 	}
-	page, next := d.listPage(request, wire.MaxAuditCount)
+	page, next := d.listPage(request, min(cmp.Or(int(request.Limit), wire.MaxAuditCount), wire.MaxAuditCount))
 	response, labelBytes, startTime := &wire.ListRecordsResponse{Next: next}, 0, time.Now()
 	for index, entry := range page {
 		if index > 0 && (labelBytes >= maxPageLabelBytes || time.Since(startTime) > maxCheckDuration) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
@@ -14,10 +13,9 @@ import (
 
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
 // version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
-// has other blobs by then. version has a blob. firstWrittenAt and isSalvageCopy are stored in the blobs' descriptors.
+// has other blobs by then. version has a blob. common is the template of the blobs' descriptors.
 func (s *Store) ReplaceBlobs(
-	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
-	firstWrittenAt time.Time, isSalvageCopy bool,
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, common seal.Descriptor,
 ) error {
 	var expected model.Checksum
 	if version.PartCount == 0 && len(version.Checksum.Value) > 0 {
@@ -38,14 +36,9 @@ func (s *Store) ReplaceBlobs(
 		payload: Payload{
 			Reader: content, Size: version.Size, ChecksumAlgorithm: expected.Algorithm, Verify: verifyHashes,
 		},
-		sealer: sealer{attributes: version.Attributes, common: seal.Descriptor{
-			IsSalvageCopy:   isSalvageCopy,
-			ResealedVersion: version.Version, FirstWrittenAt: firstWrittenAt.UnixMicro(),
-		}},
+		sealer: sealer{attributes: version.Attributes, common: common},
 	}
-	if first := version.Seals.GetSeal(0); !first.IsZero() {
-		upload.sealer.common.ReplacedSalt = first.Salt[:]
-	}
+	upload.sealer.common.ResealedVersion = version.Version
 	_, err := upload.storeAndCommit(ctx,
 		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{

@@ -189,3 +189,17 @@ func TestPlanCopies(t *testing.T) {
 		require.Equal(t, test.expected, planCopies(test.uploads, test.target), name)
 	}
 }
+
+// A client has deleted the first upload's version, and then updated the restored one.
+func TestUpdateOfAVersionThatWasPromotedAfterThePreviousUploadIsCopied(t *testing.T) {
+	restored := &model.Object{Version: lastRestoredID, ModifiedAt: backupTime}
+	deleted := buildUpload(6000, model.Pair{Name: etagHeader, Value: "deleted"})
+	for delay, expected := range map[time.Duration]Outcome{0: OutcomeCopied, -time.Millisecond: OutcomePrecondition} {
+		steps := planCopies([]*model.Object{deleted, buildUpload(7000,
+			model.Pair{Name: ifMatchHeader, Value: restored.FormatETag()},
+			model.Pair{Name: verifiedHeader, Value: "true"},
+			model.Pair{Name: promotedAtHeader, Value: getWrittenAt(deleted).Add(delay).Format(time.RFC3339Nano)},
+		)}, targetKey{versions: []*model.Object{restored}, lastRestoredID: lastRestoredID})
+		require.Equal(t, expected, steps[1].outcome)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/seal"
@@ -19,7 +20,7 @@ func (c *copier) isCopyOfPublicUpload(ctx context.Context, name ObjectName, vers
 		return linked != nil && hadPublicACL(linked), err
 	}
 	// Release 0.3.0 wrote neither receipt, but only salvage writes blobs with IsSalvageCopy.
-	descriptor, err := c.readDescriptor(ctx, version.Blobs[len(version.Blobs)-1].ID)
+	descriptor, err := readDescriptor(ctx, c.index, version.Blobs[len(version.Blobs)-1].ID)
 	if descriptor == nil || !descriptor.IsSalvageCopy || descriptor.Summary == nil ||
 		!hadPublicACL(descriptor.Summary) {
 		return false, err
@@ -28,13 +29,27 @@ func (c *copier) isCopyOfPublicUpload(ctx context.Context, name ObjectName, vers
 	return !isOtherVersion && err == nil, err
 }
 
+// ReadUploadSalt returns seal.Descriptor.ReplacedSalt for a re-encryption of version. Every re-encryption names the
+// client's upload, because the ones between them may be collected or on other disks.
+func ReadUploadSalt(ctx context.Context, index *metaclient.Client, version *model.Object) ([]byte, error) {
+	first := version.Seals.GetSeal(0)
+	if first.IsZero() {
+		return nil, nil
+	}
+	descriptor, err := readDescriptor(ctx, index, version.Blobs[0].ID)
+	if descriptor != nil && descriptor.ResealedVersion != 0 {
+		return descriptor.ReplacedSalt, nil
+	}
+	return first.Salt[:], err
+}
+
 // readDescriptor returns nil for a blob of format 1.
-func (c *copier) readDescriptor(ctx context.Context, id model.BlobID) (*seal.Descriptor, error) {
-	placementMap, err := c.index.RefreshMap(ctx)
+func readDescriptor(ctx context.Context, index *metaclient.Client, id model.BlobID) (*seal.Descriptor, error) {
+	placementMap, err := index.RefreshMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	keys, _, err := readDataKeys(ctx, c.index)
+	keys, _, err := readDataKeys(ctx, index)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +57,10 @@ func (c *copier) readDescriptor(ctx context.Context, id model.BlobID) (*seal.Des
 	failures := fmt.Errorf("no data node has returned the descriptor of blob %s", id)
 	for _, holder := range partition.ListHolders() {
 		node := placementMap.GetNode(holder)
-		stored, err := c.readRecord(ctx, node, wire.CopyPosition{Partition: partition.ID, ID: id})
+		if !node.IsRunning() {
+			continue
+		}
+		stored, err := readRecord(ctx, index, node, wire.CopyPosition{Partition: partition.ID, ID: id})
 		var opened *piece
 		if err == nil {
 			opened, err = openRecord(record{StoredRecord: stored}, keys)
@@ -55,13 +73,15 @@ func (c *copier) readDescriptor(ctx context.Context, id model.BlobID) (*seal.Des
 	return nil, failures
 }
 
-func (c *copier) readRecord(
-	ctx context.Context, node *ring.Node, position wire.CopyPosition,
+func readRecord(
+	ctx context.Context, index *metaclient.Client, node *ring.Node, position wire.CopyPosition,
 ) (wire.StoredRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := &wire.ListCopiesRequest{DiskID: node.Disk, From: position, EndPartition: position.Partition + 1}
-	page, err := wire.MethodListRecords.Call(ctx, c.index.GetTransport(), node.Address, request)
+	request := &wire.ListCopiesRequest{
+		DiskID: node.Disk, From: position, EndPartition: position.Partition + 1, Limit: 1,
+	}
+	page, err := wire.MethodListRecords.Call(ctx, index.GetTransport(), node.Address, request)
 	if err != nil {
 		return wire.StoredRecord{}, err
 	}

@@ -150,7 +150,12 @@ func (s *salvager) repeatReencryption(ctx context.Context, found *upload, bucket
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
 	if err == nil && s.Writer != nil {
-		err = s.Writer.ReplaceBlobs(ctx, bucket, version, &contentReader{ctx: ctx, salvager: s, pieces: found.pieces})
+		uploadSalt := found.last.ReplacedSalt
+		if first := version.Seals.GetSeal(0); found.last.ResealedVersion != version.Version && !first.IsZero() {
+			uploadSalt = first.Salt[:]
+		}
+		content := &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
+		err = s.Writer.ReplaceBlobs(ctx, bucket, version, content, uploadSalt)
 	}
 	if model.CodeOf(err) == model.CodePreconditionFailed {
 		return // The version has been deleted or has got new blobs since it was read.

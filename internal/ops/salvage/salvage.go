@@ -46,7 +46,10 @@ const maxListedFailures = 100
 type Writer interface {
 	WriteVersion(ctx context.Context, version Version) error
 	// ReplaceBlobs stores content, which is the body of version, and gives the version the new blobs.
-	ReplaceBlobs(ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader) error
+	// uploadSalt becomes their seal.Descriptor.ReplacedSalt.
+	ReplaceBlobs(
+		ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, uploadSalt []byte,
+	) error
 }
 
 // Options configure a run.
