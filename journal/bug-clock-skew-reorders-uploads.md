@@ -15,9 +15,10 @@ only as far as a round trip proves it wrong, so clocks that agree stay exact. On
 **Alternatives.** The log index that the gateway knows does not order uploads: a small PUT is stored before its lookup returns, so an idle gateway
 knows an older index than a busy one did before it. The leader's clock alone would jump with an election.
 
-**What remains.** Two uploads can still be swapped if they are closer than a round trip to the members while a gateway's clock is wrong, or within a
-second after that clock has jumped.
+The first version added an offset to the gateway's wall clock, so a step of that clock swapped uploads until the next reading. The offsets now refer to
+`CLOCK_BOOTTIME`, which no step changes. Go's monotonic clock would not do, because it stops while the host is suspended. That costs one system call for each blob.
 
-**Tests.** `TestDescriptorHasTheTimeOfTheMembersClocks` in internal/gateway/objects, and `TestOffsetIsTheMedianOfWhatTheReadingsProve` in
-internal/cluster/memberclock. `TestKnownBugTimeDecreasesAfterALocalClockJump` there is expected to fail. An offset from the monotonic clock would follow
-a jump, but be as wrong after the host has been suspended.
+**What remains.** Two uploads can still be swapped if they are closer than a round trip to the members while a gateway's clock is wrong, or if the clocks of most members are set back between them.
+
+**Tests.** `TestDescriptorHasTheTimeOfTheMembersClocks` in internal/gateway/objects, and `TestOffsetIsTheMedianOfWhatTheReadingsProve` and
+`TestTimeIgnoresALocalClockJump` in internal/cluster/memberclock.

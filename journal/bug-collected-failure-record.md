@@ -11,7 +11,7 @@ a success.
 **Fix.** A PUT whose condition does not hold [no longer reaches a disk](bug-impossible-condition-copied-back.md). For the other failures, salvage counts
 the copies. An upload that lacks at least two, and more than the unsearched disks can hold, stays in the salvage bucket as `incomplete`.
 
-**Cost.** An acknowledged upload stays too if two of its disks are lost and the restored index knows neither. `--keys` returns it if its key is absent.
+**Cost.** An acknowledged upload stays too if two of its copies are missing from disks that were searched. `--keys` returns it if its key is absent.
 
 **Alternatives.** Requiring every copy would leave acknowledged uploads behind after one corrupt record, or while one node is missing that joined after the
 backup. An adopted index knows no missing node at all.

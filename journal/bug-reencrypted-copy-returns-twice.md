@@ -9,10 +9,10 @@ salt that the re-encryption names. An unmatched re-encryption became another ver
 
 **Fix.** It compares the salts of the upload and of all its salvaged copies.
 
-**Cost.** None.
+That was not enough once the upload and its copy were collected. The re-encryption then had only the time of the copy back, and followed a later upload of the key.
+It now takes the upload's time from the receipt of the copy back.
 
-**What remains.** Shown in a unit test, not on a cluster: once the upload and its copy are collected, the re-encryption has only the time of the copy back. It is then ordered after a
-later upload of the key that was copied back with it and has not been re-encrypted.
+**Cost.** One lookup for each re-encrypted version.
 
-**Tests.** `TestReencryptionOfASalvagedCopyIsADuplicateOfTheUpload` in internal/ops/salvage.
-`TestKnownBugReencryptionOfACollectedCopyIsOrderedTooLate` shows what remains.
+**Tests.** `TestReencryptionOfASalvagedCopyIsADuplicateOfTheUpload` in internal/ops/salvage, and
+`TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload` in test/salvage. The latter replaces a unit test that built the wrong descriptor itself.

@@ -7,18 +7,18 @@ version of the backup made a run fail with 'does not begin with blob'.
 
 **Cause.** Salvage identifies an upload by its request, and each re-encryption is another request.
 
-**Fix.** A re-encryption records the salt of the blob that it replaces. Salvage keeps the client's upload, or else the newest re-encryption of each
-version.
+**Fix.** A re-encryption records the salt of the client's upload, which it takes from the descriptor of the blob that it replaces. Salvage keeps the client's upload,
+or else the newest re-encryption of each version. Its receipts name those salts and versions, so a run for a late disk recognizes another form of a salvaged upload.
 
-**Cost.** 18 bytes in such a descriptor.
+Release 0.3.0 recorded no salt. Its re-encryption belongs to the last upload in the minute before the version's commit, if their headers and SHA-256 digests are equal.
 
-**Alternatives.** Equal content does not identify an upload: clients write the same bytes twice, and the digest of a multipart object changes.
+**Cost.** 18 bytes in such a descriptor, and the read of one descriptor for each re-encrypted version. Salvage writes one to three more receipts for each upload.
 
-**What remains.** A re-encryption by release 0.3.0 has no salt. An upload also returns twice if one of its two forms is only on late disks.
+**Alternatives and wrong guesses.** Equal content alone does not identify an upload, because clients write the same bytes twice. The first version recorded the salt of
+the replaced blob. With the receipts it still failed the test, and passed once a second re-encryption no longer needed the first to find its upload.
 
-**Tests.** `TestReencryptedUploadReturnsAsOneVersion` in test/salvage. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` there, and
-`TestKnownBugReencryptionWithoutASaltReturnsTwice` in internal/ops/salvage, are expected to fail.
+**Tests.** `TestReencryptedUploadReturnsAsOneVersion` and `TestReencryptedUploadDoesNotReturnAgainFromALateDisk` in test/salvage, and
+`TestReencryptionWithoutASaltIsADuplicateOnlyOfItsUpload` in internal/ops/salvage.
 
-The first of those relied on random placement to separate the two forms of some upload, and once did not show the bug on a busy machine, probably because the gateway preferred one disk.
-Looking the copies up did not help: it still failed in 4 of 6 runs, although half of the keys had their forms on different disks. A late upload stays as `older`
-unless its time reaches that of its re-encryption, which is the commit's millisecond. The test now uses two re-encryptions, whose times are equal.
+The test of the late disk uses two re-encryptions, whose times are equal. With one it showed the bug only in some runs, because a late upload stays as `older`
+unless its time reaches that of its re-encryption, which is the commit's millisecond.

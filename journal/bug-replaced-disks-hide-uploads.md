@@ -10,9 +10,12 @@ map once the indexed blobs were repaired, although the newer uploads still had o
 
 **Fix.** The leader keeps replaced disks in the map until the restore is finished. They now also count for as long towards the refusal of `finish-restore`.
 
-**Cost.** `status` lists the replaced disks for longer.
+The restored map still lacked the lost disks that had joined after the backup. Each disk therefore stores its node ID and the map's highest one, and keeps both across a
+restore. Salvage counts the former IDs that neither a searched disk nor the restored map accounts for.
 
-**What remains.** The restored index cannot count a lost disk that had joined after the backup.
+**Cost.** `status` lists the replaced disks for longer. Every data node rewrites its identity file when a node joins. A disk that joined and was removed after the backup
+counts as lost, so with two of them salvage copies back an upload that has one copy.
 
-**Tests.** `TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced` in test/salvage.
-`TestKnownBugLostDisksThatJoinedAfterTheBackupHideAnUpload` shows what remains: with two such disks lost, an acknowledged upload gets 404 although its third copy is intact.
+**Alternatives.** The descriptor could name the owners, but a blob can move to newer disks afterwards.
+
+**Tests.** `TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced` and `TestUploadReturnsAfterTheLossOfDisksThatJoinedAfterTheBackup` in test/salvage.

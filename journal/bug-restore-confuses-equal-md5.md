@@ -7,12 +7,11 @@ After a restore, the deleted version returned the other's bytes.
 
 **Cause.** Salvage matched copies to a version without blobs by size and ETag alone.
 
-**Fix.** A re-encryption computes the version's checksum, refuses content that differs, and stores the checksum with the blobs. Salvage skips a copy
-whose checksum has the version's algorithm and another value.
+**Fix.** Salvage seals the copy's content in memory with the version's data key and salts, and compares the CRCs with those in its manifest. They cover the GCM tags, so a client
+cannot craft a collision. That needs no stored field, and holds for multipart versions too. A blob of format 1 has only the CRC of its content.
 
-**Cost.** A re-encryption computes one more checksum. If the colliding copy has no checksum of that algorithm, salvage reports a failure for the version.
+**Cost.** Salvage reads such a copy once more, also in a dry run.
 
-**Open.** A version without a checksum, and a multipart version, are still matched by size and ETag. A CRC can be made to collide too.
-The earlier fix stays, because its bug lost objects without crafted content.
+**Failed attempt.** The first fix compared S3 checksums. A version may have none, and a CRC of the content can be made to collide too.
 
-**Tests.** `TestRestoreDoesNotRepairAVersionFromACopyWithAnotherChecksum` and `TestKnownBugRestoreConfusesVersionsWithEqualMD5AndNoChecksum` in test/salvage.
+**Tests.** `TestRestoreDoesNotRepairAVersionFromACopyWithAnotherChecksum` and `TestRestoreDistinguishesVersionsWithEqualMD5AndNoChecksum` in test/salvage.
