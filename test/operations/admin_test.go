@@ -49,7 +49,7 @@ func TestLocateNamesTheNodesThatHoldIntactCopies(t *testing.T) {
 	require.Regexp(t, holders[1]+` .* unreachable`, output)
 
 	require.NoError(t, bucket.PutObject(t.Context(), "empty", nil))
-	require.Contains(t, cluster.Run("object", "locate", "photos", "empty", "--json"), `"nodes": []`)
+	require.Len(t, locateObject(t, cluster, "empty").Nodes, 3)
 	require.Contains(t, cluster.TryRun("object", "locate", "photos", "absent").Stderr,
 		`no object with the key "absent"`)
 	require.Contains(t, cluster.TryRun("object", "locate", "absent", "photo").Stderr, `no bucket is named "absent"`)

@@ -85,6 +85,7 @@ func TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload(t *testing.T) {
 	c.Run("data-key", "rotate", "--now")
 	c.Run("finish-restore")
 	require.EqualValues(t, 1, c.runReencryption().Reencrypted.VersionCount)
+	c.WaitForCollection("data-1", "data-2")
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(2) })
 
 	c.runDrill(backup)
