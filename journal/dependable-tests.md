@@ -42,3 +42,14 @@ the needless refusals, the tests passed at load averages of 50 to 90. A cluster 
 
 One test did fail by load, under the race detector. The data node's memory test waited for 577 answers in the node's metrics, and saw 571.
 The transport refuses a write for lack of memory before those metrics see it; on two cores it refused 35 in two runs. The test now counts only the reads, as it first did.
+
+## Checks that had been eased or left out
+
+| Check | Eased to | Now |
+|---|---|---|
+| The archive's lag under faults | No limit in CI, for fear of a busy machine. A test without faults then took its place, and passed on its best attempt | CI has the limit of 1 s again, and that test is gone. The fear was a wrong guess: four runs at a load average above 100 lacked 12 to 73 ms |
+| Unequal racks | Filled to 95%, without waiting for the moves | Filled to 96%, and it waits. It settled in 29 of 30 runs. In the other no usable byte was free, and its status was not recorded |
+| Planted bugs | Not in CI, because they took 8.5 minutes | In CI. They run side by side, and a simulation stops at the violation that the bug must cause |
+| The data node's memory test | Counted only reads | It counts the writes too, because the metrics include the transport's refusals |
+| The two tests that polled with a PUT | | They wait for the certificate or the space, and send one PUT |
+| The simulation's replay | Ignores the counters of the key filter | Unchanged. Pebble draws the heights of its skip list from a source that a test cannot seed. The traces of two runs must still be equal |

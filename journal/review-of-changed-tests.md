@@ -38,4 +38,4 @@ All four pass, so no change had hidden a bug.
 - The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.
 - The backdating tests of the index now run on format 4 only.
 - The signing date test lost the case in which a fast clock steps back and the write succeeds. That write now gets 503, which is a recorded cost.
-- `TestArchiveIsAtMostOneSecondBehind` and `TestOutageReportOfHungMembersArrivesWithinItsLifetime` pass on their best attempt, so they bound no worst case.
+- `TestOutageReportOfHungMembersArrivesWithinItsLifetime` passes on its best attempt, so it bounds no worst case.

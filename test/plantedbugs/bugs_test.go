@@ -19,8 +19,8 @@ const (
 )
 
 // checkSeeds is the simulation's default set of random seeds.
-func checkSeeds(failure string) check {
-	return check{[]string{"./test/simulation", "-run", "^TestSeeds$"}, failure}
+func checkSeeds(failure string, flags ...string) check {
+	return check{append([]string{"./test/simulation", "-run", "^TestSeeds$", "-stop-at", failure}, flags...), failure}
 }
 
 func checkSchedule(name string) check {
@@ -80,7 +80,7 @@ var bugs = []bug{
 		checkSeeds(staleRound)},
 	{"overwritten entries clear the table", replicaPath, "if task.isDiscard {",
 		"if task.isDiscard || len(task.entries) > 0 && task.entries[0].GetIndex() <= s.log.GetLastEntry().Index {",
-		check{[]string{"./test/simulation", "-run", "^TestSeeds$", "-seeds", "1000"}, "the probe of"}},
+		checkSeeds("the probe of", "-seeds", "1000")},
 	{"overwriting entry lowers its slot", tablePath, "max(value.Load(), index)", "index",
 		checkUnitTest("cluster/quorumread", "TestSecondProbeDoesNotConfirm")},
 	{"change of voters changes no key", replicaPath,

@@ -66,6 +66,7 @@ func TestEachBugFailsItsCheck(t *testing.T) {
 	}
 	for _, planted := range bugs {
 		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
 			path, source := applyBug(t, planted)
 			arguments := append([]string{"test", "-vet=off", "-count=1", "-overlay", writeOverlay(t, path, source)},
 				planted.check.arguments...)

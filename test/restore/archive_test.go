@@ -178,22 +178,6 @@ func TestRestoredIndexIsAPrefixOfTheHistory(t *testing.T) {
 	c.Run("member", "verify")
 }
 
-// Each write directly follows the archiving of the last one, so it waits for a whole interval of the follower.
-// A busy machine can only add to the lag, so one write within the limit suffices.
-func TestArchiveIsAtMostOneSecondBehind(t *testing.T) {
-	t.Parallel()
-	c := startArchivedCluster(t, 1)
-	harness.WaitUntil(t, func() error {
-		c.bucket.PutRandomObject("photo", 1000)
-		acknowledgedAt := time.Now()
-		c.WaitUntilArchived(c.directory)
-		if lag := time.Since(acknowledgedAt); lag > time.Second {
-			return fmt.Errorf("the write was archived after %v, expected at most 1s", lag)
-		}
-		return nil
-	})
-}
-
 func TestOnlyAnArchiveSetsTheTimeThatItsAlertReads(t *testing.T) {
 	t.Parallel()
 	const metric = "photostore_index_last_archive_timestamp_seconds"

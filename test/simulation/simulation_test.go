@@ -4,10 +4,12 @@ import (
 	"flag"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,6 +27,7 @@ var (
 	disasterSeedCount = flag.Uint64("disaster-seeds", 10, "number of seeds of each disaster and scripted schedule")
 	replayCount       = flag.Uint64("replays", 20, "number of seeds of TestSeedGivesSameTrace")
 	isTraced          = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
+	stopPattern       = flag.String("stop-at", "", "regular expression of a violation that ends TestSeeds")
 )
 
 func TestMain(m *testing.M) {
@@ -53,9 +56,16 @@ func getTrace(t *testing.T) io.Writer {
 func TestSeeds(t *testing.T) {
 	var total simulation.Result
 	var totalMutex sync.Mutex
+	var isStopped atomic.Bool
 	runSeeds(*seedCount, func(seed uint64) {
+		if isStopped.Load() {
+			return
+		}
 		result, err := simulation.Run(seed, getTrace(t))
 		if err != nil {
+			if *stopPattern != "" && regexp.MustCompile(*stopPattern).MatchString(err.Error()) {
+				isStopped.Store(true)
+			}
 			t.Errorf("%v\nreplay: go test ./test/simulation -run TestSeeds -first-seed %d -seeds 1 -trace-seeds",
 				err, seed)
 		}
