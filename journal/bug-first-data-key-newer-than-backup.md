@@ -6,9 +6,16 @@
 
 **Cause.** The first upload created that key, and cannot wait for a backup.
 
-**Fix.** `backup` and `backup --follow` create the first key before they copy, if the cluster has none.
+**Fix.** The command that initializes a cluster, or raises it to format 4, carries the first key, so no copy of the index in that format precedes it.
+An adoption takes its keys from the data disks. In formats 2 and 3, `backup` and `backup --follow` create the key before they copy.
 
-**Cost.** One commit, once. `--allow-stale` commits nothing, and format 1 has no data keys, so such a backup can still lack the key (open: `TestKnownBugStaleBackupBeforeTheFirstUploadLacksItsDataKey`).
+**First attempt.** Only the backup created the key. That missed `--allow-stale`, which commits nothing.
 
-**Test.** `TestBackupBeforeTheFirstUploadHoldsItsDataKey` in `test/metagroup`. It replaces an expected failure that recorded a backup's time in the state machine without running a backup.
-`TestKeysUnderAMissingSecretStayUntilItReturns` needs a backup without any key, and now takes it with `--allow-stale`. Its assertions are unchanged.
+**Cost.** None.
+
+**Open.** A backup of format 1, or a stale one of a cluster of format 2 or 3 without any upload, lacks the key that the upgrade creates
+(`TestKnownBugBackupBeforeTheUpgradeLacksTheFirstDataKey`). The only secrets in such a backup are access keys, and a data key that is derived from those
+would be known to clients. `status` reports no backup until the next one.
+
+**Test.** `TestBackupBeforeTheFirstUploadHoldsItsDataKey` and `TestStaleBackupBeforeTheFirstUploadHoldsItsDataKey` in `test/metagroup`.
+`TestKeysUnderAMissingSecretStayUntilItReturns` needs two keys that its backup lacks, and now gets both by rotation.

@@ -6,12 +6,9 @@
 
 **Cause.** A backup records its time after its checkpoint, so the first one holds an index that knows of no backup.
 
-**Fix.** The command also takes a restore as evidence of a backup.
+**Fix.** The restore records the time of the restored state as that of a backup, so `status` knows of it too. `check-erased` also takes a restore as
+evidence of a backup, because format 1 records none.
 
-**Cost.** None.
+**Cost.** After the restore of a first backup, a rotated data key awaits the next backup, as it did before the restore.
 
-**What remains.** Until the next backup, `status` says that none exists, and a rotated data key does not await one. Setting the time in the restore would fix both,
-but changes when a rotation ends, and there was no time to test that.
-
-**Tests.** `TestErasureCheckAsksForTheBackupsAfterTheFirstOneWasRestored` in test/salvage. `TestKnownBugRestoredFirstBackupIsNotRecorded` in
-internal/meta/index is expected to fail.
+**Tests.** `TestErasureCheckAsksForTheBackupsAfterTheFirstOneWasRestored` in test/salvage, and `TestRestoredFirstBackupIsRecorded` in internal/meta/index.

@@ -10,7 +10,6 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 func TestRotatedDataKeySealsOnlyOnceABackupHoldsIt(t *testing.T) {
@@ -77,7 +76,7 @@ func TestBackupBeforeTheFirstUploadHoldsItsDataKey(t *testing.T) {
 	}
 }
 
-func TestKnownBugStaleBackupBeforeTheFirstUploadLacksItsDataKey(t *testing.T) {
+func TestStaleBackupBeforeTheFirstUploadHoldsItsDataKey(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{
 		MetaNodeCount: 1, DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 16,
@@ -88,13 +87,9 @@ func TestKnownBugStaleBackupBeforeTheFirstUploadLacksItsDataKey(t *testing.T) {
 		require.NoError(t, err)
 		return len(result.DataKeys)
 	}
+	keyCountBeforeBackup := countDataKeys()
 	photos := cluster.CreateBucket("photos")
 	cluster.Run("backup", "--allow-stale", filepath.Join(t.TempDir(), "backup"))
-	keyCountAtBackup := countDataKeys()
 	photos.PutRandomObject("first", 100)
-	var violation error
-	if countDataKeys() > keyCountAtBackup {
-		violation = errors.New("the first upload is sealed with a data key that the only backup does not hold")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Equal(t, keyCountBeforeBackup, countDataKeys())
 }

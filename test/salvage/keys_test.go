@@ -141,8 +141,8 @@ func TestLostSecretIsReplacedFromTheIndex(t *testing.T) {
 
 func TestKeysUnderAMissingSecretStayUntilItReturns(t *testing.T) {
 	c := startCluster(t, 3)
-	backup := filepath.Join(t.TempDir(), "backup")
-	c.Run("backup", "--allow-stale", backup) // Any other backup would create and hold the first data key.
+	backup := c.takeBackup()
+	c.rotateDataKey() // The backup holds the first data key.
 	objects, oldSecret, newSecret := c.putUnderTwoKeys(), c.readSecret(), rpc.GenerateSecret()
 	c.KillAll()
 	c.Wipe("meta-1")
@@ -152,7 +152,7 @@ func TestKeysUnderAMissingSecretStayUntilItReturns(t *testing.T) {
 	require.Contains(t, c.TryRun("data-key", "sync").Stdout, "only under another secret")
 	require.EqualValues(t, len(objects), c.runSalvage(1).UnsalvagedCount)
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "would delete 10 uploads")
-	// This creates a third key, which must not take the place of the others.
+	c.rotateDataKey() // The fourth key must not take the place of the missing ones.
 	later := c.photos.PutRandomObject("later", 100)
 
 	c.restartWithSecrets([]string{"data-2"}, newSecret, oldSecret)
@@ -162,7 +162,7 @@ func TestKeysUnderAMissingSecretStayUntilItReturns(t *testing.T) {
 	c.photos.RequireObject("later", later)
 	c.restartWithSecrets([]string{"data-2"}, newSecret)
 	c.Run("data-key", "sync")
-	require.Len(t, c.listDataKeys(), 3)
+	require.Len(t, c.listDataKeys(), 4)
 }
 
 func TestKeysSurviveTheReplacementOfEveryDisk(t *testing.T) {

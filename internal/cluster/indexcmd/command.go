@@ -108,6 +108,10 @@ type Command struct {
 
 	// AccessKey may accompany any command, which then fails unless that key still exists. It needs model.Format4.
 	AccessKey AccessKeyRef `cbor:"110,keyasint,omitzero"`
+
+	// FirstDataKey may accompany an Initialize or an UpgradeFormat to model.Format4, which then adds it unless the
+	// index has a data key. No copy of the index in the new format then precedes that key.
+	FirstDataKey *model.DataKey `cbor:"160,keyasint,omitempty"`
 }
 
 // AccessKeyRef names one creation of an access key, whose rights never change.

@@ -1,22 +1,20 @@
 package index
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugRestoredFirstBackupIsNotRecorded(t *testing.T) {
+func TestRestoredFirstBackupIsRecorded(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
-	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
-	var violation error
-	if f.GetSettings().LastBackupAt == 0 {
-		violation = errors.New("LastBackupAt is 0 in an index that was restored from a backup")
+	for kind, isBackup := range map[model.RestoreKind]bool{
+		model.RestoreBackup: true, model.RestoreRollback: true, model.RestoreUnknown: false,
+	} {
+		f := newFixture(t, 1)
+		require.NoError(t, f.StartLineage(f.GetPosition(), kind))
+		require.Equal(t, isBackup, f.GetSettings().LastBackupAt != 0, "kind %d", kind)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -122,12 +122,14 @@ func (n *node) handleInitialize(
 	}
 	request.Command.Format = model.NewestFormat
 	cluster := model.ClusterID(model.DrawID())
+	commands := []indexcmd.Command{{Initialize: &request.Command}}
 	if adoption := request.Command.Adoption; adoption != nil {
-		cluster = adoption.Cluster
+		cluster = adoption.Cluster // The data nodes import its data keys.
+	} else {
+		commands[0].FirstDataKey = new(model.GenerateDataKey())
 	}
 	ctx, cancel := context.WithTimeout(ctx, initializeTimeout)
 	defer cancel()
-	commands := []indexcmd.Command{{Initialize: &request.Command}}
 	encoded, err := n.group.Bootstrap(ctx, request.Addresses, codec.Marshal(indexcmd.Batch{
 		Version: indexcmd.SelectBatchVersion(commands), Cluster: cluster, Time: time.Now().UnixMilli(),
 		Commands: commands,

@@ -54,7 +54,8 @@ func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 
 func (n *leaderTerm) raiseFormat(ctx context.Context) error {
 	unfilteredRules := n.index.ListUnfilteredRules()
-	if _, err := n.client.Commit(ctx, indexcmd.Command{UpgradeFormat: model.NewestFormat}); err != nil {
+	command := indexcmd.Command{UpgradeFormat: model.NewestFormat, FirstDataKey: new(model.GenerateDataKey())}
+	if _, err := n.client.Commit(ctx, command); err != nil {
 		return err
 	}
 	n.logger.Info("raised the cluster's format", "format", model.NewestFormat)

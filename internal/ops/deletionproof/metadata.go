@@ -41,7 +41,7 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 		}
 	}
 	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
-	// A first backup is recorded after its checkpoint, so an index that is restored from it has no LastBackupAt.
+	// A restore records its backup only from release 0.4.0 and model.Format2 on.
 	hasBackup := err == nil &&
 		(result.Settings.LastBackupAt != 0 || result.Settings.RestoreKind != model.RestoreUnknown)
 	if hasBackup && len(c.BackupDirectories) == 0 && !c.HasNoBackups {

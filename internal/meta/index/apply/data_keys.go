@@ -47,6 +47,14 @@ func (t *Transaction) addDataKey(command *indexcmd.AddDataKey) error {
 	return nil
 }
 
+// addFirstDataKey applies indexcmd.Command.FirstDataKey, which may be nil.
+func (t *Transaction) addFirstDataKey(key *model.DataKey) error {
+	if key == nil || t.Format < model.Format4 {
+		return nil
+	}
+	return t.addDataKey(&indexcmd.AddDataKey{Key: *key, IfFirst: true})
+}
+
 // ActivateRestoredKey ends the wait of the newest key, which the restored backup holds.
 func (t *Transaction) ActivateRestoredKey() {
 	if keys := t.DataKeys.Keys; len(keys) > 0 && keys[len(keys)-1].AwaitsBackup {

@@ -30,6 +30,10 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
 	t.Settings.RestoreKind = kind
+	if kind != model.RestoreUnknown && t.Format >= model.Format2 {
+		// A backup is recorded after its checkpoint, so it does not contain its own record.
+		t.Settings.LastBackupAt = max(t.Settings.LastBackupAt, min(now, max(t.WallTime, t.LeaderTime)))
+	}
 	// A blob that has moved since the backup is unreadable until background work has copied it.
 	t.Settings.BackgroundPaused = false
 	if t.PlacementMap != nil {

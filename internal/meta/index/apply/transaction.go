@@ -185,6 +185,9 @@ func (t *Transaction) applyFirstBatch(index model.LogIndex, batch *indexcmd.Batc
 	}
 	t.batch.index, t.batch.time = index, batch.Time
 	err := t.initializeCluster(batch.Cluster, batch.Commands[0].Initialize)
+	if err == nil {
+		err = t.addFirstDataKey(batch.Commands[0].FirstDataKey)
+	}
 	return codec.Marshal(indexcmd.BatchResult{Results: []indexcmd.CommandResult{{Error: model.ClassifyError(err)}}})
 }
 
@@ -275,7 +278,9 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:
-		err = t.upgradeFormat(command.UpgradeFormat)
+		if err = t.upgradeFormat(command.UpgradeFormat); err == nil {
+			err = t.addFirstDataKey(command.FirstDataKey)
+		}
 	case command.AddDataKey != nil:
 		err = t.addDataKey(command.AddDataKey)
 	case command.Initialize != nil:
