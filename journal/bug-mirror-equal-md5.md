@@ -18,12 +18,21 @@ A task recorded whether its commands might have replaced the body. If so, and th
 - One unreadable copy at the destination kept the mirror behind without end.
 - Scans and rechecks still went by the ETag.
 
-The first two need no crafted input, so the attempt was undone. There was no time for a second one.
+The first two need no crafted input, so the attempt was undone.
 
-## Still open
+## Fix
 
-Every comparison goes by the ETag: that of an overwrite above 256 KiB, of a scan, and of a recheck after a late write. Uploading the same bytes again does not repair an unreadable copy above 256 KiB.
+Each task has the earliest time of an overwrite that it must find: that of its batch, or the start of a scan's gap. An equal ETag counts only for an object that has been current
+since before that time, so a change of tags or the delete of an old version moves no bytes. Otherwise a change is sent without a comparison, and a scan, a retry or
+the last recheck compares the SHA-256 of both bodies. After a restore the source's object is the older one, so the time of the copy counts too. A copy that cannot be read is sent again.
+
+**Cost:** an upload of the same bytes is sent again. A first start at a bucket that is not empty, as after the loss of the queue or for a return to the first site, downloads
+the whole bucket, and a key's next change waits for its download. A write without an answer costs up to two downloads.
+
+## Rejected
+
+A digest in the copy's metadata would be visible to clients after a fail-over.
 
 ## Test
 
-`TestKnownBugOverwriteWithAnEqualMD5IsNotCopied` and `TestKnownBugScanMissesAnOverwriteWithAnEqualMD5` in `internal/ops/mirror`. `TestChangeWithAnEqualETagDoesNotReadTheCopy` fails with the attempt.
+`TestOverwriteWithAnEqualMD5IsCopied` in `internal/ops/mirror`. `TestChangeWithAnEqualETagDoesNotReadTheCopy` and `TestBodyIsTransferredOnlyAfterAPossibleOverwrite` cover the faults of the first attempt.

@@ -12,6 +12,8 @@ type ChangedKey struct {
 	indexcmd.ObjectKey
 	// IsPlainDelete means that the command cannot have given the key a current object.
 	IsPlainDelete bool
+	// BatchTime is indexcmd.Batch.Time. No timestamp that the command assigns is earlier.
+	BatchTime int64
 }
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
@@ -27,9 +29,9 @@ func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
 			command := &batch.Commands[index]
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
-				keys = append(keys, ChangedKey{key, isPlainDelete})
+				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
-				keys = append(keys, ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target})
+				keys = append(keys, ChangedKey{command.Maintenance.ExpireVersion.Target, false, batch.Time})
 			}
 		}
 	}

@@ -1,14 +1,18 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"mime"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -86,16 +90,18 @@ func (d *destination) confirmAbsence(ctx context.Context, target location) error
 	return fmt.Errorf("confirm the 404 of HeadObject: %w", err)
 }
 
+// compareObject compares the bodies only by their ETags. copiedAt is the time of the destination's object.
 func (d *destination) compareObject(
 	ctx context.Context, target location, object *model.Object,
-) (found difference, err error) {
+) (found difference, copiedAt time.Time, err error) {
 	header, err := d.headObject(ctx, target)
 	if header == nil {
-		return difference{isMissing: true}, err
+		return difference{isMissing: true}, copiedAt, err
 	}
+	copiedAt, _ = http.ParseTime(header.Get("Last-Modified")) // It is the zero time without a valid header.
 	if strings.Trim(header.Get("ETag"), `"`) != object.FormatETag() ||
 		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
-		return difference{inContent: true}, nil
+		return difference{inContent: true}, copiedAt, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -104,7 +110,7 @@ func (d *destination) compareObject(
 	if err == nil {
 		found.inTags = encodeTags(tags.TagSet) != encodeTags(convertTags(object))
 	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, err
+		return found, copiedAt, err
 	}
 	acl, err := d.client.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key})
 	if err == nil {
@@ -112,7 +118,27 @@ func (d *destination) compareObject(
 			return grant.Grantee != nil && aws.ToString(grant.Grantee.URI) == allUsersURI
 		})
 	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, err
+		return found, copiedAt, err
 	}
-	return found, nil
+	return found, copiedAt, nil
+}
+
+// compareBody reads both bodies. A copy that cannot be read counts as different, because an upload repairs it.
+func (d *destination) compareBody(
+	ctx context.Context, target location, content sourceContent,
+) (isDifferent bool, err error) {
+	err = content.streamRange(ctx, 0, content.object.Size, func(ctx context.Context, body io.Reader) error {
+		sourceDigest, copyDigest := sha256.New(), sha256.New()
+		if _, err := io.Copy(sourceDigest, body); err != nil {
+			return fmt.Errorf("read the source: %w", err)
+		}
+		output, err := d.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &target.bucket, Key: &target.key})
+		if err == nil {
+			defer output.Body.Close()
+			_, err = io.Copy(copyDigest, output.Body)
+		}
+		isDifferent = err != nil || !bytes.Equal(sourceDigest.Sum(nil), copyDigest.Sum(nil))
+		return nil
+	})
+	return isDifferent, err
 }

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"crypto/md5"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 func respondNotFound(writer http.ResponseWriter, _ *http.Request) bool {
@@ -65,32 +63,6 @@ func TestACLSettingThatOnlyAWorkerHasReadIsCorrected(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.runLocked(func() { require.Contains(t, sentACLs, "public-read") })
 	})
-}
-
-// buildMD5Collision returns two contents above maxUncomparedSize that start with a published collision.
-func buildMD5Collision(t *testing.T) (first, second string) {
-	first = "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak" +
-		"\x80" + strings.Repeat("\x00", 47) + "\x40\x02" + strings.Repeat("\x00", 6+maxUncomparedSize)
-	second = strings.Replace(first, "4hAc", "4hEc", 1)
-	require.Equal(t, md5.Sum([]byte(first)), md5.Sum([]byte(second)))
-	return first, second
-}
-
-func TestKnownBugOverwriteWithAnEqualMD5IsNotCopied(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		s, _, stop := startMockMirror(t, 0)
-		defer stop()
-		first, second := buildMD5Collision(t)
-		s.changeAndWait("photo", first)
-		s.changeAndWait("photo", second)
-		s.runLocked(func() {
-			if s.destination["photo"] != second {
-				violation = fmt.Errorf("the overwrite left %.32q at the destination", s.destination["photo"])
-			}
-		})
-	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestChangeWithAnEqualETagDoesNotReadTheCopy(t *testing.T) {
@@ -148,25 +120,6 @@ func TestLongTagsNeedNoTaggingRequestIfTheHeaderIsAccepted(t *testing.T) {
 		s.changeAndWait("photo", "content")
 		s.runLocked(func() { require.Equal(t, []string{"caption=" + value}, sentTags) })
 	})
-}
-
-func TestKnownBugScanMissesAnOverwriteWithAnEqualMD5(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		s, m, stop := startMockMirror(t, 0)
-		defer stop()
-		first, second := buildMD5Collision(t)
-		s.changeAndWait("photo", first)
-		s.runLocked(func() { s.source["photo"] = second })
-		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
-		time.Sleep(time.Minute)
-		s.runLocked(func() {
-			if s.destination["photo"] != second {
-				violation = fmt.Errorf("the copy starts with %.32q, expected %.32q", s.destination["photo"], second)
-			}
-		})
-	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestEmptiedDestinationIsNoticedDespiteAFailedKey(t *testing.T) {

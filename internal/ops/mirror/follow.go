@@ -184,12 +184,20 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 				namesByID[id] = name
 			}
 		}
+		earliestTimes := map[objectName]int64{}
+		for _, changed := range changedKeys {
+			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
+			if earliest, isKnown := earliestTimes[name]; !isKnown || changed.BatchTime < earliest {
+				earliestTimes[name] = changed.BatchTime
+			}
+		}
 		mayHaveReturned := map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
 			if name.Bucket != "" && !isAdded[name] {
 				isAdded[name] = true
-				u.addTask(laneChanges, 0, task{Name: name, ChangedAfter: s.FollowedAt})
+				u.addTask(laneChanges, 0,
+					task{Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: earliestTimes[name]})
 			}
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}
@@ -210,8 +218,12 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 	if err != nil {
 		return err
 	}
+	restoredTime := startedAt.UnixMilli()
 	if stored, _ := m.queue.getState(); isRestored || stored.Lineage != sourceState.Lineage {
 		if err := m.beginHold("the source was restored"); err != nil {
+			return err
+		}
+		if restoredTime, err = m.readRestoredTime(ctx, stored.Lineage); err != nil {
 			return err
 		}
 	}
@@ -220,9 +232,29 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 			s.editBucket(name, func(bucket *bucketState) { bucket.IDs = nil })
 			s.restartScan(u, name, s.FollowedAt)
 		}
+		s.ScanOverwrittenAfter = min(s.ScanOverwrittenAfter, restoredTime-maxClockSkew.Milliseconds())
 		m.recordBuckets(s, u, sources)
 		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
 		s.GapEndedAt = time.Now().UnixMilli()
 		s.LostVersionCount = min(s.LostVersionCount, sourceState.LostVersionCount) // A restore can lower it.
 	})
+}
+
+// readRestoredTime returns the earliest time to which the source has returned since lineage, or zero if it has
+// no record of that.
+func (m *mirror) readRestoredTime(ctx context.Context, lineage model.Lineage) (restoredTime int64, err error) {
+	err = m.repeatUntilSuccess(ctx, func() error {
+		result, _, err := m.Index.Query(ctx, indexquery.Query{Restores: true})
+		if err != nil {
+			return fmt.Errorf("read the source's restores: %w", err)
+		}
+		restoredTime = result.Restores.GetLastPoint().Time
+		for _, point := range result.Restores.Points {
+			if point.Lineage >= lineage {
+				restoredTime = min(restoredTime, point.Time)
+			}
+		}
+		return nil
+	})
+	return restoredTime, err
 }

@@ -44,6 +44,7 @@ type mockSites struct {
 	source, destination map[string]string // destination is nil if its bucket does not exist.
 	log                 []wire.LogEntry
 	report              model.MirrorReport
+	restores            indexquery.RestoreHistory
 	isUnreachable       bool
 	// writeStatus, unless zero, answers every write.
 	writeStatus         int
@@ -77,7 +78,13 @@ func (s *mockSites) changeSource(key, content string) {
 		command = indexcmd.Command{PutObject: &indexcmd.PutObject{Bucket: 1, Object: model.Object{Key: key}}}
 	}
 	s.changeTimes[key] = time.Now().UnixMilli()
-	s.log = append(s.log, wire.LogEntry{Proposal: codec.Marshal(indexcmd.Batch{Commands: []indexcmd.Command{command}})})
+	s.appendCommand(command)
+}
+
+// appendCommand needs mutex.
+func (s *mockSites) appendCommand(command indexcmd.Command) {
+	batch := indexcmd.Batch{Time: time.Now().UnixMilli(), Commands: []indexcmd.Command{command}}
+	s.log = append(s.log, wire.LogEntry{Proposal: codec.Marshal(batch)})
 }
 
 func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.VersionID) (metaclient.Resolution, error) {
@@ -108,7 +115,7 @@ func (s *mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryRe
 	for _, key := range slices.Sorted(maps.Keys(s.source)) {
 		page.Objects = append(page.Objects, indexquery.ListedObject{Key: key, ModifiedAt: s.changeTimes[key]})
 	}
-	return indexquery.QueryResult{Objects: page}, indexquery.State{}, nil
+	return indexquery.QueryResult{Objects: page, Restores: new(s.restores)}, indexquery.State{}, nil
 }
 
 func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {

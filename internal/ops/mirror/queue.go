@@ -84,6 +84,9 @@ type task struct {
 	MayHaveLateWrite bool `cbor:"6,keyasint,omitempty"`
 	// FirstDelayedAt is zero unless the task continues one of laneDeletions. It is the time of the first of them.
 	FirstDelayedAt int64 `cbor:"7,keyasint,omitempty"`
+	// OverwrittenAfter is the earliest time of an overwrite that the task must find even if it has kept the ETag,
+	// as bodies with a crafted MD5 digest do. Zero means any time.
+	OverwrittenAfter int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

@@ -13,6 +13,8 @@ const (
 	// maxScanBacklog keeps a scan from copying a whole listing into the queue.
 	maxScanBacklog   = 10 * model.MaxListCount
 	scanPollInterval = 200 * time.Millisecond
+	// maxClockSkew is the difference between two clocks beyond which an S3 store refuses a signature.
+	maxClockSkew = 15 * time.Minute
 )
 
 // runScans adds a task for each key of a scanned bucket: those of the source, and then those of the destination.
@@ -71,7 +73,7 @@ func (m *mirror) scanPage(ctx context.Context, name string, cursor scanCursor) e
 		for _, key := range page.keys {
 			u.addTask(laneScan, 0, task{
 				Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase == phaseDestination,
-				IsFirstCopy: cursor.IsFirstCopy,
+				IsFirstCopy: cursor.IsFirstCopy, OverwrittenAfter: s.ScanOverwrittenAfter,
 			})
 		}
 		s.editBucket(name, func(bucket *bucketState) { bucket.Scan = next })

@@ -27,6 +27,8 @@ type state struct {
 	GapEndedAt int64 `cbor:"9,keyasint,omitempty"`
 	// LostVersionCount is the highest indexquery.State.LostVersionCount that needs no further hold.
 	LostVersionCount int64 `cbor:"10,keyasint,omitempty"`
+	// ScanOverwrittenAfter is task.OverwrittenAfter for a running scan.
+	ScanOverwrittenAfter int64 `cbor:"11,keyasint,omitempty"`
 }
 
 type bucketState struct {
@@ -63,10 +65,12 @@ type scanCursor struct {
 
 // restartScan begins the scan of a bucket whose changes after a time may be missing at the destination.
 func (s *state) restartScan(u *update, name string, changedAfter int64) {
+	overwrittenAfter := changedAfter - maxClockSkew.Milliseconds()
 	if s.hasUnfinishedScan(u.counters) {
 		changedAfter = min(changedAfter, s.ScanCoversAfter)
+		overwrittenAfter = min(overwrittenAfter, s.ScanOverwrittenAfter)
 	}
-	s.ScanCoversAfter = changedAfter
+	s.ScanCoversAfter, s.ScanOverwrittenAfter = changedAfter, overwrittenAfter
 	s.editBucket(name, func(bucket *bucketState) {
 		bucket.Scan = scanCursor{Phase: phaseSource, Number: bucket.Scan.Number + 1}
 	})

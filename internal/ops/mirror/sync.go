@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,7 +23,7 @@ const (
 	retryDelayStep    = 2 * time.Second
 	maxLaneRetryDelay = 10 * time.Minute
 	// maxUncomparedSize is the largest changed object that is sent without a comparison. A larger one
-	// is worth a round trip, since only its tags or its ACL may have changed.
+	// is worth a round trip if only its tags or its ACL can have changed.
 	maxUncomparedSize = 256 << 10
 )
 
@@ -65,12 +66,17 @@ type keySync struct {
 	heldAction string
 	// hasHeldTask means that one of the tasks is from laneHeld.
 	hasHeldTask bool
+	// overwrittenAfter is the earliest task.OverwrittenAfter of the tasks.
+	overwrittenAfter int64
+	// reliesOnETag means that the last attempt took the bodies for equal without reading them.
+	reliesOnETag bool
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
 // if ctx ends or the queue fails.
 func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequence uint64) error {
 	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true, continuesDeletion: true}
+	s.overwrittenAfter = math.MaxInt64
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
@@ -84,6 +90,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
+			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
 	}
 	_, before := m.queue.getState()
@@ -95,7 +102,8 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err == nil && result == outcomeEqual {
+	// A task that is still in the queue may be for an earlier overwrite.
+	if err == nil && result == outcomeEqual && !s.reliesOnETag {
 		m.keys.recordSync(s.name, before.LastSequence)
 	}
 	return m.queue.updateTasks(func(u *update) {
@@ -109,8 +117,12 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failureCount int) {
 	// Rechecks of a key that keeps failing would each add further ones.
 	if s.mayHaveLateWrite && err == nil {
-		for _, delay := range recheckDelays {
-			u.addTask(laneRechecks, delay, task{Name: s.name})
+		for index, delay := range recheckDelays {
+			recheck := task{Name: s.name, OverwrittenAfter: math.MaxInt64}
+			if index == len(recheckDelays)-1 { // Only the last one downloads the copy.
+				recheck.OverwrittenAfter = s.overwrittenAfter
+			}
+			u.addTask(laneRechecks, delay, recheck)
 		}
 	}
 	if s.hasHeldTask {
@@ -121,7 +133,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 	case err != nil:
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
-			FirstDelayedAt: s.firstDelayedAt,
+			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 	case result == outcomeHeld || result == outcomeHeldAgain:
@@ -219,11 +231,25 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 	if err := s.destination.checkKey(ctx, s.getTarget()); err != nil {
 		return 0, err
 	}
-	found := difference{isMissing: true}
-	if s.mayBeEqual || isHolding || object.Size > maxUncomparedSize {
+	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes}
+	found, isOverwritten := difference{isMissing: true}, max(object.ModifiedAt, object.PromotedAt) >= s.overwrittenAfter
+	s.reliesOnETag = false
+	if needsComparison := s.mayBeEqual || isHolding; needsComparison ||
+		(object.Size > maxUncomparedSize && !isOverwritten) {
+		var copiedAt time.Time
 		var err error
-		if found, err = s.destination.compareObject(ctx, s.getTarget(), object); err != nil {
+		if found, copiedAt, err = s.destination.compareObject(ctx, s.getTarget(), object); err != nil {
 			return 0, err
+		}
+		switch {
+		case found.isMissing, found.inContent:
+		// After a restore, only the time of the copy shows an overwrite that the source has lost.
+		case isOverwritten, needsComparison && copiedAt.UnixMilli() >= s.overwrittenAfter:
+			if found.inContent, err = s.destination.compareBody(ctx, s.getTarget(), content); err != nil {
+				return 0, err
+			}
+		default:
+			s.reliesOnETag = true
 		}
 	}
 	switch {
@@ -234,7 +260,6 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 	case !found.isMissing && !found.inContent:
 		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
 	}
-	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes}
 	return outcomeEqual, s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content))
 }
 
