@@ -8,7 +8,12 @@
 
 **Fix.** Only the leader serves the log to an older release, whose reader already tries every member. An archive of this release exits when it is refused for its format.
 
-**Cost.** Until it is upgraded, an older archive or mirror reads the log from the leader. One that is paused or cut off for 10 s still misses the upgrade, and then does not exit.
+An archive of release 0.3.0 that was paused or cut off for 10 s still missed the upgrade. It stores entries without decoding them, so the members now answer its two calls
+in format 4 too: the read of the log, and a read that names no row. This release restores such an archive.
 
-**Test.** `TestArchiveOfTheOldReleaseHoldsTheFormatBack` in `test/upgrade`, and `TestFollowerDoesNotRetryAFormatRefusal`.
-`TestKnownBugPausedOldArchiveMissesTheUpgradeAndDoesNotExit` shows what remains.
+**Cost.** Until the format is raised, an older archive or mirror reads the log from the leader. Afterwards an older archive writes no checkpoint and records no progress,
+so its log grows, it cannot recover from a gap, and `PhotostoreBackupTooOld` fires.
+
+**Rejected.** That release exits only if its disk fails or the members name another cluster, which would be a false answer.
+
+**Test.** `TestArchiveOfTheOldReleaseHoldsTheFormatBack` and `TestPausedOldArchiveContinuesItsLogAfterTheUpgrade` in `test/upgrade`, and `TestFollowerDoesNotRetryAFormatRefusal`.

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 func startOldArchive(t *testing.T) (cluster *harness.Cluster, follower *exec.Cmd, directory string) {
@@ -60,19 +60,37 @@ func TestArchiveOfTheOldReleaseHoldsTheFormatBack(t *testing.T) {
 	waitForNewestFormat(t, cluster)
 }
 
-// The old release cannot archive the new format, so it must exit for its supervisor to report it.
-func TestKnownBugPausedOldArchiveMissesTheUpgradeAndDoesNotExit(t *testing.T) {
-	cluster, follower, _ := startOldArchive(t)
+func TestPausedOldArchiveContinuesItsLogAfterTheUpgrade(t *testing.T) {
+	cluster, follower, directory := startOldArchive(t)
 	require.NoError(t, follower.Process.Signal(syscall.SIGSTOP))
 	upgradeAllNodes(cluster)
 	waitForNewestFormat(t, cluster)
 	require.NoError(t, follower.Process.Signal(syscall.SIGCONT))
-	cluster.CreateBucket("photos")
-	time.Sleep(5 * time.Second)
+	photos := cluster.CreateBucket("photos")
+	content := photos.PutRandomObject("photo", 100)
+	cluster.WaitUntilArchived(directory)
 	require.NoError(t, follower.Process.Kill())
-	var violation error
-	if err := follower.Wait(); follower.ProcessState.ExitCode() < 0 {
-		violation = fmt.Errorf("the archive still ran 5s after it was resumed in the new format: %w", err)
+
+	members := cluster.ListNames(harness.RoleMeta)
+	cluster.Kill(members...)
+	for _, name := range members {
+		cluster.Wipe(name)
 	}
-	knownbug.ExpectFailure(t, violation)
+	cluster.Start(members...)
+	cluster.Run("restore", "--open", directory)
+	cluster.WaitForReadiness("gateway-1")
+	photos.RequireObject("photo", content)
+
+	// The calls that the archive needs do not make a gateway of its release ready.
+	cluster.Kill("gateway-1")
+	cluster.Dev.Executable = os.Getenv(releases[len(releases)-1].binaryVariable)
+	cluster.Start("gateway-1")
+	harness.WaitUntil(t, func() error {
+		response, err := http.Get("http://" + cluster.GetNode("gateway-1").Address + "/-/ready")
+		if err != nil {
+			return err
+		}
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		return response.Body.Close()
+	})
 }

@@ -49,6 +49,8 @@ type Server struct {
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
 	outdatedCallChecks map[string]func() error
+	// formatExemption may be nil.
+	formatExemption FormatExemption
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}

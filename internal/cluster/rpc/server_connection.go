@@ -90,7 +90,7 @@ func (c *serverConnection) readFrames() error {
 func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 	activeRequests := c.activeRequests.Add(1)
 	serve := c.server.handlers[string(frame.Method)]
-	refusal := c.checkPeerFormat(frame.Method)
+	refusal := c.checkPeerFormat(frame.Method, frame.Message)
 	switch {
 	case refusal != nil:
 	case serve == nil:

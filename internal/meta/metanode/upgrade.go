@@ -4,16 +4,21 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"reflect"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -84,4 +89,17 @@ func findUpgradeObstacle(
 		}
 	}
 	return nil
+}
+
+// isLogFollowerCall selects the calls with which an archive of release 0.3.0 continues its log: the read of entries,
+// which it stores without decoding them, and that of the bare state. It would repeat a refused call for ever.
+func isLogFollowerCall(peerFormat model.Format, method string, message []byte) bool {
+	if peerFormat != model.Format3 {
+		return false
+	}
+	var request wire.ReadRequest
+	stateQuery := indexquery.Query{Resolve: &indexquery.ResolveQuery{}}
+	readsRows := func(query indexquery.Query) bool { return !reflect.DeepEqual(query, stateQuery) }
+	return method == wire.MethodReadLog.Name || (method == wire.MethodRead.Name &&
+		codec.Unmarshal(message, &request) == nil && !slices.ContainsFunc(request.Queries, readsRows))
 }
