@@ -17,7 +17,14 @@ Until a recheck runs, the destination can still have the late state.
 
 **Cost:** a planned fail-over waits up to 20 minutes after a write without an answer, or after a restart with tasks in the queue.
 
+## Failed attempt
+
+After a write without an answer, any other state of its key waited until that signature had expired. One 504 then kept a deleted object at the destination for 15 minutes, whether or not
+the write arrived. `TestLatePutDoesNotUndoItsDelete` timed out, and the attempt was undone.
+
 ## Rejected
+
+A presigned URL could expire sooner. It would bound only the arrival of the headers, and a photostore at the destination could no longer order the requests by their dates.
 
 Conditional writes do not help: a creation that arrives after the delete finds the key absent, which is its condition.
 
