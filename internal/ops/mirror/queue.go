@@ -86,7 +86,7 @@ type task struct {
 	FirstDelayedAt int64 `cbor:"7,keyasint,omitempty"`
 	// OverwrittenAfter is the earliest time of an overwrite that the task must find even if it has kept the ETag,
 	// as bodies with a crafted MD5 digest do. Zero means any time.
-	OverwrittenAfter int64 `cbor:"8,keyasint,omitempty"`
+	OverwrittenAfter int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.
