@@ -1,13 +1,13 @@
 package blobstore
 
-// A direct write takes the data of a large blob from the buffer that received it, without a copy.
+// Every record is isolated: it shares no block with another. A power loss may destroy the block that is being
+// written, so neither an append nor an erasure may write a block of another record. A hole erases an isolated
+// record without a read or a write.
 //
+// A direct write takes the data of a large blob from the buffer that received it, without a copy.
 // Direct I/O needs aligned memory at aligned offsets. Large buffers are aligned, so the record is positioned
 // such that its data starts a block. The data's whole blocks are then borrowed from the blob, and only the
-// bytes between them are assembled in the store's own buffer.
-//
-// Such a record is isolated: it shares no block with another, so a hole erases it without a read or a write.
-// No other record has its data at the start of a block, and the offset therefore tells which ones are.
+// bytes between them are assembled in the store's own buffer. Any other record starts a block with its header.
 //
 // Example, with blocks of 4,096 bytes: a batch that starts at 0 has the header of a blob of 300,000 bytes at
 // 4,056. The write has three parts: [0, 4,096) with zeros and the header, 299,008 borrowed bytes, and one
@@ -21,7 +21,7 @@ import (
 // batchLayout positions a batch in its segment. It performs no I/O.
 type batchLayout struct {
 	isDirect bool
-	// The write covers [start, writeEnd), with zeros outside the records. The next batch starts at or after recordsEnd.
+	// The write covers [start, writeEnd), with zeros outside the records. The next batch starts at recordsEnd.
 	start, recordsEnd, writeEnd int64
 	records                     []recordLayout
 }
@@ -32,13 +32,12 @@ type recordLayout struct {
 	borrowedBytes int
 }
 
-// maxIsolatedRecords bounds the isolated records of one batch, each of which has up to three blocks of padding.
+// maxIsolatedRecords bounds the large records of one batch, each of which has one more block for its header.
 const maxIsolatedRecords = maxBatchBytes / minDirectBytes
 
 // computeMaxDirectWriteBytes returns the size of the largest direct write, with the padding of its records.
 func computeMaxDirectWriteBytes(fileSystem uncached.Geometry) int64 {
-	const maxSkippedBytes = maxBatchBytes/pageSize + maxIsolatedRecords
-	return fileSystem.AlignUp(maxBatchBytes+maxSkippedBytes) + 3*maxIsolatedRecords*fileSystem.AlignUp(1)
+	return fileSystem.AlignUp(maxBatchBytes) + maxIsolatedRecords*fileSystem.AlignUp(1)
 }
 
 // hasAlignedData reports whether the data of the record at offset starts a block.
@@ -63,40 +62,41 @@ func areAlignedRecordsIsolated(entries []segment.Entry, fileSystem uncached.Geom
 	return true
 }
 
+// areAllRecordsIsolated examines all records of a segment, in order of offset. Releases up to 0.3.0 packed
+// small records.
+func areAllRecordsIsolated(entries []segment.Entry, fileSystem uncached.Geometry) bool {
+	var end int64
+	for _, e := range entries {
+		if fileSystem.AlignDown(int64(e.Offset)) < end {
+			return false
+		}
+		end = e.GetEndOffset()
+	}
+	return true
+}
+
 // planWrite returns the layout of the next batch.
 func (w *segmentWriter) planWrite(
 	batch requestList, isDirect, zeroFill bool, fileSystem uncached.Geometry,
 ) batchLayout {
 	layout := batchLayout{isDirect: isDirect, start: w.offset, records: make([]recordLayout, len(batch.requests))}
-	if isDirect {
-		layout.start = fileSystem.AlignUp(w.offset)
-	}
-	// Among mostly large records, the padding of the small ones costs at most 3% of the space.
-	meanBytes := (w.offset + int64(batch.bytes)) / int64(len(w.entries)+len(batch.requests))
-	isolatesAll := meanBytes >= minDirectBytes && len(batch.requests) <= maxIsolatedRecords
 	end := layout.start
 	for index := range batch.requests {
 		blob, record := &batch.requests[index].blob, &layout.records[index]
-		if isLarge := len(blob.Data) >= minDirectBytes; isDirect && (isLarge || isolatesAll) {
-			record.offset = fileSystem.AlignUp(fileSystem.AlignUp(end)+segment.HeaderSize) - segment.HeaderSize
-			end = fileSystem.AlignUp(record.offset + int64(blob.GetRecordSize()))
-			if isLarge && fileSystem.IsAligned(blob.Data) {
+		record.offset = end
+		if isDirect && len(blob.Data) >= minDirectBytes {
+			record.offset = fileSystem.AlignUp(end+segment.HeaderSize) - segment.HeaderSize
+			if fileSystem.IsAligned(blob.Data) {
 				record.borrowedBytes = int(fileSystem.AlignDown(int64(len(blob.Data))))
 			}
-			continue
 		}
-		if record.offset = end; hasAlignedData(end, fileSystem) {
-			record.offset++
-		}
-		end = record.offset + int64(blob.GetRecordSize())
+		end = fileSystem.AlignUp(record.offset + int64(blob.GetRecordSize()))
 	}
 	layout.recordsEnd, layout.writeEnd = end, end
-	if layout.isDirect {
-		layout.recordsEnd, layout.writeEnd = fileSystem.AlignUp(end), fileSystem.AlignUp(end)
-	} else if zeroFill && end > w.fileSize && end-layout.start < minDirectBytes {
+	if !isDirect && zeroFill && end > w.fileSize && end-layout.start < minDirectBytes {
 		// The zeros never exceed the recent small records. A nearly empty store so stays small, and a
 		// mix of sizes does not write zeros that only the next photo overwrites.
-		layout.writeEnd = segment.RoundUp(end+min(w.offset-w.directEnd, maxZeroFillBytes), pageSize)
+		layout.writeEnd = fileSystem.AlignUp(end + min(w.offset-w.directEnd, maxZeroFillBytes))
 	}
 	return layout
 }

@@ -100,6 +100,8 @@ func (s *Store) queueWrite(request writeRequest) error {
 			"blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
 			ref.ID, size, crc, ref.Size, ref.CRC)
 	}
+	recordBytes := int64(request.blob.GetRecordSize())
+	request.paddingBytes = int(s.directory.geometry.AlignUp(recordBytes) - recordBytes)
 	return s.queue.push(request)
 }
 

@@ -36,19 +36,23 @@ type writeRequest struct {
 	WriteOptions
 	blob  Blob
 	table []byte
+	// paddingBytes fill the last block of the record.
+	paddingBytes int
 	// source is set by compaction: the copy takes effect only if the catalog still refers to source.
 	source *segment.Entry
 	done   func(error)
 }
 
-// requestList holds requests in order of arrival, and the size of their records.
+func (r *writeRequest) getPaddedSize() int { return r.blob.GetRecordSize() + r.paddingBytes }
+
+// requestList holds requests in order of arrival, and the padded size of their records.
 type requestList struct {
 	requests []writeRequest
 	bytes    int
 }
 
 func (l *requestList) addRequest(request *writeRequest) {
-	l.requests, l.bytes = append(l.requests, *request), l.bytes+request.blob.GetRecordSize()
+	l.requests, l.bytes = append(l.requests, *request), l.bytes+request.getPaddedSize()
 }
 
 // addRequests may take over the memory of other.
@@ -84,10 +88,10 @@ func (l *requestList) moveRequests(batch, abandoned *requestList, limitBytes int
 	batch.requests = slices.Grow(batch.requests, len(l.requests))
 	for ; count < len(l.requests) && int64(batch.bytes-startBytes) < limitBytes; count++ {
 		request := &l.requests[count]
-		size := request.blob.GetRecordSize()
+		size := request.getPaddedSize()
 		if request.isAbandoned(now) {
 			abandoned.addRequest(request)
-		} else if batch.bytes+size <= maxBatchBytes {
+		} else if batch.bytes == 0 || batch.bytes+size <= maxBatchBytes {
 			batch.addRequest(request)
 		} else {
 			break

@@ -24,6 +24,8 @@ const (
 	garbagePercent         = 30
 	lowSpaceGarbagePercent = 5
 	minGarbageBytes        = 64 << 10
+	// deletedEntryBytes remain in the index and deletion files when a record has become a hole.
+	deletedEntryBytes = 36
 )
 
 // Progress is the result of one step of background work.
@@ -100,7 +102,7 @@ func (s *Store) selectSegmentToCopy() *catalog.Segment {
 	var best *catalog.Segment
 	var bestGarbageBytes int64
 	for _, seg := range s.catalog.ListChangedSegments() {
-		garbageBytes := seg.GetGarbageBytes() - s.countFutureHoleBytes(seg)
+		garbageBytes := seg.GetGarbageBytes() - s.countFutureHoleBytes(seg) + int64(seg.DeletedCount)*deletedEntryBytes
 		isCopyable := seg.CorruptCount == 0 && !seg.HasUnreadablePages
 		hasEnoughGarbage := garbageBytes >= minGarbageBytes && garbageBytes*100 >= seg.AllocatedBytes*minPercent
 		if isCopyable && (hasEnoughGarbage || seg.UnerasedPageCount > 0) {

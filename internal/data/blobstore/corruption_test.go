@@ -179,8 +179,10 @@ func TestAuditorChecksFilesAndNotOnlyTheIndex(t *testing.T) {
 	blobs := putBlobs(t, store, newBlobGenerator(9), 3, 5000)
 	requireStored(t, store, blobs...)
 	flipRecordByte(t, store, blobs[1].Ref.ID, segment.HeaderSize)
+	truncated, err := store.findEntry(blobs[2].Ref.ID)
+	require.NoError(t, err)
 	require.NoError(t, os.Truncate(store.directory.getPath(segment.Number(1).FormatFileName(segment.RecordSuffix)),
-		12_000))
+		int64(truncated.Offset)+2000))
 
 	auditor := store.NewAuditor()
 	require.NoError(t, auditor.CheckBlob(blobs[0].Ref, true))

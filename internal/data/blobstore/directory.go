@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	doubleWriteFileName       = "doublewrite"
 	lockFileName              = "lock"
 	identityFileName          = "identity"
 	temporaryIdentityFileName = "identity.new"
@@ -187,7 +188,7 @@ func (d *directory) readChecksummedFile(name string, buffer []byte) ([]byte, err
 	}
 	end := len(data) - segment.ChecksumSize
 	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != model.ComputeCRC(data[:end]) {
-		return nil, fmt.Errorf("file %s does not match its checksum", d.getPath(name))
+		return nil, fmt.Errorf("file %s does not match its checksum: %w", d.getPath(name), errChecksumMismatch)
 	}
 	return data[:end], nil
 }

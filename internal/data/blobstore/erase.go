@@ -12,13 +12,12 @@ package blobstore
 //     erased. A start repeats the erasure of the deletions that follow the last marker.
 //
 // Steps: syncDeletions appends the deletions to the deletion file and to PendingErasures. A step
-// merges adjacent extents, turns the whole blocks of the large ones into holes, overwrites the rest
-// with zeros and syncs the segments together. The step that empties PendingErasures appends the marker.
+// merges adjacent extents, turns their whole blocks into holes, overwrites the rest with zeros and syncs
+// the segments together. The step that empties PendingErasures appends the marker.
 //
-// Example, with blocks of 4,096 bytes: a record at [1,000, 31,000) is overwritten, and compaction
-// reclaims its space later. One at [1,000, 2,001,000) becomes a hole at [4,096, 1,998,848) and
-// zeros on both sides. The records in the same blocks are rewritten with their own bytes.
-// An isolated record (batch_layout.go) becomes a hole with its padding, which takes no seek.
+// An isolated record (batch_layout.go) becomes a hole with its padding, which takes no seek. With blocks of
+// 4,096 bytes, a packed record at [1,000, 31,000) becomes a hole at [4,096, 28,672) and zeros on both
+// sides. Those two blocks hold other records too, which double_write.go protects.
 
 import (
 	"bytes"
@@ -38,8 +37,8 @@ import (
 )
 
 const (
-	// minHoleBytes is the size from which an extent is deallocated in place. The space of a smaller
-	// one is left to compaction. journal/space-reclamation.md has the measurements.
+	// minHoleBytes is the size from which compaction leaves a deleted record to the erasure. It does not wait
+	// for the holes of smaller ones. journal/space-reclamation.md has the measurements.
 	minHoleBytes = 256 << 10
 	// One step, and so one flush, covers at most maxErasuresPerStep extents and maxErasedBytesPerStep.
 	maxErasuresPerStep    = 256
@@ -159,12 +158,15 @@ func (s *Store) selectErasures() (erasures []*segmentErasure) {
 func (s *Store) runErasures(erasures []*segmentErasure) error {
 	files := s.directory.newFileBatch(s.getErasureClass())
 	defer files.close()
+	var blocks []partialBlock
 	for _, erasure := range erasures {
-		if err := s.eraseExtents(files, erasure); err != nil {
+		segmentBlocks, err := s.eraseExtents(files, erasure)
+		if err != nil {
 			return err
 		}
+		blocks = append(blocks, segmentBlocks...)
 	}
-	if err := files.syncFiles(); err != nil {
+	if err := files.writeBlocksAndSync(blocks); err != nil {
 		return err
 	}
 	var err error
@@ -190,55 +192,55 @@ func (s *Store) recordErasure(erasure *segmentErasure) (isComplete bool) {
 	return !seg.NeedsErasure() && seg.UnerasedPageCount == 0
 }
 
-// eraseExtents punches the holes, and overwrites the rest of the extents. It syncs nothing.
-func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) error {
-	seg := erasure.segment
+// eraseExtents erases the whole blocks of the extents, and returns the new content of the blocks that they cover
+// in part. It syncs nothing. The pages that it cannot read count as unerased.
+func (s *Store) eraseExtents(files *fileBatch, erasure *segmentErasure) ([]partialBlock, error) {
+	seg, geometry := erasure.segment, s.directory.geometry
 	if err := files.syncRecoveredDeletions(seg); err != nil {
-		return err
+		return nil, err
 	}
 	file, err := files.openSegment(seg.Number)
 	if file == nil {
-		return err
+		return nil, err
 	}
+	var edges []segment.Extent
 	for _, erased := range segment.MergeExtents(slices.Clone(erasure.extents)) {
 		if seg.HasRecoveredErasures {
 			// The cache may hold zeros that a failed write-back never stored.
 			uncached.EvictPages(file, erased.Start, erased.End)
 		}
-		hole := segment.Extent{Start: erased.End, End: erased.End}
-		wholeBlockBytes := s.directory.geometry.AlignDown(erased.End) - s.directory.geometry.AlignUp(erased.Start)
-		if erased.GetSize() >= minHoleBytes || erased.GetSize() == wholeBlockBytes {
-			files.job.BeginOperation(diskqueue.Other, 0)
-			if hole, err = s.deallocateBlocks(seg, file, erased); err != nil {
-				return err
-			}
+		start := min(geometry.AlignUp(erased.Start), erased.End)
+		end := max(geometry.AlignDown(erased.End), start)
+		if err := s.eraseWholeBlocks(files.job, seg, file, segment.Extent{Start: start, End: end}); err != nil {
+			return nil, err
 		}
-		for _, edge := range []segment.Extent{{Start: erased.Start, End: hole.Start}, {Start: hole.End,
-			End: erased.End}} {
-			if err := s.overwriteExtent(files.job, seg, file, edge); err != nil {
-				return err
-			}
-		}
+		edges = append(edges,
+			segment.Extent{Start: erased.Start, End: start}, segment.Extent{Start: end, End: erased.End})
 	}
-	return nil
+	edges = slices.DeleteFunc(edges, func(edge segment.Extent) bool { return edge.GetSize() == 0 })
+	blocks, unreadableCount, err := files.readPartialBlocks(seg.Number, file, edges)
+	s.addUnerasedPages(seg, unreadableCount)
+	return blocks, err
 }
 
-// overwriteExtent deallocates the whole blocks of an extent that has unreadable pages, which does not access
-// their sectors. The pages that are unreadable after that count as unerased.
-func (s *Store) overwriteExtent(job *diskqueue.Job, seg *catalog.Segment, file vfs.File, erased segment.Extent) error {
-	unreadablePageCount, err := overwriteWithZeros(job, file, erased)
-	if err != nil || unreadablePageCount == 0 {
-		return err
+// eraseWholeBlocks deallocates an aligned extent, or overwrites it on a file system without holes.
+func (s *Store) eraseWholeBlocks(job *diskqueue.Job, seg *catalog.Segment, file vfs.File, erased segment.Extent) error {
+	if erased.GetSize() == 0 {
+		return nil
 	}
 	job.BeginOperation(diskqueue.Other, 0)
-	hole, err := s.deallocateBlocks(seg, file, erased)
-	if err == nil && hole.GetSize() > 0 {
-		unreadablePageCount, err = overwriteWithZeros(job, file, erased)
+	if hole, err := s.deallocateBlocks(seg, file, erased); err != nil || hole == erased {
+		return err
 	}
+	unreadablePageCount, err := overwriteWithZeros(job, file, erased)
+	s.addUnerasedPages(seg, unreadablePageCount)
+	return err
+}
+
+func (s *Store) addUnerasedPages(seg *catalog.Segment, pageCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	seg.UnerasedPageCount += unreadablePageCount
-	return err
+	seg.UnerasedPageCount += pageCount
 }
 
 // openSegment returns no file and no error if another program has removed the segment.

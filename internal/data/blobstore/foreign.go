@@ -46,7 +46,7 @@ func (d *directory) isLeftover(name string) bool {
 	switch {
 	case name == lockFileName || name == reserveFileName:
 		return info.Size() == 0
-	case name == scrubFileName || isIndexFile:
+	case name == scrubFileName || name == doubleWriteFileName || isIndexFile:
 		_, err := d.readChecksummedFile(name, nil)
 		return err == nil || info.Size() == 0
 	case name == progressFileName:

@@ -154,6 +154,7 @@ func TestUnverifiedReadsDeclineWhatGetMustExplain(t *testing.T) {
 
 func TestFileRangeOutlivesACompaction(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir(), minSegmentBytes: 1 << 20})
+	store.directory.holesKeepSpace = true // Otherwise the erasure leaves no garbage to compact.
 	blobs := putBlobs(t, store, newBlobGenerator(1), 128, 70_000)
 	pages := openCachedRange(t, store, blobs[0], 10, 69_000)
 	defer pages.Release()

@@ -43,6 +43,8 @@ func (s *Store) recoverState() error {
 		_ = s.FailDisk(syscall.EROFS) // The store still serves reads, and so is a source for repair.
 	} else if err := s.removeStrayFiles(names, numbers); err != nil {
 		return err
+	} else if err := s.replayDoubleWriteFile(); err != nil {
+		return fmt.Errorf("replay %s: %w", doubleWriteFileName, err)
 	}
 	if len(numbers) > 0 {
 		if err := s.loadCatalog(numbers); err != nil {
@@ -171,11 +173,14 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	}
 	entries := l.entries
 	seg.IsolatesAlignedRecords = !seg.HasUnreadablePages && areAlignedRecordsIsolated(entries, d.geometry)
+	if !seg.HasUnreadablePages && areAllRecordsIsolated(entries, d.geometry) {
+		seg.RecordAlignment = d.geometry.AlignUp(1)
+	}
 	for len(entries) > 0 && entries[len(entries)-1].GetEndOffset() > info.Size() {
 		entries = entries[:len(entries)-1]
 	}
 	if len(entries) > 0 {
-		seg.AllocatedBytes = entries[len(entries)-1].GetEndOffset()
+		seg.AllocatedBytes = seg.GetPaddedExtent(entries[len(entries)-1]).End
 	}
 	if !d.holesKeepSpace {
 		seg.AllocatedBytes = min(seg.AllocatedBytes, getAllocatedBytes(info))
@@ -184,6 +189,7 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 		return seg, entries, nil
 	}
 	entries, pending := segment.ApplyDeletions(entries, deletions)
+	seg.DeletedCount = len(l.entries) - len(entries)
 	// A gap in a segment with unreadable pages may hold a record that the scan could not see.
 	if pending.HasStrayBytes && !seg.HasUnreadablePages {
 		seg.ScheduleErasure(segment.ListGaps(entries, info.Size())...)

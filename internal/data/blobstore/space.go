@@ -51,6 +51,8 @@ type Usage struct {
 	Blobs, Bytes, CorruptBlobs int64
 	// FileBytes is the space that the segments take, of which GarbageBytes holds no stored blob.
 	FileBytes, GarbageBytes int64
+	// RecordBytes is the size of the stored blobs' records, without their padding.
+	RecordBytes int64
 	// CapacityBytes and AvailableBytes exclude the headroom for compaction.
 	CapacityBytes, AvailableBytes int64
 	// Full is set while PutAsync reports CodeDiskFull.
@@ -68,7 +70,8 @@ func (s *Store) GetUsage() Usage {
 		Bytes:          s.catalog.Total.Bytes,
 		CorruptBlobs:   int64(s.catalog.CorruptCount),
 		FileBytes:      s.catalog.AllocatedBytes,
-		GarbageBytes:   max(0, s.catalog.AllocatedBytes-s.catalog.LiveBytes),
+		GarbageBytes:   s.catalog.GetGarbageBytes(),
+		RecordBytes:    s.catalog.LiveBytes,
 		CapacityBytes:  s.computeCapacityBytes(),
 		AvailableBytes: s.computeAvailableBytes(),
 		Full:           s.space.full,
@@ -141,7 +144,7 @@ func (s *Store) setFull(full bool) {
 	if full != s.space.full {
 		s.options.Logger.Warn("disk state changed", "directory", s.options.Directory, "full", full)
 	}
-	isLow := full || s.catalog.AllocatedBytes-s.catalog.LiveBytes > s.computeAvailableBytes()
+	isLow := full || s.catalog.GetGarbageBytes() > s.computeAvailableBytes()
 	if isLow && !s.space.isLow {
 		// A lower share of garbage is now worth a compaction, so every segment is a candidate again.
 		maps.Copy(s.catalog.ChangedSegments, s.catalog.Segments)

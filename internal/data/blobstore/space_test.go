@@ -25,7 +25,8 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 				blobs := deleteAllButEvery(t, store,
 					putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
 				runUntilDone(t, store.reclaimStep)
-				require.Less(t, measureDirectory(t, options), store.GetUsage().Bytes*3/2)
+				paddedBytes := int64(len(blobs) * segment.RoundUp(blobs[0].GetRecordSize(), pageSize))
+				require.Less(t, measureDirectory(t, options), paddedBytes*5/4)
 				require.NoError(t, store.Close())
 
 				store = openStore(t, options)
@@ -49,6 +50,7 @@ func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
 		// The store ends up full, so compaction also deallocates the prefix that it has copied.
 		options.CapacityBytes = 2 << 20
 		store := openStore(t, options)
+		store.directory.holesKeepSpace = true // Otherwise the erasure leaves no garbage to compact.
 		blobs := deleteAllButEvery(t, store, fillStore(t, store, newBlobGenerator(2)), 2)
 		corrupt := blobs[5]
 		flipRecordByte(t, store, corrupt.Ref.ID, segment.HeaderSize)
@@ -118,7 +120,7 @@ func TestWritesStopAtTheFileSystemHeadroom(t *testing.T) {
 	store, generator := openStore(t, Options{FS: fs}), newBlobGenerator(4)
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 20, AvailBytes: 6 << 20})
 	require.NoError(t, store.CheckDisk())
-	require.InDelta(t, 1<<20/30_000, len(fillStore(t, store, generator)), 1)
+	require.InDelta(t, 1<<20/segment.RoundUp(30_000, pageSize), len(fillStore(t, store, generator)), 1)
 }
 
 // After another program has filled the file system, only the reserve file can make room.
@@ -225,4 +227,13 @@ func TestOverwritesOfSmallBlobsNeverFillADiskWith80PercentLiveData(t *testing.T)
 		runUntilDone(t, store.reclaimStep)
 	}
 	requireStored(t, store, blobs...)
+}
+
+func TestSegmentOfMostlyHolesIsCompacted(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir()})
+	kept := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(9), 2000, 100), 1000)
+	runUntilDone(t, store.reclaimStep)
+	require.NotContains(t, store.catalog.Segments, segment.Number(1))
+	requireStored(t, store, kept...)
 }

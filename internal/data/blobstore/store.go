@@ -11,6 +11,9 @@
 //     erased (erase.go).
 //   - A segment is removed durably before its deletion file is.
 //
+// No write touches a block of a live record (batch_layout.go), unless a release up to 0.3.0 has packed that
+// block. Its content is then durable in another file first (double_write.go).
+//
 // Recovery, the scrub and Verify read the medium and not the page cache (readMedium).
 //
 // docs/formats.md specifies the files. All methods are safe for concurrent use.

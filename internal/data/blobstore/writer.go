@@ -33,8 +33,8 @@ const (
 // torn tail needs no truncation.
 //
 // A small batch overwrites zeros that an earlier batch wrote, because its fdatasync then changes no
-// file metadata and needs no journal commit. A batch with a large record is block-aligned and uses
-// direct I/O. journal/segment-writes.md has the measurements.
+// file metadata and needs no journal commit. A batch with a large record uses direct I/O.
+// journal/segment-writes.md has the measurements.
 type segmentWriter struct {
 	// lastNumber is the highest segment number in use.
 	lastNumber segment.Number
@@ -140,7 +140,9 @@ func (s *Store) createSegment() error {
 		return errors.Join(err, file.Close())
 	}
 	*w = segmentWriter{lastNumber: number, file: file}
-	w.segment = &catalog.Segment{Number: number, IsolatesAlignedRecords: true, Inode: getInode(info)}
+	w.segment = &catalog.Segment{
+		Number: number, RecordAlignment: s.directory.geometry.AlignUp(1), Inode: getInode(info),
+	}
 	if directFile, err := s.directory.openForWriting(name); err == nil {
 		if uncached.EnableDirectIO(directFile) == nil {
 			w.directFile = directFile
@@ -164,6 +166,10 @@ func (s *Store) sealActiveSegment() {
 	w := &s.writer
 	if w.segment == nil {
 		return
+	}
+	if s.getFailure() == nil && w.fileSize > w.offset {
+		// The zeros after the records count as no garbage. A failure only keeps them allocated.
+		_ = punchHole(w.file, segment.Extent{Start: w.offset, End: w.fileSize})
 	}
 	// Every record is already synced, so no data depends on the results of Close.
 	_ = w.file.Close()

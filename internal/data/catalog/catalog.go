@@ -30,6 +30,8 @@ type Segment struct {
 	// LiveBytes, LiveCount and CorruptCount describe the records that the catalog refers to.
 	LiveBytes               int64
 	LiveCount, CorruptCount int
+	// DeletedCount is the number of records that the catalog no longer refers to.
+	DeletedCount int
 	// UnsyncedDeletions are the records that left the catalog and are not yet in the deletion file.
 	UnsyncedDeletions []segment.Entry
 	// PendingErasures are the extents that belong to no live record and may still hold bytes.
@@ -52,6 +54,16 @@ type Segment struct {
 	HasUnreadablePages bool
 	// IsolatesAlignedRecords means that a record whose data starts a block shares no block with another record.
 	IsolatesAlignedRecords bool
+	// RecordAlignment is the block size if no two records share a block, and otherwise zero.
+	RecordAlignment int64
+	// PaddingBytes is the size of the live records' padded extents, less LiveBytes. Compaction cannot reclaim it.
+	PaddingBytes int64
+}
+
+// GetPaddedExtent returns the extent of the record of e, rounded outwards to RecordAlignment.
+func (s *Segment) GetPaddedExtent(e segment.Entry) segment.Extent {
+	extent, alignment := e.GetExtent(), max(1, s.RecordAlignment)
+	return segment.Extent{Start: extent.Start / alignment * alignment, End: segment.RoundUp(extent.End, alignment)}
 }
 
 // ScheduleErasure adds extents to PendingErasures.
@@ -69,7 +81,7 @@ func (s *Segment) IsRemovable() bool { return s.LiveCount == 0 && !s.HasUnreadab
 func (s *Segment) NeedsErasure() bool { return len(s.PendingErasures) > 0 }
 
 // GetGarbageBytes returns the allocated bytes that belong to no live record.
-func (s *Segment) GetGarbageBytes() int64 { return max(0, s.AllocatedBytes-s.LiveBytes) }
+func (s *Segment) GetGarbageBytes() int64 { return max(0, s.AllocatedBytes-s.LiveBytes-s.PaddingBytes) }
 
 // Catalog is the in-memory table of blobs and the space accounting. It performs no I/O and no locking.
 type Catalog struct {
@@ -83,6 +95,7 @@ type Catalog struct {
 	Total                     model.Digest
 	CorruptCount              int
 	AllocatedBytes, LiveBytes int64
+	PaddingBytes              int64
 	// ChangedSegments holds the segments that lost a record since CompactStep last found no work
 	// in them, so an idle store examines none.
 	ChangedSegments map[segment.Number]*Segment
@@ -97,6 +110,9 @@ func New(PartitionCount int) Catalog {
 		ChangedSegments: map[segment.Number]*Segment{},
 	}
 }
+
+// GetGarbageBytes returns the allocated bytes of all segments that belong to no live record.
+func (c *Catalog) GetGarbageBytes() int64 { return max(0, c.AllocatedBytes-c.LiveBytes-c.PaddingBytes) }
 
 // GetEntries returns the entries of a partition. They are valid until the next change.
 func (c *Catalog) GetEntries(id model.PartitionID) []segment.Entry {
@@ -129,6 +145,9 @@ func (c *Catalog) updateCounters(p *partition, e segment.Entry, sign int) {
 	c.LiveBytes += recordBytes
 	s := c.Segments[e.Segment]
 	s.LiveBytes += recordBytes
+	paddingBytes := int64(sign)*s.GetPaddedExtent(e).GetSize() - recordBytes
+	c.PaddingBytes += paddingBytes
+	s.PaddingBytes += paddingBytes
 	s.LiveCount += sign
 	if e.IsCorrupt() {
 		s.CorruptCount += sign
@@ -159,7 +178,7 @@ func (c *Catalog) PutEntry(e segment.Entry) {
 	}
 }
 
-// DeleteEntry returns the size of the blob's record, or zero if the blob is missing.
+// DeleteEntry returns the padded size of the blob's record, or zero if the blob is missing.
 func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
 	partitionID := id.Partition(c.PartitionCount)
 	index, found := searchEntries(c.GetEntries(partitionID), id)
@@ -167,7 +186,7 @@ func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
 		return 0
 	}
 	p := c.partitions[partitionID]
-	recordBytes = int64(p.entries[index].GetRecordSize())
+	recordBytes = c.Segments[p.entries[index].Segment].GetPaddedExtent(p.entries[index]).GetSize()
 	c.updateCounters(p, p.entries[index], -1)
 	c.DiscardRecord(p.entries[index])
 	if p.removeEntry(index); len(p.entries) == 0 {
@@ -180,6 +199,7 @@ func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
 func (c *Catalog) DiscardRecord(e segment.Entry) {
 	s := c.Segments[e.Segment]
 	s.UnsyncedDeletions = append(s.UnsyncedDeletions, e)
+	s.DeletedCount++
 	c.ChangedSegments[s.Number] = s
 }
 

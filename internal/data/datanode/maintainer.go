@@ -91,7 +91,7 @@ func (m *Maintainer) Run(ctx context.Context) { wait.RunSteps(ctx, m.wakeups, m.
 // and only compaction frees their space.
 func (m *Maintainer) Step() time.Duration {
 	start, usage := m.Clock(), m.Store.GetUsage()
-	m.creditScrub(start, float64(usage.FileBytes-usage.GarbageBytes))
+	m.creditScrub(start, float64(usage.RecordBytes))
 	if usage.Failure != nil {
 		return maintenanceInterval
 	}
