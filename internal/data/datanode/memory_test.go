@@ -90,7 +90,7 @@ func TestWritesBeyondTheMemoryBudgetAreRefused(t *testing.T) {
 			results <- err
 		}()
 	}
-	acceptedCount := MinMemoryBytes / writeShareDivisor / (len(data) + writeOverheadBytes)
+	acceptedCount := (MinMemoryBytes - programBytes) / writeShareDivisor / (len(data) + writeOverheadBytes)
 	for range putCount - acceptedCount {
 		require.Equal(t, model.CodeOverloaded, model.CodeOf(<-results))
 	}
