@@ -16,6 +16,8 @@ segment whatever its garbage, which removes the file. Writing to the page instea
 **Later fix.** A segment whose scan at the start met unreadable pages is never removed, so its erasure never ended. The erasure now punches a hole into the whole blocks of a deleted
 record that has an unreadable page, as it does for every large record (`TestUnreadablePageWithinADeletedRecordIsDeallocated`).
 
-**Open.** That does not cover a block that the record shares with its neighbor, or a file system without holes (`TestKnownBugSegmentWithAnUnreadablePageIsNeverErased`). The node then keeps
-refusing to report its erasure as complete. The store cannot remove such a segment by itself: the page may hide the header of a record that is a blob's last copy, and may be readable again
-(`TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord`). Removal needs the proof that every partition of the node is complete, which was not built.
+**Third fix.** That did not cover a block that the record shares with its neighbor, or a file system without holes. The store cannot remove such a segment by itself: the page may hide the
+header of a record that is a blob's last copy, and may be readable again (`TestRecoverySkipsAnUnreadablePageAndKeepsItsRecord`). A page within a record whose header the scan has read hides
+nothing, so that segment is compacted like any other (`TestSegmentWithAnUnreadablePageWithinARecordIsErased`). Otherwise the reconciler passes over all partitions of the cluster, and releases the
+segment once each has shown N verified copies (`TestSegmentWithAHiddenRecordIsRemovedOnlyAfterItsRepair` in `internal/data/reconcile`).
+Until then the page counts as unerased. Before, a hidden record of a deleted object counted as erased. The cost is one read of each partition's record, and one compaction.

@@ -86,7 +86,8 @@ func (s *Store) WaitUntilErased(ctx context.Context) error {
 	hasUnerasedPages := func(seg *catalog.Segment) bool { return seg.UnerasedPageCount > 0 }
 	if seg := s.findChangedSegment(hasUnerasedPages); err == nil && seg != nil {
 		return model.Errorf(model.CodeUnavailable,
-			"%s has unreadable pages that hold deleted bytes until compaction has removed the file",
+			"%s has unreadable pages that hold deleted bytes until compaction has removed the file; "+
+				"that may wait until every partition has all its verified copies",
 			seg.Number.FormatFileName(segment.RecordSuffix))
 	}
 	return err
@@ -311,7 +312,7 @@ func overwriteWithZeros(job *diskqueue.Job, file vfs.File, erased segment.Extent
 			}
 		}
 	}
-	return reader.unreadablePageCount, nil
+	return len(reader.unreadablePages), nil
 }
 
 // findNonzeroPages returns the runs of pages that hold a byte other than zero, in content that was

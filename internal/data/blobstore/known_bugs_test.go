@@ -13,18 +13,6 @@ import (
 	"photostore/test/knownbug"
 )
 
-// The file system has no holes, which is equivalent to an unreadable block that two records share.
-func TestKnownBugSegmentWithAnUnreadablePageIsNeverErased(t *testing.T) {
-	t.Parallel()
-	disk := vfs.NewCrashableMem()
-	store := openStore(t, Options{FS: disk})
-	blobs := putBlobs(t, store, newBlobGenerator(3), 3, 50_000)
-	store = openStore(t, Options{FS: badPageFS{disk.CrashClone(vfs.CrashCloneCfg{}), 75_000}})
-	deleteBlobs(t, store, blobs)
-	runUntilDone(t, store.reclaimStep)
-	knownbug.ExpectFailure(t, store.WaitUntilErased(t.Context()))
-}
-
 // The estimate charges a seek for each read and write, and the transfer of each copied byte in both directions.
 // It assumes no page cache, and that flushes and the clients' bytes are free.
 func TestKnownBugOverwritesOfSmallBlobsOutrunTheReclamationOfAHardDisk(t *testing.T) {

@@ -236,10 +236,10 @@ func (s *Store) rebuildIndexFile(seg *catalog.Segment, size int64) ([]segment.En
 	if err != nil {
 		return nil, err
 	}
-	seg.HasUnreadablePages = reader.unreadablePageCount > 0
-	if seg.HasUnreadablePages {
+	seg.HasUnreadablePages = mayHideRecords(reader.unreadablePages, entries)
+	if seg.UnerasedPageCount = len(reader.unreadablePages); seg.UnerasedPageCount > 0 {
 		s.options.Logger.Error("segment has unreadable pages; their blobs will be copied from other nodes",
-			"segment", number, "pages", reader.unreadablePageCount, "records", len(entries))
+			"segment", number, "pages", seg.UnerasedPageCount, "records", len(entries))
 		return entries, nil
 	}
 	s.options.Logger.Info("scanned segment without a valid index file", "segment", number, "records", len(entries))

@@ -88,8 +88,8 @@ func punchHole(file vfs.File, hole segment.Extent) error {
 
 // zeroFillingReader reads the pages that the disk cannot return as zeros, which a scan skips.
 type zeroFillingReader struct {
-	file                io.ReaderAt
-	unreadablePageCount int
+	file            io.ReaderAt
+	unreadablePages []segment.Extent
 }
 
 func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -102,7 +102,8 @@ func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		page := buffer[count:min(len(buffer), count+int(pageSize-position%pageSize))]
 		if err := readFull(r.file, position, page); isUnreadable(err) {
 			clear(page)
-			r.unreadablePageCount++
+			r.unreadablePages = append(r.unreadablePages,
+				segment.Extent{Start: position, End: position + int64(len(page))})
 		} else if err != nil {
 			return count, err
 		}

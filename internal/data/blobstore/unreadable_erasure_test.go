@@ -51,3 +51,16 @@ func TestUnreadablePageWithinADeletedRecordIsDeallocated(t *testing.T) {
 	requireErased(t, store, blobs[1])
 	requireStored(t, store, blobs[0], blobs[2])
 }
+
+// The file system has no holes, so only the removal of the segment erases the page.
+func TestSegmentWithAnUnreadablePageWithinARecordIsErased(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	store := openStore(t, Options{FS: disk})
+	blobs := putBlobs(t, store, newBlobGenerator(3), 3, 50_000)
+	store = openStore(t, Options{FS: badPageFS{disk.CrashClone(vfs.CrashCloneCfg{}), 75_000}})
+	deleteBlobs(t, store, blobs)
+	runUntilDone(t, store.reclaimStep)
+	require.NoError(t, store.WaitUntilErased(t.Context()))
+	require.Empty(t, store.catalog.Segments)
+}

@@ -50,7 +50,7 @@ type Segment struct {
 	// HasUnsavedFlags means that a record's corrupt flag has changed since the index file was written.
 	HasUnsavedFlags bool
 	// HasUnreadablePages means that the scan at this start may have missed records. One of them may be
-	// a blob's only copy, so the segment gets no index file and is neither copied nor removed.
+	// a blob's only copy, so the segment is neither copied nor removed while this is set.
 	HasUnreadablePages bool
 	// IsolatesAlignedRecords means that a record whose data starts a block shares no block with another record.
 	IsolatesAlignedRecords bool

@@ -56,6 +56,7 @@ type collectionState struct {
 	// dropping holds the partitions that have a collectDrop task.
 	dropping         map[model.PartitionID]struct{}
 	hasNewAssignment bool
+	hiddenRecords    hiddenRecordCheck
 
 	// deletionsDueAt is zero unless a read of the deletion log is scheduled. deletionsAfter is the
 	// position within the generation DeletionCursor.

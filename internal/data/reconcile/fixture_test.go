@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
@@ -58,6 +59,8 @@ type testNode struct {
 	isUnreachable, isBusy bool
 	areKeysErased         bool
 	capacityBytes         int64
+	// injectError, if set, fails operations of fs from the next start on.
+	injectError errorfs.InjectorFunc
 	// editPayload, if set, changes the bytes that the node sends to a peer.
 	editPayload func([]byte)
 }
@@ -85,8 +88,12 @@ func newFixture(t require.TestingT, nodeCount int) *fixture {
 func (f *fixture) getNode(id model.NodeID) *testNode { return f.nodes[id-1] }
 
 func (f *fixture) startNode(node *testNode) {
+	var fs vfs.FS = node.fs
+	if node.injectError != nil {
+		fs = errorfs.Wrap(fs, node.injectError)
+	}
 	store, err := blobstore.Open(blobstore.Options{
-		FS: node.fs, Directory: "data", ManualCommit: true, Random: f.source, CapacityBytes: node.capacityBytes,
+		FS: fs, Directory: "data", ManualCommit: true, Random: f.source, CapacityBytes: node.capacityBytes,
 		OnCorrupt: func(id model.BlobID) { node.reconciler.ReportCorruption(id) },
 	})
 	require.NoError(f.t, err)

@@ -26,6 +26,7 @@ func (r *Reconciler) listJobs() []job {
 		{"report losses", r.getLossDueTime, r.reportLosses},
 		{"apply the deletion log", r.getDeletionLogDueTime, r.applyDeletionLog},
 		{"collect garbage", r.getCollectionDueTime, r.collectGarbage},
+		{"check the hidden records", r.getHiddenRecordDueTime, r.checkHiddenRecords},
 		{"erase the retired disk", r.getRetirementDueTime, r.eraseRetiredDisk},
 		{"backfill", r.getBackfillDueTime, r.backfillPartitions},
 		{"confirm partitions", r.getConfirmationDueTime, r.confirmPartitions},
