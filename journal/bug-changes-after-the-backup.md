@@ -8,9 +8,15 @@ restore to a time before a delete cannot return bytes that were collected.
 **Cause.** These changes exist only in the metadata log, and the restore begins with its loss. The data disks look the same whether or not an object
 was deleted within the grace period.
 
-**Alternatives.** No rule of the copy back can tell them apart. Each delete, undo, tag, ACL and setting would have to be synced to N data disks before
-its acknowledgement, and be kept until a backup has it. That is a second log, and was not built. An archive bounds the loss to about a second, and the
-cluster stays closed until the operator has repeated the changes.
+**Why no complete fix exists.** Take two histories after one backup. One deletes A and the other B, and the index is lost within the grace period. Both objects must still have
+their blobs (I5), and the witness has only a log position. The surviving disks are equal, so any restore is wrong for one history. The same holds for two undos, or two changes of
+tags, ACLs, settings or access keys.
+
+To differ, the disks would need a second log: each change synced to them before its acknowledgement, and kept until a backup has it. That has no bound, but a full disk must take
+no writes and still serve deletes (I9). It would also keep deleted keys beyond their erasure while no backup is taken.
+
+**Not tried.** A second log of bounded size, written with the witnesses, would narrow the loss. An archive already bounds it to about a second, and the cluster stays closed until the operator
+has repeated the changes.
 
 **Tests.** `TestKnownBugRestoreRevivesAnObjectThatWasDeletedAfterTheBackup`, `TestKnownBugRestoreLosesAnUndo` and
 `TestKnownBugRestoreCannotReturnCollectedBytes` in test/salvage are expected to fail.

@@ -20,6 +20,8 @@ The first version took an acknowledged upload for incomplete in a second restore
 the form with more copies (`TestSalvagedCopyStandsForAnUploadThatIsPartlyCollected`).
 
 **What remains.** A failed upload returns if all but one of its owners were down while its record was collected, which one node suffices for with two replicas.
+No rule of salvage can prevent that. In another history the upload was acknowledged, the same two owners crashed, and the third lost its copy to corruption. Both histories leave the
+same two records, and to leave the upload behind would lose the acknowledged one. A record of each commit [was tried](bug-failed-upload-copied-back.md). It would separate them only together with each disk's progress of collection, which was not built.
 
 **Tests.** `TestUploadLacksCopiesUnlessUnsearchedDisksCanHoldThem` and `TestPlanCopies` in internal/ops/salvage.
 `TestKnownBugFailedUploadOnTwoStaleDisksLooksComplete` there is expected to fail.

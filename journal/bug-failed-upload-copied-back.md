@@ -14,11 +14,17 @@ restore point's floor also stays if every disk was searched and some of its copi
 **Cost.** One small write for each such failure, and up to a second before the error. An upload that got 503 but was committed is not copied back
 without `--keys`.
 
-**Alternatives.** A record of each commit would be exact, but costs every PUT a second synced write before its acknowledgement, and must be kept as
-long as the object. Replacing no existing key without `--keys` would leave every acknowledged edit behind, such as a blurred photo.
+**Alternatives.** Replacing no existing key without `--keys` would leave every acknowledged edit behind, such as a blurred photo.
 
 **What remains.** An upload still returns if its gateway crashed before the commit, or could not store the record. So does a completion whose outcome
 was unknown, because its repetition can be acknowledged without another blob. `TestKnownBugUploadWithoutAnAnswerReturns` shows the first.
+
+**Why no record is exact.** Take two histories in which the gateway and the metadata nodes crash, just before the commit in one and just after it in the other. After the restart a
+reader sees the former object in the first and the upload in the second, and then the index is lost. Nothing ran between the commit and the crash, so the data disks have the same
+records, and any rule is wrong for one history. Only reads that wait until the data disks have [a second log](bug-changes-after-the-backup.md) would separate them. Salvage keeps the upload.
+
+**Failed attempt.** The gateway stored a blob without content after each commit, and the copy back required it. The test above then passed. But the index does not name that blob, so it was
+collected, and an acknowledged upload older than the grace period got 404 after the restore. Keeping the blob takes a second commit for each PUT, which was not built.
 
 **Tests.** `TestUploadWhoseClientGotAnErrorReplacesNothing` and `TestCompletionThatTheRestoredIndexRefusesIsNotCopiedBack` in test/salvage, and
 `TestUploadThatTheKeptBranchMayHaveDeletedIsSuperseded` in internal/ops/salvage.

@@ -13,7 +13,7 @@ map once the indexed blobs were repaired, although the newer uploads still had o
 The restored map still lacked the lost disks that had joined after the backup. Each disk therefore stores its node ID and the map's highest one, and keeps both across a
 restore. Salvage counts the former IDs that neither a searched disk nor the restored map accounts for.
 
-**Cost.** `status` lists the replaced disks for longer. Every data node rewrites its identity file when a node joins. A disk that joined and was removed after the backup
+**Cost.** `status` lists the replaced disks for longer. A disk that joined and was removed after the backup
 counts as lost, so with two of them salvage copies back an upload that has one copy.
 
 **Alternatives.** The descriptor could name the owners, but a blob can move to newer disks afterwards.

@@ -7,4 +7,10 @@
 **Cause.** The index assigns the ID at the commit, after the blobs are stored, so only the lost log had it. Keeping it needs the second log that
 [the other changes after a backup](bug-changes-after-the-backup.md) need, which was not built.
 
+**Failed attempt.** The gateway stored the ID in [a further blob after each commit](bug-failed-upload-copied-back.md), and the copy back linked the version under it. The test passed,
+but that blob is collected after the grace period. It doubles the synced blob writes of every small PUT and helps only the last 15 minutes before the loss, so it was removed.
+
+**Not tried.** The public ID could include a random number that the descriptor has too, and resolve to the new version. Every manifest, listing and commit result would need
+that number, and listings would still show another ID.
+
 **Test.** `TestKnownBugRestoreChangesTheVersionIDOfASalvagedUpload` in `test/salvage`.

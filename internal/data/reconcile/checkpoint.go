@@ -127,9 +127,9 @@ func (c Checkpoint) withoutWitness() Checkpoint {
 	return c
 }
 
-// withoutProgress clears the fields that change all the time.
+// withoutProgress clears the fields that change often, and that a full disk must still be able to save.
 func (c Checkpoint) withoutProgress() Checkpoint {
-	c.SweptFloor, c.DeletionCursor, c.CopiedBytes = 0, 0, 0
+	c.SweptFloor, c.DeletionCursor, c.CopiedBytes, c.Numbering = 0, 0, 0, wire.NodeNumbering{}
 	return c.withoutWitness()
 }
 
