@@ -65,6 +65,8 @@ type Confirm struct {
 	Partitions  []Confirmation    `cbor:"3,keyasint"`
 	// CopiedBytes is what backfill has copied to the node's disk in total.
 	CopiedBytes int64 `cbor:"4,keyasint,omitempty"`
+	// PartialConfirmations are ignored before format 4.
+	PartialConfirmations []PartialConfirmation `cbor:"5,keyasint,omitempty"`
 }
 
 // Confirmation names a partition and the epoch of the first view of the index that the node

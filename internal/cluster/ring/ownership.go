@@ -25,7 +25,7 @@ func (m *Map) CountConfirmedOwners(partition *Partition) int {
 
 // releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
 func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
-	if len(partition.FormerOwners) == 0 || b.CountConfirmedOwners(partition) < b.GetReplicaCount() {
+	if len(partition.FormerOwners) == 0 || !partition.AreRemainingBlobsConfirmed(b.GetNode) {
 		return
 	}
 	partition = b.editPartition(partition)
@@ -72,8 +72,13 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 			}
 			partition.Owners[index] = owner
 		}
+		for _, owner := range previous.Owners {
+			if partition.FindOwner(owner.Node) == nil {
+				partition.removePartialConfirmation(owner.Node)
+			}
+		}
 		if b.environment.IsPartitionEmpty != nil && b.environment.IsPartitionEmpty(partition.ID) {
-			partition.FormerOwners, partition.RetainedRanges = nil, nil
+			partition.FormerOwners, partition.RetainedRanges, partition.LostBlobs = nil, nil, nil
 			for index, owner := range partition.Owners {
 				partition.Owners[index].Confirmed = b.GetNode(owner.Node).Incarnation
 				partition.Owners[index].SubstituteFor = 0
@@ -123,7 +128,11 @@ func (b *mapBuilder) confirmPartitions(confirm *Confirm) error {
 		}
 		partition = b.editPartition(partition)
 		partition.FindOwner(confirm.Node).Confirmed = confirm.Incarnation
+		partition.removePartialConfirmation(confirm.Node)
 		b.releaseFormerOwners(partition)
+	}
+	for _, partial := range confirm.PartialConfirmations {
+		b.addPartialConfirmation(node, partial)
 	}
 	return nil
 }
@@ -141,6 +150,7 @@ func (b *mapBuilder) revokeConfirmations(loss *Loss) {
 		}
 		partition = b.editPartition(partition)
 		partition.ChangedEpoch = b.GetEpoch()
+		partition.removePartialConfirmation(loss.Node)
 		owner = partition.FindOwner(loss.Node)
 		owner.Confirmed, owner.Since = 0, b.GetEpoch()
 	}

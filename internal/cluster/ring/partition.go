@@ -36,6 +36,8 @@ type Partition struct {
 	// RetainedRanges is the evidence of the owners that were replaced since FormerOwners was last
 	// empty. Each names a holder. A cluster in format 1 records none.
 	RetainedRanges []CopyRange
+	// LostBlobs is nil unless an owner has made a PartialConfirmation, which needs format 4.
+	LostBlobs *LostBlobs
 }
 
 // FindOwner returns the node's entry in Owners, or nil.

@@ -5,11 +5,21 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// shortPartitionHead is the first byte of a CBOR array of five elements.
-const shortPartitionHead = 0x85
+// The first bytes of CBOR arrays of five and of six elements.
+const (
+	shortPartitionHead = 0x85
+	longPartitionHead  = 0x86
+)
 
-// longPartition is the encoding of a Partition with RetainedRanges, which format 2 introduced.
-type longPartition Partition
+// partitionWithLostBlobs is the encoding of a Partition with LostBlobs, which format 4 introduced.
+type partitionWithLostBlobs Partition
+
+// longPartition is the encoding of any other Partition with RetainedRanges, which format 2 introduced.
+type longPartition struct {
+	_ struct{} `cbor:",toarray"`
+	shortPartition
+	RetainedRanges []CopyRange
+}
 
 // shortPartition is the encoding of every other Partition, in all formats.
 type shortPartition struct {
@@ -23,24 +33,33 @@ type shortPartition struct {
 
 // MarshalCBOR implements cbor.Marshaler.
 func (p *Partition) MarshalCBOR() ([]byte, error) {
-	if len(p.RetainedRanges) > 0 {
-		return codec.Marshal((*longPartition)(p)), nil
+	if p.LostBlobs != nil {
+		return codec.Marshal((*partitionWithLostBlobs)(p)), nil
 	}
-	return codec.Marshal(&shortPartition{
+	short := shortPartition{
 		ID: p.ID, Owners: p.Owners, FormerOwners: p.FormerOwners, ChangedEpoch: p.ChangedEpoch, Version: p.Version,
-	}), nil
+	}
+	if len(p.RetainedRanges) > 0 {
+		return codec.Marshal(&longPartition{shortPartition: short, RetainedRanges: p.RetainedRanges}), nil
+	}
+	return codec.Marshal(&short), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (p *Partition) UnmarshalCBOR(data []byte) error {
-	if len(data) == 0 || data[0] != shortPartitionHead {
-		return codec.Unmarshal(data, (*longPartition)(p))
+	var long longPartition
+	var err error
+	switch {
+	case len(data) > 0 && data[0] == shortPartitionHead:
+		err = codec.Unmarshal(data, &long.shortPartition)
+	case len(data) > 0 && data[0] == longPartitionHead:
+		err = codec.Unmarshal(data, &long)
+	default:
+		return codec.Unmarshal(data, (*partitionWithLostBlobs)(p))
 	}
-	var short shortPartition
-	err := codec.Unmarshal(data, &short)
 	*p = Partition{
-		ID: short.ID, Owners: short.Owners, FormerOwners: short.FormerOwners,
-		ChangedEpoch: short.ChangedEpoch, Version: short.Version,
+		ID: long.ID, Owners: long.Owners, FormerOwners: long.FormerOwners,
+		ChangedEpoch: long.ChangedEpoch, Version: long.Version, RetainedRanges: long.RetainedRanges,
 	}
 	return err
 }

@@ -44,6 +44,7 @@ type backfillTask struct {
 
 	// firstFailure is the first blob that this attempt could not copy, and the start of the next.
 	firstFailure *model.BlobID
+	failures     attemptFailures
 	blocker      string
 	retryAt      time.Time
 	backoff      wait.Backoff
@@ -58,10 +59,11 @@ type backfillState struct {
 	// isConfirmed has an entry for each DutyConfirmed of the assignment.
 	isConfirmed map[model.PartitionID]bool
 	// queue holds the tasks that are not done, most urgent first.
-	queue         []*backfillTask
-	confirmations []ring.Confirmation
-	confirmAt     time.Time
-	rateCap       diskqueue.RateCap
+	queue                []*backfillTask
+	confirmations        []ring.Confirmation
+	partialConfirmations []ring.PartialConfirmation
+	confirmAt            time.Time
+	rateCap              diskqueue.RateCap
 	// copyAt is the end of the delay after the last step.
 	copyAt time.Time
 	// peerRetryAt says until when a peer that failed is left out.
@@ -235,6 +237,9 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	}
 	for _, index := range compared {
 		if task := tasks[index]; task.pending.isEmpty() {
+			if comparisons[index].next == nil {
+				r.planPartialConfirmation(v, task, &comparisons[index].page.Record)
+			}
 			r.advanceBackfill(task, comparisons[index].next)
 		}
 	}
@@ -281,8 +286,10 @@ func (r *Reconciler) recordPull(p *pull) {
 	if p.hasBusySource || model.CodeOf(p.err) == model.CodeOverloaded {
 		// The blob has a source, whatever the others have answered. The next attempt asks it again.
 		task.firstFailure = cmp.Or(task.firstFailure, &id)
+		task.failures.addFailure(id, false)
 		return
 	}
+	task.failures.addFailure(id, p.err == nil && task.missingCounts[id] > 0)
 	if p.err == nil {
 		r.recordMissingBlob(task, id)
 		p.err = model.Errorf(model.CodeBlobMissing, "every holder reports it missing")
@@ -341,6 +348,8 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 
 func (r *Reconciler) getConfirmationDueTime() time.Time {
 	switch b := &r.backfill; {
+	case len(b.partialConfirmations) > 0:
+		return dueNow
 	case len(b.confirmations) == 0:
 		return dueNever
 	case len(b.queue) == 0 || len(b.confirmations) >= maxConfirmationCount:
@@ -360,12 +369,14 @@ func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 		Incarnation: node.Incarnation,
 		Partitions:  slices.Clip(b.confirmations),
 		CopiedBytes: r.checkpoint.CopiedBytes,
+
+		PartialConfirmations: slices.Clip(b.partialConfirmations),
 	}
 	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}}); err != nil {
 		return fmt.Errorf("confirm %d partitions: %w", len(b.confirmations), err)
 	}
 	r.metrics.confirmedPartitions.Add(float64(len(b.confirmations)))
-	b.confirmations = nil
+	b.confirmations, b.partialConfirmations = nil, nil
 	return nil
 }
 

@@ -236,7 +236,7 @@ func (r *Reconciler) collectGarbage(ctx context.Context) error {
 	var unfinished, deferred []*collectionTask
 	for index, result := range comparisons {
 		task := c.tasks[index]
-		if len(result.missing) > 0 && result.owner != nil && result.owner.Confirmed == r.assignment.Node.Incarnation {
+		if r.lacksConfirmedBlob(&result) {
 			r.losses[task.partition] = struct{}{}
 		}
 		if task.kind == collectDrop && result.isDropDeferred && r.hasBlobs(task.partition, 0, unboundedGeneration) {

@@ -18,7 +18,8 @@
 //   - A deletion or a copy happens in the step that read its view, and steps never overlap. Copying
 //     and deleting therefore cannot race, and a blob that is purged during its copy is found in
 //     the deletion log afterwards.
-//   - A partition is confirmed only when every indexed blob of it is durable on the disk (I3).
+//   - A partition is confirmed only when every indexed blob of it is durable on the disk (I3). A partial
+//     confirmation names the lost blobs as exceptions. It releases former owners, and counts as no copy.
 //   - The checkpoint is saved only after the deletions that it covers are durable.
 //
 // # Steps

@@ -209,8 +209,11 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 	} else if s.isRetirementBlocked(partition) {
 		isPending, move.kind = true, min(move.kind, moveRetire)
 	}
+	if copyCount == 0 && partition.AreRemainingBlobsConfirmed(s.placementMap.GetNode) {
+		move.copyCount = len(partition.Owners) // A move does not wait for the lost blobs.
+	}
 	// Without a verified source a retirement or a rebalancing could not end, so it waits for one.
-	if isPending && copyCount == 0 && move.kind >= moveRetire {
+	if isPending && move.copyCount == 0 && move.kind >= moveRetire {
 		return
 	}
 	if isPending {
