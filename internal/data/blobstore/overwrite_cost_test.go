@@ -13,20 +13,21 @@ import (
 	"photostore/test/knownbug"
 )
 
+// checkOverwriteCost returns an error if the overwrites need more time than a hard disk has.
 // The estimate charges a seek for each read and write, and the transfer of each copied byte in both directions.
 // It assumes no page cache, and that flushes and the clients' bytes are free.
-func TestKnownBugOverwritesOfSmallBlobsOutrunTheReclamationOfAHardDisk(t *testing.T) {
-	t.Parallel()
+func checkOverwriteCost(t *testing.T, options Options, seeksPerHole time.Duration) error {
 	const blobBytes, liveCount, overwritesPerSecond, seconds = 50_000, 1600, 80, 15
 	var diskTime time.Duration
-	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk := errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpFileReadAt {
 			diskTime += diskmodel.Simple.MinSeekTime
 		}
 		return nil
 	}))
 	store := openStore(t, Options{
-		FS: disk, ManualCommit: true, CapacityBytes: liveCount * blobBytes * 100 / 79, minSegmentBytes: 4 << 20,
+		FS: disk, Directory: options.Directory,
+		ManualCommit: true, CapacityBytes: liveCount * blobBytes * 100 / 79, minSegmentBytes: 4 << 20,
 	})
 	generator := newBlobGenerator(4)
 	blobs := putBlobs(t, store, generator, liveCount, blobBytes)
@@ -37,11 +38,23 @@ func TestKnownBugOverwritesOfSmallBlobsOutrunTheReclamationOfAHardDisk(t *testin
 		copy(blobs, putBlobs(t, store, generator, overwritesPerSecond, blobBytes))
 		copiedBytes := runUntilDone(t, store.reclaimStep)
 		diskTime += time.Duration(2 * float64(copiedBytes) / diskmodel.Simple.BytesPerSecond * float64(time.Second))
+		diskTime += overwritesPerSecond * seeksPerHole * diskmodel.Simple.MinSeekTime
 		require.NoError(t, store.CheckDisk())
 	}
-	var violation error
 	if diskTime > seconds*time.Second {
-		violation = fmt.Errorf("%d s of overwrites need %s of the disk's time", seconds, diskTime)
+		return fmt.Errorf("%d s of overwrites need %s of the disk's time", seconds, diskTime)
 	}
-	knownbug.ExpectFailure(t, violation)
+	return nil
+}
+
+// A hole is charged one seek, for the file system's metadata.
+func TestHolesKeepUpWithOverwritesOfSmallBlobsOnAHardDisk(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkOverwriteCost(t, Options{FS: vfs.Default, Directory: t.TempDir()}, 1))
+}
+
+// The file system has no holes.
+func TestKnownBugOverwritesOfSmallBlobsOutrunTheReclamationOfAHardDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkOverwriteCost(t, Options{FS: vfs.NewMem()}, 0))
 }
