@@ -77,7 +77,9 @@ func (c *connection) serveRequests() {
 		}
 		request, status, err := c.readRequest()
 		if err != nil {
-			c.refuseRequest(status, err)
+			if status != 0 {
+				c.refuseRequest(status, err)
+			}
 			return
 		}
 		if encrypted, isEncrypted := c.socket.(*tls.Conn); isEncrypted && tlsState == nil {

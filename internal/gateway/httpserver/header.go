@@ -22,8 +22,9 @@ type headerRecorder struct {
 	maxSize  int
 	recorded []byte
 	memory   *requestMemory
-	// memoryErr is kept, because a line reader drops an error that follows a part of a line.
-	memoryErr error
+	// memoryErr and sourceErr are kept, because a line reader drops an error that follows a part of a line.
+	// sourceErr is never io.EOF.
+	memoryErr, sourceErr error
 }
 
 func (r *headerRecorder) Read(data []byte) (int, error) {
@@ -34,6 +35,9 @@ func (r *headerRecorder) Read(data []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := r.source.Read(data[:min(len(data), r.maxSize-len(r.recorded), maxRecordedReadSize)])
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.sourceErr = err
+	}
 	if r.memoryErr = r.memory.chargeText(data[:count]); r.memoryErr != nil {
 		return 0, io.EOF
 	}
@@ -43,7 +47,8 @@ func (r *headerRecorder) Read(data []byte) (int, error) {
 
 func (r *headerRecorder) isAtLimit() bool { return r.maxSize > 0 && len(r.recorded) >= r.maxSize }
 
-// readRequest returns a request, or an error and the status that reports it.
+// readRequest returns a request, or an error and the status that reports it. The status is zero after a
+// timeout or another failed read: clients retry after a closed connection, but not after status 400.
 func (c *connection) readRequest() (*http.Request, int, error) {
 	// A complete header is parsed without a refill of the buffer, so received stays valid.
 	received, _ := c.reader.Peek(c.reader.Buffered())
@@ -74,6 +79,8 @@ func (c *connection) readRequest() (*http.Request, int, error) {
 	switch {
 	case c.recorder.memoryErr != nil:
 		return nil, http.StatusServiceUnavailable, c.recorder.memoryErr
+	case c.recorder.sourceErr != nil:
+		return nil, 0, c.recorder.sourceErr
 	case err != nil && isAtLimit:
 		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("the request header exceeds %d bytes",
 			c.server.MaxHeaderSize)

@@ -218,7 +218,8 @@ func TestUnfinishedHeaderTimesOut(t *testing.T) {
 	server.HeaderTimeout = time.Second
 	client := connectClient(t, server)
 	client.sendRequest(formatRequest("GET", "/", "", ""))
-	assert.Equal(t, http.StatusBadRequest, client.sendRequest("GET / HTTP/1.1\r\nHost: te").status)
+	_, err := io.WriteString(client.socket, "GET / HTTP/1.1\r\nHo")
+	require.NoError(t, err)
 	client.requireClosed()
 }
 
