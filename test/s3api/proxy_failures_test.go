@@ -202,3 +202,29 @@ func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 		size, make([]byte, size))
 	knownbug.ExpectFailure(t, err)
 }
+
+func TestNginxAcceptsASmallUploadInChunksOfOneByte(t *testing.T) {
+	countBytes := func(writer http.ResponseWriter, request *http.Request) {
+		byteCount, err := io.Copy(io.Discard, request.Body)
+		assert.NoError(t, err)
+		fmt.Fprint(writer, byteCount)
+	}
+	setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, countBytes, countBytes)
+	response := setup.sendInOneWrite("PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n" +
+		"X-Amz-Decoded-Content-Length: 99999\r\n\r\n" + strings.Repeat("6\r\n1\r\na\r\n\r\n", 99_999) + "0\r\n\r\n")
+	require.Equal(t, http.StatusOK, response.status)
+	require.Equal(t, fmt.Sprint(6*99_999), response.body)
+}
+
+func TestNginxAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
+	refuseUpload := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Connection", "close")
+		writer.WriteHeader(http.StatusNotFound)
+	}
+	setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, refuseUpload, refuseUpload)
+	for _, framing := range []string{"Content-Length: 100000", "Transfer-Encoding: chunked"} {
+		response := setup.sendInOneWrite("PUT /missing/key HTTP/1.1\r\nHost: proxy\r\n" + framing + "\r\n\r\n1\r\na")
+		require.Equal(t, http.StatusNotFound, response.status)
+		require.True(t, response.isClosing, framing)
+	}
+}
