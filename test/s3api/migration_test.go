@@ -1,14 +1,20 @@
 package s3api
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/ops/migration"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 // prepareMigration returns the commands of the steps "Copy" and "Switch" in docs/migration.md.
@@ -80,4 +86,61 @@ func (c client) TestMigrationNamesADroppedChecksumField(t *testing.T) {
 	result := harness.RunCommand(t, w.newCommand("bash", "-c", copyCommands))
 	require.Equal(t, 1, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, `"photo": x-amz-meta-md5chksum is "" at the target`)
+}
+
+func (c client) TestMigrationLeavesNoPrivateObjectPublic(*testing.T) {
+	w, source := c.newWorkspace(), c.withNewBucket()
+	_, switchCommands := w.prepareMigration(source.bucket)
+	source.send("PUT", "photo", "hello", "X-Amz-Acl: public-read").expectStatus(200)
+	w.runProgram("bash", "-ec", "export RCLONE_S3_ACL=public-read\n"+switchCommands)
+	time.Sleep(time.Second) // The check remembers only objects from an earlier second.
+	w.runProgram("bash", "-ec", switchCommands)
+	require.Contains(w.t, w.send("GET", "photo?acl", "").body, "AllUsers")
+
+	w.send("PUT", "photo?acl", "", "X-Amz-Acl: private").expectStatus(200)
+	w.variables = append(w.variables, "SOURCE=new:"+w.bucket, "TARGET=old:"+source.bucket)
+	w.runProgram("bash", "-ec", switchCommands)
+	require.NotContains(w.t, source.send("GET", "photo?acl", "").expectStatus(200).body, "AllUsers")
+}
+
+func TestKnownBugMigrationMissesAKeyThatMinIODoesNotList(t *testing.T) {
+	harness.SkipWithoutPrograms(t)
+	t.Parallel()
+	const keyID, secret = "testuser", "testsecret"
+	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
+	server := harness.NewCommand(t, []string{
+		"MINIO_ROOT_USER=" + keyID, "MINIO_ROOT_PASSWORD=" + secret,
+		"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
+	}, "minio", "server", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	store := s3.New(s3.Options{
+		BaseEndpoint: new("http://" + address), UsePathStyle: true, Region: "us-east-1",
+		Credentials: credentials.NewStaticCredentialsProvider(keyID, secret, ""),
+	})
+	harness.WaitUntil(t, func() error {
+		_, err := store.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("photos")})
+		return err
+	})
+	for _, key := range []string{"old/photo", "old/photo/thumbnail", "new/photo"} {
+		_, err := store.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("photos"), Key: &key})
+		require.NoError(t, err)
+	}
+	openRemote := func(prefix string) *migration.Remote {
+		remote, err := migration.OpenRemote(t.Context(), migration.RcloneConfig{"minio": {
+			"type": "s3", "endpoint": "http://" + address, "access_key_id": keyID, "secret_access_key": secret,
+		}}, "minio:photos/"+prefix)
+		require.NoError(t, err)
+		return remote
+	}
+	report, err := migration.Check(t.Context(), migration.Options{
+		Source: openRemote("old"), Target: openRemote("new"), Directory: t.TempDir(), Concurrency: 1,
+		OnDifference: func(string, string) {}, OnProgress: func(migration.Report) {},
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.EqualCount)
+	if report.DifferentCount == 0 {
+		err = errors.New("the check reports no difference, but the target lacks photo/thumbnail")
+	}
+	knownbug.ExpectFailure(t, err)
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"photostore/internal/base/headertext"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
-	"photostore/internal/gateway/sigv4"
 )
 
 const (
@@ -126,7 +126,7 @@ func (r *response) setStoredHeaders(attributes *model.Attributes) {
 		case "Content-Type":
 			contentType = header.Value
 		case "":
-			r.setHeader(header.Name, mime.BEncoding.Encode("UTF-8", sigv4.DecodeHeaderText(header.Value)))
+			r.setHeader(header.Name, mime.BEncoding.Encode("UTF-8", headertext.DecodeHeaderText(header.Value)))
 		default:
 			r.setHeader(name, header.Value)
 		}

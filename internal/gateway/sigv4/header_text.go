@@ -3,6 +3,8 @@ package sigv4
 import (
 	"strings"
 	"unicode/utf8"
+
+	"photostore/internal/base/headertext"
 )
 
 // headerForm is one way in which signers normalize a header value.
@@ -24,22 +26,8 @@ func reduceWhitespace(value string) string { return strings.Join(strings.Fields(
 
 // reduceLatin1Whitespace is the form of the JavaScript SDKs where they send a value in Latin-1.
 // They always sign it in UTF-8.
-func reduceLatin1Whitespace(value string) string { return reduceWhitespace(decodeLatin1(value)) }
-
-// DecodeHeaderText returns a header value in UTF-8. Clients send UTF-8 or Latin-1.
-func DecodeHeaderText(value string) string {
-	if utf8.ValidString(value) {
-		return value
-	}
-	return decodeLatin1(value)
-}
-
-func decodeLatin1(value string) string {
-	var decoded []byte
-	for _, character := range []byte(value) {
-		decoded = utf8.AppendRune(decoded, rune(character))
-	}
-	return string(decoded)
+func reduceLatin1Whitespace(value string) string {
+	return reduceWhitespace(headertext.DecodeLatin1(value))
 }
 
 // hasSeveralForms reports whether value has a tab or a byte outside ASCII, on which the forms disagree.

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"photostore/internal/base/headertext"
 )
 
 // addedFields are the metadata that rclone adds to a copy.
@@ -41,12 +44,23 @@ func (c content) isCopyOf(original content) bool {
 	return err == nil && originalTime.Unix() == time.UnixMilli(original.modifiedAt).Unix()
 }
 
+// hasRedundantBirthTime reports whether the metadata btime and mtime are the same second, as in rclone's copy.
+func (c content) hasRedundantBirthTime() bool {
+	birthTime, err := time.Parse(time.RFC3339Nano, c.fields["x-amz-meta-btime"])
+	modifiedSeconds, _, _ := strings.Cut(c.fields["x-amz-meta-mtime"], ".")
+	return err == nil && modifiedSeconds == strconv.FormatInt(birthTime.Unix(), 10)
+}
+
+func hasStatus(err error, statuses ...int) bool {
+	failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	return hasResponse && slices.Contains(statuses, failure.HTTPStatusCode())
+}
+
 // readContent returns errChanged if the object no longer has the ETag of listed.
 func (r *Remote) readContent(ctx context.Context, listed *entry) (content, error) {
 	object, err := r.client.GetObject(ctx,
 		&s3.GetObjectInput{Bucket: &r.bucket, Key: new(r.prefix + listed.key), IfMatch: &listed.etag})
-	if failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse &&
-		slices.Contains([]int{http.StatusNotFound, http.StatusPreconditionFailed}, failure.HTTPStatusCode()) {
+	if hasStatus(err, http.StatusNotFound, http.StatusPreconditionFailed) {
 		return content{}, errChanged
 	}
 	digest := sha256.New()
@@ -64,7 +78,7 @@ func (r *Remote) readContent(ctx context.Context, listed *entry) (content, error
 		"Content-Language":    aws.ToString(object.ContentLanguage),
 	}
 	for name, value := range object.Metadata {
-		fields["x-amz-meta-"+strings.ToLower(name)] = value
+		fields["x-amz-meta-"+strings.ToLower(name)] = headertext.DecodeMetadata(value)
 	}
 	readAt, _ := awsmiddleware.GetServerTime(object.ResultMetadata)
 	isSettled := readAt.Unix() > time.UnixMilli(listed.modifiedAt).Unix()
@@ -78,6 +92,10 @@ func describeDifference(source, target content) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(source.fields)) {
 		value, exists := target.fields[name]
+		// rclone replaces btime when it copies its own copy back.
+		if name == "x-amz-meta-btime" && target.isCopyOf(source) && source.hasRedundantBirthTime() {
+			continue
+		}
 		// On the way back, the source is the copy.
 		isAdded := slices.Contains(addedFields, name) && source.isCopyOf(target)
 		if (!exists && !isAdded) || (exists && value != source.fields[name]) {

@@ -105,7 +105,12 @@ func (c *checker) checkKey(ctx context.Context, source, target *entry) (err erro
 	case source.size != target.size:
 		reason = fmt.Sprintf("it has %d bytes at the target, expected %d", target.size, source.size)
 	default:
-		if reason, err = c.compareObjects(ctx, source, target); err != nil {
+		if reason, err = c.compareObjects(ctx, source, target); reason == "" && err == nil {
+			reason, err = c.compareACLs(ctx, source.key)
+		}
+		if errors.Is(err, errChanged) {
+			reason = err.Error()
+		} else if err != nil {
 			return err
 		}
 	}
@@ -136,9 +141,7 @@ func (c *checker) compareObjects(ctx context.Context, source, target *entry) (re
 	}
 	sourceContent, sourceErr := c.Source.readContent(ctx, source)
 	targetContent, targetErr := c.Target.readContent(ctx, target)
-	if err := cmp.Or(sourceErr, targetErr); errors.Is(err, errChanged) {
-		return err.Error(), nil
-	} else if err != nil {
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
 		return "", err
 	}
 	reason = describeDifference(sourceContent, targetContent)
