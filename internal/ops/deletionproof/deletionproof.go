@@ -95,12 +95,6 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	// This follows the listing of the buckets, so that a bucket is in one of the two.
-	deletedBuckets, err := c.checkDeletedBuckets(ctx)
-	if err != nil {
-		return nil, err
-	}
-	holders = append(holders, deletedBuckets)
 	all := append([]Holder{}, slices.Concat(holders...)...) // JSON shows an empty array, not null.
 	return &Report{Before: options.Before.UTC(), IsErased: len(all) == 0, Holders: all}, ctx.Err()
 }

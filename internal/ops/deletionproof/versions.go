@@ -13,6 +13,7 @@ import (
 )
 
 func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err error) {
+	var clearedBuckets []Holder
 	listing, _, err := c.index.Query(ctx, indexquery.Query{ListBuckets: true})
 	if err != nil {
 		return nil, err
@@ -48,11 +49,32 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		if heldCount > 0 {
 			holders = append(holders, Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)})
 		} else if c.VersionsGoneAt.IsZero() {
-			holders = append(holders, Holder{KindBucket, bucket.Name, "it has no version of that time left, but may " +
-				"have removed one just now; check again with --versions-gone " + formatPresent()})
+			clearedBuckets = append(clearedBuckets, Holder{
+				KindBucket, bucket.Name, "it has no version of that time left, but may have removed one just now",
+			})
 		}
 	}
-	return holders, nil
+	// This follows the listing of the buckets, so that a bucket is in one of the two.
+	deletedBuckets, err := c.checkDeletedBuckets(ctx)
+	return c.appendVersionsGoneAdvice(holders, append(clearedBuckets, deletedBuckets...)), err
+}
+
+// appendVersionsGoneAdvice returns all of holders and clearedBuckets. --versions-gone applies to every bucket, so
+// it names a time only if holders is empty, and that time follows every listing.
+func (c *checker) appendVersionsGoneAdvice(holders, clearedBuckets []Holder) []Holder {
+	advice := "; check again with --versions-gone " + formatPresent()
+	if len(holders) > 0 {
+		advice = "; check again when the other buckets have none either"
+	}
+	for index := range clearedBuckets {
+		clearedBuckets[index].Reason += advice
+	}
+	if !c.VersionsGoneAt.IsZero() {
+		for index := range holders {
+			holders[index].Reason += "; the given time is therefore too early, so check again without --versions-gone"
+		}
+	}
+	return append(holders, clearedBuckets...)
 }
 
 // checkDeletedBuckets covers the versions that a bucket may have kept until it was deleted.
@@ -62,7 +84,7 @@ func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 		return nil, err
 	}
 	return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, and may have " +
-		"kept a version until then; check again with --versions-gone " + formatPresent()}}, nil
+		"kept a version until then"}}, nil
 }
 
 // countHeldVersions counts the versions that were deleted or overwritten before a time, in milliseconds
