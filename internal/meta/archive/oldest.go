@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,21 +13,50 @@ import (
 
 // FindOldestFile returns the file under directory whose content was copied from the metadata nodes first,
 // and when. directory may hold any number of backups and archives. The path is empty if it holds none.
+// It follows symbolic links, and fails if one has no target, which may be on a volume that is not mounted.
 func FindOldestFile(directory string) (oldestPath string, oldestTime time.Time, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		path, copiedAt := filepath.Join(directory, name), time.Time{}
-		if err == nil && !entry.IsDir() && !isRecordFile(entry.Name()) {
-			copiedAt, err = readCopyTime(path)
+	err = walkFiles(directory, map[string]bool{}, func(path string) error {
+		if isRecordFile(filepath.Base(path)) {
+			return nil
 		}
+		copiedAt, err := readCopyTime(path)
 		if !copiedAt.IsZero() && (oldestPath == "" || copiedAt.Before(oldestTime)) {
 			oldestPath, oldestTime = path, copiedAt
+		}
+		return err
+	})
+	return oldestPath, oldestTime, err
+}
+
+// walkFiles visits the files under directory. visitedRoots has resolved paths, and ends a cycle of symbolic links.
+func walkFiles(directory string, visitedRoots map[string]bool, visit func(path string) error) error {
+	root, err := filepath.EvalSymlinks(directory)
+	if err != nil || visitedRoots[root] {
+		return err
+	}
+	visitedRoots[root] = true
+	visitEntry := func(path string, entry fs.DirEntry) error {
+		if entry.Type() == fs.ModeSymlink {
+			switch target, err := os.Stat(path); {
+			case errors.Is(err, fs.ErrNotExist):
+				return fmt.Errorf("the target of the symbolic link %s does not exist", path)
+			case err != nil:
+				return err
+			case target.IsDir():
+				return walkFiles(path, visitedRoots, visit)
+			}
+		}
+		return visit(path)
+	}
+	return fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			err = visitEntry(filepath.Join(directory, name), entry)
 		}
 		if errors.Is(err, fs.ErrNotExist) && name != "." {
 			return nil // A running backup has removed the file.
 		}
 		return err
 	})
-	return oldestPath, oldestTime, err
 }
 
 // isRecordFile includes the temporary files that a crash leaves. They hold nothing of the index, and are kept
