@@ -272,8 +272,13 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 		planned.losesPublicACL = u.bucket.CheckNewACL(source.Attributes.IsPublic) != nil
 		linked := source.Attributes
 		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
-		visit(planned, exists && newest.MD5 == source.MD5 && newest.Size == source.Size &&
+		visit(planned, exists && sharesContent(newest, source) &&
 			(reflect.DeepEqual(newest.Attributes, source.Attributes) || reflect.DeepEqual(newest.Attributes, linked)))
 	}
 	return nil
+}
+
+// sharesContent compares the blobs, because different contents can have the same MD5 digest and the same CRC.
+func sharesContent(first, second *model.Object) bool {
+	return first.MD5 == second.MD5 && slices.Equal(first.Blobs, second.Blobs)
 }

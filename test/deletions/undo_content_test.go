@@ -1,0 +1,24 @@
+package deletions
+
+import (
+	"crypto/md5"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/ops/undo"
+)
+
+func TestUndoRevertsAnOverwriteWithTheSameMD5(t *testing.T) {
+	original := []byte("TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak")
+	overwrite := []byte("TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak")
+	require.Equal(t, md5.Sum(original), md5.Sum(overwrite))
+	c := startSmallCluster(t)
+	photos := c.CreateVersionedBucket("photos")
+	require.NoError(t, photos.PutObject(t.Context(), "photo", original))
+	target := markTime()
+	require.NoError(t, photos.PutObject(t.Context(), "photo", overwrite))
+	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionRevert])
+	photos.RequireObject("photo", original)
+	require.Zero(t, runUndo(t, c, target, "photos")[undo.ActionRevert])
+}
