@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,14 +61,17 @@ type Report struct {
 type pass struct {
 	Options
 	index indexread.Index
+	// hasRemovedVersion means that an outdated version was removed before its re-encryption. A copy onto itself
+	// or an undo may have passed its blobs to a version that the walk has not seen.
+	hasRemovedVersion atomic.Bool
 
 	mutex        sync.Mutex
 	report       Report
 	checkedCount int64
 }
 
-// Run repeats its pass until one re-encrypts nothing. That retries the versions that failed, and finds
-// those that a concurrent delete had moved behind the walk.
+// Run repeats its pass until one re-encrypts nothing and misses nothing. That retries the versions that failed,
+// and finds those that a concurrent delete had moved behind the walk.
 func Run(ctx context.Context, index indexread.Index, options Options) (*Report, error) {
 	for previous := (Amount{}); ; {
 		p := &pass{Options: options, index: index}
@@ -78,7 +82,7 @@ func Run(ctx context.Context, index indexread.Index, options Options) (*Report, 
 		if err := cmp.Or(workers.Wait(), walkErr); err != nil {
 			return nil, err
 		}
-		if p.report.Reencrypted == previous {
+		if p.report.Reencrypted == previous && !p.hasRemovedVersion.Load() {
 			return &p.report, nil
 		}
 		previous = p.report.Reencrypted
@@ -138,12 +142,14 @@ func (p *pass) reencryptVersion(ctx context.Context, manifest indexquery.Manifes
 		Bucket: manifest.Bucket, Key: manifest.Key, Version: manifest.Version, IncludeConfig: true,
 	}})
 	if err != nil || resolved.Object == nil || len(resolved.Object.Blobs) == 0 {
+		p.hasRemovedVersion.Store(true)
 		return err
 	}
 	switch err := p.ResealVersion(ctx, resolved.Bucket, resolved.Object); model.CodeOf(err) {
 	case "":
 		p.updateReport(func(report *Report) { report.Reencrypted.addVersion(size) })
-	case model.CodePreconditionFailed, model.CodeNoSuchBucket: // A client has removed the version.
+	case model.CodePreconditionFailed, model.CodeNoSuchBucket:
+		p.hasRemovedVersion.Store(true)
 	default:
 		p.updateReport(func(report *Report) {
 			report.countVersion(dataKey, size)
