@@ -17,15 +17,16 @@ import (
 func (s *Store) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, common seal.Descriptor,
 ) error {
+	// The descriptor names the algorithm for salvage. The value of a multipart object may be composite.
 	var expected model.Checksum
-	if version.PartCount == 0 && len(version.Checksum.Value) > 0 {
+	if len(version.Checksum.Value) > 0 {
 		expected = version.Checksum
 	}
 	verifyHashes := func(hashes PayloadHashes) error {
 		if version.PartCount == 0 && hashes.MD5 != version.MD5 {
 			return model.Errorf(model.CodeBlobCorrupt, "the content has MD5 %x, expected %x", hashes.MD5, version.MD5)
 		}
-		if !bytes.Equal(hashes.Checksum.Value, expected.Value) {
+		if version.PartCount == 0 && !bytes.Equal(hashes.Checksum.Value, expected.Value) {
 			return model.Errorf(model.CodeBlobCorrupt, "the content has checksum %x, expected %x",
 				hashes.Checksum.Value, expected.Value)
 		}
