@@ -72,7 +72,7 @@ func (r Receiver) WriteBackup(
 			}
 			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 				timedOutAddresses = append(timedOutAddresses, address)
-			} else if isOpen && !errors.Is(err, errCorruptCopy) {
+			} else if isOpen && ctx.Err() != nil {
 				return nil, fmt.Errorf("the backup in %s is incomplete: %w", directory, err)
 			}
 			failures = errors.Join(failures, err)
