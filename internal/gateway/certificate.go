@@ -3,16 +3,22 @@ package gateway
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
-const pemBlockStart = "-----BEGIN "
+const (
+	pemBlockStart = "-----BEGIN "
+	// minRemainingValidity is how long a served chain must stay valid to be preferred to a shorter one.
+	minRemainingValidity = 30 * time.Minute
+)
 
 // certificateSource serves a TLS certificate from files that may be replaced at any time.
 type certificateSource struct {
@@ -20,7 +26,7 @@ type certificateSource struct {
 	certificate              atomic.Pointer[tls.Certificate]
 	// certificatePEM and keyPEM are the contents that reloadCertificate last parsed.
 	certificatePEM, keyPEM []byte
-	// pending is their certificate if it is outside its validity period, and otherwise nil.
+	// pending is their certificate while installPending refuses it, and otherwise nil.
 	pending *tls.Certificate
 }
 
@@ -33,7 +39,7 @@ func (s *certificateSource) reloadCertificate() (bool, error) {
 		return false, fmt.Errorf("read the TLS certificate and key: %w", err)
 	}
 	if s.certificate.Load() != nil && bytes.Equal(certificatePEM, s.certificatePEM) && bytes.Equal(keyPEM, s.keyPEM) {
-		return s.installPending(), nil
+		return s.pending != nil && s.installPending() == nil, nil
 	}
 	s.certificatePEM, s.keyPEM, s.pending = certificatePEM, keyPEM, nil
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
@@ -43,25 +49,41 @@ func (s *certificateSource) reloadCertificate() (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("parse the TLS certificate %s and key %s: %w", s.certificateFile, s.keyFile, err)
 	}
-	if s.pending = &certificate; !s.installPending() {
-		return false, fmt.Errorf("the TLS certificate %s is valid only from %s to %s",
-			s.certificateFile, certificate.Leaf.NotBefore, certificate.Leaf.NotAfter)
-	}
-	return true, nil
+	s.pending = &certificate
+	err = s.installPending()
+	return err == nil, err
 }
 
-// installPending installs a certificate outside its validity period only if it is the first.
-func (s *certificateSource) installPending() (isInstalled bool) {
-	if s.pending == nil {
-		return false
-	}
+// installPending installs any first certificate, because there is no other to serve.
+func (s *certificateSource) installPending() error {
 	now, leaf := time.Now(), s.pending.Leaf
-	if s.certificate.Load() != nil && (now.Before(leaf.NotBefore) || now.After(leaf.NotAfter)) {
-		return false
+	switch served := s.certificate.Load(); {
+	case served == nil:
+	case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
+		return fmt.Errorf("the TLS certificate %s is valid only from %s to %s",
+			s.certificateFile, leaf.NotBefore, leaf.NotAfter)
+	case len(s.pending.Certificate) < len(served.Certificate) && !endsWithRoot(s.pending) &&
+		!expiresBefore(served, now.Add(minRemainingValidity)):
+		return fmt.Errorf("the TLS certificate file %s may be truncated: its chain has length %d, and the served "+
+			"one %d; restart the gateway if the shorter chain is intended",
+			s.certificateFile, len(s.pending.Certificate), len(served.Certificate))
 	}
 	s.certificate.Store(s.pending)
 	s.pending = nil
-	return true
+	return nil
+}
+
+func endsWithRoot(chain *tls.Certificate) bool {
+	last, err := x509.ParseCertificate(chain.Certificate[len(chain.Certificate)-1])
+	return err == nil && last.CheckSignatureFrom(last) == nil
+}
+
+// expiresBefore reports whether any certificate of chain expires before instant.
+func expiresBefore(chain *tls.Certificate, instant time.Time) bool {
+	return slices.ContainsFunc(chain.Certificate, func(encoded []byte) bool {
+		certificate, err := x509.ParseCertificate(encoded)
+		return err == nil && certificate.NotAfter.Before(instant)
+	})
 }
 
 // checkChain fails if a PEM block is damaged. tls.X509KeyPair skips such a block, and parses only the leaf.

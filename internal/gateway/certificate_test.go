@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
-	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -15,8 +14,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
 // certificateFixture issues certificates for one key.
@@ -109,15 +106,34 @@ func TestChainMayHaveACertificateThatOnlyClientsCanParse(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestKnownBugChainThatEndsBetweenTwoBlocksIsLoaded(t *testing.T) {
+func TestChainThatEndsBetweenTwoBlocksReplacesOnlyAnExpiringOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCertificateFixture(t)
+		leaf, intermediate := f.issueCertificate(1, 0), f.issueCertificate(2, -time.Hour)
+		_, err := f.installChain(leaf + intermediate)
+		require.NoError(t, err)
+		for _, truncated := range []string{leaf, f.issueCertificate(3, 0)} {
+			_, err = f.installChain(truncated)
+			require.ErrorContains(t, err, "may be truncated")
+			require.Len(t, f.certificate.Load().Certificate, 2)
+		}
+		time.Sleep(time.Hour - minRemainingValidity + time.Second)
+		isInstalled, err := f.reloadCertificate()
+		require.NoError(t, err)
+		require.True(t, isInstalled, "the served intermediate is about to expire")
+	})
+}
+
+func TestShorterChainThatEndsWithARootIsLoaded(t *testing.T) {
 	f := newCertificateFixture(t)
-	leaf, intermediate := f.issueCertificate(1, -time.Hour), f.issueCertificate(2, -time.Hour)
-	_, err := f.installChain(leaf + intermediate)
+	_, err := f.installChain(f.issueCertificate(1, 0) + f.issueCertificate(2, 0))
 	require.NoError(t, err)
-	_, _ = f.installChain(leaf)
-	var violation error
-	if count := len(f.certificate.Load().Certificate); count != 2 {
-		violation = fmt.Errorf("the served chain has %d certificates after a truncation, expected 2", count)
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(3), NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true,
 	}
-	knownbug.ExpectFailure(t, violation)
+	root, err := x509.CreateCertificate(nil, template, template, f.key.Public(), f.key)
+	require.NoError(t, err)
+	served, err := f.installChain(string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root})))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, served)
 }
