@@ -21,5 +21,6 @@ so the write must not follow it. It cannot precede it either: a reader may have 
 **Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`. `TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds` and
 `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.
 
-In format 1, a gateway that was paused also refuses a write that could undo nothing, because that index cannot tell. No fix was tried; later formats accept the write.
-`TestKnownBugPausedGatewayRefusesAHarmlessWriteInFormat1` shows it.
+**Format 1.** A gateway that was paused refused every write that had waited, because that index has no known index for each command. The whole batch now carries
+the lowest one of its commands, and a conflict is final only for those that waited for the pause. That index compares hash slots, so the delete of another key can still cause one, rarely.
+The test is `TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1`.

@@ -14,16 +14,16 @@ unless the receive window may have been full since it was last empty.
 **Test.** `TestDelayedCommandSkipsTheEarlierWritesOfItsConnection` and `TestPipelinedRequestsAreDatedUnlessTheWindowWasFull`.
 `TestKnownBugPipelinedRequestIsOverdueAfterAFullWindow` shows the overestimated delay behind the remaining 503.
 
+## Parts
+
+The independent test of this fix kept four uploads of one part in flight on one connection, and 390 of 400 got 503. `ownWrites` recorded object keys only.
+It now has a span for each part too. That hides no other conflict, because the index compares a PutPart's known index only with the changes of that part.
+The test is `TestPipelinedPartSkipsOnlyItsOwnPredecessor`.
+
 ## Still open
 
-The independent test of this fix found two more needless refusals, both without a fault. Release 0.3.0 has neither.
+One connection kept 16 PUTs of distinct keys in flight, and another changed the bucket's CORS rules or versioning. Of 679 PUTs that were sent
+afterwards, up to 332 got 503. `mayHaveBacklog` stops `DelayStart` until the socket is empty once, so each request carries a log index from before the change.
 
-- **Parts.** One connection kept four uploads of one part in flight, and 390 of 400 got 503. `ownWrites` records object keys only, so a part's predecessor
-  counts as a later request. A fix needs spans for parts, and a proof that they hide no other conflict.
-  The test is `TestKnownBugPipelinedPartConflictsWithItsPredecessor`.
-- **Bucket settings.** One connection kept 16 PUTs of distinct keys in flight, and another changed the bucket's CORS rules or versioning. Of 679 PUTs that were sent
-  afterwards, up to 332 got 503. By reading, `mayHaveBacklog` stops `DelayStart` until the socket is empty once, so each request carries a log index from before the change.
-  Clearing the flag earlier could date an abandoned request too late if it waited in the sender's buffer, and let it undo a later one.
-  The expected-failure test above shows that delay.
-
-No fix was attempted for either. A refused write changes nothing, and a client with one request in flight per connection saw no refusal.
+The flag cannot be cleared earlier. Behind a full window, a request that has waited in the sender's buffer and one that was just written arrive as the same segments at the same times.
+The first may have been abandoned, and would then undo a later request. A refused write changes nothing, and a client with one request in flight per connection saw no refusal.

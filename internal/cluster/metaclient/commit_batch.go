@@ -127,8 +127,8 @@ func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest *indexquery.
 	now := c.environment.ReadMonotonicClock()
 	for _, pending := range proposals {
 		err := pending.checkClient()
-		if err == nil || (errors.Is(err, ErrPaused) && newest.Format >= model.Format2) {
-			err = c.assignKnownIndex(pending, newest, now)
+		if wasPaused := errors.Is(err, ErrPaused); err == nil || wasPaused {
+			err = c.assignKnownIndex(pending, newest, now, wasPaused)
 		}
 		if err != nil {
 			dropped := model.Errorf(model.CodeUnavailable, "the request was dropped before its commit: %v", err)
@@ -151,6 +151,10 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 		built.Commands = append(built.Commands, pending.command)
 		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
+		}
+		// An index of model.Format1 has one known index for the whole batch.
+		if known.Format < model.Format2 {
+			built.KnownIndex = min(built.KnownIndex, pending.knownIndex)
 		}
 	}
 	built.Version = indexcmd.SelectBatchVersion(built.Commands)

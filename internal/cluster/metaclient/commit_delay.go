@@ -103,7 +103,7 @@ func (h *indexHistory) findPosition(instant time.Time) logPosition {
 	return logPosition{}
 }
 
-// writeSpan says that all changes to a key and its bucket after log index from, up to and including
+// writeSpan says that all changes to a part, or to a key and its bucket, after log index from, up to and including
 // to, were made by requests that had arrived by lastArrival.
 type writeSpan struct {
 	lineage     model.Lineage
@@ -126,22 +126,33 @@ func (s writeSpan) getLastArrival(connectionID uint64) time.Time {
 // commands for a hot key that wait for a slow batch would all conflict with that batch.
 type ownWrites struct {
 	mutex             sync.Mutex
-	current, previous map[indexcmd.ObjectKey]writeSpan
+	current, previous map[spanKey]writeSpan
 }
 
-// getSpanKey returns the key of a command whose only conflicts are changes to that key and its bucket.
-func getSpanKey(command *indexcmd.Command) (indexcmd.ObjectKey, bool) {
+// spanKey is an object's key, or one part of a multipart upload.
+type spanKey struct {
+	object     indexcmd.ObjectKey
+	upload     model.UploadID
+	partNumber int
+}
+
+// getSpanKey returns the key or part that command changes, or else the zero value. hasSpan means that its only
+// conflicts are changes to that key or part, and to its bucket.
+func getSpanKey(command *indexcmd.Command) (_ spanKey, hasSpan bool) {
+	if put := command.PutPart; put != nil {
+		return spanKey{upload: put.Upload.ID, partNumber: put.Part.Number}, true
+	}
 	key, hasKey := command.GetObjectKey()
-	return key, hasKey && command.CompleteUpload == nil && !command.IsBackdated
+	return spanKey{object: key}, hasKey && command.CompleteUpload == nil && !command.IsBackdated
 }
 
 // recordBatch takes the results of proposals, which were applied at position.
 func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.CommandResult, position logPosition) {
 	// A command without a key may have changed a bucket, so its arrival counts under the zero key.
-	arrivals := make(map[indexcmd.ObjectKey]time.Time, len(proposals))
-	commandCounts := make(map[indexcmd.ObjectKey]int, len(proposals))
+	arrivals := make(map[spanKey]time.Time, len(proposals))
+	commandCounts := make(map[spanKey]int, len(proposals))
 	for _, sent := range proposals {
-		key, _ := sent.command.GetObjectKey()
+		key, _ := getSpanKey(&sent.command)
 		arrivals[key] = selectLater(arrivals[key], sent.timing.ArrivedAt)
 		commandCounts[key]++
 	}
@@ -154,7 +165,7 @@ func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.Comman
 		}
 		// The command's success shows that nothing else changed the key after its known index, or with a
 		// claim, no request that arrived after its cutoff.
-		lastOtherArrival := arrivals[indexcmd.ObjectKey{}]
+		lastOtherArrival := arrivals[spanKey{}]
 		if sent.conflictReading != nil {
 			lastOtherArrival = selectLater(lastOtherArrival, sent.cutoff)
 		}
@@ -173,7 +184,7 @@ func (w *ownWrites) recordBatch(proposals []*Proposal, results []indexcmd.Comman
 			span.lastOtherArrival = selectLater(span.lastOtherArrival, earlier.getLastArrival(span.connectionID))
 		}
 		if w.current == nil || len(w.current) >= ownWritesPerGeneration {
-			w.previous, w.current = w.current, map[indexcmd.ObjectKey]writeSpan{}
+			w.previous, w.current = w.current, map[spanKey]writeSpan{}
 		}
 		w.current[key] = span
 	}
@@ -186,7 +197,7 @@ func selectLater(first, second time.Time) time.Time {
 	return first
 }
 
-func (w *ownWrites) findSpan(key indexcmd.ObjectKey) (writeSpan, bool) {
+func (w *ownWrites) findSpan(key spanKey) (writeSpan, bool) {
 	if span, isCurrent := w.current[key]; isCurrent {
 		return span, true
 	}
@@ -230,10 +241,11 @@ func orderByDeadline(proposals []*Proposal) (ordered, postponed []*Proposal) {
 }
 
 // assignKnownIndex sets the log index and the cutoff with which pending is sent. newest was known before now.
-func (c *Core) assignKnownIndex(pending *Proposal, newest *indexquery.State, now time.Time) error {
+func (c *Core) assignKnownIndex(pending *Proposal, newest *indexquery.State, now time.Time, wasPaused bool) error {
 	pending.knownIndex, pending.cutoff = newest.Index, now
-	// An index of model.Format1 reports conflicts between distinct keys, so none can be final.
-	pending.isDelayed = newest.Format >= model.Format2 && pending.hasDeadline() && now.After(pending.getDeadline())
+	// An index of model.Format1 reports conflicts between distinct keys, so they are final only after a pause.
+	pending.isDelayed = (newest.Format >= model.Format2 || wasPaused) &&
+		pending.hasDeadline() && now.After(pending.getDeadline())
 	if !pending.isDelayed {
 		return nil
 	}

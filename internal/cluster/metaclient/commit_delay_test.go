@@ -13,7 +13,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 var testOrigin = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
@@ -174,19 +173,50 @@ func TestDelayedCommandSkipsTheEarlierWritesOfItsConnection(t *testing.T) {
 	require.EqualValues(t, 10, findIndex(0), "zero identifies no connection")
 }
 
-// No other command exists that this one could undo.
-func TestKnownBugPausedGatewayRefusesAHarmlessWriteInFormat1(t *testing.T) {
-	commitAfterPause := func(format model.Format) error {
+func TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1(t *testing.T) {
+	// The client knows log index 50 at the deadline, and 70 after the pause.
+	commitAfterPause := func(changedIndex model.LogIndex) error {
 		group := &fakeGroup{}
-		group.onCommit = func(context.Context, string, []byte) (indexcmd.BatchResult, error) {
-			return newBatchResult(indexcmd.CommandResult{}), nil
+		group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+			var result indexcmd.CommandResult
+			if decodeBatch(t, encoded).KnownIndex < changedIndex {
+				result.Error = model.Errorf(model.CodeConflict, "the key changed")
+			}
+			return newBatchResult(result), nil
 		}
 		client := startFakeGroup(t, group)
-		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, format }))
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, model.Format1 }))
 		requester := &fakeRequester{checkConnected: func() error { return ErrPaused }, timing: newTiming(time.Now())}
+		time.Sleep(MaxUndetectedDelay + 2*historyResolution)
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 70 }))
 		_, err := client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 		return err
 	}
-	require.NoError(t, commitAfterPause(model.Format2))
-	knownbug.ExpectFailure(t, commitAfterPause(model.Format1))
+	require.NoError(t, commitAfterPause(50))
+	require.ErrorContains(t, commitAfterPause(60), "would undo a newer one")
+}
+
+func TestPipelinedPartSkipsOnlyItsOwnPredecessor(t *testing.T) {
+	newPartProposal := func(upload model.UploadID, number int, connectionID uint64) *Proposal {
+		proposal := newTimedProposal(1000, 0)
+		proposal.knownIndex, proposal.timing.ConnectionID = 10, connectionID
+		proposal.command = indexcmd.Command{PutPart: &indexcmd.PutPart{
+			Upload: indexcmd.UploadRef{Target: proposal.command.DeleteObject.Target, ID: upload},
+			Part:   model.Part{Number: number},
+		}}
+		return proposal
+	}
+	// The first part commits at log index 20, after the deadlines of the other commands.
+	var writes ownWrites
+	writes.recordBatch([]*Proposal{newPartProposal(7, 1, 1)}, make([]indexcmd.CommandResult, 1), logPosition{1, 20})
+	findIndex := func(delayed *Proposal) model.LogIndex {
+		return writes.skipEarlierRequests(delayed, logPosition{1, 10}).index
+	}
+	require.EqualValues(t, 20, findIndex(newPartProposal(7, 1, 1)))
+	require.EqualValues(t, 10, findIndex(newPartProposal(7, 1, 2)), "another connection")
+	require.EqualValues(t, 10, findIndex(newPartProposal(7, 2, 1)), "another part")
+	require.EqualValues(t, 10, findIndex(newPartProposal(8, 1, 1)), "another upload")
+	deletion := newTimedProposal(1000, 0)
+	deletion.timing.ConnectionID = 1
+	require.EqualValues(t, 10, findIndex(deletion), "the key of the upload")
 }
