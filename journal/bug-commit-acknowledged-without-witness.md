@@ -15,8 +15,18 @@ more than a PUT needs, so P6 holds.
 stall. A cluster that no data node has joined needs no witness.
 
 **Alternatives and wrong guesses.** Requiring only the nodes that are up changes nothing, because stalled nodes are declared down within
-the gateway's 4 s. Admin commands are still answered without a witness: retiring, forgetting and restoring must work without data nodes.
+the gateway's 4 s.
 
-**Test.** `TestDeleteIsNotAcknowledgedWithoutWitness`, and `TestKnownBugRollbackOfAdminCommandWithoutDataNodesIsUnnoticed` for the rest.
+**Test.** `TestDeleteIsNotAcknowledgedWithoutWitness`.
 
 `TestMutationAbandonedBehindProxyUndoesNoLaterOne` held a write back by pausing all three data nodes, and expected a delete to succeed meanwhile. It now resumes two of them before the delete, and the third holds the write back just as long.
+
+## Three more paths
+
+A second reading found the same mistake in three places.
+
+| How it showed | Fix and cost | Test |
+|---|---|---|
+| An admin command succeeded while all data nodes were down, and a rollback undid it. It was thought that such commands must succeed in order to bring nodes back, but it suffices that they take effect | The command fails after 4 s with an unknown outcome. `open`, `background` and `object drop-lost` are exempt: they are used while data nodes are down, and their loss only brings back a refusal or a former rate | `TestAdminCommandIsNotAcknowledgedWithoutWitness` |
+| A repeated multipart completion got 200 from a read alone, although the first may have got 503 for lack of a witness | The repetition commits a command that changes nothing | `TestRepeatedCompletionIsNotAcknowledgedWithoutWitness` |
+| For up to a second after its directory was replaced or unmounted, a data node wrote witnesses into the new directory and acknowledged them | One `stat` of the lock file after each write | `TestRecordInAReplacedDirectoryIsNotAcknowledged` |

@@ -23,10 +23,27 @@ nodes have one more method, from format 4 on.
 restarts while another is down. Inode numbers would reveal a copied directory, but not a volume's snapshot. A witness that is written
 but not synced would not survive the power loss that makes a disk with a volatile cache roll back.
 
-One window remains: the data nodes that hold the witness, the gateway and every intact member are all away for the 3 s after the
-rolled-back members start. The group then answers without the writes until one returns, and fences itself then. It cannot wait for them
-without a bound, because that state looks the same as intact disks with those nodes dead, in which the store must serve.
-
 **Test.** `TestShortRollbackOfAllMembersIsNoticed`, `TestRolledBackFollowerDoesNotForkWhileDataNodesRun`,
 `TestMembersWithoutLeaderWaitForWitnesses`.
-`TestKnownBugRollbackIsUnnoticedWhileAllWitnessesAreDown` is expected to fail, and shows the remaining window.
+
+## The witnesses start late
+
+**How it showed.** If the data nodes started over 3 s after the rolled-back members, the group listed a deleted object until one of them returned.
+
+**Cause.** The wait for witnesses was a timeout, after which silence counted as evidence.
+
+**Fix.** A member answers in a term only after it has confirmed that term (`metanode/rollback_check.go`): a majority has run since an earlier confirmation, or
+the silent data nodes cannot hold both copies of a witness, or an operator has run `member confirm`. The two copies are now in different failure domains.
+
+**Cost.** If a majority of the members restarts while data nodes in two domains fail, the group refuses until they return or an operator confirms.
+Each election takes one more round trip between the members. With two racks, a commit waits for a node in each.
+
+**Alternatives.** Counting nodes instead of domains is simpler, but one host with two disks that does not boot after a power loss would stop the store.
+A failing `/readyz` would block every deployment that starts its data nodes after the members are ready.
+
+**What remains.** If all domains but one were down while the lost entries were committed, and only that one is down after the rollback, the group serves.
+Every running process then has the state that it would have with intact disks and one dead domain, so no rule can refuse the first case and serve the second.
+Refusing all writes while only one domain is up would break P6.
+
+**Test.** `TestRolledBackGroupRefusesWhileAllWitnessesAreDown`, `TestOperatorConfirmsAGroupWhoseWitnessesStayDown`, `TestWitnessRoundWaitsForASecondRack`,
+`TestRestartedGroupWaitsForAllRacksButOne`. `TestKnownBugRollbackIsUnnoticedIfOnlyUninformedNodesReturn` shows what remains.

@@ -23,6 +23,7 @@ type memberCommand struct {
 	Transfer memberTransferCommand `cmd:"" help:"Make a member the leader."`
 	Verify   memberVerifyCommand   `cmd:"" help:"Compare the members' copies of the index. Exit status 1 if they differ."`
 	History  memberHistoryCommand  `cmd:"" help:"Compare the members' logs. It needs no leader."`
+	Confirm  memberConfirmCommand  `cmd:"" help:"Let a restarted group serve without the data nodes that it waits for."`
 	Resolve  memberResolveCommand  `cmd:"" help:"Restart a fenced group from one member's index, and discard the others."`
 }
 
@@ -161,6 +162,16 @@ func (c *memberTransferCommand) Run(ctx context.Context) error {
 			return err
 		}
 		_, err := metaclient.CallLeader(ctx, client, wire.MethodTransferLeadership.WithOperator(getOperator()), &c.Name)
+		return err
+	})
+	return err
+}
+
+type memberConfirmCommand struct{ adminFlags }
+
+func (c *memberConfirmCommand) Run(ctx context.Context) error {
+	_, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) error {
+		_, err := metaclient.CallLeader(ctx, client, wire.MethodConfirmLog.WithOperator(getOperator()), &rpc.Empty{})
 		return err
 	})
 	return err

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
 
@@ -147,9 +150,14 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	}
 	cluster.Start(metaNames...)
 	cluster.WaitForReadiness(metaNames...)
-	// The new branch becomes longer than the lost one.
-	for index := range 60 {
-		cluster.Run("key", "create", fmt.Sprint("key-", index), "--read", "photos")
+	cluster.Run("member", "confirm")
+	// The new branch gets a client write, and becomes longer than the lost one.
+	require.Contains(t, cluster.TryRun("key", "create", "unwitnessed", "--read", "photos").Stderr, "witness")
+	require.Contains(t, cluster.Run("key", "list"), "unwitnessed")
+	client := cluster.ConnectMetadata()
+	for range 60 {
+		_, err := metaclient.CallLeader(t.Context(), client, wire.MethodRequestChecksum, &rpc.Empty{})
+		require.NoError(t, err)
 	}
 	cluster.Start(dataNames...)
 	waitForHistories(t, cluster, "fenced", 3)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
@@ -80,9 +81,21 @@ func TestShortRollbackOfAllMembersIsNoticed(t *testing.T) {
 	requireUnavailable(t, bucket, "deleted")
 }
 
-// The data nodes hold the witness of the DELETE, but stay down. The rolled-back member cannot tell that from a
-// cluster with an intact disk and dead data nodes, which must serve.
-func TestKnownBugRollbackIsUnnoticedWhileAllWitnessesAreDown(t *testing.T) {
+// waitForRollbackCheck waits until `status` is refused because the data nodes of silentNames have not reported.
+func waitForRollbackCheck(t *testing.T, cluster *harness.Cluster, silentNames string) {
+	t.Helper()
+	harness.WaitUntil(t, func() error {
+		result := cluster.TryRun("status")
+		require.NotZero(t, result.ExitCode, result.Stdout)
+		if output := result.Stdout + result.Stderr; !strings.Contains(output, "silent ("+silentNames+")") {
+			return errors.New(output)
+		}
+		return nil
+	})
+}
+
+// The data nodes hold the witness of the DELETE, and start late. An empty disk under a known name is no witness.
+func TestRolledBackGroupRefusesWhileAllWitnessesAreDown(t *testing.T) {
 	cluster := startForkCluster(t, 1)
 	bucket := cluster.CreateBucket("photos")
 	bucket.PutRandomObject("deleted", 100)
@@ -90,7 +103,47 @@ func TestKnownBugRollbackIsUnnoticedWhileAllWitnessesAreDown(t *testing.T) {
 	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
 	cluster.KillAll()
 	cluster.RollBackDisk("meta-1", oldDisk)
-	cluster.Start("meta-1", "gateway-1")
+	cluster.Wipe("data-3")
+	cluster.Start("meta-1", "gateway-1", "data-3")
+	cluster.WaitForReadiness("meta-1")
+
+	waitForRollbackCheck(t, cluster, "data-1, data-2, data-3")
+	_, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name})
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+	cluster.Start("data-1", "data-2")
+	waitForHistories(t, cluster, "fenced", 1)
+}
+
+func TestOperatorConfirmsAGroupWhoseWitnessesStayDown(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("photo", 100)
+	cluster.KillAll()
+	cluster.Start(append(cluster.ListNames(harness.RoleMeta), "gateway-1", "data-1")...)
+	waitForRollbackCheck(t, cluster, "data-2, data-3")
+
+	cluster.Run("member", "confirm")
+	cluster.WaitForState("data-3", "down")
+	cluster.WaitForReadiness("gateway-1", "data-1")
+	_, err := bucket.GetObject(t.Context(), "photo")
+	require.NoError(t, err)
+}
+
+// Only data-3 was up for the DELETE, and only it stays down. The rolled-back member cannot tell that from an
+// intact disk and one dead data node, with which it must serve.
+func TestKnownBugRollbackIsUnnoticedIfOnlyUninformedNodesReturn(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("deleted", 100)
+	cluster.Pause("meta-1")
+	cluster.Kill("data-1", "data-2")
+	oldDisk := copyRunningDisk(cluster, "meta-1")
+	cluster.WaitForState("data-1", "down")
+	cluster.WaitForState("data-2", "down")
+	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+	cluster.KillAll()
+	cluster.RollBackDisk("meta-1", oldDisk)
+	cluster.Start("meta-1", "gateway-1", "data-1", "data-2")
 	cluster.WaitForReadiness("meta-1", "gateway-1")
 
 	var violation error
@@ -138,22 +191,46 @@ func TestDeleteWaitsForSlowWitnesses(t *testing.T) {
 	})
 }
 
-// An admin command must work without data nodes, because it may be needed to bring them back.
-func TestKnownBugRollbackOfAdminCommandWithoutDataNodesIsUnnoticed(t *testing.T) {
+func TestAdminCommandIsNotAcknowledgedWithoutWitness(t *testing.T) {
 	cluster := startForkCluster(t, 1)
-	oldDisk := copyRunningDisk(cluster, "meta-1")
 	dataNames := cluster.ListNames(harness.RoleData)
-	cluster.Kill(append(dataNames, "gateway-1")...)
-	cluster.Run("key", "create", "rolled-back", "--read", "*")
-	cluster.Kill("meta-1")
-	cluster.RollBackDisk("meta-1", oldDisk)
-	cluster.Start(append(dataNames, "meta-1")...)
-	cluster.WaitForReadiness("meta-1")
+	cluster.Kill(dataNames...)
+	result := cluster.TryRun("key", "create", "unwitnessed", "--read", "*")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "witness")
 
-	var violation error
-	result := cluster.TryRun("key", "list")
-	if result.ExitCode == 0 && !strings.Contains(result.Stdout, "rolled-back") {
-		violation = errors.New("the list lacks the access key whose creation was acknowledged")
+	cluster.Start(dataNames...)
+	cluster.WaitUntilSettled()
+	cluster.Run("key", "create", "witnessed", "--read", "*")
+}
+
+// A gateway that finds the upload completed cannot tell whether that commit got its witness.
+func TestRepeatedCompletionIsNotAcknowledgedWithoutWitness(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	bucket, key := cluster.CreateBucket("photos"), new("photo")
+	upload, err := bucket.Client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &bucket.Name, Key: key})
+	require.NoError(t, err)
+	part, err := bucket.Client.UploadPart(t.Context(), &s3.UploadPartInput{
+		Bucket: &bucket.Name, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		Body: strings.NewReader("content"),
+	})
+	require.NoError(t, err)
+	completeUpload := func() error {
+		parts := []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}
+		_, err := bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+			Bucket: &bucket.Name, Key: key, UploadId: upload.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+		return err
 	}
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, completeUpload())
+	dataNames := cluster.ListNames(harness.RoleData)
+	cluster.Kill(dataNames...)
+	err = completeUpload()
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+
+	cluster.Start(dataNames...)
+	cluster.WaitUntilSettled()
+	require.NoError(t, completeUpload())
 }

@@ -312,6 +312,7 @@ func TestUploadsOfADiscardedBranchReturnWhateverTheirAge(t *testing.T) {
 	c.RollBackDisk("meta-1", oldDisk)
 	c.Start("meta-1")
 	c.WaitForReadiness("meta-1")
+	c.Run("member", "confirm")
 	c.WaitForGracePeriods(3)
 	c.Start(c.ListNames(harness.RoleData, harness.RoleGateway)...)
 	c.waitForFence()

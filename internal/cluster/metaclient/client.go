@@ -68,6 +68,8 @@ type Client struct {
 
 	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
 	lastReadError atomic.Pointer[error]
+	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.
+	lastCommitError atomic.Pointer[error]
 
 	currentMap atomic.Pointer[cachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 
 	"photostore/internal/base/codec"
@@ -63,8 +64,9 @@ func (c *Client) CommitAllFor(
 		case <-pending.done:
 			results[index] = pending.result
 		case <-ctx.Done():
-			return nil, model.Errorf(model.CodeOutcomeUnknown, "the metadata leader did not confirm the change: %v",
-				context.Cause(ctx))
+			return nil, model.Errorf(model.CodeOutcomeUnknown,
+				"the metadata leader did not confirm the change, which may have taken effect: %v",
+				*cmp.Or(c.lastCommitError.Load(), new(context.Cause(ctx))))
 		}
 	}
 	return results, nil
@@ -93,6 +95,13 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	attempts, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
 		request.Timing = c.DescribeTiming(batch)
 		response, err = wire.MethodCommit.Call(ctx, c.transport, address, &request)
+		if err == nil {
+			c.lastCommitError.Store(nil)
+		} else if ctx.Err() == nil {
+			c.lastCommitError.Store(new(err))
+		} else if lastErr := c.lastCommitError.Load(); lastErr != nil {
+			return model.Errorf(model.CodeOf(err), "%w, after: %v", err, *lastErr)
+		}
 		return err
 	})
 	c.FinishBatch(batch, attempts, response, err)

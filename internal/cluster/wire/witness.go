@@ -10,6 +10,15 @@ import (
 // leader calls it before it acknowledges a commit, from model.Format4 on (invariant I8).
 var MethodStoreWitness = rpc.Method[StoreWitnessRequest, model.Witness]{Name: "witness.store", Lane: rpc.LaneControl}
 
+// The methods by which the members rule out a rollback of their disks, from model.Format4 on (invariant I8).
+var (
+	// MethodGetConfirmation takes a term, and fails unless the receiver knows that term's leader. It returns an
+	// entry of the newest term for which the receiver's process has ruled out a rollback, or zero.
+	MethodGetConfirmation = rpc.Method[uint64, model.Witness]{Name: "member.confirmation", Lane: rpc.LaneControl}
+	// MethodConfirmLog is an operator's statement that the log lacks no acknowledged commit.
+	MethodConfirmLog = rpc.Method[rpc.Empty, rpc.Empty]{Name: "member.confirm"}
+)
+
 // StoreWitnessRequest offers a data node a newer witness.
 type StoreWitnessRequest struct {
 	State indexquery.State `cbor:"1,keyasint"`

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ func (s *Store) SaveIdentity(record IdentityRecord) error {
 	if err := checkIdentityChange(s.GetIdentity(), file.identity); err != nil {
 		return err
 	}
-	if err := s.directory.writeIdentity(file); err != nil {
+	if err := cmp.Or(s.directory.writeIdentity(file), s.directory.checkLockFile()); err != nil {
 		return s.classifyWriteError(err)
 	}
 	s.identityRecord = file.Record
@@ -109,13 +110,23 @@ func (s *Store) raiseDirectoryVersion(version int) error {
 func (s *Store) checkDirectory() error {
 	s.identityMutex.Lock()
 	defer s.identityMutex.Unlock()
-	lockInfo, err := s.directory.fs.Stat(s.directory.getPath(lockFileName))
-	if err != nil {
+	if err := s.directory.checkLockFile(); err != nil {
 		return err
 	}
 	stored, err := s.directory.readIdentity()
-	if err == nil && (!bytes.Equal(stored.Record, s.identityRecord) || getInode(lockInfo) != s.directory.lockInode) {
-		return errors.New("another program has replaced the directory's files")
+	if err == nil && !bytes.Equal(stored.Record, s.identityRecord) {
+		return errDirectoryReplaced
+	}
+	return err
+}
+
+var errDirectoryReplaced = errors.New("another program has replaced the directory's files")
+
+// checkLockFile returns an error unless d.path still names the directory that was opened.
+func (d *directory) checkLockFile() error {
+	lockInfo, err := d.fs.Stat(d.getPath(lockFileName))
+	if err == nil && getInode(lockInfo) != d.lockInode {
+		return errDirectoryReplaced
 	}
 	return err
 }

@@ -48,6 +48,9 @@ func (s *Store) SaveProgress(record IdentityRecord) error {
 		return s.directory.writeProgress(page, int64(slot.Sequence%progressSlotCount)*pageSize, slot.Sequence == 1)
 	})
 	if err == nil {
+		err = s.directory.checkLockFile()
+	}
+	if err == nil {
 		s.progress = slot
 	}
 	return s.classifyWriteError(err)

@@ -209,6 +209,11 @@ func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *
 		if err := claims.verifyObject(completed); err != nil {
 			return err
 		}
+		// The first commit may have no witness. This one changes nothing, and its witness covers both (I8).
+		object.Parts, object.Checksum = completed.Parts, completed.Checksum
+		if err := h.commitCommand(r, indexcmd.Command{CompleteUpload: command}); err != nil {
+			return err
+		}
 		r.setEncryptionHeader(page.Upload.IsSealed)
 		return r.writeCompletion(completed)
 	}

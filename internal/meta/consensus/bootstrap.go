@@ -120,6 +120,9 @@ func (n *Node) discardState(ctx context.Context, _ rpc.Empty) (rpc.Empty, error)
 	return rpc.Empty{}, err
 }
 
+// GetCreatedGroup returns the last group that this process has created on an operator's request, or zero.
+func (n *Node) GetCreatedGroup() uint64 { return n.createdGroup.Load() }
+
 func (n *Node) createGroup(
 	ctx context.Context, begin func(*replica.Core) (replica.Record, error), storeState func(replica.Record) error,
 ) error {
@@ -132,6 +135,7 @@ func (n *Node) createGroup(
 			n.stop(err)
 			return err
 		}
+		n.createdGroup.Store(record.Group)
 		if err := n.extendLog(func(core *replica.Core) { core.CompleteBootstrap(record) }); err != nil {
 			return err
 		}

@@ -83,6 +83,8 @@ type Node struct {
 	checkpoints *checkpoint.Source
 	metrics     *metrics
 	status      atomic.Pointer[Status]
+	// createdGroup is the result of GetCreatedGroup.
+	createdGroup atomic.Uint64
 
 	// ctx ends, with its cause, when the node is closed or its disk fails.
 	ctx     context.Context

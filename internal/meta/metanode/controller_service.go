@@ -1,6 +1,7 @@
 package metanode
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 	"photostore/internal/meta/controller"
 )
 
+var errNotLeader error = model.Errorf(model.CodeNotLeader, "this metadata node is not the leader")
+
 func (n *node) registerControllerHandlers(server *rpc.Server) {
 	wire.MethodCheckAddress.Handle(server, n.checkAddress)
-	handleOnLeader(n, server, wire.MethodHeartbeat, n.handleHeartbeat)
+	wire.MethodHeartbeat.Handle(server, n.handleHeartbeat)
 	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, n.handleGatewayHeartbeat)
 	handleOnLeader(n, server, wire.MethodPreviewChange, previewChange)
 	handleOnLeader(n, server, wire.MethodAssessStop, n.assessStop)
@@ -30,17 +33,26 @@ func handleOnLeader[Request, Response any](
 	method.Handle(server, func(ctx context.Context, request *Request) (*Response, error) {
 		runner := n.controller.Load()
 		if runner == nil {
-			return nil, model.Errorf(model.CodeNotLeader, "this metadata node is not the leader")
+			return nil, n.explainMissingController(ctx)
 		}
 		return serve(ctx, runner, request)
 	})
 }
 
-func (n *node) handleHeartbeat(
-	_ context.Context, runner *controller.Runner, request *wire.HeartbeatRequest,
-) (*wire.HeartbeatReply, error) {
-	if err := n.group.CheckWitness(request.Witness); err != nil {
+func (n *node) explainMissingController(ctx context.Context) error {
+	if !n.group.GetStatus().IsLeader {
+		return errNotLeader
+	}
+	return cmp.Or(n.rollbacks.confirmAppliedTerm(ctx), errNotLeader)
+}
+
+func (n *node) handleHeartbeat(_ context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+	if err := n.rollbacks.checkHeartbeat(request); err != nil {
 		return nil, err
+	}
+	runner := n.controller.Load()
+	if runner == nil {
+		return nil, errNotLeader
 	}
 	return runner.HandleHeartbeat(request)
 }

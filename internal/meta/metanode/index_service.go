@@ -40,6 +40,11 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err := n.group.CheckWitness(request.Witness); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(request.Queries, readsRows) {
+		if err := n.rollbacks.confirmAppliedTerm(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if slices.ContainsFunc(request.Queries, isListing) {
 		if err := n.listings.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -78,6 +83,9 @@ func (b *responseBudget) admitObject(object **model.Object, resultErr **model.Er
 
 func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	n.group.ObserveWitness(request.Witness)
+	if err := n.rollbacks.confirmTerm(ctx, n.group.GetStatus().Term); err != nil {
+		return nil, err
+	}
 	_, indexTime := n.index.GetAppliedTime()
 	if !n.hasAdvancedClock.Load() && needsClockAdvance(request, indexTime, time.Now()) {
 		return nil, model.Errorf(model.CodeNotLeader, "this metadata node has not advanced the cluster's clock yet")
@@ -101,6 +109,9 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	}
 	// A new leader takes proposals before it can tell whether its log holds the witness.
 	err = n.group.CheckWitness(request.Witness)
+	if err == nil {
+		err = n.rollbacks.confirmAppliedTerm(ctx)
+	}
 	if err == nil {
 		err = n.witnesses.awaitRound(ctx, request)
 	}

@@ -38,7 +38,8 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 			return
 		}
 		// The duties start from the whole committed state, which a new leader may not have applied.
-		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil {
+		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil ||
+			n.rollbacks.confirmAppliedTerm(termCtx) != nil {
 			_ = wait.Sleep(ctx, maintenanceInterval) // The loop ends with ctx.
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/quorumread"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -18,6 +19,10 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 	wire.MethodReadClock.Handle(server, handleReadClock)
 	var clients quorumread.ClientCounter
 	answer := func(request *quorumread.Request, lookUp replica.LookupFunc) (*quorumread.Response, error) {
+		// Raft keeps every commit in the log of a member that has run since a confirmed term.
+		if !n.rollbacks.hasConfirmedTerm(0) {
+			return nil, model.Errorf(model.CodeUnavailable, "the metadata node has not ruled out a rollback yet")
+		}
 		response, err := n.group.AnswerQuorumRead(request, lookUp)
 		if err != nil {
 			return nil, err

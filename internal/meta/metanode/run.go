@@ -75,6 +75,7 @@ type node struct {
 	controller atomic.Pointer[controller.Runner]
 	gateways   gatewayRegistry
 	witnesses  *witnessWriter
+	rollbacks  *rollbackCheck
 }
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
@@ -145,6 +146,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	relayClient := rpc.NewClient(config.Credentials)
 	defer relayClient.Close()
 	n.server, n.witnesses = server, newWitnessWriter(n, relayClient)
+	n.rollbacks = newRollbackCheck(n, relayClient, config.AdvertiseAddress)
+	n.rollbacks.registerHandlers(server)
 	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
@@ -159,6 +162,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
+	workers.Go(func() { n.rollbacks.run(ctx) })
 	// The commits that are in progress during a handover still need it.
 	witnessCtx, stopWitnesses := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWitnesses()

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// A round keeps witnessFanout calls going, and ends when witnessCopyCount data nodes have stored the witness.
+	// A round keeps witnessFanout calls going, and ends when witnessCopyCount witnessDomains have stored the witness.
 	witnessFanout    = 3
 	witnessCopyCount = 2
 	// witnessHedgeDelay is the wait after which a round calls one more node.
@@ -48,8 +48,7 @@ var (
 // disks that are rolled back then meet a witness of every acknowledged write, whichever processes have crashed.
 //
 // One round runs at a time, on nodes drawn at random, and covers all commits that were applied before it began.
-// If it reaches too few nodes, S3 clients get no acknowledgement. Admin commands and the leader's own still do,
-// because they may be needed to bring the data nodes back.
+// If it reaches too few nodes, S3 clients and operators get no acknowledgement, although their commands take effect.
 type witnessWriter struct {
 	node      *node
 	transport *rpc.Client
@@ -60,6 +59,9 @@ type witnessWriter struct {
 	runner   hedge.Runner[witnessOutcome]
 	// shortageLog samples the rounds that stored too few copies.
 	shortageLog rate.Sometimes
+	// domains belongs to domainsMap. Only the running round uses them.
+	domains    witnessDomains
+	domainsMap *ring.Map
 
 	mutex sync.Mutex
 	// nextRound has not begun. It is nil while no commit waits for one.
@@ -93,9 +95,21 @@ func isFromS3Client(command indexcmd.Command) bool {
 	return command.AccessKey != indexcmd.AccessKeyRef{}
 }
 
+// isSafeToLose selects the admin commands that succeed without a witness, because a recovery uses them before the
+// data nodes run. Their loss only brings back a refusal, or the former rate of background work.
+func isSafeToLose(command indexcmd.Command) bool {
+	if update := command.UpdateSettings; update != nil {
+		return *update == indexcmd.UpdateSettings{
+			Open: update.Open, BackgroundPaused: update.BackgroundPaused,
+			BackgroundBytesPerSecond: update.BackgroundBytesPerSecond,
+		}
+	}
+	return command.DeleteObject != nil && command.DeleteObject.IsLost
+}
+
 // awaitRound returns after a round that covers every entry that was applied before the call, if request needs one.
 // It fails if a data node knows an entry that this member's log lacks, or if too few nodes have stored the witness
-// of an S3 client's command.
+// of an S3 client's or an operator's command.
 func (w *witnessWriter) awaitRound(ctx context.Context, request *wire.CommitRequest) error {
 	var batch indexcmd.Batch
 	err := codec.Unmarshal(request.Batch, &batch)
@@ -109,7 +123,9 @@ func (w *witnessWriter) awaitRound(ctx context.Context, request *wire.CommitRequ
 	round := w.nextRound
 	w.mutex.Unlock()
 	wait.Notify(w.wakeups)
-	isRequired := slices.ContainsFunc(batch.Commands, isFromS3Client)
+	isRequired := slices.ContainsFunc(batch.Commands, func(command indexcmd.Command) bool {
+		return isFromS3Client(command) || (request.Operator != "" && !isSafeToLose(command))
+	})
 	var timeout <-chan time.Time
 	if !isRequired {
 		timeout = time.After(optionalWitnessTimeout)
@@ -178,6 +194,13 @@ func (w *witnessWriter) listCandidates(placementMap *ring.Map) (addresses []stri
 	return addresses
 }
 
+func (w *witnessWriter) getDomains(placementMap *ring.Map) witnessDomains {
+	if placementMap != w.domainsMap {
+		w.domains, w.domainsMap = newWitnessDomains(placementMap), placementMap
+	}
+	return w.domains
+}
+
 func (w *witnessWriter) countCall(address string, change int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -230,7 +253,9 @@ type witnessRound struct {
 	state      indexquery.State
 	candidates []string
 	// calledAddresses are those of the nodes that have stored the witness or have a call of this round in flight.
-	calledAddresses            []string
+	calledAddresses, storedAddresses []string
+	domains                          witnessDomains
+	// storedCount is the number of domains of storedAddresses.
 	inFlightCount, storedCount int
 	requiredCount              int
 	lastErr                    error
@@ -244,7 +269,7 @@ func (r *witnessRound) run(ctx context.Context) {
 	if r.state.Format < model.Format4 || placementMap == nil {
 		return
 	}
-	r.requiredCount = countRequiredCopies(placementMap)
+	r.updateRequiredCount()
 	err := errNoWitnessCandidate
 	if r.candidates = w.listCandidates(placementMap); len(r.candidates) > 0 {
 		roundCtx, cancel := context.WithTimeout(ctx, witnessTimeout)
@@ -253,23 +278,26 @@ func (r *witnessRound) run(ctx context.Context) {
 	}
 	requiredCount := r.updateRequiredCount()
 	if r.conflict = cmp.Or(r.conflict, ctx.Err()); r.conflict == nil && r.storedCount < requiredCount {
-		r.shortage = fmt.Errorf("%d data nodes stored the witness of the commit, expected %d: %w",
+		r.shortage = fmt.Errorf("data nodes in %d failure domains stored the witness of the commit, expected %d: %w",
 			r.storedCount, requiredCount, cmp.Or(r.lastErr, err, errNoWitnessCandidate))
-		w.shortageLog.Do(func() { w.node.logger.Warn("refusing the changes of S3 clients", "error", r.shortage) })
+		w.shortageLog.Do(func() { w.node.logger.Warn("acknowledging no changes", "error", r.shortage) })
 	}
 }
 
 // updateRequiredCount follows the map, because the nodes for which the round waits may be declared down meanwhile.
 func (r *witnessRound) updateRequiredCount() int {
 	if placementMap := r.writer.getMap(); placementMap != nil {
-		r.requiredCount = countRequiredCopies(placementMap)
+		r.requiredCount, r.domains = countRequiredCopies(placementMap), r.writer.getDomains(placementMap)
+		r.storedCount = r.domains.countDomains(r.storedAddresses)
 	}
 	return r.requiredCount
 }
 
 func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], isLate bool) (time.Duration, error) {
-	if isLate && r.storedCount >= r.updateRequiredCount() {
-		return 0, errEnoughWitnesses
+	if isLate {
+		if r.updateRequiredCount(); r.storedCount >= r.requiredCount {
+			return 0, errEnoughWitnesses
+		}
 	}
 	// While one call hangs, a node that has refused, or was down or busy, may have returned.
 	if placementMap := r.writer.getMap(); isLate && len(r.candidates) == 0 && placementMap != nil {
@@ -277,9 +305,9 @@ func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], is
 			return slices.Contains(r.calledAddresses, address)
 		})
 	}
-	for ; len(r.candidates) > 0 && (isLate || r.inFlightCount+r.storedCount < witnessFanout); isLate = false {
-		address := r.candidates[0]
-		r.candidates, r.inFlightCount = r.candidates[1:], r.inFlightCount+1
+	for ; len(r.candidates) > 0 && (isLate || len(r.calledAddresses) < witnessFanout); isLate = false {
+		address := r.takeCandidate()
+		r.inFlightCount++
 		r.calledAddresses = append(r.calledAddresses, address)
 		r.writer.countCall(address, 1)
 		go func() {
@@ -292,11 +320,27 @@ func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], is
 	return witnessHedgeDelay, nil
 }
 
+// takeCandidate prefers a domain without a call, and then one without a copy.
+func (r *witnessRound) takeCandidate() string {
+	index := 0
+	for _, others := range [][]string{r.calledAddresses, r.storedAddresses} {
+		addsDomain := func(address string) bool { return r.domains.addsDomain(address, others) }
+		if found := slices.IndexFunc(r.candidates, addsDomain); found >= 0 {
+			index = found
+			break
+		}
+	}
+	address := r.candidates[index]
+	r.candidates = slices.Delete(r.candidates, index, index+1)
+	return address
+}
+
 func (r *witnessRound) AcceptOutcome(outcome witnessOutcome) bool {
 	r.inFlightCount--
 	r.conflict, r.lastErr = outcome.conflict, cmp.Or(outcome.callErr, r.lastErr)
 	if outcome.callErr == nil {
-		r.storedCount++
+		r.storedAddresses = append(r.storedAddresses, outcome.address)
+		r.storedCount = r.domains.countDomains(r.storedAddresses)
 	} else {
 		r.calledAddresses = slices.DeleteFunc(r.calledAddresses, func(called string) bool {
 			return called == outcome.address
