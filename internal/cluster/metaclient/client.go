@@ -68,6 +68,8 @@ type Client struct {
 
 	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
 	lastReadError atomic.Pointer[error]
+	// seedError is the last error of checkFirstState.
+	seedError atomic.Pointer[error]
 	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.
 	lastCommitError atomic.Pointer[error]
 

@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
 	"photostore/internal/cluster/wire"
-	"photostore/test/knownbug"
 )
 
 func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
@@ -48,7 +46,8 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 }
 
 // startClientWithStaleSeed returns a client with one entry of group 2, and two of group 1 that wait for isStarted.
-func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
+// Until then, those are empty or else silent.
+func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, isEmpty bool) *Client {
 	credentials := rpctest.NewCredentials(t)
 	var addresses []string
 	for _, group := range []uint64{1, 1, 2} {
@@ -68,6 +67,9 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 				return &wire.ReadResponse{State: state, Results: results}, checkStarted()
 			})
 			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
+				if isEmpty && checkStarted() != nil {
+					return &wire.MemberReport{}, nil
+				}
 				return &wire.MemberReport{Group: group}, checkStarted()
 			})
 		})
@@ -81,7 +83,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	client := startClientWithStaleSeed(t, &isStarted)
+	client := startClientWithStaleSeed(t, &isStarted, true)
 	_, state, err := client.QueryAll(t.Context(), nil)
 	require.NoError(t, err)
 	isStarted.Store(true)
@@ -94,12 +96,8 @@ func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	require.Error(t, err)
 }
 
-// The client cannot tell this from a list in which two of three members have been replaced.
-func TestKnownBugStaleSeedSelectsItsGroupWhileTheOthersAreDown(t *testing.T) {
+func TestStaleSeedSelectsNoGroupWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if _, _, err := startClientWithStaleSeed(t, new(atomic.Bool)).QueryAll(t.Context(), nil); err == nil {
-		violation = errors.New("the group of the stale entry has answered")
-	}
-	knownbug.ExpectFailure(t, violation)
+	_, _, err := startClientWithStaleSeed(t, new(atomic.Bool), false).QueryAll(t.Context(), nil)
+	require.ErrorContains(t, err, "--meta may name two metadata groups")
 }
