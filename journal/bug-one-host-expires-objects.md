@@ -12,10 +12,12 @@ a time that a majority has not passed. With all three members those are the medi
 After a stop of over a minute, the leader takes no change of objects until it has advanced those times.
 Taking the later of the leader's and the gateway's clock was rejected: one fast leader would date every object in the future.
 
-**Cost.** One small call to each member every second. A group of one member has no second opinion.
+**Cost.** One small call to each member every second.
 
 **Tests.** `TestOnlyAClientsChangeAfterAStopWaitsForTheClock`,
 `TestMinorityOfWrongClocksCannotAgeAnObject`, `TestTimestampTakesTheLaterOfTwoMembersClocks` and `TestSlowGatewayIsNotBelievedAfterALongStop`.
 
-**Open.** In a group of one member, a wrong clock that a gateway shares still expires objects early (`TestKnownBugFastClockOfASingleMemberExpiresNewObjects`).
-To those two processes it looks like a stop of that length, after which rules must act. The data nodes' clocks could vote if they are on other hosts. That was not built.
+**A group of one member** has no second opinion, so a wrong clock that a gateway shared still expired objects at once. To those two processes it looks like a stop of
+that length. Its time for rules now gains at most 10% on the monotonic clock, so a clock that is fast for an hour ages an object by six minutes.
+The cost is that rules are late after a real stop, for ten times its length. The data nodes' clocks were rejected as votes, because they often share that host.
+The test is `TestFastClockOfASingleMemberExpiresNoNewObject`.

@@ -24,6 +24,8 @@ type Maintenance struct {
 	SetIDSecret *[16]byte `cbor:"7,keyasint,omitempty"`
 	// LatestWallTime accompanies AdvanceClock, and needs model.Format4. The clocks of a majority have not passed it.
 	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
+	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
+	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
 }
 
 // AdvanceClock moves the replicated clocks, and with them the generation (invariant I4).

@@ -75,6 +75,9 @@ type Status struct {
 	Members []string
 }
 
+// CountVoters returns the number of members that are no learners.
+func (s Status) CountVoters() int { return len(s.Members) - s.LearnerCount }
+
 // Node is a running member. It is safe for concurrent use.
 type Node struct {
 	config      Config

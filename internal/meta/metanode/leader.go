@@ -72,6 +72,7 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 		commands := append(planner.Plan(time.Since(start), earliest), n.planIDKey()...)
 		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
 			commands[position].Maintenance.LatestWallTime = latest.UnixMilli()
+			commands[position].Maintenance.HasSingleClock = n.group.GetStatus().CountVoters() == 1
 			defer n.hasAdvancedClock.Store(true)
 		}
 		if update := n.planIndexFull(); update != nil {

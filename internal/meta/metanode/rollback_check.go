@@ -197,7 +197,7 @@ func (c *rollbackCheck) pollMembers(ctx context.Context, applied model.Witness, 
 			outcomes <- outcome{address, confirmed, err}
 		}()
 	}
-	missingCount := (len(status.Members)-status.LearnerCount)/2 + 1
+	missingCount := status.CountVoters()/2 + 1
 	for range status.Members {
 		switch result := <-outcomes; {
 		case result.err != nil && result.address == status.Leader:

@@ -13,12 +13,14 @@ const (
 	// DeletionLogGenerations is how long a data node may be away and still catch up from the
 	// deletion log: two hours at the default grace period.
 	DeletionLogGenerations = 8 * model.GenerationsPerGrace
+	// singleClockGainDivisor bounds the rate at which a sole voter's wall time gains on its uptime.
+	singleClockGainDivisor = 10
 )
 
 func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 	switch {
 	case command.AdvanceClock != nil:
-		t.advanceClock(command.AdvanceClock, command.LatestWallTime)
+		t.advanceClock(command)
 	case command.PurgeBlobs:
 		t.purgeBlobs()
 	case command.DropSession != 0:
@@ -49,15 +51,21 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 // uptime jumps, the floor passes a generation only after several further commits.
 //
 // The wall time never exceeds the clocks of a majority of the members, and gains on the uptime only as far
-// as a gateway's clock agrees. One host's wrong clock therefore expires nothing early.
-func (t *Transaction) advanceClock(command *indexcmd.AdvanceClock, latestWallTime int64) {
+// as a gateway's clock agrees. One host's wrong clock therefore expires nothing early. A sole voter may share
+// its host with that gateway, so its wall time gains only slowly.
+func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
+	command := step.AdvanceClock
 	if command.Uptime <= t.Uptime {
 		return
 	}
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
-	t.WallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime))
+	gain := max(0, t.GatewayTime-t.WallTime-elapsed)
+	if step.HasSingleClock && t.Format >= model.Format4 {
+		gain = min(gain, elapsed/singleClockGainDivisor)
+	}
+	t.WallTime = min(command.WallTime, t.WallTime+elapsed+gain)
 	if t.Format >= model.Format4 {
-		t.MinTimestamp = latestWallTime
+		t.MinTimestamp = step.LatestWallTime
 		if command.Uptime/time.Second > t.Uptime/time.Second {
 			t.UptimeSecondIndex = t.batch.index
 		}
